@@ -1,0 +1,1 @@
+//! Load, hostile replicas and checks for Septet.

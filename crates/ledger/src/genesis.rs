@@ -1,0 +1,139 @@
+//! The founding document of a cluster. It is public, and every site holds the same one.
+
+use crate::{Member, Site};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::BTreeSet,
+    net::{IpAddr, SocketAddr},
+};
+
+/// What the sites agree on before the first block.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// Always [`Genesis::FORMAT`].
+    pub format: u32,
+    /// The zone's name, in lower case, with its final dot.
+    pub origin: String,
+    /// The root of the imported, unsigned zone. It covers the owners too.
+    #[serde(with = "hex")]
+    pub zone_digest: [u8; 32],
+    /// Sites 1 to n, in order.
+    pub sites: Vec<SiteCard>,
+    /// The first is owner 1.
+    pub registrars: Vec<Registrar>,
+    /// What all sites must set alike.
+    pub settings: Settings,
+}
+
+/// All that one site makes public about itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteCard {
+    /// The site's number.
+    pub id: Site,
+    /// Where others reach it.
+    pub host: IpAddr,
+    /// Queries and updates.
+    pub dns_port: u16,
+    /// Status and export.
+    pub http_port: u16,
+    /// The first of four ports: a peer link and a transfer port for each of two incarnations.
+    pub peer_port: u16,
+    /// The warden's Ed25519 key.
+    #[serde(with = "hex")]
+    pub site_key: [u8; 32],
+    /// The site's replica.
+    pub member: Member,
+}
+
+/// One who may own delegations.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Registrar {
+    /// As in the owners file.
+    pub name: String,
+    /// The signer's name in its SIG(0) records, in lower case, with its final dot.
+    pub sig0_name: String,
+    /// Its Ed25519 key.
+    #[serde(with = "hex")]
+    pub public_key: [u8; 32],
+}
+
+/// The numbers from which all timing is derived.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// How long an RRSIG is valid. Each is renewed when half of this has passed.
+    pub signature_lifetime_s: u32,
+    /// The worst one-way delay expected between two sites.
+    pub site_delay_ms: u32,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { signature_lifetime_s: 14 * 86_400, site_delay_ms: 25 }
+    }
+}
+
+/// Why a genesis file cannot found a cluster.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidGenesis(pub(crate) String);
+
+impl Genesis {
+    /// The version of this file, and of the protocols that follow from it.
+    pub const FORMAT: u32 = 1;
+
+    /// Names the cluster. Every signature and handshake between its sites is bound to it.
+    pub fn digest(&self) -> [u8; 32] {
+        crate::digest("septet 1 genesis", self)
+    }
+
+    /// Checks what no type can.
+    pub fn check(&self) -> Result<(), InvalidGenesis> {
+        let ensure = |holds: bool, problem: &str| match holds {
+            true => Ok(()),
+            false => Err(InvalidGenesis(problem.into())),
+        };
+        let (n, settings) = (self.sites.len(), self.settings);
+        ensure(self.format == Self::FORMAT, "its format is not 1: use the release that wrote it")?;
+        ensure([4, 7, 10].contains(&n), "a cluster has 4, 7 or 10 sites")?;
+        ensure(
+            self.sites.iter().zip(1..).all(|(site, id)| site.id == id),
+            "the sites must be numbered from 1, in order",
+        )?;
+        ensure(
+            self.sites.iter().all(|site| site.peer_port <= u16::MAX - 3),
+            "a site needs four ports from its peer_port on",
+        )?;
+        let keys = self.sites.iter().flat_map(|site| [site.site_key, site.member.identity]);
+        ensure(keys.collect::<BTreeSet<_>>().len() == 2 * n, "two sites have the same key")?;
+        let names: BTreeSet<_> = self.registrars.iter().map(|r| &r.name).collect();
+        let signers: BTreeSet<_> = self.registrars.iter().map(|r| &r.sig0_name).collect();
+        ensure(
+            names.len().min(signers.len()) == self.registrars.len(),
+            "two registrars have the same name",
+        )?;
+        ensure(
+            (30..=365 * 86_400).contains(&settings.signature_lifetime_s),
+            "the signature lifetime must lie between 30 seconds and a year",
+        )?;
+        ensure(settings.site_delay_ms <= 2_000, "the delay between sites must be at most 2 s")
+    }
+}
+
+impl SiteCard {
+    /// Where `incarnation` takes links from its peers. Successive ones take turns.
+    pub fn link_address(&self, incarnation: u64) -> SocketAddr {
+        (self.host, self.peer_port + 2 * (incarnation % 2) as u16).into()
+    }
+
+    /// Where `incarnation` hands out sealed state.
+    pub fn transfer_address(&self, incarnation: u64) -> SocketAddr {
+        (self.host, self.link_address(incarnation).port() + 1).into()
+    }
+}

@@ -1,0 +1,47 @@
+//! What a replica says of itself on its HTTP port. Nothing here is authenticated.
+
+use crate::Site;
+use serde::{Deserialize, Serialize};
+
+/// One replica's report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Status {
+    /// Its site.
+    pub id: Site,
+    /// Its incarnation.
+    pub incarnation: u64,
+    /// What it is doing.
+    pub state: Phase,
+    /// The serial of the version that it serves.
+    pub serial: Option<u32>,
+    /// The height of its newest stored version.
+    pub height: u64,
+    /// Zero until the key is made.
+    pub key_period: u64,
+    /// The zone's DNSKEY record, once the key is made.
+    pub dnskey: Option<String>,
+    /// How far the first signing or a transfer has come, from 0 to 1.
+    pub progress: Option<f64>,
+    /// No signature of the zone expires before this Unix time.
+    pub earliest_expiry_s: Option<u64>,
+    /// How often it has caught each site lying.
+    pub lies: std::collections::BTreeMap<Site, u64>,
+}
+
+/// What a replica is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    /// Reading its disk.
+    #[default]
+    Starting,
+    /// Making the zone key with its peers.
+    MakingKey,
+    /// Signing the zone for the first time.
+    Signing,
+    /// Fetching what it missed.
+    CatchingUp,
+    /// Answering queries and taking updates.
+    Serving,
+}

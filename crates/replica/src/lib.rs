@@ -1,0 +1,1 @@
+//! One replica: order, sign, store, expose.

@@ -1,0 +1,1 @@
+//! Threshold Ed25519: signing and dealing.

@@ -1,0 +1,1 @@
+//! Leaves, the trie, answers and proofs.
