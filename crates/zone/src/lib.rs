@@ -1,1 +1,10 @@
 //! Leaves, the trie, answers and proofs.
+
+pub mod key;
+pub mod seal;
+
+pub use key::{Validity, ZoneKey};
+pub use seal::{Claim, Seal};
+
+/// An absolute domain name, in lower case inside the zone.
+pub type Name = domain::base::Name<bytes::Bytes>;

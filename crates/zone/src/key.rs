@@ -1,0 +1,125 @@
+//! The public half of the zone key, and the parts of an RRSIG that depend only on it.
+//!
+//! The zone has one combined signing key, Ed25519 (RFC 8080).
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use borsh::{BorshDeserialize, BorshSerialize};
+use domain::base::Rtype;
+use ed25519_dalek::{Signature, VerifyingKey};
+use sha2::{Digest, Sha256};
+
+use crate::Name;
+
+/// Ed25519's DNSSEC algorithm number.
+pub const ALGORITHM: u8 = 15;
+/// The TTL of the apex DNSKEY, and of the DS that is offered to the parent.
+pub const DNSKEY_TTL_S: u32 = 3600;
+/// The length of an RRSIG's rdata before the signer's name.
+pub const RRSIG_HEADER_BYTES: usize = 18;
+
+/// Flags 257 (zone key, secure entry point), protocol 3, algorithm (RFC 4034 §2.1).
+const DNSKEY_HEADER: [u8; 4] = [1, 1, 3, ALGORITHM];
+
+/// The zone's public key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ZoneKey(pub [u8; 32]);
+
+/// Text that is not the DNSKEY record of a zone key.
+#[derive(Debug, thiserror::Error)]
+#[error("expected a record such as `example. 3600 IN DNSKEY 257 3 15 <32 bytes in base64>`")]
+pub struct DnskeyError;
+
+impl ZoneKey {
+    /// The key tag (RFC 4034 appendix B).
+    pub fn tag(&self) -> u16 {
+        let rdata = self.dnskey_rdata();
+        let (words, _) = rdata.as_chunks();
+        let sum: u32 = words.iter().map(|word| u32::from(u16::from_be_bytes(*word))).sum();
+        (sum + (sum >> 16)) as u16
+    }
+
+    /// The rdata of the apex DNSKEY.
+    pub fn dnskey_rdata(&self) -> [u8; 36] {
+        let mut rdata = [0; 36];
+        rdata[..4].copy_from_slice(&DNSKEY_HEADER);
+        rdata[4..].copy_from_slice(&self.0);
+        rdata
+    }
+
+    /// The DNSKEY as a line of a zone file, without the line's end.
+    pub fn dnskey_text(&self, origin: &Name) -> String {
+        let (origin, key) = (origin.fmt_with_dot(), BASE64.encode(self.0));
+        format!("{origin} {DNSKEY_TTL_S} IN DNSKEY 257 3 {ALGORITHM} {key}")
+    }
+
+    /// Reads the key from such a line. The owner, TTL and class are not looked at.
+    pub fn from_dnskey_text(text: &str) -> Result<ZoneKey, DnskeyError> {
+        let record = text.split(';').next().unwrap_or_default();
+        let words: Vec<&str> = record.split_whitespace().collect();
+        let at = words.iter().position(|word| *word == "DNSKEY").ok_or(DnskeyError)?;
+        let ["257", "3", "15", key @ ..] = &words[at + 1..] else { return Err(DnskeyError) };
+        let key = BASE64.decode(key.concat()).map_err(|_| DnskeyError)?;
+        key.try_into().map(ZoneKey).map_err(|_| DnskeyError)
+    }
+
+    /// The DS for the parent zone, with SHA-256 (RFC 4509), as a line of a zone file.
+    pub fn ds_text(&self, origin: &Name) -> String {
+        let owner = origin.as_slice().to_ascii_lowercase();
+        let digest = Sha256::new().chain_update(owner).chain_update(self.dnskey_rdata());
+        let (origin, digest) = (origin.fmt_with_dot(), hex::encode_upper(digest.finalize()));
+        format!("{origin} {DNSKEY_TTL_S} IN DS {} {ALGORITHM} 2 {digest}", self.tag())
+    }
+
+    /// Whether this key signed `message`, by the strict rule: what passes here passes everywhere.
+    pub fn verify(&self, message: &[u8], signature: &[u8; 64]) -> bool {
+        VerifyingKey::from_bytes(&self.0)
+            .and_then(|key| key.verify_strict(message, &Signature::from_bytes(signature)))
+            .is_ok()
+    }
+}
+
+/// When a signature holds, in seconds since 1970 modulo 2³² (RFC 4034 §3.1.5).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Validity {
+    /// The first second.
+    pub inception: u32,
+    /// The last second.
+    pub expiration: u32,
+}
+
+impl Validity {
+    /// An RRSIG's rdata before the signer's name. `labels` counts the owner's, without the root.
+    pub fn rrsig_header(
+        &self,
+        covered: Rtype,
+        labels: u8,
+        ttl_s: u32,
+        key_tag: u16,
+    ) -> [u8; RRSIG_HEADER_BYTES] {
+        let mut header = [0; RRSIG_HEADER_BYTES];
+        header[..2].copy_from_slice(&covered.to_int().to_be_bytes());
+        header[2] = ALGORITHM;
+        header[3] = labels;
+        header[4..8].copy_from_slice(&ttl_s.to_be_bytes());
+        header[8..12].copy_from_slice(&self.expiration.to_be_bytes());
+        header[12..16].copy_from_slice(&self.inception.to_be_bytes());
+        header[16..].copy_from_slice(&key_tag.to_be_bytes());
+        header
+    }
+
+    /// An RRSIG's rdata before the signature. Followed by the RRset in canonical form, it is
+    /// the data that the signature covers (RFC 4034 §3.1.8.1).
+    pub fn rrsig_prefix(
+        &self,
+        covered: Rtype,
+        labels: u8,
+        ttl_s: u32,
+        key_tag: u16,
+        origin: &Name,
+    ) -> Vec<u8> {
+        let mut prefix = self.rrsig_header(covered, labels, ttl_s, key_tag).to_vec();
+        prefix.extend(origin.as_slice().iter().map(u8::to_ascii_lowercase));
+        prefix
+    }
+}

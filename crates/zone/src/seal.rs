@@ -1,0 +1,146 @@
+//! The seal: the zone key's signature over a version's root.
+//!
+//! It is an ordinary signed record, so that any validator can check it:
+//!
+//! ```text
+//! _seal.example. 0 IN TXT "septet=1" "height=812" "serial=2027010144" "time_ms=1798773754000"
+//!                         "roster=<hex>" "root=<hex>" "whole=true"
+//! ```
+
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use domain::base::iana::{Class, Rtype};
+
+use crate::Name;
+use crate::key::{Validity, ZoneKey};
+
+type Hash = [u8; 32];
+
+/// The first label of the seal's owner, in wire form.
+pub const SEAL_LABEL: &[u8] = b"\x05_seal";
+/// A cached seal would be an old seal.
+pub const SEAL_TTL_S: u32 = 0;
+
+/// A version's root, from those of the zone's trie and of the books.
+pub fn root(zone: &Hash, books: &Hash) -> Hash {
+    let mut hasher = blake3::Hasher::new_derive_key("septet version root 1");
+    hasher.update(zone).update(books).finalize().into()
+}
+
+/// What a seal says of a version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    /// The block that made the version.
+    pub height: u64,
+    /// The serial of its SOA.
+    pub serial: u32,
+    /// The block's time, since 1970.
+    pub time_ms: u64,
+    /// The digest of the roster in force.
+    pub roster: Hash,
+    /// See [`root`].
+    pub root: Hash,
+    /// False while the zone is being signed for the first time. Such a version is never served.
+    pub whole: bool,
+    /// That of the seal's RRSIG.
+    pub validity: Validity,
+}
+
+impl Claim {
+    /// What the RRSIG of `_seal.<origin> TXT` signs (RFC 4034 §3.1.8.1).
+    pub fn message(&self, origin: &Name, key: &ZoneKey) -> Vec<u8> {
+        let rdata = self.txt_rdata();
+        let mut message = self.rrsig_prefix(origin, key);
+        message.extend(SEAL_LABEL);
+        message.extend(origin.as_slice().to_ascii_lowercase());
+        message.extend(Rtype::TXT.to_int().to_be_bytes());
+        message.extend(Class::IN.to_int().to_be_bytes());
+        message.extend(SEAL_TTL_S.to_be_bytes());
+        message.extend((rdata.len() as u16).to_be_bytes());
+        message.extend(rdata);
+        message
+    }
+
+    fn rrsig_prefix(&self, origin: &Name, key: &ZoneKey) -> Vec<u8> {
+        // The origin's count includes the root, which an RRSIG's does not, and lacks `_seal`.
+        let labels = origin.label_count() as u8;
+        self.validity.rrsig_prefix(Rtype::TXT, labels, SEAL_TTL_S, key.tag(), origin)
+    }
+
+    fn txt_rdata(&self) -> Vec<u8> {
+        let strings = [
+            "septet=1".to_string(),
+            format!("height={}", self.height),
+            format!("serial={}", self.serial),
+            format!("time_ms={}", self.time_ms),
+            format!("roster={}", hex::encode(self.roster)),
+            format!("root={}", hex::encode(self.root)),
+            format!("whole={}", self.whole),
+        ];
+        strings.iter().flat_map(|text| [text.len() as u8].into_iter().chain(text.bytes())).collect()
+    }
+}
+
+/// A claim with its signature. Holding one proves nothing until [`Seal::verify`] has passed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    /// What is signed.
+    pub claim: Claim,
+    /// The zone key's signature over [`Claim::message`].
+    pub signature: [u8; 64],
+}
+
+impl Seal {
+    /// Whether `key` signed the claim. Its age is the caller's to judge.
+    pub fn verify(&self, origin: &Name, key: &ZoneKey) -> bool {
+        key.verify(&self.claim.message(origin, key), &self.signature)
+    }
+
+    /// The rdata of `_seal.<origin> TXT`.
+    pub fn txt_rdata(&self) -> Vec<u8> {
+        self.claim.txt_rdata()
+    }
+
+    /// The rdata of that record's RRSIG.
+    pub fn rrsig_rdata(&self, origin: &Name, key: &ZoneKey) -> Vec<u8> {
+        let mut rdata = self.claim.rrsig_prefix(origin, key);
+        rdata.extend(self.signature);
+        rdata
+    }
+
+    /// Reads a seal from the rdata of its two records, and does not verify it.
+    pub fn parse(txt_rdata: &[u8], rrsig_rdata: &[u8]) -> Option<Seal> {
+        let time_at = |at: usize| Some(u32::from_be_bytes(*rrsig_rdata.get(at..)?.first_chunk()?));
+        let mut fields = Fields(txt_rdata);
+        fields.text("septet=")?;
+        let claim = Claim {
+            height: fields.value("height=")?,
+            serial: fields.value("serial=")?,
+            time_ms: fields.value("time_ms=")?,
+            roster: hex::FromHex::from_hex(fields.text("roster=")?).ok()?,
+            root: hex::FromHex::from_hex(fields.text("root=")?).ok()?,
+            whole: fields.value("whole=")?,
+            validity: Validity { expiration: time_at(8)?, inception: time_at(12)? },
+        };
+        let signature = *rrsig_rdata.last_chunk()?;
+        // A claim has one spelling. This also refuses other formats and trailing strings.
+        (claim.txt_rdata() == txt_rdata).then_some(Seal { claim, signature })
+    }
+}
+
+/// The strings of a TXT record that are still to be read.
+struct Fields<'a>(&'a [u8]);
+
+impl<'a> Fields<'a> {
+    fn text(&mut self, name: &str) -> Option<&'a str> {
+        let (length, rest) = self.0.split_first()?;
+        let (string, rest) = rest.split_at_checked(usize::from(*length))?;
+        self.0 = rest;
+        str::from_utf8(string).ok()?.strip_prefix(name)
+    }
+
+    fn value<T: FromStr>(&mut self, name: &str) -> Option<T> {
+        self.text(name)?.parse().ok()
+    }
+}
