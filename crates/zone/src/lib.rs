@@ -1,9 +1,12 @@
 //! Leaves, the trie, answers and proofs.
 
 pub mod key;
+pub mod leaf;
+pub mod nsec3;
 pub mod seal;
 
 pub use key::{Validity, ZoneKey};
+pub use leaf::{Leaf, Node, Owner, Record};
 pub use seal::{Claim, Seal};
 
 /// An absolute domain name, in lower case inside the zone.

@@ -1,0 +1,86 @@
+//! A leaf is all that belongs to one name, as one value of the trie.
+//!
+//! [`Leaf`] reads it in place, for answers. [`Node`] is the same content decoded, for editing and
+//! signing. Integers are big-endian, and names and rdata are in canonical wire form, so that an
+//! answer is mostly copied:
+//!
+//! ```text
+//! leaf      = flags:1 owner:4 children:4 name link signature count:2 rrset* glue*
+//! name      = length:1 bytes
+//! link      = length:2 next_hash:20 type_bitmap        the end of the NSEC3 rdata
+//! signature = 0x00 | 0x01 inception:4 expiration:4 bytes:64
+//! rrset     = type:2 ttl:4 signature length:4 rdata*
+//! glue      = name type:2 ttl:4 rdata
+//! rdata     = length:2 bytes
+//! ```
+//!
+//! A leaf comes from [`Node::encode`] or from under a verified root, never straight from a
+//! stranger. So reading one does not check it, and panics if it is cut short.
+
+mod node;
+mod view;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use domain::base::Rtype;
+
+pub use self::node::{Node, Rrset, Signer};
+pub use self::view::{Glue, Leaf, RrsetView};
+use crate::Name;
+use crate::key::Validity;
+
+const FLAG_DELEGATION: u8 = 1;
+const FLAG_SEAL: u8 = 2;
+
+/// Whose a name is: 0 for the registry, k for the k-th registrar.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Owner(pub u32);
+
+impl Owner {
+    /// The owner of every name that is not a registrar's delegation.
+    pub const REGISTRY: Owner = Owner(0);
+}
+
+/// One record of class IN.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Record {
+    /// In lower case.
+    pub name: Name,
+    /// The record's type.
+    pub rtype: Rtype,
+    /// In seconds.
+    pub ttl: u32,
+    /// Uncompressed and canonical (RFC 4034 section 6.2), and at most 65,535 bytes.
+    pub rdata: Bytes,
+}
+
+/// The parts of an RRSIG that do not follow from its RRset and the zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Signature {
+    /// When it holds.
+    pub validity: Validity,
+    /// The Ed25519 signature.
+    pub bytes: [u8; 64],
+}
+
+/// The Labels field of an RRSIG for this owner, given in wire form (RFC 4034 section 3.1.3).
+pub(crate) fn label_count(name: &[u8]) -> u8 {
+    let (mut at, mut count) = (0, 0);
+    while name[at] != 0 {
+        at += usize::from(name[at]) + 1;
+        count += 1;
+    }
+    count
+}

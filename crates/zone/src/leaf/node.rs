@@ -1,0 +1,224 @@
+//! A leaf decoded for editing, and the records and signed bytes that follow from it.
+
+use bytes::{BufMut, Bytes};
+use domain::base::Rtype;
+use domain::base::iana::Class;
+
+use super::{FLAG_DELEGATION, FLAG_SEAL, Leaf, Owner, Record, Signature, label_count};
+use crate::key::{Validity, ZoneKey};
+use crate::nsec3::Key;
+use crate::{Name, nsec3};
+
+/// The content of a leaf. A node with no RRsets is an empty non-terminal, unless it is the seal's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Node {
+    /// In lower case.
+    pub name: Name,
+    /// Who may change it.
+    pub owner: Owner,
+    /// How many leaves have a name one label below this one. It tells when an empty non-terminal
+    /// must go.
+    pub children: u32,
+    /// This is `_seal.<origin>`: its bitmap has TXT, but that record is kept outside the trie.
+    pub is_seal: bool,
+    /// In order of type. A delegation has only NS and DS here.
+    pub rrsets: Vec<Rrset>,
+    /// A delegation's A and AAAA records at or below its cut, sorted.
+    pub glue: Vec<Record>,
+    /// The next hash of the NSEC3 chain.
+    pub next: Key,
+    /// The signature of the NSEC3 record.
+    pub nsec3_signature: Option<Signature>,
+}
+
+/// The records of one name and type.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rrset {
+    /// The type of its records.
+    pub rtype: Rtype,
+    /// In seconds.
+    pub ttl: u32,
+    /// Sorted, with no duplicates, and each as [`Record::rdata`].
+    pub rdatas: Vec<Bytes>,
+    /// None for the NS of a delegation, and until it is signed.
+    pub signature: Option<Signature>,
+}
+
+impl Node {
+    /// An empty non-terminal that is not linked or signed yet.
+    pub fn new(name: Name) -> Node {
+        Node {
+            name,
+            owner: Owner::REGISTRY,
+            children: 0,
+            is_seal: false,
+            rrsets: Vec::new(),
+            glue: Vec::new(),
+            next: [0; 20],
+            nsec3_signature: None,
+        }
+    }
+
+    /// Decodes a value of the zone's trie.
+    pub fn decode(value: &[u8]) -> Node {
+        // One copy, which all names and rdata then share.
+        let value = Bytes::copy_from_slice(value);
+        let leaf = Leaf::new(&value);
+        let name = |wire| Name::from_octets(value.slice_ref(wire)).expect("a leaf holds names");
+        let rrsets = leaf.rrsets().map(|rrset| Rrset {
+            rtype: rrset.rtype,
+            ttl: rrset.ttl,
+            rdatas: rrset.rdatas().map(|rdata| value.slice_ref(rdata)).collect(),
+            signature: rrset.signature(),
+        });
+        let glue = leaf.glue().map(|glue| Record {
+            name: name(glue.name),
+            rtype: glue.rtype,
+            ttl: glue.ttl,
+            rdata: value.slice_ref(glue.rdata),
+        });
+        Node {
+            name: name(leaf.name()),
+            owner: leaf.owner(),
+            children: leaf.children(),
+            is_seal: leaf.is_seal(),
+            rrsets: rrsets.collect(),
+            glue: glue.collect(),
+            next: leaf.next(),
+            nsec3_signature: leaf.nsec3_signature(),
+        }
+    }
+
+    /// The value that the trie holds under [`Node::key`].
+    pub fn encode(&self) -> Bytes {
+        let mut out = Vec::with_capacity(512);
+        let flag = |set: bool, flag: u8| if set { flag } else { 0 };
+        out.put_u8(flag(self.is_delegation(), FLAG_DELEGATION) | flag(self.is_seal, FLAG_SEAL));
+        out.put_u32(self.owner.0);
+        out.put_u32(self.children);
+        put_name(&mut out, &self.name);
+        put_rdata(&mut out, &self.link());
+        put_signature(&mut out, &self.nsec3_signature);
+        out.put_u16(self.rrsets.len().try_into().expect("there are only so many types"));
+        for rrset in &self.rrsets {
+            out.put_u16(rrset.rtype.to_int());
+            out.put_u32(rrset.ttl);
+            put_signature(&mut out, &rrset.signature);
+            out.put_u32(rrset.rdatas.iter().map(|rdata| 2 + rdata.len() as u32).sum());
+            rrset.rdatas.iter().for_each(|rdata| put_rdata(&mut out, rdata));
+        }
+        for record in &self.glue {
+            put_name(&mut out, &record.name);
+            out.put_u16(record.rtype.to_int());
+            out.put_u32(record.ttl);
+            put_rdata(&mut out, &record.rdata);
+        }
+        Bytes::copy_from_slice(&out)
+    }
+
+    /// The NSEC3 hash of the name.
+    pub fn key(&self) -> Key {
+        nsec3::hash(self.name.as_slice())
+    }
+
+    /// The RRset of one type.
+    pub fn rrset(&self, rtype: Rtype) -> Option<&Rrset> {
+        self.rrsets.iter().find(|rrset| rrset.rtype == rtype)
+    }
+
+    /// Whether the name is a zone cut.
+    pub fn is_delegation(&self) -> bool {
+        self.rrset(Rtype::NS).is_some() && self.rrset(Rtype::SOA).is_none()
+    }
+
+    /// Whether the zone signs this name's RRset of that type (RFC 4035 section 2.2).
+    pub fn signs(&self, rtype: Rtype) -> bool {
+        rtype != Rtype::NS || !self.is_delegation()
+    }
+
+    /// The owner of this name's NSEC3 record.
+    ///
+    /// # Panics
+    /// If the origin leaves no room for a hash below it: it must not be longer than 222 bytes.
+    pub fn nsec3_name(&self, origin: &Name) -> Name {
+        let wire = [&nsec3::label(&self.key())[..], origin.as_slice()].concat();
+        Name::from_octets(wire.into()).expect("the origin leaves room for a hash")
+    }
+
+    /// This name's NSEC3 record, with the TTL from [`nsec3::negative_ttl`].
+    pub fn nsec3(&self, ttl: u32) -> Rrset {
+        let rdata = [&nsec3::PARAM_RDATA[..], &[size_of::<Key>() as u8], &self.link()].concat();
+        let signature = self.nsec3_signature;
+        Rrset { rtype: Rtype::NSEC3, ttl, rdatas: vec![rdata.into()], signature }
+    }
+
+    fn link(&self) -> Vec<u8> {
+        let mut types: Vec<Rtype> = self.rrsets.iter().map(|rrset| rrset.rtype).collect();
+        if self.is_seal {
+            types.push(Rtype::TXT);
+        }
+        if types.iter().any(|&rtype| self.signs(rtype)) {
+            types.push(Rtype::RRSIG);
+        }
+        [&self.next[..], &nsec3::bitmap(types.into_iter().map(Rtype::to_int).collect())].concat()
+    }
+}
+
+/// What all RRSIGs of a zone have in common: the signer's name and the key's tag.
+#[derive(Clone, Debug)]
+pub struct Signer {
+    origin: Name,
+    tag: u16,
+}
+
+impl Signer {
+    /// The signer of the zone at `origin`.
+    pub fn new(origin: Name, key: &ZoneKey) -> Signer {
+        Signer { origin, tag: key.tag() }
+    }
+
+    /// The bytes that the signature of `rrset` at `name` covers (RFC 4034 section 3.1.8.1).
+    pub fn message(&self, name: &Name, rrset: &Rrset, validity: Validity) -> Vec<u8> {
+        let mut out = self.rrsig_head(name, rrset, validity);
+        for rdata in &rrset.rdatas {
+            out.put_slice(name.as_slice());
+            out.put_u16(rrset.rtype.to_int());
+            out.put_u16(Class::IN.to_int());
+            out.put_u32(rrset.ttl);
+            put_rdata(&mut out, rdata);
+        }
+        out
+    }
+
+    /// The rdata of the RRSIG of `rrset` at `name`, if it has a signature.
+    pub fn rrsig(&self, name: &Name, rrset: &Rrset) -> Option<Bytes> {
+        let signature = rrset.signature?;
+        let mut out = self.rrsig_head(name, rrset, signature.validity);
+        out.put_slice(&signature.bytes);
+        Some(out.into())
+    }
+
+    fn rrsig_head(&self, name: &Name, rrset: &Rrset, validity: Validity) -> Vec<u8> {
+        let labels = label_count(name.as_slice());
+        validity.rrsig_prefix(rrset.rtype, labels, rrset.ttl, self.tag, &self.origin)
+    }
+}
+
+fn put_name(out: &mut Vec<u8>, name: &Name) {
+    out.put_u8(name.len() as u8);
+    out.put_slice(name.as_slice());
+}
+
+fn put_rdata(out: &mut Vec<u8>, rdata: &[u8]) {
+    out.put_u16(rdata.len().try_into().expect("rdata has at most 65,535 bytes"));
+    out.put_slice(rdata);
+}
+
+fn put_signature(out: &mut Vec<u8>, signature: &Option<Signature>) {
+    out.put_u8(signature.is_some().into());
+    if let Some(Signature { validity, bytes }) = signature {
+        out.put_u32(validity.inception);
+        out.put_u32(validity.expiration);
+        out.put_slice(bytes);
+    }
+}

@@ -1,0 +1,196 @@
+//! Reading a leaf in place.
+
+use domain::base::Rtype;
+
+use super::{FLAG_DELEGATION, FLAG_SEAL, Owner, Signature};
+use crate::key::Validity;
+use crate::nsec3::Key;
+
+/// A view of an encoded leaf. Nothing here allocates.
+#[derive(Clone, Copy, Debug)]
+pub struct Leaf<'a> {
+    flags: u8,
+    owner: Owner,
+    children: u32,
+    name: &'a [u8],
+    link: &'a [u8],
+    link_signature: Option<&'a StoredSignature>,
+    rrset_count: u16,
+    body: Cursor<'a>,
+}
+
+/// A view of one RRset of a leaf.
+#[derive(Clone, Copy, Debug)]
+pub struct RrsetView<'a> {
+    /// The type of its records.
+    pub rtype: Rtype,
+    /// In seconds.
+    pub ttl: u32,
+    signature: Option<&'a StoredSignature>,
+    rdatas: Cursor<'a>,
+}
+
+/// A view of one address record at or below a zone cut.
+#[derive(Clone, Copy, Debug)]
+pub struct Glue<'a> {
+    /// In wire form and lower case.
+    pub name: &'a [u8],
+    /// A or AAAA.
+    pub rtype: Rtype,
+    /// In seconds.
+    pub ttl: u32,
+    /// The address.
+    pub rdata: &'a [u8],
+}
+
+type StoredSignature = [u8; 72];
+
+impl<'a> Leaf<'a> {
+    /// Views a value of the zone's trie.
+    #[inline]
+    pub fn new(value: &'a [u8]) -> Self {
+        let mut cursor = Cursor(value);
+        Leaf {
+            flags: cursor.u8(),
+            owner: Owner(cursor.u32()),
+            children: cursor.u32(),
+            name: cursor.name(),
+            link: cursor.rdata(),
+            link_signature: cursor.signature(),
+            rrset_count: cursor.u16(),
+            body: cursor,
+        }
+    }
+
+    /// The name, in wire form and lower case.
+    pub fn name(&self) -> &'a [u8] {
+        self.name
+    }
+
+    /// Who may change it.
+    pub fn owner(&self) -> Owner {
+        self.owner
+    }
+
+    /// How many leaves have a name one label below this one.
+    pub fn children(&self) -> u32 {
+        self.children
+    }
+
+    /// Whether the name is a zone cut.
+    pub fn is_delegation(&self) -> bool {
+        self.flags & FLAG_DELEGATION != 0
+    }
+
+    /// Whether this is `_seal.<origin>`, whose TXT record is kept outside the trie.
+    pub fn is_seal(&self) -> bool {
+        self.flags & FLAG_SEAL != 0
+    }
+
+    /// The next hash of the NSEC3 chain.
+    pub fn next(&self) -> Key {
+        *Cursor(self.link).array()
+    }
+
+    /// The end of the NSEC3 rdata: the next hash and the type bitmap.
+    pub fn link(&self) -> &'a [u8] {
+        self.link
+    }
+
+    /// The signature of the NSEC3 record.
+    pub fn nsec3_signature(&self) -> Option<Signature> {
+        self.link_signature.map(signature)
+    }
+
+    /// The RRsets at the name itself, in order of type.
+    pub fn rrsets(&self) -> impl Iterator<Item = RrsetView<'a>> + use<'a> {
+        let mut cursor = self.body;
+        (0..self.rrset_count).map(move |_| cursor.rrset())
+    }
+
+    /// The RRset of one type.
+    #[inline]
+    pub fn rrset(&self, rtype: Rtype) -> Option<RrsetView<'a>> {
+        self.rrsets().find(|rrset| rrset.rtype == rtype)
+    }
+
+    /// A delegation's addresses, in the order of [`Record`](super::Record).
+    pub fn glue(&self) -> impl Iterator<Item = Glue<'a>> + use<'a> {
+        let mut cursor = self.body;
+        for _ in 0..self.rrset_count {
+            cursor.rrset();
+        }
+        std::iter::from_fn(move || (!cursor.0.is_empty()).then(|| cursor.glue()))
+    }
+}
+
+impl<'a> RrsetView<'a> {
+    /// Each record's rdata, in canonical order.
+    pub fn rdatas(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let mut cursor = self.rdatas;
+        std::iter::from_fn(move || (!cursor.0.is_empty()).then(|| cursor.rdata()))
+    }
+
+    /// None for the NS of a delegation, and in a zone that is not signed yet.
+    pub fn signature(&self) -> Option<Signature> {
+        self.signature.map(signature)
+    }
+}
+
+#[inline]
+fn signature(stored: &StoredSignature) -> Signature {
+    let mut cursor = Cursor(stored);
+    let validity = Validity { inception: cursor.u32(), expiration: cursor.u32() };
+    Signature { validity, bytes: *cursor.array() }
+}
+
+/// What is left to read. Each method reads one production of the grammar in the parent module.
+#[derive(Clone, Copy, Debug)]
+struct Cursor<'a>(&'a [u8]);
+
+impl<'a> Cursor<'a> {
+    fn take(&mut self, length: usize) -> &'a [u8] {
+        self.0.split_off(..length).expect("our own encoder made this leaf")
+    }
+
+    fn array<const N: usize>(&mut self) -> &'a [u8; N] {
+        self.take(N).try_into().expect("N bytes were taken")
+    }
+
+    fn u8(&mut self) -> u8 {
+        self.take(1)[0]
+    }
+
+    fn u16(&mut self) -> u16 {
+        u16::from_be_bytes(*self.array())
+    }
+
+    fn u32(&mut self) -> u32 {
+        u32::from_be_bytes(*self.array())
+    }
+
+    fn name(&mut self) -> &'a [u8] {
+        let length = self.u8();
+        self.take(length.into())
+    }
+
+    fn rdata(&mut self) -> &'a [u8] {
+        let length = self.u16();
+        self.take(length.into())
+    }
+
+    fn signature(&mut self) -> Option<&'a StoredSignature> {
+        (self.u8() != 0).then(|| self.array())
+    }
+
+    fn rrset(&mut self) -> RrsetView<'a> {
+        let (rtype, ttl, signature) = (Rtype::from_int(self.u16()), self.u32(), self.signature());
+        let length = self.u32();
+        RrsetView { rtype, ttl, signature, rdatas: Cursor(self.take(length as usize)) }
+    }
+
+    fn glue(&mut self) -> Glue<'a> {
+        let (name, rtype, ttl) = (self.name(), Rtype::from_int(self.u16()), self.u32());
+        Glue { name, rtype, ttl, rdata: self.rdata() }
+    }
+}

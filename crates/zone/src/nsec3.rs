@@ -1,0 +1,49 @@
+//! NSEC3 with the parameters of RFC 9276: SHA-1, no salt, no extra iterations, and no opt-out.
+
+use sha1::{Digest, Sha1};
+
+pub(crate) type Key = [u8; 20];
+
+/// The rdata of the apex's NSEC3PARAM, which is also how every NSEC3 rdata starts.
+pub const PARAM_RDATA: [u8; 5] = [1, 0, 0, 0, 0];
+
+/// The hash of a name, which is the key of its leaf. The name is in wire form and lower case.
+pub fn hash(name: &[u8]) -> Key {
+    Sha1::digest(name).into()
+}
+
+/// The first label of an NSEC3 record's owner in wire form: a length, and the hash in base32hex.
+pub fn label(hash: &Key) -> [u8; 33] {
+    const DIGITS: &[u8; 32] = b"0123456789abcdefghijklmnopqrstuv";
+    let mut label = [32; 33];
+    for (bytes, digits) in hash.chunks_exact(5).zip(label[1..].chunks_exact_mut(8)) {
+        let bits = u64::from_be_bytes([0, 0, 0, bytes[0], bytes[1], bytes[2], bytes[3], bytes[4]]);
+        for (i, digit) in digits.iter_mut().enumerate() {
+            *digit = DIGITS[(bits >> (35 - 5 * i)) as usize & 31];
+        }
+    }
+    label
+}
+
+/// The TTL of NSEC3 records and of the SOA in a negative answer (RFC 9077, RFC 2308 section 3).
+pub fn negative_ttl(soa_ttl: u32, soa_rdata: &[u8]) -> u32 {
+    soa_rdata.last_chunk().map_or(soa_ttl, |minimum| soa_ttl.min(u32::from_be_bytes(*minimum)))
+}
+
+/// The type bitmap of RFC 5155 section 3.2.1.
+pub(crate) fn bitmap(mut types: Vec<u16>) -> Vec<u8> {
+    types.sort_unstable();
+    let mut bitmap = Vec::new();
+    for window in types.chunk_by(|a, b| a >> 8 == b >> 8) {
+        let mut bits = [0; 32];
+        let mut used = 0;
+        for rtype in window {
+            let low = usize::from(rtype & 0xff);
+            bits[low / 8] |= 0x80 >> (low % 8);
+            used = low / 8 + 1;
+        }
+        bitmap.extend([(window[0] >> 8) as u8, used as u8]);
+        bitmap.extend(&bits[..used]);
+    }
+    bitmap
+}
