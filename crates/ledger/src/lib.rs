@@ -3,6 +3,7 @@
 mod genesis;
 mod roster;
 mod status;
+pub mod update;
 
 pub use genesis::{Genesis, InvalidGenesis, Registrar, Settings, SiteCard};
 pub use roster::{Member, Site};

@@ -1,0 +1,35 @@
+//! What one update and one delegation may hold. All replicas must agree on these numbers, so a
+//! change to one is a change of protocol.
+
+/// The longest update, signature included.
+pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;
+
+/// Prerequisites and changes in one update, together. Bounds its lookups in the zone.
+pub const MAX_RECORDS: usize = 1024;
+
+/// The delegations that one update changes, plus the names between them and the apex. Each such
+/// name has an NSEC3 record, so this bounds the signatures that one update can cost.
+pub const MAX_NAMES: usize = 256;
+
+/// NS records in one delegation.
+pub const MAX_NS: usize = 13;
+
+/// DS records in one delegation.
+pub const MAX_DS: usize = 16;
+
+/// A and AAAA records in one delegation: two of each for every name server.
+pub const MAX_GLUE: usize = 4 * MAX_NS;
+
+/// The longest TTL: a week, where resolvers cap it anyway (RFC 8767 section 4). The shortest is 0.
+pub const MAX_TTL_S: u32 = 7 * 86_400;
+
+/// The length of a DS digest, for each digest type that a registrar may use. One digest of the
+/// wrong length would make other servers reject the whole exported zone.
+pub fn ds_digest_bytes(digest_type: u8) -> Option<usize> {
+    match digest_type {
+        1 => Some(20),             // SHA-1
+        2 | 3 | 5 | 6 => Some(32), // SHA-256, the two GOST hashes, SM3
+        4 => Some(48),             // SHA-384
+        _ => None,
+    }
+}

@@ -1,0 +1,16 @@
+//! Updates: RFC 2136 messages with an Ed25519 SIG(0) (RFC 2931).
+//!
+//! An update passes three steps, and each has its own type. [`Request::parse`] finds the
+//! signature in a stranger's bytes, [`Request::verify`] checks it, and only a [`Verified`] update
+//! is decoded in full and applied to the zone. No step reads a clock, so every replica comes to
+//! the same result. `docs/updates.md` states the rules for registrars.
+
+pub mod limits;
+mod refusal;
+mod request;
+mod sig0;
+mod wire;
+
+pub use refusal::Refusal;
+pub use request::{Request, UpdateId, Verified};
+pub use sig0::{key_tag, sign};

@@ -1,0 +1,136 @@
+//! Why an update does not take effect, and how that is told to its sender.
+
+use super::limits::*;
+use borsh::{BorshDeserialize, BorshSerialize};
+use domain::base::iana::{ExtendedErrorCode, Rcode};
+
+/// Why an update was refused. The numbers are part of the replicated state: never reuse one.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, BorshSerialize, BorshDeserialize,
+)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+#[allow(missing_docs, reason = "each variant's message says what it means")]
+pub enum Refusal {
+    // The message.
+    #[error("the message is not a well-formed RFC 2136 update")]
+    Malformed = 1,
+    #[error("an update has at most {MAX_MESSAGE_BYTES} bytes and {MAX_RECORDS} records: split it")]
+    TooLarge = 2,
+    #[error("the zone section names a zone or class that is not served here")]
+    WrongZone = 3,
+    #[error("a record's name is outside the zone")]
+    OutsideZone = 4,
+
+    // Its signature.
+    #[error("the update is not signed: sign it with SIG(0), as nsupdate -k does")]
+    Unsigned = 10,
+    #[error("TSIG is not accepted: sign with the registrar's SIG(0) key")]
+    Tsig = 11,
+    #[error("the SIG(0) must use Ed25519 (algorithm 15)")]
+    WrongAlgorithm = 12,
+    #[error("no registrar has a key with the signer's name")]
+    UnknownKey = 13,
+    #[error("the SIG(0) does not verify with the registrar's key")]
+    BadSignature = 14,
+    #[error("the SIG(0) has expired: check the sender's clock")]
+    Expired = 15,
+    #[error("the SIG(0) is not valid yet: check the sender's clock")]
+    NotYetValid = 16,
+
+    // Its prerequisites.
+    #[error("a prerequisite failed: the name is not in use")]
+    NameNotInUse = 20,
+    #[error("a prerequisite failed: the name is in use")]
+    NameInUse = 21,
+    #[error("a prerequisite failed: the RRset does not exist")]
+    RrsetMissing = 22,
+    #[error("a prerequisite failed: the RRset exists")]
+    RrsetExists = 23,
+    #[error("a prerequisite failed: the RRset does not hold exactly those records")]
+    RrsetDiffers = 24,
+
+    // What a registrar may touch.
+    #[error("a registrar can change only NS, DS, A and AAAA records")]
+    ForbiddenType = 30,
+    #[error("the delegation belongs to someone else")]
+    NotOwner = 31,
+    #[error("the name is the registry's own, or lies below one that is")]
+    RegistryName = 32,
+    #[error("the delegation would control one of the zone's own name servers")]
+    CoversNameServer = 33,
+    #[error("NS and DS records cannot lie inside another delegation")]
+    Nested = 34,
+    #[error("a delegation cannot be made above names that exist")]
+    AboveOtherNames = 35,
+    #[error("DS or glue would be left without NS: add the NS, or delete them too")]
+    WithoutNs = 36,
+
+    // Limits.
+    #[error("a name is not a host name: use letters, digits and inner hyphens")]
+    NotHostName = 40,
+    #[error("a TTL is at most {MAX_TTL_S} seconds")]
+    TtlTooLong = 41,
+    #[error("a DS has algorithm 0, an unknown digest type, or a digest of the wrong length")]
+    BadDs = 42,
+    #[error("a delegation has at most {MAX_NS} NS records")]
+    TooManyNs = 43,
+    #[error("a delegation has at most {MAX_DS} DS records")]
+    TooManyDs = 44,
+    #[error("a delegation has at most {MAX_GLUE} glue records")]
+    TooMuchGlue = 45,
+    #[error("an update changes at most {MAX_NAMES} delegations and names above them: split it")]
+    TooManyNames = 46,
+}
+
+impl Refusal {
+    /// The response code (RFC 2136 section 2.2). Never SERVFAIL, which would mean "unknown".
+    pub fn rcode(self) -> Rcode {
+        match self {
+            Self::Malformed => Rcode::FORMERR,
+            Self::OutsideZone => Rcode::NOTZONE,
+            Self::WrongZone
+            | Self::WrongAlgorithm
+            | Self::UnknownKey
+            | Self::BadSignature
+            | Self::Expired
+            | Self::NotYetValid => Rcode::NOTAUTH,
+            Self::NameNotInUse => Rcode::NXDOMAIN,
+            Self::NameInUse => Rcode::YXDOMAIN,
+            Self::RrsetMissing | Self::RrsetDiffers => Rcode::NXRRSET,
+            Self::RrsetExists => Rcode::YXRRSET,
+            _ => Rcode::REFUSED,
+        }
+    }
+
+    /// The Extended DNS Error (RFC 8914) that carries this refusal's text.
+    pub fn extended_error(self) -> u16 {
+        let code = match self {
+            Self::Expired => ExtendedErrorCode::SIGNATURE_EXPIRED,
+            Self::NotYetValid => ExtendedErrorCode::SIGNATURE_NOT_YET_VALID,
+            Self::WrongZone => ExtendedErrorCode::NOT_AUTHORITATIVE,
+            _ if [Rcode::REFUSED, Rcode::NOTAUTH].contains(&self.rcode()) => {
+                ExtendedErrorCode::PROHIBITED
+            }
+            _ => ExtendedErrorCode::OTHER,
+        };
+        code.to_int()
+    }
+
+    /// Refuses with `self` unless the condition `holds`.
+    pub(super) fn unless(self, holds: bool) -> Result<(), Self> {
+        if holds { Ok(()) } else { Err(self) }
+    }
+}
+
+impl From<domain::base::wire::ParseError> for Refusal {
+    fn from(_: domain::base::wire::ParseError) -> Self {
+        Self::Malformed
+    }
+}
+
+impl From<domain::dep::octseq::ShortInput> for Refusal {
+    fn from(_: domain::dep::octseq::ShortInput) -> Self {
+        Self::Malformed
+    }
+}

@@ -1,0 +1,161 @@
+//! From a stranger's bytes to an update whose signature has been checked.
+
+use super::{
+    Refusal,
+    limits::{MAX_MESSAGE_BYTES, MAX_RECORDS},
+    sig0::{self, Sig0},
+    wire::{self, Fields, HEADER_BYTES, Reader},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use domain::base::{
+    HeaderCounts, HeaderSection, ParsedName,
+    iana::{Class, Opcode, Rtype},
+};
+use ed25519_dalek::{Signature, VerifyingKey};
+use septet_zone::{Name, Validity};
+use std::{fmt, sync::Arc};
+
+/// Names an update: a hash of the bytes that its signature covers.
+///
+/// The signature itself is left out, so a forged copy has the same id as the real update. Only
+/// a [`Verified`] update may have its outcome remembered under it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct UpdateId(pub [u8; 32]);
+
+impl fmt::Display for UpdateId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for UpdateId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "UpdateId({})", hex::encode(&self.0[..8]))
+    }
+}
+
+/// An UPDATE for this zone that ends in a SIG(0), which has not been checked.
+#[derive(Clone, Debug)]
+pub struct Request(Arc<Parsed>);
+
+#[derive(Debug)]
+struct Parsed {
+    bytes: Bytes,
+    /// Where the SIG(0) record starts.
+    body_bytes: usize,
+    sig0: Sig0,
+    id: UpdateId,
+}
+
+impl Request {
+    /// Checks the framing and the zone section (RFC 2136 section 3.1), and finds the signature.
+    pub fn parse(bytes: Bytes, origin: &Name) -> Result<Self, Refusal> {
+        Refusal::TooLarge.unless(bytes.len() <= MAX_MESSAGE_BYTES)?;
+        let mut reader = Reader::from_ref(&bytes[..]);
+        let counts = read_header(&mut reader)?;
+        ParsedName::skip(&mut reader)?;
+        let (ztype, zclass) = (Rtype::parse(&mut reader)?, Class::parse(&mut reader)?);
+        Refusal::Malformed.unless(ztype == Rtype::SOA)?;
+        let records = usize::from(counts.prcount()) + usize::from(counts.upcount());
+        for _ in 0..records {
+            Fields::after_name(&mut reader)?;
+        }
+        let sig_start = find_sig(&mut reader, counts.adcount())?;
+
+        let (body, record) = bytes.split_at(sig_start.unwrap_or(bytes.len()));
+        Refusal::WrongZone.unless(zclass == Class::IN && zone_name(body)? == *origin)?;
+        Refusal::TooLarge.unless(records <= MAX_RECORDS)?;
+        Refusal::Unsigned.unless(sig_start.is_some())?;
+        let sig0 = Sig0::parse(record)?;
+        let id = UpdateId(blake3::derive_key("septet 1 update", &sig0::covered(body, record)));
+        Ok(Self(Arc::new(Parsed { body_bytes: body.len(), bytes, sig0, id })))
+    }
+
+    /// The same for every copy of this update.
+    pub fn id(&self) -> UpdateId {
+        self.0.id
+    }
+
+    /// The whole message, as it was received.
+    pub fn bytes(&self) -> &Bytes {
+        &self.0.bytes
+    }
+
+    /// The name of the key that it claims to be signed with, in lower case.
+    pub fn signer(&self) -> &Name {
+        &self.0.sig0.signer
+    }
+
+    /// When its signature is valid.
+    pub fn validity(&self) -> Validity {
+        self.0.sig0.validity
+    }
+
+    /// Checks the signature, but not its times.
+    ///
+    /// Rule: all replicas agree on borderline signatures. So this is always the strict,
+    /// one-at-a-time check, never a batch, whose verdict on such a signature is a matter of luck.
+    pub fn verify(self, public_key: &[u8; 32]) -> Result<Verified, Refusal> {
+        let (body, record) = self.0.bytes.split_at(self.0.body_bytes);
+        let signature = Signature::from_bytes(record.last_chunk().ok_or(Refusal::Malformed)?);
+        VerifyingKey::from_bytes(public_key)
+            .and_then(|key| key.verify_strict(&sig0::covered(body, record), &signature))
+            .map_err(|_| Refusal::BadSignature)?;
+        Ok(Verified { request: self, public_key: *public_key })
+    }
+}
+
+/// An update that was signed with the key it was checked against.
+#[derive(Clone, Debug)]
+pub struct Verified {
+    request: Request,
+    public_key: [u8; 32],
+}
+
+impl Verified {
+    /// The update.
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+
+    /// The key that signed it.
+    pub fn public_key(&self) -> &[u8; 32] {
+        &self.public_key
+    }
+}
+
+fn read_header(reader: &mut Reader) -> Result<HeaderCounts, Refusal> {
+    let section = HeaderSection::for_message_slice(reader.peek(HEADER_BYTES)?);
+    let (header, counts) = (*section.header(), *section.counts());
+    reader.advance(HEADER_BYTES)?;
+    let is_update = !header.qr() && header.opcode() == Opcode::UPDATE;
+    Refusal::Malformed.unless(is_update && counts.zocount() == 1)?;
+    Ok(counts)
+}
+
+fn zone_name(body: &[u8]) -> Result<Name, Refusal> {
+    let mut reader = Reader::from_ref(body);
+    reader.seek(HEADER_BYTES)?;
+    wire::name(&mut reader)
+}
+
+/// Reads the additional section to the message's end, and says where its SIG starts. Records
+/// other than OPT, TSIG and SIG are ignored, as RFC 2136 section 2.6 allows.
+fn find_sig(reader: &mut Reader, count: u16) -> Result<Option<usize>, Refusal> {
+    let (mut sig_start, mut has_opt) = (None, false);
+    for _ in 0..count {
+        // The signature comes last (RFC 2931 section 3.1).
+        Refusal::Malformed.unless(sig_start.is_none())?;
+        let start = reader.pos();
+        match Fields::after_name(reader)?.rtype {
+            Rtype::TSIG => return Err(Refusal::Tsig),
+            Rtype::SIG => sig_start = Some(start),
+            Rtype::OPT if has_opt => return Err(Refusal::Malformed), // RFC 6891 section 6.1.1
+            Rtype::OPT => has_opt = true,
+            _ => {}
+        }
+    }
+    Refusal::Malformed.unless(reader.remaining() == 0)?;
+    Ok(sig_start)
+}

@@ -1,0 +1,93 @@
+//! The SIG(0) record (RFC 2931), with Ed25519 (RFC 8080).
+
+use super::{
+    Refusal,
+    wire::{self, HEADER_BYTES, Reader},
+};
+use domain::base::iana::{Class, Rtype};
+use ed25519_dalek::{SIGNATURE_LENGTH, Signer, SigningKey};
+use septet_zone::{Name, Validity};
+
+const ED25519: u8 = 15;
+
+/// The record up to its RDLENGTH: owner root, type SIG, class ANY, TTL 0. The signature does not
+/// cover these bytes, so no others are accepted.
+const RECORD_START: [u8; 9] =
+    [0, 0, Rtype::SIG.to_int() as u8, 0, Class::ANY.to_int() as u8, 0, 0, 0, 0];
+
+/// Where a record's RDATA starts, if its owner is the root.
+const RDATA_OFFSET: usize = RECORD_START.len() + 2;
+
+/// What a SIG(0) record says, but for the signature, which is the end of the message.
+#[derive(Debug)]
+pub(super) struct Sig0 {
+    pub signer: Name,
+    pub validity: Validity,
+}
+
+impl Sig0 {
+    /// Reads the last `record` of a message.
+    pub fn parse(record: &[u8]) -> Result<Self, Refusal> {
+        Refusal::Malformed.unless(record.starts_with(&RECORD_START))?;
+        let mut reader = Reader::from_ref(record);
+        reader.seek(RDATA_OFFSET)?;
+        let type_covered = reader.parse_u16_be()?;
+        Refusal::Unsigned.unless(type_covered == 0)?;
+        Refusal::WrongAlgorithm.unless(reader.parse_u8()? == ED25519)?;
+        reader.advance(5)?; // Labels and original TTL mean nothing here.
+        let expiration = reader.parse_u32_be()?;
+        let inception = reader.parse_u32_be()?;
+        reader.advance(2)?; // A signer has one key, so the key tag selects nothing.
+
+        // Read apart from all before it, the name has nothing to point at (RFC 3597 section 4).
+        let signer = reader.peek_all().split_last_chunk::<SIGNATURE_LENGTH>();
+        let mut reader = Reader::from_ref(signer.ok_or(Refusal::Malformed)?.0);
+        let signer = wire::name(&mut reader)?;
+        Refusal::Malformed.unless(reader.remaining() == 0 && reader.pos() == signer.len())?;
+        Ok(Self { signer, validity: Validity { inception, expiration } })
+    }
+}
+
+/// The bytes that the signature covers (RFC 2931 section 3.1): the SIG's RDATA up to the
+/// signature, then the message as it was before the SIG was added.
+///
+/// `record` has passed [`Sig0::parse`], and `body` is all that comes before it.
+pub(super) fn covered(body: &[u8], record: &[u8]) -> Vec<u8> {
+    let fields = &record[RDATA_OFFSET..record.len() - SIGNATURE_LENGTH];
+    let mut covered = [fields, body].concat();
+    add_to_arcount(&mut covered[fields.len()..], -1);
+    covered
+}
+
+/// Appends a SIG(0) to a finished `message`.
+///
+/// # Panics
+/// If `message` is shorter than a DNS header.
+pub fn sign(mut message: Vec<u8>, signer: &Name, key: &SigningKey, validity: Validity) -> Vec<u8> {
+    let mut rdata = vec![0, 0, ED25519, 0, 0, 0, 0, 0];
+    rdata.extend(validity.expiration.to_be_bytes());
+    rdata.extend(validity.inception.to_be_bytes());
+    rdata.extend(key_tag(key.verifying_key().as_bytes()).to_be_bytes());
+    rdata.extend(signer.as_slice());
+    rdata.extend(key.sign(&[&rdata[..], &message].concat()).to_bytes());
+
+    add_to_arcount(&mut message, 1);
+    message.extend(RECORD_START);
+    message.extend((rdata.len() as u16).to_be_bytes());
+    message.extend(rdata);
+    message
+}
+
+/// The tag (RFC 4034 appendix B) of `KEY 512 3 15 <public_key>`, the record that
+/// `dnssec-keygen -T KEY -n HOST` makes.
+pub fn key_tag(public_key: &[u8; 32]) -> u16 {
+    let rdata = [&[2, 0, 3, ED25519][..], public_key].concat();
+    let sum: u32 = rdata.chunks(2).map(|pair| u32::from(pair[0]) << 8 | u32::from(pair[1])).sum();
+    (sum + (sum >> 16)) as u16
+}
+
+fn add_to_arcount(message: &mut [u8], change: i16) {
+    let field = &mut message[HEADER_BYTES - 2..HEADER_BYTES];
+    let count = u16::from_be_bytes([field[0], field[1]]).wrapping_add_signed(change);
+    field.copy_from_slice(&count.to_be_bytes());
+}
