@@ -14,8 +14,7 @@ use domain::base::iana::{Class, Rtype};
 
 use crate::Name;
 use crate::key::{Validity, ZoneKey};
-
-type Hash = [u8; 32];
+use crate::trie::Hash;
 
 /// The first label of the seal's owner, in wire form.
 pub const SEAL_LABEL: &[u8] = b"\x05_seal";

@@ -1,0 +1,106 @@
+//! A few neighbouring entries in one allocation, so that a lookup touches little memory.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::{ENTRY_OVERHEAD_BYTES, Hash, Key, hash};
+
+/// An entry on its way into a bucket.
+#[derive(Clone, Copy)]
+pub(super) struct Entry<'a> {
+    pub key: &'a Key,
+    pub value: &'a [u8],
+    /// Known if the entry comes from another bucket.
+    pub hash: Option<&'a Hash>,
+}
+
+/// A key, and the offset in the bucket at which its value ends.
+type Row = [u8; ENTRY_OVERHEAD_BYTES];
+
+/// At least one entry, in order: all rows, then all values, then all leaf hashes.
+#[derive(Clone)]
+pub(super) struct Bucket {
+    bytes: Arc<[u8]>,
+    /// Kept beside the pointer, so that the rows can be fetched without waiting for it.
+    len: u8,
+}
+
+impl Bucket {
+    pub fn new(entries: &[Entry]) -> Bucket {
+        let value_bytes: usize = entries.iter().map(|entry| entry.value.len()).sum();
+        let mut end = entries.len() * size_of::<Row>();
+        let mut bytes = Vec::with_capacity(end + value_bytes + entries.len() * size_of::<Hash>());
+        for entry in entries {
+            end += entry.value.len();
+            bytes.extend(entry.key);
+            bytes.extend(u32::try_from(end).expect("a value is far below 4 GiB").to_le_bytes());
+        }
+        for entry in entries {
+            bytes.extend(entry.value);
+        }
+        for entry in entries {
+            bytes.extend(entry.hash.copied().unwrap_or_else(|| hash::leaf(entry.key, entry.value)));
+        }
+        Bucket { bytes: bytes.into(), len: entries.len() as u8 }
+    }
+
+    pub fn len(&self) -> usize {
+        usize::from(self.len)
+    }
+
+    /// The length of the entries as a chunk. It reads nothing behind the pointer.
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len() - self.len() * size_of::<Hash>()
+    }
+
+    pub fn key(&self, index: usize) -> &Key {
+        key_of(&self.rows()[index])
+    }
+
+    pub fn pair(&self, index: usize) -> (&Key, &[u8]) {
+        let rows = self.rows();
+        let start = index.checked_sub(1).map_or(size_of_val(rows), |before| end_of(&rows[before]));
+        (key_of(&rows[index]), &self.bytes[start..end_of(&rows[index])])
+    }
+
+    pub fn leaf_hash(&self, index: usize) -> &Hash {
+        &self.bytes[self.size_bytes()..].as_chunks().0[index]
+    }
+
+    pub fn entries(&self, range: Range<usize>) -> impl Iterator<Item = Entry<'_>> {
+        range.map(|index| {
+            let (key, value) = self.pair(index);
+            Entry { key, value, hash: Some(self.leaf_hash(index)) }
+        })
+    }
+
+    /// How many keys are less than `key`, and whether the next one is `key`.
+    pub fn search(&self, key: &Key) -> (usize, bool) {
+        // Not a binary search: these loads do not depend on each other, so their cache misses
+        // overlap, and there is no branch to mispredict.
+        let (rows, wanted) = (self.rows(), as_numbers(key));
+        let less = rows.iter().filter(|row| as_numbers(key_of(row)).0 < wanted.0).count();
+        let less =
+            less + rows[less..].iter().take_while(|r| as_numbers(key_of(r)) < wanted).count();
+        (less, rows.get(less).is_some_and(|row| key_of(row) == key))
+    }
+
+    fn rows(&self) -> &[Row] {
+        &self.bytes.as_chunks().0[..self.len()]
+    }
+}
+
+fn key_of(row: &Row) -> &Key {
+    row.first_chunk().expect("a row starts with a key")
+}
+
+fn end_of(row: &Row) -> usize {
+    u32::from_le_bytes(*row.last_chunk().expect("a row ends with an offset")) as usize
+}
+
+/// Two numbers that sort as the key does. The first nearly always decides.
+fn as_numbers(key: &Key) -> (u64, u128) {
+    let head = key.first_chunk().expect("a key has 20 bytes");
+    let tail = key.last_chunk().expect("a key has 20 bytes");
+    (u64::from_be_bytes(*head), u128::from_be_bytes(*tail))
+}

@@ -1,0 +1,56 @@
+//! The two hash functions that the parent module defines, and proofs made of them.
+
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::prefix::bit;
+use super::{Hash, KEY_BITS, Key};
+
+/// The hash of no entries.
+pub const EMPTY_HASH: Hash = [0; 32];
+
+const LEAF: &[u8; 32] = b"septet trie format 1: leaf hash.";
+const INNER: &[u8; 32] = b"septet trie format 1: inner hash";
+
+pub(super) fn leaf(key: &Key, value: &[u8]) -> Hash {
+    blake3::Hasher::new_keyed(LEAF).update(key).update(value).finalize().into()
+}
+
+pub(super) fn inner(left: &Hash, right: &Hash) -> Hash {
+    blake3::keyed_hash(INNER, [*left, *right].as_flattened()).into()
+}
+
+/// The proof of one entry: the hashes beside the way from the root down to it, the highest first.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Path {
+    #[borsh(deserialize_with = "read_at_most::<KEY_BITS, _>")]
+    siblings: Vec<Hash>,
+}
+
+impl Path {
+    pub(super) fn new(siblings: Vec<Hash>) -> Path {
+        Path { siblings }
+    }
+
+    /// The root that this path leads to. If it is a trie's, then that trie holds this entry.
+    pub fn root(&self, key: &Key, value: &[u8]) -> Hash {
+        let upwards = self.siblings.iter().enumerate().rev();
+        upwards.fold(leaf(key, value), |hash, (depth, sibling)| match bit(key, depth) {
+            0 => inner(&hash, sibling),
+            _ => inner(sibling, &hash),
+        })
+    }
+}
+
+/// Reads borsh's encoding of a `Vec`, and refuses one of more than `LIMIT` items.
+pub(super) fn read_at_most<const LIMIT: usize, T: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)?;
+    if count as usize > LIMIT {
+        let message = format!("a list of {count} items, where the limit is {LIMIT}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    (0..count).map(|_| T::deserialize_reader(reader)).collect()
+}

@@ -1,0 +1,155 @@
+//! A whole trie as a stream of bytes, for a disk or an export.
+//!
+//! ```text
+//! "septtrie"  format: u32  rows: u32
+//! for each chunk:  prefix: 21 bytes  hash: 32 bytes  length: u64
+//! BLAKE3 of all the above
+//! the chunks, in that order
+//! ```
+//!
+//! Numbers are little-endian. The table comes first so that a damaged chunk costs only itself. An
+//! image can show damage but not forgery: compare the root with a seal.
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::hash::read_at_most;
+use super::{Hash, Prefix, Subtree, Trie};
+
+const MAGIC: [u8; 8] = *b"septtrie";
+const FORMAT: u32 = 1;
+const CHUNK_BYTES: usize = 256 << 10;
+/// Room for more than 100 GB.
+const ROWS_MAX: usize = 1 << 20;
+/// How much is read ahead of the threads that decode it.
+const READ_AHEAD_BYTES: u64 = 32 << 20;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Row {
+    prefix: Prefix,
+    hash: Hash,
+    length_bytes: u64,
+}
+
+/// What could be saved of an image.
+#[derive(Debug)]
+pub struct Salvaged {
+    /// The entries of all sound chunks.
+    pub trie: Trie,
+    /// The chunks that were damaged, unreadable or missing.
+    pub lost: Vec<Prefix>,
+}
+
+impl Trie {
+    /// Writes an image, in large pieces: `writer` needs no buffer.
+    pub fn write_to(&self, mut writer: impl Write) -> io::Result<()> {
+        let parts = self.cut(Prefix::ALL, CHUNK_BYTES, ROWS_MAX).into_iter();
+        let rows: Vec<Row> = parts
+            .map(|(prefix, span)| (prefix, span.hash(), span.size().bytes as u64))
+            .map(|(prefix, hash, length_bytes)| Row { prefix, hash, length_bytes })
+            .filter(|row| row.length_bytes > 0)
+            .collect();
+        let table = encode_table(&rows)?;
+        writer.write_all(&table)?;
+        writer.write_all(blake3::hash(&table).as_bytes())?;
+        rows.iter().try_for_each(|row| writer.write_all(&self.chunk(row.prefix)))
+    }
+
+    /// Reads an image and not a byte more, and hashes it anew on all cores.
+    pub fn read_from(mut reader: impl Read) -> io::Result<Trie> {
+        let mut trie = Trie::default();
+        for wave in waves(&read_table(&mut reader)?) {
+            let (subtrees, outcome) = read_chunks(&mut reader, wave);
+            outcome?;
+            for (row, subtree) in wave.iter().zip(subtrees) {
+                let damaged = || invalid(format!("the image's chunk {} is damaged", row.prefix));
+                trie = trie.graft(subtree.ok_or_else(damaged)?);
+            }
+        }
+        Ok(trie)
+    }
+
+    /// Reads the sound chunks of an image that may be damaged or cut short. It fails only if the
+    /// table at the start is.
+    pub fn salvage(mut reader: impl Read) -> io::Result<Salvaged> {
+        let mut salvaged = Salvaged { trie: Trie::default(), lost: Vec::new() };
+        let mut readable = true;
+        for wave in waves(&read_table(&mut reader)?) {
+            let mut subtrees = vec![None; wave.len()];
+            // After a failed read, there is no knowing where in the stream we are.
+            if readable {
+                let outcome;
+                (subtrees, outcome) = read_chunks(&mut reader, wave);
+                readable = outcome.is_ok();
+            }
+            for (row, subtree) in wave.iter().zip(subtrees) {
+                match subtree {
+                    Some(subtree) => salvaged.trie = salvaged.trie.graft(subtree),
+                    None => salvaged.lost.push(row.prefix),
+                }
+            }
+        }
+        Ok(salvaged)
+    }
+}
+
+fn encode_table(rows: &[Row]) -> io::Result<Vec<u8>> {
+    borsh::to_vec(&(MAGIC, FORMAT, rows))
+}
+
+fn read_table(reader: &mut impl Read) -> io::Result<Vec<Row>> {
+    let (magic, format) = <([u8; 8], u32)>::deserialize_reader(reader)?;
+    if magic != MAGIC {
+        return Err(invalid("this is not the image of a trie".into()));
+    }
+    if format != FORMAT {
+        return Err(invalid(format!(
+            "the image has format {format}, and this program reads {FORMAT}: use the release that wrote it"
+        )));
+    }
+    let rows = read_at_most::<ROWS_MAX, Row>(reader)?;
+    if blake3::hash(&encode_table(&rows)?) != Hash::deserialize_reader(reader)? {
+        return Err(invalid("the image's table of chunks is damaged".into()));
+    }
+    Ok(rows)
+}
+
+/// Groups the rows so that no group but for its last chunk exceeds `READ_AHEAD_BYTES`.
+fn waves(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
+    let mut bytes = 0_u64;
+    rows.split_inclusive(move |row| {
+        bytes = bytes.saturating_add(row.length_bytes);
+        bytes >= READ_AHEAD_BYTES && std::mem::take(&mut bytes) > 0
+    })
+}
+
+/// Reads on this thread while others decode. A chunk that is unsound or was not reached is `None`.
+fn read_chunks(reader: &mut impl Read, rows: &[Row]) -> (Vec<Option<Subtree>>, io::Result<()>) {
+    let mut subtrees = vec![None; rows.len()];
+    let outcome = rayon::in_place_scope(|scope| {
+        for (row, subtree) in rows.iter().zip(&mut subtrees) {
+            let chunk = read_chunk(reader, row)?;
+            scope.spawn(move |_| {
+                let decoded = Subtree::decode(row.prefix, &chunk).ok();
+                *subtree = decoded.filter(|subtree| subtree.hash() == row.hash);
+            });
+        }
+        Ok(())
+    });
+    (subtrees, outcome)
+}
+
+fn read_chunk(reader: &mut impl Read, row: &Row) -> io::Result<Vec<u8>> {
+    // The length may be a lie, so memory is taken only as the bytes arrive.
+    let mut chunk = Vec::with_capacity(row.length_bytes.min(CHUNK_BYTES as u64) as usize);
+    if reader.take(row.length_bytes).read_to_end(&mut chunk)? as u64 != row.length_bytes {
+        let message = format!("the image ends inside its chunk {}", row.prefix);
+        return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+    }
+    Ok(chunk)
+}
+
+fn invalid(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}

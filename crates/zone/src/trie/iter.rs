@@ -1,0 +1,52 @@
+//! Walking the entries in the order of their keys.
+
+use std::slice;
+
+use super::Key;
+use super::bucket::Bucket;
+use super::node::{Node, STRIDE_BITS, slot};
+
+/// The entries of a trie from some key on.
+pub struct Iter<'a> {
+    /// For each branch on the way down, the children that are still to come.
+    later: Vec<slice::Iter<'a, Node>>,
+    /// The bucket being read, and the index of its next entry.
+    current: Option<(&'a Bucket, usize)>,
+}
+
+impl<'a> Iter<'a> {
+    pub(super) fn new(mut node: &'a Node, from: &Key) -> Iter<'a> {
+        let mut later = Vec::new();
+        while let Node::Branch(branch) = node {
+            let slot = slot(from, later.len() * STRIDE_BITS);
+            later.push(branch.children[slot + 1..].iter());
+            node = &branch.children[slot];
+        }
+        let current = match node {
+            Node::Bucket(bucket) => Some((bucket, bucket.search(from).0)),
+            _ => None,
+        };
+        Iter { later, current }
+    }
+}
+
+impl<'a> Iterator for Iter<'a> {
+    type Item = (&'a Key, &'a [u8]);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            if let Some((bucket, index)) = self.current
+                && index < bucket.len()
+            {
+                self.current = Some((bucket, index + 1));
+                return Some(bucket.pair(index));
+            }
+            match self.later.last_mut()?.next() {
+                None => drop(self.later.pop()),
+                Some(Node::Empty) => {}
+                Some(Node::Bucket(bucket)) => self.current = Some((bucket, 0)),
+                Some(Node::Branch(branch)) => self.later.push(branch.children.iter()),
+            }
+        }
+    }
+}

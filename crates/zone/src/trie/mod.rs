@@ -1,0 +1,174 @@
+//! An immutable, ordered map from 160-bit keys to bytes, with a Merkle hash over all of it.
+//!
+//! One structure gives lookup, denial (the predecessor), proofs and transfer. A new version shares
+//! all that did not change with the old one, so readers need no lock and a copy costs nothing.
+//!
+//! # The hash
+//!
+//! The hash depends on the entries alone, not on their history or their layout in memory. Read a
+//! key as 160 bits, the most significant bit of its first byte first. The entries whose keys start
+//! with the bits `p` have the hash
+//!
+//! ```text
+//! hash(p) = 32 zero bytes                                   if there is none
+//!         = BLAKE3-keyed(LEAF,  key ‖ value)                if there is one
+//!         = BLAKE3-keyed(INNER, hash(p ‖ 0) ‖ hash(p ‖ 1))  otherwise, even if one half is empty
+//!
+//! LEAF  = "septet trie format 1: leaf hash."    (32 bytes of ASCII)
+//! INNER = "septet trie format 1: inner hash"
+//! ```
+//!
+//! and the root is the hash of the empty prefix. The two BLAKE3 keys keep a leaf from passing for
+//! an inner node. Whoever grinds keys can make a path longer, but never longer than 160 steps.
+
+mod bucket;
+mod hash;
+mod image;
+mod iter;
+mod node;
+mod overlay;
+mod prefix;
+mod span;
+mod transfer;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytes::Bytes;
+
+pub use hash::{EMPTY_HASH, Path};
+pub use image::Salvaged;
+pub use iter::Iter;
+use node::{Change, Tree};
+pub use overlay::Overlay;
+pub use prefix::Prefix;
+use span::Span;
+pub use transfer::{ChunkError, Outline, Subtree};
+
+/// An NSEC3 hash, or any other 160 bits. Keys need not be evenly spread.
+pub type Key = [u8; 20];
+/// A BLAKE3 hash.
+pub type Hash = [u8; 32];
+/// New values for some keys. `None` deletes.
+pub type Changes = BTreeMap<Key, Option<Bytes>>;
+
+const KEY_BITS: usize = 8 * size_of::<Key>();
+/// What an entry takes in a chunk besides its value: the key and a length.
+pub const ENTRY_OVERHEAD_BYTES: usize = size_of::<Key>() + size_of::<u32>();
+/// How many entries [`Trie::from_sorted`] holds twice at a time.
+const BUILD_BATCH_ENTRIES: usize = 1 << 16;
+
+/// One version of the map. Values are opaque, and meant to be at most about a megabyte.
+#[derive(Clone, Default)]
+pub struct Trie(Tree);
+
+impl Trie {
+    /// Builds a trie on all cores. Entries out of order are only slower, and the last of equal
+    /// keys wins.
+    pub fn from_sorted<V: AsRef<[u8]>>(entries: impl IntoIterator<Item = (Key, V)>) -> Trie {
+        let mut entries = entries.into_iter().fuse();
+        let mut tree = Tree::default();
+        loop {
+            let batch: Vec<(Key, V)> = entries.by_ref().take(BUILD_BATCH_ENTRIES).collect();
+            if batch.is_empty() {
+                return Trie(tree);
+            }
+            let mut changes: Vec<Change> =
+                batch.iter().rev().map(|(key, value)| (key, Some(value.as_ref()))).collect();
+            changes.sort_by_key(|change| change.0);
+            changes.dedup_by_key(|change| change.0);
+            tree = tree.node.apply(0, &changes);
+        }
+    }
+
+    /// The next version. Deleting a key that is absent does nothing.
+    #[must_use]
+    pub fn apply(&self, changes: &Changes) -> Trie {
+        if changes.is_empty() {
+            return self.clone();
+        }
+        let changes: Vec<Change> =
+            changes.iter().map(|(key, value)| (key, value.as_deref())).collect();
+        Trie(self.0.node.apply(0, &changes))
+    }
+
+    /// The value of `key`.
+    pub fn get(&self, key: &Key) -> Option<&[u8]> {
+        self.0.node.get(key)
+    }
+
+    /// The entry of `key`, or else the one before it: the name or its denial, in one descent.
+    pub fn at_or_before(&self, key: &Key) -> Option<(&Key, &[u8])> {
+        self.0.node.floor::<true>(0, key)
+    }
+
+    /// The entry with the greatest key that is less than `key`. It does not wrap around.
+    pub fn before(&self, key: &Key) -> Option<(&Key, &[u8])> {
+        self.0.node.floor::<false>(0, key)
+    }
+
+    /// The entry with the greatest key.
+    pub fn last(&self) -> Option<(&Key, &[u8])> {
+        self.0.node.last()
+    }
+
+    /// All entries, in the order of their keys.
+    pub fn iter(&self) -> Iter<'_> {
+        self.iter_from(&Key::default())
+    }
+
+    /// The entries from `key` on, its own included.
+    pub fn iter_from(&self, key: &Key) -> Iter<'_> {
+        Iter::new(&self.0.node, key)
+    }
+
+    /// The number of entries.
+    pub fn len(&self) -> usize {
+        self.0.node.size().entries
+    }
+
+    /// Whether there is no entry.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The length of all entries as one chunk. In memory they take a little more.
+    pub fn size_bytes(&self) -> u64 {
+        self.0.node.size().bytes as u64
+    }
+
+    /// The hash of all entries.
+    pub fn root(&self) -> Hash {
+        self.0.hash
+    }
+
+    /// The hash of the entries under `prefix`.
+    pub fn hash_of(&self, prefix: Prefix) -> Hash {
+        self.span(prefix).hash()
+    }
+
+    /// The proof that `key` has its value, or `None` if it has none.
+    pub fn prove(&self, key: &Key) -> Option<Path> {
+        self.get(key)?;
+        let mut siblings = Vec::with_capacity(32);
+        let mut span = self.span(Prefix::ALL);
+        while span.has_several() {
+            let side = prefix::bit(key, siblings.len());
+            let halves = span.halves();
+            siblings.push(halves[1 - side].hash());
+            span = halves[side];
+        }
+        Some(Path::new(siblings))
+    }
+
+    fn span(&self, prefix: Prefix) -> Span<'_> {
+        let sides = (0..prefix.bits()).map(|depth| prefix::bit(&prefix.first(), depth));
+        sides.fold(Span::of(&self.0.node, 0), |span, side| span.halves()[side])
+    }
+}
+
+impl fmt::Debug for Trie {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Trie({} entries, root {})", self.len(), hex::encode(self.root()))
+    }
+}

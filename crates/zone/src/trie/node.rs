@@ -1,0 +1,295 @@
+//! The trie in memory: branches that each decide several bits of the key, over buckets.
+//!
+//! Entries that fit in a bucket are always in one, so the shape depends on the content alone.
+//! `depth` is everywhere the number of key bits that were decided above a node.
+//! `journal/zone-structure.md` has the measurements behind the constants.
+
+use std::iter::Sum;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+
+use super::bucket::{Bucket, Entry};
+use super::span::Span;
+use super::{EMPTY_HASH, ENTRY_OVERHEAD_BYTES, Hash, Key, Prefix, hash};
+
+/// The bits that one branch decides. It divides 8.
+pub(super) const STRIDE_BITS: usize = 4;
+pub(super) const FAN_OUT: usize = 1 << STRIDE_BITS;
+const BUCKET_ENTRIES_MAX: usize = 32;
+/// Bounds what a change copies of its neighbours. A larger value gets a bucket to itself.
+const BUCKET_BYTES_MAX: usize = 16 << 10;
+/// Less work than this is not worth waking other threads for.
+const PARALLEL_ENTRIES_MIN: usize = 1024;
+
+/// A key and its new value, if any. Lists of them are sorted, and name no key twice.
+pub(super) type Change<'a> = (&'a Key, Option<&'a [u8]>);
+
+/// How much lies under a node.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Size {
+    pub entries: usize,
+    /// As a chunk.
+    pub bytes: usize,
+}
+
+impl Size {
+    pub fn of_entry(entry: &Entry) -> Size {
+        Size { entries: 1, bytes: ENTRY_OVERHEAD_BYTES + entry.value.len() }
+    }
+
+    fn fits_bucket(self) -> bool {
+        self.entries <= 1 || (self.entries <= BUCKET_ENTRIES_MAX && self.bytes <= BUCKET_BYTES_MAX)
+    }
+}
+
+impl Sum for Size {
+    fn sum<I: Iterator<Item = Size>>(sizes: I) -> Size {
+        sizes.fold(Size::default(), |a, b| Size {
+            entries: a.entries + b.entries,
+            bytes: a.bytes + b.bytes,
+        })
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) enum Node {
+    #[default]
+    Empty,
+    Bucket(Bucket),
+    Branch(Arc<Branch>),
+}
+
+/// A node with its hash. A branch keeps the two apart, as lookups want only the first.
+#[derive(Clone, Default)]
+pub(super) struct Tree {
+    pub node: Node,
+    pub hash: Hash,
+}
+
+/// `STRIDE_BITS` levels of the binary tree that defines the hash.
+#[derive(Clone)]
+pub(super) struct Branch {
+    pub children: [Node; FAN_OUT],
+    /// In the order of a heap: place 1 is the whole branch, place `p` has the halves `2p` and
+    /// `2p + 1`, and child `c` is at `FAN_OUT + c`.
+    pub hashes: [Hash; 2 * FAN_OUT],
+    size: Size,
+}
+
+/// The child of a branch at `depth` that `key` belongs to.
+pub(super) fn slot(key: &Key, depth: usize) -> usize {
+    usize::from(key[depth / 8]) >> (8 - STRIDE_BITS - depth % 8) & (FAN_OUT - 1)
+}
+
+impl Node {
+    pub fn size(&self) -> Size {
+        match self {
+            Node::Empty => Size::default(),
+            Node::Bucket(bucket) => Size { entries: bucket.len(), bytes: bucket.size_bytes() },
+            Node::Branch(branch) => branch.size,
+        }
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&[u8]> {
+        let (mut node, mut depth) = (self, 0);
+        while let Node::Branch(branch) = node {
+            node = &branch.children[slot(key, depth)];
+            depth += STRIDE_BITS;
+        }
+        let Node::Bucket(bucket) = node else { return None };
+        let (index, found) = bucket.search(key);
+        found.then(|| bucket.pair(index).1)
+    }
+
+    /// The last entry before `key`, or at it if `INCLUSIVE`.
+    pub fn floor<const INCLUSIVE: bool>(&self, depth: usize, key: &Key) -> Option<(&Key, &[u8])> {
+        match self {
+            Node::Empty => None,
+            Node::Bucket(bucket) => {
+                let (less, found) = bucket.search(key);
+                let index = (less + usize::from(INCLUSIVE && found)).checked_sub(1)?;
+                Some(bucket.pair(index))
+            }
+            Node::Branch(branch) => {
+                let slot = slot(key, depth);
+                let below = branch.children[slot].floor::<INCLUSIVE>(depth + STRIDE_BITS, key);
+                below.or_else(|| branch.children[..slot].iter().rev().find_map(Node::last))
+            }
+        }
+    }
+
+    pub fn last(&self) -> Option<(&Key, &[u8])> {
+        match self {
+            Node::Empty => None,
+            Node::Bucket(bucket) => Some(bucket.pair(bucket.len() - 1)),
+            Node::Branch(branch) => branch.children.iter().rev().find_map(Node::last),
+        }
+    }
+
+    pub fn apply(&self, depth: usize, changes: &[Change]) -> Tree {
+        let Node::Branch(branch) = self else {
+            return Tree::build(depth, &merge(self.entries(), changes));
+        };
+        let children = per_slot(
+            changes,
+            |change| slot(change.0, depth),
+            |slot, changes| branch.children[slot].apply(depth + STRIDE_BITS, changes),
+        );
+        branch.with(depth, children)
+    }
+
+    /// The entries of a node that is not a branch.
+    fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let bucket = if let Node::Bucket(bucket) = self { Some(bucket) } else { None };
+        bucket.into_iter().flat_map(|bucket| bucket.entries(0..bucket.len()))
+    }
+
+    /// The number of entries, but 2 for any branch: all that hashing asks, at no cache miss.
+    fn weight(&self) -> usize {
+        match self {
+            Node::Empty => 0,
+            Node::Bucket(bucket) => bucket.len(),
+            Node::Branch(_) => 2,
+        }
+    }
+
+    /// The child that this node has at `slot`, or would have if it were a branch.
+    fn child(&self, depth: usize, at: usize) -> Tree {
+        if let Node::Branch(branch) = self {
+            return Tree { node: branch.children[at].clone(), hash: branch.hashes[FAN_OUT + at] };
+        }
+        let entries: Vec<Entry> = self.entries().filter(|e| slot(e.key, depth) == at).collect();
+        Tree::build(depth + STRIDE_BITS, &entries)
+    }
+}
+
+impl Tree {
+    /// `entries` are sorted, distinct, and agree in their first `depth` bits.
+    pub fn build(depth: usize, entries: &[Entry]) -> Tree {
+        if entries.is_empty() {
+            return Tree::default();
+        }
+        let few = entries.len() <= BUCKET_ENTRIES_MAX;
+        if few && entries.iter().map(Size::of_entry).sum::<Size>().fits_bucket() {
+            let node = Node::Bucket(Bucket::new(entries));
+            return Tree { hash: Span::of(&node, depth).hash(), node };
+        }
+        let children = per_slot(
+            entries,
+            |entry| slot(entry.key, depth),
+            |_, entries| Tree::build(depth + STRIDE_BITS, entries),
+        );
+        Branch::EMPTY.with(depth, children)
+    }
+
+    /// The entries of `donor` under `prefix`, and our own elsewhere.
+    pub fn graft(&self, depth: usize, prefix: Prefix, donor: &Tree) -> Tree {
+        if depth >= prefix.bits() || self.hash == donor.hash {
+            return donor.clone();
+        }
+        let first = slot(&prefix.first(), depth);
+        let taken = first..first + (1 << (depth + STRIDE_BITS).saturating_sub(prefix.bits()));
+        let child = |slot| {
+            let own = self.node.child(depth, slot);
+            if !taken.contains(&slot) {
+                return own;
+            }
+            own.graft(depth + STRIDE_BITS, prefix, &donor.node.child(depth, slot))
+        };
+        match &self.node {
+            Node::Branch(branch) => branch.with(depth, taken.clone().map(|s| (s, child(s)))),
+            _ => Branch::EMPTY.with(depth, (0..FAN_OUT).map(|s| (s, child(s)))),
+        }
+    }
+}
+
+impl Branch {
+    const EMPTY: Branch = Branch {
+        children: [const { Node::Empty }; FAN_OUT],
+        hashes: [EMPTY_HASH; 2 * FAN_OUT],
+        size: Size { entries: 0, bytes: 0 },
+    };
+
+    /// The children under a place of the heap.
+    pub fn children_at(&self, place: usize) -> &[Node] {
+        let width = FAN_OUT >> place.ilog2();
+        &self.children[place * width - FAN_OUT..][..width]
+    }
+
+    /// Whether more than one entry lies under a place of the heap.
+    pub fn has_several(&self, place: usize) -> bool {
+        let mut weight = 0;
+        self.children_at(place).iter().any(|child| {
+            weight += child.weight();
+            weight > 1
+        })
+    }
+
+    /// A copy with some children replaced, which becomes a bucket if it fits in one.
+    fn with(&self, depth: usize, children: impl IntoIterator<Item = (usize, Tree)>) -> Tree {
+        let mut branch = self.clone();
+        let mut changed = [false; 2 * FAN_OUT];
+        for (slot, child) in children {
+            branch.children[slot] = child.node;
+            branch.hashes[FAN_OUT + slot] = child.hash;
+            changed[FAN_OUT + slot] = true;
+        }
+        branch.size = branch.children.iter().map(Node::size).sum();
+        if branch.size.fits_bucket() {
+            // Then so does each child, and none is a branch.
+            let entries: Vec<Entry> = branch.children.iter().flat_map(Node::entries).collect();
+            return Tree::build(depth, &entries);
+        }
+        for place in (1..FAN_OUT).rev() {
+            changed[place] = changed[2 * place] || changed[2 * place + 1];
+            if changed[place] {
+                branch.hashes[place] = branch.hash_from_halves(place);
+            }
+        }
+        Tree { hash: branch.hashes[1], node: Node::Branch(Arc::new(branch)) }
+    }
+
+    fn hash_from_halves(&self, place: usize) -> Hash {
+        let (left, right) = (&self.hashes[2 * place], &self.hashes[2 * place + 1]);
+        if self.has_several(place) {
+            hash::inner(left, right)
+        } else if *left == EMPTY_HASH {
+            *right
+        } else {
+            *left
+        }
+    }
+}
+
+/// Makes a child for each slot that some of the sorted `items` belong to.
+fn per_slot<T: Sync>(
+    mut items: &[T],
+    slot_of: impl Fn(&T) -> usize,
+    make: impl Fn(usize, &[T]) -> Tree + Sync,
+) -> Vec<(usize, Tree)> {
+    let parallel = items.len() >= PARALLEL_ENTRIES_MIN;
+    let groups = std::iter::from_fn(|| {
+        let slot = slot_of(items.first()?);
+        let count = items.partition_point(|item| slot_of(item) == slot);
+        Some((slot, items.split_off(..count)?))
+    });
+    let make = |(slot, group)| (slot, make(slot, group));
+    if parallel {
+        groups.collect::<Vec<_>>().into_par_iter().map(make).collect()
+    } else {
+        groups.map(make).collect()
+    }
+}
+
+fn merge<'a>(old: impl Iterator<Item = Entry<'a>>, changes: &[Change<'a>]) -> Vec<Entry<'a>> {
+    let mut old = old.peekable();
+    let mut merged = Vec::with_capacity(BUCKET_ENTRIES_MAX + changes.len());
+    for &(key, value) in changes {
+        merged.extend(std::iter::from_fn(|| old.next_if(|entry| entry.key < key)));
+        old.next_if(|entry| entry.key == key);
+        merged.extend(value.map(|value| Entry { key, value, hash: None }));
+    }
+    merged.extend(old);
+    merged
+}

@@ -1,0 +1,204 @@
+//! Moving a trie in pieces, from sources that may lie.
+//!
+//! The receiver knows only a root. It asks for an [`Outline`], which it checks against that root,
+//! and so learns the true hash of each part. A part whose hash it already has in some old trie it
+//! takes from there. For an oversized part it asks for another outline, and for any other the
+//! chunk, which it checks by itself, so that each lie is pinned on the source that told it.
+
+use std::collections::BinaryHeap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::bucket::Entry;
+use super::hash::{self, read_at_most};
+use super::node::Tree;
+use super::span::Span;
+use super::{Hash, Key, Prefix, Trie};
+
+/// A prefix cut into parts, each with its hash.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outline {
+    within: Prefix,
+    #[borsh(deserialize_with = "read_at_most::<{ Outline::PARTS_MAX }, _>")]
+    parts: Vec<Part>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Part {
+    prefix: Prefix,
+    hash: Hash,
+    oversized: bool,
+}
+
+impl Outline {
+    /// The most parts in one outline. Each takes 54 bytes.
+    pub const PARTS_MAX: usize = 4096;
+
+    /// Whether this is an outline of `within`, in a trie where that prefix has `hash`. If so, the
+    /// hash of every part is true.
+    pub fn describes(&self, within: Prefix, hash: &Hash) -> bool {
+        self.within == within && self.hash() == Some(*hash)
+    }
+
+    /// The hash that the parts add up to, or `None` if they do not tile the outline's prefix.
+    /// A hash does not say where in a trie it belongs: check a stranger's outline with
+    /// [`Outline::describes`].
+    pub fn hash(&self) -> Option<Hash> {
+        // This would have the receiver ask the same question for ever.
+        if self.is_oversized(self.within) {
+            return None;
+        }
+        let mut parts = self.parts.as_slice();
+        let hash = add_up(self.within, &mut parts)?;
+        parts.is_empty().then_some(hash)
+    }
+
+    /// The parts in order, the empty ones included.
+    pub fn parts(&self) -> impl ExactSizeIterator<Item = (Prefix, Hash)> {
+        self.parts.iter().map(|part| (part.prefix, part.hash))
+    }
+
+    /// Whether the source had no room to cut this part as small as was asked, so that it needs an
+    /// outline of its own. No hash covers this. If it is a lie, the part's true chunk may be too
+    /// large to send, and the receiver should then ask for its outline all the same.
+    pub fn is_oversized(&self, part: Prefix) -> bool {
+        let found = self.parts.binary_search_by_key(&part, |part| part.prefix);
+        found.is_ok_and(|index| self.parts[index].oversized)
+    }
+}
+
+/// Takes the parts that tile `prefix` off the front of `parts`. Only a prefix with several entries
+/// is ever cut, so every cut is an inner hash: a liar who cuts elsewhere gets another sum.
+fn add_up(prefix: Prefix, parts: &mut &[Part]) -> Option<Hash> {
+    if parts.first()?.prefix == prefix {
+        return parts.split_off_first().map(|part| part.hash);
+    }
+    let [left, right] = prefix.halves()?;
+    Some(hash::inner(&add_up(left, parts)?, &add_up(right, parts)?))
+}
+
+/// Why some bytes are not a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChunkError {
+    /// It ends inside an entry.
+    #[error("the chunk ends inside an entry")]
+    Truncated,
+    /// A key is not greater than the one before it.
+    #[error("the chunk's keys are out of order")]
+    OutOfOrder,
+    /// A key does not start with the prefix.
+    #[error("the chunk has a key outside its prefix")]
+    OutsidePrefix,
+}
+
+/// The entries under one prefix, hashed and ready to be grafted.
+#[derive(Clone, Debug)]
+pub struct Subtree {
+    prefix: Prefix,
+    /// What it has outside the prefix is ignored.
+    donor: Trie,
+}
+
+impl Subtree {
+    /// Decodes and hashes a chunk from anywhere. The caller bounds its length: it takes little more
+    /// than that in memory, but up to about 70 times as much if a liar made its keys collide.
+    pub fn decode(prefix: Prefix, mut chunk: &[u8]) -> Result<Subtree, ChunkError> {
+        let mut entries: Vec<Entry> = Vec::new();
+        while !chunk.is_empty() {
+            let entry = take_entry(&mut chunk).ok_or(ChunkError::Truncated)?;
+            if entries.last().is_some_and(|last| last.key >= entry.key) {
+                return Err(ChunkError::OutOfOrder);
+            }
+            if !prefix.contains(entry.key) {
+                return Err(ChunkError::OutsidePrefix);
+            }
+            entries.push(entry);
+        }
+        Ok(Subtree { prefix, donor: Trie(Tree::build(0, &entries)) })
+    }
+
+    /// Where it belongs.
+    pub fn prefix(&self) -> Prefix {
+        self.prefix
+    }
+
+    /// What [`Trie::hash_of`] gives for its prefix once it is grafted.
+    pub fn hash(&self) -> Hash {
+        self.donor.hash_of(self.prefix)
+    }
+}
+
+fn take_entry<'a>(chunk: &mut &'a [u8]) -> Option<Entry<'a>> {
+    let (key, rest): (&Key, _) = chunk.split_first_chunk()?;
+    let (length, rest) = rest.split_first_chunk()?;
+    let (value, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    *chunk = rest;
+    Some(Entry { key, value, hash: None })
+}
+
+impl Trie {
+    /// Cuts `within` into parts whose chunks have at most `chunk_bytes` or a single entry, as far
+    /// as [`Outline::PARTS_MAX`] allows.
+    pub fn outline(&self, within: Prefix, chunk_bytes: usize) -> Outline {
+        let spans = self.cut(within, chunk_bytes, Outline::PARTS_MAX);
+        let parts = spans.into_iter().map(|(prefix, span)| Part {
+            prefix,
+            hash: span.hash(),
+            oversized: span.has_several() && span.size().bytes > chunk_bytes,
+        });
+        Outline { within, parts: parts.collect() }
+    }
+
+    /// Halves the largest part until all are small enough or there are `parts_max`.
+    pub(super) fn cut(
+        &self,
+        within: Prefix,
+        chunk_bytes: usize,
+        parts_max: usize,
+    ) -> Vec<(Prefix, Span<'_>)> {
+        let mut parts = vec![(within, self.span(within))];
+        let mut largest = BinaryHeap::from([(parts[0].1.size().bytes, 0)]);
+        while let Some((bytes, index)) = largest.pop()
+            && bytes > chunk_bytes
+            && parts.len() < parts_max
+        {
+            let (prefix, span) = parts[index];
+            let Some(prefixes) = prefix.halves().filter(|_| span.has_several()) else { continue };
+            let spans = span.halves();
+            largest.extend([(spans[0].size().bytes, index), (spans[1].size().bytes, parts.len())]);
+            parts[index] = (prefixes[0], spans[0]);
+            parts.push((prefixes[1], spans[1]));
+        }
+        parts.sort_unstable_by_key(|part| part.0);
+        parts
+    }
+
+    /// The length of [`Trie::chunk`], so that a source can refuse a request before serving it.
+    pub fn chunk_bytes(&self, prefix: Prefix) -> usize {
+        self.span(prefix).size().bytes
+    }
+
+    /// The entries under `prefix` in order, each as its key, the length of its value (4 bytes,
+    /// little-endian) and the value.
+    pub fn chunk(&self, prefix: Prefix) -> Vec<u8> {
+        let size = self.span(prefix).size();
+        let mut chunk = Vec::with_capacity(size.bytes);
+        for (key, value) in self.iter_from(&prefix.first()).take(size.entries) {
+            chunk.extend(key);
+            chunk.extend((value.len() as u32).to_le_bytes());
+            chunk.extend(value);
+        }
+        chunk
+    }
+
+    /// The entries under `prefix`, to be grafted into another trie with no copying or hashing.
+    pub fn subtree(&self, prefix: Prefix) -> Subtree {
+        Subtree { prefix, donor: self.clone() }
+    }
+
+    /// Replaces all that is under the subtree's prefix. The cost does not depend on its size.
+    #[must_use]
+    pub fn graft(&self, subtree: Subtree) -> Trie {
+        Trie(self.0.graft(0, subtree.prefix, &subtree.donor.0))
+    }
+}
