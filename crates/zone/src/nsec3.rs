@@ -2,7 +2,7 @@
 
 use sha1::{Digest, Sha1};
 
-pub(crate) type Key = [u8; 20];
+use crate::trie::Key;
 
 /// The rdata of the apex's NSEC3PARAM, which is also how every NSEC3 rdata starts.
 pub const PARAM_RDATA: [u8; 5] = [1, 0, 0, 0, 0];
@@ -25,12 +25,12 @@ pub fn label(hash: &Key) -> [u8; 33] {
     label
 }
 
-/// The TTL of NSEC3 records and of the SOA in a negative answer (RFC 9077, RFC 2308 section 3).
+/// The TTL of NSEC3 records and of the SOA in a negative answer (RFC 9077, RFC 2308 §3).
 pub fn negative_ttl(soa_ttl: u32, soa_rdata: &[u8]) -> u32 {
     soa_rdata.last_chunk().map_or(soa_ttl, |minimum| soa_ttl.min(u32::from_be_bytes(*minimum)))
 }
 
-/// The type bitmap of RFC 5155 section 3.2.1.
+/// The type bitmap of RFC 5155 §3.2.1.
 pub(crate) fn bitmap(mut types: Vec<u16>) -> Vec<u8> {
     types.sort_unstable();
     let mut bitmap = Vec::new();

@@ -62,7 +62,7 @@ pub struct Record {
     pub rtype: Rtype,
     /// In seconds.
     pub ttl: u32,
-    /// Uncompressed and canonical (RFC 4034 section 6.2), and at most 65,535 bytes.
+    /// Uncompressed and canonical (RFC 4034 §6.2), and at most 65,535 bytes.
     pub rdata: Bytes,
 }
 
@@ -75,7 +75,7 @@ pub struct Signature {
     pub bytes: [u8; 64],
 }
 
-/// The Labels field of an RRSIG for this owner, given in wire form (RFC 4034 section 3.1.3).
+/// The Labels field of an RRSIG for this owner, given in wire form (RFC 4034 §3.1.3).
 pub(crate) fn label_count(name: &[u8]) -> u8 {
     let (mut at, mut count) = (0, 0);
     while name[at] != 0 {

@@ -6,7 +6,7 @@ use domain::base::iana::Class;
 
 use super::{FLAG_DELEGATION, FLAG_SEAL, Leaf, Owner, Record, Signature, label_count};
 use crate::key::{Validity, ZoneKey};
-use crate::nsec3::Key;
+use crate::trie::Key;
 use crate::{Name, nsec3};
 
 /// The content of a leaf. A node with no RRsets is an empty non-terminal, unless it is the seal's.
@@ -131,7 +131,7 @@ impl Node {
         self.rrset(Rtype::NS).is_some() && self.rrset(Rtype::SOA).is_none()
     }
 
-    /// Whether the zone signs this name's RRset of that type (RFC 4035 section 2.2).
+    /// Whether the zone signs this name's RRset of that type (RFC 4035 §2.2).
     pub fn signs(&self, rtype: Rtype) -> bool {
         rtype != Rtype::NS || !self.is_delegation()
     }
@@ -177,7 +177,7 @@ impl Signer {
         Signer { origin, tag: key.tag() }
     }
 
-    /// The bytes that the signature of `rrset` at `name` covers (RFC 4034 section 3.1.8.1).
+    /// The bytes that the signature of `rrset` at `name` covers (RFC 4034 §3.1.8.1).
     pub fn message(&self, name: &Name, rrset: &Rrset, validity: Validity) -> Vec<u8> {
         let mut out = self.rrsig_head(name, rrset, validity);
         for rdata in &rrset.rdatas {

@@ -4,7 +4,7 @@ use domain::base::Rtype;
 
 use super::{FLAG_DELEGATION, FLAG_SEAL, Owner, Signature};
 use crate::key::Validity;
-use crate::nsec3::Key;
+use crate::trie::Key;
 
 /// A view of an encoded leaf. Nothing here allocates.
 #[derive(Clone, Copy, Debug)]

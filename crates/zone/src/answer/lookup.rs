@@ -1,0 +1,123 @@
+//! Finding a name among leaves that are keyed by hash (RFC 1034 §4.3.2, step 3).
+//!
+//! The walk goes down from the apex and stops at the first cut or missing name. Every name above
+//! a leaf has a leaf too, so that is the closest encloser. In a zone of delegations it takes one
+//! hash and one lookup, however long the question is.
+
+use super::MAX_NAME_BYTES;
+use super::wire::is_within;
+use crate::leaf::Leaf;
+use crate::nsec3;
+use crate::trie::Key;
+
+/// Where an answer's leaves come from. An answer depends on nothing else but the seal.
+pub trait Leaves {
+    /// The leaf with this hash, or else the one whose NSEC3 record covers it, and its own hash.
+    /// None if this source cannot tell, which makes the answer SERVFAIL.
+    fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])>;
+}
+
+/// A leaf and its hash, which together make an NSEC3 record.
+#[derive(Clone, Copy)]
+pub(super) struct Entry<'a> {
+    pub hash: &'a Key,
+    pub leaf: Leaf<'a>,
+}
+
+/// Where a walk ended.
+pub(super) enum Found<'a> {
+    /// At the name, which the zone is authoritative for.
+    Name(Entry<'a>),
+    /// At a cut, which is the name or above it.
+    Cut(Entry<'a>),
+    /// Below `encloser`, at a name that does not exist and that `cover` denies.
+    Nothing { encloser: Entry<'a>, cover: Entry<'a> },
+}
+
+/// The hashes that most negative answers need, computed once.
+#[derive(Clone, Debug)]
+pub(super) struct Apex {
+    pub hash: Key,
+    pub wildcard_hash: Key,
+}
+
+impl Apex {
+    pub fn new(origin: &[u8]) -> Apex {
+        Apex { hash: nsec3::hash(origin), wildcard_hash: wildcard_hash(origin) }
+    }
+}
+
+/// One zone's leaves, by name. None always means that a leaf was not to be had.
+pub(super) struct Lookup<'a, L> {
+    pub leaves: &'a L,
+    pub origin: &'a [u8],
+    pub apex: &'a Apex,
+}
+
+impl<'a, L: Leaves> Lookup<'a, L> {
+    pub fn contains(&self, name: &[u8]) -> bool {
+        is_within(name, self.origin)
+    }
+
+    /// Walks to a name that the zone [contains](Self::contains).
+    #[inline]
+    pub fn find(&self, name: &[u8]) -> Option<Found<'a>> {
+        let mut above = None;
+        let mut reached_bytes = self.origin.len();
+        while reached_bytes < name.len() {
+            let next_closer = one_label_longer(name, reached_bytes);
+            let hash = nsec3::hash(next_closer);
+            let entry = self.entry(&hash)?;
+            if *entry.hash != hash {
+                let encloser = above.or_else(|| self.apex())?;
+                return Some(Found::Nothing { encloser, cover: entry });
+            }
+            if entry.leaf.name() != next_closer {
+                // Two names with one hash: nothing can be proved (RFC 5155 §7.2.9).
+                return None;
+            }
+            if entry.leaf.is_delegation() {
+                return Some(Found::Cut(entry));
+            }
+            (above, reached_bytes) = (Some(entry), next_closer.len());
+        }
+        above.or_else(|| self.apex()).map(Found::Name)
+    }
+
+    pub fn apex(&self) -> Option<Entry<'a>> {
+        self.entry(&self.apex.hash).filter(|entry| *entry.hash == self.apex.hash)
+    }
+
+    /// The leaf that denies `*.<encloser>`. The zone has no wildcards.
+    pub fn wildcard_cover(&self, encloser: &Entry) -> Option<Entry<'a>> {
+        if *encloser.hash == self.apex.hash {
+            self.entry(&self.apex.wildcard_hash)
+        } else {
+            self.entry(&wildcard_hash(encloser.leaf.name()))
+        }
+    }
+
+    #[inline]
+    fn entry(&self, hash: &Key) -> Option<Entry<'a>> {
+        let (hash, value) = self.leaves.at_or_covering(hash)?;
+        Some(Entry { hash, leaf: Leaf::new(value) })
+    }
+}
+
+/// The ending of `name` that has one label more than its last `ending_bytes`.
+fn one_label_longer(mut name: &[u8], ending_bytes: usize) -> &[u8] {
+    loop {
+        let parent = &name[1 + usize::from(name[0])..];
+        if parent.len() <= ending_bytes {
+            return name;
+        }
+        name = parent;
+    }
+}
+
+fn wildcard_hash(parent: &[u8]) -> Key {
+    let mut name = [0; 2 + MAX_NAME_BYTES];
+    name[..2].copy_from_slice(b"\x01*");
+    name[2..][..parent.len()].copy_from_slice(parent);
+    nsec3::hash(&name[..2 + parent.len()])
+}

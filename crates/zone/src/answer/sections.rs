@@ -1,0 +1,276 @@
+//! Which records make an answer, a referral or a denial (RFC 1034 §4.3.2, RFC 4035 §3.1,
+//! RFC 5155 §7.2).
+
+use bytes::Bytes;
+use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
+
+use super::lookup::{Apex, Entry, Found, Leaves, Lookup};
+use super::reply::{Reply, Section};
+use super::wire::{is_within, name_at};
+use crate::key::ZoneKey;
+use crate::leaf::{Leaf, Node, Rrset, RrsetView, Signature, label_count};
+use crate::seal::{SEAL_TTL_S, Seal};
+use crate::{Name, nsec3};
+
+/// How many hosts of one RRset are looked up for their addresses. It bounds the work of a query.
+const MAX_HOSTS: usize = 32;
+
+/// All that answering needs of one version, besides its leaves.
+#[derive(Clone, Debug)]
+pub struct Answerer {
+    pub(super) origin: Name,
+    pub(super) apex: Apex,
+    key_tag: u16,
+    whole: bool,
+    /// The seal's TXT and signature, encoded as a leaf so that they are served like any others.
+    seal_records: Bytes,
+}
+
+impl Answerer {
+    /// For the version that `seal` seals, of the zone at `origin`, which is in lower case.
+    pub fn new(origin: Name, key: &ZoneKey, seal: &Seal) -> Answerer {
+        let mut node = Node::new(origin.clone());
+        node.rrsets.push(Rrset {
+            rtype: Rtype::TXT,
+            ttl: SEAL_TTL_S,
+            rdatas: vec![seal.txt_rdata().into()],
+            signature: Some(Signature { validity: seal.claim.validity, bytes: seal.signature }),
+        });
+        Answerer {
+            apex: Apex::new(origin.as_slice()),
+            origin,
+            key_tag: key.tag(),
+            whole: seal.claim.whole,
+            seal_records: node.encode(),
+        }
+    }
+
+    /// Fills in the reply to a query of [`Kind::Question`](super::Kind::Question).
+    pub fn answer<'a>(&'a self, leaves: &'a impl Leaves, reply: &mut Reply<'a>) {
+        let query = reply.query;
+        let lookup = Lookup { leaves, origin: self.origin.as_slice(), apex: &self.apex };
+        if !matches!(query.qclass(), Class::IN | Class::ANY) || !lookup.contains(query.name()) {
+            reply.set_extended_error(ExtendedErrorCode::NOT_AUTHORITATIVE.to_int(), "");
+            return reply.fail(OptRcode::REFUSED);
+        }
+        if matches!(query.qtype(), Rtype::AXFR | Rtype::IXFR) {
+            reply.set_extended_error(ExtendedErrorCode::NOT_SUPPORTED.to_int(), "");
+            return reply.fail(OptRcode::REFUSED);
+        }
+        let dnssec = query.edns().is_some_and(|edns| edns.dnssec_ok);
+        if !self.whole || (Sections { zone: self, lookup, dnssec, reply }).fill().is_none() {
+            reply.fail(OptRcode::SERVFAIL);
+        }
+    }
+}
+
+/// One answer in the making. None always means that a leaf was not to be had.
+struct Sections<'a, 'r, L> {
+    zone: &'a Answerer,
+    lookup: Lookup<'a, L>,
+    dnssec: bool,
+    reply: &'r mut Reply<'a>,
+}
+
+impl<'a, L: Leaves> Sections<'a, '_, L> {
+    fn fill(&mut self) -> Option<()> {
+        let query = self.reply.query;
+        match self.lookup.find(query.name())? {
+            Found::Name(entry) => self.authoritative(entry),
+            // The DS belongs to the parent's side of the cut (RFC 4035 §3.1.4.1).
+            Found::Cut(cut) if query.qtype() == Rtype::DS && cut.leaf.name() == query.name() => {
+                self.authoritative(cut)
+            }
+            Found::Cut(cut) => self.referral(cut),
+            // The owner of an NSEC3 record ends here too, as RFC 5155 §7.2.8 wants.
+            Found::Nothing { encloser, cover } => self.no_such_name(encloser, cover),
+        }
+    }
+
+    fn authoritative(&mut self, entry: Entry<'a>) -> Option<()> {
+        self.reply.set_authoritative(OptRcode::NOERROR);
+        let (name, qtype) = (entry.leaf.name(), self.reply.query.qtype());
+        let leaf =
+            if entry.leaf.is_seal() { Leaf::new(&self.zone.seal_records) } else { entry.leaf };
+        let rrset = match qtype {
+            // One RRset will do, and makes a poor amplifier (RFC 8482 §4.1 and §7).
+            Rtype::ANY | Rtype::RRSIG => leaf.rrsets().next(),
+            _ => leaf.rrset(qtype),
+        };
+        match rrset {
+            None => self.no_data(entry),
+            Some(rrset) if qtype == Rtype::RRSIG => {
+                self.put_rrsig(Section::Answer, name, &rrset, rrset.ttl);
+                Some(())
+            }
+            Some(rrset) => {
+                self.put_rrset(Section::Answer, name, &rrset, rrset.ttl);
+                self.put_addresses(&rrset, None)
+            }
+        }
+    }
+
+    /// RFC 5155 §7.2.3 and §7.2.4.
+    fn no_data(&mut self, entry: Entry<'a>) -> Option<()> {
+        let ttl = self.put_negative_soa()?;
+        self.put_nsec3(&entry, ttl);
+        Some(())
+    }
+
+    /// RFC 5155 §7.2.2. One record may prove more than one of the three facts.
+    fn no_such_name(&mut self, encloser: Entry<'a>, cover: Entry<'a>) -> Option<()> {
+        self.reply.set_authoritative(OptRcode::NXDOMAIN);
+        let ttl = self.put_negative_soa()?;
+        if self.dnssec {
+            let wildcard = self.lookup.wildcard_cover(&encloser)?;
+            self.put_nsec3(&encloser, ttl);
+            if cover.hash != encloser.hash {
+                self.put_nsec3(&cover, ttl);
+            }
+            if wildcard.hash != encloser.hash && wildcard.hash != cover.hash {
+                self.put_nsec3(&wildcard, ttl);
+            }
+        }
+        Some(())
+    }
+
+    /// RFC 4035 §3.1.4, RFC 5155 §7.2.7.
+    fn referral(&mut self, cut: Entry<'a>) -> Option<()> {
+        let (name, ns) = (cut.leaf.name(), cut.leaf.rrset(Rtype::NS)?);
+        self.put_rrset(Section::Authority, name, &ns, ns.ttl);
+        if self.dnssec {
+            match cut.leaf.rrset(Rtype::DS) {
+                Some(ds) => self.put_rrset(Section::Authority, name, &ds, ds.ttl),
+                None => self.put_nsec3(&cut, self.soa()?.1),
+            }
+        }
+        // All glue below the cut, or else TC (RFC 9471 §3.1).
+        if cut.leaf.glue().next().is_some() {
+            for host in ns.rdatas() {
+                self.put_glue(&cut.leaf, host, Rtype::A);
+                self.put_glue(&cut.leaf, host, Rtype::AAAA);
+            }
+        }
+        self.put_addresses(&ns, Some(name))
+    }
+
+    /// Adds those addresses that fit, of the hosts that `rrset` names in this zone, outside the
+    /// delegation at `except_cut` (RFC 1034 §4.3.2 step 6, RFC 9471 §3.2).
+    fn put_addresses(&mut self, rrset: &RrsetView<'a>, except_cut: Option<&[u8]>) -> Option<()> {
+        let bytes_before_host = match rrset.rtype {
+            Rtype::NS => 0,
+            Rtype::MX | Rtype::SVCB | Rtype::HTTPS => 2,
+            Rtype::SRV => 6,
+            _ => return Some(()),
+        };
+        let hosts = || rrset.rdatas().filter_map(|rdata| name_at(rdata.get(bytes_before_host..)?));
+        for (i, host) in hosts().enumerate().take(MAX_HOSTS) {
+            let wanted = self.lookup.contains(host)
+                && !except_cut.is_some_and(|cut| is_within(host, cut))
+                && !hosts().take(i).any(|earlier| earlier == host);
+            if wanted && self.reply.fits() {
+                let found = self.lookup.find(host)?;
+                self.put_address(&found, host, Rtype::A);
+                self.put_address(&found, host, Rtype::AAAA);
+            }
+        }
+        Some(())
+    }
+
+    fn put_address(&mut self, found: &Found<'a>, host: &'a [u8], rtype: Rtype) {
+        let before = self.reply.checkpoint();
+        match found {
+            Found::Name(entry) => {
+                if let Some(rrset) = entry.leaf.rrset(rtype) {
+                    self.put_rrset(Section::Additional, host, &rrset, rrset.ttl);
+                }
+            }
+            Found::Cut(cut) => self.put_glue(&cut.leaf, host, rtype),
+            Found::Nothing { .. } => {}
+        }
+        if !self.reply.fits() {
+            self.reply.rewind(before);
+        }
+    }
+
+    /// The SOA, and the TTL of denials.
+    fn soa(&self) -> Option<(RrsetView<'a>, u32)> {
+        let soa = self.lookup.apex()?.leaf.rrset(Rtype::SOA)?;
+        Some((soa, nsec3::negative_ttl(soa.ttl, soa.rdatas().next()?)))
+    }
+
+    /// Returns the TTL that it used.
+    fn put_negative_soa(&mut self) -> Option<u32> {
+        let (soa, ttl) = self.soa()?;
+        self.put_rrset(Section::Authority, self.lookup.origin, &soa, ttl);
+        Some(ttl)
+    }
+
+    fn put_rrset(&mut self, section: Section, name: &'a [u8], rrset: &RrsetView<'a>, ttl: u32) {
+        for rdata in rrset.rdatas() {
+            if !self.reply.fits() {
+                return;
+            }
+            self.reply.wire.put_name(name);
+            self.reply.wire.put_fields(rrset.rtype, ttl, |wire| wire.put_rdata(rrset.rtype, rdata));
+            self.reply.count(section);
+        }
+        if self.dnssec {
+            self.put_rrsig(section, name, rrset, ttl);
+        }
+    }
+
+    fn put_rrsig(&mut self, section: Section, name: &'a [u8], rrset: &RrsetView, ttl: u32) {
+        let Some(Signature { validity, bytes }) = rrset.signature() else { return };
+        let labels = label_count(name);
+        let header = validity.rrsig_header(rrset.rtype, labels, rrset.ttl, self.zone.key_tag);
+        self.reply.wire.put_name(name);
+        self.put_rrsig_fields(section, ttl, &header, &bytes);
+    }
+
+    #[inline]
+    fn put_rrsig_fields(&mut self, section: Section, ttl: u32, header: &[u8], signature: &[u8]) {
+        self.reply.wire.put_fields(Rtype::RRSIG, ttl, |wire| {
+            wire.put(header);
+            // Never compressed (RFC 4034 §3.1.7).
+            wire.put(self.lookup.origin);
+            wire.put(signature);
+        });
+        self.reply.count(section);
+    }
+
+    fn put_glue(&mut self, delegation: &Leaf<'a>, host: &'a [u8], rtype: Rtype) {
+        for glue in delegation.glue().filter(|glue| glue.rtype == rtype && glue.name == host) {
+            self.reply.wire.put_name(host);
+            self.reply.wire.put_fields(rtype, glue.ttl, |wire| wire.put(glue.rdata));
+            self.reply.count(Section::Additional);
+        }
+    }
+
+    fn put_nsec3(&mut self, entry: &Entry<'a>, ttl: u32) {
+        if !self.dnssec {
+            return;
+        }
+        let (label, origin) = (nsec3::label(entry.hash), self.lookup.origin);
+        let wire = &mut self.reply.wire;
+        let owner_offset = wire.length();
+        wire.put(&label);
+        wire.put_name(origin);
+        wire.put_fields(Rtype::NSEC3, ttl, |wire| {
+            wire.put(&nsec3::PARAM_RDATA);
+            wire.put(&[entry.hash.len() as u8]);
+            wire.put(entry.leaf.link());
+        });
+        self.reply.count(Section::Authority);
+
+        let Some(Signature { validity, bytes }) = entry.leaf.nsec3_signature() else { return };
+        let wire = &mut self.reply.wire;
+        if !wire.put_pointer(owner_offset) {
+            wire.put(&label);
+            wire.put_name(origin);
+        }
+        let labels = label_count(origin) + 1;
+        let header = validity.rrsig_header(Rtype::NSEC3, labels, ttl, self.zone.key_tag);
+        self.put_rrsig_fields(Section::Authority, ttl, &header, &bytes);
+    }
+}

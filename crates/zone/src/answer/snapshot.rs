@@ -1,0 +1,81 @@
+//! One sealed version of the zone, as query threads see it.
+
+use super::{Answerer, Leaves, Reply};
+use crate::Name;
+use crate::key::ZoneKey;
+use crate::seal::Seal;
+use crate::trie::{Key, Trie};
+
+/// An immutable version of the zone with its seal. Making one costs a few microseconds.
+pub struct Snapshot {
+    key: ZoneKey,
+    trie: Trie,
+    seal: Seal,
+    answerer: Answerer,
+    /// Copies of the two leaves that nearly every denial needs.
+    apex: Option<(Key, Vec<u8>)>,
+    wildcard_cover: Option<(Key, Vec<u8>)>,
+}
+
+impl Snapshot {
+    /// The caller has checked that `seal` covers `trie`.
+    pub fn new(origin: Name, key: ZoneKey, trie: Trie, seal: Seal) -> Snapshot {
+        let answerer = Answerer::new(origin, &key, &seal);
+        let copy = |hash| trie.at_or_covering(hash).map(|(key, value)| (*key, value.to_vec()));
+        let apex = copy(&answerer.apex.hash);
+        let wildcard_cover = copy(&answerer.apex.wildcard_hash);
+        Snapshot { key, trie, seal, answerer, apex, wildcard_cover }
+    }
+
+    /// The zone's name.
+    pub fn origin(&self) -> &Name {
+        &self.answerer.origin
+    }
+
+    /// The zone's public key.
+    pub fn key(&self) -> &ZoneKey {
+        &self.key
+    }
+
+    /// The zone's leaves.
+    pub fn trie(&self) -> &Trie {
+        &self.trie
+    }
+
+    /// This version's seal.
+    pub fn seal(&self) -> &Seal {
+        &self.seal
+    }
+
+    /// For answering through other [`Leaves`] that wrap this snapshot's.
+    pub fn answerer(&self) -> &Answerer {
+        &self.answerer
+    }
+
+    /// Fills in the reply to a query of [`Kind::Question`](super::Kind::Question).
+    pub fn answer<'a>(&'a self, reply: &mut Reply<'a>) {
+        self.answerer.answer(self, reply);
+    }
+}
+
+impl Leaves for Snapshot {
+    #[inline]
+    fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
+        let copy = if *hash == self.answerer.apex.hash {
+            &self.apex
+        } else if *hash == self.answerer.apex.wildcard_hash {
+            &self.wildcard_cover
+        } else {
+            return self.trie.at_or_covering(hash);
+        };
+        copy.as_ref().map(|(key, value)| (key, value.as_slice()))
+    }
+}
+
+impl Leaves for Trie {
+    #[inline]
+    fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
+        // The chain is a ring: the last record covers all that comes before the first.
+        self.at_or_before(hash).or_else(|| self.last())
+    }
+}

@@ -1,0 +1,169 @@
+//! Writing records into a buffer, with name compression (RFC 1035 §4.1.4).
+
+use domain::base::iana::{Class, Rtype};
+
+/// How many names later ones can point into: the question, and the 13 servers of a large NS set.
+const REMEMBERED_NAMES: usize = 16;
+const POINTER: u16 = 0xc000;
+/// A pointer has 14 bits.
+const POINTER_REACH: usize = 1 << 14;
+
+/// A message being written. What falls beyond the buffer is counted and not stored, so that the
+/// writer asks once, at the end, whether all of it fitted.
+pub(super) struct Wire<'a> {
+    buffer: &'a mut [u8],
+    length: usize,
+    names: [Written<'a>; REMEMBERED_NAMES],
+    name_count: usize,
+}
+
+/// A name in the message. Its first `spelled_bytes` stand at `offset`, and a pointer has the rest.
+#[derive(Clone, Copy, Default)]
+struct Written<'a> {
+    name: &'a [u8],
+    offset: u16,
+    spelled_bytes: u16,
+}
+
+/// A place to go back to.
+#[derive(Clone, Copy)]
+pub(super) struct Mark {
+    length: usize,
+    name_count: usize,
+}
+
+impl<'a> Wire<'a> {
+    pub fn new(buffer: &'a mut [u8]) -> Self {
+        Wire { buffer, length: 0, names: Default::default(), name_count: 0 }
+    }
+
+    pub fn length(&self) -> usize {
+        self.length
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { length: self.length, name_count: self.name_count }
+    }
+
+    pub fn rewind(&mut self, mark: Mark) {
+        (self.length, self.name_count) = (mark.length, mark.name_count);
+    }
+
+    #[inline]
+    pub fn put(&mut self, bytes: &[u8]) {
+        self.put_at(self.length, bytes);
+        self.length += bytes.len();
+    }
+
+    #[inline]
+    pub fn put_u16(&mut self, value: u16) {
+        self.put(&value.to_be_bytes());
+    }
+
+    #[inline]
+    pub fn put_at(&mut self, offset: usize, bytes: &[u8]) {
+        if let Some(place) = self.buffer.get_mut(offset..offset + bytes.len()) {
+            place.copy_from_slice(bytes);
+        }
+    }
+
+    /// Writes all of a record that follows its owner. `rdata` writes the rdata.
+    #[inline]
+    pub fn put_fields(&mut self, rtype: Rtype, ttl: u32, rdata: impl FnOnce(&mut Self)) {
+        let mut fields = [0; 10];
+        fields[..2].copy_from_slice(&rtype.to_int().to_be_bytes());
+        fields[2..4].copy_from_slice(&Class::IN.to_int().to_be_bytes());
+        fields[4..8].copy_from_slice(&ttl.to_be_bytes());
+        self.put(&fields);
+        let start = self.length;
+        rdata(self);
+        self.put_at(start - 2, &((self.length - start) as u16).to_be_bytes());
+    }
+
+    /// Only the types of RFC 1035 may have compressed names (RFC 3597 §4).
+    #[inline]
+    pub fn put_rdata(&mut self, rtype: Rtype, mut rdata: &'a [u8]) {
+        let (bytes_before, names) = match rtype {
+            Rtype::NS => return self.put_name(rdata),
+            Rtype::PTR => (0, 1),
+            Rtype::SOA => (0, 2),
+            Rtype::MX => (2, 1),
+            _ => return self.put(rdata),
+        };
+        self.put(rdata.split_off(..bytes_before).unwrap_or_default());
+        for _ in 0..names {
+            let Some(name) = name_at(rdata) else { break };
+            self.put_name(name);
+            rdata = &rdata[name.len()..];
+        }
+        self.put(rdata);
+    }
+
+    /// Writes a lower-case name, with a pointer for its longest ending that is already there.
+    pub fn put_name(&mut self, name: &'a [u8]) {
+        let mut ending = name;
+        while let [length @ 1..=255, rest @ ..] = ending {
+            if let Some(offset) = self.find(ending) {
+                let spelled = &name[..name.len() - ending.len()];
+                if !spelled.is_empty() {
+                    self.remember(name, spelled.len());
+                    self.put(spelled);
+                }
+                return self.put_u16(POINTER | offset);
+            }
+            ending = rest.get(usize::from(*length)..).unwrap_or_default();
+        }
+        self.remember(name, name.len());
+        self.put(name);
+    }
+
+    /// Writes a pointer to the name at `offset`. False if that is too far for one.
+    #[inline]
+    pub fn put_pointer(&mut self, offset: usize) -> bool {
+        let in_reach = offset < POINTER_REACH;
+        if in_reach {
+            self.put_u16(POINTER | offset as u16);
+        }
+        in_reach
+    }
+
+    /// Notes that the first `spelled_bytes` of `name` are about to be written.
+    #[inline]
+    pub fn remember(&mut self, name: &'a [u8], spelled_bytes: usize) {
+        if self.name_count < REMEMBERED_NAMES && self.length + spelled_bytes <= POINTER_REACH {
+            let (offset, spelled_bytes) = (self.length as u16, spelled_bytes as u16);
+            self.names[self.name_count] = Written { name, offset, spelled_bytes };
+            self.name_count += 1;
+        }
+    }
+
+    #[inline]
+    fn find(&self, ending: &[u8]) -> Option<u16> {
+        self.names[..self.name_count].iter().find_map(|written| {
+            let at = written.name.len().checked_sub(ending.len())?;
+            let found = at < usize::from(written.spelled_bytes)
+                && written.name[at] == ending[0]
+                && is_within(written.name, ending);
+            found.then(|| written.offset + at as u16)
+        })
+    }
+}
+
+/// The uncompressed name that `bytes` start with.
+pub(super) fn name_at(bytes: &[u8]) -> Option<&[u8]> {
+    let mut at = 0;
+    while let length @ 1.. = *bytes.get(at)? {
+        at += 1 + usize::from(length);
+    }
+    Some(&bytes[..=at])
+}
+
+/// Whether `name` is at or below `ancestor`. Both are in wire form and in the same case.
+#[inline]
+pub(super) fn is_within(name: &[u8], ancestor: &[u8]) -> bool {
+    let mut at = 0;
+    while at + ancestor.len() < name.len() {
+        at += 1 + usize::from(name[at]);
+    }
+    name.get(at..) == Some(ancestor)
+}
