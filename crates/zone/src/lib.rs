@@ -1,13 +1,19 @@
 //! Leaves, the trie, answers and proofs.
 
 pub mod answer;
+pub mod draft;
+pub mod import;
 pub mod key;
 pub mod leaf;
 pub mod nsec3;
 pub mod seal;
+#[cfg(feature = "testing")]
+pub mod testing;
 pub mod trie;
 
 pub use answer::Snapshot;
+pub use draft::{Delegation, Draft, Place, Unsigned, touched};
+pub use import::{ImportError, Imported, import};
 pub use key::{Validity, ZoneKey};
 pub use leaf::{Leaf, Node, Owner, Record};
 pub use seal::{Claim, Seal};

@@ -1,0 +1,94 @@
+//! The content of a leaf, apart from its signatures: how records become one, and when two are
+//! the same.
+
+use domain::base::iana::Rtype;
+
+use crate::leaf::Rrset;
+use crate::{Name, Node, Owner, Record};
+
+/// The serial is the first of the five numbers that end an SOA's rdata.
+const SERIAL_FROM_END_BYTES: usize = 20;
+
+pub(crate) fn is_address(rtype: Rtype) -> bool {
+    matches!(rtype, Rtype::A | Rtype::AAAA)
+}
+
+pub(crate) fn lower_case(name: &Name) -> Name {
+    // No label's length is as high as the code of a letter.
+    match name.as_slice().iter().any(u8::is_ascii_uppercase) {
+        true => Name::from_octets(name.as_slice().to_ascii_lowercase().into())
+            .expect("case does not change the shape of a name"),
+        false => name.clone(),
+    }
+}
+
+/// The one unlinked node that holds these records, whatever their order. Duplicates merge, and
+/// an RRset takes its lowest TTL (RFC 2181 section 5.2).
+pub(crate) fn node_with(name: Name, owner: Owner, mut records: Vec<Record>) -> Node {
+    let has = |rtype| records.iter().any(|record| record.rtype == rtype);
+    let is_cut = has(Rtype::NS) && !has(Rtype::SOA);
+    let mut node = Node { owner, ..Node::new(name) };
+    records.sort_unstable();
+    for rrset in records.chunk_by(|a, b| a.rtype == b.rtype && a.name == b.name) {
+        // Records sort by TTL before rdata, so the first has the lowest.
+        let Record { ref name, rtype, ttl, .. } = rrset[0];
+        let mut rdatas: Vec<_> = rrset.iter().map(|record| record.rdata.clone()).collect();
+        rdatas.sort_unstable();
+        rdatas.dedup();
+        if is_cut && is_address(rtype) {
+            let record = |rdata| Record { name: name.clone(), rtype, ttl, rdata };
+            node.glue.extend(rdatas.into_iter().map(record));
+        } else {
+            node.rrsets.push(Rrset { rtype, ttl, rdatas, signature: None });
+        }
+    }
+    node
+}
+
+/// All records of a node, sorted, without those that signing adds.
+pub(super) fn records_of(node: Node) -> Vec<Record> {
+    let mut records = node.glue;
+    for Rrset { rtype, ttl, rdatas, .. } in node.rrsets {
+        let record = |rdata| Record { name: node.name.clone(), rtype, ttl, rdata };
+        records.extend(rdatas.into_iter().map(record));
+    }
+    records.sort_unstable();
+    records
+}
+
+/// Decodes a leaf and forgets its signatures.
+pub(super) fn unsigned_node(value: &[u8]) -> Node {
+    let mut node = Node::decode(value);
+    node.nsec3_signature = None;
+    node.rrsets.iter_mut().for_each(|rrset| rrset.signature = None);
+    node
+}
+
+/// Whether a query could tell two unsigned states of a leaf apart, other than by the serial.
+///
+/// The count of children is in no answer. If it counted, each new name would touch the apex,
+/// which nearly every negative answer reads.
+pub(super) fn is_touched(old: Option<&Node>, new: Option<&Node>) -> bool {
+    let visible = |node: &Node| {
+        let mut node = Node { children: 0, ..node.clone() };
+        change_serial(&mut node, |_| 0);
+        node
+    };
+    old.map(visible) != new.map(visible)
+}
+
+pub(crate) fn soa_serial(rdata: &[u8]) -> u32 {
+    let numbers = rdata.last_chunk::<SERIAL_FROM_END_BYTES>();
+    numbers.map_or(0, |&[a, b, c, d, ..]| u32::from_be_bytes([a, b, c, d]))
+}
+
+/// Does nothing to a node without an SOA.
+pub(super) fn change_serial(node: &mut Node, change: impl Fn(u32) -> u32) {
+    let soa = node.rrsets.iter_mut().filter(|rrset| rrset.rtype == Rtype::SOA);
+    for rdata in soa.flat_map(|rrset| &mut rrset.rdatas) {
+        let mut changed = rdata.to_vec();
+        let serial = change(soa_serial(rdata)).to_be_bytes();
+        changed[rdata.len() - SERIAL_FROM_END_BYTES..][..4].copy_from_slice(&serial);
+        *rdata = changed.into();
+    }
+}

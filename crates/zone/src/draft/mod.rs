@@ -1,0 +1,293 @@
+//! The zone as execution edits it, some versions ahead of signing.
+//!
+//! Edits collect until [`Draft::finish`], which compares them with the version before, mends the
+//! NSEC3 chain, and says what must be signed. So only the net change costs signatures.
+//!
+//! **Rule:** a draft never looks at a signature, not even to see whether there is one. Replicas
+//! differ in how far signing lags and in when they restarted, so they differ in the signatures
+//! that their drafts can see, and yet they must derive the same messages. Signatures that stay
+//! are carried over later, from the signed version before, by [`Unsigned::signed`].
+
+mod content;
+mod unsigned;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use bytes::Bytes;
+use domain::base::iana::Rtype;
+
+use self::content::{change_serial, records_of, unsigned_node};
+pub(crate) use self::content::{is_address, lower_case, node_with, soa_serial};
+use self::unsigned::Signing;
+pub use self::unsigned::{Unsigned, touched};
+use crate::key::DNSKEY_TTL_S;
+use crate::leaf::{Rrset, Signer};
+use crate::trie::{Key, Overlay, Trie};
+use crate::{Leaf, Name, Node, Owner, Record, Validity, ZoneKey, nsec3};
+
+/// All that a registrar controls at one zone cut.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Delegation {
+    /// Who may change it.
+    pub owner: Owner,
+    /// NS and DS at the cut, and A and AAAA glue at or below it. [`Draft::find`] sorts them.
+    pub records: Vec<Record>,
+}
+
+/// What the zone has at a name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// The name is at or below a zone cut.
+    Delegation {
+        /// The name that has the NS records.
+        cut: Name,
+        /// All of the delegation, not only the records at the name that was asked for.
+        delegation: Delegation,
+    },
+    /// The apex, a name with the registry's own data, or the seal's name, whose list is empty.
+    Registry(Vec<Record>),
+    /// The name has no records, but names below it do.
+    EmptyNonTerminal,
+    /// Nothing is at or below the name, or it is outside the zone.
+    Absent,
+}
+
+/// The zone being edited.
+pub struct Draft {
+    origin: Name,
+    apex: Key,
+    /// The content as of the last `finish`.
+    finished: Overlay,
+    /// The leaves that now differ from `finished`, unsigned and with their links not yet mended.
+    edited: BTreeMap<Key, Option<Node>>,
+    /// The leaves whose signatures are all to be made anew.
+    renewed: BTreeSet<Key>,
+}
+
+impl Draft {
+    /// A draft with no edits. `zone` is an import of `origin`, or a later version of it.
+    pub fn new(origin: Name, zone: Trie) -> Draft {
+        let origin = lower_case(&origin);
+        let apex = key_of(&origin);
+        let finished = Overlay::new(zone);
+        Draft { origin, apex, finished, edited: BTreeMap::new(), renewed: BTreeSet::new() }
+    }
+
+    /// The zone's name.
+    pub fn origin(&self) -> &Name {
+        &self.origin
+    }
+
+    /// The serial of the last version that was finished.
+    pub fn serial(&self) -> u32 {
+        soa_serial(self.soa().1)
+    }
+
+    /// What is at `name`, with all edits so far.
+    pub fn find(&self, name: &Name) -> Place {
+        if !name.ends_with(&self.origin) {
+            return Place::Absent;
+        }
+        // Nothing below a cut has a leaf, so the closest leaf above tells all.
+        let name = lower_case(name);
+        let closest = name.iter_suffixes().find_map(|suffix| self.node(&key_of(&suffix)));
+        let node = closest.expect("a zone has an apex");
+        if node.is_delegation() {
+            let (cut, owner) = (node.name.clone(), node.owner);
+            Place::Delegation { cut, delegation: Delegation { owner, records: records_of(node) } }
+        } else if node.name != name {
+            Place::Absent
+        } else if is_bare(&node) {
+            Place::EmptyNonTerminal
+        } else {
+            Place::Registry(records_of(node))
+        }
+    }
+
+    /// Creates, replaces or removes the delegation at `cut`, with the empty non-terminals above.
+    ///
+    /// The caller has checked that [`find`](Self::find) gives this very cut, or [`Place::Absent`]
+    /// for a name in the zone, and that the records are what [`Delegation`] says, NS among them.
+    pub fn set_delegation(&mut self, cut: &Name, delegation: Option<Delegation>) {
+        let cut = lower_case(cut);
+        let key = key_of(&cut);
+        let existed = self.node(&key).is_some();
+        let node = delegation.map(|new| node_with(cut.clone(), new.owner, new.records));
+        match (existed, node.is_some()) {
+            (false, true) => self.add_to_ancestors(&cut),
+            (true, false) => self.remove_from_ancestors(&cut),
+            _ => {}
+        }
+        self.edit(key, node);
+    }
+
+    /// Makes `key` the apex's only DNSKEY.
+    pub fn publish_key(&mut self, key: &ZoneKey) {
+        let mut apex = self.apex_node();
+        let rdatas = vec![Bytes::copy_from_slice(&key.dnskey_rdata())];
+        apex.rrsets.retain(|rrset| rrset.rtype != Rtype::DNSKEY);
+        apex.rrsets.push(Rrset {
+            rtype: Rtype::DNSKEY,
+            ttl: DNSKEY_TTL_S,
+            rdatas,
+            signature: None,
+        });
+        apex.rrsets.sort_by_key(|rrset| rrset.rtype);
+        self.edit(self.apex, Some(apex));
+    }
+
+    /// Has all signatures made anew in the leaves from `from` up to, but without, `until`. Returns
+    /// where to go on if `max_leaves` ended it early. This is also how a zone is first signed.
+    ///
+    /// Leaves added since the last `finish` are not counted: they are signed in any case.
+    pub fn renew(&mut self, from: &Key, until: Option<&Key>, max_leaves: usize) -> Option<Key> {
+        let keys = self.finished.iter_from(from).map(|(key, _)| *key);
+        let mut keys = keys.take_while(|key| until.is_none_or(|until| key < until));
+        self.renewed.extend(keys.by_ref().take(max_leaves));
+        keys.next()
+    }
+
+    /// Whether [`finish`](Self::finish) would change the zone. Edits that cancel out do not.
+    pub fn is_changed(&self) -> bool {
+        !self.edited.is_empty() || !self.renewed.is_empty()
+    }
+
+    /// Ends the version at `height`, and returns its net change. With `bump_serial`, any change
+    /// or renewal also adds 1 to the serial (RFC 1982).
+    pub fn finish(
+        &mut self,
+        height: u64,
+        key: &ZoneKey,
+        validity: Validity,
+        bump_serial: bool,
+    ) -> Unsigned {
+        if bump_serial && self.is_changed() {
+            let mut apex = self.apex_node();
+            change_serial(&mut apex, |serial| serial.wrapping_add(1));
+            self.edit(self.apex, Some(apex));
+        }
+        let mut before = self.write_edits();
+        self.finished.commit(height);
+
+        let (soa_ttl, soa_rdata) = self.soa();
+        let nsec3_ttl = nsec3::negative_ttl(soa_ttl, soa_rdata);
+        let signer = Signer::new(self.origin.clone(), key);
+        let signing = Signing { origin: &self.origin, signer, nsec3_ttl };
+        let mut unsigned = Unsigned::new(validity);
+        let renewed = mem::take(&mut self.renewed);
+        let keys: BTreeSet<Key> = before.keys().chain(&renewed).copied().collect();
+        for key in keys {
+            let new = self.finished_node(&key);
+            let old = before.remove(&key);
+            if old.as_ref().is_some_and(|old| content::is_touched(old.as_ref(), new.as_ref())) {
+                unsigned.touch(key);
+            }
+            let still_signed = old.flatten().filter(|_| !renewed.contains(&key));
+            unsigned.push(key, new, still_signed.as_ref(), &signing);
+        }
+        unsigned
+    }
+
+    /// Takes `signed`, the zone as of `height`, as the new base, and frees the edits up to there.
+    pub fn rebase(&mut self, signed: Trie, height: u64) {
+        self.finished.rebase(signed, height);
+    }
+
+    /// Moves the edits into `finished` and mends the chain. Returns each changed leaf as it was.
+    fn write_edits(&mut self) -> BTreeMap<Key, Option<Node>> {
+        let mut before = BTreeMap::new();
+        let mut came_or_went = Vec::new();
+        for (key, new) in mem::take(&mut self.edited) {
+            let old = self.finished_node(&key);
+            if old.is_some() != new.is_some() {
+                came_or_went.push(key);
+            }
+            before.insert(key, old);
+            self.finished.put(key, new.as_ref().map(Node::encode));
+        }
+        let neighbours: Vec<Key> = came_or_went.iter().map(|key| self.predecessor(key)).collect();
+        for key in came_or_went.into_iter().chain(neighbours) {
+            let next = self.successor(&key);
+            if let Some(node) = self.finished_node(&key).filter(|node| node.next != next) {
+                self.finished.put(key, Some(Node { next, ..node.clone() }.encode()));
+                before.entry(key).or_insert(Some(node));
+            }
+        }
+        before
+    }
+
+    fn predecessor(&self, key: &Key) -> Key {
+        self.finished.before(key).or_else(|| self.finished.last()).map_or(*key, |(key, _)| *key)
+    }
+
+    fn successor(&self, key: &Key) -> Key {
+        let after = self.finished.iter_from(key).find(|(other, _)| *other != key);
+        after.or_else(|| self.finished.iter_from(&[0; 20]).next()).map_or(*key, |(key, _)| *key)
+    }
+
+    fn add_to_ancestors(&mut self, name: &Name) {
+        for ancestor in name.iter_suffixes().skip(1) {
+            let key = key_of(&ancestor);
+            let found = self.node(&key);
+            let existed = found.is_some();
+            let mut node = found.unwrap_or_else(|| Node::new(ancestor));
+            node.children += 1;
+            self.edit(key, Some(node));
+            if existed {
+                break;
+            }
+        }
+    }
+
+    fn remove_from_ancestors(&mut self, name: &Name) {
+        for ancestor in name.iter_suffixes().skip(1) {
+            let key = key_of(&ancestor);
+            let mut node = self.node(&key).expect("every ancestor of a leaf has a leaf");
+            node.children -= 1;
+            let stays = node.children > 0 || !is_bare(&node);
+            self.edit(key, stays.then_some(node));
+            if stays {
+                break;
+            }
+        }
+    }
+
+    fn edit(&mut self, key: Key, mut new: Option<Node>) {
+        let old = self.finished_node(&key);
+        if let (Some(old), Some(new)) = (&old, &mut new) {
+            new.next = old.next;
+        }
+        match new == old {
+            true => self.edited.remove(&key),
+            false => self.edited.insert(key, new),
+        };
+    }
+
+    fn node(&self, key: &Key) -> Option<Node> {
+        self.edited.get(key).cloned().unwrap_or_else(|| self.finished_node(key))
+    }
+
+    fn finished_node(&self, key: &Key) -> Option<Node> {
+        self.finished.get(key).map(unsigned_node)
+    }
+
+    fn apex_node(&self) -> Node {
+        self.node(&self.apex).expect("a zone has an apex")
+    }
+
+    /// The SOA's TTL and rdata.
+    fn soa(&self) -> (u32, &[u8]) {
+        let soa = self.finished.get(&self.apex).and_then(|apex| Leaf::new(apex).rrset(Rtype::SOA));
+        soa.and_then(|soa| Some((soa.ttl, soa.rdatas().next()?))).expect("a zone has an SOA")
+    }
+}
+
+fn key_of(name: &Name) -> Key {
+    nsec3::hash(name.as_slice())
+}
+
+/// Whether the leaf is there only for the names below it.
+fn is_bare(node: &Node) -> bool {
+    node.rrsets.is_empty() && !node.is_seal
+}

@@ -1,0 +1,180 @@
+//! Groups a file's records into leaves, checks that they fit together, and links the chain.
+
+use bytes::Bytes;
+use domain::base::iana::Rtype;
+use rayon::prelude::*;
+
+use super::table::{Row, Run, Table, labels, push_reversed};
+use super::{Fault, Imported, Reason};
+use crate::draft::{is_address, node_with, soa_serial};
+use crate::seal::SEAL_LABEL;
+use crate::trie::{Key, Trie};
+use crate::{Name, Owner, Record, nsec3};
+
+/// What one leaf's records may take in a message, uncompressed. It leaves room in 65,535 bytes
+/// for the question, the signatures and a denial.
+const MAX_RECORDS_BYTES: usize = 60_000;
+/// Type, class, TTL and length.
+const RECORD_HEADER_BYTES: usize = 10;
+/// Leaves go into the trie a batch at a time, so that the zone is not in memory twice.
+const BATCH_LEAVES: usize = 1 << 16;
+
+/// A leaf to be. Encoding it must wait until its successor in the chain is known.
+struct Plan<'a> {
+    key: Key,
+    path: &'a [u8],
+    /// The name's records, and for a delegation all those below it.
+    runs: &'a [Run],
+    children: u32,
+    is_cut: bool,
+}
+
+struct Builder<'a> {
+    origin: &'a Name,
+    table: &'a Table,
+    owner_of: &'a (dyn Fn(&Name) -> Owner + Sync),
+    /// The apex's NSEC3PARAM.
+    parameters: Record,
+}
+
+pub(super) fn build(
+    origin: &Name,
+    mut table: Table,
+    owner_of: &(dyn Fn(&Name) -> Owner + Sync),
+) -> Result<Imported, Fault> {
+    let runs = table.sorted_runs();
+    let soa = check_apex(&table, &runs)?;
+    let serial = soa_serial(soa.rdata);
+    let parameters = Record {
+        name: origin.clone(),
+        rtype: Rtype::NSEC3PARAM,
+        ttl: nsec3::negative_ttl(soa.ttl, soa.rdata),
+        rdata: Bytes::from_static(&nsec3::PARAM_RDATA),
+    };
+    let builder = Builder { origin, table: &table, owner_of, parameters };
+    let plans = builder.plan_zone(&runs);
+    let delegations = plans.iter().filter(|plan| plan.is_cut).count() as u64;
+    Ok(Imported { trie: builder.encode_all(&plans)?, serial, delegations })
+}
+
+/// Returns the SOA. It may be repeated, as in the output of a zone transfer.
+fn check_apex<'a>(table: &'a Table, runs: &'a [Run]) -> Result<Row<'a>, Fault> {
+    let apex = runs.iter().take_while(|run| table.path(run).is_empty());
+    let rows = || apex.clone().flat_map(|run| table.rows(run));
+    let soas = || rows().filter(|row| row.rtype == Rtype::SOA);
+    let soa = soas().next().ok_or(Reason::NoSoa.at(1))?;
+    if let Some(second) = soas().find(|other| other.rdata != soa.rdata) {
+        return Err(Reason::SecondSoa { first_line: soa.line }.at(second.line));
+    }
+    if !rows().any(|row| row.rtype == Rtype::NS) {
+        return Err(Reason::NoApexNs.at(soa.line));
+    }
+    Ok(Row { ttl: soas().map(|row| row.ttl).fold(soa.ttl, u32::min), ..soa })
+}
+
+impl<'a> Builder<'a> {
+    /// All leaves, in the order of the chain.
+    fn plan_zone(&self, runs: &'a [Run]) -> Vec<Plan<'a>> {
+        let mut plans = Vec::with_capacity(runs.len() + 1);
+        self.plan(&[], runs, &mut plans);
+        plans[0].children += 1;
+        plans.push(Plan { key: [0; 20], path: SEAL_LABEL, runs: &[], children: 0, is_cut: false });
+        plans.par_iter_mut().for_each(|plan| plan.key = nsec3::hash(&self.wire_name(plan.path)));
+        plans.par_sort_unstable_by_key(|plan| plan.key);
+        plans
+    }
+
+    /// Plans the leaf at `path` and all below it, whose records are `runs`.
+    fn plan(&self, path: &'a [u8], runs: &'a [Run], plans: &mut Vec<Plan<'a>>) {
+        let own_count = runs.iter().take_while(|run| self.table.path(run) == path).count();
+        let (own, below) = runs.split_at(own_count);
+        let mut rows = own.iter().flat_map(|run| self.table.rows(run));
+        let is_cut = !path.is_empty() && rows.any(|row| row.rtype == Rtype::NS);
+        let (runs, below) = if is_cut { (runs, &[][..]) } else { (own, below) };
+        let index = plans.len();
+        plans.push(Plan { key: [0; 20], path, runs, children: 0, is_cut });
+
+        let child_path = |run: &Run| {
+            let full = self.table.path(run);
+            &full[..path.len() + labels(&full[path.len()..]).next().map_or(0, <[u8]>::len)]
+        };
+        for child in below.chunk_by(|a, b| child_path(a) == child_path(b)) {
+            plans[index].children += 1;
+            self.plan(child_path(&child[0]), child, plans);
+        }
+    }
+
+    /// Of several faults, returns the first in the file, whichever thread met which.
+    fn encode_all(&self, plans: &[Plan]) -> Result<Trie, Fault> {
+        let encode = |i: usize| self.encode(&plans[i], plans[(i + 1) % plans.len()].key);
+        let encoded = (0..plans.len()).step_by(BATCH_LEAVES).flat_map(|start| {
+            let batch = start..plans.len().min(start + BATCH_LEAVES);
+            batch.into_par_iter().map(encode).collect::<Vec<_>>()
+        });
+        let mut first_fault: Option<Fault> = None;
+        let leaves = plans.iter().zip(encoded).filter_map(|(plan, leaf)| match leaf {
+            Ok(value) => Some((plan.key, value)),
+            Err(fault) => {
+                first_fault = first_fault.take().into_iter().chain([fault]).min_by_key(|f| f.line);
+                None
+            }
+        });
+        let trie = Trie::from_sorted(leaves);
+        first_fault.map_or(Ok(trie), Err)
+    }
+
+    fn encode(&self, plan: &Plan, next: Key) -> Result<Bytes, Fault> {
+        let name = self.name(plan.path);
+        let mut records = Vec::new();
+        let mut first_line = u64::MAX;
+        for run in plan.runs {
+            let path = self.table.path(run);
+            let run_name = if path == plan.path { name.clone() } else { self.name(path) };
+            for Row { line, rtype, ttl, rdata } in self.table.rows(run) {
+                check_place(rtype, plan.is_cut.then_some(&name), path == plan.path)
+                    .map_err(|reason| reason.at(line))?;
+                let rdata = Bytes::copy_from_slice(rdata);
+                records.push(Record { name: run_name.clone(), rtype, ttl, rdata });
+                first_line = first_line.min(line);
+            }
+        }
+        if plan.path.is_empty() {
+            records.push(self.parameters.clone());
+        }
+        let owner = if plan.is_cut { (self.owner_of)(&name) } else { Owner::REGISTRY };
+        let mut node = node_with(name, owner, records);
+        (node.children, node.next) = (plan.children, next);
+        node.is_seal = plan.path == SEAL_LABEL;
+
+        let own = node.rrsets.iter().flat_map(|set| &set.rdatas).map(|rdata| (&node.name, rdata));
+        let glue = node.glue.iter().map(|record| (&record.name, &record.rdata));
+        let sizes =
+            own.chain(glue).map(|(name, rdata)| name.len() + RECORD_HEADER_BYTES + rdata.len());
+        if sizes.sum::<usize>() > MAX_RECORDS_BYTES {
+            let what = "the data of this name, glue included,";
+            return Err(Reason::Oversized { what, max_bytes: MAX_RECORDS_BYTES }.at(first_line));
+        }
+        Ok(node.encode())
+    }
+
+    fn wire_name(&self, path: &[u8]) -> Vec<u8> {
+        let mut wire = Vec::with_capacity(path.len() + self.origin.len());
+        push_reversed(path, &mut wire);
+        wire.extend_from_slice(self.origin.as_slice());
+        wire
+    }
+
+    fn name(&self, path: &[u8]) -> Name {
+        Name::from_octets(self.wire_name(path).into()).expect("a path is cut from a valid name")
+    }
+}
+
+/// Whether a record may stand at, or else below, the name of its leaf, which may be a `cut`.
+fn check_place(rtype: Rtype, cut: Option<&Name>, at_leaf: bool) -> Result<(), Reason> {
+    match cut {
+        None if rtype == Rtype::DS => Err(Reason::DsWithoutNs),
+        None => Ok(()),
+        Some(_) if is_address(rtype) || at_leaf && matches!(rtype, Rtype::NS | Rtype::DS) => Ok(()),
+        Some(cut) => Err(Reason::Occluded { rtype, cut: cut.fmt_with_dot().to_string() }),
+    }
+}

@@ -1,0 +1,83 @@
+//! Turns the data of one record into the canonical wire form that gets signed (RFC 4034
+//! section 6.2), and refuses data that other servers would not load.
+
+use domain::base::iana::Rtype;
+use domain::base::name::ParsedName;
+use domain::base::rdata::{ComposeRecordData, ParseRecordData};
+use domain::base::scan::{Scan, Scanner};
+use domain::base::{Serial, Ttl};
+use domain::dep::octseq::Parser;
+use domain::rdata::{Soa, ZoneRecordData};
+
+use super::Reason;
+use super::scan::{FileName, Tokens};
+
+/// Fits in an entry even when an export writes every byte as an escape.
+const MAX_RDATA_BYTES: usize = 12_000;
+
+type Data = ZoneRecordData<Vec<u8>, FileName>;
+
+/// Reads the rest of the entry into `rdata`, which must be empty.
+pub(super) fn read(rtype: Rtype, tokens: &mut Tokens, rdata: &mut Vec<u8>) -> Result<(), Reason> {
+    let generic = tokens.peek().is_some_and(|token| !token.quoted && token.text == b"\\#");
+    let data = match rtype {
+        Rtype::SOA if !generic => scan_soa(tokens)?,
+        Rtype::SPF => Data::scan(Rtype::TXT, tokens)?,
+        _ => Data::scan(rtype, tokens).map_err(|reason| explain(rtype, reason))?,
+    };
+    tokens.expect_end()?;
+    match data {
+        Data::Unknown(generic) => canonicalise(rtype, generic.data(), rdata)?,
+        known => {
+            let Ok(()) = known.compose_canonical_rdata(rdata);
+        }
+    }
+    if rdata.len() > MAX_RDATA_BYTES {
+        return Err(Reason::Oversized { what: "this record", max_bytes: MAX_RDATA_BYTES });
+    }
+    if rtype == Rtype::DS { check_digest(rdata) } else { Ok(()) }
+}
+
+fn explain(rtype: Rtype, reason: Reason) -> Reason {
+    match reason {
+        Reason::Syntax(why) if why.starts_with("unknown record type") => Reason::Syntax(format!(
+            "{rtype} is read only in the generic form of RFC 3597: write `\\# LENGTH HEX`"
+        )),
+        Reason::Syntax(why) => Reason::Syntax(format!("bad {rtype} record: {why}")),
+        other => other,
+    }
+}
+
+/// Unlike `domain`'s reader, takes units in the timers.
+fn scan_soa(tokens: &mut Tokens) -> Result<Data, Reason> {
+    let (primary, mailbox) = (tokens.scan_name()?, tokens.scan_name()?);
+    let serial = Serial(u32::scan(tokens)?);
+    let mut timer = || tokens.scan_seconds().map(Ttl::from_secs);
+    Ok(Soa::new(primary, mailbox, serial, timer()?, timer()?, timer()?, timer()?).into())
+}
+
+/// The generic form may spell a known type (RFC 3597 section 5), and must then obey its rules.
+fn canonicalise(rtype: Rtype, generic: &[u8], rdata: &mut Vec<u8>) -> Result<(), Reason> {
+    let invalid = || Reason::Syntax(format!("these bytes are not a valid {rtype} record"));
+    let mut parser = Parser::from_ref(generic);
+    let data = ZoneRecordData::<&[u8], ParsedName<&[u8]>>::parse_rdata(rtype, &mut parser);
+    let Ok(()) = data.ok().flatten().ok_or_else(invalid)?.compose_canonical_rdata(rdata);
+    // Any difference but case comes from trailing bytes or a compression pointer.
+    let is_sound =
+        rdata.eq_ignore_ascii_case(generic) && !(rtype == Rtype::TXT && rdata.is_empty());
+    if is_sound { Ok(()) } else { Err(invalid()) }
+}
+
+fn check_digest(ds_rdata: &[u8]) -> Result<(), Reason> {
+    let fits = match ds_rdata {
+        [_, _, _, 1, digest @ ..] => digest.len() == 20,
+        [_, _, _, 2, digest @ ..] => digest.len() == 32,
+        [_, _, _, 4, digest @ ..] => digest.len() == 48,
+        _ => ds_rdata.len() > 4,
+    };
+    if fits {
+        Ok(())
+    } else {
+        Err(Reason::syntax("the DS digest has the wrong length for its type"))
+    }
+}

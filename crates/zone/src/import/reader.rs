@@ -1,0 +1,161 @@
+//! Reads a zone file's directives and records, and judges each record by itself: keep it, drop
+//! it as a leftover of an earlier signing, or stop the import.
+
+use std::io::BufRead;
+use std::str::FromStr;
+
+use domain::base::iana::{Class, Rtype};
+use domain::base::name::ToName;
+use domain::base::scan::Scanner;
+
+use super::entry::{Entries, Entry};
+use super::scan::{FileName, Tokens};
+use super::table::{Row, Table, labels};
+use super::{Fault, Reason, rdata};
+use crate::Name;
+use crate::seal::SEAL_LABEL;
+
+/// Where BIND keeps the state of its signing.
+const SIGNING_STATE: Rtype = Rtype::from_int(65534);
+
+/// Reads the whole file, whose zone is `apex`.
+pub(super) fn read(apex: &Name, input: impl BufRead) -> Result<Table, Fault> {
+    let mut reader = Reader {
+        apex,
+        origin: apex.to_vec(),
+        owner: None,
+        default_ttl: None,
+        last_ttl: None,
+        rdata: Vec::new(),
+        table: Table::default(),
+    };
+    let mut entries = Entries::new(input);
+    while let Some(entry) = entries.next()? {
+        let is_directive = entry.token(0).is_some_and(|token| token.text.starts_with(b"$"));
+        match is_directive && !entry.indented {
+            true => reader.directive(entry),
+            false => reader.record(entry),
+        }
+        .map_err(|reason| reason.at(entry.line))?;
+    }
+    Ok(reader.table)
+}
+
+struct Reader<'a> {
+    apex: &'a Name,
+    origin: FileName,
+    /// The labels of the last owner name that lie below the apex, in lower case and wire form.
+    owner: Option<Vec<u8>>,
+    default_ttl: Option<u32>,
+    last_ttl: Option<u32>,
+    rdata: Vec<u8>,
+    table: Table,
+}
+
+impl Reader<'_> {
+    fn directive(&mut self, entry: &Entry) -> Result<(), Reason> {
+        let origin = self.origin.clone();
+        let mut tokens = Tokens::new(entry, &origin);
+        let directive = tokens.take()?;
+        match directive.text.to_ascii_uppercase().as_slice() {
+            b"$ORIGIN" => self.origin = tokens.scan_name()?,
+            b"$TTL" => self.default_ttl = Some(tokens.scan_seconds()?),
+            b"$INCLUDE" => return Err(Reason::Directive("$INCLUDE")),
+            b"$GENERATE" => return Err(Reason::Directive("$GENERATE")),
+            _ => return Err(directive.invalid("is not a directive")),
+        }
+        tokens.expect_end()
+    }
+
+    fn record(&mut self, entry: &Entry) -> Result<(), Reason> {
+        let mut tokens = Tokens::new(entry, &self.origin);
+        if !entry.indented {
+            self.owner = Some(below_apex(tokens.scan_name()?, self.apex)?);
+        }
+        let Some(owner) = &self.owner else {
+            return Err(Reason::syntax("the first record is indented, and so has no name"));
+        };
+        let (ttl, rtype) = ttl_and_type(&mut tokens)?;
+        self.last_ttl = ttl.or(self.last_ttl);
+        if is_leftover(owner, rtype) {
+            return Ok(());
+        }
+        check_supported(owner, rtype)?;
+        self.rdata.clear();
+        rdata::read(rtype, &mut tokens, &mut self.rdata)?;
+        if rtype == Rtype::SOA && self.last_ttl.or(self.default_ttl).is_none() {
+            // Files older than $TTL (RFC 2308 section 4) rely on the SOA's last field.
+            self.last_ttl = self.rdata.last_chunk().copied().map(u32::from_be_bytes);
+        }
+        let ttl = ttl.or(self.default_ttl).or(self.last_ttl).ok_or(Reason::NoTtl)?;
+        self.table.push(owner, Row { line: entry.line, rtype, ttl, rdata: &self.rdata });
+        Ok(())
+    }
+}
+
+fn below_apex(name: FileName, apex: &Name) -> Result<Vec<u8>, Reason> {
+    if !name.ends_with(apex) {
+        let (name, apex) = (name.fmt_with_dot().to_string(), apex.fmt_with_dot().to_string());
+        return Err(Reason::OutOfZone { name, apex });
+    }
+    let mut labels = name.into_octets();
+    labels.truncate(labels.len() - apex.len());
+    labels.make_ascii_lowercase();
+    Ok(labels)
+}
+
+/// The TTL and the class are optional, and come in either order before the type.
+fn ttl_and_type(tokens: &mut Tokens) -> Result<(Option<u32>, Rtype), Reason> {
+    let (mut ttl, mut has_class) = (None, false);
+    loop {
+        let first_byte = tokens.peek().and_then(|token| token.text.first());
+        if ttl.is_none() && first_byte.is_some_and(u8::is_ascii_digit) {
+            ttl = Some(tokens.scan_seconds()?);
+            continue;
+        }
+        let token = tokens.take()?;
+        let word = str::from_utf8(token.text).ok().filter(|word| word.is_ascii());
+        let word = word.unwrap_or_default();
+        match Class::from_str(word) {
+            Ok(Class::IN) if !has_class => has_class = true,
+            Ok(class) if !has_class => return Err(Reason::Class(class)),
+            _ => {
+                let rtype = Rtype::from_str(word);
+                return Ok((ttl, rtype.map_err(|_| token.invalid("is not a record type"))?));
+            }
+        }
+    }
+}
+
+/// What an earlier signer added, or what speaks of its keys and would now be false.
+fn is_leftover(owner: &[u8], rtype: Rtype) -> bool {
+    match rtype {
+        Rtype::RRSIG | Rtype::NSEC | Rtype::NSEC3 | Rtype::NSEC3PARAM | Rtype::DNSKEY => true,
+        Rtype::CDS | Rtype::CDNSKEY | Rtype::ZONEMD | SIGNING_STATE => owner.is_empty(),
+        Rtype::TXT => owner == SEAL_LABEL,
+        _ => false,
+    }
+}
+
+fn check_supported(owner: &[u8], rtype: Rtype) -> Result<(), Reason> {
+    if labels(owner).any(|label| label == b"\x01*") {
+        return Err(Reason::Wildcard);
+    }
+    if labels(owner).last() == Some(SEAL_LABEL) {
+        return Err(Reason::SealName);
+    }
+    match rtype {
+        Rtype::SOA if !owner.is_empty() => Err(Reason::SoaBelowApex),
+        Rtype::DS if owner.is_empty() => Err(Reason::DsAtApex),
+        // Aliases would need their own rules for answers.
+        Rtype::CNAME | Rtype::DNAME => Err(Reason::Type(rtype)),
+        // Obsolete or rare, with names inside that validators put in lower case and we cannot find.
+        Rtype::AFSDB | Rtype::RT | Rtype::SIG | Rtype::PX | Rtype::NXT | Rtype::KX | Rtype::A6 => {
+            Err(Reason::Type(rtype))
+        }
+        // Not zone data (RFC 1035 section 3.3.4, RFC 6895 section 3.1).
+        Rtype::MD | Rtype::MF | Rtype::OPT => Err(Reason::Type(rtype)),
+        _ if matches!(rtype.to_int(), 0 | 128..=255) => Err(Reason::Type(rtype)),
+        _ => Ok(()),
+    }
+}
