@@ -2,6 +2,7 @@
 
 pub mod answer;
 pub mod draft;
+mod export;
 pub mod import;
 pub mod key;
 pub mod leaf;
@@ -13,6 +14,7 @@ pub mod trie;
 
 pub use answer::Snapshot;
 pub use draft::{Delegation, Draft, Place, Unsigned, touched};
+pub use export::export;
 pub use import::{ImportError, Imported, import};
 pub use key::{Validity, ZoneKey};
 pub use leaf::{Leaf, Node, Owner, Record};

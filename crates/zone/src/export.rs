@@ -1,0 +1,250 @@
+//! Writes a sealed version as a standard zone file (RFC 1035 section 5).
+//!
+//! One record a line, with absolute names. The apex comes first, then the other names in the
+//! order of the NSEC3 chain. Common types are written in their own notation, and the rest in the
+//! generic one of RFC 3597, which every reader must accept.
+
+use std::fmt::{self, Display, Write as _};
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, Ipv6Addr};
+use std::time::{Duration, UNIX_EPOCH};
+
+use base64::display::Base64Display;
+use base64::prelude::BASE64_STANDARD;
+use domain::base::iana::Rtype;
+use rayon::prelude::*;
+
+use crate::leaf::{Rrset, Signer};
+use crate::seal::SEAL_TTL_S;
+use crate::{Name, Node, Snapshot, nsec3};
+
+/// How many leaves one thread writes out at a time, and how many such pieces wait at most.
+const PIECE_LEAVES: usize = 256;
+const BATCH_PIECES: usize = 64;
+
+/// Writes the signed zone, with its NSEC3 chain and its seal. `out` needs no buffer.
+pub fn export(snapshot: &Snapshot, mut out: impl Write) -> io::Result<()> {
+    let apex_key = nsec3::hash(snapshot.origin().as_slice());
+    let apex = snapshot.trie().get(&apex_key).map(Node::decode);
+    let soa = apex.as_ref().and_then(|apex| apex.rrset(Rtype::SOA));
+    let (Some(apex), Some(soa)) = (&apex, soa) else {
+        return Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            "the zone has no SOA at its origin",
+        ));
+    };
+    let exporter = Exporter {
+        snapshot,
+        signer: Signer::new(snapshot.origin().clone(), snapshot.key()),
+        nsec3_ttl: nsec3::negative_ttl(soa.ttl, &soa.rdatas[0]),
+    };
+    out.write_all(exporter.text([apex.clone()])?.as_bytes())?;
+
+    let others = snapshot.trie().iter().filter(|(key, _)| **key != apex_key);
+    let mut values = others.map(|(_, value)| value).peekable();
+    while values.peek().is_some() {
+        let batch: Vec<&[u8]> = values.by_ref().take(BATCH_PIECES * PIECE_LEAVES).collect();
+        let text = |piece: &[&[u8]]| exporter.text(piece.iter().map(|value| Node::decode(value)));
+        for piece in batch.par_chunks(PIECE_LEAVES).map(text).collect::<Vec<_>>() {
+            out.write_all(piece?.as_bytes())?;
+        }
+    }
+    out.flush()
+}
+
+struct Exporter<'a> {
+    snapshot: &'a Snapshot,
+    signer: Signer,
+    nsec3_ttl: u32,
+}
+
+impl Exporter<'_> {
+    fn text(&self, nodes: impl IntoIterator<Item = Node>) -> io::Result<String> {
+        let mut out = String::new();
+        nodes
+            .into_iter()
+            .try_for_each(|node| self.node(&mut out, node))
+            .map_err(io::Error::other)?;
+        Ok(out)
+    }
+
+    fn node(&self, out: &mut String, mut node: Node) -> fmt::Result {
+        let (origin, seal) = (self.snapshot.origin(), self.snapshot.seal());
+        node.rrsets.sort_by_key(|rrset| rrset.rtype != Rtype::SOA);
+        for rrset in &node.rrsets {
+            self.rrset(out, &node.name, rrset)?;
+        }
+        if node.is_seal {
+            let rrsig = seal.rrsig_rdata(origin, self.snapshot.key());
+            line(out, &node.name, SEAL_TTL_S, Rtype::TXT, &seal.txt_rdata())?;
+            line(out, &node.name, SEAL_TTL_S, Rtype::RRSIG, &rrsig)?;
+        }
+        for glue in &node.glue {
+            line(out, &glue.name, glue.ttl, glue.rtype, &glue.rdata)?;
+        }
+        self.rrset(out, &node.nsec3_name(origin), &node.nsec3(self.nsec3_ttl))
+    }
+
+    fn rrset(&self, out: &mut String, name: &Name, rrset: &Rrset) -> fmt::Result {
+        for rdata in &rrset.rdatas {
+            line(out, name, rrset.ttl, rrset.rtype, rdata)?;
+        }
+        let rrsig = self.signer.rrsig(name, rrset);
+        rrsig.map_or(Ok(()), |rdata| line(out, name, rrset.ttl, Rtype::RRSIG, &rdata))
+    }
+}
+
+fn line(out: &mut String, name: &Name, ttl: u32, rtype: Rtype, rdata: &[u8]) -> fmt::Result {
+    write_name(out, &mut name.as_slice())?;
+    write!(out, "\t{ttl}\tIN\t{}\t", Mnemonic(rtype))?;
+    let start = out.len();
+    if write_rdata(out, rtype, rdata).is_err() {
+        out.truncate(start);
+        write!(out, "\\# {} {}", rdata.len(), hex::encode_upper(rdata))?;
+    }
+    out.truncate(out.trim_end().len());
+    out.write_char('\n')
+}
+
+/// A type by name only if every reader knows that name.
+struct Mnemonic(Rtype);
+
+impl Display for Mnemonic {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match fields(self.0) {
+            Some(_) => self.0.fmt(f),
+            None => write!(f, "TYPE{}", self.0.to_int()),
+        }
+    }
+}
+
+/// One field of an rdata. Those from `Strings` on take all that is left.
+#[derive(Clone, Copy)]
+enum Field {
+    U8,
+    U16,
+    U32,
+    Ipv4,
+    Ipv6,
+    Domain,
+    Type,
+    Time,
+    NoSalt,
+    NextHash,
+    Strings,
+    Hex,
+    Base64,
+    Bitmap,
+}
+
+fn fields(rtype: Rtype) -> Option<&'static [Field]> {
+    use Field::*;
+    Some(match rtype {
+        Rtype::A => &[Ipv4],
+        Rtype::AAAA => &[Ipv6],
+        Rtype::NS | Rtype::PTR => &[Domain],
+        Rtype::SOA => &[Domain, Domain, U32, U32, U32, U32, U32],
+        Rtype::MX => &[U16, Domain],
+        Rtype::TXT | Rtype::HINFO => &[Strings],
+        Rtype::SRV => &[U16, U16, U16, Domain],
+        Rtype::SSHFP => &[U8, U8, Hex],
+        Rtype::TLSA => &[U8, U8, U8, Hex],
+        Rtype::DS => &[U16, U8, U8, Hex],
+        Rtype::DNSKEY => &[U16, U8, U8, Base64],
+        Rtype::RRSIG => &[Type, U8, U8, U32, Time, Time, U16, Domain, Base64],
+        Rtype::NSEC3 => &[U8, U8, U16, NoSalt, NextHash, Bitmap],
+        Rtype::NSEC3PARAM => &[U8, U8, U16, NoSalt],
+        _ => return None,
+    })
+}
+
+/// Fails if the rdata has no notation here but the generic one.
+fn write_rdata(out: &mut String, rtype: Rtype, mut rdata: &[u8]) -> fmt::Result {
+    for field in fields(rtype).ok_or(fmt::Error)? {
+        write_field(out, *field, &mut rdata)?;
+        out.push(' ');
+    }
+    if rdata.is_empty() { Ok(()) } else { Err(fmt::Error) }
+}
+
+fn write_field(out: &mut String, field: Field, rest: &mut &[u8]) -> fmt::Result {
+    match field {
+        Field::U8 => write!(out, "{}", u8::from_be_bytes(take(rest)?)),
+        Field::U16 => write!(out, "{}", u16::from_be_bytes(take(rest)?)),
+        Field::U32 => write!(out, "{}", u32::from_be_bytes(take(rest)?)),
+        Field::Ipv4 => write!(out, "{}", Ipv4Addr::from(take::<4>(rest)?)),
+        Field::Ipv6 => write!(out, "{}", Ipv6Addr::from(take::<16>(rest)?)),
+        Field::Domain => write_name(out, rest),
+        Field::Type => write!(out, "{}", Mnemonic(u16::from_be_bytes(take(rest)?).into())),
+        Field::Time => {
+            let time = UNIX_EPOCH + Duration::from_secs(u32::from_be_bytes(take(rest)?).into());
+            let text = humantime::format_rfc3339_seconds(time).to_string();
+            text.chars().filter(char::is_ascii_digit).try_for_each(|digit| out.write_char(digit))
+        }
+        Field::NoSalt if take(rest)? == [0] => out.write_char('-'),
+        Field::NextHash => {
+            let hash = take_counted(rest)?.try_into().map_err(|_| fmt::Error)?;
+            nsec3::label(hash)[1..].iter().try_for_each(|&digit| out.write_char(digit.into()))
+        }
+        Field::Strings => write_strings(out, rest),
+        Field::Hex if !rest.is_empty() => out.write_str(&hex::encode_upper(std::mem::take(rest))),
+        Field::Base64 => {
+            write!(out, "{}", Base64Display::new(std::mem::take(rest), &BASE64_STANDARD))
+        }
+        Field::Bitmap => write_bitmap(out, rest),
+        Field::NoSalt | Field::Hex => Err(fmt::Error),
+    }
+}
+
+fn write_name(out: &mut String, rest: &mut &[u8]) -> fmt::Result {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_/".contains(&byte);
+    let mut label = take_counted(rest)?;
+    loop {
+        write_escaped(out, label, is_plain)?;
+        out.push('.');
+        if !label.is_empty() {
+            label = take_counted(rest)?;
+        }
+        if label.is_empty() {
+            return Ok(());
+        }
+    }
+}
+
+fn write_strings(out: &mut String, rest: &mut &[u8]) -> fmt::Result {
+    let is_plain = |byte: u8| matches!(byte, b' '..=b'~') && !b"\"\\".contains(&byte);
+    while !rest.is_empty() {
+        out.push('"');
+        write_escaped(out, take_counted(rest)?, is_plain)?;
+        out.push_str("\" ");
+    }
+    Ok(())
+}
+
+fn write_escaped(out: &mut String, bytes: &[u8], is_plain: impl Fn(u8) -> bool) -> fmt::Result {
+    bytes.iter().try_for_each(|&byte| match is_plain(byte) {
+        true => out.write_char(byte.into()),
+        false => write!(out, "\\{byte:03}"),
+    })
+}
+
+/// RFC 5155 section 3.2.1.
+fn write_bitmap(out: &mut String, rest: &mut &[u8]) -> fmt::Result {
+    while let Ok([window]) = take(rest) {
+        let bits = take_counted(rest)?;
+        for low in (0..bits.len() * 8).filter(|low| bits[low / 8] & (0x80 >> (low % 8)) != 0) {
+            write!(out, "{} ", Mnemonic(u16::from_be_bytes([window, low as u8]).into()))?;
+        }
+    }
+    Ok(())
+}
+
+fn take<const N: usize>(rest: &mut &[u8]) -> Result<[u8; N], fmt::Error> {
+    rest.split_off(..N).and_then(|bytes| bytes.try_into().ok()).ok_or(fmt::Error)
+}
+
+/// A length byte and that many bytes.
+fn take_counted<'a>(rest: &mut &'a [u8]) -> Result<&'a [u8], fmt::Error> {
+    let [len] = take(rest)?;
+    rest.split_off(..usize::from(len)).ok_or(fmt::Error)
+}
