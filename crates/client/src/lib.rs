@@ -1,1 +1,57 @@
-//! The registrar's client.
+//! The registrar's client: builds and signs updates, and sends them until their outcome is known.
+//!
+//! No single replica is trusted. An update counts as saved, or as refused, only when f+1 sites
+//! say the same, so that at least one of them is honest.
+//!
+//! ```no_run
+//! use septet_client::{Client, Cluster, DEFAULT_LIFETIME, Outcome, RegistrarKey, Update, script};
+//! use std::time::{Duration, Instant, SystemTime};
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let cluster = Cluster::load("cluster.json")?;
+//! let key = RegistrarKey::load("Kr1.+015+31294.private")?;
+//! let client = Client::new(&cluster);
+//!
+//! let signed = Update::new(&cluster.origin)
+//!     .require_no_name(&"ink.quill.".parse()?)
+//!     .add(&script::record("ink.quill. 3600 NS ns.example.net.")?)
+//!     .sign(&key, SystemTime::now(), DEFAULT_LIFETIME);
+//! match client.submit(&signed, Instant::now() + Duration::from_secs(30)).await {
+//!     Outcome::Saved { sites } => println!("saved, say sites {sites:?}"),
+//!     Outcome::Refused { rcode, .. } => println!("refused: {rcode}"),
+//!     Outcome::Unknown { .. } => println!("submit the same signed update again"),
+//! }
+//! # Ok(()) }
+//! ```
+
+mod client;
+mod cluster;
+mod http;
+mod key;
+mod link;
+pub mod script;
+mod tally;
+mod update;
+
+pub use client::Client;
+pub use cluster::{Cluster, RegistrarEntry, ReplicaEntry};
+pub use http::status;
+pub use key::RegistrarKey;
+pub use tally::Outcome;
+pub use update::{DEFAULT_LIFETIME, SignedUpdate, Update};
+
+use std::path::{Path, PathBuf};
+
+/// A file that cannot be read or written, or that does not hold what it should.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct FileError {
+    path: PathBuf,
+    problem: String,
+}
+
+impl FileError {
+    fn new(path: &Path, problem: impl ToString) -> Self {
+        Self { path: path.into(), problem: problem.to_string() }
+    }
+}

@@ -1,0 +1,47 @@
+//! Asking the replicas' HTTP ports.
+
+use crate::{Cluster, ReplicaEntry};
+use septet_ledger::Status;
+use std::{io::Read, thread, time::Duration};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest silence in the middle of a reply.
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_STATUS_BYTES: u64 = 64 * 1024;
+
+/// What each replica says of itself, in the order of [`Cluster::replicas`]: `None` for one that
+/// does not answer. Asks all at once, and blocks for three seconds at most.
+pub fn status(cluster: &Cluster) -> Vec<Option<Status>> {
+    thread::scope(|scope| {
+        let threads: Vec<_> =
+            cluster.replicas.iter().map(|replica| scope.spawn(|| status_of(replica))).collect();
+        threads.into_iter().map(|thread| thread.join().ok().flatten()).collect()
+    })
+}
+
+fn status_of(replica: &ReplicaEntry) -> Option<Status> {
+    let mut json = Vec::new();
+    get(replica, "/status", STATUS_TIMEOUT, MAX_STATUS_BYTES).ok()?.read_to_end(&mut json).ok()?;
+    serde_json::from_slice(&json).ok()
+}
+
+/// The body at `path`. Reading it fails after `timeout` in all, or past `max_bytes`.
+pub(crate) fn get(
+    replica: &ReplicaEntry,
+    path: &str,
+    timeout: Duration,
+    max_bytes: u64,
+) -> Result<impl Read + use<>, ureq::Error> {
+    // Neither a proxy from the environment nor a hostile replica's redirect may send us elsewhere.
+    let config = ureq::Agent::config_builder()
+        .proxy(None)
+        .max_redirects(0)
+        .timeout_connect(Some(CONNECT_TIMEOUT))
+        .timeout_per_read(Some(READ_TIMEOUT))
+        .timeout_global(Some(timeout))
+        .build();
+    let url = format!("http://{}{path}", replica.http_address());
+    let response = config.new_agent().get(url).call()?;
+    Ok(response.into_body().into_with_config().limit(max_bytes).reader())
+}

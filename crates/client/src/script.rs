@@ -1,0 +1,209 @@
+//! Scripts in the language of BIND's `nsupdate`.
+//!
+//! As there, every name is absolute, with or without its final dot, and `send` or a blank line
+//! ends an update. Commands that choose a server or only print are accepted and do nothing.
+
+use crate::Update;
+use bytes::Bytes;
+use domain::{
+    base::{
+        iana::{Class, Rtype},
+        rdata::ComposeRecordData,
+    },
+    zonefile::inplace::{Entry, Zonefile},
+};
+use septet_zone::{Name, Record};
+
+/// What is wrong with a script, and where.
+#[derive(Debug, PartialEq, thiserror::Error)]
+#[error("line {line}: {problem}")]
+pub struct ScriptError {
+    /// Counted from 1.
+    pub line: usize,
+    /// What is wrong there.
+    pub problem: String,
+}
+
+/// Reads a whole script, so that none of it is sent if any of it is wrong. Updates are for
+/// `origin`, unless a `zone` command says otherwise.
+pub fn parse(script: &str, origin: &Name) -> Result<Vec<Update>, ScriptError> {
+    let mut state = State { update: Update::new(origin), default_ttl: None };
+    let (mut updates, mut started_at) = (Vec::new(), 0);
+    for (text, line) in script.lines().zip(1..) {
+        if state.update.is_empty() {
+            started_at = line;
+        }
+        let mut words = Words(text);
+        match words.next().map(str::to_ascii_lowercase).as_deref() {
+            None if !text.trim().is_empty() => {} // A comment.
+            None | Some("send") => updates.extend(state.finish()),
+            Some("quit") => return Ok(updates),
+            Some(command) => {
+                state.run(command, words).map_err(|problem| ScriptError { line, problem })?
+            }
+        }
+    }
+    // nsupdate drops such an update without a word, and reports success.
+    if !state.update.is_empty() {
+        let problem = "the update that starts here is never sent: end it with `send`".into();
+        return Err(ScriptError { line: started_at, problem });
+    }
+    Ok(updates)
+}
+
+/// Reads one record, written as after `update add`: `name ttl [class] type data`.
+pub fn record(text: &str) -> Result<Record, ScriptError> {
+    Operands::read(Words(text))
+        .and_then(|operands| operands.record_to_add(None))
+        .map_err(|problem| ScriptError { line: 1, problem })
+}
+
+struct State {
+    update: Update,
+    default_ttl: Option<u32>,
+}
+
+impl State {
+    fn finish(&mut self) -> Option<Update> {
+        let next = Update::new(&self.update.zone);
+        Some(std::mem::replace(&mut self.update, next)).filter(|update| !update.is_empty())
+    }
+
+    fn run(&mut self, command: &str, mut words: Words) -> Result<(), String> {
+        match command {
+            "update" => self.change(&words.expect("add or delete")?.to_ascii_lowercase(), words)?,
+            "add" | "del" | "delete" => self.change(command, words)?,
+            "prereq" => self.require(&words.expect("a condition")?.to_ascii_lowercase(), words)?,
+            "nxdomain" | "yxdomain" | "nxrrset" | "yxrrset" => self.require(command, words)?,
+            "zone" => self.update.zone = words.name()?,
+            "class" => only_class_in(words.expect("a class")?)?,
+            "ttl" => {
+                self.default_ttl = match words.expect("seconds or `none`")? {
+                    word if word.eq_ignore_ascii_case("none") => None,
+                    word => Some(ttl(word)?),
+                }
+            }
+            "server" | "local" | "show" | "answer" | "debug" | "check-names" | "version" => {}
+            "key" | "gsstsig" | "oldgsstsig" | "realm" => {
+                return Err("TSIG is not accepted: sign with the registrar's key file".into());
+            }
+            _ => return Err(format!("unknown command `{command}`")),
+        }
+        Ok(())
+    }
+
+    fn change(&mut self, kind: &str, words: Words) -> Result<(), String> {
+        if !["add", "del", "delete"].contains(&kind) {
+            return Err(format!("expected add or delete, not `{kind}`"));
+        }
+        let operands = Operands::read(words)?;
+        match (kind, operands.rtype, operands.data) {
+            ("add", ..) => self.update.add(&operands.record_to_add(self.default_ttl)?),
+            (_, None, _) => self.update.delete_name(&operands.name),
+            (_, Some(rtype), None) => self.update.delete_rrset(&operands.name, rtype),
+            (_, Some(_), Some(_)) => self.update.delete(&operands.record(0)?),
+        };
+        Ok(())
+    }
+
+    fn require(&mut self, kind: &str, words: Words) -> Result<(), String> {
+        if !["nxdomain", "yxdomain", "nxrrset", "yxrrset"].contains(&kind) {
+            return Err(format!("expected nxdomain, yxdomain, nxrrset or yxrrset, not `{kind}`"));
+        }
+        let operands = Operands::read(words)?;
+        let name = &operands.name;
+        match (kind, operands.rtype, operands.data) {
+            ("nxdomain", ..) => self.update.require_no_name(name),
+            ("yxdomain", ..) => self.update.require_name(name),
+            (_, None, _) => return Err("expected a record type".into()),
+            ("nxrrset", Some(rtype), _) => self.update.require_no_rrset(name, rtype),
+            (_, Some(rtype), None) => self.update.require_rrset(name, rtype),
+            (_, Some(_), Some(_)) => self.update.require_record(&operands.record(0)?),
+        };
+        Ok(())
+    }
+}
+
+/// `name [ttl] [class] [type [data]]`.
+struct Operands<'a> {
+    name: Name,
+    ttl: Option<u32>,
+    rtype: Option<Rtype>,
+    data: Option<&'a str>,
+}
+
+impl<'a> Operands<'a> {
+    fn read(mut words: Words<'a>) -> Result<Self, String> {
+        let name = words.name()?;
+        let ttl = words.next_if(|word| word.starts_with(|c: char| c.is_ascii_digit())).map(ttl);
+        let is_class = |word: &str| word.parse::<Class>().is_ok() && word.parse::<Rtype>().is_err();
+        words.next_if(is_class).map(only_class_in).transpose()?;
+        let rtype = words.next().map(rtype).transpose()?;
+        let data = words.peek().map(|_| words.0.trim());
+        Ok(Self { name, ttl: ttl.transpose()?, rtype, data })
+    }
+
+    fn record_to_add(&self, default_ttl: Option<u32>) -> Result<Record, String> {
+        self.record(self.ttl.or(default_ttl).ok_or("expected a TTL, here or in a `ttl` command")?)
+    }
+
+    fn record(&self, ttl: u32) -> Result<Record, String> {
+        let rtype = self.rtype.ok_or("expected a record type")?;
+        let data = self.data.ok_or_else(|| format!("expected the data of the {rtype} record"))?;
+        let rdata = rdata(rtype, data).ok_or_else(|| format!("`{data}` is not {rtype} data"))?;
+        Ok(Record { name: self.name.clone(), rtype, ttl, rdata })
+    }
+}
+
+/// The rest of a line, up to its comment.
+struct Words<'a>(&'a str);
+
+impl<'a> Words<'a> {
+    fn peek(&self) -> Option<&'a str> {
+        self.0.split_whitespace().next().filter(|word| !word.starts_with(';'))
+    }
+
+    fn next_if(&mut self, wanted: impl Fn(&str) -> bool) -> Option<&'a str> {
+        let word = self.peek().filter(|word| wanted(word))?;
+        self.0 = &self.0.trim_start()[word.len()..];
+        Some(word)
+    }
+
+    fn next(&mut self) -> Option<&'a str> {
+        self.next_if(|_| true)
+    }
+
+    fn expect(&mut self, what: &str) -> Result<&'a str, String> {
+        self.next().ok_or_else(|| format!("expected {what}"))
+    }
+
+    fn name(&mut self) -> Result<Name, String> {
+        let word = self.expect("a name")?;
+        let name = word.to_ascii_lowercase().parse();
+        name.map_err(|error| format!("`{word}` is not a domain name: {error}"))
+    }
+}
+
+fn ttl(word: &str) -> Result<u32, String> {
+    word.parse().map_err(|_| format!("`{word}` is not a TTL in seconds"))
+}
+
+fn rtype(word: &str) -> Result<Rtype, String> {
+    word.parse().map_err(|_| format!("`{word}` is not a record type"))
+}
+
+fn only_class_in(word: &str) -> Result<(), String> {
+    match word.parse() {
+        Ok(Class::IN) => Ok(()),
+        _ => Err(format!("the class must be IN, not `{word}`")),
+    }
+}
+
+fn rdata(rtype: Rtype, data: &str) -> Option<Bytes> {
+    let mut zonefile = Zonefile::from(format!("x. 0 IN {rtype} {data}\n").as_str());
+    zonefile.set_origin(Name::root());
+    let Ok(Some(Entry::Record(record))) = zonefile.next_entry() else { return None };
+    let mut rdata = Vec::new();
+    record.data().compose_canonical_rdata(&mut rdata).ok()?;
+    Some(rdata.into())
+}

@@ -1,0 +1,193 @@
+//! Building an RFC 2136 update, and signing it.
+
+use crate::RegistrarKey;
+use bytes::{BufMut, Bytes};
+use domain::base::iana::{Class, Opcode, Rtype};
+use septet_zone::{Name, Record, Validity};
+use std::{
+    collections::HashMap,
+    sync::{
+        LazyLock,
+        atomic::{AtomicU16, Ordering},
+    },
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+/// Long enough to outlast a restart of the cluster, and short enough to wait out when an
+/// outcome stays unknown.
+pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(120);
+
+/// A signature is valid from this long before it was made, in case our clock runs ahead.
+const BACKDATING: Duration = Duration::from_secs(60);
+
+/// Carries the nonce. From the range for local use (RFC 6891 section 9); replicas ignore it.
+const NONCE_OPTION: u16 = 65_301;
+const UDP_PAYLOAD_BYTES: u16 = 1232;
+const MAX_POINTER: usize = 0x3fff;
+
+/// Message IDs count up, because two updates with one ID cannot share a connection.
+static NEXT_MESSAGE_ID: LazyLock<AtomicU16> = LazyLock::new(|| AtomicU16::new(rand::random()));
+
+/// Prerequisites and changes that take effect together or not at all. Changes apply in order.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Update {
+    pub(crate) zone: Name,
+    prerequisites: Vec<(Class, Record)>,
+    changes: Vec<(Class, Record)>,
+}
+
+impl Update {
+    /// An update of `zone` that does nothing yet.
+    pub fn new(zone: &Name) -> Self {
+        Self { zone: zone.clone(), prerequisites: Vec::new(), changes: Vec::new() }
+    }
+
+    /// Whether it has neither prerequisites nor changes.
+    pub fn is_empty(&self) -> bool {
+        self.prerequisites.is_empty() && self.changes.is_empty()
+    }
+
+    /// Requires that `name` has a record of some type. Otherwise NXDOMAIN.
+    pub fn require_name(&mut self, name: &Name) -> &mut Self {
+        self.require_rrset(name, Rtype::ANY)
+    }
+
+    /// Requires that `name` has no records. Otherwise YXDOMAIN.
+    pub fn require_no_name(&mut self, name: &Name) -> &mut Self {
+        self.require_no_rrset(name, Rtype::ANY)
+    }
+
+    /// Requires that the RRset exists. Otherwise NXRRSET.
+    pub fn require_rrset(&mut self, name: &Name, rtype: Rtype) -> &mut Self {
+        self.prerequisites.push((Class::ANY, without_data(name, rtype)));
+        self
+    }
+
+    /// Requires that the RRset does not exist. Otherwise YXRRSET.
+    pub fn require_no_rrset(&mut self, name: &Name, rtype: Rtype) -> &mut Self {
+        self.prerequisites.push((Class::NONE, without_data(name, rtype)));
+        self
+    }
+
+    /// Requires that the record's RRset holds just those records that are required in this way,
+    /// whatever their TTL. Otherwise NXRRSET.
+    pub fn require_record(&mut self, record: &Record) -> &mut Self {
+        self.prerequisites.push((Class::IN, Record { ttl: 0, ..record.clone() }));
+        self
+    }
+
+    /// Adds a record, and gives its TTL to its whole RRset.
+    pub fn add(&mut self, record: &Record) -> &mut Self {
+        self.changes.push((Class::IN, record.clone()));
+        self
+    }
+
+    /// Deletes a record, whatever its TTL.
+    pub fn delete(&mut self, record: &Record) -> &mut Self {
+        self.changes.push((Class::NONE, Record { ttl: 0, ..record.clone() }));
+        self
+    }
+
+    /// Deletes an RRset.
+    pub fn delete_rrset(&mut self, name: &Name, rtype: Rtype) -> &mut Self {
+        self.changes.push((Class::ANY, without_data(name, rtype)));
+        self
+    }
+
+    /// Deletes all RRsets at `name`. Glue below it stays, unless that is deleted too.
+    pub fn delete_name(&mut self, name: &Name) -> &mut Self {
+        self.delete_rrset(name, Rtype::ANY)
+    }
+
+    /// Each signing makes a new update, which takes effect once. So to try again, submit the
+    /// result again: do not sign again.
+    pub fn sign(&self, key: &RegistrarKey, now: SystemTime, lifetime: Duration) -> SignedUpdate {
+        let expiry = now + lifetime;
+        let now_s = signature_time(now);
+        let inception = now_s.wrapping_sub(BACKDATING.as_secs() as u32);
+        let validity = Validity { inception, expiration: signature_time(expiry) };
+        let message_id = NEXT_MESSAGE_ID.fetch_add(1, Ordering::Relaxed);
+        let message = self.encode(message_id, rand::random());
+        let bytes = septet_ledger::update::sign(message, key.name(), &key.secret, validity);
+        SignedUpdate { bytes: bytes.into(), message_id, expiry, lifetime }
+    }
+
+    /// Counts and lengths that overflow make a message far above the size limit, never sent.
+    fn encode(&self, message_id: u16, nonce: [u8; 16]) -> Vec<u8> {
+        let mut message = Vec::with_capacity(512);
+        let mut offsets = HashMap::new();
+        message.put_u16(message_id);
+        message.put_u16(u16::from(Opcode::UPDATE.to_int()) << 11);
+        for count in [1, self.prerequisites.len(), self.changes.len(), 1] {
+            message.put_u16(count as u16);
+        }
+        put_name(&mut message, &mut offsets, &self.zone);
+        message.put_u16(Rtype::SOA.to_int());
+        message.put_u16(Class::IN.to_int());
+        for (class, record) in self.prerequisites.iter().chain(&self.changes) {
+            put_name(&mut message, &mut offsets, &record.name);
+            put_fields(&mut message, record.rtype, class.to_int(), record.ttl, &record.rdata);
+        }
+
+        // With EDNS, a refusal comes with its reason.
+        let option = [&NONCE_OPTION.to_be_bytes()[..], &[0, nonce.len() as u8], &nonce].concat();
+        message.put_u8(0);
+        put_fields(&mut message, Rtype::OPT, UDP_PAYLOAD_BYTES, 0, &option);
+        message
+    }
+}
+
+/// An update that is ready to be sent, any number of times.
+#[derive(Clone, Debug)]
+pub struct SignedUpdate {
+    bytes: Bytes,
+    pub(crate) message_id: u16,
+    expiry: SystemTime,
+    pub(crate) lifetime: Duration,
+}
+
+impl SignedUpdate {
+    /// The DNS message.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// When its signature expires.
+    pub fn expiry(&self) -> SystemTime {
+        self.expiry
+    }
+}
+
+fn without_data(name: &Name, rtype: Rtype) -> Record {
+    Record { name: name.clone(), rtype, ttl: 0, rdata: Bytes::new() }
+}
+
+/// Seconds since 1970, modulo 2³² (RFC 4034 section 3.1.5).
+fn signature_time(time: SystemTime) -> u32 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32
+}
+
+/// Writes a name, compressed against the `offsets` of the names written before.
+fn put_name<'a>(message: &mut Vec<u8>, offsets: &mut HashMap<&'a [u8], u16>, name: &'a Name) {
+    let mut rest = name.as_slice();
+    while rest != [0] {
+        if let Some(offset) = offsets.get(rest) {
+            return message.put_u16(0xc000 | offset);
+        }
+        if message.len() <= MAX_POINTER {
+            offsets.insert(rest, message.len() as u16);
+        }
+        let (label, parent) = rest.split_at(1 + usize::from(rest[0]));
+        message.put_slice(label);
+        rest = parent;
+    }
+    message.put_u8(0);
+}
+
+fn put_fields(message: &mut Vec<u8>, rtype: Rtype, class: u16, ttl: u32, rdata: &[u8]) {
+    message.put_u16(rtype.to_int());
+    message.put_u16(class);
+    message.put_u32(ttl);
+    message.put_u16(rdata.len() as u16);
+    message.put_slice(rdata);
+}
