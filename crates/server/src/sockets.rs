@@ -1,0 +1,150 @@
+//! The DNS sockets. The warden makes them and keeps them open, and each replica inherits them, so
+//! that queries wait in the kernel while one replica replaces another.
+
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::process::Command;
+
+use nix::sys::socket::{setsockopt, sockopt};
+use socket2::{Domain, SockRef, Socket, Type};
+
+use crate::sys;
+
+/// Lists a child's descriptors, with commas between them: the HTTP listener, then the DNS sockets.
+const VARIABLE: &str = "SEPTET_SOCKETS";
+/// Each way. The kernel grants at most `net.core.rmem_max` and `net.core.wmem_max`.
+const UDP_BUFFER_BYTES: usize = 4 << 20;
+const TCP_BACKLOG: i32 = 1024;
+/// For port 0: how many free TCP ports are tried to find one that is free for UDP too.
+const PORT_TRIES: usize = 32;
+
+/// What a server listens on.
+#[derive(Debug, Default)]
+pub struct Sockets {
+    /// Each gets a thread of its own.
+    pub udp: Vec<UdpSocket>,
+    /// One for each address.
+    pub tcp: Vec<TcpListener>,
+}
+
+impl Sockets {
+    /// Binds one TCP listener and `workers` UDP sockets, at least one, to each address. Port 0
+    /// picks a free port. An IPv6 wildcard address does not stand for IPv4 too.
+    pub fn bind(addresses: &[SocketAddr], workers: usize) -> io::Result<Sockets> {
+        let mut sockets = Sockets::default();
+        for &address in addresses {
+            let (tcp, udp) = bind_address(address, workers).map_err(|e| explain(address, e))?;
+            sockets.tcp.push(tcp);
+            sockets.udp.extend(udp);
+        }
+        Ok(sockets)
+    }
+
+    /// Another handle on the same sockets.
+    pub fn try_clone(&self) -> io::Result<Sockets> {
+        Ok(Sockets {
+            udp: self.udp.iter().map(UdpSocket::try_clone).collect::<Result<_, _>>()?,
+            tcp: self.tcp.iter().map(TcpListener::try_clone).collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// Makes the child of `command` inherit these sockets and `http`, for [`Sockets::inherit`].
+    /// They stay open here too.
+    pub fn pass_to(&self, http: &TcpListener, command: &mut Command) -> io::Result<()> {
+        let tcp = [http].into_iter().chain(&self.tcp).map(AsFd::as_fd);
+        let all = tcp.chain(self.udp.iter().map(AsFd::as_fd));
+        let copies = all.map(|fd| fd.try_clone_to_owned()).collect::<io::Result<Vec<_>>>()?;
+        let numbers: Vec<String> = copies.iter().map(|fd| fd.as_raw_fd().to_string()).collect();
+        command.env(VARIABLE, numbers.join(","));
+        sys::bequeath(command, copies);
+        Ok(())
+    }
+
+    /// Takes the DNS sockets and the HTTP listener that the parent passed. It works once.
+    pub fn inherit() -> io::Result<(Sockets, TcpListener)> {
+        let failure = |what: String| {
+            io::Error::other(format!(
+                "cannot take over the sockets: {what}. A replica must be started by its warden"
+            ))
+        };
+        let list =
+            std::env::var(VARIABLE).map_err(|_| failure(format!("{VARIABLE} is not set")))?;
+        let mut sockets = Sockets::default();
+        for number in list.split(',') {
+            let fd = number.parse().map_err(io::Error::other).and_then(sys::adopt);
+            fd.and_then(|fd| sockets.add(fd)).map_err(|error| {
+                failure(format!("descriptor {number:?} in {VARIABLE}: {error}"))
+            })?;
+        }
+        if sockets.tcp.is_empty() {
+            return Err(failure(format!("{VARIABLE} names no listener")));
+        }
+        let http = sockets.tcp.remove(0);
+        Ok((sockets, http))
+    }
+
+    fn add(&mut self, fd: OwnedFd) -> io::Result<()> {
+        match SockRef::from(&fd).r#type()? {
+            Type::DGRAM => self.udp.push(fd.into()),
+            Type::STREAM => self.tcp.push(fd.into()),
+            _ => return Err(io::Error::other("it is neither UDP nor TCP")),
+        }
+        Ok(())
+    }
+}
+
+fn bind_address(address: SocketAddr, workers: usize) -> io::Result<(TcpListener, Vec<UdpSocket>)> {
+    let mut tries_left = if address.port() == 0 { PORT_TRIES } else { 0 };
+    loop {
+        let tcp = bind_tcp(address)?;
+        let bound = tcp.local_addr()?;
+        match (0..workers.max(1)).map(|i| bind_udp(bound, i == 0)).collect() {
+            Err(_) if tries_left > 0 => tries_left -= 1,
+            udp => return Ok((tcp, udp?)),
+        }
+    }
+}
+
+fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = open(address, Type::STREAM)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(TCP_BACKLOG)?;
+    Ok(socket.into())
+}
+
+fn bind_udp(address: SocketAddr, is_first: bool) -> io::Result<UdpSocket> {
+    let socket = open(address, Type::DGRAM)?;
+    socket.set_recv_buffer_size(UDP_BUFFER_BYTES)?;
+    socket.set_send_buffer_size(UDP_BUFFER_BYTES)?;
+    sys::ignore_path_mtu(&socket, address.is_ipv6())?;
+    match address {
+        _ if !address.ip().is_unspecified() => {}
+        SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
+        SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
+    }
+    // The first socket asks for the port alone, and only then agrees to share it. Otherwise we
+    // would silently split the queries with any other server of the same user.
+    socket.set_reuse_port(!is_first)?;
+    socket.bind(&address.into())?;
+    socket.set_reuse_port(true)?;
+    Ok(socket.into())
+}
+
+fn open(address: SocketAddr, kind: Type) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), kind, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(true)?;
+    }
+    Ok(socket)
+}
+
+fn explain(address: SocketAddr, error: io::Error) -> io::Error {
+    let advice = match error.kind() {
+        ErrorKind::AddrInUse => "Stop the program that has this port, or choose another",
+        ErrorKind::PermissionDenied => "Grant CAP_NET_BIND_SERVICE, or choose a port above 1023",
+        _ => "Check that this machine has that address",
+    };
+    io::Error::new(error.kind(), format!("cannot listen for DNS on {address}: {error}. {advice}"))
+}

@@ -1,0 +1,192 @@
+//! The edge of the system, and the only `unsafe` code: batches of datagrams, and sockets that pass
+//! from one process to another.
+//!
+//! The `sendmmsg` of `nix` gives all datagrams of a batch the same control message, and each of
+//! our replies needs its own source address. So this module calls libc.
+
+#![allow(unsafe_code)]
+
+use std::net::UdpSocket;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::{Mutex, PoisonError};
+use std::{io, mem, ptr};
+
+use nix::errno::Errno;
+use nix::libc::{self, c_int, cmsghdr, in_pktinfo, in6_pktinfo, iovec, mmsghdr, sockaddr_in6};
+
+/// The most datagrams for one system call.
+pub const BATCH: usize = 32;
+/// Holds any datagram, so that an update is never judged by a part of it. Pages that nothing
+/// reaches cost no memory, and the odd size spreads the slots over the processor's cache.
+const SLOT_BYTES: usize = (1 << 16) + 192;
+
+/// The two ends of a datagram: who sent it, and which of our addresses it was for.
+#[derive(Clone, Copy)]
+pub struct Peer {
+    /// Large enough for either family. Only the kernel reads it.
+    address: sockaddr_in6,
+    address_bytes: libc::socklen_t,
+    control: Control,
+    /// Zero unless the socket is bound to a wildcard address.
+    control_bytes: usize,
+}
+
+/// Room for the one control message that our sockets ask for.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Control {
+    header: cmsghdr,
+    info: PacketInfo,
+}
+
+#[derive(Clone, Copy)]
+#[repr(C)]
+union PacketInfo {
+    v4: in_pktinfo,
+    v6: in6_pktinfo,
+}
+
+impl Peer {
+    /// Turns the destination of a query into the source of its reply (RFC 2181 §4.1). The routing
+    /// table chooses the interface, which need not be the one that the query came by.
+    fn turn_around(&mut self) {
+        match (self.control.header.cmsg_level, self.control.header.cmsg_type) {
+            _ if self.control_bytes == 0 => {}
+            (libc::IPPROTO_IP, libc::IP_PKTINFO) => self.control.info.v4.ipi_ifindex = 0,
+            (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO) => {
+                // SAFETY: the union starts zeroed, and any bytes are a valid `in6_pktinfo`.
+                let info = unsafe { &mut self.control.info.v6 };
+                if !std::net::Ipv6Addr::from(info.ipi6_addr.s6_addr).is_unicast_link_local() {
+                    info.ipi6_ifindex = 0;
+                }
+            }
+            _ => self.control_bytes = 0,
+        }
+    }
+}
+
+/// The datagrams that one call received.
+pub struct Inbox {
+    slots: Vec<u8>,
+    peers: [Peer; BATCH],
+    lengths: [usize; BATCH],
+    count: usize,
+}
+
+impl Inbox {
+    pub fn new() -> Inbox {
+        // SAFETY: a `Peer` is made of integers.
+        let peers = unsafe { mem::zeroed() };
+        Inbox { slots: vec![0; BATCH * SLOT_BYTES], peers, lengths: [0; BATCH], count: 0 }
+    }
+
+    /// Waits for one datagram, up to the socket's timeout, and takes those behind it too.
+    pub fn receive(&mut self, socket: &UdpSocket) -> io::Result<()> {
+        self.count = 0;
+        let (mut headers, mut vectors) = empty_batch();
+        let places = self.peers.iter_mut().zip(self.slots.chunks_exact_mut(SLOT_BYTES));
+        for ((header, vector), (peer, slot)) in headers.iter_mut().zip(&mut vectors).zip(places) {
+            *vector = iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() };
+            let header = &mut header.msg_hdr;
+            (header.msg_iov, header.msg_iovlen) = (vector, 1);
+            header.msg_name = (&raw mut peer.address).cast();
+            header.msg_namelen = size_of::<sockaddr_in6>() as _;
+            header.msg_control = (&raw mut peer.control).cast();
+            header.msg_controllen = size_of::<Control>() as _;
+        }
+        let (fd, flags) = (socket.as_raw_fd(), libc::MSG_WAITFORONE);
+        // SAFETY: each header points to buffers of the stated sizes, which outlive the call and
+        // are not otherwise in use.
+        let received = unsafe {
+            libc::recvmmsg(fd, headers.as_mut_ptr(), BATCH as _, flags as _, ptr::null_mut())
+        };
+        self.count = Errno::result(received)? as usize;
+        for (i, header) in headers[..self.count].iter().enumerate() {
+            self.lengths[i] = header.msg_len as usize;
+            let peer = &mut self.peers[i];
+            peer.address_bytes = header.msg_hdr.msg_namelen.min(size_of::<sockaddr_in6>() as _);
+            peer.control_bytes = size_of::<Control>().min(header.msg_hdr.msg_controllen as _);
+            peer.turn_around();
+        }
+        Ok(())
+    }
+
+    pub fn datagrams(&self) -> impl Iterator<Item = (&Peer, &[u8])> {
+        (0..self.count).map(|i| (&self.peers[i], &self.slots[i * SLOT_BYTES..][..self.lengths[i]]))
+    }
+}
+
+/// Sends up to [`BATCH`] datagrams without waiting. One that the kernel refuses is dropped, as the
+/// network might have done: a stranger chose its address.
+#[inline]
+pub fn send<'a>(socket: &UdpSocket, datagrams: impl IntoIterator<Item = (&'a Peer, &'a [u8])>) {
+    let (mut headers, mut vectors) = empty_batch();
+    let mut count = 0;
+    for ((header, vector), (peer, bytes)) in headers.iter_mut().zip(&mut vectors).zip(datagrams) {
+        *vector = iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+        let header = &mut header.msg_hdr;
+        (header.msg_iov, header.msg_iovlen) = (vector, 1);
+        header.msg_name = (&raw const peer.address).cast_mut().cast();
+        header.msg_namelen = peer.address_bytes;
+        header.msg_control = (&raw const peer.control).cast_mut().cast();
+        header.msg_controllen = peer.control_bytes as _;
+        count += 1;
+    }
+    let mut unsent = &mut headers[..count];
+    while !unsent.is_empty() {
+        let (fd, flags) = (socket.as_raw_fd(), libc::MSG_DONTWAIT);
+        // SAFETY: each header points to bytes of the stated sizes, which are borrowed for the
+        // whole of this function. The kernel only reads them.
+        let sent =
+            unsafe { libc::sendmmsg(fd, unsent.as_mut_ptr(), unsent.len() as _, flags as _) };
+        unsent = &mut unsent[sent.max(1) as usize..];
+    }
+}
+
+fn empty_batch() -> ([mmsghdr; BATCH], [iovec; BATCH]) {
+    // SAFETY: both are made of integers and raw pointers.
+    unsafe { mem::zeroed() }
+}
+
+/// Makes a socket ignore ICMP's reports of a small path MTU. A forged one would get our replies
+/// fragmented, and a forged fragment could then replace NS records and glue, which are unsigned.
+pub fn ignore_path_mtu(socket: &impl AsRawFd, ipv6: bool) -> io::Result<()> {
+    let (level, option, value) = match ipv6 {
+        false => (libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_OMIT),
+        true => (libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_OMIT),
+    };
+    let (value, size) = ((&raw const value).cast(), size_of::<c_int>() as _);
+    // SAFETY: the value is a `c_int` that outlives the call.
+    Errno::result(unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, value, size) })?;
+    Ok(())
+}
+
+/// Leaves these descriptors open in the children of `command`, and in no others.
+pub fn bequeath(command: &mut Command, descriptors: Vec<OwnedFd>) {
+    let keep_open = move || descriptors.iter().try_for_each(|fd| set_flags(fd.as_raw_fd(), 0));
+    // SAFETY: between fork and exec the closure only calls `fcntl`, which is async-signal-safe.
+    unsafe { command.pre_exec(keep_open) };
+}
+
+/// Takes a descriptor that the parent process left open. Each can be taken once.
+pub fn adopt(fd: RawFd) -> io::Result<OwnedFd> {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _guard = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+    // SAFETY: this reads no memory, and fails if the descriptor is not open.
+    let flags = Errno::result(unsafe { libc::fcntl(fd, libc::F_GETFD) })?;
+    if fd <= libc::STDERR_FILENO || flags & libc::FD_CLOEXEC != 0 {
+        return Err(io::Error::other("it was not inherited, or has been taken already"));
+    }
+    set_flags(fd, libc::FD_CLOEXEC)?;
+    // SAFETY: it is open, and has no owner: all that this process opens or adopts is marked
+    // close-on-exec, and this was not.
+    Ok(unsafe { OwnedFd::from_raw_fd(fd) })
+}
+
+fn set_flags(fd: RawFd, flags: c_int) -> io::Result<()> {
+    // SAFETY: this reads no memory, and fails if the descriptor is not open.
+    Errno::result(unsafe { libc::fcntl(fd, libc::F_SETFD, flags) })?;
+    Ok(())
+}

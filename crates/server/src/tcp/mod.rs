@@ -1,0 +1,127 @@
+//! TCP (RFC 7766): accepting connections, and keeping their number bounded.
+
+mod connection;
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::io;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::task::Poll;
+use std::time::Duration;
+
+use nix::errno::Errno;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{AbortHandle, Id, JoinSet};
+use tokio::time::Instant;
+
+use crate::intake::Budget;
+use crate::{Exposed, Limits, Updates};
+
+/// The wait after the system has run out of descriptors or memory.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// What all connections share.
+pub struct Service {
+    pub exposed: Exposed,
+    pub updates: Arc<dyn Updates>,
+    pub budget: Budget,
+    pub limits: Limits,
+}
+
+/// How much a connection is in use. The least is closed first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Activity {
+    awaits_verdict: bool,
+    last_progress: Instant,
+}
+
+/// Written by a connection's task, and read by the acceptor when it must close one.
+struct SharedActivity(Mutex<Activity>);
+
+impl SharedActivity {
+    fn get(&self) -> Activity {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn set(&self, activity: Activity) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = activity;
+    }
+}
+
+/// Owns the listeners and every connection. Dropping it closes them.
+pub struct Acceptor {
+    listeners: Vec<TcpListener>,
+    service: Arc<Service>,
+    tasks: JoinSet<io::Result<()>>,
+    open: HashMap<Id, (AbortHandle, Arc<SharedActivity>)>,
+}
+
+impl Acceptor {
+    pub fn new(listeners: Vec<std::net::TcpListener>, service: Service) -> io::Result<Acceptor> {
+        let listeners = listeners.into_iter().map(|listener| {
+            listener.set_nonblocking(true)?;
+            TcpListener::from_std(listener)
+        });
+        Ok(Acceptor {
+            listeners: listeners.collect::<io::Result<_>>()?,
+            service: Arc::new(service),
+            tasks: JoinSet::new(),
+            open: HashMap::new(),
+        })
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            tokio::select! {
+                biased;
+                Some(ended) = self.tasks.join_next_with_id() => {
+                    // A connection's errors are its client's business.
+                    self.open.remove(&ended.map_or_else(|error| error.id(), |(id, _)| id));
+                }
+                accepted = accept(&mut self.listeners) => match accepted {
+                    Ok(stream) => self.admit(stream),
+                    Err(error) => self.recover(error).await,
+                },
+            }
+        }
+    }
+
+    /// Refusing the newcomer instead would let anyone lock the port with idle connections.
+    fn admit(&mut self, stream: TcpStream) {
+        if self.open.len() >= self.service.limits.tcp_connections {
+            self.close_idlest();
+        }
+        let activity = Activity { awaits_verdict: false, last_progress: Instant::now() };
+        let activity = Arc::new(SharedActivity(Mutex::new(activity)));
+        let task =
+            self.tasks.spawn(connection::serve(stream, self.service.clone(), activity.clone()));
+        self.open.insert(task.id(), (task, activity));
+    }
+
+    /// Any other error is that of one connection, which is gone.
+    async fn recover(&mut self, error: io::Error) {
+        let errno = error.raw_os_error().map(Errno::from_raw);
+        if matches!(errno, Some(Errno::EMFILE | Errno::ENFILE | Errno::ENOBUFS | Errno::ENOMEM)) {
+            tracing::warn!(%error, "cannot accept DNS over TCP; raise the limit on open files");
+            self.close_idlest();
+            tokio::time::sleep(ACCEPT_PAUSE).await;
+        }
+    }
+
+    fn close_idlest(&mut self) {
+        let idlest = self.open.iter().min_by_key(|(_, (_, activity))| activity.get());
+        if let Some((task, _)) = idlest.map(|(id, _)| *id).and_then(|id| self.open.remove(&id)) {
+            task.abort();
+        }
+    }
+}
+
+/// Accepts from any listener. They take turns, so that a flood on one does not starve the others.
+async fn accept(listeners: &mut [TcpListener]) -> io::Result<TcpStream> {
+    listeners.rotate_left(1.min(listeners.len()));
+    poll_fn(|context| {
+        let mut polls = listeners.iter().map(|listener| listener.poll_accept(context));
+        polls.find(Poll::is_ready).unwrap_or(Poll::Pending).map_ok(|(stream, _)| stream)
+    })
+    .await
+}
