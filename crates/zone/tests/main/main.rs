@@ -1,0 +1,6 @@
+//! The tests of the zone crate, in one binary.
+
+mod draft;
+mod export;
+mod import;
+mod zones;
