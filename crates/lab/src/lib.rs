@@ -1,1 +1,14 @@
-//! Load, hostile replicas and checks for Septet.
+//! Load, faults and checks for Septet. Nothing here is part of the `septet` command.
+//!
+//! - [`cluster`] starts real processes and harms them, for tests and for [`bench`].
+//! - [`zone`] makes a zone of any size, and [`model`] says what may be answered from it.
+//! - [`dns`] asks, and [`delay`] puts distance between sites.
+
+pub mod bench;
+pub mod cluster;
+pub mod delay;
+pub mod dns;
+pub mod model;
+pub mod zone;
+
+pub use domain::base::iana::{Rcode, Rtype};

@@ -1,0 +1,78 @@
+//! The command line of `bench`. Versions are compared by these options: add, but never change.
+
+use crate::zone::Zone;
+use anyhow::{Result, ensure};
+use clap::value_parser;
+use serde::Serialize;
+
+/// What to measure.
+#[derive(clap::Args, Clone, Debug, Serialize)]
+pub struct Options {
+    /// Delegations in the zone
+    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = value_parser!(u32).range(1..))]
+    pub size: u32,
+    /// How long the load lasts
+    #[arg(long, value_name = "N", default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
+    pub seconds: u32,
+    /// Updates a second, from all registrars together
+    #[arg(long, value_name = "PER_S", default_value_t = 300)]
+    pub updates: u32,
+    /// Queries a second, for each live replica
+    #[arg(long, value_name = "PER_REPLICA", default_value_t = 1_000)]
+    pub qps: u32,
+    /// Decides the zone, the updates and the queries
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub seed: u64,
+    /// 4, 7 or 10
+    #[arg(long, value_name = "N", default_value_t = 7)]
+    pub sites: u8,
+    /// Registrars, unevenly large and busy
+    #[arg(long, value_name = "N", default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
+    pub registrars: u32,
+    /// Sockets that the queries come from
+    #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = value_parser!(u32).range(1..))]
+    pub resolvers: u32,
+    /// Query threads for each replica
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    pub workers: u32,
+    /// Delay between any two sites, one way. Clients have none
+    #[arg(long, value_name = "ONE_WAY", default_value_t = 0)]
+    pub delay_ms: u32,
+    /// As for `septet up`
+    #[arg(long, value_name = "PERIOD|off")]
+    pub refresh: Option<String>,
+    /// Replicas to kill before the load starts, from the last site down. They stay dead
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub dead: u8,
+    /// Kill one more replica this many seconds into the load. It stays dead. May be repeated
+    #[arg(long, value_name = "SECONDS")]
+    pub kill_at: Vec<u32>,
+    /// Replies a second that are checked in full, at most and on average
+    #[arg(long, value_name = "PER_S", default_value_t = 2_000, value_parser = value_parser!(u32).range(1..))]
+    pub checks: u32,
+    /// More arguments for `septet-lab up`
+    #[arg(last = true)]
+    pub up_args: Vec<String>,
+}
+
+impl Options {
+    pub(super) fn check(&self) -> Result<()> {
+        let killed = usize::from(self.dead) + self.kill_at.len();
+        ensure!(killed < self.sites.into(), "--dead and --kill-at must leave a replica alive");
+        ensure!(
+            self.kill_at.iter().all(|&at| at < self.seconds),
+            "--kill-at must be below --seconds"
+        );
+        let names = u64::from(self.size) + u64::from(self.updates) * u64::from(self.seconds);
+        ensure!(
+            names <= Zone::NAMES.into(),
+            "--size and all updates need over {} names",
+            Zone::NAMES
+        );
+        Ok(())
+    }
+
+    pub(super) fn zone(&self) -> Zone {
+        Zone { registrars: self.registrars, seed: self.seed, ..Zone::new(self.size) }
+    }
+}

@@ -1,0 +1,136 @@
+//! The line that ends a run. Versions are compared by these fields: add, but never change.
+
+use super::{Options, Run, tally::Tally, usage::Usage};
+use serde::Serialize;
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
+
+/// The latency of an update that was not saved. JSON has no infinity.
+pub const UNSAVED_MS: f64 = 1e9;
+
+/// The results of one run. Every latency counts from when the request was due.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// The median time until enough sites had acknowledged an update. See [`UNSAVED_MS`].
+    pub saved_p50_ms: f64,
+    /// Its 99th percentile.
+    pub saved_p99_ms: f64,
+    /// Its maximum.
+    pub saved_max_ms: f64,
+    /// The highest 99th percentile of any one registrar.
+    pub worst_registrar_p99_ms: f64,
+    /// Updates that were saved.
+    pub saved: u64,
+    /// Updates that were refused, or not saved within ten seconds.
+    pub unsaved: u64,
+    /// Updates that were refused, though all are valid.
+    pub refused: u64,
+    /// Saved updates that some live replica did not show at the end. These are wrong answers too.
+    pub missing_updates: u64,
+    /// Saved updates, over the length of the load or the time until the last was saved.
+    pub updates_per_s: f64,
+    /// Answers from all replicas together, over the length of the load.
+    pub queries_per_s: f64,
+    /// The median time to an answer, of the queries that got one.
+    pub query_p50_ms: f64,
+    /// Its 99th percentile.
+    pub query_p99_ms: f64,
+    /// Queries with no answer within two seconds, failed ones included.
+    pub query_loss_percent: f64,
+    /// Replies that were SERVFAIL, REFUSED or truncated.
+    pub failed_queries: u64,
+    /// Answers whose records, signatures and proofs were checked, and not only code and name.
+    pub checked_answers: u64,
+    /// Answers that show no state that was ever sent, or that do not validate.
+    pub wrong_answers: u64,
+    /// Unmarked answers found to lack an update that was saved before the query was sent.
+    pub stale_answers: u64,
+    /// Answers with Extended DNS Error 3.
+    pub marked_answers: u64,
+    /// Answers, over all the CPU time of the replicas, that for updates included.
+    pub answers_per_cpu_s: f64,
+    /// User and system time of all replicas together, during the load.
+    pub replica_cpu_s: f64,
+    /// The same for the benchmark's own process.
+    pub load_cpu_s: f64,
+    /// The highest peak of any replica since its start, in units of 2^20 bytes.
+    pub peak_rss_mb: f64,
+    /// The largest site's folder at the end, in the same units.
+    pub disk_mb: f64,
+    /// From nothing to `ready`: writing and importing the zone, making the key, and signing.
+    pub setup_s: f64,
+    /// What was asked for.
+    pub options: Options,
+}
+
+impl Report {
+    pub(super) fn new(
+        options: Options,
+        run: &Run,
+        tally: &Tally,
+        usage: &Usage,
+        missing_updates: usize,
+        setup: Duration,
+    ) -> Self {
+        let (findings, changes) = (&run.findings, run.model.changes());
+        let by_registrar = latencies_by_registrar(run);
+        let all = by_registrar.values().flatten().copied().collect::<Vec<_>>();
+        let worst = by_registrar.values().map(|own| percentile(own, 99)).fold(0.0, f64::max);
+        let saved = findings.saved.load(Relaxed);
+        let saving_ns = changes.iter().filter_map(|c| c.saved_ns()).fold(run.span_ns, u64::max);
+        let due: u64 = tally.replicas.iter().map(|queries| queries.due).sum();
+        let answered: u64 = tally.replicas.iter().map(|queries| queries.answered).sum();
+        let query_ms = |quantile| ratio(tally.latency_ns.value_at_quantile(quantile), 1e6);
+        Self {
+            saved_p50_ms: percentile(&all, 50),
+            saved_p99_ms: percentile(&all, 99),
+            saved_max_ms: percentile(&all, 100),
+            worst_registrar_p99_ms: worst,
+            saved,
+            unsaved: changes.len() as u64 - saved,
+            refused: findings.refused.load(Relaxed),
+            missing_updates: missing_updates as u64,
+            updates_per_s: ratio(saved, saving_ns as f64 / 1e9),
+            queries_per_s: ratio(answered, options.seconds.into()),
+            query_p50_ms: query_ms(0.5),
+            query_p99_ms: query_ms(0.99),
+            query_loss_percent: ratio((due - answered) * 100, due as f64),
+            failed_queries: tally.replicas.iter().map(|queries| queries.failed).sum(),
+            checked_answers: findings.checked.load(Relaxed),
+            wrong_answers: findings.wrong.load(Relaxed),
+            stale_answers: findings.stale.load(Relaxed),
+            marked_answers: tally.marked,
+            answers_per_cpu_s: ratio(answered, usage.replica_cpu().as_secs_f64()).round(),
+            replica_cpu_s: seconds(usage.replica_cpu()),
+            load_cpu_s: seconds(usage.own_cpu()),
+            peak_rss_mb: ratio(usage.peak_rss_bytes, f64::from(1 << 20)),
+            disk_mb: ratio(usage.disk_bytes, f64::from(1 << 20)),
+            setup_s: seconds(setup),
+            options,
+        }
+    }
+}
+
+fn latencies_by_registrar(run: &Run) -> BTreeMap<u32, Vec<f64>> {
+    let mut latencies_ms = BTreeMap::<_, Vec<_>>::new();
+    for change in run.model.changes() {
+        let latency_ms = change.saved_ns().map_or(UNSAVED_MS, |ns| ratio(ns - change.due_ns, 1e6));
+        latencies_ms.entry(run.model.zone().owner(change.index)).or_default().push(latency_ms);
+    }
+    latencies_ms
+}
+
+/// By nearest rank, and zero for no values.
+fn percentile(values: &[f64], percent: usize) -> f64 {
+    let mut sorted = values.to_vec();
+    sorted.sort_by(f64::total_cmp);
+    (sorted.len() * percent).div_ceil(100).checked_sub(1).map_or(0.0, |rank| sorted[rank])
+}
+
+/// To three decimals, and zero for a quotient that has no value.
+fn ratio(count: u64, whole: f64) -> f64 {
+    if whole > 0.0 { (count as f64 / whole * 1e3).round() / 1e3 } else { 0.0 }
+}
+
+fn seconds(time: Duration) -> f64 {
+    time.as_millis() as f64 / 1e3
+}

@@ -1,0 +1,58 @@
+//! What the replicas cost during a run.
+
+use crate::cluster::{Cluster, Process};
+use std::{collections::HashMap, fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
+
+/// Readings from `/proc`. A process that ends takes its figures with it, so read often.
+#[derive(Default)]
+pub(super) struct Usage {
+    /// The CPU time of each replica process when the load began, and when it was last seen.
+    replicas: HashMap<Process, (Duration, Duration)>,
+    own: (Duration, Duration),
+    pub peak_rss_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+impl Usage {
+    /// Starts counting CPU time from now.
+    pub fn start(cluster: &Cluster) -> Self {
+        let mut usage = Self::default();
+        usage.read(cluster);
+        for (first, last) in usage.replicas.values_mut().chain([&mut usage.own]) {
+            *first = *last;
+        }
+        usage
+    }
+
+    pub fn read(&mut self, cluster: &Cluster) {
+        for replica in cluster.sites().filter_map(|site| cluster.replica(site)) {
+            if let Some(time) = replica.cpu_time() {
+                self.replicas.entry(replica).or_default().1 = time;
+            }
+            self.peak_rss_bytes = self.peak_rss_bytes.max(replica.peak_rss_bytes().unwrap_or(0));
+        }
+        self.own.1 =
+            Process::find(std::process::id()).and_then(Process::cpu_time).unwrap_or(self.own.1);
+    }
+
+    pub fn read_disk(&mut self, cluster: &Cluster) {
+        let sizes = cluster.sites().map(|site| disk_bytes(&cluster.site_dir(site)));
+        self.disk_bytes = sizes.max().unwrap_or(0);
+    }
+
+    pub fn replica_cpu(&self) -> Duration {
+        self.replicas.values().map(|&(first, last)| last - first).sum()
+    }
+
+    pub fn own_cpu(&self) -> Duration {
+        self.own.1 - self.own.0
+    }
+}
+
+/// As `du` counts.
+fn disk_bytes(path: &Path) -> u64 {
+    let Ok(metadata) = fs::symlink_metadata(path) else { return 0 };
+    let entries = metadata.is_dir().then(|| fs::read_dir(path).ok()).flatten();
+    let below = entries.into_iter().flatten().flatten().map(|entry| disk_bytes(&entry.path()));
+    metadata.blocks() * 512 + below.sum::<u64>()
+}

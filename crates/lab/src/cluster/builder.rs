@@ -1,0 +1,143 @@
+//! The choices that a cluster starts with.
+
+use super::{Cluster, PATIENCE, Ports};
+use crate::zone::Zone;
+use anyhow::{Context, Result};
+use std::{ffi::OsString, fs, path::PathBuf, time::Duration};
+
+/// Starts a [`Cluster`]. Left alone, it runs `septet up` with the sample zone.
+#[derive(Clone)]
+pub struct Builder {
+    program: &'static str,
+    args: Vec<OsString>,
+    zone: Option<Zone>,
+    files: Vec<(&'static str, String)>,
+    workers: u32,
+    patience: Duration,
+    verbose: bool,
+}
+
+impl Builder {
+    pub(super) fn new() -> Self {
+        let (args, files) = (Vec::new(), Vec::new());
+        Self {
+            program: "septet",
+            args,
+            zone: None,
+            files,
+            workers: 1,
+            patience: PATIENCE,
+            verbose: false,
+        }
+    }
+
+    /// Runs `septet-lab up`, which takes more arguments.
+    pub fn lab(mut self) -> Self {
+        self.program = "septet-lab";
+        self
+    }
+
+    /// More arguments for `up`.
+    pub fn args(mut self, args: impl IntoIterator<Item = impl Into<OsString>>) -> Self {
+        self.args.extend(args.into_iter().map(Into::into));
+        self
+    }
+
+    /// A generated zone, with its origin, owners and registrars.
+    pub fn zone(mut self, zone: &Zone) -> Self {
+        self.zone = Some(zone.clone());
+        self.args(["--origin", &zone.origin]).registrars(zone.registrars)
+    }
+
+    /// A zone from the text of its file.
+    pub fn zone_text(mut self, origin: &str, text: &str) -> Self {
+        self.files.push(("zone", text.into()));
+        self.args(["--origin", origin])
+    }
+
+    /// The text of the owners file that goes with [`Builder::zone_text`].
+    pub fn owners_text(mut self, text: &str) -> Self {
+        self.files.push(("owners", text.into()));
+        self
+    }
+
+    /// Makes `r1` to this one. Not with [`Builder::zone`].
+    pub fn registrars(self, count: u32) -> Self {
+        self.args(["--registrars", &count.to_string()])
+    }
+
+    /// 4, 7 or 10.
+    pub fn sites(self, count: u8) -> Self {
+        self.args(["--sites", &count.to_string()])
+    }
+
+    /// Query threads for each replica. The default is one.
+    pub fn workers(mut self, count: u32) -> Self {
+        self.workers = count;
+        self
+    }
+
+    /// A replica that dies stays down until [`Cluster::start`].
+    pub fn no_restart(self) -> Self {
+        self.args(["--no-restart"])
+    }
+
+    /// How long to wait for `ready`.
+    pub fn patience(mut self, patience: Duration) -> Self {
+        self.patience = patience;
+        self
+    }
+
+    /// Lets `up` show its progress on standard error.
+    pub fn verbose(mut self) -> Self {
+        self.verbose = true;
+        self
+    }
+
+    /// Starts the cluster in a temporary folder, and waits until it is ready.
+    ///
+    /// # Panics
+    /// If it does not get there.
+    pub fn start(self) -> Cluster {
+        self.try_start().unwrap_or_else(|error| panic!("{error:#}"))
+    }
+
+    /// As [`Builder::start`], with an error in place of the panic.
+    pub fn try_start(self) -> Result<Cluster> {
+        self.start_in(tempfile::Builder::new().prefix("septet-").tempdir()?)
+    }
+
+    pub(crate) fn start_in(self, dir: tempfile::TempDir) -> Result<Cluster> {
+        let ports = Ports::reserve()?;
+        let mut args = self.args;
+        let mut option =
+            |name: &str, value: OsString| args.extend([format!("--{name}").into(), value]);
+        option("dir", dir.path().into());
+        option("port", ports.first().to_string().into());
+        option("workers", self.workers.to_string().into());
+        let mut file = |name| {
+            let path = dir.path().join(format!("{name}.txt"));
+            option(name, path.clone().into());
+            path
+        };
+        if let Some(zone) = &self.zone {
+            zone.write(fs::File::create(file("zone"))?).context("writing the zone")?;
+            zone.write_owners(fs::File::create(file("owners"))?).context("writing the owners")?;
+        }
+        for (name, text) in &self.files {
+            fs::write(file(name), text)?;
+        }
+        let (program, patience, verbose) = (executable(self.program)?, self.patience, self.verbose);
+        Cluster::launch(super::Launch { program, args, patience, verbose, ports, dir })
+    }
+}
+
+/// Finds `septet` or `septet-lab` beside the running executable or, for a test, one folder up.
+pub fn executable(name: &str) -> Result<PathBuf> {
+    let own = std::env::current_exe()?;
+    let found =
+        own.ancestors().skip(1).take(2).map(|dir| dir.join(name)).find(|path| path.is_file());
+    found.with_context(|| {
+        format!("there is no {name} near {}: run `cargo build --release`", own.display())
+    })
+}

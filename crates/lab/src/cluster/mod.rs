@@ -1,0 +1,299 @@
+//! A cluster of real processes, for a test or a benchmark.
+//!
+//! It lives in a temporary folder, on ports of its own, and is gone when it is dropped. The
+//! methods here panic where a test should fail, and a panic prints the end of each site's log.
+//!
+//! ```no_run
+//! use septet_lab::{Rtype, cluster::{Cluster, wait_until}, zone::Zone};
+//!
+//! let cluster = Cluster::builder().zone(&Zone::new(100)).no_restart().start();
+//! cluster.kill(7);
+//! cluster.save("r1", "update add new.quill. 3600 NS ns.example.");
+//! cluster.start(7);
+//! wait_until("site 7 has caught up", || {
+//!     cluster.ask(7, "new.quill.", Rtype::NS).is_ok_and(|r| r.records(Rtype::NS).count() == 1)
+//! });
+//! ```
+
+mod builder;
+mod ports;
+mod process;
+mod up;
+
+pub use builder::{Builder, executable};
+pub use ports::Ports;
+pub use process::Process;
+
+use crate::dns::{self, Reply};
+use anyhow::{Context, Result};
+use domain::base::iana::Rtype;
+use nix::sys::signal::Signal;
+use septet_ledger::{Site, Status};
+use std::{
+    ffi::OsString,
+    fs::{self, File},
+    io::{Seek, Write},
+    net::{Ipv4Addr, SocketAddr},
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    process::{Command, ExitStatus, Output},
+    thread,
+    time::{Duration, Instant},
+};
+use tempfile::TempDir;
+use up::Up;
+
+/// How long anything may take, on two busy cores, before we call it stuck.
+pub const PATIENCE: Duration = Duration::from_secs(180);
+const LOG_TAIL_LINES: usize = 25;
+
+/// Tries `attempt` until it gives something, or `patience` has passed.
+pub fn poll<T>(patience: Duration, mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match attempt() {
+            None if Instant::now() < deadline => thread::sleep(Duration::from_millis(20)),
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Waits for `condition`, and panics with `what` after [`PATIENCE`].
+#[track_caller]
+pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
+    let held = poll(PATIENCE, || condition().then_some(()));
+    assert!(held.is_some(), "waited {PATIENCE:?} in vain until {what}");
+}
+
+/// Kills all that this process has started, and removes `dir`: for an exit that drops nothing.
+pub(crate) fn abandon(dir: &Path) {
+    let family = Process::find(std::process::id()).map(Process::family).unwrap_or_default();
+    up::kill(family.get(1..).unwrap_or_default());
+    let _ = fs::remove_dir_all(dir);
+}
+
+/// All that it takes to run `up`, the first time or again.
+struct Launch {
+    program: PathBuf,
+    args: Vec<OsString>,
+    patience: Duration,
+    verbose: bool,
+    ports: Ports,
+    dir: TempDir,
+}
+
+impl Launch {
+    fn run(&self) -> Result<Up> {
+        let mut command = Command::new(&self.program);
+        command.arg("up").args(&self.args);
+        if !self.verbose {
+            let log = self.dir.path().join("up.log");
+            command.stderr(File::options().create(true).append(true).open(log)?);
+        }
+        Up::start(command, self.patience)
+            .map_err(|e| anyhow::anyhow!("{e:#}\n{}", self.log_tails()))
+    }
+
+    fn log_tails(&self) -> String {
+        let logs = (1..=10).map(|site| format!("site-{site}/site.log")).chain(["up.log".into()]);
+        let tail = |log: String| {
+            let bytes = fs::read(self.dir.path().join(&log)).ok()?;
+            let text = String::from_utf8_lossy(&bytes);
+            let lines: Vec<_> = text.lines().collect();
+            let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");
+            Some(format!("---- the end of {log}\n{tail}\n"))
+        };
+        logs.filter_map(tail).collect()
+    }
+}
+
+/// A running cluster. Threads may share it.
+pub struct Cluster {
+    // Dropped in this order: the processes end before their ports and folder are given up.
+    up: Option<Up>,
+    launch: Launch,
+    description: septet_client::Cluster,
+}
+
+impl Cluster {
+    /// The way to start one.
+    pub fn builder() -> Builder {
+        Builder::new()
+    }
+
+    fn launch(launch: Launch) -> Result<Self> {
+        let up = Some(launch.run()?);
+        let description = septet_client::Cluster::load(launch.dir.path().join("cluster.json"))?;
+        Ok(Self { up, launch, description })
+    }
+
+    /// Its folder. A test may keep files of its own there.
+    pub fn dir(&self) -> &Path {
+        self.launch.dir.path()
+    }
+
+    /// The path of `cluster.json`.
+    pub fn file(&self) -> PathBuf {
+        self.dir().join("cluster.json")
+    }
+
+    /// What `cluster.json` says.
+    pub fn description(&self) -> &septet_client::Cluster {
+        &self.description
+    }
+
+    /// The numbers of its sites.
+    pub fn sites(&self) -> RangeInclusive<Site> {
+        1..=self.description.replicas.len() as Site
+    }
+
+    /// The folder of one site.
+    pub fn site_dir(&self, site: Site) -> PathBuf {
+        self.dir().join(format!("site-{site}"))
+    }
+
+    /// All that a site has logged.
+    pub fn log(&self, site: Site) -> String {
+        let bytes = fs::read(self.site_dir(site).join("site.log")).unwrap_or_default();
+        String::from_utf8_lossy(&bytes).into()
+    }
+
+    /// The end of every log.
+    pub fn log_tails(&self) -> String {
+        self.launch.log_tails()
+    }
+
+    /// Where a site takes queries and updates.
+    pub fn dns_address(&self, site: Site) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.launch.ports.first() + u16::from(site)).into()
+    }
+
+    /// The private key file of a registrar, such as `r1`.
+    pub fn key_file(&self, registrar: &str) -> PathBuf {
+        let entry = self.description.registrars.iter().find(|entry| entry.name == registrar);
+        let file = entry.and_then(|entry| entry.sig0_private_key_file.as_ref());
+        self.dir().join(file.unwrap_or_else(|| panic!("there is no key for {registrar}")))
+    }
+
+    /// The process that answers a site's queries, if one is running.
+    pub fn replica(&self, site: Site) -> Option<Process> {
+        let pid = fs::read_to_string(self.site_dir(site).join("replica.pid")).ok()?;
+        Process::find(pid.trim().parse().ok()?).filter(|process| process.is_alive())
+    }
+
+    /// `up`, the wardens and the replicas.
+    pub fn processes(&self) -> Vec<Process> {
+        self.up.iter().flat_map(|up| up.process().family()).collect()
+    }
+
+    fn signal(&self, site: Site, signal: Signal) -> Process {
+        let signalled = || self.replica(site).filter(|replica| replica.signal(signal).is_ok());
+        poll(PATIENCE, signalled).unwrap_or_else(|| panic!("site {site} runs no replica"))
+    }
+
+    /// Ends a replica with SIGKILL. Its warden starts it again, unless [`Builder::no_restart`].
+    pub fn kill(&self, site: Site) {
+        let replica = self.signal(site, Signal::SIGKILL);
+        wait_until("the killed replica has ended", || !replica.is_alive());
+    }
+
+    /// Freezes a replica with SIGSTOP.
+    pub fn pause(&self, site: Site) {
+        let replica = self.signal(site, Signal::SIGSTOP);
+        wait_until("the replica has paused", || replica.is_paused());
+    }
+
+    /// Wakes a paused replica.
+    pub fn resume(&self, site: Site) {
+        self.signal(site, Signal::SIGCONT);
+    }
+
+    /// Runs `septet site stop`.
+    pub fn stop(&self, site: Site) {
+        self.site_command("stop", site);
+    }
+
+    /// Runs `septet site start`. The replica may still be catching up when this returns.
+    pub fn start(&self, site: Site) {
+        self.site_command("start", site);
+    }
+
+    fn site_command(&self, verb: &str, site: Site) {
+        let mut command = self.septet();
+        command.args(["site", verb, &site.to_string(), "--dir"]).arg(self.dir());
+        let output = command.output().expect("septet runs");
+        assert!(output.status.success(), "`septet site {verb} {site}` failed: {output:?}");
+    }
+
+    /// Ends every process with SIGKILL.
+    pub fn kill_all(&mut self) {
+        self.up = None;
+    }
+
+    /// Sends SIGTERM to `up`, waits until every process has ended, and returns how `up` did.
+    pub fn terminate(&mut self) -> ExitStatus {
+        self.up.take().expect("the cluster is running").terminate()
+    }
+
+    /// Runs `up` again on the same folder, after [`Cluster::kill_all`] or [`Cluster::terminate`].
+    pub fn up_again(&mut self) {
+        assert!(self.up.is_none(), "the cluster is still running");
+        self.up = Some(self.launch.run().unwrap_or_else(|error| panic!("{error:#}")));
+    }
+
+    /// The `septet` command, with no arguments yet.
+    pub fn septet(&self) -> Command {
+        Command::new(self.launch.program.with_file_name("septet"))
+    }
+
+    /// Asks one site once, with DO. An error if no reply comes within a second.
+    pub fn ask(&self, site: Site, name: &str, rtype: Rtype) -> Result<Reply> {
+        dns::ask(self.dns_address(site), name, rtype, Duration::from_secs(1))
+    }
+
+    /// Asks one site until it replies.
+    pub fn query(&self, site: Site, name: &str, rtype: Rtype) -> Reply {
+        let reply = poll(PATIENCE, || self.ask(site, name, rtype).ok());
+        reply.map_or_else(|| self.ask(site, name, rtype), Ok).unwrap_or_else(|e| panic!("{e:#}"))
+    }
+
+    /// The serial that a site serves now.
+    pub fn serial(&self, site: Site) -> Option<u32> {
+        self.ask(site, &self.description.origin.to_string(), Rtype::SOA).ok()?.serial()
+    }
+
+    /// What each site says of itself, site 1 first.
+    pub fn status(&self) -> Vec<Option<Status>> {
+        septet_client::status(&self.description)
+    }
+
+    /// Runs `septet update` on the lines of one update. Its exit code is 0 for saved, 1 for
+    /// refused and 2 for unknown.
+    pub fn update(&self, registrar: &str, lines: &str) -> Output {
+        let run = || -> Result<Output> {
+            let mut script = tempfile::tempfile_in(self.dir())?;
+            writeln!(script, "{}\nsend", lines.trim_end().trim_end_matches("\nsend"))?;
+            script.rewind()?;
+            let mut command = self.septet();
+            command.args(["update", "--cluster"]).arg(self.file());
+            command.arg("--key").arg(self.key_file(registrar));
+            command.stdin(script).output().context("running `septet update`")
+        };
+        run().unwrap_or_else(|error| panic!("{error:#}"))
+    }
+
+    /// As [`Cluster::update`], and panics unless the update is saved.
+    #[track_caller]
+    pub fn save(&self, registrar: &str, lines: &str) {
+        let output = self.update(registrar, lines);
+        assert!(output.status.success(), "this was not saved:\n{lines}\n{output:?}");
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            eprintln!("{}", self.log_tails());
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Blocks of ports that no other cluster on this machine uses.
+
+use anyhow::{Context, Result};
+use std::{
+    fs::File,
+    net::{Ipv4Addr, TcpListener, UdpSocket},
+};
+
+const BLOCK: u16 = 100;
+/// Below the ports that the kernel hands out by itself, which start at 32768.
+const FIRST: u16 = 10_000;
+const BLOCKS: u16 = 220;
+
+/// A hundred ports. No other `Ports`, in any process, has them until this one is dropped.
+pub struct Ports {
+    first: u16,
+    _lock: File,
+}
+
+impl Ports {
+    /// Finds a block that is neither reserved nor in use.
+    pub fn reserve() -> Result<Self> {
+        let start = rand::random_range(0..BLOCKS);
+        let mut firsts = (0..BLOCKS).map(|i| FIRST + (start + i) % BLOCKS * BLOCK);
+        firsts.find_map(Self::try_reserve).context("no block of 100 ports is free: stop a cluster")
+    }
+
+    fn try_reserve(first: u16) -> Option<Self> {
+        let path = std::env::temp_dir().join(format!("septet-ports-{first}.lock"));
+        let lock = File::open(&path).or_else(|_| File::create(&path)).ok()?;
+        lock.try_lock().ok()?;
+        (first..first + BLOCK).all(is_free).then_some(Self { first, _lock: lock })
+    }
+
+    /// The lowest port of the block.
+    pub fn first(&self) -> u16 {
+        self.first
+    }
+}
+
+fn is_free(port: u16) -> bool {
+    let address = (Ipv4Addr::LOCALHOST, port);
+    TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
+}

@@ -1,0 +1,121 @@
+//! What a correct replica may answer while a planned series of updates is under way.
+//!
+//! Each update of a plan changes a name of its own. So a name has at most two states, and the
+//! model needs no knowledge of the order in which the cluster took the updates.
+
+mod check;
+mod plan;
+mod proof;
+mod question;
+
+pub use check::Checker;
+pub use plan::Change;
+pub use question::{Question, Subject};
+
+use crate::zone::{Delegation, Zone};
+use anyhow::{Result, ensure};
+use domain::base::iana::Rcode;
+use std::collections::HashMap;
+
+/// A zone, the updates planned for it, and how far each has come.
+pub struct Model {
+    zone: Zone,
+    changes: Vec<Change>,
+    /// From a name's index to the place of its change.
+    changed: HashMap<u32, usize>,
+}
+
+/// A question, and when it was out. Times count from the start of the run.
+#[derive(Clone, Copy, Debug)]
+pub struct Exchange {
+    /// What was asked.
+    pub question: Question,
+    /// Read before the query left.
+    pub sent_ns: u64,
+    /// Read after the reply came.
+    pub received_ns: u64,
+}
+
+/// What the model makes of a reply.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It shows a state that was sent, and lacks no saved update unless it is marked.
+    Right,
+    /// It is not marked, and lacks an update that was saved before the query was sent.
+    Stale,
+    /// It shows no state that was ever sent, or does not validate.
+    Wrong(String),
+}
+
+/// One of the two states of a name.
+#[derive(Clone, Copy)]
+enum State<'a> {
+    Imported,
+    After(&'a Change),
+}
+
+impl Model {
+    /// Plans `count` updates, due at random times within `span_ns`.
+    pub fn new(zone: Zone, count: u32, span_ns: u64) -> Self {
+        let changes = plan::draw(&zone, count, span_ns);
+        let changed = changes.iter().enumerate().map(|(i, change)| (change.index, i)).collect();
+        Self { zone, changes, changed }
+    }
+
+    /// The zone before any update.
+    pub fn zone(&self) -> &Zone {
+        &self.zone
+    }
+
+    /// The planned updates, in the order in which they are due.
+    pub fn changes(&self) -> &[Change] {
+        &self.changes
+    }
+
+    /// Judges a reply by its code alone, which is cheap enough for every reply.
+    pub fn judge_code(&self, exchange: &Exchange, rcode: Rcode, marked: bool) -> Verdict {
+        self.judge(exchange, marked, |state| {
+            let exists = match (exchange.question.subject, state) {
+                (Subject::Apex, _) => true,
+                (Subject::Absent(_), _) => false,
+                (Subject::Name(index), State::Imported) => index < self.zone.size,
+                (Subject::Name(_), State::After(change)) => change.after.is_some(),
+            };
+            let expected = if exists { Rcode::NOERROR } else { Rcode::NXDOMAIN };
+            ensure!(rcode == expected, "the code is {rcode}, not {expected}");
+            Ok(())
+        })
+    }
+
+    /// Tries each state that the name may have had, the newer first.
+    fn judge(
+        &self,
+        exchange: &Exchange,
+        marked: bool,
+        fits: impl Fn(State) -> Result<()>,
+    ) -> Verdict {
+        let change = match exchange.question.subject {
+            Subject::Name(index) => self.changed.get(&index).map(|&i| &self.changes[i]),
+            Subject::Apex | Subject::Absent(_) => None,
+        };
+        let sent = change.filter(|change| change.was_sent_by(exchange.received_ns));
+        let newer = match sent.map(|change| fits(State::After(change))) {
+            Some(Ok(())) => return Verdict::Right,
+            Some(Err(problem)) => format!("; as updated, {problem:#}"),
+            None => String::new(),
+        };
+        let owed = sent.and_then(Change::saved_ns).is_some_and(|saved| saved < exchange.sent_ns);
+        match fits(State::Imported) {
+            Ok(()) if owed && !marked => Verdict::Stale,
+            Ok(()) => Verdict::Right,
+            Err(problem) => Verdict::Wrong(format!("{problem:#}{newer}")),
+        }
+    }
+
+    fn delegation(&self, index: u32, state: State) -> Option<Delegation> {
+        match state {
+            State::Imported => (index < self.zone.size).then(|| self.zone.delegation(index)),
+            State::After(change) => change.after.clone(),
+        }
+    }
+}
