@@ -3,4 +3,6 @@
 mod draft;
 mod export;
 mod import;
+mod seal;
+mod trie;
 mod zones;

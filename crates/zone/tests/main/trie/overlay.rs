@@ -1,0 +1,58 @@
+//! An overlay shows the same whenever it is rebased.
+
+use std::collections::VecDeque;
+
+use septet_zone::trie::Overlay;
+
+use super::*;
+
+fn probe(overlay: &Overlay, model: &Model, keys: impl Iterator<Item = Key>) {
+    assert_eq!(overlay.last(), model.last_key_value().map(pair));
+    for key in keys {
+        assert_eq!(overlay.get(&key), model.get(&key).map(AsRef::as_ref));
+        assert_eq!(overlay.before(&key), model.range(..key).next_back().map(pair));
+        assert!(overlay.iter_from(&key).eq(model.range(key..).map(pair)));
+    }
+}
+
+#[test]
+fn an_overlay_follows_the_model_however_far_its_base_trails() {
+    for mut source in sources() {
+        let mut model = source.model(60);
+        let mut base = Trie::from_sorted(model.clone());
+        let mut overlay = Overlay::new(base.clone());
+        let (mut uncommitted, mut unsigned) = (Changes::new(), VecDeque::new());
+        for height in 0..4000 {
+            let delete_percent = [20, 90][height as usize / 200 % 2];
+            let changes = source.changes(&model, 2, delete_percent);
+            changes.iter().for_each(|(key, value)| overlay.put(*key, value.clone()));
+            apply(&mut model, &changes);
+            uncommitted.extend(changes.clone());
+            if source.below(3) == 0 {
+                assert_eq!(overlay.commit(height), uncommitted);
+                unsigned.push_back((height, std::mem::take(&mut uncommitted)));
+            }
+            if source.below(3) == 0
+                && let Some((height, changes)) = unsigned.pop_front()
+            {
+                base = base.apply(&changes);
+                overlay.rebase(base.clone(), height);
+            }
+            assert_eq!(overlay.has_uncommitted(), !uncommitted.is_empty());
+            probe(&overlay, &model, changes.into_keys().chain([source.key_near(&model)]));
+        }
+    }
+}
+
+#[test]
+fn a_rebase_lets_the_signed_value_show_but_keeps_later_edits() {
+    let (signed, edited) = ([1; 20], [2; 20]);
+    let mut overlay = Overlay::default();
+    overlay.put(signed, Some("unsigned".into()));
+    overlay.put(edited, Some("unsigned".into()));
+    overlay.commit(7);
+    overlay.put(edited, Some("later".into()));
+    overlay.rebase(Trie::from_sorted([(signed, "signed"), (edited, "signed")]), 7);
+    assert_eq!(overlay.get(&signed), Some(&b"signed"[..]));
+    assert_eq!(overlay.get(&edited), Some(&b"later"[..]));
+}
