@@ -26,7 +26,8 @@ impl Ports {
     }
 
     fn try_reserve(first: u16) -> Option<Self> {
-        let path = std::env::temp_dir().join(format!("septet-ports-{first}.lock"));
+        // Ports belong to the machine, so this does not follow TMPDIR.
+        let path = format!("/tmp/septet-ports-{first}.lock");
         let lock = File::open(&path).or_else(|_| File::create(&path)).ok()?;
         lock.try_lock().ok()?;
         (first..first + BLOCK).all(is_free).then_some(Self { first, _lock: lock })

@@ -84,7 +84,8 @@ impl Validator {
         ensure!(signer == wire(&self.dnskey.name), "it names another signer");
         ensure!(usize::from(fields[3]) == labels, "it counts {} labels", fields[3]);
         ensure!(in_order(inception, now) && in_order(now, expiration), "it is not valid now");
-        ensure!(rrset.iter().all(|r| r.ttl <= original_ttl), "a TTL is above the signed one");
+        ensure!(rrset.iter().all(|r| r.ttl == rrsig.ttl), "its TTL is not that of its records");
+        ensure!(rrsig.ttl <= original_ttl, "the TTL is above the signed one");
 
         let mut signed = head.to_vec();
         rrset.sort_by_key(|record| &record.rdata);
