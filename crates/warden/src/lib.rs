@@ -1,1 +1,22 @@
-//! The supervisor of one site.
+//! The warden: the small supervisor of one site.
+//!
+//! It keeps the site key, opens the site's public sockets, and runs the replica as a child that
+//! inherits them. It never reads from those sockets, so nothing that a stranger sends reaches it.
+
+mod child;
+mod config;
+pub mod control;
+pub mod files;
+mod folder;
+mod listeners;
+mod log;
+mod site_key;
+mod supervisor;
+pub mod tether;
+
+pub use config::Config;
+pub use folder::Folder;
+pub use listeners::{Listeners, retry_while_replica_dies};
+pub use log::Log;
+pub use site_key::SiteKey;
+pub use supervisor::{Options, run};

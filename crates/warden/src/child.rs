@@ -1,0 +1,123 @@
+//! One run of one incarnation, as a child process.
+//!
+//! Its standard input and output are pipes to the warden, and it ends when its input closes.
+//! Whatever it writes is untrusted text, of which the warden keeps a bounded amount.
+
+use crate::Log;
+use anyhow::{Context, Result};
+use nix::sys::signal::Signal;
+use std::{
+    fmt, fs,
+    io::{BufRead, BufReader, Read, Write},
+    os::unix::process::ExitStatusExt,
+    process::{self, Command, ExitStatus, Stdio},
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+const MAX_LINE_BYTES: u64 = 4096;
+
+/// A dead child's last lines are read within this time, unless it left its pipe to another.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A replica process. Dropping it kills it.
+pub(crate) struct Child {
+    process: process::Child,
+    started: Instant,
+    last_words: mpsc::Receiver<Option<String>>,
+}
+
+impl Child {
+    pub fn spawn(mut command: Command, log: &Arc<Log>) -> Result<Self> {
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut process = command
+            .spawn()
+            .with_context(|| format!("cannot run {}", command.get_program().display()))?;
+        let (stdout, stdout_log) = (process.stdout.take().expect("piped above"), log.clone());
+        let (stderr, stderr_log) = (process.stderr.take().expect("piped above"), log.clone());
+        let (sender, last_words) = mpsc::sync_channel(1);
+        thread::spawn(move || relay(stdout, &stdout_log));
+        thread::spawn(move || sender.send(relay(stderr, &stderr_log)));
+        Ok(Self { process, started: Instant::now(), last_words })
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.process.id()
+    }
+
+    /// Whether it has ended or is about to. A large process takes a while to die, and
+    /// `site start` straight after `kill -9` must not find it running.
+    pub fn is_dead(&mut self) -> bool {
+        !matches!(self.process.try_wait(), Ok(None)) || has_fatal_signal(self.pid())
+    }
+
+    /// Ends the process if it still runs, paused or not, and says how it ended.
+    pub fn end(mut self) -> Ending {
+        let status = self.kill();
+        let by_operator = status.and_then(|status| status.signal()).is_some_and(is_fatal);
+        let last_words = self.last_words.recv_timeout(DRAIN_TIMEOUT).ok().flatten();
+        let last_words = last_words.filter(|_| !by_operator);
+        Ending { status, last_words, lifetime: self.started.elapsed() }
+    }
+
+    /// A replica must survive a crash at any moment, so there is no gentler way to stop one.
+    fn kill(&mut self) -> Option<ExitStatus> {
+        self.process.kill().and_then(|()| self.process.wait()).ok()
+    }
+}
+
+impl Drop for Child {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+/// How a run ended.
+pub(crate) struct Ending {
+    status: Option<ExitStatus>,
+    last_words: Option<String>,
+    pub lifetime: Duration,
+}
+
+impl fmt::Display for Ending {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("the replica ended")?;
+        self.status.iter().try_for_each(|status| write!(f, " with {status}"))?;
+        self.last_words.iter().try_for_each(|words| write!(f, ", saying \"{words}\""))
+    }
+}
+
+/// Copies lines to the log until the pipe closes. Returns the last error, or else the last line.
+fn relay(pipe: impl Read, mut log: &Log) -> Option<String> {
+    let mut pipe = BufReader::new(pipe);
+    let (mut last_error, mut last_line) = (None, None);
+    let mut bytes = Vec::new();
+    while matches!(pipe.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut bytes), Ok(1..)) {
+        // Control characters would reach an operator's terminal.
+        let line = String::from_utf8_lossy(&bytes).trim_end().replace(char::is_control, " ");
+        // On a full disk the line is lost to the log, but still shown when the replica ends.
+        let _ = log.write_all(format!("{line}\n").as_bytes());
+        match line.strip_prefix("error: ") {
+            Some(error) => last_error = Some(error.to_owned()),
+            None => last_line = Some(line),
+        }
+        bytes.clear();
+    }
+    last_error.or(last_line)
+}
+
+/// The signals with which operators end a replica. It handles none of them.
+const FATAL: [Signal; 3] = [Signal::SIGKILL, Signal::SIGTERM, Signal::SIGINT];
+
+fn is_fatal(signal: i32) -> bool {
+    FATAL.iter().any(|fatal| *fatal as i32 == signal)
+}
+
+/// A signal that kills a process stays in its pending set until it is reaped: see proc(5).
+fn has_fatal_signal(pid: u32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).unwrap_or(0);
+    FATAL.iter().any(|signal| pending & 1 << (*signal as i32 - 1) != 0)
+}

@@ -1,0 +1,52 @@
+//! site.toml: the settings that concern one machine alone.
+
+use crate::{Folder, files};
+use anyhow::{Context, Result, ensure};
+use septet_ledger::Site;
+use serde::{Deserialize, Serialize};
+use std::{
+    net::{IpAddr, SocketAddr},
+    num::NonZeroUsize,
+};
+
+const PREAMBLE: &str = "\
+# The settings of this machine alone. Restart the warden after a change.
+# Others reach the site at the host and ports of its card. These are the addresses that it
+# listens on, which may differ: behind address translation, or to add an anycast address.
+
+";
+
+/// The content of site.toml.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The site's number.
+    pub id: Site,
+    /// Where it takes queries and updates, over UDP and TCP.
+    pub dns_listen: Vec<SocketAddr>,
+    /// Where it serves its status and the export.
+    pub http_listen: SocketAddr,
+    /// Where it takes links from its peers, on the ports of its card.
+    pub peer_listen: IpAddr,
+    /// Query threads for each DNS address. Unless set, half of the cores.
+    pub workers: Option<NonZeroUsize>,
+    /// Who may export the zone, besides loopback and the other sites.
+    #[serde(default)]
+    pub export_to: Vec<IpAddr>,
+}
+
+impl Config {
+    /// Reads the settings of the site in `folder`.
+    pub fn load(folder: &Folder) -> Result<Self> {
+        let path = folder.config_file();
+        let config: Self = toml::from_str(&files::read(&path)?)
+            .with_context(|| format!("{} is malformed", path.display()))?;
+        ensure!(!config.dns_listen.is_empty(), "{}: dns_listen is empty", path.display());
+        Ok(config)
+    }
+
+    /// Replaces the settings of the site in `folder`.
+    pub fn save(&self, folder: &Folder) -> Result<()> {
+        files::write(&folder.config_file(), format!("{PREAMBLE}{}", toml::to_string(self)?))
+    }
+}

@@ -1,0 +1,90 @@
+//! Small files that must be whole after a crash, and locks that end with their process.
+
+use anyhow::{Context, Result, bail};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{
+    fs::{self, DirBuilder, File, OpenOptions, TryLockError},
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+/// Replaces `path` durably. A reader finds the old content or the new, never a mixture.
+pub fn write(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
+    write_with_mode(path, content.as_ref(), 0o644)
+}
+
+/// As [`write`], for the owner's eyes only.
+pub(crate) fn write_secret(path: &Path, content: &[u8]) -> Result<()> {
+    write_with_mode(path, content, 0o600)
+}
+
+fn write_with_mode(path: &Path, content: &[u8], mode: u32) -> Result<()> {
+    let draft = path.with_added_extension("new");
+    let replace = || -> io::Result<()> {
+        let mut file =
+            OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+        file.write_all(content)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        sync_entry(path)
+    };
+    replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Makes the creation or renaming of `path` survive a power loss.
+pub fn sync_entry(path: &Path) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+/// Reads a text file, naming it in any error.
+pub fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Reads a JSON file.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_str(&read(path)?).with_context(|| format!("{} is malformed", path.display()))
+}
+
+/// As [`write`], in JSON that people can read.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    write(path, serde_json::to_string_pretty(value)? + "\n")
+}
+
+/// Makes a folder that only its owner can enter.
+pub fn create_private_dir(path: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    created
+        .and_then(|()| sync_entry(path))
+        .with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// The sole use of a folder, until this is dropped or the process ends in any way.
+#[derive(Debug)]
+pub struct Lock {
+    _folder: File,
+}
+
+impl Lock {
+    /// A holder that was killed a moment ago may not have ended yet.
+    const PATIENCE: Duration = Duration::from_secs(2);
+
+    /// Locks `folder`, or fails with the text `if_taken`.
+    pub fn take(folder: &Path, if_taken: &str) -> Result<Self> {
+        let failed = || format!("cannot lock {}", folder.display());
+        let file = File::open(folder).with_context(failed)?;
+        let deadline = Instant::now() + Self::PATIENCE;
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(Self { _folder: file }),
+                Err(TryLockError::Error(error)) => return Err(error).with_context(failed),
+                Err(TryLockError::WouldBlock) if Instant::now() > deadline => bail!("{if_taken}"),
+                Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(20)),
+            }
+        }
+    }
+}

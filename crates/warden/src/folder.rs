@@ -1,0 +1,108 @@
+//! Where a site keeps what. Every path here stays the same across incarnations.
+
+use crate::files::{self, Lock};
+use anyhow::{Context, Result, ensure};
+use septet_ledger::Genesis;
+use std::path::{Path, PathBuf};
+
+/// The folder of one site.
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// Names a folder, which need not exist yet.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    /// Names a folder that must hold a site.
+    pub fn open(path: impl Into<PathBuf>) -> Result<Self> {
+        let folder = Self::new(path);
+        ensure!(
+            folder.config_file().exists(),
+            "{} holds no site: check --dir, or make one with `septet site init`",
+            folder.0.display()
+        );
+        Ok(folder)
+    }
+
+    /// The folder itself.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// The settings that concern this machine alone.
+    pub fn config_file(&self) -> PathBuf {
+        self.0.join("site.toml")
+    }
+
+    /// What the site made public when it was set up.
+    pub fn card_file(&self) -> PathBuf {
+        self.0.join("card.json")
+    }
+
+    /// Present once the site has joined a cluster.
+    pub fn genesis_file(&self) -> PathBuf {
+        self.0.join("genesis.json")
+    }
+
+    /// What the warden and its replicas have logged.
+    pub fn log_file(&self) -> PathBuf {
+        self.0.join("site.log")
+    }
+
+    /// Names the process that answers queries. Absent while there is none.
+    pub fn pid_file(&self) -> PathBuf {
+        self.0.join("replica.pid")
+    }
+
+    /// The zone and the journals, in a folder for each incarnation.
+    pub fn data_dir(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
+    /// The replica's keys and summands, in a folder for each incarnation.
+    pub fn secrets_dir(&self) -> PathBuf {
+        self.0.join("secrets")
+    }
+
+    /// The site key, the incarnation number and the control socket. No replica needs any of it.
+    pub fn warden_dir(&self) -> PathBuf {
+        self.0.join("warden")
+    }
+
+    /// Keeps any other warden, and any set-up command, out of this site.
+    pub fn lock(&self) -> Result<Lock> {
+        let if_taken = format!("{} is in use: stop its warden first", self.0.display());
+        Lock::take(&self.warden_dir(), &if_taken)
+    }
+
+    /// The genesis of the cluster that this site has joined.
+    pub fn genesis(&self) -> Result<Genesis> {
+        let path = self.genesis_file();
+        ensure!(
+            path.exists(),
+            "{} has not joined a cluster: run `septet site join` first",
+            self.0.display()
+        );
+        let genesis: Genesis = files::read_json(&path)?;
+        genesis.check().with_context(|| format!("{} is not valid", path.display()))?;
+        Ok(genesis)
+    }
+
+    /// The number of the incarnation in force.
+    pub fn incarnation(&self) -> Result<u64> {
+        let path = self.incarnation_file();
+        let number = files::read(&path)?.trim().parse();
+        number.with_context(|| format!("{} does not hold a number", path.display()))
+    }
+
+    /// Records, durably, that `incarnation` is in force.
+    pub fn set_incarnation(&self, incarnation: u64) -> Result<()> {
+        files::write(&self.incarnation_file(), format!("{incarnation}\n"))
+    }
+
+    fn incarnation_file(&self) -> PathBuf {
+        self.warden_dir().join("incarnation")
+    }
+}

@@ -1,0 +1,60 @@
+//! The site's public sockets, which the warden opens and each replica inherits.
+
+use crate::{Config, Folder, files};
+use anyhow::{Context, Result};
+use septet_server::Sockets;
+use std::{
+    net::TcpListener,
+    path::Path,
+    process::Command,
+    thread,
+    time::{Duration, Instant},
+};
+
+/// A killed process keeps its ports until the kernel has freed its memory.
+const DYING_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What clients connect to.
+#[derive(Debug)]
+pub struct Listeners {
+    /// Queries and updates.
+    pub dns: Sockets,
+    /// Status and export.
+    pub http: TcpListener,
+}
+
+impl Listeners {
+    pub(crate) fn bind(config: &Config) -> Result<Self> {
+        let half_the_cores = thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
+        let workers = config.workers.map_or(half_the_cores, usize::from);
+        let dns = Sockets::bind(&config.dns_listen, workers)?;
+        let http = TcpListener::bind(config.http_listen)
+            .with_context(|| format!("cannot listen for HTTP on {}", config.http_listen))?;
+        Ok(Self { dns, http })
+    }
+
+    pub(crate) fn pass_to(&self, command: &mut Command) -> Result<()> {
+        self.dns.pass_to(&self.http, command).context("cannot pass the sockets to a replica")
+    }
+
+    /// Takes, in a replica, what its warden passed. It works once.
+    pub fn inherit() -> Result<Self> {
+        let (dns, http) = Sockets::inherit()?;
+        Ok(Self { dns, http })
+    }
+}
+
+/// Repeats a failing `bind` for as long as the replica of a killed warden may be the obstacle.
+pub fn retry_while_replica_dies<T>(folder: &Folder, bind: impl Fn() -> Result<T>) -> Result<T> {
+    let pid = files::read(&folder.pid_file()).ok().and_then(|pid| pid.trim().parse::<u32>().ok());
+    let deadline = Instant::now() + DYING_TIMEOUT;
+    loop {
+        let lingers = pid.is_some_and(|pid| Path::new(&format!("/proc/{pid}")).exists());
+        match bind() {
+            Err(_) if lingers && Instant::now() < deadline => {
+                thread::sleep(Duration::from_millis(20));
+            }
+            bound => return bound,
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The site's log file, which the warden writes for itself and for its replicas.
+
+use crate::Folder;
+use anyhow::{Context, Result};
+use std::{
+    fs::{self, File, OpenOptions},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::Mutex,
+};
+
+/// At this size the file becomes site.log.old, so that logs never fill the disk.
+const MAX_BYTES: u64 = 8 << 20;
+
+/// A log of bounded size. Each write to a `&Log` lands in one piece.
+#[derive(Debug)]
+pub struct Log {
+    path: PathBuf,
+    file: Mutex<File>,
+}
+
+impl Log {
+    /// Continues the log of the site in `folder`.
+    pub fn open(folder: &Folder) -> Result<Self> {
+        let path = folder.log_file();
+        let file = append_to(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        Ok(Self { path, file: Mutex::new(file) })
+    }
+}
+
+impl Write for &Log {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut file = self.file.lock().expect("a panic ends the process");
+        if file.metadata()?.len() >= MAX_BYTES {
+            // This fails if an operator has moved the file away, which is as good.
+            let _ = fs::rename(&self.path, self.path.with_added_extension("old"));
+            *file = append_to(&self.path)?;
+        }
+        file.write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn append_to(path: &Path) -> io::Result<File> {
+    OpenOptions::new().create(true).append(true).open(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_log_keeps_its_newest_lines_within_two_files() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(dir.path());
+        let log = Log::open(&folder).unwrap();
+        for _ in 0..5 * MAX_BYTES / 4096 {
+            (&log).write_all(&[b'.'; 4096]).unwrap();
+        }
+        (&log).write_all(b"newest\n").unwrap();
+        let sizes = fs::read_dir(&dir).unwrap().map(|file| file.unwrap().metadata().unwrap().len());
+        assert!(sizes.sum::<u64>() <= 2 * MAX_BYTES);
+        assert!(fs::read(folder.log_file()).unwrap().ends_with(b"newest\n"));
+    }
+}

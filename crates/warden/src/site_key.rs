@@ -1,0 +1,40 @@
+//! The key that stands for a site, whichever incarnation runs there. No replica is given it.
+
+use crate::{Folder, files};
+use anyhow::{Context, Result};
+use ed25519_dalek::SigningKey;
+use rand::Rng;
+use std::{fs::File, io::Read, path::PathBuf};
+use zeroize::Zeroizing;
+
+/// A site's Ed25519 key.
+pub struct SiteKey(SigningKey);
+
+impl SiteKey {
+    /// Makes a key. It is on the disk before its public half can be asked for.
+    pub fn create(folder: &Folder) -> Result<Self> {
+        let mut seed = Zeroizing::new([0; 32]);
+        rand::rng().fill_bytes(&mut *seed);
+        files::write_secret(&key_file(folder), &*seed)?;
+        Ok(Self(SigningKey::from_bytes(&seed)))
+    }
+
+    /// Reads the key of the site in `folder`.
+    pub fn load(folder: &Folder) -> Result<Self> {
+        let path = key_file(folder);
+        let mut seed = Zeroizing::new([0; 32]);
+        File::open(&path)
+            .and_then(|mut file| file.read_exact(&mut *seed))
+            .with_context(|| format!("cannot read the site key in {}", path.display()))?;
+        Ok(Self(SigningKey::from_bytes(&seed)))
+    }
+
+    /// The half that goes on the site's card.
+    pub fn public(&self) -> [u8; 32] {
+        self.0.verifying_key().to_bytes()
+    }
+}
+
+fn key_file(folder: &Folder) -> PathBuf {
+    folder.warden_dir().join("site.key")
+}

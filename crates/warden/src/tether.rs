@@ -1,0 +1,31 @@
+//! Children that cannot outlive their parent, even if it is killed while they are paused.
+
+use anyhow::{Context, Result, ensure};
+use nix::{
+    sys::{prctl, signal::Signal},
+    unistd::getppid,
+};
+use std::{
+    env,
+    path::Path,
+    process::{self, Command},
+};
+
+/// Holds the process id of the parent that a child is to die with.
+const PARENT: &str = "SEPTET_PARENT";
+
+/// A command for a `program` that calls [`fasten`]. Linux ties the child to the *thread* that
+/// spawns it, so that thread must live as long as the child should.
+pub fn command(program: &Path) -> Command {
+    let mut command = Command::new(program);
+    command.env(PARENT, process::id().to_string());
+    command
+}
+
+/// Has the kernel kill this process when its parent ends, if it was started by [`command`].
+pub fn fasten() -> Result<()> {
+    let Ok(parent) = env::var(PARENT) else { return Ok(()) };
+    prctl::set_pdeathsig(Signal::SIGKILL).context("cannot tie this process to its parent")?;
+    ensure!(getppid().to_string() == parent, "the parent, process {parent}, has already ended");
+    Ok(())
+}
