@@ -26,6 +26,7 @@
 
 mod client;
 mod cluster;
+mod export;
 mod http;
 mod key;
 mod link;
@@ -35,6 +36,7 @@ mod update;
 
 pub use client::Client;
 pub use cluster::{Cluster, RegistrarEntry, ReplicaEntry};
+pub use export::{ExportError, export};
 pub use http::status;
 pub use key::RegistrarKey;
 pub use tally::Outcome;

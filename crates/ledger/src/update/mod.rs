@@ -5,10 +5,15 @@
 //! is decoded in full and applied to the zone. No step reads a clock, so every replica comes to
 //! the same result. `docs/updates.md` states the rules for registrars.
 
+mod changes;
 pub mod limits;
+mod policy;
+mod prerequisites;
+mod records;
 mod refusal;
 mod request;
 mod sig0;
+mod view;
 mod wire;
 
 pub use refusal::Refusal;

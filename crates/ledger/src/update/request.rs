@@ -2,8 +2,12 @@
 
 use super::{
     Refusal,
+    changes::{self, Edit},
     limits::{MAX_MESSAGE_BYTES, MAX_RECORDS},
+    policy, prerequisites,
+    records::Rrset,
     sig0::{self, Sig0},
+    view::View,
     wire::{self, Fields, HEADER_BYTES, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,7 +17,7 @@ use domain::base::{
     iana::{Class, Opcode, Rtype},
 };
 use ed25519_dalek::{Signature, VerifyingKey};
-use septet_zone::{Name, Validity};
+use septet_zone::{Delegation, Draft, Name, Owner, Validity};
 use std::{fmt, sync::Arc};
 
 /// Names an update: a hash of the bytes that its signature covers.
@@ -122,6 +126,23 @@ impl Verified {
     /// The key that signed it.
     pub fn public_key(&self) -> &[u8; 32] {
         &self.public_key
+    }
+
+    /// Applies the update on behalf of `owner`: all of it, or, if it is refused, none.
+    pub fn apply(&self, owner: Owner, draft: &mut Draft) -> Result<(), Refusal> {
+        let Parsed { bytes, body_bytes, .. } = &*self.request.0;
+        let (prerequisites, changes) = wire::sections(&bytes[..*body_bytes])?;
+        let mut zone = View::new(draft);
+        prerequisites::check(prerequisites, &mut zone)?;
+        let edits = changes::edits(changes, owner, &mut zone)?;
+        policy::check(&edits, &mut zone)?;
+
+        for Edit { cut, after, .. } in edits {
+            let records = after.rrsets().flat_map(Rrset::records).collect();
+            draft
+                .set_delegation(&cut, (!after.is_empty()).then_some(Delegation { owner, records }));
+        }
+        Ok(())
     }
 }
 

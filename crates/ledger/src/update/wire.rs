@@ -4,12 +4,12 @@ use super::Refusal;
 use bytes::Bytes;
 use domain::{
     base::{
-        ParsedName, ToName,
+        HeaderSection, ParsedName, ToName,
         iana::{Class, Rtype},
     },
     dep::octseq::Parser,
 };
-use septet_zone::Name;
+use septet_zone::{Name, Record};
 
 pub(super) const HEADER_BYTES: usize = 12;
 
@@ -52,4 +52,53 @@ pub(super) fn name(reader: &mut Reader) -> Result<Name, Refusal> {
 fn append_name(reader: &mut Reader, target: &mut Vec<u8>) -> Result<(), Refusal> {
     let Ok(()) = ParsedName::parse_ref(reader)?.compose_canonical(target);
     Ok(())
+}
+
+/// A prerequisite or a change. What it means depends on its class (RFC 2136 sections 2.4, 2.5).
+pub(super) struct Entry {
+    pub class: Class,
+    pub record: Record,
+}
+
+/// The prerequisites and the changes of a message whose SIG(0) has been cut off, so that no
+/// compression pointer can lead to bytes that the signature does not cover.
+pub(super) fn sections(body: &[u8]) -> Result<(Vec<Entry>, Vec<Entry>), Refusal> {
+    let mut reader = Reader::from_ref(body);
+    let counts = *HeaderSection::for_message_slice(reader.peek(HEADER_BYTES)?).counts();
+    reader.advance(HEADER_BYTES)?;
+    ParsedName::skip(&mut reader)?;
+    reader.advance(4)?; // The zone's type and class.
+    let mut section = |count| (0..count).map(|_| entry(&mut reader)).collect::<Result<_, _>>();
+    Ok((section(counts.prcount())?, section(counts.upcount())?))
+}
+
+fn entry(reader: &mut Reader) -> Result<Entry, Refusal> {
+    let name = name(reader)?;
+    let Fields { rtype, class, ttl, rdata } = Fields::read(reader)?;
+    let rdata = if rdata.remaining() == 0 { Bytes::new() } else { canonical_rdata(rtype, rdata)? };
+    Ok(Entry { class, record: Record { name, rtype, ttl, rdata } })
+}
+
+/// Expands the names in RDATA and puts them in lower case, as the zone keeps them (RFC 3597
+/// section 4, RFC 4034 section 6.2). Types that a registrar cannot change may be prerequisites.
+fn canonical_rdata(rtype: Rtype, mut reader: Reader) -> Result<Bytes, Refusal> {
+    let (bytes_before, names, bytes_after) = match rtype {
+        Rtype::A => (4, 0, 0),
+        Rtype::AAAA => (16, 0, 0),
+        Rtype::NS | Rtype::CNAME | Rtype::DNAME | Rtype::PTR => (0, 1, 0),
+        Rtype::MB | Rtype::MD | Rtype::MF | Rtype::MG | Rtype::MR => (0, 1, 0),
+        Rtype::MX | Rtype::AFSDB | Rtype::KX | Rtype::RT => (2, 1, 0),
+        Rtype::SRV => (6, 1, 0),
+        Rtype::MINFO | Rtype::RP => (0, 2, 0),
+        Rtype::SOA => (0, 2, 20),
+        _ => (reader.remaining(), 0, 0),
+    };
+    let mut rdata = reader.peek(bytes_before)?.to_vec();
+    reader.advance(bytes_before)?;
+    for _ in 0..names {
+        append_name(&mut reader, &mut rdata)?;
+    }
+    Refusal::Malformed.unless(reader.remaining() == bytes_after)?;
+    rdata.extend(reader.peek_all());
+    Ok(rdata.into())
 }

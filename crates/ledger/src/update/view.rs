@@ -1,0 +1,89 @@
+//! The zone as one update finds it.
+//!
+//! Names are looked up from the apex downwards, and each step is remembered. So the zone is read
+//! at most once for each label that the message spells out, however deep its names are and
+//! however often compression repeats them.
+
+use super::records::Records;
+use bytes::Bytes;
+use septet_zone::{Draft, Name, Owner, Place};
+use std::{collections::BTreeMap, rc::Rc};
+
+/// Whose a name is.
+#[derive(Clone)]
+pub(super) enum Standing {
+    /// At or below a zone cut.
+    Delegated { cut: Name, owner: Owner },
+    /// The apex, or at or below another name that has the registry's own data.
+    Registry,
+    /// Nobody's, but with other names below it.
+    AboveOthers,
+    /// Nobody's.
+    Free,
+}
+
+/// What the zone has for a name.
+#[derive(Clone)]
+pub(super) struct Found {
+    pub standing: Standing,
+    /// Includes all records at the name. For a delegated name, it is the whole delegation.
+    pub records: Rc<Records>,
+}
+
+pub(super) struct View<'a> {
+    draft: &'a Draft,
+    seen: BTreeMap<Bytes, Found>,
+}
+
+impl<'a> View<'a> {
+    pub fn new(draft: &'a Draft) -> Self {
+        Self { draft, seen: BTreeMap::new() }
+    }
+
+    pub fn origin(&self) -> &'a Name {
+        self.draft.origin()
+    }
+
+    /// Looks up a lower-case name inside the zone.
+    pub fn find(&mut self, name: &Name) -> Found {
+        let mut below_registry = false;
+        let mut found = None;
+        for step in path(name, self.origin()) {
+            let here = self.step(&step);
+            match here.standing {
+                Standing::Delegated { .. } => return here,
+                Standing::Registry => below_registry = true,
+                Standing::AboveOthers | Standing::Free => {}
+            }
+            if matches!(found.insert(here).standing, Standing::Free) {
+                break;
+            }
+        }
+        match found {
+            Some(found) if below_registry => Found { standing: Standing::Registry, ..found },
+            Some(found) => found,
+            None => self.step(self.origin()),
+        }
+    }
+
+    fn step(&mut self, name: &Name) -> Found {
+        let read = || {
+            let (standing, records) = match self.draft.find(name) {
+                Place::Delegation { cut, delegation } => {
+                    (Standing::Delegated { cut, owner: delegation.owner }, delegation.records)
+                }
+                Place::Registry(records) => (Standing::Registry, records),
+                Place::EmptyNonTerminal => (Standing::AboveOthers, Vec::new()),
+                Place::Absent => (Standing::Free, Vec::new()),
+            };
+            Found { standing, records: Rc::new(records.into_iter().collect()) }
+        };
+        self.seen.entry(name.as_octets().clone()).or_insert_with(read).clone()
+    }
+}
+
+/// The names from just below `origin` down to `name`, which is inside the zone.
+pub(super) fn path(name: &Name, origin: &Name) -> impl Iterator<Item = Name> + use<> {
+    let below = name.iter_suffixes().take_while(|suffix| suffix.len() > origin.len());
+    below.collect::<Vec<_>>().into_iter().rev()
+}
