@@ -1,0 +1,137 @@
+//! Prints what signing and dealing cost one site, on one core.
+//!
+//!     cargo run --release -p septet-threshold --example costs
+
+use std::hint::black_box;
+use std::sync::Arc;
+use std::time::Instant;
+
+use rand::rngs::ThreadRng;
+use septet_threshold::{Batch, Committed, OneTimeSecret, Packet, Resharing, Round, Share};
+
+fn main() {
+    let rng = &mut rand::rng();
+    for n in [4, 7, 10] {
+        let generated = reshare(n, &[], rng);
+        let shares = reshare(n, &generated, rng);
+        for size in [1, 32, 1024] {
+            let messages: Vec<_> = (0..size).map(|i| format!("{i:0>150}").into_bytes()).collect();
+            let honest = honest_packets(&shares, &messages, rng);
+            print!("n={n} batch={size}, microseconds a signature:");
+            for lie_in in [None, Some(Round::Nonces), Some(Round::Shares)] {
+                let packets = with_lies(&shares, &messages, &honest, lie_in);
+                let ms = median_ms(9.max(600 / size), || sign(&shares, &messages, &packets, rng));
+                let case = lie_in.map_or("clean".into(), |r| format!("liars-round-{}", r as u8));
+                print!(" {case}={:.0}", 1e3 * ms / size as f64);
+            }
+            println!();
+        }
+    }
+}
+
+fn median_ms<T>(runs: usize, mut work: impl FnMut() -> T) -> f64 {
+    let time = |_| {
+        let start = Instant::now();
+        black_box(work());
+        1e3 * start.elapsed().as_secs_f64()
+    };
+    let mut times: Vec<f64> = (0..runs).map(time).collect();
+    times.sort_by(f64::total_cmp);
+    times[runs / 2]
+}
+
+/// Refreshes `old` and prints the costs, or generates a key if there are no old shares.
+fn reshare(n: u8, old: &[Arc<Share>], rng: &mut ThreadRng) -> Vec<Arc<Share>> {
+    let secrets: Vec<_> = (0..n).map(|_| OneTimeSecret::generate(rng)).collect();
+    let resharing = Resharing {
+        cluster: [0; 32],
+        number: old.len() as u64,
+        recipients: secrets.iter().map(OneTimeSecret::public).collect(),
+        previous: old.first().map(|share| share.sharing().clone()),
+    };
+    let mut deal = |dealer: u8| {
+        let share = old.get(usize::from(dealer) - 1).map(Arc::as_ref);
+        (dealer, resharing.deal(dealer, share, rng).unwrap())
+    };
+    let dealings: Vec<_> = (1..=n / 3 + 1).map(&mut deal).collect();
+    let sharing = resharing.combine(&dealings).unwrap();
+    let receive = |site: u8| resharing.receive(&dealings, site, &secrets[usize::from(site) - 1]);
+    if !old.is_empty() {
+        let (dealing, summands) = (&dealings[0].1, receive(1).unwrap());
+        println!(
+            "n={n} ms: deal={:.1} admit={:.1} check={:.1} combine={:.1} receive={:.1} load={:.1}",
+            median_ms(9, || deal(1)),
+            median_ms(9, || resharing.admit(1, dealing).unwrap()),
+            median_ms(9, || resharing.check(1, dealing, 1, &secrets[0]).unwrap()),
+            median_ms(9, || resharing.combine(&dealings).unwrap()),
+            median_ms(9, || receive(1).unwrap()),
+            median_ms(9, || Share::load(&sharing, 1, &summands).unwrap()),
+        );
+        println!(
+            "n={n} bytes: dealing={} sharing={} summands={}",
+            borsh::object_length(dealing).unwrap(),
+            borsh::object_length(&sharing).unwrap(),
+            summands.to_bytes().len(),
+        );
+    }
+    let load = |site| Arc::new(Share::load(&sharing, site, &receive(site).unwrap()).unwrap());
+    (1..=n).map(load).collect()
+}
+
+/// What the last site, the one that is timed, gets from the others: round 1, and then round 2.
+fn honest_packets(
+    shares: &[Arc<Share>],
+    messages: &[Vec<u8>],
+    rng: &mut ThreadRng,
+) -> Vec<(u8, Packet)> {
+    let last = shares.len() as u8;
+    let start = |share: &Arc<Share>| Batch::start(share.clone(), messages.to_vec(), rng);
+    let mut batches: Vec<_> = shares.iter().map(start).collect();
+    let mut packets = Vec::new();
+    for site in 1..last {
+        let rows: Vec<_> = batches.iter().map(|batch| batch.packets_for(site)).collect();
+        let batch = &mut batches[usize::from(site) - 1];
+        batch.commit(Committed::by_finalized_block());
+        for (from, sent) in (1..).zip(rows) {
+            sent.into_iter().for_each(|packet| batch.receive(from, packet));
+        }
+        packets.extend(batch.packets_for(last).into_iter().map(|packet| (site, packet)));
+    }
+    packets.sort_by_key(|(_, packet)| packet.round());
+    packets
+}
+
+/// The first f sites to arrive each replace one value with another site's, at different
+/// positions late in the batch, which is where a lie takes longest to find.
+fn with_lies(
+    shares: &[Arc<Share>],
+    messages: &[Vec<u8>],
+    honest: &[(u8, Packet)],
+    round: Option<Round>,
+) -> Vec<(u8, Packet)> {
+    let mut packets = honest.to_vec();
+    let Some(round) = round else { return packets };
+    let first = if round == Round::Nonces { 0 } else { shares.len() - 1 };
+    for liar in 0..shares.len() / 3 {
+        let position = messages.len().saturating_sub(1 + liar);
+        let mut row = honest[first + liar].1.row().to_vec();
+        row[position] = honest[first + liar + 1].1.row()[position];
+        let lie = Packet::new(&shares[liar], messages, round, row, shares.len() as u8);
+        packets[first + liar].1 = lie.unwrap();
+    }
+    packets
+}
+
+/// All that the last site does for one batch.
+fn sign(
+    shares: &[Arc<Share>],
+    messages: &[Vec<u8>],
+    packets: &[(u8, Packet)],
+    rng: &mut ThreadRng,
+) -> Vec<Vec<Packet>> {
+    let mut batch = Batch::start(shares[shares.len() - 1].clone(), messages.to_vec(), rng);
+    batch.commit(Committed::by_finalized_block());
+    packets.iter().for_each(|(from, packet)| batch.receive(*from, packet.clone()));
+    assert!(batch.signatures().is_some());
+    (1..shares.len() as u8).map(|to| batch.packets_for(to)).collect()
+}

@@ -1,0 +1,28 @@
+//! BLAKE3 with one domain for each use, all listed here so that no two can collide.
+
+use borsh::BorshSerialize;
+use zeroize::Zeroizing;
+
+pub const RESHARING: &str = "septet threshold 1 resharing";
+pub const LABEL: &str = "septet threshold 1 label of a dealing";
+pub const DEALING: &str = "septet threshold 1 dealing";
+pub const ENVELOPE: &str = "septet threshold 1 context of a ciphertext";
+pub const COINS: &str = "septet threshold 1 randomness of a ciphertext";
+pub const RECEIPT: &str = "septet threshold 1 points of one site's summands";
+pub const SHARING: &str = "septet threshold 1 sharing";
+pub const SEED: &str = "septet threshold 1 seed";
+pub const LINK: &str = "septet threshold 1 link key";
+pub const NONCE: &str = "septet threshold 1 nonce input";
+pub const BATCH: &str = "septet threshold 1 batch";
+pub const ROW: &str = "septet threshold 1 row";
+
+/// The hash of public data, in an encoding that no two values of one type share.
+pub fn public(domain: &str, value: &impl BorshSerialize) -> [u8; 32] {
+    let bytes = borsh::to_vec(value).expect("no list in memory has 2^32 entries");
+    blake3::derive_key(domain, &bytes)
+}
+
+/// A hasher for secret input, which must be of fixed length.
+pub fn secret(domain: &str) -> Zeroizing<blake3::Hasher> {
+    Zeroizing::new(blake3::Hasher::new_derive_key(domain))
+}

@@ -1,0 +1,206 @@
+//! One site's secrets for one key period: what it stores, and what it derives from that.
+//!
+//! A coalition of f sites lacks exactly one summand of each dealer. So it lacks one term of the
+//! key, one seed of every nonce, and one ingredient of the link key between any two other sites.
+
+use std::fmt;
+
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use zeroize::Zeroizing;
+
+use crate::poly::{self, Fractions};
+use crate::sharing::compress;
+use crate::{Error, Group, Sharing, hash};
+
+const FORMAT: u8 = 1;
+
+/// The summands that a site received: by coalition, and then by dealer. All that it stores.
+pub struct Summands(pub(crate) Zeroizing<Vec<Scalar>>);
+
+impl Summands {
+    /// A format number, and then 32 bytes for each summand.
+    pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
+        // A vector that grew would leave copies behind, here and wherever secrets are collected.
+        let mut bytes = Zeroizing::new(Vec::with_capacity(1 + 32 * self.0.len()));
+        bytes.push(FORMAT);
+        self.0.iter().for_each(|summand| bytes.extend_from_slice(summand.as_bytes()));
+        bytes
+    }
+
+    /// Checks only the form. [`Share::load`] checks the content.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
+        let Some((&FORMAT, body)) = bytes.split_first() else { return Err(Error::WrongSummands) };
+        let (chunks, []) = body.as_chunks() else { return Err(Error::WrongSummands) };
+        let mut summands = Zeroizing::new(Vec::with_capacity(chunks.len()));
+        for chunk in chunks {
+            let summand = Scalar::from_canonical_bytes(*chunk).into_option();
+            summands.push(summand.ok_or(Error::WrongSummands)?);
+        }
+        Ok(Self(summands))
+    }
+
+    fn receipt(&self) -> [u8; 32] {
+        let points: Vec<_> = self.0.iter().map(EdwardsPoint::mul_base).collect();
+        hash::public(hash::RECEIPT, &compress(&points))
+    }
+}
+
+impl fmt::Debug for Summands {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Summands(<redacted>)")
+    }
+}
+
+/// A site's share of the key, with its nonce seeds and link keys. Signing never changes it.
+pub struct Share {
+    site: u8,
+    sharing: Sharing,
+    digest: [u8; 32],
+    /// The key at index 0, and each site's share point at its number.
+    points: Vec<EdwardsPoint>,
+    pub(crate) fractions: Fractions,
+    /// Boxed, so that moving the share does not copy it.
+    pub(crate) secret: Box<Zeroizing<Scalar>>,
+    /// One for each coalition that this site is outside of.
+    seeds: Zeroizing<Vec<[u8; 32]>>,
+    seed_weights: Vec<Scalar>,
+    /// One for each site, in order.
+    link_keys: Zeroizing<Vec<[u8; 32]>>,
+}
+
+impl Share {
+    /// Derives the share of `site` from its stored summands.
+    ///
+    /// Rule 3: this refuses summands that differ in any bit from those on the log. That protects
+    /// the key and not only this site, since an honest site with a wrong seed is one more liar.
+    pub fn load(sharing: &Sharing, site: u8, summands: &Summands) -> Result<Self, Error> {
+        let group = sharing.group();
+        let holding = sharing.holding(site).ok_or(Error::UnknownSite(site))?;
+        let points = sharing.points()?;
+        let count = group.held_by(site).count() * sharing.dealers.len();
+        if summands.0.len() != count || summands.receipt() != holding.receipt {
+            return Err(Error::WrongSummands);
+        }
+        let fractions = Fractions::new(group);
+        let secret = Box::new(Zeroizing::new(derive_secret(sharing, &fractions, site, summands)));
+        if EdwardsPoint::mul_base(&secret) != points[usize::from(site)] {
+            return Err(Error::Inconsistent(sharing.number));
+        }
+        let seeds = derive_seeds(sharing, site, summands);
+        let weight = |coalition| poly::scalar(poly::vanishing(coalition, site));
+        Ok(Self {
+            site,
+            sharing: sharing.clone(),
+            digest: sharing.digest(),
+            points,
+            fractions,
+            secret,
+            seed_weights: group.held_by(site).map(weight).collect(),
+            link_keys: derive_link_keys(group, site, &seeds),
+            seeds,
+        })
+    }
+
+    /// Whose share this is.
+    pub fn site(&self) -> u8 {
+        self.site
+    }
+
+    /// The sharing that it belongs to.
+    pub fn sharing(&self) -> &Sharing {
+        &self.sharing
+    }
+
+    /// The key if `x` is zero, or else the share point of site `x`, which must exist.
+    pub(crate) fn point(&self, x: u8) -> &EdwardsPoint {
+        &self.points[usize::from(x)]
+    }
+
+    /// `None` unless `peer` is another site of the group.
+    pub(crate) fn link_key(&self, peer: u8) -> Option<&[u8; 32]> {
+        self.link_keys.get(usize::from(peer).checked_sub(1)?).filter(|_| peer != self.site)
+    }
+
+    /// Rule 4: the whole sharing and the exact bytes signed. Nothing about the batch or about who
+    /// takes part, so that those cannot change the signature.
+    pub(crate) fn nonce_input(&self, message: &[u8]) -> [u8; 32] {
+        hash::public(hash::NONCE, &(&self.digest, message))
+    }
+
+    /// This site's value on the nonce polynomial for one input.
+    pub(crate) fn nonce(&self, input: &[u8; 32]) -> Scalar {
+        let terms = self.seeds.iter().zip(&self.seed_weights);
+        terms.map(|(seed, weight)| pseudorandom(seed, input) * weight).sum()
+    }
+}
+
+impl fmt::Debug for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Share(site {}, sharing {}, <redacted>)", self.site, self.sharing.number)
+    }
+}
+
+/// What each dealer's summands count for: shares are interpolated, parts of a new key are added.
+pub(crate) fn dealer_weights(
+    fractions: &Fractions,
+    dealers: &[u8],
+    refreshed: bool,
+) -> Vec<Scalar> {
+    if refreshed { fractions.at_zero(dealers) } else { vec![Scalar::ONE; dealers.len()] }
+}
+
+fn derive_secret(
+    sharing: &Sharing,
+    fractions: &Fractions,
+    site: u8,
+    summands: &Summands,
+) -> Scalar {
+    let weights = dealer_weights(fractions, &sharing.dealers, sharing.refreshed);
+    let term = |(coalition, dealt): (_, &[Scalar])| {
+        let summand: Scalar = dealt.iter().zip(&weights).map(|(part, weight)| part * weight).sum();
+        summand * fractions.weight(coalition, site)
+    };
+    sharing.group().held_by(site).zip(summands.0.chunks(weights.len())).map(term).sum()
+}
+
+/// Rule 5: a seed is a hash of this resharing's summands, one of them an honest dealer's.
+fn derive_seeds(sharing: &Sharing, site: u8, summands: &Summands) -> Zeroizing<Vec<[u8; 32]>> {
+    let by_coalition = summands.0.chunks(sharing.dealers.len());
+    let mut seeds = Zeroizing::new(Vec::with_capacity(by_coalition.len()));
+    for (coalition, dealt) in sharing.group().held_by(site).zip(by_coalition) {
+        let mut hasher = hash::secret(hash::SEED);
+        hasher.update(&sharing.resharing).update(&coalition.to_bytes());
+        for summand in dealt {
+            hasher.update(summand.as_bytes());
+        }
+        seeds.push(hasher.finalize().into());
+    }
+    seeds
+}
+
+/// Rule 2: the key of a link is a hash of all the seeds that both ends hold.
+fn derive_link_keys(group: Group, site: u8, seeds: &[[u8; 32]]) -> Zeroizing<Vec<[u8; 32]>> {
+    let mut keys = Zeroizing::new(Vec::with_capacity(group.n().into()));
+    for peer in group.sites() {
+        let mut hasher = hash::secret(hash::LINK);
+        for (coalition, seed) in group.held_by(site).zip(seeds) {
+            if !coalition.contains(peer) {
+                hasher.update(seed);
+            }
+        }
+        keys.push(hasher.finalize().into());
+    }
+    keys
+}
+
+/// 512 bits are reduced, so that the scalar has no bias to speak of.
+fn pseudorandom(seed: &[u8; 32], input: &[u8; 32]) -> Scalar {
+    let mut block = [0; 33];
+    block[1..].copy_from_slice(input);
+    let mut wide = Zeroizing::new([0; 64]);
+    for (index, half) in (0..).zip(wide.chunks_mut(32)) {
+        block[0] = index;
+        half.copy_from_slice(blake3::keyed_hash(seed, &block).as_bytes());
+    }
+    Scalar::from_bytes_mod_order_wide(&wide)
+}

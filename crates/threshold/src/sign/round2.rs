@@ -1,0 +1,188 @@
+//! Round 2: signatures from any f+1 right shares.
+//!
+//! Secret random weights fold the batch into one equation, so verifying all the signatures that
+//! f+1 rows would give is one curve operation. If they fail, the rows cannot all be right. As soon
+//! as f+1 right rows are here too, there is a position where the rows are not on one polynomial.
+//! Each share at that one position is verified on its own, which drops at least one liar and never
+//! an honest site. The curve work that liars cause does not grow with the batch.
+//!
+//! Only [`Combiner::new`] touches secrets. Everything after it may take variable time.
+
+use curve25519_dalek::{EdwardsPoint, Scalar, traits::VartimeMultiscalarMul};
+use sha2::{Digest, Sha512};
+
+use super::{Committed, Peers, packet::Row, round1::Polynomials};
+use crate::poly::{self, Parity};
+use crate::sharing::compress;
+use crate::{Group, Share};
+
+pub(super) struct Combiner {
+    group: Group,
+    polynomials: Polynomials,
+    /// The first half of each signature.
+    nonce_points: Row,
+    challenges: Vec<Scalar>,
+    weights: Vec<Scalar>,
+    folded_nonce_point: EdwardsPoint,
+    folded_challenge: Scalar,
+    own: Shares,
+    /// In order of arrival.
+    rows: Vec<Shares>,
+}
+
+/// One site's signature shares.
+struct Shares {
+    site: u8,
+    values: Vec<Scalar>,
+    folded: Scalar,
+}
+
+impl Combiner {
+    /// Makes our own shares. Rule 6: one of them completes a signature for f colluders, so this
+    /// takes proof that the messages are committed.
+    pub fn new(
+        _: Committed,
+        share: &Share,
+        messages: &[Vec<u8>],
+        nonces: &[Scalar],
+        polynomials: Polynomials,
+        weight_seed: &[u8; 32],
+    ) -> Self {
+        let group = share.sharing().group();
+        let key = share.sharing().public_key();
+        let nonce_points = compress(&polynomials.at_zero);
+        let challenges: Vec<_> =
+            nonce_points.iter().zip(messages).map(|(r, m)| challenge(r, &key, m)).collect();
+        let scale = poly::nonce_scale(group);
+        let respond = |(nonce, challenge)| scale * nonce + **share.secret * challenge;
+        let values: Vec<Scalar> = nonces.iter().zip(&challenges).map(respond).collect();
+        let weights = weights(weight_seed, messages.len());
+        Self {
+            group,
+            folded_nonce_point: fold_points(&weights, &polynomials.at_zero),
+            folded_challenge: fold(&weights, &challenges),
+            own: Shares { site: share.site(), folded: fold(&weights, &values), values },
+            rows: Vec::new(),
+            polynomials,
+            nonce_points,
+            challenges,
+            weights,
+        }
+    }
+
+    pub fn own_row(&self) -> Row {
+        self.own.values.iter().map(Scalar::to_bytes).collect()
+    }
+
+    /// Takes a peer's one authentic row, of the right length.
+    pub fn add(&mut self, site: u8, row: &Row, peers: &mut Peers) {
+        let values = row.iter().map(|bytes| Scalar::from_canonical_bytes(*bytes).into_option());
+        match values.collect::<Option<Vec<_>>>() {
+            Some(values) => {
+                self.rows.push(Shares { site, folded: fold(&self.weights, &values), values });
+            }
+            None => peers.liars.insert(site),
+        }
+    }
+
+    /// The verified signatures, if the rows so far give them.
+    pub fn advance(&self, share: &Share, peers: &mut Peers) -> Option<Vec<[u8; 64]>> {
+        if self.challenges.is_empty() {
+            return Some(Vec::new());
+        }
+        loop {
+            let ranked = peers.rank(self.rows.iter().map(|row| row.site));
+            let row_of = |site: &u8| self.rows.iter().find(|row| row.site == *site);
+            let rows: Vec<_> =
+                [&self.own].into_iter().chain(ranked.iter().filter_map(row_of)).collect();
+            let (basis, others) = rows.split_at_checked(self.group.threshold().into())?;
+            if let Some(signatures) = self.signatures(share, basis) {
+                return Some(signatures);
+            }
+            let position = others.iter().find_map(|other| self.disagreement(basis, other))?;
+            let known = peers.liars;
+            for row in rows[1..].iter().filter(|row| !self.is_right(share, row, position)) {
+                peers.liars.insert(row.site);
+            }
+            // Only a fault in our own row could leave nobody to blame.
+            if peers.liars == known {
+                return None;
+            }
+        }
+    }
+
+    /// Interpolates the signatures, if they all verify under the key. The nonce points and the key
+    /// have no torsion, so the folded equation holds exactly when each one does (but for a chance
+    /// of 2^-128), with or without the cofactor.
+    fn signatures(&self, share: &Share, basis: &[&Shares]) -> Option<Vec<[u8; 64]>> {
+        let lagrange = share.fractions.at_zero(&sites(basis));
+        let interpolate = |value: &dyn Fn(&Shares) -> Scalar| -> Scalar {
+            lagrange.iter().zip(basis).map(|(coefficient, row)| coefficient * value(row)).sum()
+        };
+        let folded = interpolate(&|row| row.folded);
+        if implied_nonce(&folded, &self.folded_challenge, share.point(0)) != self.folded_nonce_point
+        {
+            return None;
+        }
+        let signature = |(position, nonce_point): (usize, &[u8; 32])| {
+            let mut signature = [0; 64];
+            signature[..32].copy_from_slice(nonce_point);
+            signature[32..].copy_from_slice(interpolate(&|row| row.values[position]).as_bytes());
+            signature
+        };
+        Some(self.nonce_points.iter().enumerate().map(signature).collect())
+    }
+
+    /// The first position where `other` is off the polynomial through `basis`.
+    fn disagreement(&self, basis: &[&Shares], other: &Shares) -> Option<usize> {
+        let parity = Parity::new(self.group, &sites(basis), other.site);
+        let rows = || basis.iter().copied().chain([other]);
+        if parity.holds_for_scalars(rows().map(|row| row.folded)) {
+            return None;
+        }
+        (0..self.challenges.len())
+            .find(|&position| !parity.holds_for_scalars(rows().map(|row| row.values[position])))
+    }
+
+    fn is_right(&self, share: &Share, row: &Shares, position: usize) -> bool {
+        let (value, challenge) = (&row.values[position], &self.challenges[position]);
+        let implied = implied_nonce(value, challenge, share.point(row.site));
+        Some(implied) == self.polynomials.at(self.group, position, row.site)
+    }
+}
+
+fn sites(rows: &[&Shares]) -> Vec<u8> {
+    rows.iter().map(|row| row.site).collect()
+}
+
+/// RFC 8032, section 5.1.6, step 4.
+fn challenge(nonce_point: &[u8; 32], key: &[u8; 32], message: &[u8]) -> Scalar {
+    let hash = Sha512::new().chain_update(nonce_point).chain_update(key).chain_update(message);
+    Scalar::from_bytes_mod_order_wide(&hash.finalize().into())
+}
+
+/// The nonce point under which `response` answers `challenge` for the owner of `key`.
+fn implied_nonce(response: &Scalar, challenge: &Scalar, key: &EdwardsPoint) -> EdwardsPoint {
+    EdwardsPoint::vartime_double_scalar_mul_basepoint(&-challenge, key, response)
+}
+
+/// 128 secret bits for each position but the first. That one may be 1, since an error there alone
+/// cannot cancel, and this makes a batch of one free to fold.
+fn weights(seed: &[u8; 32], count: usize) -> Vec<Scalar> {
+    let mut bytes = vec![0; 16 * count.saturating_sub(1)];
+    blake3::Hasher::new_keyed(seed).finalize_xof().fill(&mut bytes);
+    let random = bytes.as_chunks().0.iter().map(|chunk| Scalar::from(u128::from_le_bytes(*chunk)));
+    [Scalar::ONE].into_iter().chain(random).collect()
+}
+
+fn fold(weights: &[Scalar], values: &[Scalar]) -> Scalar {
+    weights.iter().zip(values).map(|(weight, value)| weight * value).sum()
+}
+
+fn fold_points(weights: &[Scalar], points: &[EdwardsPoint]) -> EdwardsPoint {
+    match points {
+        [] => EdwardsPoint::default(),
+        [only] => *only,
+        [first, rest @ ..] => first + EdwardsPoint::vartime_multiscalar_mul(&weights[1..], rest),
+    }
+}
