@@ -1,0 +1,198 @@
+//! A server whose updates the test decides, and plain clients for it.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use domain::base::iana::Rcode;
+use futures::future::BoxFuture;
+use septet_server::{Exposed, Limits, Server, Sockets, Updates, Verdict, serve_within};
+use septet_zone::testing::LocalSigner;
+use septet_zone::{Name, Snapshot, Validity};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::oneshot;
+
+/// How long a test waits for what should happen at once.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Submitted {
+    pub message: Bytes,
+    verdict: oneshot::Sender<Verdict>,
+}
+
+impl Submitted {
+    pub fn decide(self, rcode: Rcode) {
+        let reason = (rcode != Rcode::NOERROR).then(|| (18, "not yours".to_string()));
+        self.verdict.send(Verdict { rcode, reason }).expect("the server waits for the verdict");
+    }
+}
+
+struct Desk(mpsc::Sender<Submitted>);
+
+impl Updates for Desk {
+    fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
+        let (verdict, decided) = oneshot::channel();
+        let _ = self.0.send(Submitted { message, verdict });
+        Box::pin(async { decided.await.unwrap_or(Verdict { rcode: Rcode::FORMERR, reason: None }) })
+    }
+}
+
+pub struct Fixture {
+    pub address: SocketAddr,
+    pub exposed: Exposed,
+    submitted: Option<mpsc::Receiver<Submitted>>,
+    _server: Server,
+    _runtime: Runtime,
+}
+
+impl Fixture {
+    pub fn new(limits: Limits) -> Fixture {
+        let fixture = Fixture::empty(bind("127.0.0.1:0"), limits);
+        fixture.exposed.publish(snapshot(1));
+        fixture
+    }
+
+    /// A server with nothing to serve yet.
+    pub fn empty(sockets: Sockets, limits: Limits) -> Fixture {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let (address, exposed) = (sockets.tcp[0].local_addr().unwrap(), Exposed::default());
+        let (desk, submitted) = mpsc::channel();
+        let _inside = runtime.enter();
+        let server = serve_within(limits, sockets, exposed.clone(), Arc::new(Desk(desk))).unwrap();
+        Fixture { address, exposed, submitted: Some(submitted), _server: server, _runtime: runtime }
+    }
+
+    pub fn next_update(&self) -> Submitted {
+        self.submitted.as_ref().unwrap().recv_timeout(PATIENCE).expect("an update")
+    }
+
+    /// From now on every update gets FORMERR at once.
+    pub fn refuse_updates(&mut self) {
+        self.submitted = None;
+    }
+}
+
+/// Limits under which no connection is closed for being idle while a test runs.
+pub fn patient() -> Limits {
+    Limits { tcp_idle: 10 * PATIENCE, ..Limits::default() }
+}
+
+pub fn bind(address: &str) -> Sockets {
+    Sockets::bind(&[address.parse().unwrap()], 2).unwrap()
+}
+
+/// A zone with a large TXT RRset at its apex.
+pub fn snapshot(serial: u32) -> Arc<Snapshot> {
+    let signer = LocalSigner::new(Validity { inception: 1000, expiration: 2000 });
+    let origin: Name = "quill.".parse().unwrap();
+    let mut text = format!("$TTL 60\n@ SOA ns.example. x {serial} 1 1 1 1\n@ NS ns.example.\n");
+    text.extend((0..40).map(|i| format!("@ TXT {i:0250}\n")));
+    let trie = signer.sign_zone(&origin, &text);
+    let seal = signer.seal(&origin, &trie, 1);
+    Arc::new(Snapshot::new(origin, signer.key(), trie, seal))
+}
+
+fn message(id: u16, opcode: u8, qtype: u8) -> Vec<u8> {
+    let header = [opcode << 3, 0, 0, 1, 0, 0, 0, 0, 0, 0];
+    [&id.to_be_bytes()[..], &header, b"\x05quill\0", &[0, qtype, 0, 1]].concat()
+}
+
+pub fn soa_query(id: u16) -> Vec<u8> {
+    message(id, 0, 6)
+}
+
+pub fn large_query(id: u16) -> Vec<u8> {
+    message(id, 0, 16)
+}
+
+pub fn update(id: u16) -> Vec<u8> {
+    message(id, 5, 6)
+}
+
+pub fn with_edns(mut message: Vec<u8>) -> Vec<u8> {
+    message[11] += 1;
+    [&message, &[0, 0, 41, 16, 0, 0, 0, 0, 0, 0, 0][..]].concat()
+}
+
+pub fn id_and_rcode(reply: &[u8]) -> (u16, Rcode) {
+    (u16::from_be_bytes([reply[0], reply[1]]), Rcode::masked_from_int(reply[3]))
+}
+
+/// From the reply to [`soa_query`].
+pub fn serial(reply: &[u8]) -> u32 {
+    u32::from_be_bytes(*reply[reply.len() - 20..].first_chunk().unwrap())
+}
+
+pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Hears only replies from the address that it asks.
+pub struct Udp(UdpSocket);
+
+impl Udp {
+    pub fn to(server: SocketAddr) -> Udp {
+        let socket = UdpSocket::bind(if server.is_ipv4() { "127.0.0.1:0" } else { "[::1]:0" });
+        let socket = socket.unwrap();
+        socket.connect(server).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        Udp(socket)
+    }
+
+    pub fn send(&self, message: &[u8]) {
+        self.0.send(message).unwrap();
+    }
+
+    pub fn receive(&self) -> Vec<u8> {
+        let mut reply = [0; 2048];
+        let length = self.0.recv(&mut reply).unwrap();
+        reply[..length].to_vec()
+    }
+
+    pub fn ask(&self, message: &[u8]) -> Vec<u8> {
+        self.send(message);
+        self.receive()
+    }
+}
+
+pub struct Tcp(pub TcpStream);
+
+impl Tcp {
+    pub fn to(server: SocketAddr) -> Tcp {
+        let stream = TcpStream::connect(server).unwrap();
+        stream.set_nodelay(true).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        Tcp(stream)
+    }
+
+    pub fn send(&self, message: &[u8]) {
+        (&self.0).write_all(&framed(message)).unwrap();
+    }
+
+    pub fn receive(&self) -> Vec<u8> {
+        let mut length = [0; 2];
+        (&self.0).read_exact(&mut length).unwrap();
+        let mut reply = vec![0; u16::from_be_bytes(length).into()];
+        (&self.0).read_exact(&mut reply).unwrap();
+        reply
+    }
+
+    pub fn ask(&self, message: &[u8]) -> Vec<u8> {
+        self.send(message);
+        self.receive()
+    }
+
+    pub fn expect_closed(&self) {
+        assert_eq!((&self.0).read(&mut [0]).unwrap(), 0);
+    }
+}
+
+pub fn framed(message: &[u8]) -> Vec<u8> {
+    [&(message.len() as u16).to_be_bytes(), message].concat()
+}

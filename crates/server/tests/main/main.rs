@@ -1,0 +1,6 @@
+//! The server on real sockets. What an answer holds is tested in the zone crate.
+
+mod fixture;
+mod sockets;
+mod tcp;
+mod udp;

@@ -1,0 +1,72 @@
+//! Binding sockets, and passing them from one server or process to the next.
+
+use std::io::{ErrorKind, Read};
+use std::net::TcpListener;
+use std::process::{Command, Stdio};
+
+use septet_server::Sockets;
+use socket2::{Domain, Socket, Type};
+
+use crate::fixture::*;
+
+#[test]
+fn a_port_that_is_served_already_is_refused() {
+    let first = bind("127.0.0.1:0");
+    let address = first.tcp[0].local_addr().unwrap();
+    assert!(first.udp.iter().all(|socket| socket.local_addr().unwrap() == address));
+    let error = Sockets::bind(&[address], 1).unwrap_err();
+    assert!(error.to_string().contains(&format!("{address}")), "{error}");
+
+    // Even by a program that has only the UDP port, and would share it.
+    let sharing = Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap();
+    sharing.set_reuse_port(true).unwrap();
+    sharing.bind(&std::net::SocketAddr::new(address.ip(), 0).into()).unwrap();
+    let address = sharing.local_addr().unwrap().as_socket().unwrap();
+    assert_eq!(Sockets::bind(&[address], 2).unwrap_err().kind(), ErrorKind::AddrInUse);
+}
+
+#[test]
+fn what_arrives_between_two_servers_is_answered_by_the_second() {
+    let sockets = bind("127.0.0.1:0");
+    let first = Fixture::empty(sockets.try_clone().unwrap(), patient());
+    let (address, udp) = (first.address, Udp::to(first.address));
+    let connection = Tcp::to(address);
+    connection.ask(&soa_query(1));
+    udp.ask(&soa_query(1));
+    drop(first);
+    connection.expect_closed();
+
+    let tcp = Tcp::to(address);
+    tcp.send(&soa_query(2));
+    udp.send(&soa_query(2));
+    let _second = Fixture::empty(sockets, patient());
+    assert_eq!((id_and_rcode(&udp.receive()).0, id_and_rcode(&tcp.receive()).0), (2, 2));
+}
+
+/// Runs itself again as the child.
+#[test]
+fn a_child_process_serves_the_sockets_that_it_inherits() {
+    const HTTP_ADDRESS: &str = "SEPTET_TEST_HTTP_ADDRESS";
+    if let Ok(http_address) = std::env::var(HTTP_ADDRESS) {
+        let (sockets, http) = Sockets::inherit().unwrap();
+        assert!(Sockets::inherit().is_err());
+        assert_eq!(http.local_addr().unwrap().to_string(), http_address);
+        assert_eq!((sockets.udp.len(), sockets.tcp.len()), (2, 1));
+        let _server = Fixture::empty(sockets, patient());
+        std::io::stdin().read_to_end(&mut Vec::new()).unwrap();
+        return;
+    }
+    assert!(Sockets::inherit().is_err());
+    let (sockets, http) = (bind("127.0.0.1:0"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = sockets.tcp[0].local_addr().unwrap();
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.arg("a_child_process_serves").stdin(Stdio::piped()).stdout(Stdio::piped());
+    command.env(HTTP_ADDRESS, http.local_addr().unwrap().to_string());
+    sockets.pass_to(&http, &mut command).unwrap();
+    let child = command.spawn().unwrap();
+
+    assert_eq!(id_and_rcode(&Udp::to(address).ask(&soa_query(1))).0, 1);
+    assert_eq!(id_and_rcode(&Tcp::to(address).ask(&soa_query(2))).0, 2);
+    let output = child.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}

@@ -1,0 +1,97 @@
+//! Pipelining, and the bounds on connections.
+
+use std::collections::BTreeSet;
+use std::io::{ErrorKind, Write};
+use std::net::Shutdown;
+use std::time::Duration;
+
+use domain::base::iana::Rcode;
+use septet_server::Limits;
+
+use crate::fixture::*;
+
+#[test]
+fn queries_overtake_thousands_of_updates_and_a_half_closed_client_gets_every_verdict() {
+    const UPDATES: u16 = 10_000;
+    let server = Fixture::new(patient());
+    let client = Tcp::to(server.address);
+    (0..UPDATES).for_each(|id| client.send(&update(id)));
+    assert_eq!(id_and_rcode(&client.ask(&soa_query(UPDATES))), (UPDATES, Rcode::NOERROR));
+    client.0.shutdown(Shutdown::Write).unwrap();
+
+    let mut waiting: Vec<_> = (0..UPDATES).map(|_| server.next_update()).collect();
+    waiting.pop().unwrap().decide(Rcode::REFUSED);
+    assert_eq!(id_and_rcode(&client.receive()), (UPDATES - 1, Rcode::REFUSED));
+    waiting.into_iter().for_each(|update| update.decide(Rcode::NOERROR));
+    let ids: BTreeSet<_> = (1..UPDATES).map(|_| id_and_rcode(&client.receive()).0).collect();
+    assert_eq!(ids, (0..UPDATES - 1).collect());
+    client.expect_closed();
+}
+
+#[test]
+fn messages_may_be_cut_anywhere() {
+    let server = Fixture::new(patient());
+    let client = Tcp::to(server.address);
+    let bytes = framed(&soa_query(2));
+    for cut in 1..bytes.len() {
+        // The first reply shows that the server has seen the part behind the first query.
+        (&client.0).write_all(&[&framed(&soa_query(1)), &bytes[..cut]].concat()).unwrap();
+        assert_eq!(id_and_rcode(&client.receive()), (1, Rcode::NOERROR));
+        (&client.0).write_all(&bytes[cut..]).unwrap();
+        assert_eq!(id_and_rcode(&client.receive()), (2, Rcode::NOERROR));
+    }
+    let largest = [soa_query(3), vec![0; 65_535 - soa_query(3).len()]].concat();
+    assert_eq!(id_and_rcode(&client.ask(&largest)), (3, Rcode::FORMERR));
+}
+
+#[test]
+fn a_client_that_does_not_read_is_paused_and_loses_nothing() {
+    let server = Fixture::new(patient());
+    let client = Tcp::to(server.address);
+    // 30 MB of replies, more than the kernel will hold.
+    let queries: Vec<u8> = (0..3000).flat_map(|id| framed(&large_query(id))).collect();
+    std::thread::scope(|scope| {
+        scope.spawn(|| (&client.0).write_all(&queries).unwrap());
+        client.0.peek(&mut [0]).unwrap();
+        assert_eq!(serial(&Tcp::to(server.address).ask(&soa_query(1))), 1);
+        for id in 0..3000 {
+            let reply = client.receive();
+            assert_eq!((id_and_rcode(&reply).0, reply.len() > 10_000), (id, true));
+        }
+    });
+}
+
+#[test]
+fn an_idle_connection_is_closed_unless_it_awaits_a_verdict() {
+    let server = Fixture::new(Limits { tcp_idle: Duration::from_secs(2), ..patient() });
+    let registrar = Tcp::to(server.address);
+    registrar.send(&update(1));
+    let submitted = server.next_update();
+
+    // Bytes that never complete a message do not keep it open.
+    let dripping = Tcp::to(server.address);
+    wait_until("the dripping client is dropped", || match (&dripping.0).write(&[0xff]) {
+        Ok(_) => false,
+        Err(error) => matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset),
+    });
+
+    submitted.decide(Rcode::NOERROR);
+    assert_eq!(id_and_rcode(&registrar.receive()), (1, Rcode::NOERROR));
+    registrar.expect_closed();
+}
+
+#[test]
+fn a_newcomer_takes_the_place_of_the_idlest_connection() {
+    let server = Fixture::new(Limits { tcp_connections: 3, ..patient() });
+    let [registrar, busy, idle] = [(); 3].map(|()| Tcp::to(server.address));
+    registrar.send(&update(1));
+    let submitted = server.next_update();
+    idle.ask(&soa_query(2));
+    busy.ask(&soa_query(3));
+
+    assert_eq!(serial(&Tcp::to(server.address).ask(&soa_query(4))), 1);
+    idle.expect_closed();
+    assert_eq!(serial(&busy.ask(&soa_query(5))), 1);
+    submitted.decide(Rcode::NOERROR);
+    assert_eq!(id_and_rcode(&registrar.receive()), (1, Rcode::NOERROR));
+}

@@ -1,0 +1,114 @@
+//! Queries and updates over UDP.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use domain::base::iana::Rcode;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use septet_server::Limits;
+
+use crate::fixture::*;
+
+#[test]
+fn answers_come_from_the_snapshot_published_last() {
+    for address in ["127.0.0.1:0", "[::1]:0"] {
+        let server = Fixture::empty(bind(address), patient());
+        let (udp, tcp) = (Udp::to(server.address), Tcp::to(server.address));
+        assert_eq!(id_and_rcode(&udp.ask(&soa_query(1))), (1, Rcode::SERVFAIL));
+        assert_eq!(id_and_rcode(&tcp.ask(&soa_query(1))), (1, Rcode::SERVFAIL));
+        for published in 1..20 {
+            server.exposed.publish(snapshot(published));
+            assert_eq!(serial(&udp.ask(&soa_query(2))), published);
+            assert_eq!(serial(&tcp.ask(&soa_query(2))), published);
+        }
+        let old = Arc::downgrade(&server.exposed.current().unwrap());
+        server.exposed.publish(snapshot(20));
+        wait_until("nothing that is idle holds the old snapshot", || old.strong_count() == 0);
+    }
+}
+
+#[test]
+fn each_reply_of_a_batch_leaves_from_the_address_that_was_asked() {
+    let sockets = bind("0.0.0.0:0");
+    let port = sockets.udp[0].local_addr().unwrap().port();
+    let clients: Vec<_> =
+        (1..=80).map(|i| Udp::to(SocketAddr::from(([127, 0, 0, i], port)))).collect();
+    // They wait in the kernel, and so are received in batches.
+    for (id, client) in (0..).zip(&clients) {
+        client.send(b"short");
+        client.send(&soa_query(id));
+    }
+    let server = Fixture::empty(sockets, patient());
+    for (id, client) in (0..).zip(&clients) {
+        assert_eq!(id_and_rcode(&client.receive()).0, id);
+    }
+    clients[9].send(&update(5));
+    server.next_update().decide(Rcode::NOERROR);
+    assert_eq!(id_and_rcode(&clients[9].receive()), (5, Rcode::NOERROR));
+}
+
+#[test]
+fn the_ipv6_wildcard_is_served() {
+    let server = Fixture::empty(bind("[::]:0"), patient());
+    let client = Udp::to(format!("[::1]:{}", server.address.port()).parse().unwrap());
+    assert_eq!(id_and_rcode(&client.ask(&soa_query(1))).0, 1);
+}
+
+#[test]
+fn an_update_is_passed_on_whole_and_its_verdict_comes_back() {
+    let server = Fixture::new(patient());
+    let client = Udp::to(server.address);
+    let large = [update(1), vec![7; 20_000]].concat();
+    client.send(&large);
+    let submitted = server.next_update();
+    assert_eq!(submitted.message, large);
+    assert_eq!(id_and_rcode(&client.ask(&soa_query(2))), (2, Rcode::NOERROR));
+    submitted.decide(Rcode::REFUSED);
+    assert_eq!(client.receive(), [&[0, 1, 0xa8, 5], &update(1)[4..]].concat());
+
+    client.send(&with_edns(update(3)));
+    server.next_update().decide(Rcode::REFUSED);
+    assert!(client.receive().ends_with(b"\0\x0f\0\x0b\0\x12not yours"));
+}
+
+#[test]
+fn updates_beyond_the_budget_get_servfail_until_there_is_room() {
+    let server = Fixture::new(Limits { waiting_update_bytes: 1500, ..patient() });
+    let (udp, tcp) = (Udp::to(server.address), Tcp::to(server.address));
+    for _ in 0..2 {
+        udp.send(&update(1));
+        let by_udp = server.next_update();
+        tcp.send(&update(1));
+        let by_tcp = server.next_update();
+        assert_eq!(id_and_rcode(&udp.ask(&update(2))), (2, Rcode::SERVFAIL));
+        assert_eq!(id_and_rcode(&tcp.ask(&update(2))), (2, Rcode::SERVFAIL));
+        by_udp.decide(Rcode::NOERROR);
+        by_tcp.decide(Rcode::NOERROR);
+        assert_eq!(id_and_rcode(&udp.receive()), (1, Rcode::NOERROR));
+        assert_eq!(id_and_rcode(&tcp.receive()), (1, Rcode::NOERROR));
+    }
+}
+
+#[test]
+fn garbage_gets_one_reply_or_none_and_stops_nothing() {
+    let mut server = Fixture::new(patient());
+    server.refuse_updates();
+    let (udp, tcp) = (Udp::to(server.address), Tcp::to(server.address));
+    let mut rng = StdRng::seed_from_u64(1);
+    for id in 0..5000 {
+        let mut message = with_edns(if rng.random() { update(id) } else { soa_query(id) });
+        for _ in 0..3 {
+            let at = rng.random_range(2..message.len());
+            message[at] = rng.random();
+        }
+        message.resize_with(rng.random_range(0..80), || rng.random());
+        udp.send(&message);
+        tcp.send(&message);
+        if message.len() >= 12 && message[2] & 0x80 == 0 {
+            assert_eq!(id_and_rcode(&udp.receive()).0, id);
+            assert_eq!(id_and_rcode(&tcp.receive()).0, id);
+        }
+    }
+    assert_eq!((serial(&udp.ask(&soa_query(0))), serial(&tcp.ask(&soa_query(0)))), (1, 1));
+}
