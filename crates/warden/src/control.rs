@@ -12,12 +12,16 @@ use std::{
         unix::net::{UnixListener, UnixStream},
     },
     path::Path,
-    time::Duration,
+    thread,
+    time::{Duration, Instant},
 };
 
 const MAX_LINE_BYTES: u64 = 4096;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A warden may be about to start, or to replace one that was killed.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What an operator can ask of a warden. Asking twice does no harm.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,19 +42,29 @@ impl Request {
 
     /// Waits until the warden has done it, and returns its report. `None` if no warden runs.
     pub fn send(self, folder: &Folder) -> Result<Option<String>> {
-        let failed = || format!("no answer from the warden of {}", folder.path().display());
-        let absent = [ErrorKind::NotFound, ErrorKind::ConnectionRefused];
-        let mut stream = match with_socket_path(folder, |path| UnixStream::connect(path)) {
-            Err(error) if absent.contains(&error.kind()) => return Ok(None),
-            connected => connected.with_context(failed)?,
+        use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, NotFound, UnexpectedEof};
+        let absent = [NotFound, ConnectionRefused, ConnectionReset, BrokenPipe, UnexpectedEof];
+        let deadline = Instant::now() + ARRIVAL_TIMEOUT;
+        let reply = loop {
+            match self.exchange(folder) {
+                Err(error) if absent.contains(&error.kind()) => {}
+                reply => break reply.context("no answer from its warden")?,
+            }
+            if Instant::now() > deadline {
+                return Ok(None);
+            }
+            thread::sleep(Duration::from_millis(20));
         };
-        writeln!(stream, "{}", self.word()).with_context(failed)?;
-        let reply = read_line(&stream, REPLY_TIMEOUT).with_context(failed)?;
-        match reply.split_once(' ') {
-            Some(("ok", report)) => Ok(Some(report.into())),
-            Some((_, problem)) => bail!("{problem}"),
-            None => bail!(failed()),
+        match reply.strip_prefix("ok ") {
+            Some(report) => Ok(Some(report.into())),
+            None => bail!("{}", reply.trim_start_matches("error ")),
         }
+    }
+
+    fn exchange(self, folder: &Folder) -> io::Result<String> {
+        let mut stream = with_socket_path(folder, |path| UnixStream::connect(path))?;
+        writeln!(stream, "{}", self.word())?;
+        read_line(&stream, REPLY_TIMEOUT)
     }
 }
 
@@ -99,6 +113,8 @@ fn with_socket_path<T>(
 fn read_line(stream: &UnixStream, timeout: Duration) -> io::Result<String> {
     stream.set_read_timeout(Some(timeout))?;
     let mut line = String::new();
-    BufReader::new(stream.take(MAX_LINE_BYTES)).read_line(&mut line)?;
-    Ok(line.trim_end().into())
+    match BufReader::new(stream.take(MAX_LINE_BYTES)).read_line(&mut line)? {
+        0 => Err(ErrorKind::UnexpectedEof.into()),
+        _ => Ok(line.trim_end().into()),
+    }
 }
