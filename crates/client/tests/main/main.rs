@@ -1,0 +1,25 @@
+//! The client, against BIND's tools and against scripted replicas.
+
+mod bind;
+mod files;
+mod http;
+mod submit;
+
+use septet_client::{Cluster, ReplicaEntry};
+use septet_zone::Name;
+use std::net::Ipv4Addr;
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+fn origin() -> Name {
+    name("quill.")
+}
+
+/// A cluster on loopback, whose replicas each have one port for DNS and HTTP.
+fn cluster(ports: impl IntoIterator<Item = u16>) -> Cluster {
+    let replica = |(port, id)| ReplicaEntry::remote(id, Ipv4Addr::LOCALHOST.into(), port, port);
+    let replicas = ports.into_iter().zip(1..).map(replica).collect();
+    Cluster { origin: origin(), dnskey: String::new(), replicas, registrars: Vec::new() }
+}

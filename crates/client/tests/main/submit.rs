@@ -1,0 +1,214 @@
+//! Submitting updates to replicas that answer as a test tells them to.
+
+use super::*;
+use bytes::Bytes;
+use domain::base::iana::Rcode;
+use futures::future::join_all;
+use septet_client::{Client, DEFAULT_LIFETIME, Outcome, RegistrarKey, SignedUpdate, Update};
+use septet_ledger::update::Request;
+use std::time::{Duration, Instant, SystemTime};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
+
+/// Nothing can listen on this port.
+const DEAD: u16 = 0;
+/// Longer than any test takes.
+const FOREVER: Duration = Duration::from_secs(90);
+
+fn sign(lifetime: Duration) -> SignedUpdate {
+    let key = RegistrarKey::generate(name("r1."));
+    Update::new(&origin()).delete_name(&name("ink.quill")).sign(&key, SystemTime::now(), lifetime)
+}
+
+fn spawn_submit(client: &Client, update: &SignedUpdate) -> tokio::task::JoinHandle<Outcome> {
+    let (client, update) = (client.clone(), update.clone());
+    tokio::spawn(async move { client.submit(&update, Instant::now() + FOREVER).await })
+}
+
+async fn submit(ports: impl IntoIterator<Item = u16>) -> Outcome {
+    spawn_submit(&Client::new(&cluster(ports)), &sign(DEFAULT_LIFETIME)).await.unwrap()
+}
+
+async fn listen() -> (TcpListener, u16) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = listener.local_addr().unwrap().port();
+    (listener, port)
+}
+
+async fn receive(stream: &mut TcpStream) -> Option<Bytes> {
+    let mut message = vec![0; stream.read_u16().await.ok()?.into()];
+    stream.read_exact(&mut message).await.ok()?;
+    Some(message.into())
+}
+
+/// An rcode, and the code and text of an Extended DNS Error.
+type Answer = (Rcode, u8, &'static str);
+const SAVED: Answer = (Rcode::NOERROR, 0, "");
+const BUSY: Answer = (Rcode::SERVFAIL, 0, "no quorum");
+
+fn reply(update: &[u8], (rcode, code, text): Answer) -> Vec<u8> {
+    let length = text.len() as u8;
+    let header = [update[0], update[1], 0xa8, rcode.to_int(), 0, 0, 0, 0, 0, 0, 0, 1];
+    let opt = [0, 0, 41, 4, 208, 0, 0, 0, 0, 0, 6 + length, 0, 15, 0, 2 + length, 0, code];
+    [&[0, 29 + length][..], &header, &opt, text.as_bytes()].concat()
+}
+
+/// Starts a replica that writes `respond(update)` for each update, and returns its port.
+async fn replica(respond: impl Fn(&[u8]) -> Vec<u8> + Send + 'static) -> u16 {
+    let (listener, port) = listen().await;
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            while let Some(update) = receive(&mut stream).await {
+                let bytes = respond(&update);
+                let _ = stream.write_all(&bytes).await;
+            }
+        }
+    });
+    port
+}
+
+async fn always(answer: Answer) -> u16 {
+    replica(move |update| reply(update, answer)).await
+}
+
+#[tokio::test]
+async fn three_sites_settle_an_update_whatever_the_others_do() {
+    let (_stalled, stalled) = listen().await;
+    let garbage = replica(|_| vec![0, 3, 1, 2, 3]).await;
+    let liar = always((Rcode::REFUSED, 18, "lie")).await;
+    let [a, b, c] = join_all([SAVED; 3].map(always)).await[..] else { unreachable!() };
+    let outcome = submit([stalled, a, DEAD, b, garbage, liar, c]).await;
+    assert_eq!(outcome, Outcome::Saved { sites: vec![2, 4, 7] });
+}
+
+#[tokio::test]
+async fn false_acknowledgments_do_not_add_up() {
+    let thrice = || replica(|update| reply(update, SAVED).repeat(3));
+    let mut ports = vec![thrice().await, thrice().await, DEAD];
+    let taken = (Rcode::YXDOMAIN, 0, "in\x1b use\n");
+    ports.extend(join_all([taken, (Rcode::YXDOMAIN, 0, "odd"), taken, BUSY].map(always)).await);
+    let (rcode, reason) = (Rcode::YXDOMAIN, Some("in use".into()));
+    assert_eq!(submit(ports).await, Outcome::Refused { rcode, reason, sites: vec![4, 5, 6] });
+}
+
+#[tokio::test]
+async fn the_same_bytes_are_sent_again_after_servfail_a_break_and_silence() {
+    let (listener, port) = listen().await;
+    let cluster = cluster([port, always(SAVED).await, DEAD, DEAD]);
+    let update = sign(DEFAULT_LIFETIME);
+    let outcome = spawn_submit(&Client::with_patience(&cluster, Duration::from_secs(2)), &update);
+    let expected = Some(update.bytes().clone());
+
+    let (mut broken, _) = listener.accept().await.unwrap();
+    assert_eq!(receive(&mut broken).await, expected);
+    drop(broken);
+    let (mut silent, _) = listener.accept().await.unwrap();
+    assert_eq!(receive(&mut silent).await, expected);
+    let (mut stream, _) = listener.accept().await.unwrap();
+    for answer in [BUSY, BUSY, SAVED] {
+        assert_eq!(receive(&mut stream).await, expected);
+        stream.write_all(&reply(update.bytes(), answer)).await.unwrap();
+    }
+    assert_eq!(outcome.await.unwrap(), Outcome::Saved { sites: vec![1, 2] });
+}
+
+#[tokio::test]
+async fn without_agreement_the_outcome_is_unknown() {
+    let answers =
+        [SAVED, SAVED, (Rcode::REFUSED, 0, ""), (Rcode::NOTAUTH, 0, ""), BUSY, BUSY, BUSY];
+    let client = Client::new(&cluster(join_all(answers.map(always)).await));
+    let update = sign(DEFAULT_LIFETIME);
+    let outcome = client.submit(&update, Instant::now() + Duration::from_millis(300)).await;
+    assert!(matches!(outcome, Outcome::Unknown { until, .. } if until == update.expiry()));
+}
+
+#[tokio::test]
+async fn an_update_near_its_expiry_is_not_sent() {
+    let client = Client::new(&cluster(join_all([SAVED; 4].map(always)).await));
+    let key = RegistrarKey::generate(name("r1."));
+    let signed_at = SystemTime::now() - DEFAULT_LIFETIME + Duration::from_secs(10);
+    let update = Update::new(&origin()).sign(&key, signed_at, DEFAULT_LIFETIME);
+    let outcome = spawn_submit(&client, &update).await.unwrap();
+    assert_eq!(outcome, Outcome::Unknown { until: update.expiry(), reason: None });
+}
+
+#[tokio::test]
+async fn expired_is_not_refused() {
+    let (expired, other) = ((Rcode::NOTAUTH, 7, "expired"), (Rcode::NOTAUTH, 18, "lie"));
+    let ports = join_all([other, other, expired, expired, expired, BUSY, BUSY].map(always)).await;
+    let outcome = submit(ports).await;
+    assert!(matches!(&outcome, Outcome::Unknown { reason: Some(r), .. } if r == "expired"));
+}
+
+#[tokio::test]
+async fn a_late_reply_is_not_taken_for_another_update_with_its_id() {
+    let first = sign(DEFAULT_LIFETIME);
+    let mut others = std::iter::repeat_with(|| sign(DEFAULT_LIFETIME));
+    let twin = others.find(|other| other.bytes()[..2] == first.bytes()[..2]).unwrap();
+    let marker = others.next().unwrap();
+    let (listener, port) = listen().await;
+    let refused = (Rcode::REFUSED, 0, "");
+    let (_stalled, stalled) = listen().await;
+    let (second_listener, second_port) = listen().await;
+    let client = Client::with_patience(&cluster([port, second_port, stalled, DEAD]), FOREVER);
+
+    // The first update is sent to both sites, and then given up.
+    let abandoned = spawn_submit(&client, &first);
+    let mut streams = Vec::new();
+    for listener in [listener, second_listener] {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        assert_eq!(receive(&mut stream).await.unwrap(), first.bytes());
+        streams.push(stream);
+    }
+    abandoned.abort();
+    let outcome = spawn_submit(&client, &twin);
+    let _marker = spawn_submit(&client, &marker);
+    for stream in &mut streams {
+        // The twin was submitted before the marker, and is held back.
+        assert_eq!(receive(stream).await.unwrap(), marker.bytes());
+        stream.write_all(&reply(first.bytes(), SAVED)).await.unwrap();
+        assert_eq!(receive(stream).await.unwrap(), twin.bytes());
+        stream.write_all(&reply(twin.bytes(), refused)).await.unwrap();
+    }
+    assert!(matches!(outcome.await.unwrap(), Outcome::Refused { rcode: Rcode::REFUSED, .. }));
+}
+
+#[tokio::test]
+async fn a_stalled_site_with_a_full_queue_holds_up_nobody() {
+    // The answer depends on the update, so a reply that reached the wrong one would show.
+    let is_saved = |update: &[u8]| update.last().unwrap().is_multiple_of(2);
+    let respond = move |update: &[u8]| {
+        reply(update, if is_saved(update) { SAVED } else { (Rcode::REFUSED, 0, "") })
+    };
+    let (_stalled, stalled) = listen().await;
+    let ports = [stalled, DEAD, replica(respond).await, replica(respond).await];
+    let client = Client::with_patience(&cluster(ports), 2 * FOREVER);
+
+    // Together far more than the socket buffers and the queue can hold.
+    let key = RegistrarKey::generate(name("r1."));
+    let mut update = Update::new(&origin());
+    (0..400).for_each(|_| _ = update.delete_name(&name("ink.quill")));
+    let updates: Vec<_> =
+        (0..5_000).map(|_| update.sign(&key, SystemTime::now(), DEFAULT_LIFETIME)).collect();
+    let outcomes = join_all(updates.iter().map(|update| spawn_submit(&client, update))).await;
+    for (update, outcome) in updates.iter().zip(outcomes) {
+        match outcome.unwrap() {
+            Outcome::Saved { .. } => assert!(is_saved(update.bytes())),
+            Outcome::Refused { .. } => assert!(!is_saved(update.bytes())),
+            unknown => panic!("{unknown:?}"),
+        }
+    }
+}
+
+#[test]
+fn two_signings_differ_in_more_than_their_message_id() {
+    let (key, now) = (RegistrarKey::generate(name("r1.")), SystemTime::now());
+    let id_without_message_id = || {
+        let mut bytes = Update::new(&origin()).sign(&key, now, DEFAULT_LIFETIME).bytes().to_vec();
+        bytes[..2].fill(0);
+        Request::parse(bytes.into(), &origin()).unwrap().id()
+    };
+    assert_ne!(id_without_message_id(), id_without_message_id());
+}

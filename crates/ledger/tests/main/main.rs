@@ -1,0 +1,3 @@
+//! The ledger, through its public interface.
+
+mod update;

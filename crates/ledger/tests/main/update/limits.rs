@@ -1,0 +1,80 @@
+//! Each limit, from both sides.
+
+use super::*;
+use Refusal::*;
+use septet_ledger::update::limits::*;
+
+#[test]
+fn counts() {
+    let ds = format!("add pen.co.quill DS # 15 2 {}", "ab".repeat(32));
+    for (line, limit, refusal) in [
+        ("add new.quill NS ns#.net", MAX_NS, TooManyNs),
+        (&ds, MAX_DS, TooManyDs),
+        ("add ns#.pen.co.quill AAAA ::1", MAX_GLUE, TooMuchGlue),
+        ("add d#.quill NS x.net", MAX_NAMES, TooManyNames),
+        ("add a.b.c.d#.quill NS x.net", MAX_NAMES / 4, TooManyNames),
+        ("nxdomain x.quill", MAX_RECORDS, TooLarge),
+    ] {
+        let mut registry = Registry::new();
+        assert_eq!(registry.run(&numbered(limit + 1, line)), Err(refusal), "{line}");
+        assert_eq!(registry.run(&numbered(limit, line)), Ok(()), "{line}");
+    }
+}
+
+#[test]
+fn size() {
+    let padded = |bytes| message(&[], &[], &[(".", 41, 1232, 0, &vec![0; bytes])]);
+    let room = MAX_MESSAGE_BYTES - signed(&padded(0)).len();
+    assert_eq!(Registry::new().run_message(&padded(room)), Ok(()));
+    assert_eq!(Registry::new().run_message(&padded(room + 1)), Err(TooLarge));
+}
+
+#[test]
+fn the_deepest_name_fits() {
+    let mut registry = Registry::new();
+    let cut = format!("{}quill", "a.".repeat(124));
+    registry.run(&format!("add {cut} NS x.net")).unwrap();
+    registry.run(&format!("del {cut}")).unwrap();
+    assert!(registry.is_absent("a.quill"));
+}
+
+#[test]
+fn values() {
+    let ds = |fields, bytes| format!("add ink.quill DS 1 {fields} {}", "ab".repeat(bytes));
+    for (lines, outcome) in [
+        ("add xn--bcher-kva.quill NS 1.net|add 0.quill 0 NS quill", Ok(())),
+        ("add _tcp.quill NS x.net", Err(NotHostName)),
+        ("add *.quill NS x.net", Err(NotHostName)),
+        ("add a.-b.quill NS x.net", Err(NotHostName)),
+        ("add a-.quill NS x.net", Err(NotHostName)),
+        (r"add a\.b.quill NS x.net", Err(NotHostName)),
+        (r"add \200.quill NS x.net", Err(NotHostName)),
+        ("add *.ink.quill A 192.0.2.1", Err(NotHostName)),
+        ("add ink.quill NS .", Err(NotHostName)),
+        ("add ink.quill NS ns.a_b", Err(NotHostName)),
+        (&format!("add ink.quill {MAX_TTL_S} NS x.net"), Ok(())),
+        (&format!("add ink.quill {} NS x.net", MAX_TTL_S + 1), Err(TtlTooLong)),
+        (&ds("13 2", 32), Ok(())),
+        (&ds("13 4", 48), Ok(())),
+        (&ds("13 2", 20), Err(BadDs)),
+        (&ds("13 99", 32), Err(BadDs)),
+        (&ds("0 2", 32), Err(BadDs)),
+    ] {
+        assert_eq!(Registry::new().run(lines), outcome, "{lines}");
+    }
+}
+
+#[test]
+fn an_import_beyond_the_limits_can_shrink_but_not_grow() {
+    let big = numbered(MAX_NS + 2, "big 9999999 NS ns#.net.").replace('|', "\n");
+    let mut registry = Registry::with(&format!("{big}\n_odd NS a_b.net.\n_odd NS x.net.\n"));
+    assert_eq!(registry.run("add big.quill NS more.net"), Err(TooManyNs));
+    registry.run("del big.quill NS ns0.net").unwrap();
+    registry.run("add ns.big.quill A 192.0.2.1").unwrap();
+    assert_eq!(registry.run("del big.quill NS ns1.net|add big.quill NS y.net"), Err(TooManyNs));
+
+    assert_eq!(registry.run("add _odd.quill NS y.net"), Err(NotHostName));
+    registry.run("del _odd.quill NS x.net").unwrap();
+    registry.run("del _odd.quill|del big.quill|del ns.big.quill").unwrap();
+    assert!(registry.is_absent("_odd.quill") && registry.is_absent("big.quill"));
+}
