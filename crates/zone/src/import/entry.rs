@@ -8,8 +8,7 @@ use std::ops::Range;
 
 use super::{Fault, Reason};
 
-/// Keeps a file without line ends, or an open parenthesis, from filling the memory. Text this
-/// short also cannot spell more than the 65,535 bytes that `domain`'s record types allow.
+/// Keeps a file without line ends, or an open parenthesis, from filling the memory.
 const MAX_ENTRY_BYTES: usize = 60_000;
 
 /// One word of an entry, without its quotes.

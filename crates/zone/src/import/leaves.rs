@@ -18,6 +18,8 @@ const MAX_RECORDS_BYTES: usize = 60_000;
 const RECORD_HEADER_BYTES: usize = 10;
 /// Leaves go into the trie a batch at a time, so that the zone is not in memory twice.
 const BATCH_LEAVES: usize = 1 << 16;
+/// Fewer are not worth waking another thread for.
+const TASK_LEAVES: usize = 256;
 
 /// A leaf to be. Encoding it must wait until its successor in the chain is known.
 struct Plan<'a> {
@@ -79,7 +81,8 @@ impl<'a> Builder<'a> {
         self.plan(&[], runs, &mut plans);
         plans[0].children += 1;
         plans.push(Plan { key: [0; 20], path: SEAL_LABEL, runs: &[], children: 0, is_cut: false });
-        plans.par_iter_mut().for_each(|plan| plan.key = nsec3::hash(&self.wire_name(plan.path)));
+        let all = plans.par_iter_mut().with_min_len(TASK_LEAVES);
+        all.for_each(|plan| plan.key = nsec3::hash(&self.wire_name(plan.path)));
         plans.par_sort_unstable_by_key(|plan| plan.key);
         plans
     }
@@ -109,7 +112,7 @@ impl<'a> Builder<'a> {
         let encode = |i: usize| self.encode(&plans[i], plans[(i + 1) % plans.len()].key);
         let encoded = (0..plans.len()).step_by(BATCH_LEAVES).flat_map(|start| {
             let batch = start..plans.len().min(start + BATCH_LEAVES);
-            batch.into_par_iter().map(encode).collect::<Vec<_>>()
+            batch.into_par_iter().with_min_len(TASK_LEAVES).map(encode).collect::<Vec<_>>()
         });
         let mut first_fault: Option<Fault> = None;
         let leaves = plans.iter().zip(encoded).filter_map(|(plan, leaf)| match leaf {
