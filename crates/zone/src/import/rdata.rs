@@ -71,7 +71,7 @@ fn canonicalise(rtype: Rtype, generic: &[u8], rdata: &mut Vec<u8>) -> Result<(),
 fn check_digest(ds_rdata: &[u8]) -> Result<(), Reason> {
     let fits = match ds_rdata {
         [_, _, _, 1, digest @ ..] => digest.len() == 20,
-        [_, _, _, 2, digest @ ..] => digest.len() == 32,
+        [_, _, _, 2 | 3 | 5 | 6, digest @ ..] => digest.len() == 32,
         [_, _, _, 4, digest @ ..] => digest.len() == 48,
         _ => ds_rdata.len() > 4,
     };

@@ -153,6 +153,8 @@ fn check_supported(owner: &[u8], rtype: Rtype) -> Result<(), Reason> {
         Rtype::AFSDB | Rtype::RT | Rtype::SIG | Rtype::PX | Rtype::NXT | Rtype::KX | Rtype::A6 => {
             Err(Reason::Type(rtype))
         }
+        // Means nothing below the apex (RFC 8976 section 2.1).
+        Rtype::ZONEMD => Err(Reason::Type(rtype)),
         // Not zone data (RFC 1035 section 3.3.4, RFC 6895 section 3.1).
         Rtype::MD | Rtype::MF | Rtype::OPT => Err(Reason::Type(rtype)),
         _ if matches!(rtype.to_int(), 0 | 128..=255) => Err(Reason::Type(rtype)),
