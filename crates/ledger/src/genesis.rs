@@ -112,6 +112,11 @@ impl Genesis {
         )?;
         let keys = self.sites.iter().flat_map(|site| [site.site_key, site.member.identity]);
         ensure(keys.collect::<BTreeSet<_>>().len() == 2 * n, "two sites have the same key")?;
+        ensure(self.sites.iter().all(|site| site.member.is_valid()), "a site has an invalid key")?;
+        ensure(
+            self.registrars.iter().all(|r| crate::books::parse_name(&r.sig0_name).is_some()),
+            "a registrar's sig0_name is no domain name",
+        )?;
         let names: BTreeSet<_> = self.registrars.iter().map(|r| &r.name).collect();
         let signers: BTreeSet<_> = self.registrars.iter().map(|r| &r.sig0_name).collect();
         ensure(

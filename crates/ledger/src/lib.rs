@@ -1,13 +1,38 @@
 //! A block and a state make a version.
+//!
+//! [`Ledger::execute`] turns a [`Finalized`] block into an [`Executed`] version, which lists what
+//! must be signed. [`State::assemble`] puts the signatures in, and [`Unsealed::seal`] makes it a
+//! [`Version`]. Nothing here does I/O or reads a clock.
 
+mod affairs;
+mod block;
+mod books;
+mod charter;
+mod cluster;
+mod execute;
 mod genesis;
+mod notice;
+mod renewal;
 mod roster;
 mod status;
 pub mod update;
+mod version;
 
+pub use affairs::{Affairs, OpenResharing, Period};
+pub use block::{Block, Finalized};
+pub use books::{Account, Outcome, Progress};
+pub use charter::Charter;
+pub use cluster::Cluster;
+pub use execute::{Executed, Ledger, MAX_UPDATE_LIFETIME_S};
 pub use genesis::{Genesis, InvalidGenesis, Registrar, Settings, SiteCard};
-pub use roster::{Member, Site};
+pub use notice::{Notice, Statement};
+pub use renewal::Renewal;
+pub use roster::{Member, Roster, Site};
 pub use status::{Phase, Status};
+pub use version::{State, Step, Summary, Unsealed, Unsound, Version};
+
+/// How far a block's time may lie from the clock of a replica that votes for it.
+pub const MAX_CLOCK_SKEW_MS: u64 = 10_000;
 
 /// Hashes the encoding of `value`, apart from every other `purpose`.
 fn digest(purpose: &str, value: &impl borsh::BorshSerialize) -> [u8; 32] {

@@ -1,7 +1,9 @@
 //! Who is in force.
 
+use crate::SiteCard;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// A site's number, from 1. It is also its x-coordinate in the sharing of the key.
 pub type Site = u8;
@@ -20,4 +22,52 @@ pub struct Member {
     /// The key to which its summands are encrypted.
     #[serde(with = "hex")]
     pub one_time_key: [u8; 32],
+}
+
+/// The incarnations now in force, one for each site, and those that wait to take over.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Roster {
+    /// Sites 1 to n, in order.
+    pub sites: Vec<SiteCard>,
+    /// Incarnations whose tickets are on the log.
+    pub waiting: BTreeMap<Site, Member>,
+    /// The block time since which a resharing has been wanted and none was open.
+    pub waiting_since_ms: u64,
+}
+
+impl Roster {
+    /// The card of `site`, if there is such a site.
+    pub fn card(&self, site: Site) -> Option<&SiteCard> {
+        self.sites.get(usize::from(site).checked_sub(1)?)
+    }
+
+    pub(crate) fn card_mut(&mut self, site: Site) -> &mut SiteCard {
+        &mut self.sites[usize::from(site) - 1]
+    }
+
+    /// The site for which `identity` is in force.
+    pub fn site_of(&self, identity: &[u8; 32]) -> Option<Site> {
+        self.sites.iter().find(|card| card.member.identity == *identity).map(|card| card.id)
+    }
+
+    /// The identity keys in force, by site.
+    pub fn identities(&self) -> Vec<[u8; 32]> {
+        self.sites.iter().map(|card| card.member.identity).collect()
+    }
+
+    /// What a seal says of the roster.
+    pub fn digest(&self) -> [u8; 32] {
+        crate::digest("septet 1 roster", &self.identities())
+    }
+}
+
+impl Member {
+    /// Whether both keys are ones that others can safely use.
+    pub fn is_valid(&self) -> bool {
+        let identity = ed25519_dalek::VerifyingKey::from_bytes(&self.identity);
+        let sound = |key: ed25519_dalek::VerifyingKey| {
+            !key.is_weak() && key.to_edwards().compress().0 == self.identity
+        };
+        identity.is_ok_and(sound) && septet_threshold::OneTimeKey(self.one_time_key).is_valid()
+    }
 }

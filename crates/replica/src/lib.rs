@@ -1,1 +1,48 @@
-//! One replica: order, sign, store, expose.
+//! One replica: order, execute, sign, seal, store, expose.
+//!
+//! An update passes through the stages once, in this order:
+//!
+//! | Module     | Does |
+//! |------------|------|
+//! | `intake`   | checks it, holds it for a leader, and keeps its sender waiting |
+//! | `order`    | agrees on a block that contains it |
+//! | `pipeline` | executes the block, and takes the version through signing and sealing |
+//! | `sign`     | runs the two rounds of each batch |
+//! | `store`    | writes the sealed version to disk |
+//! | `expose`   | serves it, and lets `intake` acknowledge |
+//!
+//! Beside them, `reshare` plays this replica's part in making and refreshing the key, and
+//! `transfer` fetches what it has missed. All of this takes time, randomness, network and disk
+//! from a [`Runtime`]. [`process`] puts it on a real one, behind real DNS sockets.
+
+mod conduct;
+mod expose;
+mod intake;
+mod links;
+mod order;
+mod pipeline;
+pub mod process;
+mod replica;
+mod reshare;
+pub mod secrets;
+mod shared;
+mod sign;
+mod store;
+mod timing;
+mod transfer;
+mod watched;
+
+pub use conduct::{Conduct, Honest};
+pub use replica::{Config, Replica};
+
+use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner, Storage};
+use rand_core::CryptoRng;
+
+/// The world as a replica sees it: the operating system, or a seeded simulation.
+pub trait Runtime: Spawner + Clock + CryptoRng + Network + Resolver + Storage + Metrics {}
+
+impl<E: Spawner + Clock + CryptoRng + Network + Resolver + Storage + Metrics> Runtime for E {}
+
+fn encode(value: &impl borsh::BorshSerialize) -> bytes::Bytes {
+    borsh::to_vec(value).expect("a vector takes any input").into()
+}

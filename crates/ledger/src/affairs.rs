@@ -1,0 +1,249 @@
+//! The cluster's own business: who is in force, and how the key is shared among them.
+//!
+//! This is the public half of DESIGN.md's resharing (section 4), a function of the log alone.
+//! Key generation is the first resharing. Every later one is opened by a ticket.
+
+use crate::{Charter, Cluster, Member, Notice, Roster, Site, Statement};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_threshold::{Dealing, OneTimeKey, Resharing, Sharing};
+use septet_zone::ZoneKey;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// Time for a new incarnation to link to its peers before it can be needed for a quorum.
+const LINKING_MS: u64 = 500;
+/// How long a resharing waits for members that have not yet replaced their used one-time keys.
+const FRESH_KEYS_MS: u64 = 3_000;
+/// A resharing that takes longer is given up, and opened again with the newest tickets and keys.
+const RESHARING_TIMEOUT_MS: u64 = 30_000;
+
+/// Cheap to clone. A part that has not changed keeps its pointer.
+#[derive(Clone, Debug)]
+pub struct Affairs {
+    /// Who is in force.
+    pub roster: Arc<Roster>,
+    /// The sharing in force, once the key is made.
+    pub period: Option<Arc<Period>>,
+    /// The resharing under way.
+    pub open: Option<Arc<OpenResharing>>,
+    /// Begun when the key is made.
+    pub charter: Option<Arc<Charter>>,
+}
+
+/// A key period, with all that a member needs to recover its share, however long it was down.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Period {
+    /// Counts from 1.
+    pub number: u64,
+    /// The public side of the shares.
+    pub sharing: Sharing,
+    /// The resharing that made it.
+    pub resharing: Resharing,
+    /// The first f + 1 good dealings.
+    pub dealings: Vec<(Site, Dealing)>,
+}
+
+/// A resharing under way.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct OpenResharing {
+    /// What every dealing is bound to.
+    pub resharing: Resharing,
+    /// The next roster, by site, with the one-time keys that are pinned.
+    pub next: Vec<Member>,
+    /// The block time at which it opened.
+    pub opened_ms: u64,
+    /// Who has dealt. A site has one attempt.
+    pub dealt: BTreeSet<Site>,
+    /// The dealings that passed the public checks, and who has acknowledged each.
+    pub dealings: BTreeMap<Site, (Arc<Dealing>, BTreeSet<Site>)>,
+    /// Dealers whose dealings a quorum has acknowledged, in the order of the log.
+    pub good: Vec<Site>,
+}
+
+impl Affairs {
+    /// As they are before the first block.
+    pub fn at_genesis(cluster: &Cluster) -> Self {
+        let sites = cluster.genesis.sites.clone();
+        let roster = Roster { sites, waiting: BTreeMap::new(), waiting_since_ms: 0 };
+        Self { roster: Arc::new(roster), period: None, open: None, charter: None }
+    }
+
+    /// Whether `other` is a clone of this, with no change since.
+    pub fn is_same(&self, other: &Self) -> bool {
+        fn same<T>(a: &Option<Arc<T>>, b: &Option<Arc<T>>) -> bool {
+            a.as_ref().map(Arc::as_ptr) == b.as_ref().map(Arc::as_ptr)
+        }
+        Arc::ptr_eq(&self.roster, &other.roster)
+            && same(&self.period, &other.period)
+            && same(&self.open, &other.open)
+            && same(&self.charter, &other.charter)
+    }
+
+    /// The zone key, once there is a charter for it. Nothing is signed before.
+    pub fn zone_key(&self, cluster: &Cluster) -> Option<ZoneKey> {
+        self.charter.as_ref().filter(|charter| charter.is_complete(cluster)).map(|c| c.key)
+    }
+
+    /// Every incarnation that is in force or may soon be.
+    pub fn incarnations(&self) -> impl Iterator<Item = (Site, &Member)> {
+        let in_force = self.roster.sites.iter().map(|card| (card.id, &card.member));
+        let waiting = self.roster.waiting.iter().map(|(&site, member)| (site, member));
+        let next = self.open.iter().flat_map(|open| (1..).zip(&open.next));
+        in_force.chain(waiting).chain(next)
+    }
+
+    /// Whether the key period in force was dealt to the one-time key that `site` still has.
+    pub fn needs_one_time_key(&self, site: Site) -> bool {
+        let (Some(card), Some(period)) = (self.roster.card(site), &self.period) else {
+            return false;
+        };
+        period.resharing.recipients[usize::from(site) - 1].0 == card.member.one_time_key
+    }
+
+    /// If the log has use for this statement now: the key that must have signed it.
+    pub fn expects(&self, cluster: &Cluster, site: Site, said: &Statement) -> Option<[u8; 32]> {
+        let card = self.roster.card(site)?;
+        let open = |number| self.open.as_ref().filter(|open| open.resharing.number == number);
+        match said {
+            Statement::Ticket(new) => {
+                self.zone_key(cluster)?;
+                // Rule: quorums count sites, so no key may stand for two of them.
+                let newest = self.incarnations().all(|(other, known)| {
+                    known.identity != new.identity
+                        && (other != site || known.incarnation < new.incarnation)
+                });
+                newest.then_some(card.site_key)
+            }
+            Statement::OneTimeKey { replaces, key } => {
+                let due = self.needs_one_time_key(site) && *replaces == card.member.one_time_key;
+                (due && key != replaces).then_some(card.member.identity)
+            }
+            Statement::Dealing { resharing, .. } => {
+                (!open(*resharing)?.dealt.contains(&site)).then_some(card.member.identity)
+            }
+            Statement::Acknowledgment { resharing, dealer } => {
+                let open = open(*resharing)?;
+                let (_, checkers) = open.dealings.get(dealer)?;
+                let wanted = checkers.len() < cluster.quorum() && !checkers.contains(&site);
+                wanted.then_some(open.next[usize::from(site) - 1].identity)
+            }
+            Statement::Witness(key) => {
+                let charter = self.charter.as_ref().filter(|c| !c.is_complete(cluster))?;
+                let wanted = charter.key == *key && !charter.witnesses.contains_key(&site);
+                wanted.then_some(card.member.identity)
+            }
+        }
+    }
+
+    /// Acts on a finalized notice. One that is forged, late or repeated changes nothing.
+    pub(crate) fn take(&mut self, cluster: &Cluster, notice: &Notice, time_ms: u64) {
+        let site = notice.site;
+        let signer = self.expects(cluster, site, &notice.statement);
+        if !signer.is_some_and(|key| notice.is_signed_by(cluster, &key)) {
+            return;
+        }
+        match &notice.statement {
+            Statement::Ticket(member) if member.is_valid() => {
+                let roster = Arc::make_mut(&mut self.roster);
+                if roster.waiting.is_empty() {
+                    roster.waiting_since_ms = time_ms;
+                }
+                roster.waiting.insert(site, *member);
+            }
+            Statement::OneTimeKey { key, .. } if OneTimeKey(*key).is_valid() => {
+                Arc::make_mut(&mut self.roster).card_mut(site).member.one_time_key = *key;
+            }
+            Statement::Ticket(_) | Statement::OneTimeKey { .. } => {}
+            Statement::Dealing { dealing, .. } => {
+                let open = self.open_mut();
+                open.dealt.insert(site);
+                if open.resharing.admit(site, dealing).is_ok() {
+                    open.dealings.insert(site, (dealing.clone(), BTreeSet::new()));
+                }
+            }
+            Statement::Acknowledgment { dealer, .. } => {
+                let open = self.open_mut();
+                let (_, checkers) = open.dealings.get_mut(dealer).expect("expected above");
+                checkers.insert(site);
+                if checkers.len() == cluster.quorum() {
+                    open.good.push(*dealer);
+                }
+                if open.good.len() > cluster.faults() {
+                    self.begin_period(time_ms);
+                }
+            }
+            Statement::Witness(_) => {
+                let charter = Arc::make_mut(self.charter.as_mut().expect("expected above"));
+                charter.witnesses.insert(site, notice.signature);
+            }
+        }
+    }
+
+    fn open_mut(&mut self) -> &mut OpenResharing {
+        Arc::make_mut(self.open.as_mut().expect("the notice names an open resharing"))
+    }
+
+    fn begin_period(&mut self, time_ms: u64) {
+        let open = self.open.take().expect("the last acknowledgment names an open resharing");
+        let dealing_of = |site: &Site| (*site, Dealing::clone(&open.dealings[site].0));
+        let dealings: Vec<_> = open.good.iter().map(dealing_of).collect();
+        // Admitted dealings always combine, save for a sum of zero. Then another resharing opens.
+        let Ok(sharing) = open.resharing.combine(&dealings) else { return };
+
+        let roster = Arc::make_mut(&mut self.roster);
+        for (card, next) in roster.sites.iter_mut().zip(&open.next) {
+            // One that stays may have logged a newer one-time key than the one that was pinned.
+            if card.member.identity != next.identity {
+                card.member = *next;
+            }
+            if roster.waiting.get(&card.id).is_some_and(|new| new.identity == next.identity) {
+                roster.waiting.remove(&card.id);
+            }
+        }
+        roster.waiting_since_ms = time_ms;
+        let key = ZoneKey(sharing.public_key());
+        self.charter.get_or_insert_with(|| Arc::new(Charter { key, witnesses: BTreeMap::new() }));
+        let number = self.period.as_ref().map_or(1, |period| period.number + 1);
+        let resharing = open.resharing.clone();
+        self.period = Some(Arc::new(Period { number, sharing, resharing, dealings }));
+    }
+
+    /// Gives up a resharing that cannot finish, and opens one that is due. A resharing's number
+    /// is the height at which it opens, so none is ever used twice.
+    pub(crate) fn tick(&mut self, cluster: &Cluster, height: u64, time_ms: u64) {
+        self.open.take_if(|open| time_ms >= open.opened_ms + RESHARING_TIMEOUT_MS);
+        if self.open.is_some() || !self.is_resharing_due(time_ms) {
+            return;
+        }
+        let roster = &self.roster;
+        let next_of =
+            |card: &crate::SiteCard| *roster.waiting.get(&card.id).unwrap_or(&card.member);
+        let next: Vec<Member> = roster.sites.iter().map(next_of).collect();
+        let resharing = Resharing {
+            cluster: cluster.id,
+            number: height,
+            recipients: next.iter().map(|member| OneTimeKey(member.one_time_key)).collect(),
+            previous: self.period.as_ref().map(|period| period.sharing.clone()),
+        };
+        self.open = Some(Arc::new(OpenResharing {
+            resharing,
+            next,
+            opened_ms: time_ms,
+            dealt: BTreeSet::new(),
+            dealings: BTreeMap::new(),
+            good: Vec::new(),
+        }));
+    }
+
+    fn is_resharing_due(&self, time_ms: u64) -> bool {
+        let roster = &self.roster;
+        let has_fresh_key =
+            |site| roster.waiting.contains_key(&site) || !self.needs_one_time_key(site);
+        let all_fresh = roster.sites.iter().all(|card| has_fresh_key(card.id));
+        let wait_ms = if all_fresh { LINKING_MS } else { FRESH_KEYS_MS };
+        let wanted = !roster.waiting.is_empty() && time_ms >= roster.waiting_since_ms + wait_ms;
+        wanted || self.period.is_none()
+    }
+}

@@ -1,0 +1,68 @@
+//! What the replicas agree on.
+
+use crate::{Notice, Site};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use septet_zone::trie::Hash;
+use std::sync::Arc;
+
+/// One entry of the log. Its contents are claims: execution checks each of them.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    /// The consensus epoch in which it was proposed.
+    pub epoch: u64,
+    /// One more than its parent's.
+    pub height: u64,
+    /// The digest of the block before it, or of the genesis file.
+    pub parent: Hash,
+    /// Later than its parent's, and close to the clocks of those who voted for it.
+    pub time_ms: u64,
+    /// Who proposed it.
+    pub leader: Site,
+    /// The leader has room for another batch of the zone's first signing.
+    pub sign_more: bool,
+    /// What sites have to say.
+    pub notices: Vec<Notice>,
+    /// What registrars have to say.
+    pub updates: Vec<Bytes>,
+}
+
+impl Block {
+    /// The most updates in a block. One honest leader clears what two hostile ones left.
+    pub const MAX_UPDATES: usize = 4096;
+    /// The most notices in a block.
+    pub const MAX_NOTICES: usize = 128;
+    /// The longest encoding of a block.
+    pub const MAX_BYTES: usize = 2 << 20;
+
+    /// What votes name.
+    pub fn digest(&self) -> Hash {
+        crate::digest("septet 1 block", self)
+    }
+
+    /// Whether it keeps to the limits on the work that a block may cause.
+    pub fn is_within_limits(&self) -> bool {
+        self.updates.len() <= Self::MAX_UPDATES
+            && self.notices.len() <= Self::MAX_NOTICES
+            && borsh::object_length(self).is_ok_and(|bytes| bytes <= Self::MAX_BYTES)
+    }
+}
+
+/// A block that consensus has made final. Nothing else is executed, and so nothing else is signed.
+#[derive(Clone, Debug)]
+pub struct Finalized {
+    pub(crate) block: Arc<Block>,
+    pub(crate) digest: Hash,
+}
+
+impl Finalized {
+    /// The caller holds a finalization of `block` or of one of its descendants.
+    pub fn by_consensus(block: Arc<Block>, digest: Hash) -> Self {
+        Self { block, digest }
+    }
+
+    /// The block.
+    pub fn block(&self) -> &Block {
+        &self.block
+    }
+}

@@ -1,0 +1,135 @@
+//! Where all replicated state other than the zone lies in its trie.
+//!
+//! A key's first byte says what it holds. Values are borsh. Because the books are a trie like
+//! the zone, they are sealed, stored and transferred by the same code.
+
+use crate::{Affairs, Registrar, Renewal, update::Refusal, update::Request};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use septet_zone::{
+    Name, Owner,
+    trie::{Changes, Hash, Key, Trie},
+};
+use std::sync::Arc;
+
+pub(crate) const PROGRESS: Key = key(0x00);
+const ROSTER: Key = key(0x10);
+const PERIOD: Key = key(0x20);
+const OPEN: Key = key(0x30);
+const CHARTER: Key = key(0x40);
+const REGISTRARS: Key = key(0x50);
+pub(crate) const OUTCOMES: Key = key(0x60);
+
+const fn key(tag: u8) -> Key {
+    let mut key = [0; 20];
+    key[0] = tag;
+    key
+}
+
+/// Where the log stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    /// Of the last block.
+    pub height: u64,
+    /// Of the last block.
+    pub digest: Hash,
+    /// Of the last block.
+    pub time_ms: u64,
+    /// The consensus epoch of the next block.
+    pub epoch: u64,
+    /// The digest of the block from which that epoch starts.
+    pub anchor: Hash,
+    /// How far signing has come.
+    pub renewal: Renewal,
+}
+
+/// A registrar, as the books know it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Account {
+    /// Its mark on the delegations that it owns.
+    pub owner: Owner,
+    /// Its name and key.
+    pub registrar: Registrar,
+}
+
+/// What became of an update. It is remembered until the update's signature expires.
+pub type Outcome = Result<(), Refusal>;
+
+pub(crate) fn parse_name(text: &str) -> Option<Name> {
+    text.to_ascii_lowercase().parse().ok()
+}
+
+pub(crate) fn account_key(signer: &Name) -> Key {
+    let hash = crate::digest("septet 1 signer", &signer.as_slice().to_ascii_lowercase());
+    let mut key = REGISTRARS;
+    key[1..].copy_from_slice(&hash[..19]);
+    key
+}
+
+/// Outcomes sort by expiry, so those to forget are always the first.
+pub(crate) fn outcomes_from(expiration: u32) -> Key {
+    let mut key = OUTCOMES;
+    key[1..5].copy_from_slice(&expiration.to_be_bytes());
+    key
+}
+
+pub(crate) fn outcome_key(request: &Request) -> Key {
+    let mut key = outcomes_from(request.validity().expiration);
+    key[5..].copy_from_slice(&request.id().0[..15]);
+    key
+}
+
+pub(crate) fn encode(value: &impl BorshSerialize) -> Bytes {
+    borsh::to_vec(value).expect("a vector takes any input").into()
+}
+
+/// The books hold only what [`encode`] made here, or what a verified seal covers.
+pub(crate) fn decode<T: BorshDeserialize>(value: &[u8]) -> T {
+    borsh::from_slice(value).expect("sealed books are in this release's format")
+}
+
+/// The charter in books that are not yet known to be genuine.
+pub(crate) fn alleged_charter(books: &Trie) -> Option<crate::Charter> {
+    borsh::from_slice(books.get(&CHARTER)?).ok()
+}
+
+impl Affairs {
+    /// Reads them from `books`, which are `known`'s books with `changes`, if those are given.
+    pub(crate) fn read(books: &Trie, known: Option<(&Affairs, &Changes)>) -> Self {
+        fn part<T: BorshDeserialize>(
+            books: &Trie,
+            key: &Key,
+            known: Option<(Option<&Arc<T>>, &Changes)>,
+        ) -> Option<Arc<T>> {
+            match known {
+                Some((same, changes)) if !changes.contains_key(key) => same.cloned(),
+                _ => books.get(key).map(decode).map(Arc::new),
+            }
+        }
+        let roster = part(books, &ROSTER, known.map(|(a, c)| (Some(&a.roster), c)));
+        Self {
+            roster: roster.expect("sealed books have a roster"),
+            period: part(books, &PERIOD, known.map(|(a, c)| (a.period.as_ref(), c))),
+            open: part(books, &OPEN, known.map(|(a, c)| (a.open.as_ref(), c))),
+            charter: part(books, &CHARTER, known.map(|(a, c)| (a.charter.as_ref(), c))),
+        }
+    }
+
+    /// What must be written to books that hold `written`, or nothing yet.
+    pub(crate) fn changes(&self, written: Option<&Affairs>) -> Changes {
+        fn part<T: BorshSerialize>(
+            key: Key,
+            new: Option<&Arc<T>>,
+            old: Option<&Arc<T>>,
+        ) -> Option<(Key, Option<Bytes>)> {
+            (new.map(Arc::as_ptr) != old.map(Arc::as_ptr)).then(|| (key, new.map(encode)))
+        }
+        let parts = [
+            part(ROSTER, Some(&self.roster), written.map(|old| &old.roster)),
+            part(PERIOD, self.period.as_ref(), written.and_then(|old| old.period.as_ref())),
+            part(OPEN, self.open.as_ref(), written.and_then(|old| old.open.as_ref())),
+            part(CHARTER, self.charter.as_ref(), written.and_then(|old| old.charter.as_ref())),
+        ];
+        parts.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,39 @@
+//! The facts about a cluster that never change.
+
+use crate::{Genesis, InvalidGenesis};
+use septet_threshold::Group;
+use septet_zone::{Name, trie::Hash};
+
+/// A checked genesis file, and what follows from it.
+#[derive(Debug)]
+pub struct Cluster {
+    /// The file.
+    pub genesis: Genesis,
+    /// Its digest.
+    pub id: Hash,
+    /// The zone's name.
+    pub origin: Name,
+    /// The number of sites, and the quorums that follow from it.
+    pub group: Group,
+}
+
+impl Cluster {
+    /// Checks `genesis`.
+    pub fn new(genesis: Genesis) -> Result<Self, InvalidGenesis> {
+        genesis.check()?;
+        let origin = crate::books::parse_name(&genesis.origin)
+            .ok_or_else(|| InvalidGenesis(format!("{} is no domain name", genesis.origin)))?;
+        let group = Group::new(genesis.sites.len() as u8).expect("checked above");
+        Ok(Self { id: genesis.digest(), origin, group, genesis })
+    }
+
+    /// The number of sites that may be hostile: f.
+    pub fn faults(&self) -> usize {
+        self.genesis.sites.len() / 3
+    }
+
+    /// The number of sites that must agree: 2f + 1.
+    pub fn quorum(&self) -> usize {
+        2 * self.faults() + 1
+    }
+}

@@ -1,0 +1,222 @@
+//! Runs finalized blocks.
+//!
+//! Rule: execution is a pure function of the blocks. It reads no clock, and never needs a
+//! signature that is still being made, so it runs ahead of signing by as many versions as it likes.
+
+use crate::{
+    Account, Affairs, Cluster, Finalized, Outcome, Period, Progress, Roster, State, books,
+    update::{Refusal, Request, Verified},
+};
+use bytes::Bytes;
+use septet_zone::{
+    Claim, Draft, Unsigned, Validity, ZoneKey,
+    trie::{Changes, Key, Overlay},
+};
+use std::sync::Arc;
+
+/// An update whose signature outlives this is not executed yet, since its outcome would have to
+/// be remembered for as long.
+pub const MAX_UPDATE_LIFETIME_S: u64 = 86_400;
+
+/// An idle zone is sealed anew after this time, or this many blocks if a leader has pushed the
+/// time ahead.
+const RESEAL_MS: u64 = 2_000;
+const RESEAL_BLOCKS: u64 = 32;
+/// RRSIGs start this long ago, for validators with slow clocks.
+const BACKDATE_S: u64 = 3_600;
+/// The most outcomes forgotten in one version. It exceeds what one block can add.
+const MAX_FORGOTTEN: usize = 2 * crate::Block::MAX_UPDATES;
+
+/// The state after the last executed block, signed or not.
+pub struct Ledger {
+    cluster: Arc<Cluster>,
+    zone: Draft,
+    books: Overlay,
+    progress: Progress,
+    affairs: Affairs,
+    /// As they were at the last version.
+    written: (Progress, Affairs),
+}
+
+/// A version that waits for its signatures. Only a finalized block makes one.
+pub struct Executed {
+    /// Rule: a block's height fixes its key period. It is the one in force before the block.
+    pub period: Arc<Period>,
+    /// Who holds that period's shares.
+    pub signers: Arc<Roster>,
+    /// What to sign, and which leaves change.
+    pub zone: Unsigned,
+    pub(crate) books: Changes,
+    pub(crate) progress: Progress,
+    pub(crate) affairs: Affairs,
+    pub(crate) claim: Claim,
+    pub(crate) key: ZoneKey,
+}
+
+impl Executed {
+    /// The height of its block.
+    pub fn height(&self) -> u64 {
+        self.progress.height
+    }
+}
+
+impl Ledger {
+    /// Goes on from a version, or from genesis.
+    pub fn new(cluster: Arc<Cluster>, state: &State) -> Self {
+        Self {
+            zone: Draft::new(cluster.origin.clone(), state.zone.clone()),
+            books: Overlay::new(state.books.clone()),
+            progress: state.progress,
+            affairs: state.affairs.clone(),
+            written: (state.progress, state.affairs.clone()),
+            cluster,
+        }
+    }
+
+    /// Where the log stands.
+    pub fn progress(&self) -> &Progress {
+        &self.progress
+    }
+
+    /// Who is in force, and how the key is shared.
+    pub fn affairs(&self) -> &Affairs {
+        &self.affairs
+    }
+
+    /// Drops the edits that `signed`, one of its own versions, now holds.
+    pub fn rebase(&mut self, signed: &State) {
+        self.zone.rebase(signed.zone.clone(), signed.height());
+        self.books.rebase(signed.books.clone(), signed.height());
+    }
+
+    /// Executes the next block. `checked` may spare the check of the k-th update's signature.
+    ///
+    /// # Panics
+    ///
+    /// If the block does not follow the last one in this epoch.
+    pub fn execute(
+        &mut self,
+        finalized: &Finalized,
+        checked: impl Fn(usize) -> Option<Verified>,
+    ) -> Option<Executed> {
+        let (block, before) = (finalized.block(), self.affairs.clone());
+        assert_eq!((block.parent, block.epoch), (self.progress.digest, self.progress.epoch));
+        self.progress.height = block.height;
+        self.progress.digest = finalized.digest;
+        self.progress.time_ms = block.time_ms;
+
+        for notice in &block.notices {
+            self.affairs.take(&self.cluster, notice, block.time_ms);
+        }
+        self.affairs.tick(&self.cluster, block.height, block.time_ms);
+        if self.affairs.roster.identities() != before.roster.identities() {
+            // What the old roster goes on to finalize after this block is void.
+            self.progress.epoch += 1;
+            self.progress.anchor = finalized.digest;
+        }
+
+        let (key, period) = (before.zone_key(&self.cluster)?, before.period?);
+        let (whole, mut changed) = (self.progress.renewal.whole, false);
+        if self.written.0.height == 0 {
+            self.zone.publish_key(&key);
+            changed = true;
+        }
+        if whole {
+            for (index, update) in block.updates.iter().enumerate() {
+                changed |= self.run_update(update, checked(index)).is_some();
+            }
+        } else if block.sign_more {
+            self.progress.renewal.sign_first(&mut self.zone, block.time_ms);
+            changed = true;
+        }
+        let affairs = self.affairs.changes(Some(&self.written.1));
+        if !changed && affairs.is_empty() && !self.is_seal_due() {
+            return None;
+        }
+        if whole {
+            let settings = &self.cluster.genesis.settings;
+            self.progress.renewal.renew(&mut self.zone, settings, block.time_ms);
+        }
+        Some(self.finish(key, period, before.roster, affairs, whole))
+    }
+
+    /// Gives nothing for what is not a live update, signed by a registrar and new to the log.
+    fn run_update(&mut self, bytes: &Bytes, checked: Option<Verified>) -> Option<Outcome> {
+        let checked = checked.filter(|checked| checked.request().bytes() == bytes);
+        let request = match &checked {
+            Some(checked) => checked.request().clone(),
+            None => Request::parse(bytes.clone(), &self.cluster.origin).ok()?,
+        };
+        let (validity, now_s) = (request.validity(), self.progress.time_ms / 1000);
+        let outcome_key = books::outcome_key(&request);
+        let live = (now_s..=now_s + MAX_UPDATE_LIFETIME_S).contains(&validity.expiration.into());
+        if !live || self.books.get(&outcome_key).is_some() {
+            return None;
+        }
+        let account: Account =
+            books::decode(self.books.get(&books::account_key(request.signer()))?);
+        let key = &account.registrar.public_key;
+        let update = match checked.filter(|checked| checked.public_key() == key) {
+            Some(checked) => checked,
+            None => request.verify(key).ok()?,
+        };
+        let outcome = match u64::from(validity.inception) <= now_s + crate::MAX_CLOCK_SKEW_MS / 1000
+        {
+            true => update.apply(account.owner, &mut self.zone),
+            false => Err(Refusal::NotYetValid),
+        };
+        self.books.put(outcome_key, Some(books::encode(&outcome)));
+        Some(outcome)
+    }
+
+    fn is_seal_due(&self) -> bool {
+        let (now, last) = (&self.progress, &self.written.0);
+        now.renewal.behind
+            || now.time_ms >= last.time_ms + RESEAL_MS
+            || now.height >= last.height + RESEAL_BLOCKS
+    }
+
+    fn forget_expired_outcomes(&mut self) {
+        let end = books::outcomes_from((self.progress.time_ms / 1000) as u32);
+        let keys = self.books.iter_from(&books::OUTCOMES).map(|(key, _)| *key);
+        let expired: Vec<Key> = keys.take_while(|key| *key < end).take(MAX_FORGOTTEN).collect();
+        for key in expired {
+            self.books.put(key, None);
+        }
+    }
+
+    fn finish(
+        &mut self,
+        key: ZoneKey,
+        period: Arc<Period>,
+        signers: Arc<Roster>,
+        affairs: Changes,
+        bump_serial: bool,
+    ) -> Executed {
+        self.forget_expired_outcomes();
+        for (key, value) in affairs {
+            self.books.put(key, value);
+        }
+        self.books.put(books::PROGRESS, Some(books::encode(&self.progress)));
+        self.written = (self.progress, self.affairs.clone());
+
+        let Progress { height, time_ms, renewal, .. } = self.progress;
+        let lifetime_s = u64::from(self.cluster.genesis.settings.signature_lifetime_s);
+        let validity = Validity {
+            inception: (time_ms / 1000).saturating_sub(BACKDATE_S) as u32,
+            expiration: (time_ms / 1000 + lifetime_s) as u32,
+        };
+        let zone = self.zone.finish(height, &key, validity, bump_serial);
+        let claim = Claim {
+            height,
+            serial: self.zone.serial(),
+            time_ms,
+            roster: self.affairs.roster.digest(),
+            root: [0; 32],
+            whole: renewal.whole,
+            validity,
+        };
+        let (books, affairs) = (self.books.commit(height), self.affairs.clone());
+        Executed { period, signers, zone, books, progress: self.progress, affairs, claim, key }
+    }
+}

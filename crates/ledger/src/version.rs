@@ -1,0 +1,237 @@
+//! The replicated state, and the only ways to come by a sealed one.
+
+use crate::{
+    Account, Affairs, Charter, Cluster, Executed, Outcome, Progress, books, update::Request,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_zone::{
+    Claim, Name, Owner, Seal, ZoneKey, seal,
+    trie::{Changes, Hash, Trie},
+};
+
+/// All replicated state after some block. Immutable, and cheap to clone.
+#[derive(Clone)]
+pub struct State {
+    /// The zone's leaves.
+    pub zone: Trie,
+    /// Everything else.
+    pub books: Trie,
+    /// Read from the books.
+    pub progress: Progress,
+    /// Read from the books.
+    pub affairs: Affairs,
+}
+
+/// A state that the zone key has sealed.
+#[derive(Clone)]
+pub struct Version {
+    state: State,
+    seal: Seal,
+    key: ZoneKey,
+}
+
+/// What leads from one version to the next. It is what replicas store, and hand to each other.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Step {
+    /// The height of the version before.
+    pub after: u64,
+    /// Changed leaves.
+    pub zone: Changes,
+    /// Changed books.
+    pub books: Changes,
+    /// The seal of the result.
+    pub seal: Seal,
+}
+
+/// A version that is signed but for its seal.
+pub struct Unsealed {
+    /// Its state.
+    pub state: State,
+    claim: Claim,
+    key: ZoneKey,
+    after: u64,
+    changes: [Changes; 2],
+}
+
+/// Enough to check any part of a version, given only the genesis file.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    /// Vouches for the key.
+    pub charter: Charter,
+    /// Vouches for the roots.
+    pub seal: Seal,
+    /// Of the zone and of the books.
+    pub roots: [Hash; 2],
+}
+
+/// Why a state from a disk or a peer is not to be believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsound {
+    /// It belongs to another cluster, or to none.
+    #[error("its zone key is not this cluster's")]
+    Charter,
+    /// Its seal is forged or damaged.
+    #[error("its seal does not verify")]
+    Seal,
+    /// Its contents are forged or damaged.
+    #[error("its contents are not those that were sealed")]
+    Root,
+}
+
+impl State {
+    /// The state before the first block. `zone` is as imported.
+    pub fn at_genesis(cluster: &Cluster, zone: Trie) -> Result<Self, Unsound> {
+        if zone.root() != cluster.genesis.zone_digest {
+            return Err(Unsound::Root);
+        }
+        let books = Self::books_at_genesis(cluster);
+        let affairs = Affairs::read(&books, None);
+        Ok(Self::read(zone, books, affairs))
+    }
+
+    /// The books before the first block.
+    pub fn books_at_genesis(cluster: &Cluster) -> Trie {
+        let progress = Progress { digest: cluster.id, anchor: cluster.id, ..Progress::default() };
+        let mut entries = Affairs::at_genesis(cluster).changes(None);
+        entries.insert(books::PROGRESS, Some(books::encode(&progress)));
+        for (registrar, number) in cluster.genesis.registrars.iter().zip(1..) {
+            let signer = books::parse_name(&registrar.sig0_name).expect("genesis is checked");
+            let account = Account { owner: Owner(number), registrar: registrar.clone() };
+            entries.insert(books::account_key(&signer), Some(books::encode(&account)));
+        }
+        Trie::default().apply(&entries)
+    }
+
+    /// The height of its last block.
+    pub fn height(&self) -> u64 {
+        self.progress.height
+    }
+
+    /// The registrar that signs as `signer`.
+    pub fn account(&self, signer: &Name) -> Option<Account> {
+        self.books.get(&books::account_key(signer)).map(books::decode)
+    }
+
+    /// What became of `request`, if it has been executed and has not expired since.
+    pub fn outcome(&self, request: &Request) -> Option<Outcome> {
+        self.books.get(&books::outcome_key(request)).map(books::decode)
+    }
+
+    /// The next version, given the signatures of its messages.
+    pub fn assemble(&self, executed: &Executed, signatures: &[[u8; 64]]) -> Unsealed {
+        let zone_changes = executed.zone.signed(&self.zone, signatures);
+        let state = State {
+            zone: self.zone.apply(&zone_changes),
+            books: self.books.apply(&executed.books),
+            progress: executed.progress,
+            affairs: executed.affairs.clone(),
+        };
+        let root = seal::root(&state.zone.root(), &state.books.root());
+        Unsealed {
+            state,
+            claim: Claim { root, ..executed.claim },
+            key: executed.key,
+            after: self.height(),
+            changes: [zone_changes, executed.books.clone()],
+        }
+    }
+
+    /// The version to which a peer's `step` leads from here.
+    pub fn follow(&self, cluster: &Cluster, step: &Step) -> Result<Version, Unsound> {
+        let books = self.books.apply(&step.books);
+        let key = match self.affairs.zone_key(cluster) {
+            Some(key) => key,
+            None => chartered_key(cluster, &books)?,
+        };
+        let zone = self.zone.apply(&step.zone);
+        check_seal(cluster, &key, &step.seal, [zone.root(), books.root()])?;
+        let affairs = Affairs::read(&books, Some((&self.affairs, &step.books)));
+        Ok(Version { state: State::read(zone, books, affairs), seal: step.seal.clone(), key })
+    }
+
+    fn read(zone: Trie, books: Trie, affairs: Affairs) -> Self {
+        let progress = books.get(&books::PROGRESS).map(books::decode);
+        Self { progress: progress.expect("sealed books have a height"), affairs, zone, books }
+    }
+}
+
+impl Unsealed {
+    /// What the zone key must sign.
+    pub fn message(&self, cluster: &Cluster) -> Vec<u8> {
+        self.claim.message(&cluster.origin, &self.key)
+    }
+
+    /// `signature` is the verified signature of [`Self::message`].
+    pub fn seal(self, signature: [u8; 64]) -> (Version, Step) {
+        let (seal, [zone, books]) = (Seal { claim: self.claim, signature }, self.changes);
+        let step = Step { after: self.after, zone, books, seal: seal.clone() };
+        (Version { state: self.state, seal, key: self.key }, step)
+    }
+}
+
+impl Version {
+    /// Believes a whole state, from anywhere, if and only if this cluster sealed it.
+    pub fn verify(
+        cluster: &Cluster,
+        [zone, books]: [Trie; 2],
+        seal: Seal,
+    ) -> Result<Self, Unsound> {
+        let key = chartered_key(cluster, &books)?;
+        check_seal(cluster, &key, &seal, [zone.root(), books.root()])?;
+        let affairs = Affairs::read(&books, None);
+        Ok(Self { state: State::read(zone, books, affairs), seal, key })
+    }
+
+    /// What was sealed.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Its seal.
+    pub fn seal(&self) -> &Seal {
+        &self.seal
+    }
+
+    /// The zone key.
+    pub fn key(&self) -> ZoneKey {
+        self.key
+    }
+
+    /// The height of its last block.
+    pub fn height(&self) -> u64 {
+        self.state.height()
+    }
+
+    /// What a peer needs before it fetches this version.
+    pub fn summary(&self) -> Summary {
+        let charter = self.state.affairs.charter.as_deref().expect("a charter precedes all seals");
+        let roots = [self.state.zone.root(), self.state.books.root()];
+        Summary { charter: charter.clone(), seal: self.seal.clone(), roots }
+    }
+}
+
+impl Summary {
+    /// Whether this cluster sealed these roots.
+    pub fn verify(&self, cluster: &Cluster) -> Result<(), Unsound> {
+        let key = self.charter.verify(cluster).ok_or(Unsound::Charter)?;
+        check_seal(cluster, &key, &self.seal, self.roots)
+    }
+}
+
+fn chartered_key(cluster: &Cluster, books: &Trie) -> Result<ZoneKey, Unsound> {
+    books::alleged_charter(books)
+        .and_then(|charter| charter.verify(cluster))
+        .ok_or(Unsound::Charter)
+}
+
+fn check_seal(
+    cluster: &Cluster,
+    key: &ZoneKey,
+    seal: &Seal,
+    roots: [Hash; 2],
+) -> Result<(), Unsound> {
+    if !seal.verify(&cluster.origin, key) {
+        return Err(Unsound::Seal);
+    }
+    (seal.claim.root == seal::root(&roots[0], &roots[1])).then_some(()).ok_or(Unsound::Root)
+}

@@ -1,0 +1,356 @@
+//! Takes updates and notices in, holds them until a leader proposes them, and answers each
+//! update's sender once its outcome is exposed.
+
+use crate::{
+    Runtime,
+    links::{Inbox, Outbox},
+    shared::Shared,
+    timing::now_ms,
+    watched::Watched,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use domain::base::iana::Rcode;
+use septet_ledger::{
+    Block, MAX_UPDATE_LIFETIME_S, Notice, Outcome, Site, Version,
+    update::{Refusal, Request, Verified},
+};
+use septet_server::Verdict;
+use septet_zone::trie::Hash;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::oneshot;
+
+const MAX_PENDING: usize = 32_768;
+const MAX_PENDING_BYTES: usize = 32 << 20;
+/// One registrar cannot take all the room.
+const MAX_PENDING_PER_REGISTRAR: usize = MAX_PENDING / 4;
+/// Senders waiting for one update: a client's resends, at most.
+const MAX_WAITERS: usize = 8;
+/// After this a sender is told that the outcome is unknown. The update stays pending.
+const WAIT_MS: u64 = 4_000;
+/// Updates are passed on to peers in batches, this often.
+const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
+const GOSSIP_AGAIN_MS: u64 = 500;
+const MAX_GOSSIP_BYTES: usize = 256 << 10;
+/// Of a block's bytes, those for updates and those for notices.
+const UPDATE_BYTES: usize = Block::MAX_BYTES / 2;
+const NOTICE_BYTES: usize = Block::MAX_BYTES / 4;
+
+/// Names an update by all of its bytes, its signature too: a forged copy is another update.
+pub type Fingerprint = Hash;
+
+pub fn fingerprint(bytes: &[u8]) -> Fingerprint {
+    blake3::hash(bytes).into()
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Gossip {
+    Updates(Vec<Bytes>),
+    Notice(Box<Notice>),
+}
+
+/// Why a replica cannot say what became of an update.
+#[derive(Clone, Copy)]
+enum Unknown {
+    NotReady,
+    Busy,
+    TooLongLived,
+    NoQuorum,
+}
+
+type Answer = Result<Outcome, Unknown>;
+
+#[derive(Default)]
+pub struct Intake(Watched<Pool>);
+
+#[derive(Default)]
+struct Pool {
+    /// The version whose outcomes may be told.
+    exposed: Option<Arc<Version>>,
+    /// In order of arrival.
+    pending: BTreeMap<u64, Pending>,
+    arrival_of: BTreeMap<Fingerprint, u64>,
+    /// Counts all that has come in, so that a waiting leader can tell that something has.
+    arrivals: u64,
+    pending_bytes: usize,
+    pending_by_owner: BTreeMap<u32, usize>,
+    notices: BTreeMap<(Site, (u8, Site)), Notice>,
+}
+
+struct Pending {
+    update: Verified,
+    fingerprint: Fingerprint,
+    owner: u32,
+    /// With the time at which each gives up.
+    waiters: Vec<(u64, oneshot::Sender<Answer>)>,
+    gossip_at_ms: u64,
+}
+
+impl Intake {
+    /// Takes an update from a client.
+    pub fn submit(
+        &self,
+        shared: &Shared,
+        bytes: Bytes,
+        now_ms: u64,
+    ) -> impl Future<Output = Verdict> + use<> {
+        let (waiter, answer) = oneshot::channel();
+        let at_once = self.admit(shared, bytes, Some((now_ms + WAIT_MS, waiter))).err();
+        async move {
+            verdict(match at_once {
+                Some(answer) => answer,
+                None => answer.await.unwrap_or(Err(Unknown::Busy)),
+            })
+        }
+    }
+
+    /// An update that need not or cannot wait for the log gets its answer as the error.
+    fn admit(
+        &self,
+        shared: &Shared,
+        bytes: Bytes,
+        waiter: Option<(u64, oneshot::Sender<Answer>)>,
+    ) -> Result<(), Answer> {
+        let fingerprint = fingerprint(&bytes);
+        let (exposed, known) = self.0.with(|pool| (pool.exposed.clone(), pool.find(&fingerprint)));
+        let exposed = exposed.ok_or(Err(Unknown::NotReady))?;
+        let refused = |refusal| Ok(Err(refusal));
+        let request = match &known {
+            Some(update) => update.request().clone(),
+            None => Request::parse(bytes, &shared.cluster.origin).map_err(refused)?,
+        };
+        if waiter.is_none() && (known.is_some() || exposed.state().outcome(&request).is_some()) {
+            return Ok(());
+        }
+        let account =
+            exposed.state().account(request.signer()).ok_or(refused(Refusal::UnknownKey))?;
+        let update = match known {
+            Some(update) => update,
+            None => request.verify(&account.registrar.public_key).map_err(refused)?,
+        };
+        let pending = Pending {
+            update,
+            fingerprint,
+            owner: account.owner.0,
+            waiters: Vec::from_iter(waiter),
+            gossip_at_ms: 0,
+        };
+        self.0.update(|pool| pool.add(pending))
+    }
+
+    /// The update with this fingerprint, if its signature has been checked here.
+    pub fn checked(&self, fingerprint: &Fingerprint) -> Option<Verified> {
+        self.0.with(|pool| pool.find(fingerprint))
+    }
+
+    /// Holds `notice` for a leader, if the log has use for it. True if so.
+    pub fn post(&self, shared: &Shared, notice: Notice) -> bool {
+        let (affairs, cluster) = (shared.head.with(|head| head.affairs.clone()), &shared.cluster);
+        let signer = affairs.expects(cluster, notice.site, &notice.statement);
+        let fits = borsh::object_length(&notice).is_ok_and(|bytes| bytes <= NOTICE_BYTES);
+        let genuine = fits && signer.is_some_and(|key| notice.is_signed_by(cluster, &key));
+        if genuine {
+            self.0.update(|pool| {
+                pool.arrivals += 1;
+                pool.notices.insert((notice.site, notice.statement.topic()), notice);
+            });
+        }
+        genuine
+    }
+
+    /// Forgets the notices of a finalized block, whatever came of them.
+    pub fn executed(&self, block: &Block) {
+        let is_in_block =
+            |held: &Notice| block.notices.iter().any(|n| n.signature == held.signature);
+        self.0.with(|pool| pool.notices.retain(|_, notice| !is_in_block(notice)));
+    }
+
+    /// Fills `block` with what is waiting and not among the `proposed`. Returns a token for
+    /// [`Self::arrival_after`].
+    pub fn fill(
+        &self,
+        shared: &Shared,
+        block: &mut Block,
+        proposed: &BTreeSet<Fingerprint>,
+        max_updates: usize,
+    ) -> u64 {
+        let affairs = shared.head.with(|head| head.affairs.clone());
+        self.0.with(|pool| {
+            pool.notices
+                .retain(|_, n| affairs.expects(&shared.cluster, n.site, &n.statement).is_some());
+            let notices =
+                pool.notices.values().filter(|n| !proposed.contains(&fingerprint(&n.signature)));
+            block.notices = up_to(notices.cloned(), Block::MAX_NOTICES, NOTICE_BYTES);
+            let updates = pool.pending.values().filter(|p| !proposed.contains(&p.fingerprint));
+            let updates = updates.map(|pending| pending.update.request().bytes().clone());
+            block.updates = up_to(updates, max_updates, UPDATE_BYTES);
+            pool.arrivals
+        })
+    }
+
+    pub async fn arrival_after(&self, token: u64) {
+        self.0.until(|pool| pool.arrivals != token).await;
+    }
+
+    /// Updates in blocks up to this height are no longer pending.
+    pub fn settled_height(&self) -> u64 {
+        self.0.with(|pool| pool.exposed.as_ref().map_or(0, |version| version.height()))
+    }
+
+    /// Acknowledges, or refuses for good, all updates whose outcome `exposed` holds.
+    pub fn settle(&self, exposed: Arc<Version>) {
+        self.0.with(|pool| {
+            let mut settled = Vec::new();
+            for (&arrival, pending) in &pool.pending {
+                match judge(&exposed, pending.update.request()) {
+                    // It may have taken effect in a version that this replica skipped.
+                    Some(Ok(Err(Refusal::Expired))) => {
+                        settled.push((arrival, Err(Unknown::NoQuorum)))
+                    }
+                    Some(answer) => settled.push((arrival, answer)),
+                    None => {}
+                }
+            }
+            for (arrival, answer) in settled {
+                for (_, waiter) in pool.remove(arrival).waiters {
+                    let _ = waiter.send(answer);
+                }
+            }
+            pool.exposed.replace(exposed)
+        });
+    }
+
+    /// Takes in what peers pass on.
+    pub async fn listen(&self, shared: &Shared, mut inbox: Inbox<Gossip>) {
+        loop {
+            match inbox.recv().await.1 {
+                Gossip::Notice(notice) => drop(self.post(shared, *notice)),
+                Gossip::Updates(updates) => {
+                    for update in updates {
+                        let _ = self.admit(shared, update, None);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Passes on the updates for which clients wait here, since `nsupdate` tells only one
+    /// replica, and sends away the clients that have waited too long.
+    pub async fn tend(&self, ctx: impl Runtime, outbox: &Outbox<Gossip>) {
+        loop {
+            self.0.until(|pool| !pool.pending.is_empty()).await;
+            ctx.sleep(GOSSIP_PERIOD).await;
+            let due = self.0.with(|pool| pool.tick(now_ms(&ctx)));
+            if !due.is_empty() {
+                outbox.broadcast(&Gossip::Updates(due));
+            }
+        }
+    }
+}
+
+impl Pool {
+    fn find(&self, fingerprint: &Fingerprint) -> Option<Verified> {
+        Some(self.pending[self.arrival_of.get(fingerprint)?].update.clone())
+    }
+
+    fn add(&mut self, new: Pending) -> Result<(), Answer> {
+        let request = new.update.request();
+        if let Some(answer) = self.exposed.as_ref().and_then(|exposed| judge(exposed, request)) {
+            return Err(answer);
+        }
+        if let Some(known) =
+            self.arrival_of.get(&new.fingerprint).and_then(|k| self.pending.get_mut(k))
+        {
+            known.waiters.extend(new.waiters);
+            let excess = known.waiters.len().saturating_sub(MAX_WAITERS);
+            known.waiters.drain(..excess);
+            return Ok(());
+        }
+        let of_owner = self.pending_by_owner.entry(new.owner).or_default();
+        if self.pending.len() >= MAX_PENDING
+            || self.pending_bytes >= MAX_PENDING_BYTES
+            || *of_owner >= MAX_PENDING_PER_REGISTRAR
+        {
+            return Err(Err(Unknown::Busy));
+        }
+        *of_owner += 1;
+        self.pending_bytes += request.bytes().len();
+        self.arrivals += 1;
+        self.arrival_of.insert(new.fingerprint, self.arrivals);
+        self.pending.insert(self.arrivals, new);
+        Ok(())
+    }
+
+    fn remove(&mut self, arrival: u64) -> Pending {
+        let pending = self.pending.remove(&arrival).expect("the caller has just seen it");
+        self.arrival_of.remove(&pending.fingerprint);
+        self.pending_bytes -= pending.update.request().bytes().len();
+        self.pending_by_owner.entry(pending.owner).and_modify(|count| *count -= 1);
+        pending
+    }
+
+    /// Returns the updates to pass on now.
+    fn tick(&mut self, now_ms: u64) -> Vec<Bytes> {
+        let (mut due, mut due_bytes) = (Vec::new(), 0);
+        for pending in self.pending.values_mut() {
+            for (_, waiter) in pending.waiters.extract_if(.., |waiter| waiter.0 <= now_ms) {
+                let _ = waiter.send(Err(Unknown::NoQuorum));
+            }
+            let awaited = !pending.waiters.is_empty();
+            if awaited && pending.gossip_at_ms <= now_ms && due_bytes < MAX_GOSSIP_BYTES {
+                pending.gossip_at_ms = now_ms + GOSSIP_AGAIN_MS;
+                let bytes = pending.update.request().bytes();
+                due_bytes += bytes.len();
+                due.push(bytes.clone());
+            }
+        }
+        due
+    }
+}
+
+/// The answer to a genuine update, unless it must wait for the log.
+fn judge(exposed: &Version, request: &Request) -> Option<Answer> {
+    let now_s = exposed.state().progress.time_ms / 1000;
+    match (exposed.state().outcome(request), u64::from(request.validity().expiration)) {
+        (Some(outcome), _) => Some(Ok(outcome)),
+        // Block times only rise, so this is final.
+        (None, expiration) if expiration < now_s => Some(Ok(Err(Refusal::Expired))),
+        (None, expiration) if expiration > now_s + MAX_UPDATE_LIFETIME_S => {
+            Some(Err(Unknown::TooLongLived))
+        }
+        (None, _) => None,
+    }
+}
+
+/// The first of `items` that fit both limits.
+fn up_to<T: BorshSerialize>(
+    items: impl Iterator<Item = T>,
+    count: usize,
+    mut bytes: usize,
+) -> Vec<T> {
+    let fits = |item: &T| {
+        let left = borsh::object_length(item).ok().and_then(|length| bytes.checked_sub(length));
+        left.inspect(|left| bytes = *left).is_some()
+    };
+    items.take(count).take_while(fits).collect()
+}
+
+fn verdict(answer: Answer) -> Verdict {
+    // Extended DNS Errors: 0 is Other, 14 is Not Ready (RFC 8914).
+    let unknown = |code, why: &str| (Rcode::SERVFAIL, Some((code, why.to_owned())));
+    let (rcode, reason) = match answer {
+        Ok(Ok(())) => (Rcode::NOERROR, None),
+        Ok(Err(refusal)) => {
+            (refusal.rcode(), Some((refusal.extended_error(), refusal.to_string())))
+        }
+        Err(Unknown::NotReady) => unknown(14, "this replica is not ready: ask another"),
+        Err(Unknown::Busy) => unknown(0, "too many updates are waiting: send it again later"),
+        Err(Unknown::TooLongLived) => unknown(0, "its signature must expire within a day"),
+        Err(Unknown::NoQuorum) => unknown(0, "not decided in time: send the same bytes again"),
+    };
+    Verdict { rcode, reason }
+}

@@ -1,0 +1,204 @@
+//! Authenticated, encrypted links to every incarnation that is in force or about to be.
+//!
+//! A link may drop any message. Each stage repeats what it must.
+
+use crate::{
+    Runtime, encode,
+    shared::{Identity, Shared},
+};
+use anyhow::Context as _;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use commonware_codec::DecodeExt;
+use commonware_cryptography::{
+    ChaCha20Poly1305,
+    ed25519::{PrivateKey, PublicKey},
+};
+use commonware_macros::select;
+use commonware_p2p::{
+    Address, AddressableManager, Receiver as _, Recipients, Sender as _, authenticated::lookup,
+};
+use commonware_runtime::{Handle, Quota};
+use commonware_stream::{cups, sake};
+use commonware_utils::{
+    NZU32, NZUsize,
+    ordered::Map,
+    sync::{Mutex, RwLock},
+};
+use septet_ledger::{Block, MAX_CLOCK_SKEW_MS, Site};
+use std::{collections::BTreeMap, marker::PhantomData, net::SocketAddr, sync::Arc, time::Duration};
+
+const MAX_MESSAGE_BYTES: usize = Block::MAX_BYTES + 1024;
+/// For each site: in force at the stored version and at the head, with a ticket, and being dealt to.
+const MAX_INCARNATIONS_PER_SITE: usize = 4;
+
+pub type RawChannel<E> = (lookup::Sender<PublicKey, E>, lookup::Receiver<PublicKey>);
+pub type Channel<M> = (Outbox<M>, Inbox<M>);
+
+/// One channel for each kind of traffic, so that none can crowd out another.
+pub struct Links<E: Runtime> {
+    /// Simplex's votes, certificates and repairs.
+    pub consensus: [RawChannel<E>; 3],
+    pub blocker: lookup::Oracle<PublicKey>,
+    pub blocks: Channel<crate::order::BlockMessage>,
+    pub gossip: Channel<crate::intake::Gossip>,
+    pub signing: Channel<crate::sign::Message>,
+}
+
+/// The sender of a message.
+#[derive(Clone, Copy, Debug)]
+pub struct Peer {
+    pub site: Site,
+    pub identity: Identity,
+}
+
+type Directory = Arc<RwLock<BTreeMap<Identity, (Site, PublicKey)>>>;
+
+/// `identity` is from a roster or a ticket, which admit only valid keys.
+pub fn public_key(identity: &Identity) -> PublicKey {
+    PublicKey::decode(Bytes::copy_from_slice(identity)).expect("the ledger checks identity keys")
+}
+
+/// Starts the links. The task ends only if they fail.
+pub fn start<E: Runtime>(
+    ctx: E,
+    shared: &Arc<Shared>,
+    key: PrivateKey,
+    listen: SocketAddr,
+) -> (Links<E>, Handle<anyhow::Result<()>>) {
+    let skew = Duration::from_millis(MAX_CLOCK_SKEW_MS);
+    let handshake = cups::Cups::<_, ChaCha20Poly1305>::new(
+        sake::Sake {
+            signer: key,
+            synchrony_bound: skew,
+            max_handshake_age: 2 * skew,
+            version: sake::Version::V1,
+        },
+        cups::Version::V1,
+    );
+    let max_peers = shared.cluster.genesis.sites.len() * MAX_INCARNATIONS_PER_SITE + 1;
+    let config = lookup::Config {
+        // A restarted peer may be the fifth vote, so it must be found again at once.
+        dial_frequency: Duration::from_millis(20),
+        dial_timeout: Duration::from_secs(2),
+        peer_connection_cooldown: Duration::from_millis(200),
+        block_duration: Duration::from_secs(10),
+        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(128)),
+        // A site's traffic may leave from another address than the one that it is reached at.
+        bypass_ip_check: true,
+        tracked_peer_sets: NZUsize!(1),
+        ..lookup::Config::local(
+            handshake,
+            &shared.cluster.id,
+            listen,
+            NZUsize!(max_peers),
+            MAX_MESSAGE_BYTES as u32,
+            NZUsize!(1024),
+        )
+    };
+    let (mut network, oracle) = lookup::Network::new(ctx.child("p2p"), config);
+    // Queues are allocated ahead as burst times peers, and a burst defaults to a second's worth.
+    let mut channel = |id, per_second, burst| {
+        network.register(id, Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst)))
+    };
+    let directory = Directory::default();
+    let links = Links {
+        consensus: [channel(0, 2000, 128), channel(1, 2000, 128), channel(2, 500, 64)],
+        blocker: oracle.clone(),
+        blocks: typed(channel(3, 500, 32), shared, &directory),
+        gossip: typed(channel(4, 200, 32), shared, &directory),
+        signing: typed(channel(5, 5000, 256), shared, &directory),
+    };
+    let (network, shared) = (network.start(), shared.clone());
+    let task = ctx.child("rosters").spawn(move |_| async move {
+        select! {
+            _ = network => {},
+            _ = follow_rosters(&shared, oracle, &directory) => {},
+        }
+        None.with_context(|| format!("the peer links on {listen} failed: is the port free?"))
+    });
+    (links, task)
+}
+
+/// Admits new incarnations as their tickets are executed, and cuts off those that are replaced.
+async fn follow_rosters(shared: &Shared, mut oracle: lookup::Oracle<PublicKey>, names: &Directory) {
+    let mut admitted = BTreeMap::new();
+    for generation in 0.. {
+        let (head, stored) = (shared.head.get(), shared.stored.get());
+        let in_force_on_disk = stored.iter().flat_map(|v| &v.state().affairs.roster.sites);
+        let incarnations = in_force_on_disk.map(|card| (card.id, &card.member));
+        let wanted: BTreeMap<Identity, (Site, SocketAddr)> = incarnations
+            .chain(head.affairs.incarnations())
+            .filter_map(|(site, member)| {
+                let address = head.affairs.roster.card(site)?.link_address(member.incarnation);
+                Some((member.identity, (site, shared.conduct.route(address))))
+            })
+            .collect();
+        if wanted != admitted {
+            let named = wanted.iter().map(|(id, (site, _))| (*id, (*site, public_key(id))));
+            *names.write() = named.collect();
+            let peers = wanted.iter().map(|(id, (_, at))| (public_key(id), Address::from(*at)));
+            oracle.track(generation, Map::from_iter_dedup(peers));
+            admitted = wanted;
+        }
+        let stored_height = stored.map_or(0, |version| version.height());
+        select! {
+            _ = shared.head.until(|new| new.progress.height != head.progress.height) => {},
+            _ = shared.stored.after(stored_height) => {},
+        }
+    }
+}
+
+fn typed<E: Runtime, M>(raw: RawChannel<E>, shared: &Arc<Shared>, names: &Directory) -> Channel<M> {
+    let sender = Mutex::new(raw.0);
+    let send = Arc::new(move |to, bytes: Bytes| drop(sender.lock().send(to, bytes, true)));
+    let outbox = Outbox { send, directory: names.clone(), message: PhantomData };
+    let (receiver, directory, shared) = (raw.1, names.clone(), shared.clone());
+    (outbox, Inbox { receiver, directory, shared, message: PhantomData })
+}
+
+pub struct Outbox<M> {
+    send: Arc<dyn Fn(Recipients<PublicKey>, Bytes) + Send + Sync>,
+    directory: Directory,
+    message: PhantomData<fn(M)>,
+}
+
+impl<M: BorshSerialize> Outbox<M> {
+    pub fn broadcast(&self, message: &M) {
+        (self.send)(Recipients::All, encode(message));
+    }
+
+    pub fn send(&self, to: &Identity, message: &M) {
+        let known = self.directory.read().get(to).map(|(_, key)| key.clone());
+        if let Some(key) = known {
+            (self.send)(Recipients::One(key), encode(message));
+        }
+    }
+}
+
+pub struct Inbox<M> {
+    receiver: lookup::Receiver<PublicKey>,
+    directory: Directory,
+    shared: Arc<Shared>,
+    message: PhantomData<fn(M)>,
+}
+
+impl<M: BorshDeserialize> Inbox<M> {
+    /// The next well-formed message. Safe to cancel.
+    pub async fn recv(&mut self) -> (Peer, M) {
+        loop {
+            let Ok((key, bytes)) = self.receiver.recv().await else {
+                // The links' own task reports that they have failed.
+                return std::future::pending().await;
+            };
+            let identity = Identity::try_from(&key[..]).expect("an Ed25519 key has 32 bytes");
+            let Some(site) = self.directory.read().get(&identity).map(|known| known.0) else {
+                continue;
+            };
+            match borsh::from_slice(bytes.as_ref()) {
+                Ok(message) => return (Peer { site, identity }, message),
+                Err(_) => self.shared.blame(site, "a malformed message"),
+            }
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! The blocks behind the digests: spreads them, fetches them, keeps them on disk until a stored
+//! version covers them, and hands the finalized ones on in order.
+//!
+//! A block is on disk before this replica votes to finalize it, so at least f + 1 honest disks
+//! hold every finalized block. Nobody waits for a disk after that.
+
+use crate::{
+    Runtime, encode,
+    intake::{Fingerprint, fingerprint},
+    links::{Inbox, Outbox},
+    shared::Shared,
+    store::Journal,
+    watched::Watched,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_macros::select;
+use commonware_runtime::Clock;
+use septet_ledger::{Block, Finalized, Site};
+use septet_zone::trie::Hash;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::mpsc;
+
+/// Blocks held from each site before consensus has named them.
+const MAX_OFFERED: usize = 8;
+/// Blocks kept below the stored version, for peers that are a little behind.
+const RETAINED_BLOCKS: u64 = 64;
+const SEGMENT_BYTES: u64 = 1 << 20;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Block(Arc<Block>),
+    Want(Hash),
+}
+
+/// A block, with what is worked out from it once.
+pub struct Held {
+    pub block: Arc<Block>,
+    pub digest: Hash,
+    /// Of its updates, in order.
+    pub fingerprints: Vec<Fingerprint>,
+}
+
+impl Held {
+    pub fn new(block: Arc<Block>) -> Arc<Self> {
+        let fingerprints = block.updates.iter().map(|update| fingerprint(update)).collect();
+        Arc::new(Self { digest: block.digest(), fingerprints, block })
+    }
+}
+
+pub struct Blocks {
+    shared: Arc<Shared>,
+    outbox: Outbox<Message>,
+    shelf: Watched<Shelf>,
+}
+
+#[derive(Default)]
+struct Shelf {
+    /// Blocks that this replica has proposed or accepted, and whether each is on disk.
+    kept: BTreeMap<Hash, (Arc<Held>, bool)>,
+    unwritten: Vec<Arc<Held>>,
+    offered: BTreeMap<Site, VecDeque<Arc<Held>>>,
+    /// For each epoch, the latest view known to be finalized, and its block.
+    finalized: BTreeMap<u64, (u64, Hash)>,
+}
+
+impl Shelf {
+    fn kept(&self, digest: &Hash) -> Option<Arc<Held>> {
+        self.kept.get(digest).map(|kept| kept.0.clone())
+    }
+
+    fn find(&self, digest: &Hash) -> Option<Arc<Held>> {
+        let offered =
+            || self.offered.values().flatten().find(|held| held.digest == *digest).cloned();
+        self.kept(digest).or_else(offered)
+    }
+}
+
+impl Blocks {
+    /// Reads the blocks that an earlier run kept. The journal is for [`Self::write`].
+    pub async fn open<E: Runtime>(
+        ctx: E,
+        shared: Arc<Shared>,
+        outbox: Outbox<Message>,
+    ) -> anyhow::Result<(Self, Journal<E>)> {
+        let mut shelf = Shelf::default();
+        let read = |record: bytes::Bytes| {
+            let held = Held::new(borsh::from_slice(&record).ok()?);
+            shelf.kept.insert(held.digest, (held.clone(), true));
+            Some(held.block.height)
+        };
+        let journal = Journal::open(ctx, "blocks", SEGMENT_BYTES, read).await?;
+        Ok((Self { shared, outbox, shelf: Watched::new(shelf) }, journal))
+    }
+
+    pub fn get(&self, digest: &Hash) -> Option<Arc<Held>> {
+        self.shelf.with(|shelf| shelf.kept(digest))
+    }
+
+    /// Waits for a block, and after `grace` asks f + 1 peers at a time for it.
+    pub async fn obtain(&self, clock: &impl Clock, digest: Hash, grace: Duration) -> Arc<Held> {
+        let ask = async {
+            clock.sleep(grace).await;
+            let peers: Vec<Site> = self.shared.peers().collect();
+            let mut turns = peers.iter().cycle().skip(usize::from(digest[0]));
+            loop {
+                let roster = self.shared.head.with(|head| head.affairs.roster.clone());
+                let asked = turns.by_ref().take(self.shared.cluster.faults() + 1);
+                for card in asked.filter_map(|site| roster.card(*site)) {
+                    self.outbox.send(&card.member.identity, &Message::Want(digest));
+                }
+                clock.sleep(self.shared.timing.retry).await;
+            }
+        };
+        select! {
+            held = self.shelf.wait(|shelf| shelf.find(&digest)) => held,
+            never = ask => never,
+        }
+    }
+
+    /// Keeps a block, and starts to write it.
+    pub fn keep(&self, held: &Arc<Held>) {
+        self.shelf.update(|shelf| {
+            shelf.kept.entry(held.digest).or_insert_with(|| {
+                shelf.unwritten.push(held.clone());
+                (held.clone(), false)
+            });
+        });
+    }
+
+    /// Waits until a kept block is on disk, or a stored version has made it needless.
+    pub async fn written(&self, digest: &Hash) {
+        self.shelf.until(|shelf| shelf.kept.get(digest).is_none_or(|kept| kept.1)).await;
+    }
+
+    pub fn broadcast(&self, digest: &Hash) {
+        if let Some(held) = self.get(digest) {
+            self.outbox.broadcast(&Message::Block(held.block.clone()));
+        }
+    }
+
+    pub fn finalize(&self, epoch: u64, view: u64, digest: Hash) {
+        self.shelf.update(|shelf| {
+            let latest = shelf.finalized.entry(epoch).or_default();
+            *latest = (view, digest).max(*latest);
+        });
+    }
+
+    /// The height of the latest finalized block of `epoch`, as far as it is known.
+    pub fn finalized_height(&self, epoch: u64) -> Option<u64> {
+        self.shelf.with(|shelf| Some(shelf.kept(&shelf.finalized.get(&epoch)?.1)?.block.height))
+    }
+
+    pub async fn listen(&self, mut inbox: Inbox<Message>) {
+        loop {
+            match inbox.recv().await {
+                (peer, Message::Want(digest)) => {
+                    if let Some(held) = self.get(&digest) {
+                        self.outbox.send(&peer.identity, &Message::Block(held.block.clone()));
+                    }
+                }
+                (peer, Message::Block(block)) if block.is_within_limits() => {
+                    let held = Held::new(block);
+                    self.shelf.update(|shelf| {
+                        let offered = shelf.offered.entry(peer.site).or_default();
+                        offered.truncate(MAX_OFFERED - 1);
+                        offered.push_front(held);
+                    });
+                }
+                (peer, Message::Block(_)) => self.shared.blame(peer.site, "an oversized block"),
+            }
+        }
+    }
+
+    /// Writes kept blocks, and drops those that stored versions have left behind.
+    pub async fn write(&self, mut journal: Journal<impl Runtime>) -> anyhow::Result<()> {
+        loop {
+            let take = |shelf: &mut Shelf| {
+                (!shelf.unwritten.is_empty()).then(|| std::mem::take(&mut shelf.unwritten))
+            };
+            let batch = self.shelf.wait(take).await;
+            let records: Vec<_> =
+                batch.iter().map(|h| (h.block.height, encode(&h.block))).collect();
+            journal.append(&records).await?;
+
+            let needless = self.shared.stored.height().saturating_sub(RETAINED_BLOCKS);
+            let epoch = self.shared.head.with(|head| head.progress.epoch);
+            self.shelf.update(|shelf| {
+                for held in &batch {
+                    shelf.kept.entry(held.digest).and_modify(|kept| kept.1 = true);
+                }
+                shelf.kept.retain(|_, kept| kept.0.block.height > needless);
+                shelf.finalized.retain(|of_epoch, _| *of_epoch >= epoch);
+            });
+            journal.forget(needless).await?;
+        }
+    }
+
+    /// Sends on each finalized block that follows the head, in order.
+    pub async fn deliver(&self, clock: impl Clock, to: mpsc::Sender<(Finalized, Arc<Held>)>) {
+        let mut sent = self.shared.head.with(|head| head.progress);
+        let mut reached = None;
+        loop {
+            // The head jumps when versions come from peers, and when an epoch ends.
+            let (epoch, height) = (sent.epoch, sent.height);
+            let overtaken = self.shared.head.wait(|head| {
+                Some(head.progress).filter(|head| head.height > height || head.epoch > epoch)
+            });
+            let next = async {
+                let newer = |shelf: &mut Shelf| {
+                    shelf.finalized.get(&epoch).copied().filter(|latest| Some(*latest) != reached)
+                };
+                let latest = self.shelf.wait(newer).await;
+                (latest, self.chain(&clock, latest.1, (height, sent.digest)).await)
+            };
+            let step = select! {
+                head = overtaken => Err(head),
+                found = next => Ok(found),
+            };
+            match step {
+                Err(head) => (sent, reached) = (head, None),
+                Ok((latest, chain)) => {
+                    reached = Some(latest);
+                    for held in chain.into_iter().rev() {
+                        (sent.height, sent.digest) = (held.block.height, held.digest);
+                        let finalized = Finalized::by_consensus(held.block.clone(), held.digest);
+                        let _ = to.send((finalized, held)).await;
+                    }
+                }
+            }
+        }
+    }
+
+    /// The finalized block `digest` and its ancestors, as far as they come after `known`.
+    async fn chain(
+        &self,
+        clock: &impl Clock,
+        mut digest: Hash,
+        known: (u64, Hash),
+    ) -> Vec<Arc<Held>> {
+        let mut chain = Vec::new();
+        while digest != known.1 {
+            let held = self.obtain(clock, digest, Duration::ZERO).await;
+            if held.block.height <= known.0 {
+                break;
+            }
+            self.keep(&held);
+            digest = held.block.parent;
+            chain.push(held);
+        }
+        chain
+    }
+}

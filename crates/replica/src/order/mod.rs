@@ -1,0 +1,177 @@
+//! Agrees on one order of blocks, with commonware's Simplex.
+//!
+//! Simplex orders digests. [`blocks`] moves and keeps the blocks behind them, and [`voter`] makes
+//! and judges proposals. One engine runs for each consensus epoch, and the ledger ends an epoch
+//! whenever the roster changes. An engine runs on until the block that ended its epoch is sealed
+//! and stored, because peers may still need its help to learn of that block.
+
+mod blocks;
+mod patience;
+mod voter;
+
+pub use blocks::{Blocks, Held, Message as BlockMessage};
+
+use crate::{
+    Runtime,
+    intake::Intake,
+    links::{RawChannel, public_key},
+    shared::{Head, Shared},
+};
+use anyhow::{Context as _, bail};
+use commonware_consensus::{
+    simplex::{self, elector::RoundRobin},
+    types::{Epoch, ViewDelta},
+};
+use commonware_cryptography::{
+    Sha256,
+    ed25519::{PrivateKey, PublicKey},
+    sha256::Digest,
+};
+use commonware_macros::select;
+use commonware_p2p::{
+    authenticated::lookup,
+    utils::mux::{MuxHandle, Muxer, SubReceiver, SubSender},
+};
+use commonware_parallel::Sequential;
+use commonware_runtime::{Handle, buffer::paged::CacheRef};
+use commonware_utils::{NZU16, NZUsize, NonZeroDuration, ordered::Set};
+use patience::{Patience, Patient};
+use septet_ledger::{Affairs, Progress};
+use std::{collections::BTreeMap, sync::Arc};
+use voter::Voter;
+
+type Scheme = simplex::scheme::ed25519::Scheme;
+type Sender<E> = lookup::Sender<PublicKey, E>;
+type EpochChannels<E> = [(SubSender<Sender<E>>, SubReceiver<PublicKey>); 3];
+
+/// Vote journals of so many epochs before the stored one are looked for and removed at start.
+const STALE_JOURNALS: u64 = 8;
+
+pub struct Order<E: Runtime> {
+    pub ctx: E,
+    pub shared: Arc<Shared>,
+    pub key: PrivateKey,
+    pub blocks: Arc<Blocks>,
+    pub intake: Arc<Intake>,
+    pub blocker: lookup::Oracle<PublicKey>,
+}
+
+impl<E: Runtime> Order<E> {
+    /// Runs an engine for each epoch in which this incarnation is in force.
+    pub async fn run(self, channels: [RawChannel<E>; 3]) -> anyhow::Result<()> {
+        // An engine cuts off any peer that sends it a message of another epoch.
+        let mut muxes = channels.map(|(sender, receiver)| {
+            let (muxer, handle) = Muxer::new(self.ctx.child("mux"), sender, receiver);
+            muxer.start();
+            handle
+        });
+        // Rule: a replica catches up with the peers in reach before it votes.
+        self.shared.caught_up.until(|caught_up| *caught_up).await;
+
+        let patience = Arc::new(Patience::new(self.shared.cluster.genesis.sites.len()));
+        let mut engines: BTreeMap<u64, Handle<()>> = BTreeMap::new();
+        let mut ahead: Option<(u64, EpochChannels<E>)> = None;
+        let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
+        loop {
+            let (Head { progress, affairs, .. }, stored_epoch) =
+                (self.shared.head.get(), self.stored_epoch());
+            let epoch = progress.epoch;
+            if ahead.as_ref().is_none_or(|ahead| ahead.0 <= epoch) {
+                let channels = match ahead.take().filter(|ahead| ahead.0 == epoch) {
+                    Some((_, channels)) => channels,
+                    None => open(&mut muxes, epoch).await?,
+                };
+                // The first votes of the next epoch come from peers that get there sooner.
+                ahead = Some((epoch + 1, open(&mut muxes, epoch + 1).await?));
+                if self.shared.is_in(&affairs.roster) {
+                    engines.insert(epoch, self.engine(&progress, &affairs, &patience, channels));
+                }
+            }
+            for (_, engine) in engines.extract_if(..stored_epoch, |_, _| true).collect::<Vec<_>>() {
+                engine.abort();
+            }
+            // The epoch just before is left, since its engine may not have let go of it yet.
+            while cleaned_below + 1 < stored_epoch {
+                let _absent = self.ctx.remove(&journal_of(cleaned_below), None).await;
+                cleaned_below += 1;
+            }
+            let current = async {
+                match engines.get_mut(&epoch) {
+                    Some(engine) => drop(engine.await),
+                    None => std::future::pending().await,
+                }
+            };
+            let is_later = |progress: &Progress| progress.epoch > stored_epoch;
+            select! {
+                _ = current => bail!("the ordering engine of epoch {epoch} stopped"),
+                _ = self.shared.head.until(|head| head.progress.epoch > epoch) => {},
+                _ = self.shared.stored.until(|v| v.as_ref().is_some_and(|v| is_later(&v.state().progress))) => {},
+            }
+        }
+    }
+
+    fn stored_epoch(&self) -> u64 {
+        self.shared.stored.get().map_or(0, |version| version.state().progress.epoch)
+    }
+
+    fn engine(
+        &self,
+        progress: &Progress,
+        affairs: &Affairs,
+        patience: &Arc<Patience>,
+        [votes, certificates, repairs]: EpochChannels<E>,
+    ) -> Handle<()> {
+        let (epoch, timing) = (progress.epoch, self.shared.timing);
+        tracing::info!(epoch, height = progress.height, "voting");
+        let members = Set::from_iter_dedup(affairs.roster.identities().iter().map(public_key));
+        let scheme = Scheme::signer(&self.shared.cluster.id, members, self.key.clone());
+        let ctx = self.ctx.child("epoch").with_attribute("number", epoch);
+        let voter = Voter::new(ctx.child("voter"), self, affairs.roster.clone(), patience.clone());
+        let config = simplex::Config {
+            scheme: scheme.expect("this incarnation is in the roster"),
+            elector: RoundRobin::<Sha256>::default(),
+            blocker: self.blocker.clone(),
+            automaton: voter.clone(),
+            relay: voter.clone(),
+            reporter: voter,
+            track_historical_votes: false,
+            strategy: Sequential,
+            partition: journal_of(epoch),
+            mailbox_size: NZUsize!(1024),
+            epoch: Epoch::new(epoch),
+            floor: simplex::Floor::Genesis(Digest(progress.anchor)),
+            replay_buffer: NZUsize!(64 << 10),
+            write_buffer: NZUsize!(16 << 10),
+            page_cache: CacheRef::new(NZU16!(4096), NZUsize!(64)),
+            leader_timeout: timing.leader,
+            certification_timeout: timing.certification,
+            timeout_retry: timing.leader,
+            view_retention: ViewDelta::new(8),
+            skip: simplex::SkipPolicy::Enabled {
+                timeout: timing.certification + timing.idle,
+                budget: simplex::SkipBudget::Participants,
+            },
+            fetch_timeout: NonZeroDuration::new_panic(timing.certification),
+            fetch_retry_delay: timing.pace,
+            forward: simplex::ForwardPolicy::Disabled,
+        };
+        let ctx = Patient::new(ctx.child("simplex"), patience.clone());
+        simplex::Engine::new(ctx, config).start(votes, certificates, repairs)
+    }
+}
+
+async fn open<E: Runtime>(
+    [votes, certificates, repairs]: &mut [MuxHandle<Sender<E>>; 3],
+    epoch: u64,
+) -> anyhow::Result<EpochChannels<E>> {
+    let opened = futures::try_join!(
+        votes.register(epoch),
+        certificates.register(epoch),
+        repairs.register(epoch)
+    );
+    opened.map(Into::into).context("the peer links have failed")
+}
+
+fn journal_of(epoch: u64) -> String {
+    format!("votes-{epoch}")
+}

@@ -1,0 +1,207 @@
+//! Makes a network that is slower than its setting slow, not stuck.
+//!
+//! Simplex's timeouts are fixed, and a view whose votes take longer is never finalized. So the
+//! engine gets a clock of its own, which runs slower each time that every leader has failed in a
+//! row. Hostile leaders alone cannot bring that about, as the others' blocks are finalized.
+
+use crate::Runtime;
+use commonware_runtime::{
+    BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
+    signal::Signal,
+    telemetry::metrics::{Metric, Registered},
+};
+use commonware_utils::sync::Mutex;
+use rand_core::{TryCryptoRng, TryRng};
+use std::{
+    convert::Infallible,
+    ops::RangeInclusive,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+const MAX_SLOWDOWN: u32 = 32;
+/// After this long with finalized blocks, the timeouts are halved again.
+const RECOVERY: Duration = Duration::from_secs(5);
+
+pub struct Patience {
+    leaders: usize,
+    dial: Mutex<Dial>,
+}
+
+struct Dial {
+    slowdown: u32,
+    /// The true time and the engine's, when the slowdown was last set.
+    since: (SystemTime, SystemTime),
+    views_unfinalized: usize,
+}
+
+impl Dial {
+    fn engine_time(&self, now: SystemTime) -> SystemTime {
+        self.since.1 + now.duration_since(self.since.0).unwrap_or_default() / self.slowdown
+    }
+
+    fn set(&mut self, slowdown: u32, now: SystemTime) {
+        tracing::warn!(slowdown, "ordering timeouts are now this many times their setting");
+        *self = Self { slowdown, since: (now, self.engine_time(now)), views_unfinalized: 0 };
+    }
+}
+
+impl Patience {
+    pub fn new(leaders: usize) -> Self {
+        let since = (SystemTime::UNIX_EPOCH, SystemTime::UNIX_EPOCH);
+        Self { leaders, dial: Mutex::new(Dial { slowdown: 1, since, views_unfinalized: 0 }) }
+    }
+
+    pub fn view_ended(&self, now: SystemTime) {
+        let mut dial = self.dial.lock();
+        dial.views_unfinalized += 1;
+        if dial.views_unfinalized > self.leaders && dial.slowdown < MAX_SLOWDOWN {
+            let doubled = dial.slowdown * 2;
+            dial.set(doubled, now);
+        }
+    }
+
+    pub fn view_finalized(&self, now: SystemTime) {
+        let mut dial = self.dial.lock();
+        dial.views_unfinalized = 0;
+        if dial.slowdown > 1 && now >= dial.since.0 + RECOVERY * dial.slowdown / 2 {
+            let halved = dial.slowdown / 2;
+            dial.set(halved, now);
+        }
+    }
+}
+
+/// A runtime with the engine's clock. All else is passed through.
+pub struct Patient<E> {
+    inner: E,
+    patience: Arc<Patience>,
+}
+
+impl<E> Patient<E> {
+    pub fn new(inner: E, patience: Arc<Patience>) -> Self {
+        Self { inner, patience }
+    }
+
+    fn map(self, f: impl FnOnce(E) -> E) -> Self {
+        Self::new(f(self.inner), self.patience)
+    }
+}
+
+impl<E: Runtime> Clock for Patient<E> {
+    fn current(&self) -> SystemTime {
+        self.patience.dial.lock().engine_time(self.inner.current())
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E> {
+        self.inner.sleep(duration.saturating_mul(self.patience.dial.lock().slowdown))
+    }
+
+    fn sleep_until(&self, at: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E> {
+        self.sleep(at.duration_since(self.current()).unwrap_or_default())
+    }
+}
+
+impl<E: Runtime> governor::clock::Clock for Patient<E> {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl<E: Runtime> governor::clock::ReasonablyRealtime for Patient<E> {}
+
+impl<E: Runtime> Supervisor for Patient<E> {
+    fn name(&self) -> Name {
+        self.inner.name()
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        Self::new(self.inner.child(label), self.patience.clone())
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
+        self.map(|inner| inner.with_attribute(key, value))
+    }
+}
+
+impl<E: Runtime> Spawner for Patient<E> {
+    fn shared(self, blocking: bool) -> Self {
+        self.map(|inner| inner.shared(blocking))
+    }
+
+    fn dedicated(self) -> Self {
+        self.map(E::dedicated)
+    }
+
+    fn spawn<F, Fut, T>(self, f: F) -> Handle<T>
+    where
+        F: FnOnce(Self) -> Fut + Send + 'static,
+        Fut: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        self.inner.spawn(move |inner| f(Self::new(inner, self.patience)))
+    }
+
+    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
+        self.inner.stop(value, timeout).await
+    }
+
+    fn stopped(&self) -> Signal {
+        self.inner.stopped()
+    }
+}
+
+impl<E: Runtime> Metrics for Patient<E> {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(
+        &self,
+        name: N,
+        help: H,
+        metric: M,
+    ) -> Registered<M> {
+        self.inner.register(name, help, metric)
+    }
+
+    fn encode(&self) -> String {
+        self.inner.encode()
+    }
+}
+
+impl<E: Runtime> Storage for Patient<E> {
+    type Blob = E::Blob;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(E::Blob, u64, BlobVersion), Error> {
+        self.inner.open_versioned(partition, name, versions).await
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.inner.remove(partition, name).await
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.inner.scan(partition).await
+    }
+}
+
+impl<E: Runtime> TryRng for Patient<E> {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        self.inner.try_next_u32()
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        self.inner.try_next_u64()
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        self.inner.try_fill_bytes(bytes)
+    }
+}
+
+impl<E: Runtime> TryCryptoRng for Patient<E> {}

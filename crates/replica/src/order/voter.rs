@@ -1,0 +1,250 @@
+//! What Simplex asks of the application: propose a block, judge one, and vouch for having it.
+
+use super::{Blocks, Held, Order, Scheme, patience::Patience};
+use crate::{
+    Runtime,
+    intake::{Fingerprint, Intake, fingerprint},
+    shared::Shared,
+    timing::now_ms,
+};
+use commonware_actor::Feedback;
+use commonware_consensus::{
+    Automaton, CertifiableAutomaton, Relay, Reporter,
+    simplex::{
+        Plan,
+        types::{Activity, Context},
+    },
+    types::Round,
+};
+use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
+use commonware_macros::select;
+use septet_ledger::{Block, MAX_CLOCK_SKEW_MS, Roster};
+use septet_zone::trie::Hash;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::sync::oneshot;
+
+/// A replica stops voting when ordering has run this far ahead of its seals, which bounds the
+/// blocks that it holds.
+const MAX_UNSEALED_BLOCKS: u64 = 256;
+/// A leader adds no updates while this many blocks with some are still being signed.
+const MAX_BUSY_BLOCKS: usize = 24;
+/// Batches of the first signing in the pipeline at once.
+const MAX_FIRST_BATCHES: usize = 6;
+
+type View = Context<Digest, PublicKey>;
+
+/// One epoch's voter. Simplex holds several clones.
+pub struct Voter<E>(Arc<Inner<E>>);
+
+struct Inner<E> {
+    ctx: E,
+    shared: Arc<Shared>,
+    blocks: Arc<Blocks>,
+    intake: Arc<Intake>,
+    roster: Arc<Roster>,
+    patience: Arc<Patience>,
+}
+
+/// What a block's unsettled ancestors already hold.
+#[derive(Default)]
+struct Backlog {
+    proposed: BTreeSet<Fingerprint>,
+    /// The heights of those with work for the signers.
+    busy: Vec<u64>,
+}
+
+impl<E> Clone for Voter<E> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<E: Runtime> Voter<E> {
+    pub fn new(ctx: E, order: &Order<E>, roster: Arc<Roster>, patience: Arc<Patience>) -> Self {
+        let (shared, blocks, intake) =
+            (order.shared.clone(), order.blocks.clone(), order.intake.clone());
+        Self(Arc::new(Inner { ctx, shared, blocks, intake, roster, patience }))
+    }
+
+    /// Works on an answer for as long as Simplex wants it.
+    fn answer<T, Work>(&self, work: impl FnOnce(Arc<Inner<E>>) -> Work) -> oneshot::Receiver<T>
+    where
+        T: Send + 'static,
+        Work: Future<Output = T> + Send + 'static,
+    {
+        let (mut sender, receiver) = oneshot::channel();
+        let work = work(self.0.clone());
+        self.0.ctx.child("answer").spawn(move |_| async move {
+            select! {
+                _ = sender.closed() => {},
+                answer = work => drop(sender.send(answer)),
+            }
+        });
+        receiver
+    }
+}
+
+impl<E: Runtime> Inner<E> {
+    async fn propose(&self, view: View) -> Digest {
+        let (timing, parent) = (self.shared.timing, view.parent.1.0);
+        let give_up = self.ctx.current() + timing.idle;
+        self.wait_for_signers(view.round).await;
+        let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
+        let since_parent = Duration::from_millis(now_ms(&self.ctx).saturating_sub(parent_time_ms));
+        self.ctx.sleep(timing.pace.saturating_sub(since_parent)).await;
+
+        let mut block = Block {
+            epoch: view.round.epoch().get(),
+            height: parent_height + 1,
+            parent,
+            leader: self.shared.site,
+            ..Block::default()
+        };
+        let backlog = self.backlog(parent);
+        loop {
+            let sealed = self.shared.sealed.height();
+            let busy = backlog.busy.iter().filter(|height| **height > sealed).count();
+            let is_signing_first = self.shared.head.with(|head| {
+                head.affairs.zone_key(&self.shared.cluster).is_some()
+                    && !head.progress.renewal.whole
+            });
+            block.sign_more = is_signing_first && busy < MAX_FIRST_BATCHES;
+            let room = if busy < MAX_BUSY_BLOCKS { Block::MAX_UPDATES } else { 0 };
+            let arrivals = self.intake.fill(&self.shared, &mut block, &backlog.proposed, room);
+            if block.sign_more || !block.updates.is_empty() || !block.notices.is_empty() {
+                break;
+            }
+            select! {
+                _ = self.ctx.sleep_until(give_up) => break,
+                _ = self.intake.arrival_after(arrivals) => {},
+                _ = self.shared.sealed.after(sealed) => {},
+            }
+        }
+        block.time_ms = now_ms(&self.ctx).max(parent_time_ms + 1);
+        let held = Held::new(Arc::new(block));
+        self.blocks.keep(&held);
+        Digest(held.digest)
+    }
+
+    fn backlog(&self, parent: Hash) -> Backlog {
+        let settled = self.intake.settled_height();
+        let ancestors = std::iter::successors(self.blocks.get(&parent), |held| {
+            self.blocks.get(&held.block.parent)
+        });
+        let mut backlog = Backlog::default();
+        for held in ancestors.take_while(|held| held.block.height > settled) {
+            let block = &held.block;
+            backlog.proposed.extend(&held.fingerprints);
+            backlog.proposed.extend(block.notices.iter().map(|n| fingerprint(&n.signature)));
+            if block.sign_more || !block.updates.is_empty() {
+                backlog.busy.push(block.height);
+            }
+        }
+        backlog
+    }
+
+    /// Judges only the block's place and time. What it carries is judged by execution.
+    async fn verify(&self, view: View, digest: Hash) -> bool {
+        // The leader's own copy is usually just behind its vote.
+        let held = self.blocks.obtain(&self.ctx, digest, self.shared.timing.retry / 2).await;
+        let (block, parent) = (&held.block, view.parent.1.0);
+        let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
+        let leader = self.roster.card(block.leader).map(|card| &card.member.identity[..]);
+        let in_place = block.epoch == view.round.epoch().get()
+            && (block.parent, block.height) == (parent, parent_height + 1)
+            && block.time_ms > parent_time_ms
+            && leader == Some(&view.leader[..]);
+        if !in_place {
+            return false;
+        }
+        // Rule: voters bound a block's time from both sides. Clocks differ, so one that disagrees
+        // abstains, and does not call the block invalid.
+        if block.time_ms.abs_diff(now_ms(&self.ctx)) > MAX_CLOCK_SKEW_MS {
+            tracing::debug!(site = block.leader, "no vote for a block whose time is far from ours");
+            return std::future::pending().await;
+        }
+        self.wait_for_signers(view.round).await;
+        self.blocks.keep(&held);
+        true
+    }
+
+    async fn certify(&self, round: Round, digest: Hash) -> bool {
+        let sealed = self.shared.sealed.get();
+        if sealed.is_none_or(|version| version.state().progress.digest != digest) {
+            self.wait_for_signers(round).await;
+            self.blocks.keep(&self.blocks.obtain(&self.ctx, digest, Duration::ZERO).await);
+            self.blocks.written(&digest).await;
+        }
+        true
+    }
+
+    /// Of a block that may be known only as the one that made the newest version.
+    async fn height_and_time(&self, digest: Hash) -> (u64, u64) {
+        let executed =
+            self.shared.head.wait(|head| Some(head.progress).filter(|p| p.digest == digest));
+        select! {
+            progress = executed => (progress.height, progress.time_ms),
+            held = self.blocks.obtain(&self.ctx, digest, Duration::ZERO) => {
+                (held.block.height, held.block.time_ms)
+            },
+        }
+    }
+
+    async fn wait_for_signers(&self, round: Round) {
+        let finalized = self.blocks.finalized_height(round.epoch().get()).unwrap_or(0);
+        // Nothing can be sealed before the key is made.
+        if self.shared.sealed.height() > 0 {
+            self.shared.sealed.after(finalized.saturating_sub(MAX_UNSEALED_BLOCKS)).await;
+        }
+    }
+}
+
+impl<E: Runtime> Automaton for Voter<E> {
+    type Context = View;
+    type Digest = Digest;
+
+    async fn propose(&mut self, view: View) -> oneshot::Receiver<Digest> {
+        self.answer(|voter| async move { voter.propose(view).await })
+    }
+
+    async fn verify(&mut self, view: View, digest: Digest) -> oneshot::Receiver<bool> {
+        self.answer(|voter| async move { voter.verify(view, digest.0).await })
+    }
+}
+
+impl<E: Runtime> CertifiableAutomaton for Voter<E> {
+    async fn certify(&mut self, round: Round, digest: Digest) -> oneshot::Receiver<bool> {
+        self.answer(|voter| async move { voter.certify(round, digest.0).await })
+    }
+}
+
+impl<E: Runtime> Relay for Voter<E> {
+    type Digest = Digest;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    fn broadcast(&mut self, digest: Digest, _: Plan<PublicKey>) -> Feedback {
+        self.0.blocks.broadcast(&digest.0);
+        Feedback::Ok
+    }
+}
+
+impl<E: Runtime> Reporter for Voter<E> {
+    type Activity = Activity<Scheme, Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let Inner { ctx, blocks, patience, .. } = &*self.0;
+        match activity {
+            Activity::Finalization(finalization) => {
+                let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
+                blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
+                patience.view_finalized(ctx.current());
+            }
+            Activity::Notarization(_) | Activity::Nullification(_) => {
+                patience.view_ended(ctx.current());
+            }
+            _ => {}
+        }
+        Feedback::Ok
+    }
+}

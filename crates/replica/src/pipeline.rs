@@ -1,0 +1,225 @@
+//! Executes finalized blocks, and takes each version through signing and sealing.
+//!
+//! Versions overlap: all that are executed are being signed at once, and signing one never waits
+//! for the seal of the one before. They leave in order. A version that a peer has already sealed
+//! may come in from the side at any time, and then takes the place of this replica's own work.
+
+use crate::{
+    Runtime, encode,
+    intake::Intake,
+    order::Held,
+    secrets::Keyring,
+    shared::{Head, Shared},
+    sign::{Signature, Signer, Signers},
+    store::ToStore,
+    transfer::History,
+};
+use anyhow::Context as _;
+use commonware_macros::select;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use septet_ledger::{Executed, Finalized, Ledger, State, Step, Unsealed, Unsound, Version};
+use std::{collections::VecDeque, sync::Arc};
+use tokio::sync::{mpsc, oneshot};
+
+/// No block is executed while this many versions, or signatures, are on their way.
+const MAX_VERSIONS: usize = 64;
+const MAX_SIGNATURES: usize = 32_768;
+
+/// What comes from peers.
+pub enum Fetched {
+    /// Steps to check. The answer says whether any was new.
+    Steps(Vec<Step>, oneshot::Sender<Result<bool, Unsound>>),
+    /// A whole version, already checked.
+    Whole(Arc<Version>),
+}
+
+/// The neighbouring stages.
+pub struct Stages<E> {
+    pub shared: Arc<Shared>,
+    pub intake: Arc<Intake>,
+    pub keyring: Arc<Keyring>,
+    pub signer: Arc<Signer<E>>,
+    pub history: Arc<History>,
+    pub store: mpsc::Sender<ToStore>,
+}
+
+pub struct Pipeline<E> {
+    stages: Stages<E>,
+    ledger: Ledger,
+    signing: VecDeque<Signing>,
+    /// The last version whose records are signed.
+    signed: State,
+    sealing: VecDeque<(Unsealed, Option<Signature>)>,
+    /// The last version that is sealed, or the state at genesis.
+    sealed: State,
+    batches: FuturesUnordered<BoxFuture<'static, Option<Finished>>>,
+}
+
+struct Signing {
+    executed: Executed,
+    signers: Signers,
+    signatures: Option<Vec<Signature>>,
+}
+
+enum Finished {
+    Records { height: u64, signatures: Vec<Signature> },
+    Seal { height: u64, signature: Signature },
+}
+
+impl<E: Runtime> Pipeline<E> {
+    pub fn new(stages: Stages<E>, state: State) -> Self {
+        Self {
+            ledger: Ledger::new(stages.shared.cluster.clone(), &state),
+            stages,
+            signing: VecDeque::new(),
+            signed: state.clone(),
+            sealing: VecDeque::new(),
+            sealed: state,
+            batches: FuturesUnordered::new(),
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        mut blocks: mpsc::Receiver<(Finalized, Arc<Held>)>,
+        mut fetched: mpsc::Receiver<Fetched>,
+    ) -> anyhow::Result<()> {
+        loop {
+            let (has_room, is_signing) = (self.has_room(), !self.batches.is_empty());
+            select! {
+                finished = only_if(is_signing, self.batches.next()) => {
+                    self.note(finished.flatten());
+                },
+                block = only_if(has_room, blocks.recv()) => {
+                    let (block, held) = block.context("ordering has stopped")?;
+                    self.execute(&block, &held)?;
+                },
+                fetched = fetched.recv() => match fetched.context("transfer has stopped")? {
+                    Fetched::Steps(steps, verdict) => drop(verdict.send(self.follow(steps).await)),
+                    Fetched::Whole(version) => self.install(version).await,
+                },
+            }
+            self.advance().await;
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        let signatures: usize = self.signing.iter().map(|s| s.executed.zone.messages().len()).sum();
+        self.signing.len() + self.sealing.len() < MAX_VERSIONS && signatures < MAX_SIGNATURES
+    }
+
+    fn execute(&mut self, finalized: &Finalized, held: &Held) -> anyhow::Result<()> {
+        let Stages { shared, intake, keyring, signer, .. } = &self.stages;
+        let (block, progress) = (finalized.block(), self.ledger.progress());
+        if (block.parent, block.epoch) != (progress.digest, progress.epoch) {
+            // A fetched version covers it, or its epoch has ended.
+            return Ok(());
+        }
+        let executed = self.ledger.execute(finalized, |k| intake.checked(&held.fingerprints[k]));
+        intake.executed(block);
+        shared.head.update(|head| {
+            head.progress = *self.ledger.progress();
+            head.affairs = self.ledger.affairs().clone();
+            head.version_height = executed.as_ref().map_or(head.version_height, Executed::height);
+        });
+        let Some(executed) = executed else { return Ok(()) };
+
+        let share = keyring.share(shared.site, &executed.period)?;
+        let (signers, height) = (Signers { share, roster: executed.signers.clone() }, block.height);
+        let signatures = signer.sign_records(&executed, &signers);
+        let finished =
+            async move { Some(Finished::Records { height, signatures: signatures.await? }) };
+        self.batches.push(finished.boxed());
+        self.signing.push_back(Signing { executed, signers, signatures: None });
+        Ok(())
+    }
+
+    fn note(&mut self, finished: Option<Finished>) {
+        match finished {
+            Some(Finished::Records { height, signatures }) => {
+                if let Some(waiting) =
+                    self.signing.iter_mut().find(|s| s.executed.height() == height)
+                {
+                    waiting.signatures = Some(signatures);
+                }
+            }
+            Some(Finished::Seal { height, signature }) => {
+                if let Some(waiting) =
+                    self.sealing.iter_mut().find(|s| s.0.state.height() == height)
+                {
+                    waiting.1 = Some(signature);
+                }
+            }
+            None => {}
+        }
+    }
+
+    /// Moves on every version whose turn has come.
+    async fn advance(&mut self) {
+        while let Some(Signing { executed, signers, signatures: Some(signatures) }) =
+            self.signing.pop_front_if(|first| first.signatures.is_some())
+        {
+            let (unsealed, height) =
+                (self.signed.assemble(&executed, &signatures), executed.height());
+            let signature = self.stages.signer.sign_seal(&unsealed, &signers);
+            let finished =
+                async move { Some(Finished::Seal { height, signature: signature.await? }) };
+            self.batches.push(finished.boxed());
+            self.signed = unsealed.state.clone();
+            self.ledger.rebase(&self.signed);
+            self.sealing.push_back((unsealed, None));
+        }
+        while let Some((unsealed, Some(signature))) = self.sealing.pop_front_if(|s| s.1.is_some()) {
+            let (version, step) = unsealed.seal(signature);
+            self.pass_on(Arc::new(version), Some(&step)).await;
+        }
+    }
+
+    async fn follow(&mut self, steps: Vec<Step>) -> Result<bool, Unsound> {
+        let height = self.sealed.height();
+        for step in &steps {
+            if step.after == self.sealed.height() && step.seal.claim.height > step.after {
+                let version = self.sealed.follow(&self.stages.shared.cluster, step)?;
+                self.skip_to(version.state());
+                self.pass_on(Arc::new(version), Some(step)).await;
+            }
+        }
+        Ok(self.sealed.height() > height)
+    }
+
+    async fn install(&mut self, version: Arc<Version>) {
+        if version.height() > self.sealed.height() {
+            self.skip_to(version.state());
+            self.pass_on(version, None).await;
+        }
+    }
+
+    /// Gives up the work that `sealed` makes needless.
+    fn skip_to(&mut self, sealed: &State) {
+        let height = sealed.height();
+        self.signing.retain(|waiting| waiting.executed.height() > height);
+        self.sealing.retain(|waiting| waiting.0.state.height() > height);
+        if self.ledger.progress().height < height {
+            self.ledger = Ledger::new(self.stages.shared.cluster.clone(), sealed);
+            self.stages.shared.head.set(Head::of(sealed));
+        }
+        if self.signed.height() < height {
+            self.signed = sealed.clone();
+            self.ledger.rebase(sealed);
+        }
+    }
+
+    async fn pass_on(&mut self, version: Arc<Version>, step: Option<&Step>) {
+        let Stages { shared, history, store, .. } = &self.stages;
+        let step = step.map(encode);
+        history.push(self.sealed.height(), &version, step.clone());
+        self.sealed = version.state().clone();
+        shared.sealed.set(Some(version.clone()));
+        // The store's own task reports its failure.
+        let _ = store.send(ToStore { version, step }).await;
+    }
+}
+
+async fn only_if<T>(condition: bool, future: impl Future<Output = T>) -> T {
+    if condition { future.await } else { std::future::pending().await }
+}

@@ -1,0 +1,103 @@
+//! The HTTP port: status for anyone, and the whole zone for those who may have it.
+
+use crate::{Replica, encode};
+use axum::{
+    Json, Router,
+    body::Body,
+    extract::{ConnectInfo, State},
+    http::StatusCode,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use bytes::Bytes;
+use septet_ledger::{Phase, Status, Version};
+use std::{
+    io::{self, BufWriter, Write},
+    net::{IpAddr, SocketAddr, TcpListener},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::{Semaphore, mpsc};
+
+/// Each export pins a version.
+const MAX_EXPORTS: usize = 4;
+const EXPORT_BUFFER_BYTES: usize = 1 << 20;
+/// An export whose reader takes nothing for this long is cut off.
+const EXPORT_STALL: Duration = Duration::from_secs(30);
+
+struct Port {
+    replica: Arc<Replica>,
+    export_to: Vec<IpAddr>,
+    exports: Arc<Semaphore>,
+}
+
+pub async fn serve(
+    listener: TcpListener,
+    replica: Arc<Replica>,
+    export_to: Vec<IpAddr>,
+) -> io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let port = Port { replica, export_to, exports: Arc::new(Semaphore::new(MAX_EXPORTS)) };
+    let routes = Router::new()
+        .route("/status", get(status))
+        .route("/healthz", get(health))
+        .route("/zone", get(zone))
+        .with_state(Arc::new(port));
+    let service = routes.into_make_service_with_connect_info::<SocketAddr>();
+    axum::serve(tokio::net::TcpListener::from_std(listener)?, service).await
+}
+
+async fn status(State(port): State<Arc<Port>>) -> Json<Status> {
+    Json(port.replica.status())
+}
+
+async fn health(State(port): State<Arc<Port>>) -> (StatusCode, &'static str) {
+    match port.replica.status().state {
+        Phase::Serving => (StatusCode::OK, "serving\n"),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n"),
+    }
+}
+
+async fn zone(
+    State(port): State<Arc<Port>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+) -> Response {
+    let from = from.ip().to_canonical();
+    if !from.is_loopback() && !port.export_to.contains(&from) {
+        return (StatusCode::FORBIDDEN, "add this address to export_to in site.toml\n")
+            .into_response();
+    }
+    let version = port.replica.stored().filter(|version| version.seal().claim.whole);
+    let (Some(version), Ok(turn)) = (version, port.exports.clone().try_acquire_owned()) else {
+        return (StatusCode::SERVICE_UNAVAILABLE, "no zone yet, or too many exports\n")
+            .into_response();
+    };
+    let (sender, mut pieces) = mpsc::channel(2);
+    tokio::task::spawn_blocking(move || {
+        // The reader sees a failure as a short body.
+        let _ = write_zone(&version, BufWriter::with_capacity(EXPORT_BUFFER_BYTES, Pipe(sender)));
+        drop(turn);
+    });
+    let pieces = futures::stream::poll_fn(move |task| pieces.poll_recv(task));
+    Body::from_stream(pieces).into_response()
+}
+
+fn write_zone(version: &Version, mut out: impl Write) -> io::Result<()> {
+    out.write_all(&encode(&(version.seal(), version.state().books.root())))?;
+    version.state().zone.write_to(&mut out)?;
+    out.flush()
+}
+
+struct Pipe(mpsc::Sender<io::Result<Bytes>>);
+
+impl Write for Pipe {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let sent = self.0.send_timeout(Ok(Bytes::copy_from_slice(bytes)), EXPORT_STALL);
+        tokio::runtime::Handle::current().block_on(sent).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,262 @@
+//! Puts the stages together.
+
+use crate::{
+    Conduct, Runtime, expose,
+    intake::Intake,
+    links,
+    order::{Blocks, Order},
+    pipeline::{Pipeline, Stages},
+    reshare::Resharer,
+    secrets::{Keyring, Vault},
+    shared::{Head, Shared},
+    sign::Signer,
+    store::{self, Found, Store},
+    timing::Timing,
+    transfer::{History, fetch, follow::Follower, serve},
+    watched::Watched,
+};
+use anyhow::{Context as _, anyhow};
+use bytes::Bytes;
+use commonware_codec::DecodeExt;
+use commonware_cryptography::ed25519::PrivateKey;
+use commonware_runtime::Handle;
+use futures::future::select_all;
+use septet_ledger::{Affairs, Cluster, Phase, Progress, Site, State, Status, Version};
+use septet_server::{Exposed, Verdict};
+use std::{net::IpAddr, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+
+/// Finalized blocks, or replies from peers, that may wait for the pipeline.
+const PIPELINE_QUEUE: usize = 16;
+const FETCH_AGAIN: Duration = Duration::from_millis(500);
+
+/// What one incarnation needs to know.
+pub struct Config {
+    /// The cluster to which it belongs.
+    pub cluster: Arc<Cluster>,
+    /// Its site.
+    pub site: Site,
+    /// Its number at that site.
+    pub incarnation: u64,
+    /// Its secrets.
+    pub vault: Arc<dyn Vault>,
+    /// The address for its peer ports.
+    pub listen: IpAddr,
+    /// [`crate::Honest`], except in the lab.
+    pub conduct: Arc<dyn Conduct>,
+}
+
+/// One run of one incarnation.
+pub struct Replica {
+    shared: Arc<Shared>,
+    keyring: Arc<Keyring>,
+    intake: Arc<Intake>,
+    exposed: Exposed,
+    listen: IpAddr,
+}
+
+type Task = Handle<anyhow::Result<()>>;
+
+impl Replica {
+    /// Reads its secrets. It can then be asked, but has nothing to say until it [runs](Self::run).
+    pub fn new(config: Config) -> anyhow::Result<Self> {
+        let Config { cluster, site, incarnation, vault, listen, conduct } = config;
+        anyhow::ensure!(cluster.group.contains(site), "the genesis file has no site {site}");
+        let keyring = Arc::new(Keyring::open(vault)?);
+        let affairs = Affairs::at_genesis(&cluster);
+        let shared = Arc::new(Shared {
+            site,
+            incarnation,
+            identity: keyring.identity().verifying_key().to_bytes(),
+            timing: Timing::new(&cluster.genesis.settings),
+            conduct,
+            head: Watched::new(Head { progress: Progress::default(), affairs, version_height: 0 }),
+            sealed: Watched::default(),
+            stored: Watched::default(),
+            caught_up: Watched::default(),
+            fetched: Default::default(),
+            lies: Default::default(),
+            cluster,
+        });
+        Ok(Self { shared, keyring, intake: Arc::default(), exposed: Exposed::default(), listen })
+    }
+
+    /// What queries see.
+    pub fn exposed(&self) -> &Exposed {
+        &self.exposed
+    }
+
+    /// Its newest version on disk.
+    pub fn stored(&self) -> Option<Arc<Version>> {
+        self.shared.stored.get()
+    }
+
+    /// Takes an update from a client. NOERROR is this replica's acknowledgment.
+    pub fn submit(&self, update: Bytes, now_ms: u64) -> impl Future<Output = Verdict> + use<> {
+        self.intake.submit(&self.shared, update, now_ms)
+    }
+
+    /// What it is doing.
+    pub fn status(&self) -> Status {
+        let (shared, exposed) = (&self.shared, self.exposed.current());
+        let (Head { progress, affairs, .. }, fetched) = (shared.head.get(), *shared.fetched.lock());
+        let key = affairs.zone_key(&shared.cluster);
+        let (state, fraction) = match () {
+            _ if fetched.is_some() => (Phase::CatchingUp, fetched),
+            _ if progress.digest == [0; 32] => (Phase::Starting, None),
+            _ if !shared.caught_up.get() => (Phase::CatchingUp, None),
+            _ if key.is_none() => (Phase::MakingKey, None),
+            _ if !progress.renewal.whole => (Phase::Signing, Some(progress.renewal.fraction())),
+            _ if exposed.is_none() => (Phase::Signing, Some(1.0)),
+            _ => (Phase::Serving, None),
+        };
+        let settings = &shared.cluster.genesis.settings;
+        Status {
+            id: shared.site,
+            incarnation: shared.incarnation,
+            state,
+            serial: exposed.map(|snapshot| snapshot.seal().claim.serial),
+            height: shared.stored.height(),
+            key_period: affairs.period.map_or(0, |period| period.number),
+            dnskey: key.map(|key| key.dnskey_text(&shared.cluster.origin)),
+            progress: fraction,
+            earliest_expiry_s: progress
+                .renewal
+                .whole
+                .then(|| progress.renewal.earliest_expiry_s(settings)),
+            lies: shared.lies.lock().clone(),
+        }
+    }
+
+    /// Runs until something fails that a replica must not survive, such as a write.
+    pub async fn run<E: Runtime>(&self, ctx: E) -> anyhow::Error {
+        let tasks = match self.start(&ctx).await {
+            Ok(tasks) => tasks,
+            Err(error) => return error,
+        };
+        match select_all(tasks).await.0 {
+            Ok(Err(error)) => error,
+            Ok(Ok(())) | Err(_) => anyhow!("one of the replica's tasks has ended"),
+        }
+    }
+
+    /// Reads the disk, and falls back on the peers if there is nothing there to believe.
+    async fn load<E: Runtime>(
+        &self,
+        ctx: &E,
+        history: &History,
+    ) -> anyhow::Result<(Store<E>, State)> {
+        let shared = &self.shared;
+        let (mut store, found) = Store::open(ctx.child("store"), &shared.cluster, history).await?;
+        let version = match found {
+            Found::Genesis(state) => return Ok((store, state)),
+            Found::Sealed(version) => version,
+            Found::Remains(mut tries) => loop {
+                *shared.fetched.lock() = Some(0.0);
+                if let Some(version) = fetch::newer_than(ctx, shared, 0, &mut tries).await {
+                    store.replace(&version).await?;
+                    history.push_version(&version);
+                    break version;
+                }
+                ctx.sleep(FETCH_AGAIN).await;
+            },
+        };
+        tracing::info!(height = version.height(), serial = version.seal().claim.serial, "loaded");
+        shared.sealed.set(Some(version.clone()));
+        shared.stored.set(Some(version.clone()));
+        Ok((store, version.state().clone()))
+    }
+
+    async fn start<E: Runtime>(&self, ctx: &E) -> anyhow::Result<Vec<Task>> {
+        let Self { shared, keyring, intake, exposed, listen } = self;
+        let history = Arc::new(History::default());
+        let (store, state) = self.load(ctx, &history).await?;
+        shared.head.set(Head::of(&state));
+
+        let card = state.affairs.roster.card(shared.site).context("no such site")?;
+        let link_address = (*listen, card.link_address(shared.incarnation).port()).into();
+        let transfer_address = (*listen, card.transfer_address(shared.incarnation).port()).into();
+        let key =
+            PrivateKey::decode(commonware_codec::Copying(&keyring.identity().as_bytes()[..]))?;
+        let (links, linking) = links::start(ctx.child("links"), shared, key.clone(), link_address);
+
+        let (blocks, block_journal) =
+            Blocks::open(ctx.child("blocks"), shared.clone(), links.blocks.0).await?;
+        let (blocks, gossip) = (Arc::new(blocks), Arc::new(links.gossip.0));
+        let signer = Arc::new(Signer::new(ctx.child("signer"), shared.clone(), links.signing.0));
+        let (to_pipeline, finalized) = mpsc::channel(PIPELINE_QUEUE);
+        let (from_peers, fetched) = mpsc::channel(PIPELINE_QUEUE);
+        let (to_store, sealed) = mpsc::channel(store::MAX_QUEUED_VERSIONS);
+        let order = Order {
+            ctx: ctx.child("order"),
+            shared: shared.clone(),
+            key,
+            blocks: blocks.clone(),
+            intake: intake.clone(),
+            blocker: links.blocker,
+        };
+        let stages = Stages {
+            shared: shared.clone(),
+            intake: intake.clone(),
+            keyring: keyring.clone(),
+            signer: signer.clone(),
+            history: history.clone(),
+            store: to_store,
+        };
+        let resharer = Resharer::new(
+            ctx.child("reshare"),
+            shared.clone(),
+            keyring.clone(),
+            intake.clone(),
+            gossip.clone(),
+        );
+        let follower = Follower::new(shared.clone(), from_peers);
+        let server =
+            Arc::new(serve::Server { shared: shared.clone(), history, places: Default::default() });
+
+        // A task gets its own clones of what is listed. Those that compute get a thread too.
+        macro_rules! task {
+            ($ctx:expr, [$($clone:ident),*], |$own:pat_param| $work:expr) => {{
+                $(let $clone = $clone.clone();)*
+                $ctx.spawn(move |$own| async move { Ending::into_result($work.await) })
+            }};
+        }
+        let light = |name| ctx.child(name);
+        let heavy = |name| ctx.child(name).dedicated();
+        Ok(vec![
+            linking,
+            task!(heavy("gossip"), [intake, shared], |_| intake.listen(&shared, links.gossip.1)),
+            task!(light("intake"), [intake], |ctx| intake.tend(ctx, &gossip)),
+            task!(light("offers"), [blocks], |_| blocks.listen(links.blocks.1)),
+            task!(light("shelve"), [blocks], |_| blocks.write(block_journal)),
+            task!(light("epochs"), [], |_| order.run(links.consensus)),
+            task!(light("deliver"), [], |ctx| blocks.deliver(ctx, to_pipeline)),
+            task!(heavy("pipeline"), [], |_| Pipeline::new(stages, state).run(finalized, fetched)),
+            task!(light("sign"), [], |_| signer.listen(links.signing.1)),
+            task!(light("storing"), [shared], |_| store.run(&shared, sealed)),
+            task!(light("expose"), [shared, exposed, intake], |_| expose::run(
+                &shared, &exposed, &intake
+            )),
+            task!(heavy("resharing"), [], |_| resharer.run()),
+            task!(light("follow"), [], |ctx| follower.run(ctx)),
+            task!(light("serve"), [], |ctx| server.run(ctx, transfer_address)),
+        ])
+    }
+}
+
+/// What a task gives if it ends. Some cannot fail.
+trait Ending {
+    fn into_result(self) -> anyhow::Result<()>;
+}
+
+impl Ending for () {
+    fn into_result(self) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+impl Ending for anyhow::Result<()> {
+    fn into_result(self) -> Self {
+        self
+    }
+}

@@ -1,0 +1,159 @@
+//! This replica's part in making and refreshing the key: it deals, checks and acknowledges.
+//!
+//! It keeps no state of its own. Whenever the log has moved, it works out what the log still
+//! expects of it, and says that until the log has it.
+
+use crate::{
+    Runtime,
+    intake::{Gossip, Intake},
+    links::Outbox,
+    secrets::Keyring,
+    shared::Shared,
+};
+use commonware_macros::select;
+use septet_ledger::{Affairs, Notice, OpenResharing, Site, Statement};
+use septet_threshold::OneTimeKey;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::SystemTime,
+};
+
+pub struct Resharer<E> {
+    ctx: E,
+    shared: Arc<Shared>,
+    keyring: Arc<Keyring>,
+    intake: Arc<Intake>,
+    gossip: Arc<Outbox<Gossip>>,
+    /// By topic: what is not yet on the log, and when to say it again.
+    outstanding: BTreeMap<(u8, Site), (Notice, SystemTime)>,
+    /// Dealings that failed their check, by resharing and dealer.
+    rejected: BTreeSet<(u64, Site)>,
+}
+
+impl<E: Runtime> Resharer<E> {
+    pub fn new(
+        ctx: E,
+        shared: Arc<Shared>,
+        keyring: Arc<Keyring>,
+        intake: Arc<Intake>,
+        gossip: Arc<Outbox<Gossip>>,
+    ) -> Self {
+        let (outstanding, rejected) = Default::default();
+        Self { ctx, shared, keyring, intake, gossip, outstanding, rejected }
+    }
+
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        let shared = self.shared.clone();
+        // An old disk would have it act on a resharing that is long over.
+        shared.caught_up.until(|caught_up| *caught_up).await;
+        loop {
+            let affairs = shared.head.get().affairs;
+            self.outstanding
+                .retain(|_, (notice, _)| is_expected(&shared, &affairs, &notice.statement));
+            self.work_out(&affairs)?;
+            self.speak();
+            if let Some(stored) = shared.stored.get() {
+                self.keyring.erase_old(shared.site, &stored.state().affairs)?;
+            }
+            select! {
+                _ = shared.head.until(|head| !head.affairs.is_same(&affairs)) => {},
+                _ = self.ctx.sleep(shared.timing.retry) => {},
+            }
+        }
+    }
+
+    fn work_out(&mut self, affairs: &Affairs) -> anyhow::Result<()> {
+        let site = self.shared.site;
+        if let Some(period) = affairs.period.as_ref().filter(|_| self.shared.is_in(&affairs.roster))
+        {
+            self.keyring.share(site, period)?;
+            self.say(
+                affairs,
+                Statement::Witness(septet_zone::ZoneKey(period.sharing.public_key())),
+            );
+            if affairs.needs_one_time_key(site) {
+                let used: OneTimeKey = period.resharing.recipients[usize::from(site) - 1];
+                let key = self.keyring.one_time_key_after(&used, &mut self.ctx)?;
+                self.say(affairs, Statement::OneTimeKey { replaces: used.0, key: key.0 });
+            }
+        }
+        match &affairs.open {
+            Some(open) => {
+                self.deal(affairs, open)?;
+                self.acknowledge(affairs, open)
+            }
+            None => {
+                self.rejected.clear();
+                Ok(())
+            }
+        }
+    }
+
+    /// Rule: the summands that a replica deals are never stored. After a restart it deals anew.
+    fn deal(&mut self, affairs: &Affairs, open: &OpenResharing) -> anyhow::Result<()> {
+        let site = self.shared.site;
+        let is_dealing =
+            |(notice, _): &(Notice, _)| matches!(notice.statement, Statement::Dealing { .. });
+        let has_dealt = open.dealt.contains(&site) || self.outstanding.values().any(is_dealing);
+        if self.shared.is_in(&affairs.roster) && !has_dealt {
+            let share = affairs
+                .period
+                .as_ref()
+                .map(|period| self.keyring.share(site, period))
+                .transpose()?;
+            let dealing = Arc::new(open.resharing.deal(site, share.as_deref(), &mut self.ctx)?);
+            self.say(affairs, Statement::Dealing { resharing: open.resharing.number, dealing });
+        }
+        Ok(())
+    }
+
+    fn acknowledge(&mut self, affairs: &Affairs, open: &OpenResharing) -> anyhow::Result<()> {
+        let (site, resharing) = (self.shared.site, open.resharing.number);
+        for (&dealer, (dealing, _)) in &open.dealings {
+            let acknowledgment = Statement::Acknowledgment { resharing, dealer };
+            if !self.is_new(affairs, &acknowledgment)
+                || self.rejected.contains(&(resharing, dealer))
+            {
+                continue;
+            }
+            let secret =
+                self.keyring.one_time_secret(&open.resharing.recipients[usize::from(site) - 1])?;
+            match open.resharing.check(dealer, dealing, site, &secret) {
+                Ok(()) => self.say(affairs, acknowledgment),
+                Err(flaw) => {
+                    self.rejected.insert((resharing, dealer));
+                    self.shared.blame(dealer, flaw);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_new(&self, affairs: &Affairs, statement: &Statement) -> bool {
+        is_expected(&self.shared, affairs, statement)
+            && !self.outstanding.contains_key(&statement.topic())
+    }
+
+    fn say(&mut self, affairs: &Affairs, statement: Statement) {
+        if self.is_new(affairs, &statement) {
+            let (shared, topic) = (&self.shared, statement.topic());
+            let notice =
+                Notice::sign(&shared.cluster.id, shared.site, statement, self.keyring.identity());
+            self.outstanding.insert(topic, (notice, SystemTime::UNIX_EPOCH));
+        }
+    }
+
+    fn speak(&mut self) {
+        let now = self.ctx.current();
+        for (notice, again_at) in self.outstanding.values_mut().filter(|said| said.1 <= now) {
+            *again_at = now + self.shared.timing.certification;
+            self.intake.post(&self.shared, notice.clone());
+            self.gossip.broadcast(&Gossip::Notice(notice.clone().into()));
+        }
+    }
+}
+
+fn is_expected(shared: &Shared, affairs: &Affairs, statement: &Statement) -> bool {
+    affairs.expects(&shared.cluster, shared.site, statement) == Some(shared.identity)
+}

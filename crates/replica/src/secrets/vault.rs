@@ -1,0 +1,110 @@
+//! Where an incarnation's secrets lie, apart from the zone data.
+
+use anyhow::{Context as _, ensure};
+use std::{
+    fs::{self, DirBuilder, File, OpenOptions},
+    io::Write,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+use zeroize::Zeroizing;
+
+const FORMAT: u8 = 1;
+const CHECKSUM_BYTES: usize = blake3::OUT_LEN;
+/// A secret is written here first, so that its own name never shows a part of it.
+const UNFINISHED: &str = "unfinished";
+
+/// Named secrets. Each call is durable when it returns.
+pub trait Vault: Send + Sync + 'static {
+    /// The names of all secrets.
+    fn list(&self) -> anyhow::Result<Vec<String>>;
+    /// Fails if the secret is missing or damaged.
+    fn read(&self, name: &str) -> anyhow::Result<Zeroizing<Vec<u8>>>;
+    /// All or nothing.
+    fn write(&self, name: &str, secret: &[u8]) -> anyhow::Result<()>;
+    /// Leaves as little of it as the medium allows.
+    fn erase(&self, name: &str) -> anyhow::Result<()>;
+}
+
+/// One file for each secret, which only its owner can read.
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// Opens the vault of one incarnation, or makes an empty one.
+    pub fn open(secrets_dir: &Path, incarnation: u64) -> anyhow::Result<Self> {
+        let folder = Self(secrets_dir.join(incarnation.to_string()));
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder.0);
+        made.and_then(|()| File::open(secrets_dir)?.sync_all())
+            .with_context(|| format!("cannot make {}", folder.0.display()))?;
+        if folder.0.join(UNFINISHED).exists() {
+            folder.erase(UNFINISHED)?;
+        }
+        // A killed process may have renamed a secret into place and not lived to flush that.
+        folder.sync().with_context(|| format!("cannot flush {}", folder.0.display()))?;
+        Ok(folder)
+    }
+
+    fn sync(&self) -> std::io::Result<()> {
+        File::open(&self.0)?.sync_all()
+    }
+}
+
+impl Vault for Folder {
+    fn list(&self) -> anyhow::Result<Vec<String>> {
+        let name = |entry: std::io::Result<fs::DirEntry>| {
+            Ok(entry?.file_name().to_string_lossy().into_owned())
+        };
+        let names: std::io::Result<_> =
+            fs::read_dir(&self.0).and_then(|all| all.map(name).collect());
+        names.with_context(|| format!("cannot list {}", self.0.display()))
+    }
+
+    fn read(&self, name: &str) -> anyhow::Result<Zeroizing<Vec<u8>>> {
+        let path = self.0.join(name);
+        let file = Zeroizing::new(
+            fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?,
+        );
+        let sound = file
+            .split_last_chunk::<CHECKSUM_BYTES>()
+            .filter(|(body, sum)| blake3::hash(body) == **sum);
+        let (format, secret) = sound
+            .and_then(|(body, _)| body.split_first())
+            .with_context(|| format!("{} is damaged", path.display()))?;
+        ensure!(
+            *format == FORMAT,
+            "{} is in format {format}: run the release that wrote it",
+            path.display()
+        );
+        Ok(Zeroizing::new(secret.to_vec()))
+    }
+
+    fn write(&self, name: &str, secret: &[u8]) -> anyhow::Result<()> {
+        let (unfinished, path) = (self.0.join(UNFINISHED), self.0.join(name));
+        let body = Zeroizing::new([&[FORMAT], secret].concat());
+        let write = || {
+            let mut file =
+                OpenOptions::new().write(true).create_new(true).mode(0o600).open(&unfinished)?;
+            file.write_all(&body)?;
+            file.write_all(blake3::hash(&body).as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&unfinished, &path)?;
+            self.sync()
+        };
+        write().with_context(|| format!("cannot write {}: is the disk full?", path.display()))
+    }
+
+    fn erase(&self, name: &str) -> anyhow::Result<()> {
+        let (unfinished, path) = (self.0.join(UNFINISHED), self.0.join(name));
+        let erase = || {
+            // Under its own name, a secret that a crash left half erased would look damaged.
+            fs::rename(&path, &unfinished)?;
+            self.sync()?;
+            let mut file = OpenOptions::new().write(true).open(&unfinished)?;
+            file.write_all(&vec![0; file.metadata()?.len() as usize])?;
+            file.sync_all()?;
+            fs::remove_file(&unfinished)?;
+            self.sync()
+        };
+        erase().with_context(|| format!("cannot erase {}", path.display()))
+    }
+}

@@ -1,0 +1,87 @@
+//! What every stage may know: who this replica is, and how far each stage has come.
+
+use crate::{Conduct, timing::Timing, watched::Watched};
+use commonware_utils::sync::Mutex;
+use septet_ledger::{Affairs, Cluster, Progress, Roster, Site, State, Version};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The public key of one incarnation.
+pub type Identity = [u8; 32];
+
+pub struct Shared {
+    pub cluster: Arc<Cluster>,
+    pub site: Site,
+    pub incarnation: u64,
+    pub identity: Identity,
+    pub timing: Timing,
+    pub conduct: Arc<dyn Conduct>,
+    /// After the last executed block.
+    pub head: Watched<Head>,
+    /// The newest version with a seal.
+    pub sealed: Milestone,
+    /// The newest version on this replica's disk.
+    pub stored: Milestone,
+    /// It has what its peers had when it started, and so may vote.
+    pub caught_up: Watched<bool>,
+    /// How far a transfer has come, while one runs.
+    pub fetched: Mutex<Option<f64>>,
+    pub lies: Mutex<BTreeMap<Site, u64>>,
+}
+
+#[derive(Clone)]
+pub struct Head {
+    pub progress: Progress,
+    pub affairs: Affairs,
+    /// The height of the last block that made a version.
+    pub version_height: u64,
+}
+
+impl Head {
+    pub fn of(state: &State) -> Self {
+        let (progress, affairs) = (state.progress, state.affairs.clone());
+        Self { progress, affairs, version_height: state.height() }
+    }
+}
+
+/// The newest version to have passed some stage. Before the first seal there is none.
+pub type Milestone = Watched<Option<Arc<Version>>>;
+
+fn height_of(version: &Option<Arc<Version>>) -> u64 {
+    version.as_ref().map_or(0, |version| version.height())
+}
+
+impl Milestone {
+    pub fn height(&self) -> u64 {
+        self.with(|version| height_of(version))
+    }
+
+    /// Waits for a version above `height`.
+    pub async fn after(&self, height: u64) -> Arc<Version> {
+        self.wait(|version| version.clone().filter(|version| version.height() > height)).await
+    }
+}
+
+impl Shared {
+    pub fn is_in(&self, roster: &Roster) -> bool {
+        roster.site_of(&self.identity).is_some()
+    }
+
+    pub fn is_in_force(&self) -> bool {
+        self.head.with(|head| self.is_in(&head.affairs.roster))
+    }
+
+    /// The other sites' numbers.
+    pub fn peers(&self) -> impl Iterator<Item = Site> + '_ {
+        self.cluster.genesis.sites.iter().map(|card| card.id).filter(|&id| id != self.site)
+    }
+
+    /// Notes that `site` did what no honest replica does. A liar cannot fill the log.
+    pub fn blame(&self, site: Site, what: impl std::fmt::Display) {
+        let mut lies = self.lies.lock();
+        let count = lies.entry(site).or_default();
+        *count += 1;
+        if count.is_power_of_two() {
+            tracing::warn!(site, lies = *count, "caught a site lying: {what}");
+        }
+    }
+}

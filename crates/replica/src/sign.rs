@@ -1,0 +1,237 @@
+//! Carries the two rounds of each batch between sites (DESIGN.md, section 4).
+//!
+//! Each batch has a task of its own, so batches overlap and large ones spread over the cores.
+//! Rule: a replica repeats both rounds on request until it has stored a seal that covers the
+//! batch. So a task outlives its signatures, and ends only when it is retired.
+
+use crate::{
+    Runtime,
+    links::{Inbox, Outbox, Peer},
+    shared::{Identity, Shared},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_macros::select;
+use commonware_utils::sync::Mutex;
+use septet_ledger::{Executed, Roster, Site, Unsealed};
+use septet_threshold::{Batch, Committed, Packet, Share};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::{mpsc, oneshot};
+
+const MAX_BATCH_MESSAGES: usize = 1024;
+/// A batch up to this size takes well under a millisecond, and needs no thread of its own.
+const SMALL_BATCH_MESSAGES: usize = 8;
+/// Packets held from each site for batches that this replica has not yet begun.
+const MAX_EARLY_PACKETS: usize = 256;
+/// Packets that wait for one batch's task.
+const MAX_QUEUED_PACKETS: usize = 128;
+const MAX_RETRY: Duration = Duration::from_secs(1);
+const SEAL_PART: u32 = u32::MAX;
+
+pub type Signature = [u8; 64];
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct BatchId {
+    height: u64,
+    part: u32,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Message {
+    batch: BatchId,
+    packet: Packet,
+    /// The sender is stuck, and wants all that the recipient has to say of this batch.
+    again: bool,
+}
+
+/// The key period of a version: this replica's share, and who holds the others.
+#[derive(Clone)]
+pub struct Signers {
+    pub share: Arc<Share>,
+    pub roster: Arc<Roster>,
+}
+
+pub struct Signer<E> {
+    ctx: E,
+    shared: Arc<Shared>,
+    outbox: Arc<Outbox<Message>>,
+    routes: Mutex<Routes>,
+}
+
+#[derive(Default)]
+struct Routes {
+    running: BTreeMap<BatchId, mpsc::Sender<(Peer, Message)>>,
+    early: BTreeMap<Site, VecDeque<(Peer, Message)>>,
+    retired_height: u64,
+}
+
+impl<E: Runtime> Signer<E> {
+    pub fn new(ctx: E, shared: Arc<Shared>, outbox: Outbox<Message>) -> Self {
+        Self { ctx, shared, outbox: Arc::new(outbox), routes: Mutex::default() }
+    }
+
+    /// Signs a version's records. Gives nothing if the version is retired first.
+    pub fn sign_records(
+        &self,
+        executed: &Executed,
+        signers: &Signers,
+    ) -> impl Future<Output = Option<Vec<Signature>>> + use<E> {
+        let parts = executed.zone.messages().chunks(MAX_BATCH_MESSAGES).zip(0..);
+        let start = |(messages, part): (&[Vec<u8>], u32)| {
+            self.start(BatchId { height: executed.height(), part }, messages.to_vec(), signers)
+        };
+        let parts = futures::future::try_join_all(parts.map(start).collect::<Vec<_>>());
+        async move { Some(parts.await.ok()?.concat()) }
+    }
+
+    /// Signs a version's seal. Gives nothing if the version is retired first.
+    pub fn sign_seal(
+        &self,
+        unsealed: &Unsealed,
+        signers: &Signers,
+    ) -> impl Future<Output = Option<Signature>> + use<E> {
+        let id = BatchId { height: unsealed.state.height(), part: SEAL_PART };
+        let signatures = self.start(id, vec![unsealed.message(&self.shared.cluster)], signers);
+        async move { signatures.await.ok()?.pop() }
+    }
+
+    /// Rule: round 2 only for messages that this replica derived from finalized blocks. The two
+    /// callers take theirs from types that only the execution of such a block can make.
+    fn start(
+        &self,
+        id: BatchId,
+        messages: Vec<Vec<u8>>,
+        signers: &Signers,
+    ) -> oneshot::Receiver<Vec<Signature>> {
+        let (done, signatures) = oneshot::channel();
+        let (route, packets) = mpsc::channel(MAX_QUEUED_PACKETS);
+        let mut routes = self.routes.lock();
+        for early in routes.early.values_mut() {
+            while let Some(at) = early.iter().position(|(_, message)| message.batch == id) {
+                let _ = route.try_send(early.remove(at).expect("just found"));
+            }
+        }
+        routes.running.insert(id, route);
+        drop(routes);
+
+        let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
+        let Signers { share, roster } = signers.clone();
+        let blocking = messages.len() > SMALL_BATCH_MESSAGES;
+        self.ctx.child("batch").shared(blocking).spawn(move |mut ctx| async move {
+            let mut batch = Batch::start(share, messages, &mut ctx);
+            batch.suspect(shared.lies.lock().keys().copied());
+            batch.commit(Committed::by_finalized_block());
+            Rounds { id, batch, roster, shared, outbox }.run(ctx, packets, done).await;
+        });
+        signatures
+    }
+
+    /// Routes packets to their batches, and retires those that a stored seal covers.
+    pub async fn listen(&self, mut inbox: Inbox<Message>) {
+        let mut stored_height = 0;
+        loop {
+            select! {
+                version = self.shared.stored.after(stored_height) => {
+                    stored_height = version.height();
+                    self.routes.lock().retire(stored_height);
+                },
+                (peer, message) = inbox.recv() => self.routes.lock().route(peer, message),
+            }
+        }
+    }
+}
+
+impl Routes {
+    fn retire(&mut self, height: u64) {
+        self.retired_height = height;
+        self.running.retain(|id, _| id.height > height);
+        for early in self.early.values_mut() {
+            early.retain(|(_, message)| message.batch.height > height);
+        }
+    }
+
+    fn route(&mut self, peer: Peer, message: Message) {
+        if let Some(route) = self.running.get(&message.batch) {
+            let _ = route.try_send((peer, message));
+        } else if message.batch.height > self.retired_height
+            && message.packet.row().len() <= MAX_BATCH_MESSAGES
+        {
+            let early = self.early.entry(peer.site).or_default();
+            early.truncate(MAX_EARLY_PACKETS - 1);
+            early.push_front((peer, message));
+        }
+    }
+}
+
+struct Rounds {
+    id: BatchId,
+    batch: Batch,
+    roster: Arc<Roster>,
+    shared: Arc<Shared>,
+    outbox: Arc<Outbox<Message>>,
+}
+
+impl Rounds {
+    async fn run(
+        mut self,
+        ctx: impl Runtime,
+        mut packets: mpsc::Receiver<(Peer, Message)>,
+        done: oneshot::Sender<Vec<Signature>>,
+    ) {
+        let mut patience = self.shared.timing.retry * 2;
+        let mut retry_at = ctx.current() + patience;
+        let mut rounds_sent = 0;
+        let signatures = loop {
+            if self.batch.rounds_ready() > rounds_sent {
+                self.tell_all(rounds_sent + 1, false);
+                rounds_sent = self.batch.rounds_ready();
+            }
+            if let Some(signatures) = self.batch.signatures() {
+                break signatures.to_vec();
+            }
+            select! {
+                _ = ctx.sleep_until(retry_at) => {
+                    self.tell_all(1, true);
+                    patience = (patience * 2).min(MAX_RETRY.max(patience));
+                    retry_at = ctx.current() + patience;
+                },
+                packet = packets.recv() => match packet {
+                    Some((peer, message)) => self.hear(peer, message),
+                    None => return,
+                },
+            }
+        };
+        let _ = done.send(signatures);
+        for liar in self.batch.liars() {
+            self.shared.blame(liar, "a wrong nonce point or signature share");
+        }
+        while let Some((peer, message)) = packets.recv().await {
+            self.hear(peer, message);
+        }
+    }
+
+    fn hear(&mut self, peer: Peer, message: Message) {
+        if self.roster.site_of(&peer.identity) == Some(peer.site) {
+            if message.again {
+                self.tell(peer.site, &peer.identity, 1, false);
+            }
+            self.batch.receive(peer.site, message.packet);
+        }
+    }
+
+    fn tell_all(&self, from_round: u8, again: bool) {
+        for card in self.roster.sites.iter().filter(|card| card.id != self.shared.site) {
+            self.tell(card.id, &card.member.identity, from_round, again);
+        }
+    }
+
+    fn tell(&self, site: Site, identity: &Identity, from_round: u8, again: bool) {
+        for packet in self.batch.packets_for(site).into_iter().filter(|p| p.round() >= from_round) {
+            let again = again && packet.round() == 1;
+            self.outbox.send(identity, &Message { batch: self.id, packet, again });
+        }
+    }
+}

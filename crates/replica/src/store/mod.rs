@@ -1,0 +1,201 @@
+//! Keeps sealed versions on disk: an image of one, and a journal of the steps since.
+//!
+//! Storing a version is one append and one flush. When the journal has grown to a fixed part of
+//! the state, a new image is written beside the traffic, and all before it is dropped.
+
+pub mod image;
+mod journal;
+mod records;
+
+pub use journal::Journal;
+
+use crate::{Runtime, shared::Shared, transfer::History};
+use anyhow::Context as _;
+use bytes::Bytes;
+use commonware_macros::select;
+use commonware_runtime::Handle;
+use septet_ledger::{Cluster, State, Step, Version};
+use septet_zone::{
+    Seal,
+    trie::{Changes, Trie},
+};
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+/// Versions that may wait for the disk before the pipeline does.
+pub const MAX_QUEUED_VERSIONS: usize = 1024;
+const SEGMENT_BYTES: u64 = 64 << 20;
+/// The journal may grow to this, or to a quarter of the state if that is more.
+const MIN_JOURNAL_BYTES: u64 = 4 << 20;
+/// At start, steps are merged up to this many changes and applied at once, on all cores.
+const REPLAY_CHANGES: usize = 200_000;
+
+pub struct ToStore {
+    pub version: Arc<Version>,
+    /// The encoded step to it, unless it was fetched whole.
+    pub step: Option<Bytes>,
+}
+
+/// What a replica finds on its disk.
+pub enum Found {
+    Genesis(State),
+    Sealed(Arc<Version>),
+    /// Nothing that can be believed. Parts of it may still spare a transfer some work.
+    Remains([Trie; 2]),
+}
+
+pub struct Store<E: Runtime> {
+    ctx: E,
+    journal: Journal<E>,
+    /// Writes an image, and gives its height.
+    imaging: Option<Handle<anyhow::Result<u64>>>,
+}
+
+impl<E: Runtime> Store<E> {
+    /// Reads the disk, and shows the latest steps to `history`.
+    pub async fn open(
+        ctx: E,
+        cluster: &Cluster,
+        history: &History,
+    ) -> anyhow::Result<(Self, Found)> {
+        let image::Image { height, tries, seal, .. } = image::read_newest(&ctx).await?;
+        let mut replay = Replay { height, tries, seal, changes: Default::default() };
+        if height == 0 {
+            // The image of the imported zone has no books, since they follow from genesis.
+            replay.tries[1] = State::books_at_genesis(cluster);
+        }
+        let read = |record: Bytes| {
+            let step: Step = borsh::from_slice(&record).ok()?;
+            let height = step.seal.claim.height;
+            if step.after == replay.height {
+                // A copy, or the history would keep the whole of the reader's buffer alive.
+                history.push_step(step.after, Bytes::copy_from_slice(&record));
+                replay.take(step);
+            }
+            Some(height)
+        };
+        let journal = Journal::open(ctx.child("journal"), "steps", SEGMENT_BYTES, read).await?;
+        let found = replay.finish(cluster);
+        match &found {
+            Found::Sealed(version) => history.push_version(version),
+            Found::Genesis(_) | Found::Remains(_) => history.clear(),
+        }
+        Ok((Self { ctx, journal, imaging: None }, found))
+    }
+
+    /// Replaces all that is on disk with `version`.
+    pub async fn replace(&mut self, version: &Arc<Version>) -> anyhow::Result<()> {
+        if let Some(imaging) = self.imaging.take() {
+            imaging.await??;
+        }
+        self.write_image(version.clone()).await??;
+        self.journal.begin_segment().await?;
+        self.journal.forget(u64::MAX).await
+    }
+
+    /// Stores versions in order. Those that came during one flush share the next.
+    pub async fn run(
+        mut self,
+        shared: &Shared,
+        mut queue: mpsc::Receiver<ToStore>,
+    ) -> anyhow::Result<()> {
+        loop {
+            let imaged = async {
+                match &mut self.imaging {
+                    Some(imaging) => imaging.await,
+                    None => std::future::pending().await,
+                }
+            };
+            let mut batch = Vec::new();
+            select! {
+                height = imaged => {
+                    self.imaging = None;
+                    self.journal.forget(height??).await?;
+                },
+                _ = queue.recv_many(&mut batch, MAX_QUEUED_VERSIONS) => {
+                    let newest = batch.last().context("the pipeline has stopped")?.version.clone();
+                    self.store(batch).await?;
+                    shared.stored.set(Some(newest.clone()));
+                    self.image_if_due(newest).await?;
+                },
+            }
+        }
+    }
+
+    async fn store(&mut self, batch: Vec<ToStore>) -> anyhow::Result<()> {
+        let mut steps = Vec::new();
+        for ToStore { version, step } in batch {
+            match step {
+                Some(step) => steps.push((version.height(), step)),
+                None => {
+                    steps.clear();
+                    self.replace(&version).await?;
+                }
+            }
+        }
+        self.journal.append(&steps).await
+    }
+
+    async fn image_if_due(&mut self, version: Arc<Version>) -> anyhow::Result<()> {
+        let state = version.state();
+        let limit = MIN_JOURNAL_BYTES.max((state.zone.size_bytes() + state.books.size_bytes()) / 4);
+        // The first signing rewrites every leaf once, so one image at its end is enough.
+        if self.imaging.is_none() && version.seal().claim.whole && self.journal.size_bytes() > limit
+        {
+            self.journal.begin_segment().await?;
+            self.imaging = Some(self.write_image(version));
+        }
+        Ok(())
+    }
+
+    fn write_image(&self, version: Arc<Version>) -> Handle<anyhow::Result<u64>> {
+        self.ctx.child("image").dedicated().spawn(move |ctx| async move {
+            let state = version.state();
+            image::write(&ctx, [&state.zone, &state.books], Some(version.seal())).await?;
+            tracing::debug!(height = version.height(), "wrote an image");
+            Ok(version.height())
+        })
+    }
+}
+
+/// An image, with the steps after it that have been read so far.
+struct Replay {
+    height: u64,
+    tries: [Trie; 2],
+    seal: Option<Seal>,
+    changes: [Changes; 2],
+}
+
+impl Replay {
+    fn take(&mut self, step: Step) {
+        self.height = step.seal.claim.height;
+        self.seal = Some(step.seal);
+        self.changes[0].extend(step.zone);
+        self.changes[1].extend(step.books);
+        if self.changes[0].len() + self.changes[1].len() > REPLAY_CHANGES {
+            self.apply();
+        }
+    }
+
+    fn apply(&mut self) {
+        for (trie, changes) in self.tries.iter_mut().zip(&mut self.changes) {
+            *trie = trie.apply(&std::mem::take(changes));
+        }
+    }
+
+    fn finish(mut self, cluster: &Cluster) -> Found {
+        self.apply();
+        let found = match self.seal {
+            None => State::at_genesis(cluster, self.tries[0].clone()).map(Found::Genesis),
+            Some(seal) => {
+                Version::verify(cluster, self.tries.clone(), seal).map(|v| Found::Sealed(v.into()))
+            }
+        };
+        found.unwrap_or_else(|unsound| {
+            if !self.tries[0].is_empty() {
+                tracing::warn!("the state on this disk is not to be believed: {unsound}");
+            }
+            Found::Remains(self.tries)
+        })
+    }
+}

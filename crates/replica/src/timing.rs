@@ -1,0 +1,38 @@
+//! Every timeout, derived from one setting: the worst delay between two sites.
+
+use commonware_runtime::Clock;
+use septet_ledger::Settings;
+use std::time::{Duration, UNIX_EPOCH};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// The least time from one block to the next. Simplex has no pace of its own.
+    pub pace: Duration,
+    /// How long a leader with nothing to propose waits for something.
+    pub idle: Duration,
+    /// How long voters wait for a proposal.
+    pub leader: Duration,
+    /// How long they wait for its block and its votes: all that one hostile leader can cost.
+    pub certification: Duration,
+    /// How long an answer from a peer may take before the question is asked again.
+    pub retry: Duration,
+}
+
+impl Timing {
+    pub fn new(settings: &Settings) -> Self {
+        let of = |fixed_ms: u64, delays: u64| {
+            Duration::from_millis(fixed_ms + delays * u64::from(settings.site_delay_ms))
+        };
+        Self {
+            pace: of(15, 0),
+            idle: of(100, 0),
+            leader: of(150, 4),
+            certification: of(200, 8),
+            retry: of(50, 3),
+        }
+    }
+}
+
+pub fn now_ms(clock: &impl Clock) -> u64 {
+    clock.current().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}

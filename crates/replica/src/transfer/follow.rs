@@ -1,0 +1,117 @@
+//! Keeps up with the peers' sealed versions when this replica's own pipeline does not.
+//!
+//! Every site is asked now and then, and at once when the pipeline is stuck. Whichever site's
+//! answer gets this replica further is asked again, so a source that stalls costs only its turn.
+
+use super::{Reply, Request, fetch, serve::WAIT_FOR_STEP, source::Source};
+use crate::{Runtime, pipeline::Fetched, shared::Shared, watched::Watched};
+use bytes::Bytes;
+use futures::future::{join, join_all};
+use septet_ledger::{Site, Step};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{mpsc, oneshot};
+
+/// A source is asked at least every so many pauses, however well things seem to go.
+const PAUSES_BETWEEN_POLLS: u32 = 8;
+const STEPS_LIMIT: Duration = Duration::from_secs(5);
+
+pub struct Follower {
+    shared: Arc<Shared>,
+    pipeline: mpsc::Sender<Fetched>,
+    /// A height after which some source no longer has the steps.
+    gap_after: Watched<Option<u64>>,
+}
+
+impl Follower {
+    pub fn new(shared: Arc<Shared>, pipeline: mpsc::Sender<Fetched>) -> Self {
+        Self { shared, pipeline, gap_after: Watched::default() }
+    }
+
+    pub async fn run(&self, ctx: impl Runtime) {
+        let following = join_all(self.shared.peers().map(|site| self.follow(&ctx, site)));
+        join(join(self.catch_up(&ctx), following), self.close_gaps(&ctx)).await;
+    }
+
+    /// Waits for a height that f + 1 peers have. What fewer have may be a liar's to withhold, and
+    /// then it is this replica's vote that the others need in order to seal it again.
+    async fn catch_up(&self, ctx: &impl Runtime) {
+        let offers = fetch::survey(ctx, &self.shared).await;
+        if let Some((_, summary)) = offers.get(self.shared.cluster.faults()) {
+            self.shared.sealed.after(summary.seal.claim.height - 1).await;
+        }
+        self.shared.caught_up.set(true);
+    }
+
+    async fn follow(&self, ctx: &impl Runtime, site: Site) {
+        let mut source = Source::new(ctx.child("source"), self.shared.clone(), site);
+        loop {
+            // One that is not in force has no blocks to go by, and lives on steps alone.
+            let (after, wait) = (self.shared.sealed.height(), !self.shared.is_in_force());
+            let again = match source
+                .ask(Request::Steps { after, wait }, WAIT_FOR_STEP + STEPS_LIMIT)
+                .await
+            {
+                Ok(Reply::Steps(steps, more)) => self.offer(site, steps).await && (more || wait),
+                Ok(_) => {
+                    self.gap_after.set(Some(after));
+                    false
+                }
+                Err(_) => false,
+            };
+            if !again {
+                self.pause(ctx).await;
+            }
+        }
+    }
+
+    /// True if the steps got this replica further.
+    async fn offer(&self, site: Site, steps: Vec<Bytes>) -> bool {
+        let Ok(steps) =
+            steps.iter().map(|step| borsh::from_slice(step)).collect::<Result<Vec<Step>, _>>()
+        else {
+            self.shared.blame(site, "a malformed step");
+            return false;
+        };
+        if steps.last().is_none_or(|last| last.seal.claim.height <= self.shared.sealed.height()) {
+            return false;
+        }
+        let (verdict, judged) = oneshot::channel();
+        let _ = self.pipeline.send(Fetched::Steps(steps, verdict)).await;
+        let judged = judged.await.unwrap_or(Ok(false));
+        judged.inspect_err(|unsound| self.shared.blame(site, unsound)).unwrap_or(false)
+    }
+
+    async fn pause(&self, ctx: &impl Runtime) {
+        let shared = &self.shared;
+        for _ in 0..PAUSES_BETWEEN_POLLS {
+            let (height, executed) =
+                (shared.sealed.height(), shared.head.with(|h| h.version_height));
+            ctx.sleep(shared.timing.retry).await;
+            let expects_more =
+                executed > height || !shared.is_in_force() || !shared.caught_up.get();
+            if expects_more && shared.sealed.height() == height {
+                break;
+            }
+        }
+    }
+
+    /// Fetches a whole version, but only when no source's steps help: one that merely claims to
+    /// lack them must not be able to cause so much work.
+    async fn close_gaps(&self, ctx: &impl Runtime) {
+        let shared = &self.shared;
+        loop {
+            let height = self.gap_after.wait(Option::take).await;
+            ctx.sleep(shared.timing.retry * (PAUSES_BETWEEN_POLLS + 2)).await;
+            if shared.sealed.height() != height {
+                continue;
+            }
+            let mut tries = match shared.sealed.get() {
+                Some(version) => [version.state().zone.clone(), version.state().books.clone()],
+                None => Default::default(),
+            };
+            if let Some(version) = fetch::newer_than(ctx, shared, height, &mut tries).await {
+                let _ = self.pipeline.send(Fetched::Whole(version)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The recent past, kept in memory for peers that are behind.
+
+use bytes::Bytes;
+use commonware_utils::sync::Mutex;
+use septet_ledger::Version;
+use std::{collections::VecDeque, sync::Arc};
+
+/// Steps are kept up to a part of the state's size, since beyond that a transfer is as cheap.
+const MIN_STEP_BYTES: usize = 2 << 20;
+const MAX_STEP_BYTES: usize = 64 << 20;
+const REPLY_BYTES: usize = 1 << 20;
+/// A version must last from when a peer hears of it until it asks for its first part.
+const VERSION_AGE_MS: u64 = 2_000;
+const MIN_VERSIONS: usize = 4;
+const MAX_VERSIONS: usize = 128;
+
+#[derive(Default)]
+pub struct History(Mutex<Recent>);
+
+#[derive(Default)]
+struct Recent {
+    /// An unbroken run, each with the height before it.
+    steps: VecDeque<(u64, Bytes)>,
+    step_bytes: usize,
+    versions: VecDeque<Arc<Version>>,
+}
+
+impl Recent {
+    fn trim_steps(&mut self, max_bytes: usize) {
+        while self.step_bytes > max_bytes && self.steps.len() > 1 {
+            self.step_bytes -= self.steps.pop_front().map_or(0, |oldest| oldest.1.len());
+        }
+    }
+}
+
+impl History {
+    /// `step` leads to `version` from the one at height `after`.
+    pub fn push(&self, after: u64, version: &Arc<Version>, step: Option<Bytes>) {
+        match step {
+            Some(step) => self.push_step(after, step),
+            None => self.clear(),
+        }
+        self.push_version(version);
+    }
+
+    pub fn push_step(&self, after: u64, step: Bytes) {
+        let mut recent = self.0.lock();
+        recent.step_bytes += step.len();
+        recent.steps.push_back((after, step));
+        recent.trim_steps(MAX_STEP_BYTES);
+    }
+
+    pub fn push_version(&self, version: &Arc<Version>) {
+        let mut recent = self.0.lock();
+        recent.trim_steps(MIN_STEP_BYTES.max(version.state().zone.size_bytes() as usize / 4));
+        recent.versions.push_back(version.clone());
+        let is_old = |old: &Version| {
+            old.seal().claim.time_ms + VERSION_AGE_MS < version.seal().claim.time_ms
+        };
+        while recent.versions.len() > MAX_VERSIONS
+            || (recent.versions.len() > MIN_VERSIONS && is_old(&recent.versions[0]))
+        {
+            recent.versions.pop_front();
+        }
+    }
+
+    pub fn clear(&self) {
+        *self.0.lock() = Recent::default();
+    }
+
+    pub fn version(&self, height: u64) -> Option<Arc<Version>> {
+        self.0.lock().versions.iter().find(|version| version.height() == height).cloned()
+    }
+
+    /// One reply's worth of the steps after `height`, and whether there are more.
+    pub fn steps_after(&self, height: u64) -> Option<(Vec<Bytes>, bool)> {
+        let recent = self.0.lock();
+        let first = recent.steps.binary_search_by_key(&height, |step| step.0).ok()?;
+        let (mut steps, mut bytes) = (Vec::new(), 0);
+        for (_, step) in recent.steps.range(first..) {
+            if bytes > REPLY_BYTES || step.len() > super::MAX_REPLY_BYTES / 2 {
+                return (!steps.is_empty()).then_some((steps, true));
+            }
+            bytes += step.len();
+            steps.push(step.clone());
+        }
+        Some((steps, false))
+    }
+}

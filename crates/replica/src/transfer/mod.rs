@@ -1,0 +1,84 @@
+//! How a replica gets what it has missed: from its peers' sealed versions, never from old votes.
+//!
+//! One that is a little behind [`follow`]s the steps since its own version. One that is far
+//! behind, or has nothing, [`fetch`]es a whole version in chunks. All of it is checked against a
+//! seal, so a source need not be trusted or even authenticated. It runs on connections of its
+//! own, where it cannot hold up a vote.
+
+pub mod fetch;
+pub mod follow;
+mod history;
+pub mod serve;
+mod source;
+
+pub use history::History;
+
+use crate::encode;
+use anyhow::ensure;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::{Buf, Bytes};
+use commonware_runtime::{Sink, Stream};
+use septet_ledger::Summary;
+use septet_zone::trie::{Hash, Outline, Prefix, Trie};
+
+/// What a source aims for. Smaller chunks cost more round trips, and larger ones reuse less.
+const CHUNK_BYTES: usize = 256 << 10;
+const MAX_REQUEST_BYTES: usize = 128 << 10;
+const MAX_REPLY_BYTES: usize = 16 << 20;
+
+/// One of a state's two tries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Table {
+    Zone,
+    Books,
+}
+
+impl Table {
+    pub const BOTH: [Self; 2] = [Self::Zone, Self::Books];
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Request {
+    /// The source's newest version.
+    Newest,
+    /// The steps after a height. With `wait`, the source waits a while for one.
+    Steps { after: u64, wait: bool },
+    /// A part of a version. The source pins that version for as long as the connection lasts.
+    Part { height: u64, table: Table, prefix: Prefix },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Reply {
+    /// The source does not have what was asked for.
+    Lacking,
+    Newest(Box<Summary>),
+    /// Encoded steps, and whether the source has more.
+    Steps(Vec<Bytes>, bool),
+    Chunk(Bytes),
+    /// The part is too large for one chunk.
+    Outline(Outline),
+}
+
+/// A request travels with the cluster's digest, which also fixes the protocol's version.
+type Envelope = (Hash, Request);
+
+/// How to cut up the entries under `prefix`, if they are too many for one chunk.
+pub fn outline_if_large(trie: &Trie, prefix: Prefix, chunk_bytes: usize) -> Option<Outline> {
+    let is_large = trie.chunk_bytes(prefix) > chunk_bytes;
+    is_large.then(|| trie.outline(prefix, chunk_bytes)).filter(|outline| outline.parts().len() > 1)
+}
+
+async fn send(sink: &mut impl Sink, message: &impl BorshSerialize) -> anyhow::Result<()> {
+    let body = encode(message);
+    let length = Bytes::copy_from_slice(&(body.len() as u32).to_be_bytes());
+    Ok(sink.send([length.into(), body.into()] as [commonware_runtime::IoBuf; 2]).await?)
+}
+
+async fn receive<T: BorshDeserialize>(
+    stream: &mut impl Stream,
+    max_bytes: usize,
+) -> anyhow::Result<T> {
+    let length = stream.recv(4).await?.get_u32() as usize;
+    ensure!(length <= max_bytes, "a message of {length} bytes is too long");
+    Ok(borsh::from_slice(stream.recv(length).await?.coalesce().as_ref())?)
+}

@@ -1,0 +1,130 @@
+//! The source's side: hands out sealed versions to the other sites.
+
+use super::{CHUNK_BYTES, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, Table};
+use crate::{Runtime, shared::Shared};
+use anyhow::{Context as _, ensure};
+use commonware_macros::select;
+use commonware_runtime::{Listener, Sink, Stream};
+use commonware_utils::sync::Mutex;
+use septet_ledger::Version;
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::Semaphore;
+
+/// For each site at an address: two incarnations, each following and fetching.
+const CONNECTIONS_PER_SITE: usize = 16;
+/// How long a request for steps may wait for one.
+pub const WAIT_FOR_STEP: Duration = Duration::from_millis(500);
+/// A connection that is quiet for this long is closed, and lets go of its version.
+const IDLE: Duration = Duration::from_secs(10);
+
+pub struct Server {
+    pub shared: Arc<Shared>,
+    pub history: Arc<History>,
+    pub places: Mutex<BTreeMap<IpAddr, Arc<Semaphore>>>,
+}
+
+impl Server {
+    pub async fn run(
+        self: Arc<Self>,
+        ctx: impl Runtime,
+        address: SocketAddr,
+    ) -> anyhow::Result<()> {
+        let listener = ctx.bind(address).await;
+        let mut listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+        loop {
+            let Ok((from, sink, stream)) = listener.accept().await else {
+                ctx.sleep(WAIT_FOR_STEP).await;
+                continue;
+            };
+            let Some(place) = self.places(from.ip()).and_then(|p| p.try_acquire_owned().ok())
+            else {
+                continue;
+            };
+            let server = self.clone();
+            ctx.child("connection").spawn(move |ctx| async move {
+                if let Err(error) = server.converse(&ctx, sink, stream).await {
+                    tracing::trace!(%from, "a transfer connection ended: {error:#}");
+                }
+                drop(place);
+            });
+        }
+    }
+
+    /// The zone is not for strangers, and one site cannot use up another's connections.
+    fn places(&self, from: IpAddr) -> Option<Arc<Semaphore>> {
+        let (from, roster) = (from.to_canonical(), self.shared.head.get().affairs.roster);
+        let is_there = |host: IpAddr| host == from || (host.is_loopback() && from.is_loopback());
+        let sites = roster.sites.iter().filter(|card| is_there(card.host)).count();
+        let new = || Arc::new(Semaphore::new(sites * CONNECTIONS_PER_SITE));
+        (sites > 0).then(|| self.places.lock().entry(from).or_insert_with(new).clone())
+    }
+
+    async fn converse(
+        &self,
+        ctx: &impl Runtime,
+        mut sink: impl Sink,
+        mut stream: impl Stream,
+    ) -> anyhow::Result<()> {
+        let mut pinned = None;
+        loop {
+            let exchange = async {
+                let (cluster, request): Envelope =
+                    super::receive(&mut stream, MAX_REQUEST_BYTES).await?;
+                ensure!(cluster == self.shared.cluster.id, "it belongs to another cluster");
+                let reply = self.reply(ctx, request, &mut pinned).await.unwrap_or(Reply::Lacking);
+                super::send(&mut sink, &reply).await
+            };
+            select! {
+                done = exchange => done?,
+                _ = ctx.sleep(IDLE) => return Ok(()),
+            }
+        }
+    }
+
+    async fn reply(
+        &self,
+        ctx: &impl Runtime,
+        request: Request,
+        pinned: &mut Option<Arc<Version>>,
+    ) -> Option<Reply> {
+        let sealed = &self.shared.sealed;
+        match request {
+            Request::Newest => Some(Reply::Newest(sealed.get()?.summary().into())),
+            Request::Steps { after, wait } => {
+                if wait {
+                    select! {
+                        _ = sealed.after(after) => {},
+                        _ = ctx.sleep(WAIT_FOR_STEP) => {},
+                    }
+                }
+                if sealed.height() <= after {
+                    return Some(Reply::Steps(Vec::new(), false));
+                }
+                self.history.steps_after(after).map(|(steps, more)| Reply::Steps(steps, more))
+            }
+            Request::Part { height, table, prefix } => {
+                *pinned = pinned
+                    .take()
+                    .filter(|v| v.height() == height)
+                    .or_else(|| self.history.version(height));
+                let version = pinned.clone()?;
+                let part = move |_| async move {
+                    let trie = match table {
+                        Table::Zone => &version.state().zone,
+                        Table::Books => &version.state().books,
+                    };
+                    match super::outline_if_large(trie, prefix, CHUNK_BYTES) {
+                        Some(outline) => Reply::Outline(outline),
+                        None => Reply::Chunk(trie.chunk(prefix).into()),
+                    }
+                };
+                ctx.child("part").shared(true).spawn(part).await.ok()
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The asking side of a connection to one site.
+
+use super::{MAX_REPLY_BYTES, Reply, Request};
+use crate::{Runtime, shared::Shared};
+use anyhow::{Context as _, bail};
+use commonware_macros::select;
+use commonware_runtime::{SinkOf, StreamOf};
+use septet_ledger::{Site, Summary};
+use std::{sync::Arc, time::Duration};
+
+pub struct Source<E: Runtime> {
+    pub site: Site,
+    ctx: E,
+    shared: Arc<Shared>,
+    connection: Option<(SinkOf<E>, StreamOf<E>)>,
+    /// Asks the site's other port. This replica's roster may be too old to say which is in use.
+    other_port: bool,
+}
+
+impl<E: Runtime> Source<E> {
+    pub fn new(ctx: E, shared: Arc<Shared>, site: Site) -> Self {
+        Self { site, ctx, shared, connection: None, other_port: false }
+    }
+
+    /// Another connection to the same incarnation.
+    pub fn twin(&self) -> Self {
+        let twin = Self::new(self.ctx.child("twin"), self.shared.clone(), self.site);
+        Self { other_port: self.other_port, ..twin }
+    }
+
+    /// A source that fails, or lacks what is asked, is next tried on its site's other port.
+    pub(super) async fn ask(&mut self, request: Request, limit: Duration) -> anyhow::Result<Reply> {
+        let timeout = self.ctx.sleep(limit);
+        let reply = select! {
+            reply = self.exchange(request) => reply,
+            _ = timeout => Err(anyhow::anyhow!("no answer within {limit:?}")),
+        };
+        if matches!(reply, Err(_) | Ok(Reply::Lacking)) {
+            self.connection = None;
+            self.other_port = !self.other_port;
+        }
+        reply
+    }
+
+    async fn exchange(&mut self, request: Request) -> anyhow::Result<Reply> {
+        // It is taken out, so that an exchange that is cancelled half way leaves none behind.
+        let (mut sink, mut stream) = match self.connection.take() {
+            Some(connection) => connection,
+            None => {
+                let roster = self.shared.head.with(|head| head.affairs.roster.clone());
+                let card = roster.card(self.site).context("no such site")?;
+                let incarnation = card.member.incarnation ^ u64::from(self.other_port);
+                self.ctx.dial(self.shared.conduct.route(card.transfer_address(incarnation))).await?
+            }
+        };
+        super::send(&mut sink, &(self.shared.cluster.id, request)).await?;
+        let reply = super::receive(&mut stream, MAX_REPLY_BYTES).await?;
+        self.connection = Some((sink, stream));
+        Ok(reply)
+    }
+
+    /// The site's newest version, checked, from whichever of its ports has one.
+    pub async fn newest(&mut self) -> anyhow::Result<Summary> {
+        let limit = self.shared.timing.certification * 2;
+        let summary = match self.ask(Request::Newest, limit).await {
+            Ok(Reply::Newest(summary)) => summary,
+            _ => match self.ask(Request::Newest, limit).await? {
+                Reply::Newest(summary) => summary,
+                _ => bail!("it has no version"),
+            },
+        };
+        let checked = summary.verify(&self.shared.cluster);
+        checked.inspect_err(|unsound| self.shared.blame(self.site, unsound))?;
+        Ok(*summary)
+    }
+}
