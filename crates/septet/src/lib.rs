@@ -1,1 +1,19 @@
-//! The septet command.
+//! The `septet` command, with a module for each subcommand.
+//!
+//! It is a library so that another executable can run the same cluster. [`up`] and the warden
+//! start their children from the current executable, as `site ...` and `replica ...`, so that
+//! executable must route those two subcommands to [`site::run`] and [`replica::run`].
+
+pub mod cluster_file;
+pub mod export;
+pub mod genesis;
+mod import;
+mod owners;
+pub mod process;
+mod progress;
+pub mod registrar;
+pub mod replica;
+pub mod site;
+pub mod status;
+pub mod up;
+pub mod update;

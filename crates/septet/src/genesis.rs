@@ -1,0 +1,126 @@
+//! `septet genesis`: cards, a zone and registrars' public keys make a cluster's founding document.
+
+use crate::{
+    import,
+    owners::{Owners, Strangers},
+    process::say,
+    registrar,
+};
+use anyhow::{Context, Result, ensure};
+use septet_ledger::{Genesis, Registrar, Settings, SiteCard};
+use septet_warden::files;
+use septet_zone::Name;
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+/// What a cluster is founded on. All of it is public.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// The zone's name
+    #[arg(long, value_name = "NAME", value_parser = import::parse_origin)]
+    origin: Name,
+    /// The zone file
+    #[arg(long, value_name = "FILE")]
+    zone: PathBuf,
+    /// Lines of `name registrar`. Names that are not listed belong to the first registrar
+    #[arg(long, value_name = "FILE")]
+    owners: Option<PathBuf>,
+    /// The card.json of each of 4, 7 or 10 sites
+    #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+    cards: Vec<PathBuf>,
+    /// The public K*.key file of each registrar
+    #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+    registrars: Vec<PathBuf>,
+    #[command(flatten)]
+    timing: Timing,
+    /// Where to write it
+    #[arg(long, value_name = "FILE", default_value = "genesis.json")]
+    out: PathBuf,
+}
+
+/// The options that become a cluster's [`Settings`].
+#[derive(Debug, clap::Args)]
+pub(crate) struct Timing {
+    /// How long a signature is valid [default: 14d]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    signature_lifetime: Option<Duration>,
+    /// The worst one-way delay expected between two sites [default: 25ms]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    site_delay: Option<Duration>,
+}
+
+impl Timing {
+    /// Overrides `base` with what was given. [`Genesis::check`] refuses what is out of range.
+    pub fn applied_to(&self, base: Settings) -> Settings {
+        let saturate = |number: u128| number.try_into().unwrap_or(u32::MAX);
+        let lifetime_s = self.signature_lifetime.map(|time| saturate(time.as_secs().into()));
+        let delay_ms = self.site_delay.map(|time| saturate(time.as_millis()));
+        Settings {
+            signature_lifetime_s: lifetime_s.unwrap_or(base.signature_lifetime_s),
+            site_delay_ms: delay_ms.unwrap_or(base.site_delay_ms),
+        }
+    }
+}
+
+/// Runs the command.
+pub fn run(options: Options) -> Result<()> {
+    let Options { origin, out, .. } = &options;
+    ensure!(!out.exists(), "{} exists: move it away, or choose another --out", out.display());
+    let cards = options.cards.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
+    let registrars = options.registrars.iter().map(|path| registrar::load_public(path));
+    let mut genesis = assemble(origin, cards, registrars.collect::<Result<_>>()?, &options.timing)?;
+
+    let owners = owners_in(&genesis, options.owners.as_deref())?;
+    genesis.zone_digest = import::from_file(&options.zone, origin, &owners)?.trie.root();
+    files::write_json(out, &genesis)?;
+    say(format_args!(
+        "wrote {}: {} sites, {} registrars; names with no listed owner belong to {}",
+        out.display(),
+        genesis.sites.len(),
+        genesis.registrars.len(),
+        genesis.registrars[0].name
+    ));
+    say(fingerprint(&genesis));
+    say("next, at each site: septet site join");
+    Ok(())
+}
+
+/// A checked genesis that lacks only the zone's digest, which takes much longer to come by.
+pub(crate) fn assemble(
+    origin: &Name,
+    mut sites: Vec<SiteCard>,
+    registrars: Vec<Registrar>,
+    timing: &Timing,
+) -> Result<Genesis> {
+    sites.sort_by_key(|card| card.id);
+    let genesis = Genesis {
+        format: Genesis::FORMAT,
+        origin: origin.fmt_with_dot().to_string(),
+        zone_digest: [0; 32],
+        sites,
+        registrars,
+        settings: timing.applied_to(Settings::default()),
+    };
+    genesis.check().context("cannot found this cluster")?;
+    Ok(genesis)
+}
+
+/// Reads and checks a genesis file.
+pub(crate) fn load(path: &Path) -> Result<Genesis> {
+    let genesis: Genesis = files::read_json(path)?;
+    genesis.check().with_context(|| format!("{} is not valid", path.display()))?;
+    Ok(genesis)
+}
+
+/// Reads an owners file that may name only the registrars of `genesis`.
+pub(crate) fn owners_in(genesis: &Genesis, file: Option<&Path>) -> Result<Owners> {
+    let names = genesis.registrars.iter().map(|registrar| registrar.name.clone()).collect();
+    Owners::load(file, &import::parse_origin(&genesis.origin)?, names, Strangers::Refuse)
+}
+
+/// The line that operators compare, to know that they all hold the same genesis.
+pub(crate) fn fingerprint(genesis: &Genesis) -> String {
+    format!("genesis fingerprint: {}", hex::encode(genesis.digest()))
+}

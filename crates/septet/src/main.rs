@@ -1,0 +1,62 @@
+//! The `septet` executable.
+
+use anyhow::Result;
+use clap::Parser;
+use septet::{
+    cluster_file, export, genesis, process, registrar, replica, site, status, up, update,
+};
+use septet_replica::Honest;
+use std::{process::ExitCode, sync::Arc};
+
+/// A DNSSEC name server run by seven sites, any two of which may be hostile.
+#[derive(Parser)]
+#[command(name = "septet", version, after_help = "To try it on this machine: septet up")]
+enum Command {
+    /// Run a whole cluster on this machine, in the foreground
+    Up(up::Options),
+    /// Send an nsupdate script from standard input, and print the receipts
+    Update(update::Options),
+    /// Print the signed zone, checked against its seal
+    Export(export::Options),
+    /// Show what each replica is doing
+    Status(status::Options),
+    /// Set up, run, start or stop one site
+    #[command(subcommand)]
+    Site(site::Command),
+    /// Make a registrar's key
+    #[command(subcommand)]
+    Registrar(registrar::Command),
+    /// Write the founding document of a cluster, from public files
+    Genesis(genesis::Options),
+    /// Write cluster.json for clients, once the sites have made the zone key
+    ClusterFile(cluster_file::Options),
+    /// Run a replica. Only its warden does this
+    #[command(hide = true)]
+    Replica(replica::Options),
+}
+
+fn main() -> ExitCode {
+    process::main(|| match Command::try_parse() {
+        Ok(command) => run(command),
+        // Left to itself, clap exits with 2, which here means "outcome unknown".
+        Err(usage) => {
+            let _ = usage.print();
+            Ok(if usage.use_stderr() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+        }
+    })
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Up(options) => up::run(options, &|_| Vec::new())?,
+        Command::Update(options) => return update::run(options),
+        Command::Export(options) => export::run(options)?,
+        Command::Status(options) => status::run(options)?,
+        Command::Site(command) => site::run(command)?,
+        Command::Registrar(command) => registrar::run(command)?,
+        Command::Genesis(options) => genesis::run(options)?,
+        Command::ClusterFile(options) => cluster_file::run(options)?,
+        Command::Replica(options) => replica::run(options, Arc::new(Honest))?,
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,78 @@
+//! What every process of Septet does first and last, and how it speaks to people.
+
+use anyhow::Result;
+use septet_warden::{Log, tether};
+use std::{
+    backtrace::{Backtrace, BacktraceStatus},
+    fmt::Display,
+    io::{self, Write},
+    panic,
+    process::{self, ExitCode},
+    sync::Arc,
+    thread,
+};
+use tracing::Level;
+use tracing_subscriber::{
+    EnvFilter,
+    fmt::{MakeWriter, writer::MakeWriterExt},
+};
+
+/// Takes a filter such as `debug` or `septet_replica=trace`.
+const LOG_VARIABLE: &str = "SEPTET_LOG";
+const DEFAULT_LOG_FILTER: &str = "error,septet=info";
+
+/// Runs `command` as the whole of this process, and reports its error.
+pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
+    abort_on_panic();
+    tether::fasten().and_then(|()| command()).unwrap_or_else(|error| {
+        note(format_args!("error: {error:#}"));
+        ExitCode::FAILURE
+    })
+}
+
+/// A process that has lost one thread may break a promise with the others. A dead one cannot.
+fn abort_on_panic() {
+    panic::set_hook(Box::new(|panic| {
+        let backtrace = Backtrace::capture();
+        if backtrace.status() == BacktraceStatus::Captured {
+            note(backtrace);
+        }
+        let thread = thread::current();
+        let problem = format!("thread {} {panic}", thread.name().unwrap_or("without a name"));
+        let problem = problem.replace('\n', " ");
+        note(format_args!("error: {problem} (a bug in Septet: please report it)"));
+        // A warden's log is not its standard error.
+        tracing::error!(target: "septet::panic", "{problem}");
+        process::abort();
+    }));
+}
+
+/// Logs to standard error, which for a replica leads to its site's log.
+pub(crate) fn log_to_stderr() {
+    log_to(io::stderr);
+}
+
+/// Logs to a site's file, and repeats on standard error what is at least as grave as `shown`.
+pub(crate) fn log_to_file(log: Arc<Log>, shown: Level) {
+    log_to(log.and(io::stderr.with_max_level(shown)));
+}
+
+fn log_to(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) {
+    let filter = EnvFilter::try_from_env(LOG_VARIABLE).unwrap_or(DEFAULT_LOG_FILTER.into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(writer)
+        .with_ansi(false)
+        .log_internal_errors(false)
+        .init();
+}
+
+/// Prints a result. Unlike `println!`, it does not panic when the reader has gone.
+pub(crate) fn say(text: impl Display) {
+    let _ = io::stdout().write_all(format!("{text}\n").as_bytes());
+}
+
+/// Prints progress or advice, on standard error, in one piece.
+pub(crate) fn note(text: impl Display) {
+    let _ = io::stderr().write_all(format!("{text}\n").as_bytes());
+}

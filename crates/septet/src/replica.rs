@@ -1,0 +1,47 @@
+//! `septet replica`: the process that a warden starts, with the site's sockets already open.
+
+use crate::process;
+use anyhow::{Context, Result};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use septet_replica::{Conduct, process::Setup};
+use septet_warden::{Config, Folder, Listeners};
+use std::{path::PathBuf, sync::Arc};
+
+/// What a warden tells its replica.
+#[derive(Debug, clap::Args)]
+#[group(id = "replica")]
+pub struct Options {
+    /// The site's folder
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// Which incarnation to run
+    #[arg(long)]
+    pub incarnation: u64,
+}
+
+/// Runs a replica until its warden is gone, or until it fails.
+pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
+    let Listeners { dns, http } = Listeners::inherit()?;
+    process::log_to_stderr();
+    raise_open_files_limit().context("cannot raise the limit on open files")?;
+    let folder = Folder::open(options.dir)?;
+    let config = Config::load(&folder)?;
+    septet_replica::process::run(Setup {
+        genesis: folder.genesis()?,
+        site: config.id,
+        incarnation: options.incarnation,
+        data_dir: folder.data_dir(),
+        secrets_dir: folder.secrets_dir(),
+        listen: config.peer_listen,
+        export_to: config.export_to,
+        dns,
+        http,
+        conduct,
+    })
+}
+
+/// Under the usual limit of 1,024, strangers' connections could leave none for the disk.
+fn raise_open_files_limit() -> nix::Result<()> {
+    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, hard, hard)
+}

@@ -1,0 +1,83 @@
+//! `septet site init`: a site makes its own keys. Only its card ever leaves it.
+
+use crate::process::say;
+use anyhow::{Context, Result, ensure};
+use septet_ledger::{Site, SiteCard};
+use septet_warden::{Config, Folder, SiteKey, files};
+use std::{
+    fs,
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+};
+
+const FIRST_INCARNATION: u64 = 1;
+
+/// Who a new site is, and where.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// The site's number. The sites of a cluster count from 1
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=10))]
+    id: Site,
+    /// A new or empty folder for the site
+    #[arg(long)]
+    dir: PathBuf,
+    /// The address at which the other sites and registrars reach it
+    #[arg(long, value_name = "ADDRESS")]
+    host: IpAddr,
+    /// The address to listen on, if that is not --host. More can be added in site.toml
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Option<IpAddr>,
+    /// For queries and updates, over UDP and TCP
+    #[arg(long, value_name = "PORT", default_value_t = 53)]
+    dns_port: u16,
+    /// For status and export
+    #[arg(long, value_name = "PORT", default_value_t = 5380)]
+    http_port: u16,
+    /// The first of four TCP ports for the other sites
+    #[arg(long, value_name = "PORT", default_value_t = 5320)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=65532))]
+    peer_port: u16,
+}
+
+pub(super) fn run(options: Options) -> Result<()> {
+    let Options { id, dir, host, listen, dns_port, http_port, peer_port } = options;
+    ensure!(!host.is_unspecified(), "others cannot reach {host}: give that as --listen instead");
+    let folder = claim(dir)?;
+    for private in [folder.warden_dir(), folder.secrets_dir(), folder.data_dir()] {
+        files::create_private_dir(&private)?;
+    }
+    let site_key = SiteKey::create(&folder)?.public();
+    let member = septet_replica::secrets::create(&folder.secrets_dir(), FIRST_INCARNATION)?;
+    folder.set_incarnation(FIRST_INCARNATION)?;
+
+    let listen = listen.unwrap_or(host);
+    let config = Config {
+        id,
+        dns_listen: vec![SocketAddr::new(listen, dns_port)],
+        http_listen: SocketAddr::new(listen, http_port),
+        peer_listen: listen,
+        workers: None,
+        export_to: Vec::new(),
+    };
+    config.save(&folder)?;
+    let card = SiteCard { id, host, dns_port, http_port, peer_port, site_key, member };
+    files::write_json(&folder.card_file(), &card)?;
+    say(format_args!(
+        "made site {id}: hand its public card, {}, to whoever runs `septet genesis`",
+        folder.card_file().display()
+    ));
+    Ok(())
+}
+
+fn claim(dir: PathBuf) -> Result<Folder> {
+    let failed = || format!("cannot create {}", dir.display());
+    fs::create_dir_all(&dir).and_then(|()| files::sync_entry(&dir)).with_context(failed)?;
+    // The root of a fresh file system is as good as empty.
+    let mut entries = fs::read_dir(&dir).with_context(failed)?.flatten();
+    ensure!(
+        entries.all(|entry| entry.file_name() == "lost+found"),
+        "{} is not empty, and may hold a site's keys: choose another --dir",
+        dir.display()
+    );
+    Ok(Folder::new(dir))
+}

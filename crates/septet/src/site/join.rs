@@ -1,0 +1,61 @@
+//! `septet site join`: a site checks the genesis for itself, and imports the zone.
+
+use crate::{genesis, import, process::say};
+use anyhow::{Result, ensure};
+use septet_ledger::{Genesis, SiteCard};
+use septet_warden::{Folder, files};
+use septet_zone::Trie;
+use std::path::PathBuf;
+
+/// The public files from which a site starts.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// The site's folder, from `septet site init`
+    #[arg(long)]
+    dir: PathBuf,
+    /// The file that `septet genesis` wrote
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The zone file that it was given
+    #[arg(long, value_name = "FILE")]
+    zone: PathBuf,
+    /// The owners file that it was given, if any
+    #[arg(long, value_name = "FILE")]
+    owners: Option<PathBuf>,
+}
+
+pub(super) fn run(options: Options) -> Result<()> {
+    let folder = Folder::open(&options.dir)?;
+    let _lock = folder.lock()?;
+    let (dir, genesis_file) = (options.dir.display(), options.genesis.display());
+    ensure!(
+        !folder.genesis_file().exists(),
+        "{dir} has already joined a cluster: run it with `septet site run`"
+    );
+    let genesis = genesis::load(&options.genesis)?;
+    let card: SiteCard = files::read_json(&folder.card_file())?;
+    ensure!(
+        genesis.sites.contains(&card),
+        "{genesis_file} does not hold this site's card as it is in {}: have it made again",
+        folder.card_file().display()
+    );
+
+    let owners = genesis::owners_in(&genesis, options.owners.as_deref())?;
+    let zone = import::from_file(&options.zone, &import::parse_origin(&genesis.origin)?, &owners)?;
+    ensure!(
+        zone.trie.root() == genesis.zone_digest,
+        "the zone or its owners differ from those that {genesis_file} names: \
+         give the same --zone and --owners that `septet genesis` was given"
+    );
+    install(&folder, &genesis, &zone.trie)?;
+    say(format_args!("site {} has joined {}", card.id, genesis.origin));
+    say(genesis::fingerprint(&genesis));
+    say(format_args!("next, if every site shows that fingerprint: septet site run --dir {dir}"));
+    Ok(())
+}
+
+/// Stores the zone, and then the genesis, whose presence says that the site has joined.
+pub(crate) fn install(folder: &Folder, genesis: &Genesis, zone: &Trie) -> Result<()> {
+    septet_replica::process::prepare(&folder.data_dir(), folder.incarnation()?, Some(zone))?;
+    files::write_json(&folder.genesis_file(), genesis)
+}

@@ -1,0 +1,254 @@
+//! `septet up`: a whole cluster on one machine, each site with its own processes and folder.
+//!
+//! It is only a convenience over the commands that set up separate machines. It holds no site's
+//! keys, and takes no part in what the sites do.
+
+mod dir;
+mod ports;
+mod probe;
+mod sample;
+mod set_up;
+mod wardens;
+mod welcome;
+
+pub(crate) use dir::site_folder;
+
+use crate::{
+    cluster_file, genesis, import,
+    process::{note, say},
+    progress::Progress,
+};
+use anyhow::{Context, Result, ensure};
+use dir::{Dir, Memory};
+use ports::{HOST, Ports};
+use probe::Probe;
+use septet_client::{Cluster, RegistrarEntry, ReplicaEntry};
+use septet_ledger::{Genesis, Site};
+use septet_warden::{Config, files, retry_while_replica_dies};
+use septet_zone::Name;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::{
+    env,
+    num::NonZeroUsize,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+use wardens::Wardens;
+
+pub(crate) const DEFAULT_DIR: &str = "septet-cluster";
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What to run. A cluster that is resumed keeps its zone, registrars, sites and timing.
+#[derive(Debug, clap::Args)]
+#[group(id = "up")]
+pub struct Options {
+    /// The cluster's folder. If it already holds a cluster, that is resumed
+    #[arg(long, default_value = DEFAULT_DIR)]
+    pub dir: PathBuf,
+    /// The zone file to import [default: a small sample]
+    #[arg(long, value_name = "FILE")]
+    zone: Option<PathBuf>,
+    /// The zone's name [default: quill.]
+    #[arg(long, value_name = "NAME", value_parser = import::parse_origin)]
+    origin: Option<Name>,
+    /// Lines of `name registrar`. Names that are not listed belong to r1
+    #[arg(long, value_name = "FILE")]
+    owners: Option<PathBuf>,
+    /// Make keys for r1 to rN, besides any other registrar in --owners [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    registrars: Option<u32>,
+    /// 4, 7 or 10 sites, of which 1, 2 or 3 may fail [default: 7]
+    #[arg(long, value_name = "N", value_parser = parse_sites)]
+    sites: Option<Site>,
+    /// The first of 100 ports. Site i serves DNS on PORT + i [default: as last time, or 5300]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=i64::from(Ports::MAX_BASE)))]
+    port: Option<u16>,
+    /// How often each replica is replaced, or `off`. It has no effect yet
+    #[arg(long, value_name = "TIME", value_parser = parse_refresh)]
+    refresh: Option<Refresh>,
+    /// Query threads for each replica [default: half of its share of the cores]
+    #[arg(long, value_name = "N")]
+    workers: Option<NonZeroUsize>,
+    /// Leave a replica that dies down, until `septet site start`
+    #[arg(long)]
+    no_restart: bool,
+    #[command(flatten)]
+    timing: genesis::Timing,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Refresh {
+    Off,
+    Every(Duration),
+}
+
+fn parse_refresh(text: &str) -> Result<Refresh> {
+    Ok(if text == "off" { Refresh::Off } else { Refresh::Every(humantime::parse_duration(text)?) })
+}
+
+fn parse_sites(text: &str) -> Result<Site> {
+    text.parse().ok().filter(|n| [4, 7, 10].contains(n)).context("a cluster has 4, 7 or 10 sites")
+}
+
+/// Runs a cluster until SIGINT or SIGTERM. `replica_args` adds to each site's replica command.
+pub fn run(options: Options, replica_args: &dyn Fn(Site) -> Vec<String>) -> Result<()> {
+    let stop = Stop::on_signals()?;
+    let program = env::current_exe().context("cannot find this executable")?;
+    if let Some(Refresh::Every(period)) = options.refresh {
+        let period = humantime::format_duration(period);
+        note(format_args!("--refresh {period} has no effect yet: replicas are not replaced"));
+    }
+    let dir = Dir::open(&options.dir)?;
+    let (genesis, memory) = match dir.recall()? {
+        Some(memory) => resume(&dir, &options, memory)?,
+        None => set_up::run(&dir, &options, &program)?,
+    };
+    configure(&dir, &genesis, memory.port, options.workers)?;
+    let mut cluster = describe(&dir, &genesis, memory)?;
+
+    stop.be_orderly();
+    let mut wardens = Wardens::new(program, options.no_restart);
+    for card in &genesis.sites {
+        wardens.start(card.id, dir.site(card.id), replica_args(card.id))?;
+    }
+    wait_until_ready(&dir, &mut cluster, &mut wardens, &stop)?;
+    if !stop.is_asked() {
+        say(welcome::text(&dir, &cluster));
+    }
+    while !stop.is_asked() {
+        wardens.revive()?;
+        thread::sleep(POLL_INTERVAL);
+    }
+    drop(wardens);
+    note(format_args!("stopped; the cluster stays in {}", dir.path().display()));
+    Ok(())
+}
+
+fn resume(dir: &Dir, options: &Options, memory: Memory) -> Result<(Genesis, Memory)> {
+    let genesis = genesis::load(&dir.genesis_file())?;
+    let (name, origin, sites) = (dir.path().display(), &genesis.origin, genesis.sites.len());
+    ensure!(
+        options.origin.as_ref().is_none_or(|given| given.fmt_with_dot().to_string() == *origin)
+            && options.sites.is_none_or(|given| usize::from(given) == sites)
+            && options.timing.applied_to(genesis.settings) == genesis.settings,
+        "{name} holds a cluster with another origin, number of sites or timing (see its \
+         genesis.json): leave those options out to resume it, or choose another --dir"
+    );
+    note(format_args!("resuming {origin} with {sites} sites, from {name}"));
+    if options.zone.is_some() || options.owners.is_some() || options.registrars.is_some() {
+        note("--zone, --owners and --registrars count only for a new cluster");
+    }
+
+    let memory = Memory { port: options.port.unwrap_or(memory.port), ..memory };
+    for card in &genesis.sites {
+        let folder = dir.site(card.id);
+        drop(folder.lock()?);
+        let ports = Ports { first_peer: card.peer_port, ..Ports::of(card.id, memory.port) };
+        retry_while_replica_dies(&folder, || ports.check_free())?;
+    }
+    let first_peer = genesis.sites[0].peer_port;
+    if first_peer != Ports::of(1, memory.port).first_peer {
+        note(format_args!("the sites' own links keep their ports, from {first_peer} on"));
+    }
+    dir.remember(&memory)?;
+    Ok((genesis, memory))
+}
+
+fn configure(dir: &Dir, genesis: &Genesis, port: u16, workers: Option<NonZeroUsize>) -> Result<()> {
+    // The other half is for ordering and signing.
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let share = NonZeroUsize::new(cores / genesis.sites.len() / 2).unwrap_or(NonZeroUsize::MIN);
+    for card in &genesis.sites {
+        let (folder, ports) = (dir.site(card.id), Ports::of(card.id, port));
+        let config = Config {
+            dns_listen: ports.dns_addresses(),
+            http_listen: (HOST, ports.http).into(),
+            workers: workers.or(Some(share)),
+            ..Config::load(&folder)?
+        };
+        config.save(&folder)?;
+    }
+    Ok(())
+}
+
+/// All of cluster.json but the key.
+fn describe(dir: &Dir, genesis: &Genesis, memory: Memory) -> Result<Cluster> {
+    let mut cluster = cluster_file::without_key(genesis)?;
+    for replica in &mut cluster.replicas {
+        let (folder, ports) = (dir.site(replica.id), Ports::of(replica.id, memory.port));
+        *replica = ReplicaEntry {
+            pid_file: Some(dir.relative(&folder.pid_file())),
+            data_dir: Some(dir.relative(&folder.data_dir())),
+            secrets_dir: Some(dir.relative(&folder.secrets_dir())),
+            ..ReplicaEntry::remote(replica.id, HOST, ports.dns, ports.http)
+        };
+    }
+    for (registrar, file) in genesis.registrars.iter().zip(memory.private_key_files) {
+        cluster.registrars.push(RegistrarEntry {
+            name: registrar.name.clone(),
+            sig0_name: registrar.sig0_name.clone(),
+            sig0_private_key_file: Some(file),
+        });
+    }
+    Ok(cluster)
+}
+
+/// Writes cluster.json as soon as there is a key, so that `septet status` works while a large
+/// zone is being signed. Returns once every site answers, or when asked to stop.
+fn wait_until_ready(
+    dir: &Dir,
+    cluster: &mut Cluster,
+    wardens: &mut Wardens,
+    stop: &Stop,
+) -> Result<()> {
+    let probe =
+        |site: &ReplicaEntry| Ok((site.id, Probe::new(site.dns_address(), &cluster.origin)?));
+    let mut silent = cluster.replicas.iter().map(probe).collect::<Result<Vec<_>>>()?;
+    let mut progress = Progress::new();
+    while !stop.is_asked() {
+        // Ctrl-C reaches the wardens too.
+        wardens.check().or_else(|error| if stop.is_asked() { Ok(()) } else { Err(error) })?;
+        let reports = septet_client::status(cluster);
+        if cluster.dnskey.is_empty() && cluster_file::learn_key(cluster, &reports) {
+            files::write_json(&dir.cluster_file(), cluster)?;
+        }
+        if !cluster.dnskey.is_empty() {
+            silent.retain(|(_, probe)| !probe.is_answered());
+        }
+        let Some(&(id, _)) = silent.first() else { break };
+        progress.show_site(id, reports[usize::from(id) - 1].as_ref());
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+/// SIGINT and SIGTERM. They end a set-up on the spot, which is safe (see [`dir`]).
+struct Stop {
+    asked: Arc<AtomicBool>,
+    abrupt: Arc<AtomicBool>,
+}
+
+impl Stop {
+    fn on_signals() -> Result<Self> {
+        let stop = Self { asked: Arc::default(), abrupt: Arc::new(AtomicBool::new(true)) };
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register_conditional_shutdown(signal, 0, stop.abrupt.clone())?;
+            signal_hook::flag::register(signal, stop.asked.clone())?;
+        }
+        Ok(stop)
+    }
+
+    fn be_orderly(&self) {
+        self.abrupt.store(false, Ordering::SeqCst);
+    }
+
+    fn is_asked(&self) -> bool {
+        self.asked.load(Ordering::SeqCst)
+    }
+}

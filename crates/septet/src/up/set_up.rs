@@ -1,0 +1,90 @@
+//! Founds a cluster by the steps of docs/deploy.md, but imports the zone only once.
+
+use super::{
+    Options,
+    dir::{Dir, Memory},
+    ports::{HOST, Ports},
+    sample,
+};
+use crate::{
+    genesis, import,
+    owners::{Owners, Strangers},
+    progress::Progress,
+    registrar, site,
+};
+use anyhow::{Context, Result, ensure};
+use septet_ledger::{Genesis, Registrar, Site, SiteCard};
+use septet_warden::{files, tether};
+use septet_zone::Trie;
+use std::{
+    path::{Path, PathBuf},
+    process::Stdio,
+    thread,
+};
+
+const DEFAULT_ORIGIN: &str = "quill.";
+const DEFAULT_SITES: Site = 7;
+const DEFAULT_REGISTRARS: u32 = 3;
+
+pub(super) fn run(dir: &Dir, options: &Options, program: &Path) -> Result<(Genesis, Memory)> {
+    let port = options.port.unwrap_or(Ports::DEFAULT_BASE);
+    let ids = 1..=options.sites.unwrap_or(DEFAULT_SITES);
+    dir.make_room()?;
+    ids.clone().try_for_each(|id| Ports::of(id, port).check_free())?;
+
+    let origin = options.origin.clone().map_or_else(|| import::parse_origin(DEFAULT_ORIGIN), Ok)?;
+    let numbered = (1..=options.registrars.unwrap_or(DEFAULT_REGISTRARS)).map(|k| format!("r{k}"));
+    let owners = options.owners.as_deref();
+    let owners = Owners::load(owners, &origin, numbered.collect(), Strangers::Admit)?;
+    let zone = match &options.zone {
+        Some(path) => import::from_file(path, &origin, &owners)?,
+        None => import::from_text(sample::zone(&origin).as_bytes(), "a sample", &origin, &owners)?,
+    };
+
+    dir.begin_set_up()?;
+    let mut progress = Progress::new();
+    progress.show("making keys", None);
+    let (registrars, private_key_files) = make_registrars(dir, owners.registrars())?;
+    let cards = ids.map(|id| make_site(dir, id, port, program)).collect::<Result<_>>()?;
+    let genesis = genesis::assemble(&origin, cards, registrars, &options.timing)?;
+    let genesis = Genesis { zone_digest: zone.trie.root(), ..genesis };
+    files::write_json(&dir.genesis_file(), &genesis)?;
+
+    progress.show("writing the zone to each site", None);
+    install_everywhere(dir, &genesis, &zone.trie)?;
+    let memory = Memory { port, private_key_files };
+    dir.finish_set_up(&memory)?;
+    Ok((genesis, memory))
+}
+
+fn make_registrars(dir: &Dir, names: &[String]) -> Result<(Vec<Registrar>, Vec<PathBuf>)> {
+    files::create_private_dir(&dir.registrars_dir())?;
+    let keys = names.iter().map(|name| registrar::create(name, &dir.registrars_dir()));
+    keys.map(|key| key.map(|(registrar, file)| (registrar, dir.relative(&file)))).collect()
+}
+
+/// A process of its own makes each site's keys, so that no process ever holds those of two.
+fn make_site(dir: &Dir, id: Site, port: u16, program: &Path) -> Result<SiteCard> {
+    let (folder, ports) = (dir.site(id), Ports::of(id, port));
+    let status = tether::command(program)
+        .args(["site", "init", &id.to_string(), "--host", &HOST.to_string()])
+        .args(["--dns-port", &ports.dns.to_string(), "--http-port", &ports.http.to_string()])
+        .args(["--peer-port", &ports.first_peer.to_string(), "--dir"])
+        .arg(folder.path())
+        .stdout(Stdio::null())
+        .status()
+        .with_context(|| format!("cannot run {}", program.display()))?;
+    ensure!(status.success(), "cannot make site {id}: `site init` ended with {status}");
+    files::read_json(&folder.card_file())
+}
+
+fn install_everywhere(dir: &Dir, genesis: &Genesis, zone: &Trie) -> Result<()> {
+    thread::scope(|scope| {
+        let install = |card: &SiteCard| {
+            let folder = dir.site(card.id);
+            scope.spawn(move || site::install(&folder, genesis, zone))
+        };
+        let installs: Vec<_> = genesis.sites.iter().map(install).collect();
+        installs.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
+    })
+}

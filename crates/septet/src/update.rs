@@ -1,0 +1,111 @@
+//! `septet update`: sends an nsupdate script, and waits for f+1 sites to agree on each outcome.
+
+use crate::process::{note, say};
+use anyhow::{Context, Result, ensure};
+use septet_client::{Client, Cluster, DEFAULT_LIFETIME, Outcome, RegistrarKey, Update, script};
+use septet_ledger::Site;
+use std::{
+    io::{self, IsTerminal},
+    path::PathBuf,
+    process::ExitCode,
+    time::{Duration, Instant, SystemTime},
+};
+
+const SAVED: u8 = 0;
+const REFUSED: u8 = 1;
+const UNKNOWN: u8 = 2;
+
+/// Well within the day that replicas allow a signature to last.
+const MAX_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
+
+/// Who sends, and to whom.
+#[derive(Debug, clap::Args)]
+#[command(after_help = "\
+Exit status:
+  0  every update was saved
+  1  one was refused, or nothing was sent
+  2  the outcome of one is unknown; those after it were not sent")]
+pub struct Options {
+    /// The cluster's cluster.json
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// The registrar's K*.private file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// How long to wait for the outcome of each update
+    #[arg(long, value_name = "TIME", default_value = "20s")]
+    timeout: humantime::Duration,
+}
+
+/// Runs the command, and returns its exit status.
+pub fn run(options: Options) -> Result<ExitCode> {
+    ensure!(*options.timeout <= MAX_TIMEOUT, "--timeout can be 12 hours at most");
+    let cluster = Cluster::load(&options.cluster)?;
+    let key = RegistrarKey::load(&options.key)?;
+    if io::stdin().is_terminal() {
+        note("type an nsupdate script, and end it with Ctrl-D");
+    }
+    let text = io::read_to_string(io::stdin()).context("cannot read the script")?;
+    let updates = script::parse(&text, &cluster.origin).context("nothing was sent")?;
+    ensure!(!updates.is_empty(), "the script on standard input holds no update");
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    Ok(runtime.block_on(send_all(&cluster, &key, &updates, *options.timeout)).into())
+}
+
+/// Like nsupdate, it goes on after a refusal. It stops at an unknown outcome, because that update
+/// could still take effect after the ones that were meant to follow it.
+async fn send_all(
+    cluster: &Cluster,
+    key: &RegistrarKey,
+    updates: &[Update],
+    timeout: Duration,
+) -> u8 {
+    let client = Client::new(cluster);
+    let mut status = SAVED;
+    for (update, number) in updates.iter().zip(1..) {
+        let signed = update.sign(key, SystemTime::now(), DEFAULT_LIFETIME.max(timeout));
+        let outcome = client.submit(&signed, Instant::now() + timeout).await;
+        match updates.len() {
+            1 => say(receipt(&outcome)),
+            count => say(format_args!("update {number} of {count} {}", receipt(&outcome))),
+        }
+        match outcome {
+            Outcome::Saved { .. } => {}
+            Outcome::Refused { .. } => status = REFUSED,
+            Outcome::Unknown { .. } if number == updates.len() => return UNKNOWN,
+            Outcome::Unknown { .. } => {
+                note(format_args!("the updates from number {} on were not sent", number + 1));
+                return UNKNOWN;
+            }
+        }
+    }
+    status
+}
+
+fn receipt(outcome: &Outcome) -> String {
+    match outcome {
+        Outcome::Saved { sites } => format!("saved: acknowledged by sites {}", list(sites)),
+        Outcome::Refused { rcode, reason, sites } if sites.is_empty() => {
+            format!("refused: {rcode}{}, and never sent", aside(reason))
+        }
+        Outcome::Refused { rcode, reason, sites } => {
+            format!("refused: {rcode}{}, by sites {}", aside(reason), list(sites))
+        }
+        Outcome::Unknown { until, reason } => format!(
+            "unknown: too few sites gave a final answer{}; it may take effect until {}",
+            aside(reason),
+            humantime::format_rfc3339_seconds(*until)
+        ),
+    }
+}
+
+/// A hostile site may have written the reason, and must not steer the terminal.
+fn aside(reason: &Option<String>) -> String {
+    let printable = reason.as_ref().map(|reason| reason.replace(char::is_control, " "));
+    printable.map(|reason| format!(" ({reason})")).unwrap_or_default()
+}
+
+fn list(sites: &[Site]) -> String {
+    sites.iter().map(Site::to_string).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,128 @@
+//! Follows docs/deploy.md, with a folder and a loopback address in place of each machine.
+
+use crate::harness::{Machine, Ports, wait_for, wait_for_answer};
+use nix::sys::signal::Signal;
+use serde_json::Value;
+use std::fs;
+
+const ZONE: &str = "\
+$ORIGIN quill.
+$TTL 3600
+@     SOA ns.example.net. hostmaster.example.net. 7 1800 900 604800 900
+@     NS  ns.example.net.
+oak   NS  ns.example.net.
+pine  NS  ns.example.net.
+";
+
+const JOIN: &str = "site join --dir site --genesis genesis.json --zone quill.zone";
+
+fn host(id: usize) -> String {
+    format!("127.0.7.{id}")
+}
+
+/// The only way in which anything passes from one machine to another.
+fn send(from: &Machine, name: &str, to: &Machine, new_name: &str) {
+    to.write(new_name, &from.read(name));
+}
+
+fn init(id: usize, port: u16) -> Machine {
+    let site = Machine::new();
+    let ports =
+        format!("--dns-port {} --http-port {} --peer-port {}", port + 1, port + 2, port + 3);
+    site.succeed(&format!("site init {id} --dir site --host {} {ports}", host(id)));
+    site
+}
+
+/// Returns the names of the public and of the private file.
+fn keygen(registrar: &Machine, name: &str) -> (String, String) {
+    let printed = registrar.succeed(&format!("registrar keygen {name}"));
+    let file = |ending| printed.split_whitespace().find(|word| word.ends_with(ending)).unwrap();
+    (file(".key").into(), file(".private").into())
+}
+
+/// Steps 2 and 3, after which every site holds the founder's files. Returns what `genesis`
+/// printed, and the name of the private key of acme, which owns pine.quill.
+fn found(sites: &[Machine], acme: &Machine) -> (String, String) {
+    let founder = Machine::new();
+    let (registry_key, _) = keygen(&founder, "registry");
+    let (acme_key, acme_private) = keygen(acme, "acme");
+    send(acme, &acme_key, &founder, &acme_key);
+    for (site, id) in sites.iter().zip(1..) {
+        send(site, "site/card.json", &founder, &format!("card-{id}.json"));
+    }
+    founder.write("quill.zone", ZONE);
+    founder.write("owners.txt", "pine.quill. acme\n");
+    let printed = founder.succeed(&format!(
+        "genesis --origin quill. --zone quill.zone --owners owners.txt --site-delay 25ms \
+         --cards card-3.json card-1.json card-4.json card-2.json \
+         --registrars {registry_key} {acme_key}"
+    ));
+    for site in sites {
+        for name in ["genesis.json", "quill.zone", "owners.txt"] {
+            send(&founder, name, site, name);
+        }
+    }
+    (printed, acme_private)
+}
+
+#[test]
+fn four_machines_that_share_only_public_files_save_an_update() {
+    let (ports, acme) = (Ports::claim(), Machine::new());
+    let sites: Vec<_> = (1..=4).map(|id| init(id, ports.base)).collect();
+    let (printed, acme_key) = found(&sites, &acme);
+    let fingerprint = printed.lines().find(|line| line.contains("fingerprint")).unwrap();
+    for site in &sites {
+        assert!(site.succeed(&format!("{JOIN} --owners owners.txt")).contains(fingerprint));
+    }
+    let mut wardens: Vec<_> = sites.iter().map(|site| site.spawn("site run --dir site")).collect();
+
+    let ds = sites[0].succeed("cluster-file --genesis genesis.json");
+    assert!(ds.starts_with("quill.") && ds.contains(" DS "), "{ds}");
+    assert_eq!(sites[3].succeed("cluster-file --genesis genesis.json"), ds);
+    send(&sites[0], "cluster.json", &acme, "cluster.json");
+    assert!(!acme.read("cluster.json").contains("_dir"));
+    wait_for("all sites to serve", || {
+        let status = acme.succeed("status --cluster cluster.json --json");
+        let status: Value = serde_json::from_str(&status).unwrap();
+        (0..4).all(|index| status["replicas"][index]["state"] == "serving").then_some(())
+    });
+
+    let update = format!("update --cluster cluster.json --key {acme_key}");
+    let saved = acme.run(&update, "update add pine.quill. 3600 NS ns.acme.example.\nsend\n");
+    assert_eq!(saved.code, Some(0), "{saved:?}");
+    let refused = acme.run(&update, "update add oak.quill. 3600 NS ns.acme.example.\nsend\n");
+    assert_eq!(refused.code, Some(1), "{refused:?}");
+    assert!(refused.stdout.starts_with("refused: REFUSED"), "{refused:?}");
+    for id in 1..=4 {
+        wait_for_answer(&host(id), ports.base + 1, "pine.quill. NS", "ns.acme.example.");
+    }
+
+    sites[1].fail("site stop 1 --dir site", "holds site 2, not site 1");
+    sites[1].succeed("site stop 2 --dir site");
+    assert_eq!(sites[1].pid_in("site/replica.pid"), None);
+    assert!(wardens.iter_mut().all(|warden| warden.stop(Signal::SIGTERM).success()));
+}
+
+#[test]
+fn a_site_joins_only_a_genesis_with_its_own_card_and_the_same_zone() {
+    let sites: Vec<_> = (1..=4).map(|id| init(id, 5300)).collect();
+    found(&sites, &Machine::new());
+    let join = format!("{JOIN} --owners owners.txt");
+
+    sites[0].fail("site run --dir site", "has not joined");
+    sites[0].fail(JOIN, "the zone or its owners differ");
+    sites[0].succeed(&join);
+    sites[0].fail(&join, "has already joined");
+    sites[0].fail("site init 1 --dir site --host 127.0.0.1", "is not empty");
+
+    sites[1].write("quill.zone", &ZONE.replace("oak", "elm"));
+    sites[1].fail(&join, "the zone or its owners differ");
+
+    // A founder who swapped this key could read the site's part of the zone key.
+    let mut genesis = sites[2].json("genesis.json");
+    let founders_key = init(3, 5300).json("site/card.json")["member"]["one_time_key"].take();
+    genesis["sites"][2]["member"]["one_time_key"] = founders_key;
+    sites[2].write("genesis.json", &genesis.to_string());
+    sites[2].fail(&join, "does not hold this site's card");
+    assert_eq!(fs::read_dir(sites[2].path("site/data")).unwrap().count(), 0);
+}

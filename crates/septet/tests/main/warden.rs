@@ -1,0 +1,82 @@
+//! What a warden does when its replica dies, and when an operator asks.
+
+use crate::harness::{Machine, Ports, parent, signal, wait_for, wait_for_answer};
+use nix::sys::signal::Signal;
+use std::net::TcpStream;
+
+fn wait_until_serving(port: u16) {
+    wait_for_answer("127.0.0.1", port, "quill. SOA", "status: NOERROR");
+}
+
+fn is_open(port: u16) -> bool {
+    TcpStream::connect(("127.0.0.1", port)).is_ok()
+}
+
+#[test]
+fn a_dead_replica_is_restarted_behind_open_sockets_and_its_error_is_shown() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let up = machine.up(&format!("--dir c --sites 4 --port {}", ports.base));
+    let (pid, port) = (|| machine.pid_in("c/site-1/replica.pid"), ports.base + 1);
+    let first = pid().unwrap();
+    signal(first, Signal::SIGKILL);
+    let second = wait_for("a restart", || pid().filter(|pid| *pid != first));
+    wait_until_serving(port);
+
+    let settings = machine.read("c/site-1/site.toml");
+    machine.write("c/site-1/site.toml", "frob");
+    signal(second, Signal::SIGKILL);
+    wait_for("a longer pause", || up.stderr().contains("restarts in 800ms").then_some(()));
+    assert!(up.stderr().contains("site.toml is malformed"), "{}", up.stderr());
+    assert!(machine.read("c/site-1/site.log").contains("site.toml is malformed"));
+    assert!(is_open(port));
+    machine.write("c/site-1/site.toml", &settings);
+    wait_until_serving(port);
+
+    let third = pid().unwrap();
+    signal(parent(third).unwrap(), Signal::SIGKILL);
+    wait_for("a new warden's replica", || pid().filter(|pid| *pid != third));
+    wait_until_serving(port);
+}
+
+#[test]
+fn start_and_stop_can_be_repeated_and_are_done_when_they_return() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    // Longer than the path of a Unix socket may be.
+    let dir = "long".repeat(40);
+    let mut up = machine.up(&format!("--dir {dir} --sites 4 --no-restart --port {}", ports.base));
+    let (pid, port) = (|| machine.pid_in(&format!("{dir}/site-2/replica.pid")), ports.base + 2);
+    let (start, stop) = (format!("site start 2 --dir {dir}"), format!("site stop 2 --dir {dir}"));
+
+    let first = pid().unwrap();
+    machine.succeed(&start);
+    assert_eq!(pid(), Some(first));
+    signal(first, Signal::SIGSTOP);
+    for _ in 0..2 {
+        machine.succeed(&stop);
+        assert_eq!((pid(), parent(first), is_open(port)), (None, None, false));
+    }
+
+    machine.succeed(&start);
+    for _ in 0..5 {
+        let killed = pid().unwrap();
+        signal(killed, Signal::SIGKILL);
+        machine.succeed(&start);
+        assert_ne!(pid().unwrap(), killed);
+    }
+    wait_until_serving(port);
+
+    let last = pid().unwrap();
+    let warden = parent(last).unwrap();
+    signal(last, Signal::SIGKILL);
+    wait_for("the sockets to close", || (!is_open(port)).then_some(()));
+    assert_eq!(pid(), None);
+
+    signal(warden, Signal::SIGKILL);
+    machine.succeed(&start);
+    assert_ne!(pid().and_then(parent).unwrap(), warden);
+
+    assert!(up.stop(Signal::SIGTERM).success());
+    machine.succeed(&stop);
+    machine.fail(&start, "has no warden running");
+    machine.fail(&format!("site start 5 --dir {dir}"), "holds no site 5");
+}
