@@ -6,7 +6,9 @@
 //! Each share at that one position is verified on its own, which drops at least one liar and never
 //! an honest site. The curve work that liars cause does not grow with the batch.
 //!
-//! Only [`Combiner::new`] touches secrets. Everything after it may take variable time.
+//! The share and the nonces are touched only in [`Combiner::new`], by constant-time scalar
+//! arithmetic. The weights do go through variable-time code, as is usual in batch verification:
+//! they are new for each batch, so an observer gets a few timings of each set and no more.
 
 use curve25519_dalek::{EdwardsPoint, Scalar, traits::VartimeMultiscalarMul};
 use sha2::{Digest, Sha512};

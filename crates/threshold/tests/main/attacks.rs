@@ -1,5 +1,5 @@
-//! The six rules of the crate's documentation. Each test first goes around a defence and takes
-//! the key (or, for rule 6, a signature), and then shows the real code refusing the same attack.
+//! The six rules of the crate's documentation. For each, a test goes around the defence and takes
+//! the key (or, for rule 6, a signature), and shows the real code refusing the same attack.
 //!
 //! Sites 1 and 2 are hostile, and site 4 is the victim.
 
