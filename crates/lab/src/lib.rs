@@ -2,13 +2,14 @@
 //!
 //! - [`cluster`] starts real processes and harms them, for tests and for [`bench`].
 //! - [`zone`] makes a zone of any size, and [`model`] says what may be answered from it.
-//! - [`dns`] asks, and [`delay`] puts distance between sites.
+//! - [`dns`] asks, and [`up`] runs a cluster with [`delay`] between its sites.
 
 pub mod bench;
 pub mod cluster;
 pub mod delay;
 pub mod dns;
 pub mod model;
+pub mod up;
 pub mod zone;
 
 pub use domain::base::iana::{Rcode, Rtype};

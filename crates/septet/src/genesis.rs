@@ -42,13 +42,13 @@ pub struct Options {
 
 /// The options that become a cluster's [`Settings`].
 #[derive(Debug, clap::Args)]
-pub(crate) struct Timing {
+pub struct Timing {
     /// How long a signature is valid [default: 14d]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     signature_lifetime: Option<Duration>,
     /// The worst one-way delay expected between two sites [default: 25ms]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    site_delay: Option<Duration>,
+    pub site_delay: Option<Duration>,
 }
 
 impl Timing {

@@ -48,7 +48,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Up(options) => up::run(options, &|_| Vec::new())?,
+        Command::Up(options) => up::run(options, &|_, _| Ok(Vec::new()))?,
         Command::Update(options) => return update::run(options),
         Command::Export(options) => export::run(options)?,
         Command::Status(options) => status::run(options)?,

@@ -188,6 +188,7 @@ fn load(
     let checker = Checker::new(&run.model, &cluster.description().dnskey)?;
     let registrars = Registrars::new(cluster, options.registrars, runtime)?;
     let resolvers = resolvers(options, run, sampler)?;
+    eprintln!("loading it for {} s", options.seconds);
     let mut usage = Usage::start(cluster);
     thread::scope(|scope| {
         scope.spawn(|| audit::judge_samples(run, checker, samples));

@@ -65,7 +65,7 @@ impl Options {
         );
         let names = u64::from(self.size) + u64::from(self.updates) * u64::from(self.seconds);
         ensure!(
-            names <= Zone::NAMES.into(),
+            names <= u64::from(Zone::NAMES),
             "--size and all updates need over {} names",
             Zone::NAMES
         );

@@ -34,6 +34,8 @@ pub struct Report {
     pub query_p50_ms: f64,
     /// Its 99th percentile.
     pub query_p99_ms: f64,
+    /// How late queries were sent. If this is most of `query_p99_ms`, the load was short of CPU.
+    pub send_lag_p99_ms: f64,
     /// Queries with no answer within two seconds, failed ones included.
     pub query_loss_percent: f64,
     /// Replies that were SERVFAIL, REFUSED or truncated.
@@ -93,6 +95,7 @@ impl Report {
             queries_per_s: ratio(answered, options.seconds.into()),
             query_p50_ms: query_ms(0.5),
             query_p99_ms: query_ms(0.99),
+            send_lag_p99_ms: ratio(tally.lag_ns.value_at_quantile(0.99), 1e6),
             query_loss_percent: ratio((due - answered) * 100, due as f64),
             failed_queries: tally.replicas.iter().map(|queries| queries.failed).sum(),
             checked_answers: findings.checked.load(Relaxed),

@@ -229,6 +229,7 @@ impl<'a> Resolvers<'a> {
             let sampled = self.rations[usize::from(changing)].take(due_ns, &mut self.dice);
             let query = Pending { question, replica, due_ns, sent_ns: now_ns, sampled };
             let id = self.resolvers[self.turn].remember(query);
+            self.tally.lag_ns.saturating_record(now_ns - due_ns);
             self.encode(id, &question, count);
             addresses[count] = Some(self.run.replicas[replica].address);
             count += 1;

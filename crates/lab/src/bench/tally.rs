@@ -13,6 +13,8 @@ pub(super) struct Tally {
     pub marked: u64,
     /// From when a query was due to its answer.
     pub latency_ns: Histogram<u64>,
+    /// From when a query was due to when it was sent.
+    pub lag_ns: Histogram<u64>,
 }
 
 /// The queries for one replica.
@@ -27,7 +29,8 @@ pub(super) struct Queries {
 impl Tally {
     pub fn new(replicas: usize) -> Self {
         let latency_ns = Histogram::new_with_bounds(1, u64::MAX, 3).expect("the bounds are valid");
-        Self { replicas: vec![Queries::default(); replicas], marked: 0, latency_ns }
+        let lag_ns = latency_ns.clone();
+        Self { replicas: vec![Queries::default(); replicas], marked: 0, latency_ns, lag_ns }
     }
 
     pub fn note_answer(&mut self, replica: usize, latency_ns: u64, marked: bool) {
@@ -48,6 +51,7 @@ impl Tally {
         }
         self.marked += other.marked;
         self.latency_ns += other.latency_ns;
+        self.lag_ns += other.lag_ns;
     }
 }
 

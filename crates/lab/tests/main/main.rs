@@ -1,4 +1,6 @@
 //! Tests of whole clusters, and of the lab itself.
 
+mod bench;
 mod checker;
 mod delay;
+mod harness;

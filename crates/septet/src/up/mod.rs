@@ -78,8 +78,9 @@ pub struct Options {
     /// Leave a replica that dies down, until `septet site start`
     #[arg(long)]
     no_restart: bool,
+    /// The cluster's settings
     #[command(flatten)]
-    timing: genesis::Timing,
+    pub timing: genesis::Timing,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -97,7 +98,10 @@ fn parse_sites(text: &str) -> Result<Site> {
 }
 
 /// Runs a cluster until SIGINT or SIGTERM. `replica_args` adds to each site's replica command.
-pub fn run(options: Options, replica_args: &dyn Fn(Site) -> Vec<String>) -> Result<()> {
+pub fn run(
+    options: Options,
+    replica_args: &dyn Fn(&Genesis, Site) -> Result<Vec<String>>,
+) -> Result<()> {
     let stop = Stop::on_signals()?;
     let program = env::current_exe().context("cannot find this executable")?;
     if let Some(Refresh::Every(period)) = options.refresh {
@@ -115,7 +119,7 @@ pub fn run(options: Options, replica_args: &dyn Fn(Site) -> Vec<String>) -> Resu
     stop.be_orderly();
     let mut wardens = Wardens::new(program, options.no_restart);
     for card in &genesis.sites {
-        wardens.start(card.id, dir.site(card.id), replica_args(card.id))?;
+        wardens.start(card.id, dir.site(card.id), replica_args(&genesis, card.id)?)?;
     }
     wait_until_ready(&dir, &mut cluster, &mut wardens, &stop)?;
     if !stop.is_asked() {

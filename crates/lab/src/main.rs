@@ -1,0 +1,46 @@
+//! The `septet-lab` executable.
+
+use anyhow::Result;
+use clap::Parser;
+use septet_lab::{bench, up};
+use std::process::ExitCode;
+
+/// Septet under load, faults and delay.
+#[derive(Parser)]
+#[command(name = "septet-lab", version)]
+enum Command {
+    /// `septet up`, with a delay between the sites
+    Up(up::Options),
+    /// Start a cluster, load it and check its answers
+    ///
+    /// Ends with one line of JSON on standard output. Latencies count from when a request was due.
+    /// An update that is not saved within 10 s counts as 1000000000 ms. The exit status is 1 if
+    /// any answer was wrong, or any saved update is missing at the end.
+    Bench(bench::Options),
+    /// As `septet site`. `up` runs its wardens through this
+    #[command(subcommand, hide = true)]
+    Site(septet::site::Command),
+    /// Run a replica. Only its warden does this
+    #[command(hide = true)]
+    Replica(up::ReplicaOptions),
+}
+
+fn main() -> ExitCode {
+    septet::process::main(|| run(Command::parse()))
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Up(options) => up::run(options)?,
+        Command::Bench(options) => {
+            let report = bench::run(options)?;
+            println!("{}", serde_json::to_string(&report)?);
+            if report.wrong_answers > 0 {
+                return Ok(ExitCode::FAILURE);
+            }
+        }
+        Command::Site(command) => septet::site::run(command)?,
+        Command::Replica(options) => up::run_replica(options)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,78 @@
+//! `septet-lab bench`, from its command line to its last line.
+
+use nix::sys::signal::Signal;
+use septet_lab::{
+    bench::UNSAVED_MS,
+    cluster::{Process, wait_until},
+    zone::Zone,
+};
+use serde_json::Value;
+use std::{
+    fs::{self, File},
+    process::Command,
+};
+
+fn bench(args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_septet-lab"));
+    command.args(["bench", "--size", "100", "--sites", "4", "--workers", "1", "--registrars", "3"]);
+    command.args(["--resolvers", "20", "--qps", "100"]).args(args.split(' '));
+    command
+}
+
+fn report(args: &str) -> Value {
+    let output = bench(args).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+fn a_short_run_with_delay_and_a_kill_is_clean() {
+    let report = report("--seconds 3 --updates 10 --delay-ms 30 --kill-at 1");
+    for field in ["wrong_answers", "missing_updates", "refused", "failed_queries"] {
+        assert_eq!(report[field], 0, "{field} in {report}");
+    }
+    let promised =
+        "saved_p50_ms saved_p99_ms saved_max_ms updates_per_s queries_per_s query_p99_ms";
+    for field in promised.split(' ').chain(["saved", "checked_answers", "peak_rss_mb", "disk_mb"]) {
+        assert!(report[field].as_f64() > Some(0.0), "{field} in {report}");
+    }
+    assert!(report["unsaved"].is_u64() && report["query_loss_percent"].is_f64(), "{report}");
+    // No order is agreed in less than a proposal and two rounds of votes.
+    assert!(report["saved_p50_ms"].as_f64() > Some(3.0 * 30.0), "{report}");
+}
+
+#[test]
+fn an_unsaved_update_is_infinitely_slow() {
+    let report = report("--seconds 1 --updates 5 --dead 2");
+    assert_eq!(report["unsaved"], 5, "{report}");
+    assert_eq!(report["saved_p50_ms"], UNSAVED_MS, "{report}");
+}
+
+#[test]
+fn data_that_the_load_never_sent_is_reported_and_an_interrupted_run_leaves_nothing() {
+    let (scratch, log) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let mut command = bench("--seconds 600 --updates 0");
+    command.env("TMPDIR", scratch.path()).env("SEPTET_PARENT", std::process::id().to_string());
+    let mut running = command.stderr(log.reopen().unwrap()).spawn().unwrap();
+    let logged = |text| fs::read_to_string(log.path()).unwrap().contains(text);
+    wait_until("the load has started", || logged("loading"));
+
+    // The name that is asked for most gets another server, behind the benchmark's back.
+    let zone = Zone { registrars: 3, ..Zone::new(100) };
+    let dir = fs::read_dir(scratch.path()).unwrap().next().unwrap().unwrap().path();
+    let cluster = septet_client::Cluster::load(dir.join("cluster.json")).unwrap();
+    let key = cluster.registrars[zone.owner(0) as usize - 1].sig0_private_key_file.clone().unwrap();
+    let script = format!("update add {} 86400 NS ns.thief.example.\nsend\n", zone.name(0));
+    fs::write(dir.join("script"), script).unwrap();
+    let mut update = Command::new(septet_lab::cluster::executable("septet").unwrap());
+    update.current_dir(&dir).args(["update", "--cluster", "cluster.json", "--key"]).arg(key);
+    let output = update.stdin(File::open(dir.join("script")).unwrap()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    wait_until("the benchmark has noticed", || logged("wrong answer from site"));
+
+    let family = Process::find(running.id()).unwrap().family();
+    family[0].signal(Signal::SIGTERM).unwrap();
+    assert!(!running.wait().unwrap().success());
+    assert!(family.len() > 8 && !family.iter().any(|process| process.is_alive()));
+    assert!(!dir.exists());
+}
