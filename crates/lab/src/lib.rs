@@ -1,6 +1,6 @@
 //! Load, faults and checks for Septet. Nothing here is part of the `septet` command.
 //!
-//! - [`cluster`] starts real processes and harms them, for tests and for [`bench`].
+//! - [`cluster`] starts real processes and harms them, for tests and for [`mod@bench`].
 //! - [`zone`] makes a zone of any size, and [`model`] says what may be answered from it.
 //! - [`dns`] asks, and [`up`] runs a cluster with [`delay`] between its sites.
 
