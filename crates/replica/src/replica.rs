@@ -115,7 +115,7 @@ impl Replica {
             id: shared.site,
             incarnation: shared.incarnation,
             state,
-            serial: exposed.map(|snapshot| snapshot.seal().claim.serial),
+            serial: exposed.map(|served| served.snapshot.seal().claim.serial),
             height: shared.stored.height(),
             key_period: affairs.period.map_or(0, |period| period.number),
             dnskey: key.map(|key| key.dnskey_text(&shared.cluster.origin)),

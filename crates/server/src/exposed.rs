@@ -1,28 +1,71 @@
-//! The version that queries see.
+//! Where the replica and the server meet: views go one way, and calls for a lease the other.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread::Thread;
 
-use arc_swap::{ArcSwapOption, Guard};
-use septet_zone::Snapshot;
+use arc_swap::{ArcSwap, Guard};
+use tokio::sync::{Notify, watch};
 
-/// The snapshot being served. Clones share it. Until one is published, queries get SERVFAIL.
+use crate::{Served, View};
+
+/// The view being served. Clones share it. Until one is published, queries get SERVFAIL.
 #[derive(Clone, Default)]
-pub struct Exposed(Arc<ArcSwapOption<Snapshot>>);
+pub struct Exposed(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    view: ArcSwap<View>,
+    lease_wanted: Notify,
+    /// Who has waiting queries: tasks for TCP, and a thread of each server for UDP.
+    tasks: watch::Sender<()>,
+    threads: Mutex<Vec<Thread>>,
+}
 
 impl Exposed {
-    /// Every query that arrives after this call is answered from `snapshot`, or a later one.
-    pub fn publish(&self, snapshot: Arc<Snapshot>) {
-        self.0.store(Some(snapshot));
+    /// Every query that arrives after this call is judged by `view`, or by a later one.
+    pub fn publish(&self, view: View) {
+        self.0.view.store(Arc::new(view));
+        self.0.tasks.send_replace(());
+        let threads = self.0.threads.lock().unwrap_or_else(PoisonError::into_inner);
+        threads.iter().for_each(Thread::unpark);
     }
 
-    /// The snapshot published last.
-    pub fn current(&self) -> Option<Arc<Snapshot>> {
-        self.0.load_full()
+    /// The view published last.
+    pub fn view(&self) -> Arc<View> {
+        self.0.view.load_full()
     }
 
-    /// The same, without touching a counter that other threads share. Load it after a batch of
+    /// Its exposed version.
+    pub fn current(&self) -> Option<Arc<Served>> {
+        self.load().exposed.clone()
+    }
+
+    /// Resolves if a query has called for a lease since it last resolved. A lease asked for after
+    /// that covers the query. For one listener, on any executor.
+    pub async fn lease_wanted(&self) {
+        self.0.lease_wanted.notified().await;
+    }
+
+    /// Calls for a lease. The server does so when a query starts to wait for one, and now and then
+    /// while it waits.
+    pub fn want_lease(&self) {
+        self.0.lease_wanted.notify_one();
+    }
+
+    /// Changes with each view that is published.
+    pub fn subscribe(&self) -> watch::Receiver<()> {
+        self.0.tasks.subscribe()
+    }
+
+    /// Has `thread` unparked by each view that is published.
+    #[allow(dead_code)]
+    pub(crate) fn subscribe_thread(&self, thread: Thread) {
+        self.0.threads.lock().unwrap_or_else(PoisonError::into_inner).push(thread);
+    }
+
+    /// The view, without touching a counter that other threads share. Load it after a batch of
     /// queries has arrived, and drop it before waiting for the next.
-    pub(crate) fn load(&self) -> Guard<Option<Arc<Snapshot>>> {
-        self.0.load()
+    pub(crate) fn load(&self) -> Guard<Arc<View>> {
+        self.0.view.load()
     }
 }

@@ -5,12 +5,14 @@
 //! has a verdict. A query never waits for an update.
 
 mod exposed;
+mod fences;
 mod intake;
 mod respond;
 mod sockets;
 mod sys;
 mod tcp;
 mod udp;
+mod view;
 
 use std::io;
 use std::sync::Arc;
@@ -19,9 +21,11 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 
 pub use crate::exposed::Exposed;
+pub use crate::fences::Fences;
 use crate::intake::{Budget, Intake};
 pub use crate::intake::{Updates, Verdict};
 pub use crate::sockets::Sockets;
+pub use crate::view::{Served, View, uptime};
 
 /// Bounds on what strangers can make the server hold.
 #[derive(Clone, Copy, Debug)]

@@ -91,7 +91,12 @@ impl Worker {
     fn answer(&self, inbox: &Inbox, replies: &mut [[u8; UDP_REPLY_BYTES]]) {
         let snapshot = self.exposed.load();
         let replies = inbox.datagrams().zip(replies).filter_map(|((peer, message), buffer)| {
-            match respond::to_message(message, snapshot.as_deref(), Transport::Udp, buffer) {
+            match respond::to_message(
+                message,
+                snapshot.exposed.as_ref().map(|served| &served.snapshot),
+                Transport::Udp,
+                buffer,
+            ) {
                 Response::Reply(length) => return Some((peer, &buffer[..length])),
                 Response::Update => self.pass_on(message, peer),
                 Response::Silence => {}

@@ -9,7 +9,7 @@ use septet_lab::{
     model::{Change, Checker, Exchange, Model, Question, Subject, Verdict},
     zone::Zone,
 };
-use septet_server::{Exposed, Server, Sockets, Updates};
+use septet_server::{Exposed, Served, Server, Sockets, Updates, View};
 use septet_zone::{Name, Snapshot, Validity, testing::LocalSigner};
 use std::{collections::HashSet, net::SocketAddr, sync::Arc, time::SystemTime};
 use tokio::runtime::Runtime;
@@ -56,7 +56,8 @@ impl Honest {
         let trie = signer.sign_zone(&origin, &text);
         let (seal, dnskey) = (signer.seal(&origin, &trie, 1), signer.key().dnskey_text(&origin));
         let exposed = Exposed::default();
-        exposed.publish(Arc::new(Snapshot::new(origin, signer.key(), trie, seal)));
+        let snapshot = Snapshot::new(origin, signer.key(), trie, seal);
+        exposed.publish(View::settled(Served { snapshot, books_root: [0; 32], roster: vec![] }));
 
         let sockets = Sockets::bind(&["127.0.0.1:0".parse().unwrap()], 1).unwrap();
         let (address, runtime) = (sockets.udp[0].local_addr().unwrap(), Runtime::new().unwrap());

@@ -101,7 +101,7 @@ impl Connection {
         let snapshot = service.exposed.load();
         let mut progress = false;
         while let Some(message) = first_message(&self.input).filter(|_| !self.is_paused()) {
-            let snapshot = snapshot.as_deref();
+            let snapshot = snapshot.exposed.as_ref().map(|served| &served.snapshot);
             match respond::to_message(message, snapshot, Transport::Tcp, &mut self.reply) {
                 Response::Reply(length) => put_message(&mut self.output, &self.reply[..length]),
                 Response::Update => {

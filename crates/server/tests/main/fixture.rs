@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use domain::base::iana::Rcode;
 use futures::future::BoxFuture;
-use septet_server::{Exposed, Limits, Server, Sockets, Updates, Verdict, serve_within};
+use septet_server::{
+    Exposed, Limits, Served, Server, Sockets, Updates, Verdict, View, serve_within,
+};
 use septet_zone::testing::LocalSigner;
 use septet_zone::{Name, Snapshot, Validity};
 use tokio::runtime::{Builder, Runtime};
@@ -84,14 +86,15 @@ pub fn bind(address: &str) -> Sockets {
 }
 
 /// A zone with a large TXT RRset at its apex.
-pub fn snapshot(serial: u32) -> Arc<Snapshot> {
+pub fn snapshot(serial: u32) -> View {
     let signer = LocalSigner::new(Validity { inception: 1000, expiration: 2000 });
     let origin: Name = "quill.".parse().unwrap();
     let mut text = format!("$TTL 60\n@ SOA ns.example. x {serial} 1 1 1 1\n@ NS ns.example.\n");
     text.extend((0..40).map(|i| format!("@ TXT {i:0250}\n")));
     let trie = signer.sign_zone(&origin, &text);
     let seal = signer.seal(&origin, &trie, 1);
-    Arc::new(Snapshot::new(origin, signer.key(), trie, seal))
+    let snapshot = Snapshot::new(origin, signer.key(), trie, seal);
+    View::settled(Served { snapshot, books_root: [0; 32], roster: vec![] })
 }
 
 fn message(id: u16, opcode: u8, qtype: u8) -> Vec<u8> {

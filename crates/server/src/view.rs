@@ -1,0 +1,63 @@
+//! What a replica has decided about freshness, for the server to enforce.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nix::time::{ClockId, clock_gettime};
+use septet_zone::Snapshot;
+use septet_zone::trie::Hash;
+
+use crate::Fences;
+
+/// The clock of leases. It is never set, and unlike `Instant` it runs while the machine sleeps.
+pub fn uptime() -> Duration {
+    clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has had this clock since 2.6.39").into()
+}
+
+/// A sealed version, with what its proofs need besides the zone.
+pub struct Served {
+    /// The zone and its seal.
+    pub snapshot: Snapshot,
+    /// The other half of the seal's root.
+    pub books_root: Hash,
+    /// The identity keys behind the seal's roster digest, by site.
+    pub roster: Vec<[u8; 32]>,
+}
+
+impl Served {
+    /// That of its seal.
+    pub fn height(&self) -> u64 {
+        self.snapshot.seal().claim.height
+    }
+}
+
+/// All that decides a query's fate. It is published whole, and its times are on [`uptime`].
+/// The default answers SERVFAIL at once.
+#[derive(Clone, Default)]
+pub struct View {
+    /// The only source of unmarked answers.
+    pub exposed: Option<Arc<Served>>,
+    /// The source of marked answers. Without one they are SERVFAIL.
+    pub fallback: Option<Arc<Served>>,
+    /// The leaves changed by the versions above `exposed`, up to `fenced`.
+    pub fences: Fences,
+    /// The height of the newest fenced version.
+    pub fenced: u64,
+    /// The lease covers queries that arrived at or before this time, which may be in the past.
+    pub lease_until: Duration,
+    /// Queries that the lease does not cover get the fallback without waiting.
+    pub cut_off: bool,
+    /// A query that has waited this long gets the fallback.
+    pub wait_limit: Duration,
+    /// Negative answers carry the serial, and so may be made to wait like the SOA.
+    pub hold_negative: bool,
+}
+
+impl View {
+    /// The view of a server that has no peer to fall behind: it always answers at once, unmarked.
+    pub fn settled(version: Served) -> View {
+        let (fenced, exposed) = (version.height(), Some(Arc::new(version)));
+        let (fallback, lease_until) = (exposed.clone(), Duration::MAX);
+        View { exposed, fallback, fenced, lease_until, ..View::default() }
+    }
+}
