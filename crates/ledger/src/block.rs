@@ -21,6 +21,9 @@ pub struct Block {
     pub leader: Site,
     /// The leader has room for another batch of the zone's first signing.
     pub sign_more: bool,
+    /// Random numbers from replicas that have just started. One that finds its own here knows
+    /// that the block was proposed since.
+    pub hellos: Vec<[u8; 16]>,
     /// What sites have to say.
     pub notices: Vec<Notice>,
     /// What registrars have to say.

@@ -15,6 +15,8 @@ pub struct Status {
     pub state: Phase,
     /// The serial of the version that it serves.
     pub serial: Option<u32>,
+    /// Whether it can answer unmarked without asking its peers.
+    pub has_lease: bool,
     /// The height of its newest stored version.
     pub height: u64,
     /// Zero until the key is made.
@@ -44,4 +46,6 @@ pub enum Phase {
     CatchingUp,
     /// Answering queries and taking updates.
     Serving,
+    /// Out of reach of a quorum: its answers are marked, and updates wait.
+    CutOff,
 }

@@ -3,6 +3,7 @@
 
 use crate::{
     Runtime,
+    fresh::leases::Run,
     links::{Inbox, Outbox},
     shared::Shared,
     timing::now_ms,
@@ -51,6 +52,7 @@ pub fn fingerprint(bytes: &[u8]) -> Fingerprint {
 pub enum Gossip {
     Updates(Vec<Bytes>),
     Notice(Box<Notice>),
+    Hello(Run),
 }
 
 /// Why a replica cannot say what became of an update.
@@ -79,6 +81,7 @@ struct Pool {
     pending_bytes: usize,
     pending_by_owner: BTreeMap<u32, usize>,
     notices: BTreeMap<(Site, (u8, Site)), Notice>,
+    hellos: BTreeMap<Site, Run>,
 }
 
 struct Pending {
@@ -162,11 +165,22 @@ impl Intake {
         genuine
     }
 
-    /// Forgets the notices of a finalized block, whatever came of them.
+    /// Holds the hello of a replica that has just started for a leader.
+    pub fn hello(&self, site: Site, hello: Run) {
+        self.0.update(|pool| {
+            pool.arrivals += 1;
+            pool.hellos.insert(site, hello);
+        });
+    }
+
+    /// Forgets the notices and hellos of a finalized block, whatever came of them.
     pub fn executed(&self, block: &Block) {
         let is_in_block =
             |held: &Notice| block.notices.iter().any(|n| n.signature == held.signature);
-        self.0.with(|pool| pool.notices.retain(|_, notice| !is_in_block(notice)));
+        self.0.with(|pool| {
+            pool.notices.retain(|_, notice| !is_in_block(notice));
+            pool.hellos.retain(|_, hello| !block.hellos.contains(hello));
+        });
     }
 
     /// Fills `block` with what is waiting and not among the `proposed`. Returns a token for
@@ -185,6 +199,7 @@ impl Intake {
             let notices =
                 pool.notices.values().filter(|n| !proposed.contains(&fingerprint(&n.signature)));
             block.notices = up_to(notices.cloned(), Block::MAX_NOTICES, NOTICE_BYTES);
+            block.hellos = pool.hellos.values().copied().collect();
             let updates = pool.pending.values().filter(|p| !proposed.contains(&p.fingerprint));
             let updates = updates.map(|pending| pending.update.request().bytes().clone());
             block.updates = up_to(updates, max_updates, UPDATE_BYTES);
@@ -227,9 +242,10 @@ impl Intake {
     /// Takes in what peers pass on.
     pub async fn listen(&self, shared: &Shared, mut inbox: Inbox<Gossip>) {
         loop {
-            match inbox.recv().await.1 {
-                Gossip::Notice(notice) => drop(self.post(shared, *notice)),
-                Gossip::Updates(updates) => {
+            match inbox.recv().await {
+                (peer, Gossip::Hello(hello)) => self.hello(peer.site, hello),
+                (_, Gossip::Notice(notice)) => drop(self.post(shared, *notice)),
+                (_, Gossip::Updates(updates)) => {
                     for update in updates {
                         let _ = self.admit(shared, update, None);
                     }

@@ -9,14 +9,14 @@
 //! | `pipeline` | executes the block, and takes the version through signing and sealing |
 //! | `sign`     | runs the two rounds of each batch |
 //! | `store`    | writes the sealed version to disk |
-//! | `expose`   | serves it, and lets `intake` acknowledge |
+//! | `fresh`    | serves it once no peer can answer without it, and lets `intake` acknowledge |
 //!
 //! Beside them, `reshare` plays this replica's part in making and refreshing the key, and
 //! `transfer` fetches what it has missed. All of this takes time, randomness, network and disk
 //! from a [`Runtime`]. [`process`] puts it on a real one, behind real DNS sockets.
 
 mod conduct;
-mod expose;
+mod fresh;
 mod intake;
 mod links;
 mod order;
@@ -33,7 +33,10 @@ mod transfer;
 mod watched;
 
 pub use conduct::{Conduct, Honest};
+pub use fresh::{Policy, Uptime, leases};
+pub use links::Peer;
 pub use replica::{Config, Replica};
+pub use timing::Timing;
 
 use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner, Storage};
 use rand_core::CryptoRng;

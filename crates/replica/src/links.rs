@@ -43,12 +43,15 @@ pub struct Links<E: Runtime> {
     pub blocks: Channel<crate::order::BlockMessage>,
     pub gossip: Channel<crate::intake::Gossip>,
     pub signing: Channel<crate::sign::Message>,
+    pub leases: Channel<crate::fresh::leases::Message>,
 }
 
 /// The sender of a message.
 #[derive(Clone, Copy, Debug)]
 pub struct Peer {
+    /// Its site.
     pub site: Site,
+    /// The key that its link has proved.
     pub identity: Identity,
 }
 
@@ -108,12 +111,13 @@ pub fn start<E: Runtime>(
         blocks: typed(channel(3, 500, 32), shared, &directory),
         gossip: typed(channel(4, 200, 32), shared, &directory),
         signing: typed(channel(5, 5000, 256), shared, &directory),
+        leases: typed(channel(6, 4000, 256), shared, &directory),
     };
     let (network, shared) = (network.start(), shared.clone());
-    let task = ctx.child("rosters").spawn(move |_| async move {
+    let task = ctx.child("rosters").spawn(move |ctx| async move {
         select! {
             _ = network => {},
-            _ = follow_rosters(&shared, oracle, &directory) => {},
+            _ = follow_rosters(ctx, &shared, oracle, &directory) => {},
         }
         None.with_context(|| format!("the peer links on {listen} failed: is the port free?"))
     });
@@ -121,7 +125,12 @@ pub fn start<E: Runtime>(
 }
 
 /// Admits new incarnations as their tickets are executed, and cuts off those that are replaced.
-async fn follow_rosters(shared: &Shared, mut oracle: lookup::Oracle<PublicKey>, names: &Directory) {
+async fn follow_rosters(
+    ctx: impl Runtime,
+    shared: &Shared,
+    mut oracle: lookup::Oracle<PublicKey>,
+    names: &Directory,
+) {
     let mut admitted = BTreeMap::new();
     for generation in 0.. {
         let (head, stored) = (shared.head.get(), shared.stored.get());
@@ -135,6 +144,10 @@ async fn follow_rosters(shared: &Shared, mut oracle: lookup::Oracle<PublicKey>, 
             })
             .collect();
         if wanted != admitted {
+            if admitted.keys().any(|identity| !wanted.contains_key(identity)) {
+                // One that is replaced has no vote any more, but may have leases to give back.
+                ctx.sleep(shared.timing.lease).await;
+            }
             let named = wanted.iter().map(|(id, (site, _))| (*id, (*site, public_key(id))));
             *names.write() = named.collect();
             let peers = wanted.iter().map(|(id, (_, at))| (public_key(id), Address::from(*at)));

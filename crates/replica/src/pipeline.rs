@@ -6,6 +6,7 @@
 
 use crate::{
     Runtime, encode,
+    fresh::Freshness,
     intake::Intake,
     order::Held,
     secrets::Keyring,
@@ -18,6 +19,7 @@ use anyhow::Context as _;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use septet_ledger::{Executed, Finalized, Ledger, State, Step, Unsealed, Unsound, Version};
+use septet_zone::trie::Key;
 use std::{collections::VecDeque, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 
@@ -37,6 +39,7 @@ pub enum Fetched {
 pub struct Stages<E> {
     pub shared: Arc<Shared>,
     pub intake: Arc<Intake>,
+    pub freshness: Arc<Freshness>,
     pub keyring: Arc<Keyring>,
     pub signer: Arc<Signer<E>>,
     pub history: Arc<History>,
@@ -109,13 +112,17 @@ impl<E: Runtime> Pipeline<E> {
     }
 
     fn execute(&mut self, finalized: &Finalized, held: &Held) -> anyhow::Result<()> {
-        let Stages { shared, intake, keyring, signer, .. } = &self.stages;
+        let Stages { shared, intake, freshness, keyring, signer, .. } = &self.stages;
         let (block, progress) = (finalized.block(), self.ledger.progress());
         if (block.parent, block.epoch) != (progress.digest, progress.epoch) {
             // A fetched version covers it, or its epoch has ended.
             return Ok(());
         }
         let executed = self.ledger.execute(finalized, |k| intake.checked(&held.fingerprints[k]));
+        if let Some(executed) = &executed {
+            freshness.fence(block.height, Some(executed.zone.touched().to_vec()));
+        }
+        freshness.executed(block);
         intake.executed(block);
         shared.head.update(|head| {
             head.progress = *self.ledger.progress();
@@ -180,7 +187,8 @@ impl<E: Runtime> Pipeline<E> {
         for step in &steps {
             if step.after == self.sealed.height() && step.seal.claim.height > step.after {
                 let version = self.sealed.follow(&self.stages.shared.cluster, step)?;
-                self.skip_to(version.state());
+                let before = self.sealed.zone.clone();
+                self.skip_to(version.state(), || Some(septet_zone::touched(&before, &step.zone)));
                 self.pass_on(Arc::new(version), Some(step)).await;
             }
         }
@@ -189,17 +197,18 @@ impl<E: Runtime> Pipeline<E> {
 
     async fn install(&mut self, version: Arc<Version>) {
         if version.height() > self.sealed.height() {
-            self.skip_to(version.state());
+            self.skip_to(version.state(), || None);
             self.pass_on(version, None).await;
         }
     }
 
     /// Gives up the work that `sealed` makes needless.
-    fn skip_to(&mut self, sealed: &State) {
+    fn skip_to(&mut self, sealed: &State, touched: impl FnOnce() -> Option<Vec<Key>>) {
         let height = sealed.height();
         self.signing.retain(|waiting| waiting.executed.height() > height);
         self.sealing.retain(|waiting| waiting.0.state.height() > height);
         if self.ledger.progress().height < height {
+            self.stages.freshness.fence(height, touched());
             self.ledger = Ledger::new(self.stages.shared.cluster.clone(), sealed);
             self.stages.shared.head.set(Head::of(sealed));
         }

@@ -1,7 +1,8 @@
 //! Puts the stages together.
 
 use crate::{
-    Conduct, Runtime, expose,
+    Conduct, Runtime,
+    fresh::{Exposer, Freshness, Policy, Uptime},
     intake::Intake,
     links,
     order::{Blocks, Order},
@@ -44,6 +45,10 @@ pub struct Config {
     pub listen: IpAddr,
     /// [`crate::Honest`], except in the lab.
     pub conduct: Arc<dyn Conduct>,
+    /// The operator's choices about stale answers.
+    pub policy: Policy,
+    /// The clock of its leases.
+    pub uptime: Uptime,
 }
 
 /// One run of one incarnation.
@@ -51,7 +56,10 @@ pub struct Replica {
     shared: Arc<Shared>,
     keyring: Arc<Keyring>,
     intake: Arc<Intake>,
+    freshness: Arc<Freshness>,
     exposed: Exposed,
+    policy: Policy,
+    uptime: Uptime,
     listen: IpAddr,
 }
 
@@ -60,7 +68,7 @@ type Task = Handle<anyhow::Result<()>>;
 impl Replica {
     /// Reads its secrets. It can then be asked, but has nothing to say until it [runs](Self::run).
     pub fn new(config: Config) -> anyhow::Result<Self> {
-        let Config { cluster, site, incarnation, vault, listen, conduct } = config;
+        let Config { cluster, site, incarnation, vault, listen, conduct, policy, uptime } = config;
         anyhow::ensure!(cluster.group.contains(site), "the genesis file has no site {site}");
         let keyring = Arc::new(Keyring::open(vault)?);
         let affairs = Affairs::at_genesis(&cluster);
@@ -78,7 +86,8 @@ impl Replica {
             lies: Default::default(),
             cluster,
         });
-        Ok(Self { shared, keyring, intake: Arc::default(), exposed: Exposed::default(), listen })
+        let (intake, freshness, exposed) = Default::default();
+        Ok(Self { shared, keyring, intake, freshness, exposed, policy, uptime, listen })
     }
 
     /// What queries see.
@@ -96,9 +105,22 @@ impl Replica {
         self.intake.submit(&self.shared, update, now_ms)
     }
 
+    /// Tells it that no earlier run or incarnation of its site is running any more. Until then it
+    /// neither grants leases nor releases versions.
+    pub fn alone(&self) {
+        self.freshness.alone();
+    }
+
+    /// Gives its leases back, so that nobody waits for them to run out. All that it answers
+    /// afterwards is marked.
+    pub async fn surrender(&self) {
+        self.freshness.surrender().await;
+    }
+
     /// What it is doing.
     pub fn status(&self) -> Status {
-        let (shared, exposed) = (&self.shared, self.exposed.current());
+        let (shared, view) = (&self.shared, self.exposed.view());
+        let has_lease = view.exposed.is_some() && view.lease_until >= (self.uptime)();
         let (Head { progress, affairs, .. }, fetched) = (shared.head.get(), *shared.fetched.lock());
         let key = affairs.zone_key(&shared.cluster);
         let (state, fraction) = match () {
@@ -107,7 +129,14 @@ impl Replica {
             _ if !shared.caught_up.get() => (Phase::CatchingUp, None),
             _ if key.is_none() => (Phase::MakingKey, None),
             _ if !progress.renewal.whole => (Phase::Signing, Some(progress.renewal.fraction())),
-            _ if exposed.is_none() => (Phase::Signing, Some(1.0)),
+            _ if view.cut_off
+                && view.exposed.is_none()
+                && !self.stored().is_some_and(|v| v.seal().claim.whole) =>
+            {
+                (Phase::Signing, Some(1.0))
+            }
+            _ if view.cut_off => (Phase::CutOff, None),
+            _ if view.exposed.is_none() => (Phase::CatchingUp, None),
             _ => (Phase::Serving, None),
         };
         let settings = &shared.cluster.genesis.settings;
@@ -115,7 +144,13 @@ impl Replica {
             id: shared.site,
             incarnation: shared.incarnation,
             state,
-            serial: exposed.map(|served| served.snapshot.seal().claim.serial),
+            has_lease,
+            serial: view
+                .exposed
+                .as_ref()
+                .filter(|_| !view.cut_off)
+                .or(view.fallback.as_ref())
+                .map(|served| served.snapshot.seal().claim.serial),
             height: shared.stored.height(),
             key_period: affairs.period.map_or(0, |period| period.number),
             dnskey: key.map(|key| key.dnskey_text(&shared.cluster.origin)),
@@ -168,7 +203,7 @@ impl Replica {
     }
 
     async fn start<E: Runtime>(&self, ctx: &E) -> anyhow::Result<Vec<Task>> {
-        let Self { shared, keyring, intake, exposed, listen } = self;
+        let Self { shared, keyring, intake, freshness, exposed, listen, .. } = self;
         let history = Arc::new(History::default());
         let (store, state) = self.load(ctx, &history).await?;
         shared.head.set(Head::of(&state));
@@ -198,6 +233,7 @@ impl Replica {
         let stages = Stages {
             shared: shared.clone(),
             intake: intake.clone(),
+            freshness: freshness.clone(),
             keyring: keyring.clone(),
             signer: signer.clone(),
             history: history.clone(),
@@ -210,6 +246,16 @@ impl Replica {
             intake.clone(),
             gossip.clone(),
         );
+        let exposer = Exposer {
+            shared: shared.clone(),
+            freshness: freshness.clone(),
+            intake: intake.clone(),
+            gossip: gossip.clone(),
+            exposed: exposed.clone(),
+            policy: self.policy,
+            uptime: self.uptime.clone(),
+        };
+        let on_disk = state.height();
         let follower = Follower::new(shared.clone(), from_peers);
         let server =
             Arc::new(serve::Server { shared: shared.clone(), history, places: Default::default() });
@@ -234,9 +280,7 @@ impl Replica {
             task!(heavy("pipeline"), [], |_| Pipeline::new(stages, state).run(finalized, fetched)),
             task!(light("sign"), [], |_| signer.listen(links.signing.1)),
             task!(light("storing"), [shared], |_| store.run(&shared, sealed)),
-            task!(light("expose"), [shared, exposed, intake], |_| expose::run(
-                &shared, &exposed, &intake
-            )),
+            task!(light("fresh"), [], |ctx| exposer.run(ctx, links.leases, on_disk)),
             task!(heavy("resharing"), [], |_| resharer.run()),
             task!(light("follow"), [], |ctx| follower.run(ctx)),
             task!(light("serve"), [], |ctx| server.run(ctx, transfer_address)),

@@ -4,6 +4,7 @@ use commonware_runtime::Clock;
 use septet_ledger::Settings;
 use std::time::{Duration, UNIX_EPOCH};
 
+/// The timeouts of one cluster.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     /// The least time from one block to the next. Simplex has no pace of its own.
@@ -16,9 +17,16 @@ pub struct Timing {
     pub certification: Duration,
     /// How long an answer from a peer may take before the question is asked again.
     pub retry: Duration,
+    /// How long a grant lasts: all that one hostile holder can cost.
+    pub lease: Duration,
+    /// How long after a quorum a holder may fence a version before it is late.
+    pub fence_slack: Duration,
+    /// How long a query may wait. It exceeds all that hostile sites can make it wait.
+    pub query_wait: Duration,
 }
 
 impl Timing {
+    /// Derives them.
     pub fn new(settings: &Settings) -> Self {
         let of = |fixed_ms: u64, delays: u64| {
             Duration::from_millis(fixed_ms + delays * u64::from(settings.site_delay_ms))
@@ -29,6 +37,9 @@ impl Timing {
             leader: of(150, 4),
             certification: of(200, 8),
             retry: of(50, 3),
+            lease: of(200, 8),
+            fence_slack: of(25, 1),
+            query_wait: of(600, 24),
         }
     }
 }

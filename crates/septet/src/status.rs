@@ -109,6 +109,7 @@ impl Row {
             Some(Phase::Signing) => "signing",
             Some(Phase::CatchingUp) => "catching-up",
             Some(Phase::Serving) => SERVING,
+            Some(Phase::CutOff) => "cut off",
         };
         Self {
             id: replica.id,

@@ -111,7 +111,8 @@ impl<E: Runtime> Inner<E> {
             block.sign_more = is_signing_first && busy < MAX_FIRST_BATCHES;
             let room = if busy < MAX_BUSY_BLOCKS { Block::MAX_UPDATES } else { 0 };
             let arrivals = self.intake.fill(&self.shared, &mut block, &backlog.proposed, room);
-            if block.sign_more || !block.updates.is_empty() || !block.notices.is_empty() {
+            if block.sign_more || block.updates.len() + block.notices.len() + block.hellos.len() > 0
+            {
                 break;
             }
             select! {

@@ -72,8 +72,18 @@ pub fn run(setup: Setup) -> anyhow::Result<()> {
     let vault = Arc::new(Folder::open(&secrets_dir, incarnation)?);
     let sites = cluster.genesis.sites.iter().map(|card| card.host);
     let export_to = sites.chain(setup.export_to).collect();
-    let config = Config { cluster, site, incarnation, vault, listen, conduct: setup.conduct };
+    let config = Config {
+        cluster,
+        site,
+        incarnation,
+        vault,
+        listen,
+        conduct: setup.conduct,
+        policy: Default::default(),
+        uptime: Arc::new(septet_server::uptime),
+    };
     let replica = Arc::new(Replica::new(config)?);
+    replica.alone();
 
     let (hang_up, hung_up) = oneshot::channel::<()>();
     std::thread::spawn(move || {

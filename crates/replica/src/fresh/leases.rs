@@ -1,0 +1,312 @@
+//! The lease rule of DESIGN.md, section 5, with no clock and no socket: events in, messages out.
+//!
+//! A replica that answers holds grants from 2f + 1 sites, and a version is exposed only when
+//! 2f + 1 have released it. One honest site is in both groups. It released the version either
+//! before it granted, and then its grant said so, or after the holder had fenced it.
+//!
+//! Heights here are those of versions. Times are on this replica's own monotonic clock.
+
+use super::lateness::Lateness;
+use crate::{links::Peer, shared::Identity, timing::Timing};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_ledger::Site;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+/// A grantor keeps its promise this much longer than it says, for clocks that run 1% fast or slow.
+const DRIFT_PERCENT: u32 = 3;
+/// Grants from one site that wait for this replica to reach their floor.
+const MAX_UNREACHED_GRANTS: usize = 8;
+/// A lease is asked for this many times within its length, so that one lost ask costs nothing.
+pub const ASKS_PER_LEASE: u32 = 4;
+
+/// Names one run of a replica. Fences and grants do not outlive it.
+pub type Run = [u8; 16];
+
+/// Every message says where its sender stands.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Message {
+    /// The sender's.
+    pub run: Run,
+    /// The sender gives no unmarked answer that lacks a version up to this.
+    pub fenced: u64,
+    /// Nor does any holder of its grants.
+    pub released: u64,
+    /// What else it has to say.
+    pub body: Body,
+}
+
+/// The kinds of message.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Body {
+    /// Nothing more.
+    Status,
+    /// Asks for a grant.
+    Ask {
+        /// On the sender's clock.
+        at_us: u64,
+    },
+    /// Answers an ask.
+    Grant {
+        /// The run that asked.
+        to: Run,
+        /// As in the ask.
+        asked_at_us: u64,
+        /// Counted from then. Zero for a peer that fences late.
+        length_us: u64,
+        /// What the holder must have fenced before it may use the grant.
+        floor: u64,
+    },
+}
+
+/// One replica's side of the rule: it is both holder and grantor.
+pub struct Leases {
+    me: Peer,
+    run: Run,
+    quorum: usize,
+    timing: Timing,
+    fenced: u64,
+    released: u64,
+    /// Released by a quorum.
+    agreed: u64,
+    /// What peers were last told: fenced and released.
+    told: (u64, u64),
+    surrendered: bool,
+    /// Grants that this site gave before this run, and that it has forgotten, end by then.
+    forgotten_until: Option<Duration>,
+    /// Above all that this site released before this run.
+    start_floor: Option<u64>,
+    /// This replica is among them.
+    peers: BTreeMap<Identity, Holder>,
+    grants: BTreeMap<Site, Grants>,
+    asks_in_vain: u32,
+    lateness: Lateness,
+    outbox: Vec<(Option<Identity>, Message)>,
+}
+
+#[derive(Default)]
+struct Holder {
+    site: Site,
+    run: Run,
+    fenced: u64,
+    released: u64,
+    heard_at: Duration,
+    promised_until: Duration,
+    /// What is still owed to its earlier runs: the least that they fenced, and until when.
+    earlier: Option<(u64, Duration)>,
+}
+
+impl Holder {
+    /// The most that may be released for its sake.
+    fn limit(&self, now: Duration) -> Option<u64> {
+        let promises = [Some((self.fenced, self.promised_until)), self.earlier];
+        promises
+            .into_iter()
+            .flatten()
+            .filter(|(_, until)| *until > now)
+            .map(|(fenced, _)| fenced)
+            .min()
+    }
+}
+
+#[derive(Default)]
+struct Grants {
+    /// Queries that arrived by then are covered, as far as this site goes.
+    until: Duration,
+    /// Each with its floor.
+    unreached: VecDeque<(Duration, u64)>,
+    /// Since this replica last counted.
+    answered: bool,
+}
+
+impl Leases {
+    /// `fenced` is the height of the version found on disk.
+    pub fn new(me: Peer, run: Run, quorum: usize, timing: Timing, fenced: u64) -> Self {
+        Self {
+            me,
+            run,
+            quorum,
+            timing,
+            fenced,
+            released: 0,
+            agreed: 0,
+            told: (0, 0),
+            surrendered: false,
+            forgotten_until: None,
+            start_floor: None,
+            peers: BTreeMap::new(),
+            grants: BTreeMap::new(),
+            asks_in_vain: 0,
+            lateness: Lateness::new(timing),
+            outbox: Vec::new(),
+        }
+    }
+
+    /// Rule: after its own start a replica releases nothing for one lease time...
+    pub fn start(&mut self, now: Duration) {
+        self.forgotten_until.get_or_insert(now + promise(self.timing.lease));
+    }
+
+    /// ...and grants nothing until it has fenced a block proposed since, as it now has.
+    pub fn greet(&mut self) {
+        self.start_floor.get_or_insert(self.fenced);
+    }
+
+    /// Queries must see these fences before the next messages are sent.
+    pub fn fence(&mut self, height: u64) {
+        self.fenced = self.fenced.max(height);
+    }
+
+    /// This replica answers no more. Queries must see that before the next messages are sent.
+    pub fn surrender(&mut self) {
+        self.surrendered = true;
+    }
+
+    /// Asks every site for a grant. `routine` asks are those made by the clock, not for a query.
+    pub fn ask(&mut self, now: Duration, routine: bool) {
+        if !self.surrendered {
+            self.asks_in_vain = self.asks_in_vain.saturating_add(routine.into());
+            self.broadcast(Body::Ask { at_us: now.as_micros() as u64 }, now);
+        }
+    }
+
+    /// Takes a peer's message.
+    pub fn receive(&mut self, from: Peer, message: Message, now: Duration) {
+        let holder = self.peers.entry(from.identity).or_default();
+        if holder.run != message.run {
+            // Messages of two runs may cross, so what one fenced never counts for the other.
+            let until =
+                holder.earlier.map_or(holder.promised_until, |e| e.1.max(holder.promised_until));
+            let earlier = holder.limit(now).map(|fenced| (fenced, until));
+            *holder = Holder { site: from.site, run: message.run, earlier, ..Holder::default() };
+        }
+        holder.site = from.site;
+        holder.heard_at = now;
+        holder.fenced = holder.fenced.max(message.fenced);
+        holder.released = holder.released.max(message.released);
+        match message.body {
+            Body::Ask { at_us } => self.grant(from, message.run, at_us, now),
+            Body::Grant { to, asked_at_us, length_us, floor } if to == self.run => {
+                // Rule: a grant counts from when it was asked for.
+                let length = Duration::from_micros(length_us).min(self.timing.lease);
+                let until = Duration::from_micros(asked_at_us).min(now) + length;
+                let grants = self.grants.entry(from.site).or_default();
+                grants.answered = true;
+                grants.unreached.truncate(MAX_UNREACHED_GRANTS - 1);
+                grants.unreached.push_front((until, floor));
+            }
+            Body::Grant { .. } | Body::Status => {}
+        }
+    }
+
+    fn grant(&mut self, to: Peer, run: Run, asked_at_us: u64, now: Duration) {
+        let Some(start_floor) = self.start_floor else { return };
+        let holder = self.peers.get_mut(&to.identity).expect("it has just been heard");
+        let is_me = to.identity == self.me.identity;
+        let length = match is_me || self.lateness.deserves_lease(&to.identity, holder.fenced) {
+            true => self.timing.lease,
+            false => Duration::ZERO,
+        };
+        holder.promised_until = holder.promised_until.max(now + promise(length));
+        let floor = self.released.max(start_floor);
+        let grant = self.message(Body::Grant {
+            to: run,
+            asked_at_us,
+            length_us: length.as_micros() as u64,
+            floor,
+        });
+        match is_me {
+            true => self.receive(to, grant, now),
+            false => self.outbox.push((Some(to.identity), grant)),
+        }
+    }
+
+    /// Draws all conclusions from the events since the last call.
+    pub fn settle(&mut self, now: Duration) {
+        self.receive(self.me, self.message(Body::Status), now);
+        let forget_before = now.saturating_sub(self.timing.lease * 2);
+        self.peers.retain(|_, peer| peer.heard_at >= forget_before);
+
+        // Rule: release a version when every holder has fenced it, or its grant has run out.
+        if self.forgotten_until.is_some_and(|until| until <= now) {
+            let limits = self.peers.values().filter_map(|peer| peer.limit(now));
+            self.released = self.released.max(limits.fold(self.fenced, u64::min));
+            self.receive(self.me, self.message(Body::Status), now);
+        }
+        self.agreed = self.agreed.max(self.of_quorum(|peer| peer.released));
+        let holders = self.peers.iter().filter_map(|(id, peer)| Some((*id, peer.limit(now)?)));
+        self.lateness.observe(self.of_quorum(|peer| peer.fenced).min(self.fenced), holders, now);
+
+        // Rule: a grant counts only once the holder has fenced all that the grantor had released.
+        for grants in self.grants.values_mut() {
+            let reached = grants.unreached.iter().filter(|(_, floor)| *floor <= self.fenced);
+            grants.until = reached.map(|(until, _)| *until).fold(grants.until, Duration::max);
+            grants.unreached.retain(|(_, floor)| *floor > self.fenced);
+        }
+        if self.grants.values().filter(|grants| grants.answered).count() >= self.quorum {
+            self.asks_in_vain = 0;
+            self.grants.values_mut().for_each(|grants| grants.answered = false);
+        }
+        let Message { fenced, released, .. } = self.message(Body::Status);
+        if self.told != (fenced, released) {
+            self.broadcast(Body::Status, now);
+        }
+    }
+
+    /// The most that a quorum has reached. Rule: it counts sites, never incarnations.
+    fn of_quorum(&self, height: impl Fn(&Holder) -> u64) -> u64 {
+        let mut by_site = BTreeMap::new();
+        for peer in self.peers.values() {
+            let best = by_site.entry(peer.site).or_insert(0);
+            *best = height(peer).max(*best);
+        }
+        kth_greatest(by_site.into_values(), self.quorum)
+    }
+
+    /// Queries that arrived by then may be answered unmarked.
+    pub fn lease_until(&self) -> Duration {
+        let grants = self.grants.values().filter(|_| !self.surrendered);
+        kth_greatest(grants.map(|grants| grants.until), self.quorum)
+    }
+
+    /// Versions up to this may be exposed, once they are sealed and stored.
+    pub fn agreed(&self) -> u64 {
+        self.agreed.min(self.fenced)
+    }
+
+    /// It has asked for a whole lease time in vain. Asks are counted and not timed, so one that
+    /// wakes from a pause asks first.
+    pub fn is_cut_off(&self) -> bool {
+        self.surrendered || self.asks_in_vain > ASKS_PER_LEASE
+    }
+
+    /// What to send: each to one peer, or to all.
+    pub fn take_messages(&mut self) -> Vec<(Option<Identity>, Message)> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    fn message(&self, body: Body) -> Message {
+        // One that answers nothing has, in effect, fenced everything.
+        let fenced = if self.surrendered { u64::MAX } else { self.fenced };
+        Message { run: self.run, fenced, released: self.released, body }
+    }
+
+    fn broadcast(&mut self, body: Body, now: Duration) {
+        let message = self.message(body);
+        self.told = (message.fenced, message.released);
+        self.outbox.push((None, message));
+        self.receive(self.me, message, now);
+    }
+}
+
+fn promise(length: Duration) -> Duration {
+    length * (100 + DRIFT_PERCENT) / 100
+}
+
+fn kth_greatest<T: Ord + Default>(values: impl Iterator<Item = T>, k: usize) -> T {
+    let mut values: Vec<T> = values.collect();
+    values.sort_unstable();
+    values.into_iter().nth_back(k - 1).unwrap_or_default()
+}

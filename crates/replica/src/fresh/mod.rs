@@ -1,0 +1,298 @@
+//! The last stage: decides what queries may see, and so what may be acknowledged.
+//!
+//! Rule: a version is served unmarked, and acknowledged, when it is sealed, on this replica's
+//! disk, and released by a quorum. [`leases`] is the protocol, which runs beside the signing
+//! rounds. This module feeds it, and publishes its conclusions to the server as a [`View`].
+
+mod lateness;
+pub mod leases;
+
+use crate::{
+    Runtime,
+    intake::{Gossip, Intake},
+    links::{Channel, Outbox, Peer},
+    shared::Shared,
+    timing::now_ms,
+    watched::Watched,
+};
+use commonware_macros::select;
+use futures::FutureExt;
+use leases::{ASKS_PER_LEASE, Leases, Message, Run};
+use septet_ledger::{Block, Version};
+use septet_server::{Exposed, Fences, Served, View};
+use septet_zone::{Snapshot, trie::Key};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+/// Versions that may be fenced, or stored, and not yet exposed. More are merged.
+const MAX_UNEXPOSED: usize = 512;
+/// Grants run out without a message, so the rule is looked at again this often.
+const TICK: Duration = Duration::from_millis(20);
+/// Queries that wait for a lease share an ask with all that come within this time.
+const ASK_GAP: Duration = Duration::from_millis(2);
+/// Messages taken in before conclusions are drawn.
+const MAX_BURST: usize = 64;
+/// A replica whose newest block is older than this trusts no grant: its roster may be so old
+/// that a quorum of its keys has been stolen, one after the other.
+const MAX_ROSTER_AGE_MS: u64 = 60_000;
+
+/// What an operator chooses about answers that are, or might be, out of date.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Policy {
+    /// Answer SERVFAIL where the answer would be marked.
+    pub refuse_stale: bool,
+    /// Make negative answers wait too, so that the SOA in them never trails.
+    pub hold_negative: bool,
+}
+
+/// A monotonic clock that goes on while the machine sleeps. The server must read the same one.
+pub type Uptime = Arc<dyn Fn() -> Duration + Send + Sync>;
+
+/// The leaves that a version changes, or nothing if it may change any.
+type Touched = Option<Vec<Key>>;
+
+/// What the other stages have to tell this one.
+#[derive(Default)]
+pub struct Freshness(Watched<News>);
+
+#[derive(Default)]
+struct News {
+    fences: Vec<(u64, Touched)>,
+    /// A random number that no block can hold unless it was proposed after this run's start.
+    hello: Option<Run>,
+    greeted: bool,
+    alone: bool,
+    surrendering: bool,
+    surrendered: bool,
+    /// There is something above that the task has not seen.
+    unread: bool,
+}
+
+impl Freshness {
+    fn tell(&self, news: impl FnOnce(&mut News)) {
+        self.0.update(|all| {
+            news(all);
+            all.unread = true;
+        });
+    }
+
+    /// Rule: every version is fenced, in order, whether it was executed here or fetched.
+    pub fn fence(&self, height: u64, touched: Touched) {
+        self.tell(|news| news.fences.push((height, touched)));
+    }
+
+    /// `block` has been executed, and its version fenced.
+    pub fn executed(&self, block: &Block) {
+        if self.0.with(|news| news.hello.is_some_and(|hello| block.hellos.contains(&hello))) {
+            self.tell(|news| news.greeted = true);
+        }
+    }
+
+    /// No earlier run or incarnation of this site is running any more.
+    pub fn alone(&self) {
+        self.tell(|news| news.alone = true);
+    }
+
+    /// Gives this replica's leases back.
+    pub async fn surrender(&self) {
+        self.tell(|news| news.surrendering = true);
+        self.0.until(|news| news.surrendered).await;
+    }
+}
+
+pub struct Exposer {
+    pub shared: Arc<Shared>,
+    pub freshness: Arc<Freshness>,
+    pub intake: Arc<Intake>,
+    pub gossip: Arc<Outbox<Gossip>>,
+    pub exposed: Exposed,
+    pub policy: Policy,
+    pub uptime: Uptime,
+}
+
+/// The versions between the exposed one and the newest.
+#[derive(Default)]
+struct Unexposed {
+    fenced: VecDeque<(u64, Touched)>,
+    stored: VecDeque<(Arc<Version>, Option<Arc<Served>>)>,
+    stored_height: u64,
+}
+
+impl Exposer {
+    /// `on_disk` is the height from which the pipeline starts.
+    pub async fn run(
+        self,
+        mut ctx: impl Runtime,
+        (outbox, mut inbox): Channel<Message>,
+        on_disk: u64,
+    ) {
+        let (shared, timing) = (&self.shared, self.shared.timing);
+        let me = Peer { site: shared.site, identity: shared.identity };
+        let mut leases =
+            Leases::new(me, random(&mut ctx), shared.cluster.quorum(), timing, on_disk);
+        let mut unexposed = Unexposed::default();
+        let mut view = View {
+            fenced: on_disk,
+            wait_limit: timing.query_wait,
+            hold_negative: self.policy.hold_negative,
+            ..View::default()
+        };
+        let (mut routine_ask_at, mut asked_at) = (Duration::ZERO, Duration::ZERO);
+        let (mut has_been_in_force, mut is_lease_wanted) = (false, false);
+        loop {
+            let now = (self.uptime)();
+            let (is_surrendering, hello) =
+                self.read_news(&mut ctx, &mut leases, &mut unexposed, &mut view);
+            has_been_in_force |= shared.is_in_force();
+            let is_routine = now >= routine_ask_at;
+            if has_been_in_force && (is_routine || (is_lease_wanted && now >= asked_at + ASK_GAP)) {
+                leases.ask(now, is_routine);
+                (asked_at, is_lease_wanted) = (now, false);
+            }
+            if is_routine {
+                routine_ask_at = now + timing.lease / ASKS_PER_LEASE;
+                if let Some(hello) = hello {
+                    self.intake.hello(shared.site, hello);
+                    self.gossip.broadcast(&Gossip::Hello(hello));
+                }
+            }
+            leases.settle(now);
+            self.publish(&ctx, &leases, &mut unexposed, &mut view);
+            // Only now that queries see the fences may peers hear of them.
+            for (to, message) in leases.take_messages() {
+                match to {
+                    Some(peer) => outbox.send(&peer, &message),
+                    None => outbox.broadcast(&message),
+                }
+            }
+            if is_surrendering {
+                self.freshness.0.update(|news| news.surrendered = true);
+            }
+
+            select! {
+                _ = self.freshness.0.until(|news| news.unread) => {},
+                _ = shared.stored.after(unexposed.stored_height) => {},
+                (peer, message) = inbox.recv() => leases.receive(peer, message, (self.uptime)()),
+                _ = self.exposed.lease_wanted() => is_lease_wanted = true,
+                _ = ctx.sleep(if is_lease_wanted { ASK_GAP } else { TICK }) => {},
+            }
+            for (peer, message) in
+                std::iter::from_fn(|| inbox.recv().now_or_never()).take(MAX_BURST)
+            {
+                leases.receive(peer, message, (self.uptime)());
+            }
+        }
+    }
+
+    /// Returns whether this replica is surrendering, and the hello that it still waits to see.
+    fn read_news(
+        &self,
+        ctx: &mut impl Runtime,
+        leases: &mut Leases,
+        unexposed: &mut Unexposed,
+        view: &mut View,
+    ) -> (bool, Option<Run>) {
+        let stored =
+            self.shared.stored.get().filter(|version| version.height() > unexposed.stored_height);
+        if let Some(version) = stored {
+            unexposed.stored_height = version.height();
+            unexposed.stored.truncate(MAX_UNEXPOSED - 1);
+            unexposed.stored.push_back((version.clone(), self.served(&version)));
+        }
+        self.freshness.0.with(|news| {
+            news.unread = false;
+            if let Some((height, _)) = news.fences.last() {
+                leases.fence(*height);
+                view.fenced = *height;
+                unexposed.fenced.extend(news.fences.drain(..));
+                view.fences = unexposed.fences();
+            }
+            if news.alone && news.hello.is_none() {
+                leases.start((self.uptime)());
+                news.hello = Some(random(ctx));
+            }
+            if news.greeted {
+                leases.greet();
+            }
+            if news.surrendering {
+                leases.surrender();
+            }
+            (news.surrendering, news.hello.filter(|_| !news.greeted))
+        })
+    }
+
+    /// A zone that is not yet whole is never served.
+    fn served(&self, version: &Version) -> Option<Arc<Served>> {
+        let (state, seal) = (version.state(), version.seal());
+        let origin = self.shared.cluster.origin.clone();
+        let served = || Served {
+            snapshot: Snapshot::new(origin, version.key(), state.zone.clone(), seal.clone()),
+            roster: state.affairs.roster.identities(),
+            books_root: state.books.root(),
+        };
+        seal.claim.whole.then(served).map(Arc::new)
+    }
+
+    fn publish(
+        &self,
+        ctx: &impl Runtime,
+        leases: &Leases,
+        unexposed: &mut Unexposed,
+        view: &mut View,
+    ) {
+        let shared = &self.shared;
+        let mut newly_exposed = None;
+        while let Some(next) = unexposed.stored.pop_front_if(|(v, _)| v.height() <= leases.agreed())
+        {
+            newly_exposed = Some(next);
+        }
+        if let Some((version, served)) = &newly_exposed {
+            unexposed.fenced.retain(|(height, _)| *height > version.height());
+            view.fences = unexposed.fences();
+            view.exposed = served.clone();
+        }
+        let newest = unexposed.stored.back().map_or(&view.exposed, |(_, served)| served).clone();
+        let is_roster_old =
+            shared.head.with(|head| head.progress.time_ms) + MAX_ROSTER_AGE_MS < now_ms(ctx);
+        let published = gist(view);
+        view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
+        view.cut_off = leases.is_cut_off() || newest.is_none();
+        // One that knows of a newer version than its own catches up before it answers.
+        let is_behind =
+            shared.fetched.lock().is_some() || !(shared.caught_up.get() || view.cut_off);
+        view.fallback = newest.filter(|_| !is_behind && !self.policy.refuse_stale);
+        if newly_exposed.is_some()
+            || gist(view) != published
+            || self.exposed.view().fenced != view.fenced
+        {
+            self.exposed.publish(view.clone());
+        }
+
+        if let Some((version, Some(_))) = newly_exposed {
+            self.intake.settle(version);
+        }
+    }
+}
+
+impl Unexposed {
+    fn fences(&mut self) -> Fences {
+        if self.fenced.len() > MAX_UNEXPOSED {
+            self.fenced =
+                self.fenced.pop_back().map(|(height, _)| (height, None)).into_iter().collect();
+        }
+        match self.fenced.iter().all(|(_, touched)| touched.is_some()) {
+            true => Fences::of(self.fenced.iter().flat_map(|(_, touched)| touched).flatten()),
+            false => Fences::everything(),
+        }
+    }
+}
+
+/// What can change in a view while no version is fenced or exposed.
+fn gist(view: &View) -> (Duration, bool, Option<u64>) {
+    (view.lease_until, view.cut_off, view.fallback.as_ref().map(|served| served.height()))
+}
+
+fn random(ctx: &mut impl Runtime) -> Run {
+    let mut run = Run::default();
+    ctx.fill_bytes(&mut run);
+    run
+}
