@@ -1,10 +1,8 @@
 //! Blocks of ports that no other cluster on this machine uses.
 
 use anyhow::{Context, Result};
-use std::{
-    fs::File,
-    net::{Ipv4Addr, TcpListener, UdpSocket},
-};
+use std::{fs::File, net::Ipv4Addr};
+use tokio::net::TcpSocket;
 
 const BLOCK: u16 = 100;
 /// Below the ports that the kernel hands out by itself, which start at 32768.
@@ -39,7 +37,12 @@ impl Ports {
     }
 }
 
+/// The probe must not take the port, since a child that another thread is starting holds a copy of
+/// it for a moment. A TCP socket that does not listen takes nothing, and DNS servers all use TCP.
 fn is_free(port: u16) -> bool {
-    let address = (Ipv4Addr::LOCALHOST, port);
-    TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
+    let bind = |socket: TcpSocket| {
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, port).into())
+    };
+    TcpSocket::new_v4().and_then(bind).is_ok()
 }
