@@ -216,7 +216,8 @@ pub fn ask(server: SocketAddr, name: &str, rtype: Rtype, timeout: Duration) -> R
     exchange().with_context(|| format!("asking {server} for {name} {rtype}"))
 }
 
-fn over_udp(server: SocketAddr, query: &[u8], timeout: Duration) -> Result<Vec<u8>> {
+/// Sends any message in one datagram, and returns the reply.
+pub fn over_udp(server: SocketAddr, query: &[u8], timeout: Duration) -> Result<Vec<u8>> {
     let any: IpAddr = match server {
         SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
         SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
@@ -231,7 +232,8 @@ fn over_udp(server: SocketAddr, query: &[u8], timeout: Duration) -> Result<Vec<u
     Ok(reply)
 }
 
-fn over_tcp(server: SocketAddr, query: &[u8], timeout: Duration) -> Result<Vec<u8>> {
+/// Sends any message on a connection of its own, and returns the reply.
+pub fn over_tcp(server: SocketAddr, query: &[u8], timeout: Duration) -> Result<Vec<u8>> {
     let mut stream = TcpStream::connect_timeout(&server, timeout)?;
     stream.set_read_timeout(Some(timeout))?;
     stream.write_all(&[&(query.len() as u16).to_be_bytes(), query].concat())?;

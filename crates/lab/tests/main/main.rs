@@ -4,3 +4,4 @@ mod bench;
 mod checker;
 mod delay;
 mod harness;
+mod interop;

@@ -1,0 +1,45 @@
+//! Knot DNS, as a second opinion on how a zone is to be answered.
+
+use super::daemon::Daemon;
+use crate::{Rtype, dns};
+use std::{fs, net::SocketAddr, time::Duration};
+
+/// Knot serving one zone as it is, with no signing of its own. It ends when this is dropped.
+pub struct Knot(Daemon);
+
+impl Knot {
+    /// Serves the text of a zone file, and waits until it is loaded.
+    pub fn serve(origin: &str, zone: &str) -> Self {
+        let daemon = Daemon::start("knotd", &[], |dir, port| {
+            fs::write(dir.join("zone"), zone).expect("room for the zone");
+            let dir = dir.display();
+            format!(
+                "server:
+  rundir: {dir}
+  listen: 127.0.0.1@{port}
+  udp-workers: 1
+  tcp-workers: 1
+  background-workers: 1
+log:
+  - target: stderr
+    any: info
+database:
+  storage: {dir}
+zone:
+  - domain: {origin}
+    file: {dir}/zone
+    zonefile-sync: -1
+    journal-content: none
+"
+            )
+        });
+        let ask = || dns::ask(daemon.address(), origin, Rtype::SOA, Duration::from_secs(1));
+        daemon.wait_until_ready(|| ask().is_ok_and(|reply| reply.serial().is_some()));
+        Self(daemon)
+    }
+
+    /// Where it answers, over UDP and TCP.
+    pub fn address(&self) -> SocketAddr {
+        self.0.address()
+    }
+}
