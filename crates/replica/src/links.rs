@@ -16,7 +16,8 @@ use commonware_cryptography::{
 };
 use commonware_macros::select;
 use commonware_p2p::{
-    Address, AddressableManager, Receiver as _, Recipients, Sender as _, authenticated::lookup,
+    Address, AddressableManager, AddressableTrackedPeers, Receiver as _, Recipients, Sender as _,
+    authenticated::lookup,
 };
 use commonware_runtime::{Handle, Quota};
 use commonware_stream::{cups, sake};
@@ -80,7 +81,8 @@ pub fn start<E: Runtime>(
     let config = lookup::Config {
         // A restarted peer may be the fifth vote, so it must be found again at once.
         dial_frequency: Duration::from_millis(20),
-        dial_timeout: Duration::from_secs(2),
+        dial_timeout: Duration::from_secs(2) + shared.timing.retry,
+        handshake_timeout: Duration::from_secs(5) + shared.timing.certification,
         peer_connection_cooldown: Duration::from_millis(200),
         block_duration: Duration::from_secs(10),
         allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(128)),
@@ -137,8 +139,15 @@ async fn follow_rosters(shared: &Shared, mut oracle: lookup::Oracle<PublicKey>, 
         if wanted != admitted {
             let named = wanted.iter().map(|(id, (site, _))| (*id, (*site, public_key(id))));
             *names.write() = named.collect();
-            let peers = wanted.iter().map(|(id, (_, at))| (public_key(id), Address::from(*at)));
-            oracle.track(generation, Map::from_iter_dedup(peers));
+            // Only one end of a link dials. A dialer refuses calls from the peer that it dials,
+            // so on a slow network two would refuse each other for ever.
+            let [dialed, awaited] = [true, false].map(|dials| {
+                let peers = wanted.iter().filter(|(id, _)| (**id > shared.identity) == dials);
+                Map::from_iter_dedup(
+                    peers.map(|(id, (_, at))| (public_key(id), Address::from(*at))),
+                )
+            });
+            oracle.track(generation, AddressableTrackedPeers::new(dialed, awaited));
             admitted = wanted;
         }
         let stored_height = stored.map_or(0, |version| version.height());
