@@ -21,15 +21,23 @@ use std::{
 const CONNECTIONS_PER_SOURCE: usize = 3;
 const PART_LIMIT: Duration = Duration::from_secs(5);
 
+fn part_limit(shared: &Shared) -> Duration {
+    PART_LIMIT + shared.timing.certification
+}
+
 /// Asks every peer for its newest version. The answers come newest first.
-pub async fn survey<E: Runtime>(ctx: &E, shared: &Arc<Shared>) -> Vec<(Source<E>, Summary)> {
+pub async fn survey<E: Runtime>(
+    ctx: &E,
+    shared: &Arc<Shared>,
+    limit: Duration,
+) -> Vec<(Source<E>, Summary)> {
     let ask = |site| async move {
         let mut source = Source::new(ctx.child("source"), shared.clone(), site);
-        source.newest().await.ok().map(|summary| (source, summary))
+        source.newest(limit).await.ok().map(|summary| (source, summary))
     };
     let mut answers: FuturesUnordered<_> = shared.peers().map(ask).collect();
     let mut offers = Vec::new();
-    let mut deadline = ctx.current() + PART_LIMIT;
+    let mut deadline = ctx.current() + 2 * limit;
     loop {
         select! {
             answer = answers.next() => match answer {
@@ -54,7 +62,8 @@ pub async fn newer_than(
     height: u64,
     tries: &mut [Trie; 2],
 ) -> Option<Arc<Version>> {
-    let offers = survey(ctx, shared).await;
+    // Nothing else can help now, so this waits even for a network far slower than its setting.
+    let offers = survey(ctx, shared, part_limit(shared)).await;
     let newer = offers.iter().map(|offer| &offer.1).filter(|s| s.seal.claim.height > height);
     // Liars can neither choose an old version for us, nor one that only they hold.
     let summary = newer.take(shared.cluster.faults() + 1).last()?.clone();
@@ -81,7 +90,11 @@ pub async fn newer_than(
         ctx.child("fetch").shared(true).spawn(move |_| async move { job.draw_on(source).await })
     };
     let workers: Vec<_> = sources.into_iter().map(spawn).collect();
-    job.work.until(|work| work.parts.is_empty() || work.sources.is_empty()).await;
+    let has_ended = |work: &Work| {
+        *shared.fetched.lock() = Some(work.fraction());
+        work.parts.is_empty() || work.sources.is_empty()
+    };
+    job.work.until(has_ended).await;
     workers.iter().for_each(|worker| worker.abort());
     let bytes;
     (*tries, bytes) = job.work.with(|work| (work.tries.clone(), work.fetched_bytes));
@@ -134,14 +147,15 @@ impl Job {
         hash: Hash,
     ) -> anyhow::Result<()> {
         let ((table, prefix), site) = (place, source.site);
-        match source.ask(Request::Part { height: self.height, table, prefix }, PART_LIMIT).await? {
+        match source
+            .ask(Request::Part { height: self.height, table, prefix }, part_limit(&self.shared))
+            .await?
+        {
             Reply::Chunk(chunk) => {
                 if let Some(subtree) =
                     Subtree::decode(prefix, &chunk).ok().filter(|s| s.hash() == hash)
                 {
-                    let done =
-                        self.work.update(|work| work.take_chunk(place, subtree, chunk.len()));
-                    *self.shared.fetched.lock() = Some(done);
+                    self.work.update(|work| work.take_chunk(place, subtree, chunk.len()));
                     return Ok(());
                 }
             }
@@ -206,13 +220,16 @@ impl Work {
         }
     }
 
-    /// Returns how much of the zone is now in place.
-    fn take_chunk(&mut self, place: Place, subtree: Subtree, bytes: usize) -> f64 {
+    fn take_chunk(&mut self, place: Place, subtree: Subtree, bytes: usize) {
         self.fetched_bytes += bytes as u64;
         if self.parts.remove(&place).is_some() {
             let trie = &mut self.tries[place.0 as usize];
             *trie = trie.graft(subtree);
         }
+    }
+
+    /// How much of the zone is in place.
+    fn fraction(&self) -> f64 {
         let zone = self.parts.keys().filter(|place| place.0 == Table::Zone);
         1.0 - zone.map(|place| 0.5f64.powi(place.1.bits() as i32)).sum::<f64>()
     }

@@ -35,7 +35,7 @@ impl Follower {
     /// Waits for a height that f + 1 peers have. What fewer have may be a liar's to withhold, and
     /// then it is this replica's vote that the others need in order to seal it again.
     async fn catch_up(&self, ctx: &impl Runtime) {
-        let offers = fetch::survey(ctx, &self.shared).await;
+        let offers = fetch::survey(ctx, &self.shared, 2 * self.shared.timing.certification).await;
         if let Some((_, summary)) = offers.get(self.shared.cluster.faults()) {
             self.shared.sealed.after(summary.seal.claim.height - 1).await;
         }

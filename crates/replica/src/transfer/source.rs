@@ -60,8 +60,7 @@ impl<E: Runtime> Source<E> {
     }
 
     /// The site's newest version, checked, from whichever of its ports has one.
-    pub async fn newest(&mut self) -> anyhow::Result<Summary> {
-        let limit = self.shared.timing.certification * 2;
+    pub async fn newest(&mut self, limit: Duration) -> anyhow::Result<Summary> {
         let summary = match self.ask(Request::Newest, limit).await {
             Ok(Reply::Newest(summary)) => summary,
             _ => match self.ask(Request::Newest, limit).await? {
