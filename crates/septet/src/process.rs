@@ -24,6 +24,8 @@ const DEFAULT_LOG_FILTER: &str = "error,septet=info";
 /// Runs `command` as the whole of this process, and reports its error.
 pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
     abort_on_panic();
+    // With a handler, a write past `ulimit -f` fails with an error and does not kill silently.
+    let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
     tether::fasten().and_then(|()| command()).unwrap_or_else(|error| {
         note(format_args!("error: {error:#}"));
         ExitCode::FAILURE

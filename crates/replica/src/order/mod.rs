@@ -5,6 +5,7 @@
 //! whenever the roster changes. An engine runs on until the block that ended its epoch is sealed
 //! and stored, because peers may still need its help to learn of that block.
 
+mod alarm;
 mod blocks;
 mod patience;
 mod voter;
@@ -17,6 +18,7 @@ use crate::{
     links::{RawChannel, public_key},
     shared::{Head, Shared},
 };
+use alarm::Alarm;
 use anyhow::{Context as _, bail};
 use commonware_consensus::{
     simplex::{self, elector::RoundRobin},
@@ -69,6 +71,7 @@ impl<E: Runtime> Order<E> {
         self.shared.caught_up.until(|caught_up| *caught_up).await;
 
         let patience = Arc::new(Patience::new(self.shared.cluster.genesis.sites.len()));
+        let alarm = Alarm::default();
         let mut engines: BTreeMap<u64, Handle<()>> = BTreeMap::new();
         let mut ahead: Option<(u64, EpochChannels<E>)> = None;
         let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
@@ -84,7 +87,8 @@ impl<E: Runtime> Order<E> {
                 // The first votes of the next epoch come from peers that get there sooner.
                 ahead = Some((epoch + 1, open(&mut muxes, epoch + 1).await?));
                 if self.shared.is_in(&affairs.roster) {
-                    engines.insert(epoch, self.engine(&progress, &affairs, &patience, channels));
+                    let engine = self.engine(&progress, &affairs, &patience, &alarm, channels);
+                    engines.insert(epoch, engine);
                 }
             }
             for (_, engine) in engines.extract_if(..stored_epoch, |_, _| true).collect::<Vec<_>>() {
@@ -103,6 +107,7 @@ impl<E: Runtime> Order<E> {
             };
             let is_later = |progress: &Progress| progress.epoch > stored_epoch;
             select! {
+                error = alarm.raised() => return Err(error),
                 _ = current => bail!("the ordering engine of epoch {epoch} stopped"),
                 _ = self.shared.head.until(|head| head.progress.epoch > epoch) => {},
                 _ = self.shared.stored.until(|v| v.as_ref().is_some_and(|v| is_later(&v.state().progress))) => {},
@@ -119,6 +124,7 @@ impl<E: Runtime> Order<E> {
         progress: &Progress,
         affairs: &Affairs,
         patience: &Arc<Patience>,
+        alarm: &Alarm,
         [votes, certificates, repairs]: EpochChannels<E>,
     ) -> Handle<()> {
         let (epoch, timing) = (progress.epoch, self.shared.timing);
@@ -155,7 +161,7 @@ impl<E: Runtime> Order<E> {
             fetch_retry_delay: timing.pace,
             forward: simplex::ForwardPolicy::Disabled,
         };
-        let ctx = Patient::new(ctx.child("simplex"), patience.clone());
+        let ctx = Patient::new(ctx.child("simplex"), patience.clone(), alarm.clone());
         simplex::Engine::new(ctx, config).start(votes, certificates, repairs)
     }
 }

@@ -4,6 +4,7 @@
 //! engine gets a clock of its own, which runs slower each time that every leader has failed in a
 //! row. Hostile leaders alone cannot bring that about, as the others' blocks are finalized.
 
+use super::alarm::{Alarm, Guarded};
 use crate::Runtime;
 use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
@@ -71,19 +72,20 @@ impl Patience {
     }
 }
 
-/// A runtime with the engine's clock. All else is passed through.
+/// A runtime with the engine's clock, and an [`Alarm`] on its files. All else is passed through.
 pub struct Patient<E> {
     inner: E,
     patience: Arc<Patience>,
+    alarm: Alarm,
 }
 
 impl<E> Patient<E> {
-    pub fn new(inner: E, patience: Arc<Patience>) -> Self {
-        Self { inner, patience }
+    pub fn new(inner: E, patience: Arc<Patience>, alarm: Alarm) -> Self {
+        Self { inner, patience, alarm }
     }
 
     fn map(self, f: impl FnOnce(E) -> E) -> Self {
-        Self::new(f(self.inner), self.patience)
+        Self::new(f(self.inner), self.patience, self.alarm)
     }
 }
 
@@ -117,7 +119,7 @@ impl<E: Runtime> Supervisor for Patient<E> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self::new(self.inner.child(label), self.patience.clone())
+        Self::new(self.inner.child(label), self.patience.clone(), self.alarm.clone())
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -140,7 +142,7 @@ impl<E: Runtime> Spawner for Patient<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        self.inner.spawn(move |inner| f(Self::new(inner, self.patience)))
+        self.inner.spawn(move |inner| f(Self::new(inner, self.patience, self.alarm)))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -168,15 +170,17 @@ impl<E: Runtime> Metrics for Patient<E> {
 }
 
 impl<E: Runtime> Storage for Patient<E> {
-    type Blob = E::Blob;
+    type Blob = Guarded<E::Blob>;
 
     async fn open_versioned(
         &self,
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(E::Blob, u64, BlobVersion), Error> {
-        self.inner.open_versioned(partition, name, versions).await
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        let opening = self.inner.open_versioned(partition, name, versions);
+        let (blob, size, version) = self.alarm.guard(opening).await?;
+        Ok((Guarded(blob, self.alarm.clone()), size, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {

@@ -57,7 +57,8 @@ impl<B: Blob> Records<B> {
             }
             opened => opened,
         };
-        let (blob, size, _) = opened.with_context(|| format!("cannot open {name}"))?;
+        let (blob, size, _) =
+            opened.with_context(|| format!("cannot open {name}: is the disk full?"))?;
         Ok(Self { blob, name, size, read: 0 })
     }
 
