@@ -23,6 +23,8 @@ pub struct Renewal {
     cursor: Key,
     /// The block time at which this lap was due to start.
     lap_ms: u64,
+    /// How far outages have put the lap off since the walk was last on time.
+    put_off_ms: u64,
 }
 
 impl Renewal {
@@ -41,7 +43,8 @@ impl Renewal {
         let lap_length_ms = lap_length_ms(settings);
         // However long an outage was, one lap makes up for it.
         let overdue_ms = time_ms.saturating_sub(self.cursor_due_ms(settings));
-        self.lap_ms += overdue_ms.saturating_sub(lap_length_ms);
+        let excess_ms = overdue_ms.saturating_sub(lap_length_ms);
+        self.lap_ms += excess_ms;
 
         let elapsed_ms = time_ms.saturating_sub(self.lap_ms);
         let until = (elapsed_ms < lap_length_ms).then(|| {
@@ -51,7 +54,8 @@ impl Renewal {
             key.max(self.cursor)
         });
         let stopped_at = zone.renew(&self.cursor, until.as_ref(), RENEWAL_LEAVES);
-        self.behind = stopped_at.is_some();
+        self.behind = stopped_at.is_some() || until.is_none();
+        self.put_off_ms = if self.behind { self.put_off_ms + excess_ms } else { 0 };
         self.cursor = stopped_at.or(until).unwrap_or_else(|| {
             self.lap_ms += lap_length_ms;
             Key::default()
@@ -65,7 +69,8 @@ impl Renewal {
 
     /// No signature expires before this Unix time.
     pub fn earliest_expiry_s(&self, settings: &Settings) -> u64 {
-        let signed_ms = self.cursor_due_ms(settings).saturating_sub(lap_length_ms(settings));
+        let age_ms = lap_length_ms(settings) + self.put_off_ms;
+        let signed_ms = self.cursor_due_ms(settings).saturating_sub(age_ms);
         signed_ms / 1000 + u64::from(settings.signature_lifetime_s)
     }
 
