@@ -15,6 +15,8 @@ mod notice;
 mod renewal;
 mod roster;
 mod status;
+#[cfg(feature = "testing")]
+pub mod testing;
 pub mod update;
 mod version;
 

@@ -1,3 +1,8 @@
 //! The ledger, through its public interface.
 
+mod encodings;
+mod execution;
+mod renewal;
+mod resharing;
 mod update;
+mod versions;

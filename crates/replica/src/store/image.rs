@@ -64,6 +64,10 @@ pub async fn write(
     // The end is written apart, so that it cannot reach the disk before the rest.
     file.append(&batch).await?;
     file.append([&encode(&Record::End(seal.cloned()))]).await?;
+    keep_only(storage, height).await
+}
+
+async fn keep_only(storage: &impl Storage, height: u64) -> anyhow::Result<()> {
     for other in records::list(storage, FOLDER).await?.into_iter().filter(|h| *h != height) {
         records::remove(storage, FOLDER, other).await?;
     }
@@ -79,6 +83,8 @@ pub async fn read_newest(storage: &impl Storage) -> anyhow::Result<Image> {
             read(storage, &mut image).await?;
         }
     }
+    // Or each crash while writing one would leave less room for the next attempt.
+    keep_only(storage, image.height).await?;
     Ok(image)
 }
 

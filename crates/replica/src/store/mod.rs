@@ -6,6 +6,8 @@
 pub mod image;
 mod journal;
 mod records;
+#[cfg(test)]
+mod tests;
 
 pub use journal::Journal;
 

@@ -1,0 +1,287 @@
+//! A whole cluster's log in one process, for the tests of this crate and of those above it.
+//!
+//! Blocks, notices, dealings and signatures are the real ones. Only consensus is missing. It
+//! holds every site's secrets, so it is only built with the `testing` feature.
+
+use crate::{
+    Affairs, Block, Cluster, Executed, Finalized, Genesis, Ledger, Member, Notice, Period,
+    Registrar, Settings, Site, SiteCard, State, Statement, Step, Version,
+};
+use ed25519_dalek::SigningKey;
+use rand_chacha::ChaCha20Rng;
+use rand_core::{Rng, SeedableRng};
+use septet_threshold::{Batch, Committed, OneTimeSecret, Share};
+use septet_zone::{Owner, ZoneKey, import};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The key of registrar `r1`, who owns the delegations `d0.quill.`, `d1.quill.` and so on.
+pub fn registrar_key() -> SigningKey {
+    SigningKey::from_bytes(&[1; 32])
+}
+
+/// The key of a site's warden.
+pub fn site_key(site: Site) -> SigningKey {
+    SigningKey::from_bytes(&[100 + site; 32])
+}
+
+/// The private keys of all incarnations, by their public halves.
+pub struct Keys {
+    /// Of votes and notices.
+    pub identities: BTreeMap<[u8; 32], SigningKey>,
+    /// For summands.
+    pub one_time: BTreeMap<[u8; 32], Arc<OneTimeSecret>>,
+    rng: ChaCha20Rng,
+}
+
+impl Keys {
+    /// None yet. `seed` decides all that are made, and all dealings.
+    pub fn new(seed: u64) -> Self {
+        let rng = ChaCha20Rng::seed_from_u64(seed);
+        Self { identities: BTreeMap::new(), one_time: BTreeMap::new(), rng }
+    }
+
+    /// Makes a one-time key.
+    pub fn one_time_key(&mut self) -> [u8; 32] {
+        let secret = OneTimeSecret::generate(&mut self.rng);
+        let key = secret.public().0;
+        self.one_time.insert(key, secret.into());
+        key
+    }
+
+    /// Makes the keys of an incarnation.
+    pub fn member(&mut self, incarnation: u64) -> Member {
+        let mut seed = [0; 32];
+        self.rng.fill_bytes(&mut seed);
+        let secret = SigningKey::from_bytes(&seed);
+        let identity = secret.verifying_key().to_bytes();
+        self.identities.insert(identity, secret);
+        Member { incarnation, identity, one_time_key: self.one_time_key() }
+    }
+}
+
+/// Seven sites that execute, sign and seal each block at once.
+pub struct Log {
+    /// Its facts.
+    pub cluster: Arc<Cluster>,
+    /// Its secrets.
+    pub keys: Keys,
+    /// The state before the first block.
+    pub genesis: State,
+    /// All blocks so far.
+    pub blocks: Vec<Finalized>,
+    /// All versions so far, each with the step to it.
+    pub versions: Vec<(Version, Step)>,
+    /// The time of the last block. Tests may move it on.
+    pub time_ms: u64,
+    ledger: Ledger,
+    /// A quorum's shares of one key period.
+    signers: (u64, Vec<Arc<Share>>),
+}
+
+impl Log {
+    /// The lifetime of the zone's signatures.
+    pub const LIFETIME_S: u32 = 1_000;
+
+    /// A cluster before its first block.
+    pub fn new(seed: u64, delegations: usize) -> Self {
+        let mut keys = Keys::new(seed);
+        let founders = [(); 7].map(|()| keys.member(1));
+        Self::founded_by(founders, keys, delegations)
+    }
+
+    /// As [`Self::new`], with founders whose secrets are among `keys`.
+    pub fn founded_by(founders: [Member; 7], keys: Keys, delegations: usize) -> Self {
+        let mut text = "quill. 60 SOA ns.example. a.example. 1 1 1 1 1\n".to_owned();
+        text += "quill. 60 NS ns.example.\n";
+        text.extend((0..delegations).map(|k| format!("d{k}.quill. 60 NS ns.example.\n")));
+        let origin = "quill.".parse().unwrap();
+        let zone = import(&origin, "test.zone", text.as_bytes(), |_| Owner(1)).unwrap().trie;
+        let card = |(member, id): (Member, Site)| SiteCard {
+            id,
+            host: [192, 0, 2, id].into(),
+            dns_port: 53,
+            http_port: 80,
+            peer_port: 5320,
+            site_key: site_key(id).verifying_key().to_bytes(),
+            member,
+        };
+        let public_key = registrar_key().verifying_key().to_bytes();
+        let genesis = Genesis {
+            format: Genesis::FORMAT,
+            origin: "quill.".into(),
+            zone_digest: zone.root(),
+            sites: founders.into_iter().zip(1..).map(card).collect(),
+            registrars: vec![Registrar { name: "r1".into(), sig0_name: "r1.".into(), public_key }],
+            settings: Settings { signature_lifetime_s: Self::LIFETIME_S, ..Settings::default() },
+        };
+        let cluster = Arc::new(Cluster::new(genesis).unwrap());
+        let genesis = State::at_genesis(&cluster, zone).unwrap();
+        let ledger = Ledger::new(cluster.clone(), &genesis);
+        let (blocks, versions, signers) = Default::default();
+        Self { cluster, keys, genesis, blocks, versions, time_ms: 1 << 40, ledger, signers }
+    }
+
+    /// A cluster with its key, and a signed zone.
+    pub fn serving(seed: u64, delegations: usize) -> Self {
+        let mut log = Self::new(seed, delegations);
+        log.make_key();
+        while !log.state().progress.renewal.whole {
+            log.append(|block| block.sign_more = true);
+        }
+        log
+    }
+
+    /// After the last block.
+    pub fn affairs(&self) -> &Affairs {
+        self.ledger.affairs()
+    }
+
+    /// The key period in force.
+    pub fn period(&self) -> Arc<Period> {
+        self.affairs().period.clone().expect("the key is made")
+    }
+
+    /// That of the last version, or of genesis.
+    pub fn state(&self) -> &State {
+        self.versions.last().map_or(&self.genesis, |last| last.0.state())
+    }
+
+    /// Finalizes a block 10 ms after the last. Gives its version, if it makes one.
+    pub fn append(&mut self, fill: impl FnOnce(&mut Block)) -> Option<Executed> {
+        self.time_ms += 10;
+        let last = self.ledger.progress();
+        let mut block = Block {
+            epoch: last.epoch,
+            height: last.height + 1,
+            parent: last.digest,
+            time_ms: self.time_ms,
+            leader: 1,
+            ..Block::default()
+        };
+        fill(&mut block);
+        let digest = block.digest();
+        self.blocks.push(Finalized::by_consensus(block.into(), digest));
+        let executed = self.ledger.execute(self.blocks.last()?, |_| None)?;
+
+        let signatures = self.sign(&executed.period, executed.zone.messages());
+        let unsealed = self.state().assemble(&executed, &signatures);
+        let signature = self.sign(&executed.period, &[unsealed.message(&self.cluster)])[0];
+        self.ledger.rebase(&unsealed.state);
+        self.versions.push(unsealed.seal(signature));
+        Some(executed)
+    }
+
+    /// Lets time pass, and finalizes an empty block.
+    pub fn idle(&mut self, duration_ms: u64) -> Option<Executed> {
+        self.time_ms += duration_ms;
+        self.append(|_| {})
+    }
+
+    /// Finalizes a block of notices.
+    pub fn post(&mut self, notices: impl IntoIterator<Item = Notice>) -> Option<Executed> {
+        self.append(|block| block.notices.extend(notices))
+    }
+
+    /// Signed by the site's incarnation in force.
+    pub fn notice(&self, site: Site, statement: Statement) -> Notice {
+        let identity = self.affairs().roster.card(site).unwrap().member.identity;
+        Notice::sign(&self.cluster.id, site, statement, &self.keys.identities[&identity])
+    }
+
+    /// Signed by the site's warden.
+    pub fn ticket(&self, site: Site, member: Member) -> Notice {
+        Notice::sign(&self.cluster.id, site, Statement::Ticket(member), &site_key(site))
+    }
+
+    /// Replaces the site's one-time key.
+    pub fn next_key(&self, site: Site, key: [u8; 32]) -> Notice {
+        let replaces = self.affairs().roster.card(site).unwrap().member.one_time_key;
+        self.notice(site, Statement::OneTimeKey { replaces, key })
+    }
+
+    /// An honest dealing for the open resharing.
+    pub fn dealing(&mut self, site: Site) -> Notice {
+        let open = self.affairs().open.clone().expect("a resharing is open");
+        let share = self.affairs().period.as_ref().map(|period| self.share(site, period));
+        let dealing = open.resharing.deal(site, share.as_ref(), &mut self.keys.rng).unwrap().into();
+        self.notice(site, Statement::Dealing { resharing: open.resharing.number, dealing })
+    }
+
+    /// Signed by the site's member of the next roster.
+    pub fn acknowledgment(&self, site: Site, dealer: Site) -> Notice {
+        let open = self.affairs().open.as_ref().expect("a resharing is open");
+        let statement = Statement::Acknowledgment { resharing: open.resharing.number, dealer };
+        let key = &self.keys.identities[&open.next[usize::from(site) - 1].identity];
+        Notice::sign(&self.cluster.id, site, statement, key)
+    }
+
+    /// Logs a dealing, and then five acknowledgments of it.
+    pub fn deal_well(&mut self, dealer: Site) -> Option<Executed> {
+        let dealing = self.dealing(dealer);
+        self.post([dealing]);
+        self.post([1, 2, 3, 4, 5].map(|site| self.acknowledgment(site, dealer)))
+    }
+
+    /// Takes the open resharing to its end. Gives the version that begins the new key period.
+    pub fn finish_resharing(&mut self) -> Option<Executed> {
+        self.deal_well(2);
+        self.deal_well(4);
+        self.deal_well(7)
+    }
+
+    /// The site saw the key made.
+    pub fn witness(&self, site: Site) -> Notice {
+        self.notice(site, Statement::Witness(ZoneKey(self.period().sharing.public_key())))
+    }
+
+    /// Runs key generation, and completes the charter.
+    pub fn make_key(&mut self) {
+        self.idle(0);
+        self.finish_resharing();
+        self.post([1, 2, 3, 4, 5].map(|site| self.witness(site)));
+    }
+
+    /// Logs a ticket for a new incarnation of `site`, and waits until its resharing opens.
+    pub fn open_refresh(&mut self, site: Site) -> Member {
+        let incarnation = self.affairs().roster.card(site).unwrap().member.incarnation;
+        let member = self.keys.member(incarnation + 1);
+        self.post([self.ticket(site, member)]);
+        self.idle(5_000);
+        member
+    }
+
+    /// What `site` decrypts from the dealings of `period`.
+    pub fn share(&self, site: Site, period: &Period) -> Share {
+        let secret = &self.keys.one_time[&period.resharing.recipients[usize::from(site) - 1].0];
+        let summands = period.resharing.receive(&period.dealings, site, secret).unwrap();
+        Share::load(&period.sharing, site, &summands).unwrap()
+    }
+
+    /// Runs both rounds among sites 3 to 7.
+    fn sign(&mut self, period: &Period, messages: &[Vec<u8>]) -> Vec<[u8; 64]> {
+        if messages.is_empty() {
+            return Vec::new();
+        }
+        if self.signers.0 != period.number {
+            let shares = (3..=7).map(|site| self.share(site, period).into());
+            self.signers = (period.number, shares.collect());
+        }
+        let start = |share: &Arc<Share>| {
+            let mut rng = ChaCha20Rng::seed_from_u64(self.time_ms);
+            let mut batch = Batch::start(share.clone(), messages.to_vec(), &mut rng);
+            batch.commit(Committed::by_finalized_block());
+            (share.site(), batch)
+        };
+        let mut batches: Vec<_> = self.signers.1.iter().map(start).collect();
+        // The first round among all, and then the second to one.
+        for to in [0, 1, 2, 3, 4, 0] {
+            for from in (0..5).filter(|from| *from != to) {
+                let sender = batches[from].0;
+                for packet in batches[from].1.packets_for(batches[to].0) {
+                    batches[to].1.receive(sender, packet);
+                }
+            }
+        }
+        batches[0].1.signatures().expect("five honest sites sign").to_vec()
+    }
+}

@@ -1,0 +1,55 @@
+//! What is on disks and on the wire. If one of these changes, so must a format number.
+
+use crate::execution::{add, run};
+use bytes::Bytes;
+use septet_ledger::{Block, Member, Notice, Statement, testing::Log};
+use septet_zone::ZoneKey;
+
+fn encoded(value: &impl borsh::BorshSerialize) -> String {
+    hex::encode(borsh::to_vec(value).unwrap())
+}
+
+#[test]
+fn statements_are_pinned() {
+    let (a, b) = ("aa".repeat(32), "bb".repeat(32));
+    let member = Member { incarnation: 2, identity: [0xaa; 32], one_time_key: [0xbb; 32] };
+    assert_eq!(encoded(&Statement::Ticket(member)), format!("000200000000000000{a}{b}"));
+    let key = Statement::OneTimeKey { replaces: [0xaa; 32], key: [0xbb; 32] };
+    assert_eq!(encoded(&key), format!("01{a}{b}"));
+    let acknowledgment = Statement::Acknowledgment { resharing: 9, dealer: 5 };
+    assert_eq!(encoded(&acknowledgment), "03090000000000000005");
+    assert_eq!(encoded(&Statement::Witness(ZoneKey([0xaa; 32]))), format!("04{a}"));
+}
+
+#[test]
+fn a_block_is_pinned() {
+    let statement = Statement::Acknowledgment { resharing: 9, dealer: 5 };
+    let block = Block {
+        epoch: 1,
+        height: 2,
+        parent: [0xaa; 32],
+        time_ms: 3,
+        leader: 4,
+        sign_more: true,
+        notices: vec![Notice { site: 6, statement, signature: [0xbb; 64] }],
+        updates: vec![Bytes::from_static(b"\xcc")],
+    };
+    let head = format!("01000000000000000200000000000000{}03000000000000000401", "aa".repeat(32));
+    let notices = format!("010000000603090000000000000005{}", "bb".repeat(64));
+    assert_eq!(encoded(&block), format!("{head}{notices}0100000001000000cc"));
+}
+
+/// Its steps cover the digests of genesis and of every block, each kind of entry in the books,
+/// and what execution makes of them. Releases that differ here cannot share a cluster.
+#[test]
+fn a_whole_history_is_pinned() {
+    let mut log = Log::serving(1, 3);
+    let updates = [add(&log, "new"), add(&log, "sub.d0")];
+    run(&mut log, &updates.each_ref());
+    log.open_refresh(2);
+    log.finish_resharing();
+    let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
+    let summary = log.versions.last().unwrap().0.summary();
+    let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
+    assert_eq!(&digest.to_hex()[..32], "d9671de07f713eaf762a18920bae60f3");
+}

@@ -1,0 +1,247 @@
+//! Execution is a pure function of the blocks, and applies each update at most once.
+
+use bytes::Bytes;
+use ed25519_dalek::SigningKey;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use septet_client::{RegistrarKey, script};
+use septet_ledger::{
+    Ledger, MAX_UPDATE_LIFETIME_S, Outcome, State,
+    testing::{Log, registrar_key},
+    update::{self, Refusal, Request, Verified},
+};
+use septet_zone::{Draft, Name, Place, Validity, leaf::Leaf};
+use std::time::{Duration, UNIX_EPOCH};
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+/// Adds the name with one NS record, or deletes it. `nonce` makes it another update.
+fn message(label: &str, add: bool, nonce: u16) -> Vec<u8> {
+    let mut message = nonce.to_be_bytes().to_vec();
+    message.extend(b"\x28\0\0\x01\0\0\0\x01\0\0\x05quill\0\0\x06\0\x01");
+    message.extend(name(&format!("{label}.quill.")).as_slice());
+    message.extend(match add {
+        true => &b"\0\x02\0\x01\0\0\0\x3c\0\x08\x02ns\x03net\0"[..],
+        false => b"\0\xff\0\xff\0\0\0\0\0\0",
+    });
+    message
+}
+
+/// From and until so many seconds after the last block.
+fn validity(log: &Log, from_s: i64, until_s: i64) -> Validity {
+    let at = |offset_s| (log.time_ms as i64 / 1000 + offset_s) as u32;
+    Validity { inception: at(from_s), expiration: at(until_s) }
+}
+
+fn signed(message: Vec<u8>, validity: Validity) -> Bytes {
+    update::sign(message, &name("r1."), &registrar_key(), validity).into()
+}
+
+pub fn add(log: &Log, label: &str) -> Bytes {
+    signed(message(label, true, log.blocks.len() as u16), validity(log, -10, 60))
+}
+
+fn delete(log: &Log, label: &str) -> Bytes {
+    signed(message(label, false, log.blocks.len() as u16), validity(log, -10, 60))
+}
+
+/// True if the block made a version.
+pub fn run(log: &mut Log, updates: &[&Bytes]) -> bool {
+    log.append(|block| block.updates.extend(updates.iter().copied().cloned())).is_some()
+}
+
+fn request(update: &Bytes) -> Request {
+    Request::parse(update.clone(), &name("quill.")).unwrap()
+}
+
+fn outcome(log: &Log, update: &Bytes) -> Option<Outcome> {
+    log.state().outcome(&request(update))
+}
+
+fn exists(log: &Log, label: &str) -> bool {
+    let draft = Draft::new(name("quill."), log.state().zone.clone());
+    draft.find(&name(&format!("{label}.quill."))) != Place::Absent
+}
+
+fn forged(update: &Bytes) -> Bytes {
+    let mut forged = update.to_vec();
+    *forged.iter_mut().rev().nth(10).unwrap() ^= 1;
+    forged.into()
+}
+
+fn verified(update: &Bytes) -> Option<Verified> {
+    request(update).verify(registrar_key().verifying_key().as_bytes()).ok()
+}
+
+#[test]
+fn an_update_applies_once_and_is_forgotten_only_when_it_has_expired() {
+    let mut log = Log::serving(1, 3);
+    let books = log.state().books.len();
+    let first = add(&log, "new");
+    run(&mut log, &[&first]);
+    assert!(exists(&log, "new"));
+    let undo = delete(&log, "new");
+    run(&mut log, &[&undo, &first]);
+
+    // Twice a second, across the very second in which its signature expires.
+    let expiration = u64::from(request(&first).validity().expiration);
+    log.idle(55_000);
+    while log.time_ms / 1000 < expiration + 3 {
+        log.time_ms += 490;
+        let other = delete(&log, "absent");
+        run(&mut log, &[&other]);
+        run(&mut log, &[&first]);
+        assert!(!exists(&log, "new"), "a replay took effect");
+        let is_live = log.state().progress.time_ms / 1000 <= expiration;
+        assert_eq!(outcome(&log, &first), is_live.then_some(Ok(())));
+    }
+    log.idle(70_000);
+    assert_eq!(log.state().books.len(), books);
+}
+
+#[test]
+fn a_refusal_is_final_even_when_its_cause_is_gone() {
+    let mut log = Log::serving(1, 3);
+    let early = signed(message("early", true, 0), validity(&log, 30, 90));
+    let below_a_cut = add(&log, "sub.d0");
+    run(&mut log, &[&early, &below_a_cut]);
+    let refusal = outcome(&log, &below_a_cut);
+    assert!(matches!(refusal, Some(Err(_))));
+
+    log.idle(40_000);
+    let free = delete(&log, "d0");
+    run(&mut log, &[&free, &early, &below_a_cut]);
+    assert_eq!(outcome(&log, &early), Some(Err(Refusal::NotYetValid)));
+    assert_eq!(outcome(&log, &below_a_cut), refusal);
+    assert!(!exists(&log, "early") && !exists(&log, "d0"));
+}
+
+#[test]
+fn a_forged_copy_neither_applies_nor_blocks_the_real_update() {
+    let mut log = Log::serving(1, 3);
+    let real = add(&log, "new");
+    let copy = forged(&real);
+    assert_eq!(request(&copy).id(), request(&real).id());
+    assert!(!run(&mut log, &[&copy]));
+    run(&mut log, &[&copy, &real]);
+    assert!(exists(&log, "new"));
+    assert_eq!(outcome(&log, &real), Some(Ok(())));
+}
+
+#[test]
+fn what_no_registrar_signed_for_this_time_leaves_no_trace() {
+    let mut log = Log::serving(1, 3);
+    let (message, now) = (|| message("new", true, 0), validity(&log, -10, 60));
+    let too_long_s = MAX_UPDATE_LIFETIME_S as i64 + 5;
+    let stranger = RegistrarKey::generate(name("r2."));
+    let script = script::parse("update delete d0.quill.\nsend", &name("quill.")).unwrap();
+    let time = UNIX_EPOCH + Duration::from_millis(log.time_ms);
+    let void: [Bytes; 6] = [
+        Bytes::new(),
+        message().into(),
+        update::sign(message(), &name("r1."), &SigningKey::from_bytes(&[2; 32]), now).into(),
+        script[0].sign(&stranger, time, Duration::from_secs(60)).bytes().clone(),
+        signed(message(), validity(&log, -60, -1)),
+        signed(message(), validity(&log, -10, too_long_s)),
+    ];
+    assert!(!run(&mut log, &void.each_ref()));
+}
+
+#[test]
+fn updates_wait_until_the_zone_is_whole() {
+    let mut log = Log::new(1, 3);
+    log.make_key();
+    let update = add(&log, "new");
+    run(&mut log, &[&update]);
+    assert!(!log.versions[0].0.seal().claim.whole);
+    assert_eq!(outcome(&log, &update), None);
+    log.append(|block| block.sign_more = true);
+    run(&mut log, &[&update]);
+    assert!(exists(&log, "new"));
+}
+
+/// Updates that collide, forgeries, replays, renewal and a refresh.
+fn eventful_log() -> Log {
+    let (mut log, mut dice) = (Log::serving(1, 20), Xoshiro256PlusPlus::seed_from_u64(1));
+    let mut sent: Vec<Bytes> = Vec::new();
+    for round in 0..80 {
+        let mut updates = Vec::new();
+        for _ in 0..dice.random_range(0..4) {
+            let label = ["d1", "d2", "x", "a.co", "b.co", "co"][dice.random_range(0..6)];
+            let fresh = if dice.random() { add(&log, label) } else { delete(&log, label) };
+            sent.push(fresh.clone());
+            let old = sent[dice.random_range(0..sent.len())].clone();
+            updates.extend(if dice.random() { [fresh, old] } else { [forged(&fresh), old] });
+        }
+        log.time_ms += [0, 0, 500, 30_000][dice.random_range(0..4)];
+        log.append(|block| block.updates = updates);
+        if round == 40 {
+            log.open_refresh(4);
+            log.finish_resharing();
+        }
+    }
+    log
+}
+
+/// Executes all blocks after `start` again, and compares each version with the log's.
+fn replay(log: &Log, start: &State, lag: usize, checked: impl Fn(&Bytes) -> Option<Verified>) {
+    let mut ledger = Ledger::new(log.cluster.clone(), start);
+    let mut expected = log.versions.iter().filter(|version| version.0.height() > start.height());
+    let mut signed = vec![start.clone()];
+    for block in &log.blocks[start.height() as usize..] {
+        let checked = |index: usize| checked(&block.block().updates[index]);
+        let Some(executed) = ledger.execute(block, checked) else { continue };
+        let (version, step) = expected.next().expect("a version too many");
+
+        // Threshold signing is deterministic, so the log's signatures are the ones it would get.
+        let leaves = step.zone.values().flatten().map(|leaf| Leaf::new(leaf));
+        let of_leaf = |leaf: Leaf| -> Vec<_> {
+            let signatures = leaf.rrsets().map(|rrset| rrset.signature());
+            signatures.chain([leaf.nsec3_signature()]).flatten().map(|s| s.bytes).collect()
+        };
+        let known: Vec<[u8; 64]> = leaves.flat_map(of_leaf).collect();
+        let find = |message: &Vec<u8>| {
+            let found = known.iter().find(|known| version.key().verify(message, known));
+            *found.expect("the log signed the same message")
+        };
+        let signatures: Vec<_> = executed.zone.messages().iter().map(find).collect();
+        let unsealed = signed.last().unwrap().assemble(&executed, &signatures);
+        let (again, same_step) = unsealed.seal(version.seal().signature);
+        assert_eq!(borsh::to_vec(&same_step).unwrap(), borsh::to_vec(step).unwrap());
+
+        signed.push(again.state().clone());
+        if let Some(behind) = signed.iter().rev().nth(lag) {
+            ledger.rebase(behind);
+        }
+    }
+    assert!(expected.next().is_none(), "a version too few");
+}
+
+#[test]
+fn versions_do_not_depend_on_signing_lag_restarts_or_what_was_checked_before() {
+    let log = eventful_log();
+    for lag in [1, 3, 17, usize::MAX] {
+        replay(&log, &log.genesis, lag, |_| None);
+    }
+    for (version, _) in log.versions.iter().step_by(5) {
+        let tries = [version.state().zone.clone(), version.state().books.clone()];
+        let read = septet_ledger::Version::verify(&log.cluster, tries, version.seal().clone());
+        replay(&log, read.unwrap().state(), 2, |_| None);
+    }
+    replay(&log, &log.genesis, 0, verified);
+    // A cache that confuses a forgery with the real update.
+    replay(&log, &log.genesis, 0, |update| verified(&forged(update)));
+}
+
+#[test]
+fn a_signature_that_was_checked_against_another_key_is_checked_again() {
+    let mut log = Log::serving(1, 3);
+    let mut ledger = Ledger::new(log.cluster.clone(), log.state());
+    let key = SigningKey::from_bytes(&[2; 32]);
+    let update = update::sign(message("new", true, 0), &name("r1."), &key, validity(&log, 0, 60));
+    let update = Bytes::from(update);
+    run(&mut log, &[&update]);
+    let checked = request(&update).verify(key.verifying_key().as_bytes()).unwrap();
+    assert!(ledger.execute(log.blocks.last().unwrap(), |_| Some(checked.clone())).is_none());
+}

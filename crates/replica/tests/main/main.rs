@@ -1,0 +1,4 @@
+//! The replica's parts, through their public interfaces. Whole clusters are tested in the lab.
+
+mod secrets;
+mod vault;
