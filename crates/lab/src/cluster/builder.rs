@@ -13,7 +13,7 @@ pub struct Builder {
     zone: Option<Zone>,
     files: Vec<(&'static str, String)>,
     workers: u32,
-    patience: Duration,
+    patience: Option<Duration>,
     verbose: bool,
 }
 
@@ -26,7 +26,7 @@ impl Builder {
             zone: None,
             files,
             workers: 1,
-            patience: PATIENCE,
+            patience: Some(PATIENCE),
             verbose: false,
         }
     }
@@ -84,7 +84,13 @@ impl Builder {
 
     /// How long to wait for `ready`.
     pub fn patience(mut self, patience: Duration) -> Self {
-        self.patience = patience;
+        self.patience = Some(patience);
+        self
+    }
+
+    /// Never waits for `ready`, so that a test can harm the cluster while it is being founded.
+    pub fn unready(mut self) -> Self {
+        self.patience = None;
         self
     }
 

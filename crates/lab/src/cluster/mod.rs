@@ -37,6 +37,7 @@ use std::{
     ops::RangeInclusive,
     path::{Path, PathBuf},
     process::{Command, ExitStatus, Output},
+    sync::OnceLock,
     thread,
     time::{Duration, Instant},
 };
@@ -76,7 +77,7 @@ pub(crate) fn abandon(dir: &Path) {
 struct Launch {
     program: PathBuf,
     args: Vec<OsString>,
-    patience: Duration,
+    patience: Option<Duration>,
     verbose: bool,
     ports: Ports,
     dir: TempDir,
@@ -112,7 +113,7 @@ pub struct Cluster {
     // Dropped in this order: the processes end before their ports and folder are given up.
     up: Option<Up>,
     launch: Launch,
-    description: septet_client::Cluster,
+    description: OnceLock<septet_client::Cluster>,
 }
 
 impl Cluster {
@@ -123,8 +124,7 @@ impl Cluster {
 
     fn launch(launch: Launch) -> Result<Self> {
         let up = Some(launch.run()?);
-        let description = septet_client::Cluster::load(launch.dir.path().join("cluster.json"))?;
-        Ok(Self { up, launch, description })
+        Ok(Self { up, launch, description: OnceLock::new() })
     }
 
     /// Its folder. A test may keep files of its own there.
@@ -137,14 +137,17 @@ impl Cluster {
         self.dir().join("cluster.json")
     }
 
-    /// What `cluster.json` says.
+    /// What `cluster.json` says. That file is written once there is a zone key.
     pub fn description(&self) -> &septet_client::Cluster {
-        &self.description
+        self.description.get_or_init(|| {
+            wait_until("there is a zone key", || self.file().exists());
+            septet_client::Cluster::load(self.file()).unwrap_or_else(|error| panic!("{error}"))
+        })
     }
 
     /// The numbers of its sites.
     pub fn sites(&self) -> RangeInclusive<Site> {
-        1..=self.description.replicas.len() as Site
+        1..=self.description().replicas.len() as Site
     }
 
     /// The folder of one site.
@@ -170,7 +173,7 @@ impl Cluster {
 
     /// The private key file of a registrar, such as `r1`.
     pub fn key_file(&self, registrar: &str) -> PathBuf {
-        let entry = self.description.registrars.iter().find(|entry| entry.name == registrar);
+        let entry = self.description().registrars.iter().find(|entry| entry.name == registrar);
         let file = entry.and_then(|entry| entry.sig0_private_key_file.as_ref());
         self.dir().join(file.unwrap_or_else(|| panic!("there is no key for {registrar}")))
     }
@@ -259,12 +262,12 @@ impl Cluster {
 
     /// The serial that a site serves now.
     pub fn serial(&self, site: Site) -> Option<u32> {
-        self.ask(site, &self.description.origin.to_string(), Rtype::SOA).ok()?.serial()
+        self.ask(site, &self.description().origin.to_string(), Rtype::SOA).ok()?.serial()
     }
 
     /// What each site says of itself, site 1 first.
     pub fn status(&self) -> Vec<Option<Status>> {
-        septet_client::status(&self.description)
+        septet_client::status(self.description())
     }
 
     /// Runs `septet update` on the lines of one update. Its exit code is 0 for saved, 1 for

@@ -17,8 +17,8 @@ pub(super) struct Up {
 }
 
 impl Up {
-    /// Runs `command`, and waits for its line `ready`.
-    pub fn start(mut command: Command, patience: Duration) -> Result<Self> {
+    /// Runs `command`, and waits for its line `ready` if there is any `patience`.
+    pub fn start(mut command: Command, patience: Option<Duration>) -> Result<Self> {
         command.env("SEPTET_PARENT", std::process::id().to_string());
         command.stdin(Stdio::null()).stdout(Stdio::piped());
         let (tell_started, started) = mpsc::channel();
@@ -37,6 +37,7 @@ impl Up {
             child.wait().ok()
         });
         let up = Self { process: started.recv()??, keeper: Some(keeper) };
+        let Some(patience) = patience else { return Ok(up) };
         match ready.recv_timeout(patience) {
             Ok(()) => Ok(up),
             Err(RecvTimeoutError::Timeout) => bail!("`up` was not ready after {patience:?}"),

@@ -3,5 +3,6 @@
 mod bench;
 mod checker;
 mod delay;
+mod faults;
 mod harness;
 mod interop;

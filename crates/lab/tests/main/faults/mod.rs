@@ -1,0 +1,106 @@
+//! Crashes, outages and failing disks, each under a [`Load`] that would show a lost update.
+
+mod catching_up;
+mod disks;
+mod flat;
+mod kills;
+mod load;
+mod outages;
+
+use load::{Load, Weight};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use septet_lab::{
+    Rtype,
+    cluster::{Builder, Cluster, wait_until},
+    zone::Zone,
+};
+use septet_ledger::{Phase, Site, Status};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
+
+/// A small zone, whose replicas stay down until the test starts them.
+fn small_cluster() -> Builder {
+    Cluster::builder().zone(&Zone::new(200)).no_restart()
+}
+
+/// Chooses victims and moments.
+struct Fate(Xoshiro256PlusPlus);
+
+impl Fate {
+    fn new(seed: u64) -> Self {
+        Self(Xoshiro256PlusPlus::seed_from_u64(seed))
+    }
+
+    /// Lets up to `max_ms` pass, so that the next blow may fall at any point of a version's life.
+    fn dawdle(&mut self, max_ms: u64) {
+        thread::sleep(Duration::from_micros(self.0.random_range(0..max_ms * 1000)));
+    }
+
+    fn sites(&mut self, count: usize) -> Vec<Site> {
+        let picks = rand::seq::index::sample(&mut self.0, 7, count);
+        picks.iter().map(|index| index as Site + 1).collect()
+    }
+}
+
+fn status(cluster: &Cluster, site: Site) -> Status {
+    cluster.status().swap_remove(usize::from(site) - 1).unwrap_or_default()
+}
+
+fn wait_until_serving(cluster: &Cluster, site: Site) {
+    wait_until(&format!("site {site} serves"), || status(cluster, site).state == Phase::Serving);
+}
+
+/// Shows that `site` votes and signs: updates are saved while f others are dead.
+fn prove_needed(cluster: &Cluster, load: &Load, site: Site) {
+    let faults = cluster.sites().len() / 3;
+    let others: Vec<Site> = cluster.sites().filter(|other| *other != site).take(faults).collect();
+    others.iter().for_each(|other| cluster.kill(*other));
+    load.wait_for_rounds(3);
+    others.iter().for_each(|other| cluster.start(*other));
+}
+
+/// Restarts `site` with its votes and secrets but no zone, and waits until it has fetched one.
+fn lose_state(cluster: &Cluster, site: Site) {
+    let transfers = || cluster.log(site).matches("complete=true").count();
+    cluster.kill(site);
+    let before = transfers();
+    for folder in ["images", "steps"] {
+        fs::remove_dir_all(data_folder(cluster, site, folder)).unwrap();
+    }
+    cluster.start(site);
+    wait_until_serving(cluster, site);
+    wait_until("the log tells of a transfer", || transfers() > before);
+}
+
+/// Every site serves the key that `cluster.json` got when it was made.
+fn assert_key_is_kept(cluster: &Cluster) {
+    let (description, origin) = (cluster.description(), cluster.description().origin.to_string());
+    let expected = description.zone_key().unwrap().dnskey_rdata();
+    for site in cluster.sites() {
+        let reply = cluster.query(site, &origin, Rtype::DNSKEY);
+        let keys: Vec<_> = reply.records(Rtype::DNSKEY).map(|key| &key.rdata[..]).collect();
+        assert_eq!(keys, [&expected[..]], "site {site}");
+    }
+}
+
+/// One of `steps`, `images`, `blocks` and `votes-0`.
+fn data_folder(cluster: &Cluster, site: Site, name: &str) -> PathBuf {
+    cluster.site_dir(site).join("data/1").join(name)
+}
+
+/// The files in `folder` with their sizes, oldest first.
+fn files(folder: &Path) -> Vec<(PathBuf, u64)> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let mut files: Vec<_> =
+        entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?.len()))).collect();
+    files.sort();
+    files
+}
+
+fn has_summands(cluster: &Cluster, site: Site) -> bool {
+    cluster.site_dir(site).join("secrets/1/summands-1").exists()
+}
