@@ -25,6 +25,7 @@ fn statements_are_pinned() {
 fn a_block_is_pinned() {
     let statement = Statement::Acknowledgment { resharing: 9, dealer: 5 };
     let block = Block {
+        hellos: vec![[7; 16]],
         epoch: 1,
         height: 2,
         parent: [0xaa; 32],
@@ -51,5 +52,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "d9671de07f713eaf762a18920bae60f3");
+    assert_eq!(&digest.to_hex()[..32], "add690945028d8dfb4539157d9fce1dc");
 }
