@@ -57,7 +57,7 @@ impl Roster {
 
     /// What a seal says of the roster.
     pub fn digest(&self) -> [u8; 32] {
-        crate::digest("septet 1 roster", &self.identities())
+        septet_zone::proof::roster_digest(&self.identities())
     }
 }
 

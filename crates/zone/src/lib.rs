@@ -7,6 +7,7 @@ pub mod import;
 pub mod key;
 pub mod leaf;
 pub mod nsec3;
+pub mod proof;
 pub mod seal;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -16,17 +16,19 @@ mod wire;
 
 pub use self::lookup::Leaves;
 pub use self::query::{Edns, Kind, Query};
-pub use self::reply::{Reply, TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES};
+pub use self::reply::{Reply, Shows, TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES};
 pub use self::sections::Answerer;
 pub use self::snapshot::Snapshot;
 
 const HEADER_BYTES: usize = 12;
 const MAX_NAME_BYTES: usize = 255;
+/// The code of the EDNS option (RFC 9660).
+pub(crate) const ZONEVERSION: u16 = 19;
 
 // The header's second word (RFC 1035 §4.1.1, RFC 4035 §3.2).
 const FLAG_QR: u16 = 0x8000;
 const OPCODE_MASK: u16 = 0x7800;
 const FLAG_AA: u16 = 0x0400;
-const FLAG_TC: u16 = 0x0200;
+pub(crate) const FLAG_TC: u16 = 0x0200;
 const FLAG_RD: u16 = 0x0100;
 const FLAG_CD: u16 = 0x0010;

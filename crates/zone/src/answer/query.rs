@@ -2,7 +2,8 @@
 
 use domain::base::iana::{Class, Opcode, OptRcode, Rtype};
 
-use super::{FLAG_QR, HEADER_BYTES, MAX_NAME_BYTES, OPCODE_MASK};
+use super::{FLAG_QR, HEADER_BYTES, MAX_NAME_BYTES, OPCODE_MASK, ZONEVERSION};
+use crate::proof::{self, Ask};
 
 /// A message that deserves a reply, if only FORMERR.
 #[derive(Clone, Debug)]
@@ -16,6 +17,8 @@ pub struct Query<'a> {
     qtype: Rtype,
     qclass: Class,
     edns: Option<Edns<'a>>,
+    wants_version: bool,
+    ask: Option<Ask>,
     well_formed: bool,
 }
 
@@ -55,11 +58,18 @@ impl<'a> Query<'a> {
     /// None if the right reply is silence: to less than a header, or to what is itself a reply.
     #[inline]
     pub fn parse(message: &'a [u8]) -> Option<Self> {
+        Self::parse_any(message).filter(|query| query.flags & FLAG_QR == 0)
+    }
+
+    /// A well-formed reply, of which the flags and the OPT record are to be read.
+    pub(crate) fn parse_reply(message: &'a [u8]) -> Option<Self> {
+        Self::parse_any(message).filter(|reply| reply.flags & FLAG_QR != 0 && reply.well_formed)
+    }
+
+    #[inline]
+    fn parse_any(message: &'a [u8]) -> Option<Self> {
         let (header, body) = message.split_first_chunk::<HEADER_BYTES>()?;
         let word = |i: usize| u16::from_be_bytes([header[2 * i], header[2 * i + 1]]);
-        if word(1) & FLAG_QR != 0 {
-            return None;
-        }
         let mut query = Query {
             id: word(0),
             flags: word(1),
@@ -69,6 +79,8 @@ impl<'a> Query<'a> {
             qtype: Rtype::from_int(0),
             qclass: Class::from_int(0),
             edns: None,
+            wants_version: false,
+            ask: None,
             well_formed: false,
         };
         query.well_formed = query.read_body(Reader(body), [2, 3, 4, 5].map(word)).is_some();
@@ -111,6 +123,21 @@ impl<'a> Query<'a> {
     /// The OPT record, if there is one.
     pub fn edns(&self) -> Option<&Edns<'a>> {
         self.edns.as_ref()
+    }
+
+    /// Whether it asks for ZONEVERSION (RFC 9660).
+    pub fn wants_version(&self) -> bool {
+        self.wants_version
+    }
+
+    /// What it asks for in place of the answer, if anything.
+    #[inline]
+    pub fn ask(&self) -> Option<&Ask> {
+        self.ask.as_ref()
+    }
+
+    pub(crate) fn flags(&self) -> u16 {
+        self.flags
     }
 
     pub(super) fn opcode(&self) -> Opcode {
@@ -166,7 +193,16 @@ impl<'a> Query<'a> {
             return None;
         }
         while !options.0.is_empty() {
-            options.option()?;
+            match options.option()? {
+                _ if self.flags & FLAG_QR != 0 => {}
+                (ZONEVERSION, []) if !self.wants_version => self.wants_version = true,
+                (proof::OPTION_CODE, data) if self.ask.is_none() => {
+                    self.ask = Some(borsh::from_slice(data).ok()?);
+                }
+                // Repeated, or not empty (RFC 9660 §3.2.1).
+                (ZONEVERSION | proof::OPTION_CODE, _) => return None,
+                _ => {}
+            }
         }
         Some(())
     }

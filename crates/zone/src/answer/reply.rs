@@ -4,7 +4,8 @@ use domain::base::iana::{Opcode, OptRcode, OptionCode, Rtype};
 
 use super::query::Query;
 use super::wire::{Mark, Wire};
-use super::{FLAG_AA, FLAG_CD, FLAG_QR, FLAG_RD, FLAG_TC, HEADER_BYTES, OPCODE_MASK};
+use super::{FLAG_AA, FLAG_CD, FLAG_QR, FLAG_RD, FLAG_TC, HEADER_BYTES, OPCODE_MASK, ZONEVERSION};
+use crate::proof;
 
 /// The largest reply over UDP. It is not fragmented on any IPv6 path (RFC 9715).
 pub const UDP_REPLY_BYTES: usize = 1232;
@@ -16,6 +17,10 @@ const CLASSIC_REPLY_BYTES: usize = 512;
 const OPT_BYTES: usize = 11;
 /// An Extended DNS Error without its text.
 const ERROR_BYTES: usize = 6;
+/// An option's code and length.
+const OPTION_BYTES: usize = 4;
+/// ZONEVERSION's data: a count of labels, a type and the serial.
+type Version = [u8; 6];
 /// With this much text and the longest question, a reply still fits in 512 bytes.
 const MAX_ERROR_TEXT_BYTES: usize = 224;
 
@@ -26,6 +31,17 @@ pub enum Transport {
     Udp,
     /// Up to [`TCP_REPLY_BYTES`].
     Tcp,
+}
+
+/// What an answer tells, which decides what makes it out of date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Shows {
+    /// Only the content of the leaves that it read.
+    Leaves,
+    /// That something does not exist. The SOA comes along, but nobody asked for it.
+    Denial,
+    /// Which version it is from: it has the SOA as its answer, the seal, or ZONEVERSION.
+    Version,
 }
 
 #[derive(Clone, Copy)]
@@ -47,6 +63,9 @@ pub struct Reply<'a> {
     flags: u16,
     rcode: OptRcode,
     error: Option<(u16, &'a str)>,
+    version: Option<Version>,
+    evidence: Option<&'a [u8]>,
+    shows: Shows,
 }
 
 impl<'a> Reply<'a> {
@@ -62,7 +81,16 @@ impl<'a> Reply<'a> {
                 .clamp(CLASSIC_REPLY_BYTES, UDP_REPLY_BYTES),
             Transport::Tcp => TCP_REPLY_BYTES,
         };
-        let limit_bytes = allowed_bytes.min(buffer.len());
+        Self::within(query, allowed_bytes.min(buffer.len()), buffer)
+    }
+
+    /// A reply over TCP whose bytes are counted and not kept.
+    pub(crate) fn unwritten(query: &'a Query<'a>) -> Self {
+        Self::within(query, TCP_REPLY_BYTES, &mut [])
+    }
+
+    #[inline]
+    fn within(query: &'a Query<'a>, limit_bytes: usize, buffer: &'a mut [u8]) -> Self {
         let mut wire = Wire::new(buffer);
         wire.put(&[0; HEADER_BYTES]);
         wire.remember(query.name(), query.name().len());
@@ -78,6 +106,9 @@ impl<'a> Reply<'a> {
             flags: FLAG_QR | query.flags & (OPCODE_MASK | copied),
             rcode: OptRcode::NOERROR,
             error: None,
+            version: None,
+            evidence: None,
+            shows: Shows::Leaves,
         }
     }
 
@@ -95,6 +126,17 @@ impl<'a> Reply<'a> {
         self.error = Some((code, &text[..text.floor_char_boundary(MAX_ERROR_TEXT_BYTES)]));
     }
 
+    /// Adds an [encoded](proof::Body::encode) proof or digest, if the query has EDNS.
+    pub fn set_evidence(&mut self, evidence: &'a [u8]) {
+        self.evidence = Some(evidence);
+    }
+
+    /// What the answer so far tells.
+    #[inline]
+    pub fn shows(&self) -> Shows {
+        self.shows
+    }
+
     /// Completes the reply, and returns its length.
     #[inline]
     pub fn finish(mut self) -> usize {
@@ -102,6 +144,9 @@ impl<'a> Reply<'a> {
             // The client must ask again over TCP, and ignore what it got (RFC 2181 §9).
             self.clear();
             self.flags |= FLAG_TC;
+            // The Extended DNS Error stays: it may be the mark of a stale answer.
+            self.evidence = None;
+            self.version = self.version.filter(|_| self.fits());
         }
         let has_opt = self.put_opt();
         let [answers, authorities, additionals] = self.counts;
@@ -120,6 +165,17 @@ impl<'a> Reply<'a> {
     pub(super) fn set_authoritative(&mut self, rcode: OptRcode) {
         self.flags |= FLAG_AA;
         self.rcode = rcode;
+    }
+
+    pub(super) fn show(&mut self, shows: Shows) {
+        self.shows = self.shows.max(shows);
+    }
+
+    /// Adds ZONEVERSION, of type SOA-SERIAL (RFC 9660 §4).
+    pub(super) fn set_version(&mut self, zone_labels: u8, serial: u32) {
+        let [a, b, c, d] = serial.to_be_bytes();
+        self.version = Some([zone_labels, 0, a, b, c, d]);
+        self.show(Shows::Version);
     }
 
     /// Counts a record that was just written. Sections are written in their order.
@@ -150,8 +206,11 @@ impl<'a> Reply<'a> {
         self.rewind(Checkpoint(self.after_question, [0; 3]));
     }
 
+    #[inline]
     fn option_bytes(&self) -> usize {
         self.error.map_or(0, |(_, text)| ERROR_BYTES + text.len())
+            + self.version.map_or(0, |version| OPTION_BYTES + version.len())
+            + self.evidence.map_or(0, |evidence| OPTION_BYTES + evidence.len())
     }
 
     /// Unknown flags and options are not echoed (RFC 6891 §6.1.2 and §6.1.4).
@@ -169,6 +228,18 @@ impl<'a> Reply<'a> {
             self.wire.put_u16(code);
             self.wire.put(text.as_bytes());
         }
+        if let Some(version) = self.version {
+            self.put_option(ZONEVERSION, &version);
+        }
+        if let Some(evidence) = self.evidence {
+            self.put_option(proof::OPTION_CODE, evidence);
+        }
         true
+    }
+
+    fn put_option(&mut self, code: u16, data: &[u8]) {
+        self.wire.put_u16(code);
+        self.wire.put_u16(data.len() as u16);
+        self.wire.put(data);
     }
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
 
 use super::lookup::{Apex, Entry, Found, Leaves, Lookup};
-use super::reply::{Reply, Section};
+use super::reply::{Reply, Section, Shows};
 use super::wire::{is_within, name_at};
 use crate::key::ZoneKey;
 use crate::leaf::{Leaf, Node, Rrset, RrsetView, Signature, label_count};
@@ -21,6 +21,7 @@ pub struct Answerer {
     pub(super) origin: Name,
     pub(super) apex: Apex,
     key_tag: u16,
+    serial: u32,
     whole: bool,
     /// The seal's TXT and signature, encoded as a leaf so that they are served like any others.
     seal_records: Bytes,
@@ -40,6 +41,7 @@ impl Answerer {
             apex: Apex::new(origin.as_slice()),
             origin,
             key_tag: key.tag(),
+            serial: seal.claim.serial,
             whole: seal.claim.whole,
             seal_records: node.encode(),
         }
@@ -56,6 +58,9 @@ impl Answerer {
         if matches!(query.qtype(), Rtype::AXFR | Rtype::IXFR) {
             reply.set_extended_error(ExtendedErrorCode::NOT_SUPPORTED.to_int(), "");
             return reply.fail(OptRcode::REFUSED);
+        }
+        if query.wants_version() {
+            reply.set_version(label_count(self.origin.as_slice()), self.serial);
         }
         let dnssec = query.edns().is_some_and(|edns| edns.dnssec_ok);
         if !self.whole || (Sections { zone: self, lookup, dnssec, reply }).fill().is_none() {
@@ -97,6 +102,9 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
             Rtype::ANY | Rtype::RRSIG => leaf.rrsets().next(),
             _ => leaf.rrset(qtype),
         };
+        if rrset.is_some_and(|rrset| rrset.rtype == Rtype::SOA || entry.leaf.is_seal()) {
+            self.reply.show(Shows::Version);
+        }
         match rrset {
             None => self.no_data(entry),
             Some(rrset) if qtype == Rtype::RRSIG => {
@@ -202,6 +210,7 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
     /// Returns the TTL that it used.
     fn put_negative_soa(&mut self) -> Option<u32> {
         let (soa, ttl) = self.soa()?;
+        self.reply.show(Shows::Denial);
         self.put_rrset(Section::Authority, self.lookup.origin, &soa, ttl);
         Some(ttl)
     }

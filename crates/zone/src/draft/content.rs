@@ -1,6 +1,7 @@
 //! The content of a leaf, apart from its signatures: how records become one, and when two are
 //! the same.
 
+use bytes::Bytes;
 use domain::base::iana::Rtype;
 
 use crate::leaf::Rrset;
@@ -69,12 +70,18 @@ pub(super) fn unsigned_node(value: &[u8]) -> Node {
 /// The count of children is in no answer. If it counted, each new name would touch the apex,
 /// which nearly every negative answer reads.
 pub(super) fn is_touched(old: Option<&Node>, new: Option<&Node>) -> bool {
-    let visible = |node: &Node| {
-        let mut node = Node { children: 0, ..node.clone() };
-        change_serial(&mut node, |_| 0);
-        node
-    };
-    old.map(visible) != new.map(visible)
+    old.cloned().map(visible) != new.cloned().map(visible)
+}
+
+/// A leaf's encoding with only that left which [`is_touched`] compares.
+pub(crate) fn content_of(value: &[u8]) -> Bytes {
+    visible(unsigned_node(value)).encode()
+}
+
+fn visible(mut node: Node) -> Node {
+    node.children = 0;
+    change_serial(&mut node, |_| 0);
+    node
 }
 
 pub(crate) fn soa_serial(rdata: &[u8]) -> u32 {

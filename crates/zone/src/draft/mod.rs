@@ -18,7 +18,7 @@ use bytes::Bytes;
 use domain::base::iana::Rtype;
 
 use self::content::{change_serial, records_of, unsigned_node};
-pub(crate) use self::content::{is_address, lower_case, node_with, soa_serial};
+pub(crate) use self::content::{content_of, is_address, lower_case, node_with, soa_serial};
 use self::unsigned::Signing;
 pub use self::unsigned::{Unsigned, touched};
 use crate::key::DNSKEY_TTL_S;

@@ -44,7 +44,7 @@ impl Path {
 }
 
 /// Reads borsh's encoding of a `Vec`, and refuses one of more than `LIMIT` items.
-pub(super) fn read_at_most<const LIMIT: usize, T: BorshDeserialize>(
+pub(crate) fn read_at_most<const LIMIT: usize, T: BorshDeserialize>(
     reader: &mut impl Read,
 ) -> io::Result<Vec<T>> {
     let count = u32::deserialize_reader(reader)?;

@@ -36,6 +36,7 @@ use std::fmt;
 
 use bytes::Bytes;
 
+pub(crate) use hash::read_at_most;
 pub use hash::{EMPTY_HASH, Path};
 pub use image::Salvaged;
 pub use iter::Iter;

@@ -1,0 +1,138 @@
+//! Checking a proof, with nothing but the zone's name and public key.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, PoisonError, RwLock};
+
+use super::{Identity, Proof, ProofError, ProvenLeaf, Reading, roster_digest};
+use crate::answer::{Answerer, Leaves, Query, Reply, Shows};
+use crate::trie::{Hash, Key};
+use crate::{Leaf, Name, Seal, ZoneKey, seal};
+
+/// A few seconds of versions, which is more than sites that answer unmarked differ by.
+const REMEMBERED_SEALS: usize = 256;
+
+/// Checks the proofs of one zone. Share it: it verifies the signature of a recent seal only once.
+pub struct Verifier {
+    origin: Name,
+    key: ZoneKey,
+    /// By height. The lowest is forgotten first, so replaying old seals displaces nothing.
+    seals: RwLock<BTreeMap<u64, Arc<Sealed>>>,
+}
+
+/// A seal that has been verified.
+struct Sealed {
+    seal: Seal,
+    answerer: Answerer,
+}
+
+impl Verifier {
+    /// For the zone at `origin`, which is in lower case.
+    pub fn new(origin: Name, key: ZoneKey) -> Verifier {
+        Verifier { origin, key, seals: RwLock::default() }
+    }
+
+    fn check(&self, seal: Seal) -> Result<Arc<Sealed>, ProofError> {
+        let height = seal.claim.height;
+        let known = self.seals.read().unwrap_or_else(PoisonError::into_inner).get(&height).cloned();
+        if let Some(known) = known.filter(|known| known.seal == seal) {
+            return Ok(known);
+        }
+        if !seal.claim.whole || !seal.verify(&self.origin, &self.key) {
+            return Err(ProofError::BadSeal);
+        }
+        let answerer = Answerer::new(self.origin.clone(), &self.key, &seal);
+        let sealed = Arc::new(Sealed { seal, answerer });
+        let mut seals = self.seals.write().unwrap_or_else(PoisonError::into_inner);
+        seals.insert(height, sealed.clone());
+        if seals.len() > REMEMBERED_SEALS {
+            seals.pop_first();
+        }
+        Ok(sealed)
+    }
+}
+
+impl Proof {
+    /// Checks that the zone key sealed these leaves, and that the answer to `query` needs no
+    /// others. The seal's height, age and expiry are the caller's to judge.
+    pub fn verify(self, verifier: &Verifier, query: &Query) -> Result<Proven, ProofError> {
+        let Proof { seal, books_root, roster, leaves } = self;
+        let sealed = verifier.check(seal)?;
+        let claim = &sealed.seal.claim;
+        if !roster.is_empty() && roster_digest(&roster) != claim.roster {
+            return Err(ProofError::BadRoster);
+        }
+        if !leaves.is_sorted_by(|a, b| a.key < b.key) {
+            return Err(ProofError::Malformed);
+        }
+        let mut roots = leaves.iter().map(|leaf| leaf.path.root(&leaf.key, &leaf.value));
+        if let Some(root) = roots.next()
+            && (seal::root(&root, &books_root) != claim.root || roots.any(|other| other != root))
+        {
+            return Err(ProofError::BadPath);
+        }
+        let leaves = Checked(leaves);
+        let reading = Reading::of(&sealed.answerer, &leaves, query).ok_or(ProofError::Omission)?;
+        let (digest, shows) = (reading.digest(), reading.shows());
+        Ok(Proven { sealed, roster, leaves, digest, shows })
+    }
+}
+
+/// A proof that has been verified for one query.
+pub struct Proven {
+    sealed: Arc<Sealed>,
+    roster: Vec<Identity>,
+    leaves: Checked,
+    digest: Hash,
+    shows: Shows,
+}
+
+impl Proven {
+    /// The version's seal.
+    pub fn seal(&self) -> &Seal {
+        &self.sealed.seal
+    }
+
+    /// The version's identity keys by site, if the proof had them.
+    pub fn roster(&self) -> Option<&[Identity]> {
+        (!self.roster.is_empty()).then_some(&self.roster)
+    }
+
+    /// What a [`Witness`](super::Witness) of the same leaves says.
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+
+    /// With [`Shows::Version`], equal digests do not make the answer fresh: heights count too.
+    pub fn shows(&self) -> Shows {
+        self.shows
+    }
+
+    /// Fills in the reply to the query. Another query gets SERVFAIL if it needs other leaves.
+    pub fn answer<'a>(&'a self, reply: &mut Reply<'a>) {
+        self.sealed.answerer.answer(self, reply);
+    }
+}
+
+impl Leaves for Proven {
+    fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
+        self.leaves.at_or_covering(hash)
+    }
+}
+
+/// Some leaves of a sealed version, in the order of their keys.
+struct Checked(Vec<ProvenLeaf>);
+
+impl Leaves for Checked {
+    /// The nearest leaf in hand need not be the nearest in the zone. Its link tells.
+    fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
+        let not_above = &self.0[..self.0.partition_point(|leaf| leaf.key <= *hash)];
+        let ProvenLeaf { key, value, .. } = not_above.last().or(self.0.last())?;
+        let next = &Leaf::new(value).next();
+        let covers = match key < next {
+            true => key <= hash && hash < next,
+            // The last link leads back to the first leaf (RFC 5155 §3.1.7).
+            false => key <= hash || hash < next,
+        };
+        covers.then_some((key, value))
+    }
+}

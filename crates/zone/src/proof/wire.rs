@@ -1,0 +1,153 @@
+//! The EDNS option that asks for a proof, and the one that carries it.
+
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use domain::base::iana::{ExtendedErrorCode, OptionCode, Rtype};
+
+use super::{Identity, ProofError};
+use crate::Seal;
+use crate::answer::{FLAG_TC, Query, TCP_REPLY_BYTES, UDP_REPLY_BYTES, ZONEVERSION};
+use crate::trie::{Hash, Key, Path, read_at_most};
+
+/// From the range for local use (RFC 6891 §9).
+pub const OPTION_CODE: u16 = 65_207;
+
+/// More than fit in a message.
+const MAX_LEAVES: usize = 512;
+/// Sites are numbered by a byte.
+const MAX_SITES: usize = 255;
+
+/// What a query asks for in place of its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ask {
+    /// How much.
+    pub wants: Wants,
+    /// The query waits until a version of this height is exposed. A marked reply may be lower.
+    pub min_height: u64,
+}
+
+/// The kinds of [`Ask`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Wants {
+    /// A [`Proof`] with an empty roster.
+    Proof,
+    /// A [`Witness`].
+    Digest,
+    /// A [`Proof`] with the roster.
+    ProofAndRoster,
+}
+
+impl Ask {
+    /// The message that asks this about `query`. It keeps all that an answer depends on: the
+    /// question, the DO bit, and the wish for ZONEVERSION.
+    pub fn query(&self, id: u16, query: &Query) -> Vec<u8> {
+        let dnssec_ok = query.edns().is_some_and(|edns| edns.dnssec_ok);
+        let ask = borsh::to_vec(self).expect("a vector takes any input");
+        let version: &[u16] = if query.wants_version() { &[ZONEVERSION, 0] } else { &[] };
+        let words = |words: &[u16]| words.iter().flat_map(|word| word.to_be_bytes()).collect();
+        let options_bytes = (2 * version.len() + 4 + ask.len()) as u16;
+        let flags = u16::from(dnssec_ok) << 15;
+        let parts: [Vec<u8>; 8] = [
+            words(&[id, 0, 1, 0, 0, 1]),
+            query.name().to_vec(),
+            words(&[query.qtype().to_int(), query.qclass().to_int()]),
+            vec![0],
+            words(&[Rtype::OPT.to_int(), UDP_REPLY_BYTES as u16, 0, flags, options_bytes]),
+            words(version),
+            words(&[OPTION_CODE, ask.len() as u16]),
+            ask,
+        ];
+        parts.concat()
+    }
+}
+
+/// What a reply holds. None of it has been checked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Evidence {
+    /// The replica does not vouch that it is fresh (Extended DNS Error 3).
+    pub marked: bool,
+    /// The option's data.
+    pub body: Body,
+}
+
+/// The data of the option in a reply.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Body {
+    /// For [`Wants::Proof`] and [`Wants::ProofAndRoster`].
+    Proof(Box<Proof>),
+    /// For [`Wants::Digest`].
+    Digest(Witness),
+}
+
+/// The leaves behind one answer, in one sealed version.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proof {
+    /// The version's seal.
+    pub seal: Seal,
+    /// With the root that the paths lead to, it makes the seal's root.
+    pub books_root: Hash,
+    /// The identity keys by site, or none.
+    #[borsh(deserialize_with = "read_at_most::<MAX_SITES, _>")]
+    pub roster: Vec<Identity>,
+    /// In the order of their keys.
+    #[borsh(deserialize_with = "read_at_most::<MAX_LEAVES, _>")]
+    pub leaves: Vec<ProvenLeaf>,
+}
+
+/// One entry of the zone's trie.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProvenLeaf {
+    /// The NSEC3 hash of its name.
+    pub key: Key,
+    /// The leaf. It must not be read before the path is checked.
+    #[borsh(deserialize_with = "read_value")]
+    pub value: Vec<u8>,
+    /// Leads to the root of the zone's trie.
+    pub path: Path,
+}
+
+/// A replica's word for the leaves behind an answer. Only the channel authenticates it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Witness {
+    /// The version that it read.
+    pub height: u64,
+    /// See [`Reading::digest`](super::Reading::digest).
+    pub digest: Hash,
+}
+
+impl Evidence {
+    /// Reads the reply to an [`Ask::query`]. Matching it with that query is up to the caller.
+    pub fn parse(reply: &[u8]) -> Result<Evidence, ProofError> {
+        let reply = Query::parse_reply(reply).ok_or(ProofError::Malformed)?;
+        let (rcode, truncated) = (reply.flags() as u8 & 0xf, reply.flags() & FLAG_TC != 0);
+        if rcode != 0 || truncated {
+            return Err(ProofError::Declined { rcode, truncated });
+        }
+        let options = || reply.edns().into_iter().flat_map(|edns| edns.options());
+        let stale = ExtendedErrorCode::STALE_ANSWER.to_int().to_be_bytes();
+        let marked = options().any(|(code, data)| {
+            code == OptionCode::EXTENDED_ERROR.to_int() && data.starts_with(&stale)
+        });
+        let data = options().find(|(code, _)| *code == OPTION_CODE);
+        let body = data.and_then(|(_, data)| borsh::from_slice(data).ok());
+        Ok(Evidence { marked, body: body.ok_or(ProofError::Malformed)? })
+    }
+}
+
+impl Body {
+    /// For [`Reply::set_evidence`](crate::answer::Reply::set_evidence).
+    pub fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(self).expect("a vector takes any input")
+    }
+}
+
+fn read_value(reader: &mut impl Read) -> io::Result<Vec<u8>> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > TCP_REPLY_BYTES {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "a leaf larger than a message"));
+    }
+    let mut value = vec![0; length];
+    reader.read_exact(&mut value)?;
+    Ok(value)
+}
