@@ -1,10 +1,12 @@
 //! Sending an update to every site, again and again, until enough of them agree.
 
 use crate::{
-    Cluster, Outcome, SignedUpdate,
+    Cluster, Outcome, Receipt, SignedUpdate,
     link::{Backoff, Link},
     tally::{Reply, Tally},
+    trust::Trust,
 };
+use domain::base::iana::Rcode;
 use futures::{Stream, StreamExt, stream};
 use septet_ledger::{
     Site,
@@ -14,7 +16,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// A replica that cannot order an update says SERVFAIL sooner than this.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(15);
@@ -23,12 +25,17 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(15);
 /// less: room for clocks that differ. Once it has expired, no replica can tell its outcome.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(20);
 
+/// A site that has signed is asked again after this long. Its next incarnation may answer by then,
+/// with the key that the roster now wants, or it may have a newer seal to show.
+const SIGN_AGAIN: Duration = Duration::from_millis(750);
+
 /// Connections to all replicas of a cluster. Clones share them, and may have thousands of
 /// updates in flight. Each replica has its own queue, so one that stalls holds up no other.
 #[derive(Clone)]
 pub struct Client {
     links: Arc<[(Site, Link)]>,
-    threshold: usize,
+    /// None if the cluster file has no zone key.
+    pub(crate) trust: Option<Arc<Trust>>,
 }
 
 impl Client {
@@ -41,18 +48,33 @@ impl Client {
     /// sent again on a new connection.
     pub fn with_patience(cluster: &Cluster, patience: Duration) -> Self {
         let links = cluster.replicas.iter().map(|r| (r.id, Link::spawn(r.dns_address(), patience)));
-        Self { links: links.collect(), threshold: cluster.threshold() }
+        let trust = cluster.zone_key().map(|key| Arc::new(Trust::new(cluster.origin.clone(), key)));
+        Self { links: links.collect(), trust: trust.ok() }
     }
 
-    /// Sends the update to all replicas until f+1 give the same final answer. Gives up at
+    /// Sends the update to all replicas until f+1 sign the same final answer. Gives up at
     /// `deadline`, or shortly before the signature expires if that comes first.
     pub async fn submit(&self, update: &SignedUpdate, deadline: impl Into<Instant>) -> Outcome {
+        self.submit_for_receipt(update, deadline).await.0
+    }
+
+    /// As [`Client::submit`], with the proof of an outcome that the sites have given.
+    pub async fn submit_for_receipt(
+        &self,
+        update: &SignedUpdate,
+        deadline: impl Into<Instant>,
+    ) -> (Outcome, Option<Receipt>) {
+        let unsent = |rcode, reason| {
+            (Outcome::Refused { rcode, reason: Some(reason), sites: Vec::new() }, None)
+        };
         if update.bytes().len() > MAX_MESSAGE_BYTES {
-            let (rcode, reason) = (Refusal::TooLarge.rcode(), Some(Refusal::TooLarge.to_string()));
-            return Outcome::Refused { rcode, reason, sites: Vec::new() };
+            return unsent(Refusal::TooLarge.rcode(), Refusal::TooLarge.to_string());
         }
+        let Some(trust) = &self.trust else {
+            return unsent(Rcode::NOTAUTH, "the cluster file lacks the zone's DNSKEY".into());
+        };
         let deadline = deadline.into().min(last_safe_moment(update));
-        let mut tally = Tally::new(self.threshold, update.expiry());
+        let mut tally = Tally::new(trust, update);
         let mut streams = Vec::with_capacity(self.links.len());
         for (site, link) in self.links.iter() {
             streams.push(Box::pin(replies(*site, link, update)));
@@ -61,11 +83,11 @@ impl Client {
         while Instant::now() < deadline
             && let Ok(Some((site, reply))) = timeout_at(deadline, replies.next()).await
         {
-            if let Some(outcome) = tally.count(site, reply) {
-                return outcome;
+            if let Some(settled) = tally.count(site, reply, SystemTime::now()) {
+                return settled;
             }
         }
-        tally.give_up()
+        (tally.give_up(SystemTime::now()), None)
     }
 }
 
@@ -74,18 +96,19 @@ fn last_safe_moment(update: &SignedUpdate) -> Instant {
     Instant::now() + left.saturating_sub(EXPIRY_MARGIN.min(update.lifetime / 4))
 }
 
-/// One site's replies to the same bytes, sent until it has had its last word.
+/// One site's replies to the same bytes, sent again and again.
 fn replies(site: Site, link: &Link, update: &SignedUpdate) -> impl Stream<Item = (Site, Reply)> {
-    stream::unfold(Some((Backoff::default(), false)), move |state| async move {
-        let (mut backoff, mut is_resend) = state?;
+    stream::unfold((Backoff::default(), None), move |(mut backoff, mut was_signed)| async move {
         loop {
-            if is_resend {
-                backoff.wait().await;
+            match was_signed {
+                Some(true) => sleep(SIGN_AGAIN).await,
+                Some(false) => backoff.wait().await,
+                None => {}
             }
-            is_resend = true;
-            if let Some(reply) = link.exchange(update).await {
-                let state = (!reply.is_last_word()).then_some((backoff, is_resend));
-                return Some(((site, reply), state));
+            let reply = link.exchange(update).await;
+            was_signed = Some(reply.as_ref().is_some_and(Reply::is_signed));
+            if let Some(reply) = reply {
+                return Some(((site, reply), (backoff, was_signed)));
             }
         }
     })

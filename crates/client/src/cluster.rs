@@ -105,7 +105,7 @@ impl ReplicaEntry {
     }
 }
 
-mod name_with_dot {
+pub(crate) mod name_with_dot {
     use septet_zone::Name;
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
 

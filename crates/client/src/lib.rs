@@ -1,7 +1,10 @@
 //! The registrar's client: builds and signs updates, and sends them until their outcome is known.
 //!
 //! No single replica is trusted. An update counts as saved, or as refused, only when f+1 sites
-//! say the same, so that at least one of them is honest.
+//! have signed the same, so that at least one of them is honest. Their keys are those that the
+//! zone key has sealed within [`RECENT`], so the network is not trusted either, but this machine's
+//! clock must be about right. The signatures make a [`Receipt`], which anyone can check offline.
+//! `examples/register.rs` is a whole program.
 //!
 //! ```no_run
 //! use septet_client::{Client, Cluster, DEFAULT_LIFETIME, Outcome, RegistrarKey, Update, script};
@@ -30,8 +33,10 @@ mod export;
 mod http;
 mod key;
 mod link;
+mod receipt;
 pub mod script;
 mod tally;
+mod trust;
 mod update;
 
 pub use client::Client;
@@ -39,7 +44,9 @@ pub use cluster::{Cluster, RegistrarEntry, ReplicaEntry};
 pub use export::{ExportError, export};
 pub use http::status;
 pub use key::RegistrarKey;
+pub use receipt::{InvalidReceipt, Receipt};
 pub use tally::Outcome;
+pub use trust::RECENT;
 pub use update::{DEFAULT_LIFETIME, SignedUpdate, Update};
 
 use std::path::{Path, PathBuf};

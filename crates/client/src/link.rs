@@ -53,7 +53,7 @@ impl Link {
     /// Sends the update once. `None` if it could not be sent just now, or the connection ended.
     pub async fn exchange(&self, update: &SignedUpdate) -> Option<Reply> {
         let (reply, awaited) = oneshot::channel();
-        let job = Job { message_id: update.message_id, bytes: update.bytes().clone(), reply };
+        let job = Job { message_id: update.message_id, bytes: update.sent.clone(), reply };
         self.queue.send(job).await.ok()?;
         awaited.await.ok()
     }

@@ -1,11 +1,25 @@
 //! From the replies of single sites to the outcome of an update. No I/O, and no clock.
+//!
+//! Rule: only signatures count, of f+1 sites, all by keys of one roster, which is the newest one
+//! known and is recent. A roster has one key for each site, so two incarnations are one voice.
 
+use crate::{
+    Receipt, SignedUpdate,
+    trust::{Trust, Vouched},
+};
 use domain::base::{
     Message,
-    iana::{ExtendedErrorCode, Opcode, Rcode},
-    opt::ExtendedError,
+    iana::{Opcode, Rcode},
+    opt::{ExtendedError, UnknownOptData},
 };
-use septet_ledger::{Site, update::Refusal};
+use ed25519_dalek::VerifyingKey;
+use septet_ledger::{
+    Site,
+    update::{
+        Refusal,
+        acknowledgment::{self, Acknowledgment, Finding},
+    },
+};
 use std::{collections::BTreeMap, time::SystemTime};
 
 const MAX_REASON_CHARS: usize = 200;
@@ -15,7 +29,7 @@ const MAX_REASON_CHARS: usize = 200;
 pub enum Outcome {
     /// It took effect, and is on the disk of f+1 sites.
     Saved {
-        /// Those that acknowledged first, in rising order.
+        /// Those that signed first, in rising order.
         sites: Vec<Site>,
     },
     /// It did not take effect, and never will.
@@ -24,7 +38,7 @@ pub enum Outcome {
         rcode: Rcode,
         /// The explanation that most of them gave. For people: a hostile site may have written it.
         reason: Option<String>,
-        /// Those sites, in rising order. None, if the update was too large to be sent.
+        /// Those sites, in rising order. None, if the update could not be sent at all.
         sites: Vec<Site>,
     },
     /// It may have taken effect, or still may. Submitting it again is safe.
@@ -41,8 +55,11 @@ pub enum Outcome {
 pub(crate) struct Reply {
     pub message_id: u16,
     rcode: Rcode,
-    expired: bool,
+    extended_error: u16,
     reason: Option<String>,
+    signed: Option<Acknowledgment>,
+    /// The key that the signature was last checked with, and the result.
+    checked: Option<(VerifyingKey, bool)>,
 }
 
 impl Reply {
@@ -55,55 +72,117 @@ impl Reply {
         }
         let opt = message.opt();
         let error: Option<ExtendedError<&[u8]>> = opt.as_ref().and_then(|opt| opt.opt().first());
-        let error = error.as_ref();
+        let signed = opt.as_ref().and_then(|opt| {
+            let mut options = opt.opt().iter::<UnknownOptData<_>>().map_while(Result::ok);
+            let option = options.find(|option| option.code().to_int() == acknowledgment::OPTION)?;
+            borsh::from_slice(option.as_slice()).ok()
+        });
         Some(Self {
             message_id: header.id(),
             rcode: header.rcode(),
-            expired: header.rcode() == Refusal::Expired.rcode()
-                && error.is_some_and(|error| error.code() == ExtendedErrorCode::SIGNATURE_EXPIRED),
-            reason: error.and_then(ExtendedError::text_slice).map(printable),
+            extended_error: error.as_ref().map_or(0, |error| error.code().to_int()),
+            reason: error.as_ref().and_then(ExtendedError::text_slice).map(printable),
+            signed: signed.filter(|_| header.rcode() != Rcode::SERVFAIL),
+            checked: None,
         })
     }
 
-    /// Whether asking this site again is pointless.
-    pub fn is_last_word(&self) -> bool {
-        self.rcode != Rcode::SERVFAIL
+    /// Whether it is final and bears a signature, good or bad.
+    pub fn is_signed(&self) -> bool {
+        self.signed.is_some()
+    }
+
+    fn says(&self, finding: &Finding) -> bool {
+        (self.rcode.to_int(), self.extended_error) == (finding.rcode, finding.extended_error)
+    }
+
+    /// Its signature on `finding`, which it says, if the roster's key for `site` made it.
+    fn signature(&mut self, finding: &Finding, site: Site, roster: &Vouched) -> Option<[u8; 64]> {
+        let (key, signature) = (roster.key(site)?, self.signed.as_ref()?.signature);
+        let known = self.checked.filter(|(checked, _)| checked == key).map(|(_, good)| good);
+        let good = known.unwrap_or_else(|| finding.is_signed_by(site, key, &signature));
+        self.checked = Some((*key, good));
+        good.then_some(signature)
     }
 }
 
 /// The latest reply of each site.
-pub(crate) struct Tally {
-    threshold: usize,
-    expiry: SystemTime,
+pub(crate) struct Tally<'a> {
+    trust: &'a Trust,
+    update: &'a SignedUpdate,
+    digest: [u8; 32],
     replies: BTreeMap<Site, Reply>,
 }
 
-impl Tally {
-    pub fn new(threshold: usize, expiry: SystemTime) -> Self {
-        Self { threshold, expiry, replies: BTreeMap::new() }
+impl<'a> Tally<'a> {
+    pub fn new(trust: &'a Trust, update: &'a SignedUpdate) -> Self {
+        let digest = acknowledgment::digest(update.bytes());
+        Self { trust, update, digest, replies: BTreeMap::new() }
     }
 
     /// Counts a reply, and gives the outcome if that settles it.
-    pub fn count(&mut self, site: Site, reply: Reply) -> Option<Outcome> {
-        let (rcode, expired) = (reply.rcode, reply.expired);
+    pub fn count(
+        &mut self,
+        site: Site,
+        reply: Reply,
+        now: SystemTime,
+    ) -> Option<(Outcome, Option<Receipt>)> {
+        let Some(signed) = &reply.signed else {
+            if !self.replies.get(&site).is_some_and(Reply::is_signed) {
+                self.replies.insert(site, reply);
+            }
+            return None;
+        };
+        self.trust.offer(&signed.roster);
+        let (rcode, extended_error) = (reply.rcode, reply.extended_error);
         self.replies.insert(site, reply);
-        let alike = self.replies.iter().filter(|(_, r)| (r.rcode, r.expired) == (rcode, expired));
-        let sites: Vec<Site> = alike.clone().map(|(site, _)| *site).collect();
-        if sites.len() < self.threshold || rcode == Rcode::SERVFAIL {
+        let receipt = self.receipt(rcode, extended_error, now)?;
+
+        let sites: Vec<Site> = receipt.signatures.keys().copied().collect();
+        let reason = commonest_reason(sites.iter().map(|site| &self.replies[site]));
+        let expired = (Refusal::Expired.rcode(), Refusal::Expired.extended_error());
+        Some(match rcode {
+            Rcode::NOERROR => (Outcome::Saved { sites }, Some(receipt)),
+            // A replica forgets an update when it expires, even one that took effect.
+            _ if (rcode, extended_error) == expired => {
+                (Outcome::Unknown { until: self.update.expiry(), reason }, None)
+            }
+            _ => (Outcome::Refused { rcode, reason, sites }, Some(receipt)),
+        })
+    }
+
+    /// Signatures are checked only once there are enough of them to matter.
+    fn receipt(&mut self, rcode: Rcode, extended_error: u16, now: SystemTime) -> Option<Receipt> {
+        let roster = self.trust.newest().filter(|roster| roster.is_recent(now))?;
+        let (zone_key, update) = (self.trust.key, self.digest);
+        let finding = Finding { zone_key, update, rcode: rcode.to_int(), extended_error };
+        let alike = self.replies.iter_mut().filter(|(_, r)| r.is_signed() && r.says(&finding));
+        let alike: Vec<_> = alike.collect();
+        if alike.len() < roster.threshold() {
             return None;
         }
-        let reason = commonest_reason(alike.map(|(_, reply)| reply));
-        Some(match rcode {
-            Rcode::NOERROR => Outcome::Saved { sites },
-            // A replica forgets an update when it expires, even one that took effect.
-            _ if expired => Outcome::Unknown { until: self.expiry, reason },
-            _ => Outcome::Refused { rcode, reason, sites },
+        let signatures: BTreeMap<_, _> = alike
+            .into_iter()
+            .filter_map(|(&site, reply)| Some((site, reply.signature(&finding, site, &roster)?)))
+            .collect();
+        (signatures.len() >= roster.threshold()).then(|| Receipt {
+            origin: self.trust.origin.clone(),
+            update: self.update.bytes().clone(),
+            rcode,
+            extended_error,
+            roster: roster.sealed.clone(),
+            signatures,
         })
     }
 
     /// The outcome when no more replies are awaited.
-    pub fn give_up(&self) -> Outcome {
-        Outcome::Unknown { until: self.expiry, reason: commonest_reason(self.replies.values()) }
+    pub fn give_up(&self, now: SystemTime) -> Outcome {
+        let is_recent = self.trust.newest().is_some_and(|roster| roster.is_recent(now));
+        let reason = commonest_reason(self.replies.values()).or_else(|| {
+            let obstacle = "no site showed a recent seal: check this machine's clock and zone key";
+            (!is_recent && self.replies.values().any(Reply::is_signed)).then(|| obstacle.into())
+        });
+        Outcome::Unknown { until: self.update.expiry(), reason }
     }
 }
 

@@ -3,6 +3,7 @@
 use crate::RegistrarKey;
 use bytes::{BufMut, Bytes};
 use domain::base::iana::{Class, Opcode, Rtype};
+use septet_ledger::update::{Refusal, Request, acknowledgment};
 use septet_zone::{Name, Record, Validity};
 use std::{
     collections::HashMap,
@@ -102,14 +103,10 @@ impl Update {
     /// Each signing makes a new update, which takes effect once. So to try again, submit the
     /// result again: do not sign again.
     pub fn sign(&self, key: &RegistrarKey, now: SystemTime, lifetime: Duration) -> SignedUpdate {
-        let expiry = now + lifetime;
-        let now_s = signature_time(now);
-        let inception = now_s.wrapping_sub(BACKDATING.as_secs() as u32);
-        let validity = Validity { inception, expiration: signature_time(expiry) };
-        let message_id = NEXT_MESSAGE_ID.fetch_add(1, Ordering::Relaxed);
+        let message_id = next_message_id();
         let message = self.encode(message_id, rand::random());
-        let bytes = septet_ledger::update::sign(message, key.name(), &key.secret, validity);
-        SignedUpdate { bytes: bytes.into(), message_id, expiry, lifetime }
+        let bytes = append_sig0(message, key, now, lifetime);
+        SignedUpdate { sent: bytes.clone(), bytes, message_id, expiry: now + lifetime, lifetime }
     }
 
     /// Counts and lengths that overflow make a message far above the size limit, never sent.
@@ -130,9 +127,14 @@ impl Update {
         }
 
         // With EDNS, a refusal comes with its reason.
-        let option = [&NONCE_OPTION.to_be_bytes()[..], &[0, nonce.len() as u8], &nonce].concat();
+        let mut options = Vec::new();
+        for (code, data) in [(NONCE_OPTION, &nonce[..]), (acknowledgment::OPTION, &[])] {
+            options.put_u16(code);
+            options.put_u16(data.len() as u16);
+            options.put_slice(data);
+        }
         message.put_u8(0);
-        put_fields(&mut message, Rtype::OPT, UDP_PAYLOAD_BYTES, 0, &option);
+        put_fields(&mut message, Rtype::OPT, UDP_PAYLOAD_BYTES, 0, &options);
         message
     }
 }
@@ -141,12 +143,29 @@ impl Update {
 #[derive(Clone, Debug)]
 pub struct SignedUpdate {
     bytes: Bytes,
+    /// The update, or a message that encloses it.
+    pub(crate) sent: Bytes,
+    /// That of `sent`.
     pub(crate) message_id: u16,
     expiry: SystemTime,
     pub(crate) lifetime: Duration,
 }
 
 impl SignedUpdate {
+    /// Takes an update that was signed earlier, or by another program such as `nsupdate`. It need
+    /// not ask for signed acknowledgments itself. Its signature is left to the replicas.
+    pub fn from_bytes(bytes: Bytes, zone: &Name) -> Result<Self, Refusal> {
+        let Validity { inception, expiration } = Request::parse(bytes.clone(), zone)?.validity();
+        let message_id = next_message_id();
+        Ok(Self {
+            sent: acknowledgment::enclose(&bytes, message_id).into(),
+            bytes,
+            message_id,
+            expiry: UNIX_EPOCH + Duration::from_secs(expiration.into()),
+            lifetime: Duration::from_secs(expiration.saturating_sub(inception).into()),
+        })
+    }
+
     /// The DNS message.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
@@ -156,6 +175,21 @@ impl SignedUpdate {
     pub fn expiry(&self) -> SystemTime {
         self.expiry
     }
+}
+
+fn next_message_id() -> u16 {
+    NEXT_MESSAGE_ID.fetch_add(1, Ordering::Relaxed)
+}
+
+pub(crate) fn append_sig0(
+    message: Vec<u8>,
+    key: &RegistrarKey,
+    now: SystemTime,
+    lifetime: Duration,
+) -> Bytes {
+    let inception = signature_time(now).wrapping_sub(BACKDATING.as_secs() as u32);
+    let validity = Validity { inception, expiration: signature_time(now + lifetime) };
+    septet_ledger::update::sign(message, key.name(), &key.secret, validity).into()
 }
 
 fn without_data(name: &Name, rtype: Rtype) -> Record {

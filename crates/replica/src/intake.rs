@@ -5,6 +5,7 @@ use crate::{
     Runtime,
     fresh::leases::Run,
     links::{Inbox, Outbox},
+    notary::Notary,
     shared::Shared,
     timing::now_ms,
     watched::Watched,
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use domain::base::iana::Rcode;
 use septet_ledger::{
     Block, MAX_UPDATE_LIFETIME_S, Notice, Outcome, Site, Version,
-    update::{Refusal, Request, Verified},
+    update::{Refusal, Request, Verified, acknowledgment},
 };
 use septet_server::Verdict;
 use septet_zone::trie::Hash;
@@ -98,16 +99,26 @@ impl Intake {
     pub fn submit(
         &self,
         shared: &Shared,
+        notary: &Arc<Notary>,
         bytes: Bytes,
         now_ms: u64,
     ) -> impl Future<Output = Verdict> + use<> {
+        let to_sign = acknowledgment::asked_for(&bytes);
+        let bytes = to_sign.clone().unwrap_or(bytes);
         let (waiter, answer) = oneshot::channel();
         let at_once = self.admit(shared, bytes, Some((now_ms + WAIT_MS, waiter))).err();
+        let is_stranger = matches!(at_once, Some(Ok(Err(why))) if why.needs_no_key());
+        let to_sign = to_sign.filter(|_| !is_stranger || notary.has_time_for_stranger(now_ms));
+        let notary = notary.clone();
         async move {
-            verdict(match at_once {
+            let mut verdict = verdict(match at_once {
                 Some(answer) => answer,
                 None => answer.await.unwrap_or(Err(Unknown::Busy)),
-            })
+            });
+            if let Some(update) = to_sign {
+                notary.sign(&update, &mut verdict);
+            }
+            verdict
         }
     }
 
@@ -368,5 +379,5 @@ fn verdict(answer: Answer) -> Verdict {
         Err(Unknown::TooLongLived) => unknown(0, "its signature must expire within a day"),
         Err(Unknown::NoQuorum) => unknown(0, "not decided in time: send the same bytes again"),
     };
-    Verdict { rcode, reason }
+    Verdict { rcode, reason, option: None }
 }

@@ -19,6 +19,7 @@ mod conduct;
 mod fresh;
 mod intake;
 mod links;
+mod notary;
 mod order;
 mod pipeline;
 pub mod process;

@@ -5,6 +5,7 @@ use crate::{
     fresh::{Exposer, Freshness, Policy, Uptime},
     intake::Intake,
     links,
+    notary::Notary,
     order::{Blocks, Order},
     pipeline::{Pipeline, Stages},
     reshare::Resharer,
@@ -56,6 +57,7 @@ pub struct Replica {
     shared: Arc<Shared>,
     keyring: Arc<Keyring>,
     intake: Arc<Intake>,
+    notary: Arc<Notary>,
     freshness: Arc<Freshness>,
     exposed: Exposed,
     policy: Policy,
@@ -87,7 +89,8 @@ impl Replica {
             cluster,
         });
         let (intake, freshness, exposed) = Default::default();
-        Ok(Self { shared, keyring, intake, freshness, exposed, policy, uptime, listen })
+        let notary = Arc::new(Notary::new(shared.clone(), keyring.clone()));
+        Ok(Self { shared, keyring, intake, notary, freshness, exposed, policy, uptime, listen })
     }
 
     /// What queries see.
@@ -102,7 +105,7 @@ impl Replica {
 
     /// Takes an update from a client. NOERROR is this replica's acknowledgment.
     pub fn submit(&self, update: Bytes, now_ms: u64) -> impl Future<Output = Verdict> + use<> {
-        self.intake.submit(&self.shared, update, now_ms)
+        self.intake.submit(&self.shared, &self.notary, update, now_ms)
     }
 
     /// Tells it that no earlier run or incarnation of its site is running any more. Until then it

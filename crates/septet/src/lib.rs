@@ -11,6 +11,7 @@ mod import;
 mod owners;
 pub mod process;
 mod progress;
+pub mod receipt;
 pub mod registrar;
 pub mod replica;
 pub mod site;

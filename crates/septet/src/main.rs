@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::Parser;
 use septet::{
-    cluster_file, export, genesis, process, registrar, replica, site, status, up, update,
+    cluster_file, export, genesis, process, receipt, registrar, replica, site, status, up, update,
 };
 use septet_replica::Honest;
 use std::{process::ExitCode, sync::Arc};
@@ -16,6 +16,9 @@ enum Command {
     Up(up::Options),
     /// Send an nsupdate script from standard input, and print the receipts
     Update(update::Options),
+    /// Check a receipt of `update`, offline
+    #[command(subcommand)]
+    Receipt(receipt::Command),
     /// Print the signed zone, checked against its seal
     Export(export::Options),
     /// Show what each replica is doing
@@ -50,6 +53,7 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Up(options) => up::run(options, &|_, _| Ok(Vec::new()))?,
         Command::Update(options) => return update::run(options),
+        Command::Receipt(command) => receipt::run(command)?,
         Command::Export(options) => export::run(options)?,
         Command::Status(options) => status::run(options)?,
         Command::Site(command) => site::run(command)?,

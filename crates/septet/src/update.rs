@@ -2,11 +2,14 @@
 
 use crate::process::{note, say};
 use anyhow::{Context, Result, ensure};
-use septet_client::{Client, Cluster, DEFAULT_LIFETIME, Outcome, RegistrarKey, Update, script};
+use septet_client::{
+    Client, Cluster, DEFAULT_LIFETIME, Outcome, Receipt, RegistrarKey, Update, script,
+};
 use septet_ledger::Site;
 use std::{
+    fs,
     io::{self, IsTerminal},
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::ExitCode,
     time::{Duration, Instant, SystemTime},
 };
@@ -35,12 +38,19 @@ pub struct Options {
     /// How long to wait for the outcome of each update
     #[arg(long, value_name = "TIME", default_value = "20s")]
     timeout: humantime::Duration,
+    /// Keep the sites' signatures in this folder, for `septet receipt verify`
+    #[arg(long, value_name = "DIR")]
+    receipts: Option<PathBuf>,
 }
 
 /// Runs the command, and returns its exit status.
 pub fn run(options: Options) -> Result<ExitCode> {
     ensure!(*options.timeout <= MAX_TIMEOUT, "--timeout can be 12 hours at most");
     let cluster = Cluster::load(&options.cluster)?;
+    cluster.zone_key().with_context(|| format!("{}: bad dnskey", options.cluster.display()))?;
+    if let Some(dir) = &options.receipts {
+        fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+    }
     let key = RegistrarKey::load(&options.key)?;
     if io::stdin().is_terminal() {
         note("type an nsupdate script, and end it with Ctrl-D");
@@ -50,7 +60,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
     ensure!(!updates.is_empty(), "the script on standard input holds no update");
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    Ok(runtime.block_on(send_all(&cluster, &key, &updates, *options.timeout)).into())
+    Ok(runtime.block_on(send_all(&cluster, &key, &updates, &options)).into())
 }
 
 /// Like nsupdate, it goes on after a refusal. It stops at an unknown outcome, because that update
@@ -59,16 +69,19 @@ async fn send_all(
     cluster: &Cluster,
     key: &RegistrarKey,
     updates: &[Update],
-    timeout: Duration,
+    options: &Options,
 ) -> u8 {
-    let client = Client::new(cluster);
+    let (client, timeout) = (Client::new(cluster), *options.timeout);
     let mut status = SAVED;
     for (update, number) in updates.iter().zip(1..) {
         let signed = update.sign(key, SystemTime::now(), DEFAULT_LIFETIME.max(timeout));
-        let outcome = client.submit(&signed, Instant::now() + timeout).await;
+        let (outcome, receipt) = client.submit_for_receipt(&signed, Instant::now() + timeout).await;
         match updates.len() {
-            1 => say(receipt(&outcome)),
-            count => say(format_args!("update {number} of {count} {}", receipt(&outcome))),
+            1 => say(describe(&outcome)),
+            count => say(format_args!("update {number} of {count} {}", describe(&outcome))),
+        }
+        if let Some((receipt, dir)) = receipt.zip(options.receipts.as_ref()) {
+            keep(&receipt, dir);
         }
         match outcome {
             Outcome::Saved { .. } => {}
@@ -83,7 +96,18 @@ async fn send_all(
     status
 }
 
-fn receipt(outcome: &Outcome) -> String {
+/// The exit status tells the outcome, which a full disk does not change.
+fn keep(receipt: &Receipt, dir: &Path) {
+    match receipt.save(dir) {
+        Ok(path) => say(format_args!("receipt: {}", path.display())),
+        Err(error) => {
+            note(format_args!("cannot keep the receipt, so here it is: {error}"));
+            say(receipt.to_json());
+        }
+    }
+}
+
+fn describe(outcome: &Outcome) -> String {
     match outcome {
         Outcome::Saved { sites } => format!("saved: acknowledged by sites {}", list(sites)),
         Outcome::Refused { rcode, reason, sites } if sites.is_empty() => {
@@ -106,6 +130,6 @@ fn aside(reason: &Option<String>) -> String {
     printable.map(|reason| format!(" ({reason})")).unwrap_or_default()
 }
 
-fn list(sites: &[Site]) -> String {
+pub(crate) fn list(sites: &[Site]) -> String {
     sites.iter().map(Site::to_string).collect::<Vec<_>>().join(", ")
 }

@@ -30,13 +30,15 @@ pub struct Verdict {
     pub rcode: Rcode,
     /// An Extended DNS Error's code and text, sent only if the update had EDNS.
     pub reason: Option<(u16, String)>,
+    /// The code and data of one more EDNS option: the verdict's signature.
+    pub option: Option<(u16, Vec<u8>)>,
 }
 
 /// The reply to an update for which there is no room.
 pub fn busy_reply(message: &[u8]) -> Vec<u8> {
     let text = "too many updates are waiting: send the same bytes again later";
     let reason = Some((ExtendedErrorCode::OTHER.to_int(), text.to_owned()));
-    respond::to_update(message, &Verdict { rcode: Rcode::SERVFAIL, reason })
+    respond::to_update(message, &Verdict { rcode: Rcode::SERVFAIL, reason, option: None })
 }
 
 /// Memory that waiting updates may take. Clones share it.

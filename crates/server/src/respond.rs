@@ -7,7 +7,7 @@ use septet_zone::answer::{Kind, Query, Reply, Transport};
 use crate::Verdict;
 
 /// Enough for any reply to an update.
-const VERDICT_BYTES: usize = 512;
+const VERDICT_BYTES: usize = 1232;
 
 pub enum Response {
     /// Send this many bytes of the buffer.
@@ -47,6 +47,9 @@ pub fn to_update(message: &[u8], verdict: &Verdict) -> Vec<u8> {
     reply.fail(verdict.rcode.into());
     if let Some((code, text)) = &verdict.reason {
         reply.set_extended_error(*code, text);
+    }
+    if let Some((code, data)) = &verdict.option {
+        reply.add_option(*code, data);
     }
     let length = reply.finish();
     buffer[..length].to_vec()

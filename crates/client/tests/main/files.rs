@@ -15,7 +15,10 @@ fn a_cluster_file_lists_every_site_once() {
         Cluster::load(&file)
     };
     let loaded = load(&[2, 1, 3, 4, 5, 6, 7]).unwrap();
-    assert_eq!((&loaded, loaded.threshold()), (&cluster([53; 7]), 3));
+    assert_eq!(
+        (&loaded, loaded.threshold()),
+        (&Cluster { dnskey: String::new(), ..cluster([53; 7]) }, 3)
+    );
     assert_eq!(serde_json::to_value(&loaded).unwrap()["origin"], "quill.");
     assert!(load(&[1, 2, 3, 4, 5, 6]).is_err());
     assert!(load(&[1, 1, 2, 3]).is_err());

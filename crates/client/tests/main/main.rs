@@ -3,6 +3,8 @@
 mod bind;
 mod files;
 mod http;
+mod receipts;
+mod signing;
 mod submit;
 
 use septet_client::{Cluster, ReplicaEntry};
@@ -21,5 +23,6 @@ fn origin() -> Name {
 fn cluster(ports: impl IntoIterator<Item = u16>) -> Cluster {
     let replica = |(port, id)| ReplicaEntry::remote(id, Ipv4Addr::LOCALHOST.into(), port, port);
     let replicas = ports.into_iter().zip(1..).map(replica).collect();
-    Cluster { origin: origin(), dnskey: String::new(), replicas, registrars: Vec::new() }
+    let dnskey = signing::zone_key().dnskey_text(&origin());
+    Cluster { origin: origin(), dnskey, replicas, registrars: Vec::new() }
 }

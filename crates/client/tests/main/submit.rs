@@ -1,6 +1,9 @@
 //! Submitting updates to replicas that answer as a test tells them to.
 
-use super::*;
+use super::{
+    signing::{Answer, SAVED, Voice},
+    *,
+};
 use bytes::Bytes;
 use domain::base::iana::Rcode;
 use futures::future::join_all;
@@ -13,11 +16,11 @@ use tokio::{
 };
 
 /// Nothing can listen on this port.
-const DEAD: u16 = 0;
+pub const DEAD: u16 = 0;
 /// Longer than any test takes.
-const FOREVER: Duration = Duration::from_secs(90);
+pub const FOREVER: Duration = Duration::from_secs(90);
 
-fn sign(lifetime: Duration) -> SignedUpdate {
+pub fn sign(lifetime: Duration) -> SignedUpdate {
     let key = RegistrarKey::generate(name("r1."));
     Update::new(&origin()).delete_name(&name("ink.quill")).sign(&key, SystemTime::now(), lifetime)
 }
@@ -43,20 +46,10 @@ async fn receive(stream: &mut TcpStream) -> Option<Bytes> {
     Some(message.into())
 }
 
-/// An rcode, and the code and text of an Extended DNS Error.
-type Answer = (Rcode, u8, &'static str);
-const SAVED: Answer = (Rcode::NOERROR, 0, "");
 const BUSY: Answer = (Rcode::SERVFAIL, 0, "no quorum");
 
-fn reply(update: &[u8], (rcode, code, text): Answer) -> Vec<u8> {
-    let length = text.len() as u8;
-    let header = [update[0], update[1], 0xa8, rcode.to_int(), 0, 0, 0, 0, 0, 0, 0, 1];
-    let opt = [0, 0, 41, 4, 208, 0, 0, 0, 0, 0, 6 + length, 0, 15, 0, 2 + length, 0, code];
-    [&[0, 29 + length][..], &header, &opt, text.as_bytes()].concat()
-}
-
 /// Starts a replica that writes `respond(update)` for each update, and returns its port.
-async fn replica(respond: impl Fn(&[u8]) -> Vec<u8> + Send + 'static) -> u16 {
+pub async fn replica(respond: impl Fn(&[u8]) -> Vec<u8> + Send + 'static) -> u16 {
     let (listener, port) = listen().await;
     tokio::spawn(async move {
         while let Ok((mut stream, _)) = listener.accept().await {
@@ -69,26 +62,39 @@ async fn replica(respond: impl Fn(&[u8]) -> Vec<u8> + Send + 'static) -> u16 {
     port
 }
 
-async fn always(answer: Answer) -> u16 {
-    replica(move |update| reply(update, answer)).await
+/// The reply of an honest `site`, one of `sites`.
+fn reply(site: u8, sites: u8, update: &[u8], answer: Answer) -> Vec<u8> {
+    Voice::new(site, &vec![1; sites.into()], 1).reply(update, answer)
+}
+
+async fn always(site: u8, sites: u8, answer: Answer) -> u16 {
+    replica(move |update| reply(site, sites, update, answer)).await
+}
+
+/// Starts a whole cluster, in which each site has one answer to everything.
+async fn answering<const N: usize>(answers: [Answer; N]) -> Vec<u16> {
+    join_all(answers.into_iter().zip(1..).map(|(answer, site)| always(site, N as u8, answer))).await
 }
 
 #[tokio::test]
 async fn three_sites_settle_an_update_whatever_the_others_do() {
     let (_stalled, stalled) = listen().await;
     let garbage = replica(|_| vec![0, 3, 1, 2, 3]).await;
-    let liar = always((Rcode::REFUSED, 18, "lie")).await;
-    let [a, b, c] = join_all([SAVED; 3].map(always)).await[..] else { unreachable!() };
+    let liar = always(6, 7, (Rcode::REFUSED, 18, "lie")).await;
+    let [a, b, c] = join_all([2, 4, 7].map(|site| always(site, 7, SAVED))).await[..] else {
+        unreachable!()
+    };
     let outcome = submit([stalled, a, DEAD, b, garbage, liar, c]).await;
     assert_eq!(outcome, Outcome::Saved { sites: vec![2, 4, 7] });
 }
 
 #[tokio::test]
 async fn false_acknowledgments_do_not_add_up() {
-    let thrice = || replica(|update| reply(update, SAVED).repeat(3));
-    let mut ports = vec![thrice().await, thrice().await, DEAD];
+    let thrice = |site| replica(move |update| reply(site, 7, update, SAVED).repeat(3));
+    let mut ports = vec![thrice(1).await, thrice(2).await, DEAD];
     let taken = (Rcode::YXDOMAIN, 0, "in\x1b use\n");
-    ports.extend(join_all([taken, (Rcode::YXDOMAIN, 0, "odd"), taken, BUSY].map(always)).await);
+    let rest = [(4, taken), (5, (Rcode::YXDOMAIN, 0, "odd")), (6, taken), (7, BUSY)];
+    ports.extend(join_all(rest.map(|(site, answer)| always(site, 7, answer))).await);
     let (rcode, reason) = (Rcode::YXDOMAIN, Some("in use".into()));
     assert_eq!(submit(ports).await, Outcome::Refused { rcode, reason, sites: vec![4, 5, 6] });
 }
@@ -96,7 +102,7 @@ async fn false_acknowledgments_do_not_add_up() {
 #[tokio::test]
 async fn the_same_bytes_are_sent_again_after_servfail_a_break_and_silence() {
     let (listener, port) = listen().await;
-    let cluster = cluster([port, always(SAVED).await, DEAD, DEAD]);
+    let cluster = cluster([port, always(2, 4, SAVED).await, DEAD, DEAD]);
     let update = sign(DEFAULT_LIFETIME);
     let outcome = spawn_submit(&Client::with_patience(&cluster, Duration::from_secs(2)), &update);
     let expected = Some(update.bytes().clone());
@@ -109,7 +115,7 @@ async fn the_same_bytes_are_sent_again_after_servfail_a_break_and_silence() {
     let (mut stream, _) = listener.accept().await.unwrap();
     for answer in [BUSY, BUSY, SAVED] {
         assert_eq!(receive(&mut stream).await, expected);
-        stream.write_all(&reply(update.bytes(), answer)).await.unwrap();
+        stream.write_all(&reply(1, 4, update.bytes(), answer)).await.unwrap();
     }
     assert_eq!(outcome.await.unwrap(), Outcome::Saved { sites: vec![1, 2] });
 }
@@ -118,7 +124,7 @@ async fn the_same_bytes_are_sent_again_after_servfail_a_break_and_silence() {
 async fn without_agreement_the_outcome_is_unknown() {
     let answers =
         [SAVED, SAVED, (Rcode::REFUSED, 0, ""), (Rcode::NOTAUTH, 0, ""), BUSY, BUSY, BUSY];
-    let client = Client::new(&cluster(join_all(answers.map(always)).await));
+    let client = Client::new(&cluster(answering(answers).await));
     let update = sign(DEFAULT_LIFETIME);
     let outcome = client.submit(&update, Instant::now() + Duration::from_millis(300)).await;
     assert!(matches!(outcome, Outcome::Unknown { until, .. } if until == update.expiry()));
@@ -126,7 +132,7 @@ async fn without_agreement_the_outcome_is_unknown() {
 
 #[tokio::test]
 async fn an_update_near_its_expiry_is_not_sent() {
-    let client = Client::new(&cluster(join_all([SAVED; 4].map(always)).await));
+    let client = Client::new(&cluster(answering([SAVED; 4]).await));
     let key = RegistrarKey::generate(name("r1."));
     let signed_at = SystemTime::now() - DEFAULT_LIFETIME + Duration::from_secs(10);
     let update = Update::new(&origin()).sign(&key, signed_at, DEFAULT_LIFETIME);
@@ -137,7 +143,7 @@ async fn an_update_near_its_expiry_is_not_sent() {
 #[tokio::test]
 async fn expired_is_not_refused() {
     let (expired, other) = ((Rcode::NOTAUTH, 7, "expired"), (Rcode::NOTAUTH, 18, "lie"));
-    let ports = join_all([other, other, expired, expired, expired, BUSY, BUSY].map(always)).await;
+    let ports = answering([other, other, expired, expired, expired, BUSY, BUSY]).await;
     let outcome = submit(ports).await;
     assert!(matches!(&outcome, Outcome::Unknown { reason: Some(r), .. } if r == "expired"));
 }
@@ -165,12 +171,12 @@ async fn a_late_reply_is_not_taken_for_another_update_with_its_id() {
     abandoned.abort();
     let outcome = spawn_submit(&client, &twin);
     let _marker = spawn_submit(&client, &marker);
-    for stream in &mut streams {
+    for (stream, site) in streams.iter_mut().zip(1..) {
         // The twin was submitted before the marker, and is held back.
         assert_eq!(receive(stream).await.unwrap(), marker.bytes());
-        stream.write_all(&reply(first.bytes(), SAVED)).await.unwrap();
+        stream.write_all(&reply(site, 4, first.bytes(), SAVED)).await.unwrap();
         assert_eq!(receive(stream).await.unwrap(), twin.bytes());
-        stream.write_all(&reply(twin.bytes(), refused)).await.unwrap();
+        stream.write_all(&reply(site, 4, twin.bytes(), refused)).await.unwrap();
     }
     assert!(matches!(outcome.await.unwrap(), Outcome::Refused { rcode: Rcode::REFUSED, .. }));
 }
@@ -179,11 +185,12 @@ async fn a_late_reply_is_not_taken_for_another_update_with_its_id() {
 async fn a_stalled_site_with_a_full_queue_holds_up_nobody() {
     // The answer depends on the update, so a reply that reached the wrong one would show.
     let is_saved = |update: &[u8]| update.last().unwrap().is_multiple_of(2);
-    let respond = move |update: &[u8]| {
-        reply(update, if is_saved(update) { SAVED } else { (Rcode::REFUSED, 0, "") })
+    let respond = |site| {
+        let (voice, refused) = (Voice::new(site, &[1; 4], 1), (Rcode::REFUSED, 0, ""));
+        move |update: &[u8]| voice.reply(update, if is_saved(update) { SAVED } else { refused })
     };
     let (_stalled, stalled) = listen().await;
-    let ports = [stalled, DEAD, replica(respond).await, replica(respond).await];
+    let ports = [stalled, DEAD, replica(respond(3)).await, replica(respond(4)).await];
     let client = Client::with_patience(&cluster(ports), 2 * FOREVER);
 
     // Together far more than the socket buffers and the queue can hold.

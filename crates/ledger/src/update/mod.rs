@@ -5,6 +5,7 @@
 //! is decoded in full and applied to the zone. No step reads a clock, so every replica comes to
 //! the same result. `docs/updates.md` states the rules for registrars.
 
+pub mod acknowledgment;
 mod changes;
 pub mod limits;
 mod policy;

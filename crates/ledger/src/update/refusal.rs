@@ -117,6 +117,13 @@ impl Refusal {
         code.to_int()
     }
 
+    /// Whether someone with no registrar's key can bring it about.
+    pub fn needs_no_key(self) -> bool {
+        use Refusal::*;
+        [Malformed, TooLarge, WrongZone, Unsigned, Tsig, WrongAlgorithm, UnknownKey, BadSignature]
+            .contains(&self)
+    }
+
     /// Refuses with `self` unless the condition `holds`.
     pub(super) fn unless(self, holds: bool) -> Result<(), Self> {
         if holds { Ok(()) } else { Err(self) }

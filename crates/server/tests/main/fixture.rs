@@ -27,7 +27,9 @@ pub struct Submitted {
 impl Submitted {
     pub fn decide(self, rcode: Rcode) {
         let reason = (rcode != Rcode::NOERROR).then(|| (18, "not yours".to_string()));
-        self.verdict.send(Verdict { rcode, reason }).expect("the server waits for the verdict");
+        self.verdict
+            .send(Verdict { rcode, reason, option: None })
+            .expect("the server waits for the verdict");
     }
 }
 
@@ -37,7 +39,9 @@ impl Updates for Desk {
     fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
         let (verdict, decided) = oneshot::channel();
         let _ = self.0.send(Submitted { message, verdict });
-        Box::pin(async { decided.await.unwrap_or(Verdict { rcode: Rcode::FORMERR, reason: None }) })
+        Box::pin(async {
+            decided.await.unwrap_or(Verdict { rcode: Rcode::FORMERR, reason: None, option: None })
+        })
     }
 }
 

@@ -64,7 +64,7 @@ pub struct Reply<'a> {
     rcode: OptRcode,
     error: Option<(u16, &'a str)>,
     version: Option<Version>,
-    evidence: Option<&'a [u8]>,
+    evidence: Option<(u16, &'a [u8])>,
     shows: Shows,
 }
 
@@ -128,7 +128,13 @@ impl<'a> Reply<'a> {
 
     /// Adds an [encoded](proof::Body::encode) proof or digest, if the query has EDNS.
     pub fn set_evidence(&mut self, evidence: &'a [u8]) {
-        self.evidence = Some(evidence);
+        self.evidence = Some((proof::OPTION_CODE, evidence));
+    }
+
+    /// Adds another option in place of that, if there is room for it.
+    pub fn add_option(&mut self, code: u16, data: &'a [u8]) {
+        self.evidence = Some((code, data));
+        self.evidence = self.evidence.filter(|_| self.fits());
     }
 
     /// What the answer so far tells.
@@ -210,7 +216,7 @@ impl<'a> Reply<'a> {
     fn option_bytes(&self) -> usize {
         self.error.map_or(0, |(_, text)| ERROR_BYTES + text.len())
             + self.version.map_or(0, |version| OPTION_BYTES + version.len())
-            + self.evidence.map_or(0, |evidence| OPTION_BYTES + evidence.len())
+            + self.evidence.map_or(0, |(_, data)| OPTION_BYTES + data.len())
     }
 
     /// Unknown flags and options are not echoed (RFC 6891 §6.1.2 and §6.1.4).
@@ -231,8 +237,8 @@ impl<'a> Reply<'a> {
         if let Some(version) = self.version {
             self.put_option(ZONEVERSION, &version);
         }
-        if let Some(evidence) = self.evidence {
-            self.put_option(proof::OPTION_CODE, evidence);
+        if let Some((code, data)) = self.evidence {
+            self.put_option(code, data);
         }
         true
     }

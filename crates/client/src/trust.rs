@@ -1,0 +1,94 @@
+//! Whose word counts: the newest roster that the zone key has vouched for, while that is recent.
+//!
+//! An attacker who moves from site to site ends up with f+1 keys of some old roster. So a roster
+//! is dropped as soon as any site shows a newer one, and in any case when its seal has aged.
+
+use arc_swap::ArcSwapOption;
+use ed25519_dalek::VerifyingKey;
+use septet_ledger::{Site, update::acknowledgment::SealedRoster};
+use septet_zone::{Name, Seal, ZoneKey};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+/// The age up to which a seal vouches for its roster. An idle zone is sealed every 2 s, and the
+/// cluster's clock may be 10 s off. The rest is room for the client's clock.
+pub const RECENT: Duration = Duration::from_secs(30);
+
+/// While the roster stays the same, one seal is checked in this time.
+const RENEWAL_MS: u64 = 1_000;
+
+/// A roster whose seal has been verified.
+pub(crate) struct Vouched {
+    pub sealed: SealedRoster,
+    keys: Vec<VerifyingKey>,
+}
+
+impl Vouched {
+    pub fn new(sealed: SealedRoster, origin: &Name, key: &ZoneKey) -> Option<Self> {
+        sealed.verify(origin, key).then_some(())?;
+        let keys = sealed.identities.iter().map(|key| VerifyingKey::from_bytes(key).ok());
+        Some(Self { keys: keys.collect::<Option<_>>()?, sealed })
+    }
+
+    pub fn key(&self, site: Site) -> Option<&VerifyingKey> {
+        self.keys.get(usize::from(site).checked_sub(1)?)
+    }
+
+    /// f+1, by the roster and not by the cluster file.
+    pub fn threshold(&self) -> usize {
+        self.keys.len().saturating_sub(1) / 3 + 1
+    }
+
+    pub fn is_recent(&self, now: SystemTime) -> bool {
+        age(&self.sealed.seal, now) <= RECENT
+    }
+}
+
+/// Zero for a seal from a clock that is ahead of ours.
+pub(crate) fn age(seal: &Seal, now: SystemTime) -> Duration {
+    let now = now.duration_since(UNIX_EPOCH).unwrap_or_default();
+    now.saturating_sub(Duration::from_millis(seal.claim.time_ms))
+}
+
+/// The zone's public key, and all that has been learned from it.
+pub(crate) struct Trust {
+    pub origin: Name,
+    pub key: ZoneKey,
+    newest: ArcSwapOption<Vouched>,
+}
+
+impl Trust {
+    pub fn new(origin: Name, key: ZoneKey) -> Self {
+        Self { origin, key, newest: ArcSwapOption::empty() }
+    }
+
+    /// The newest roster seen, however old.
+    pub fn newest(&self) -> Option<Arc<Vouched>> {
+        self.newest.load_full()
+    }
+
+    /// Whether the roster behind `seal` is worth an [offer](Self::offer).
+    pub fn wants(&self, seal: &Seal) -> bool {
+        self.newest.load().as_ref().is_none_or(|held| {
+            let (held, new) = (&held.sealed.seal.claim, &seal.claim);
+            new.height > held.height
+                && (new.roster != held.roster || new.time_ms >= held.time_ms + RENEWAL_MS)
+        })
+    }
+
+    /// Takes a roster from anyone. False if it was found to be forged.
+    pub fn offer(&self, sealed: &SealedRoster) -> bool {
+        if !self.wants(&sealed.seal) {
+            return true;
+        }
+        let Some(new) = Vouched::new(sealed.clone(), &self.origin, &self.key) else { return false };
+        let (new, height) = (Arc::new(new), sealed.seal.claim.height);
+        self.newest.rcu(|held| {
+            let newer = held.clone().filter(|held| held.sealed.seal.claim.height >= height);
+            Some(newer.unwrap_or_else(|| new.clone()))
+        });
+        true
+    }
+}
