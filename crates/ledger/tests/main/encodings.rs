@@ -36,7 +36,8 @@ fn a_block_is_pinned() {
         updates: vec![Bytes::from_static(b"\xcc")],
     };
     let head = format!("01000000000000000200000000000000{}03000000000000000401", "aa".repeat(32));
-    let notices = format!("010000000603090000000000000005{}", "bb".repeat(64));
+    let notices =
+        format!("01000000{}010000000603090000000000000005{}", "07".repeat(16), "bb".repeat(64));
     assert_eq!(encoded(&block), format!("{head}{notices}0100000001000000cc"));
 }
 
