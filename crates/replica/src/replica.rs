@@ -98,6 +98,12 @@ impl Replica {
         &self.exposed
     }
 
+    /// How its server is to run: under its identity key, and behind its conduct's edge.
+    pub fn server_options(&self) -> septet_server::Options {
+        let (identity, edge) = (Some(self.keyring.identity().clone()), self.shared.conduct.edge());
+        septet_server::Options { identity, edge, ..Default::default() }
+    }
+
     /// Its newest version on disk.
     pub fn stored(&self) -> Option<Arc<Version>> {
         self.shared.stored.get()

@@ -58,7 +58,6 @@ impl Exposed {
     }
 
     /// Has `thread` unparked by each view that is published.
-    #[allow(dead_code)]
     pub(crate) fn subscribe_thread(&self, thread: Thread) {
         self.0.threads.lock().unwrap_or_else(PoisonError::into_inner).push(thread);
     }

@@ -7,8 +7,9 @@ use domain::base::iana::{ExtendedErrorCode, Rcode};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 
+use crate::budget::{Budget, Portion};
 use crate::respond;
 
 /// What a waiting update is taken to cost besides its own bytes.
@@ -41,25 +42,16 @@ pub fn busy_reply(message: &[u8]) -> Vec<u8> {
     respond::to_update(message, &Verdict { rcode: Rcode::SERVFAIL, reason, option: None })
 }
 
-/// Memory that waiting updates may take. Clones share it.
-#[derive(Clone)]
-pub struct Budget(Arc<Semaphore>);
-
-impl Budget {
-    pub fn new(bytes: usize) -> Budget {
-        Budget(Arc::new(Semaphore::new(bytes.min(Semaphore::MAX_PERMITS))))
-    }
-
-    fn take(&self, message: &[u8]) -> Option<OwnedSemaphorePermit> {
-        self.0.clone().try_acquire_many_owned((message.len() + OVERHEAD_BYTES) as u32).ok()
-    }
+/// This much memory for waiting updates.
+pub fn budget(bytes: usize) -> Budget {
+    Budget::new(bytes, OVERHEAD_BYTES)
 }
 
 /// An update, and the address `To` which its reply goes.
 struct Waiting<To> {
     message: Bytes,
     to: To,
-    room: OwnedSemaphorePermit,
+    room: Portion,
 }
 
 /// The near end of a queue of updates. It never blocks, and any thread may use it.

@@ -1,16 +1,21 @@
-//! DNS over UDP and TCP.
+//! DNS over UDP, TCP and TLS.
 //!
-//! Queries are answered at once from the snapshot that is [`Exposed`]: UDP on one plain thread for
-//! each socket, TCP on the tokio runtime. Updates are passed to [`Updates`], and answered when it
-//! has a verdict. A query never waits for an update.
+//! Queries are answered from the [`View`] that is [`Exposed`]: UDP on one plain thread for each
+//! socket, TCP and TLS on the tokio runtime. The replica decides what is fresh, and
+//! [`View::respond`] enforces it. A query that must wait for a lease or a version delays no other.
+//! Updates are passed to [`Updates`], and answered when it has a verdict.
 
+mod budget;
 mod exposed;
 mod fences;
 mod intake;
 mod respond;
+mod room;
 mod sockets;
+mod stop;
 mod sys;
 mod tcp;
+pub mod tls;
 mod udp;
 mod view;
 
@@ -18,13 +23,20 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ed25519_dalek::SigningKey;
+use septet_zone::answer::Transport;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use crate::exposed::Exposed;
 pub use crate::fences::Fences;
-use crate::intake::{Budget, Intake};
+use crate::intake::Intake;
 pub use crate::intake::{Updates, Verdict};
+pub use crate::respond::{Response, Wait};
+use crate::room::Seats;
 pub use crate::sockets::Sockets;
+pub use crate::stop::Server;
+use crate::stop::{Phase, UntilClosing};
 pub use crate::view::{Served, View, uptime};
 
 /// Bounds on what strangers can make the server hold.
@@ -33,11 +45,15 @@ pub struct Limits {
     /// Open TCP connections. One more closes the one that has been idle longest.
     pub tcp_connections: usize,
     /// A connection is closed after this long with no whole message in, no bytes out and no
-    /// verdict to wait for (RFC 7766 §6.2.3).
+    /// reply to wait for (RFC 7766 §6.2.3).
     pub tcp_idle: Duration,
     /// Memory for updates that wait for their verdict. One that does not fit gets SERVFAIL. UDP
     /// and TCP have this much each, so that forged datagrams cannot crowd out connections.
     pub waiting_update_bytes: usize,
+    /// Memory for waiting queries, each counted as its length and 256 bytes. One that does not fit
+    /// gets the fallback. UDP and TCP have this much each, and a quarter more for queries that ask
+    /// for a height above the fenced one.
+    pub waiting_query_bytes: usize,
 }
 
 impl Default for Limits {
@@ -47,39 +63,64 @@ impl Default for Limits {
             tcp_connections: 512,
             tcp_idle: Duration::from_secs(10),
             waiting_update_bytes: 64 << 20,
+            // About 100,000 queries: more than a busy replica gets in one lease time.
+            waiting_query_bytes: 32 << 20,
         }
     }
 }
 
-/// A running server. Dropping it stops it, and waits up to 0.1 s for its threads.
-///
-/// The sockets are closed and never shut down: another process may be serving them too.
-#[must_use = "dropping a server stops it"]
-pub struct Server {
-    _tasks: JoinSet<()>,
-    _workers: udp::Workers,
+/// Stands between the sockets and the server. Only the lab has one, to make a replica hostile.
+pub trait Edge: Send + Sync + 'static {
+    /// Sees each message first, TLS counting as TCP. None leaves it to the server. Otherwise the
+    /// bytes are the whole reply, or there is none if they are empty. To rewrite a reply, get it
+    /// from [`View::respond`].
+    fn intercept(&self, message: &[u8], transport: Transport, view: &Arc<View>) -> Option<Vec<u8>>;
 }
 
-/// Serves `sockets` with the default [`Limits`]. Must be called inside a tokio runtime.
+/// How to serve.
+#[derive(Default)]
+pub struct Options {
+    /// What strangers can make it hold.
+    pub limits: Limits,
+    /// With the replica's identity key, the TCP ports speak [`tls`] too.
+    pub identity: Option<SigningKey>,
+    /// None, except in the lab.
+    pub edge: Option<Arc<dyn Edge>>,
+}
+
+/// Serves `sockets` with the default [`Options`]. Must be called inside a tokio runtime.
 pub fn serve(sockets: Sockets, exposed: Exposed, updates: Arc<dyn Updates>) -> io::Result<Server> {
-    serve_within(Limits::default(), sockets, exposed, updates)
+    serve_with(Options::default(), sockets, exposed, updates)
 }
 
-/// As [`serve`], with other limits.
-pub fn serve_within(
-    limits: Limits,
+/// As [`serve`], with other options.
+pub fn serve_with(
+    Options { limits, identity, edge }: Options,
     sockets: Sockets,
     exposed: Exposed,
     updates: Arc<dyn Updates>,
 ) -> io::Result<Server> {
-    let mut tasks = JoinSet::new();
-    let budget = || Budget::new(limits.waiting_update_bytes);
+    let (mut tasks, phase) = (JoinSet::new(), watch::Sender::new(Phase::Serving));
+    let updates = Arc::new(UntilClosing { updates, phase: phase.subscribe() });
+    let budget = || intake::budget(limits.waiting_update_bytes);
+    let seats = || Seats::new(limits.waiting_query_bytes);
 
     let (intake, clerk) = Intake::new(updates.clone(), budget());
     tasks.spawn(clerk.run(udp::send_verdict));
-    let workers = udp::Workers::start(sockets.udp, &exposed, &intake)?;
+    let service =
+        udp::Service { exposed: exposed.clone(), intake, seats: seats(), edge: edge.clone() };
+    let workers = udp::Workers::start(sockets.udp, service)?;
 
-    let service = tcp::Service { exposed, updates, budget: budget(), limits };
+    let service = tcp::Service {
+        exposed,
+        updates,
+        budget: budget(),
+        seats: seats(),
+        edge,
+        tls: identity.map(tls::acceptor),
+        phase: phase.subscribe(),
+        limits,
+    };
     tasks.spawn(tcp::Acceptor::new(sockets.tcp, service)?.run());
-    Ok(Server { _tasks: tasks, _workers: workers })
+    Ok(Server { tasks, workers, phase })
 }

@@ -1,41 +1,251 @@
-//! What to do with one message, however it came.
+//! What to do with one message, however it came. There is no socket or clock here.
+//!
+//! A query is answered unmarked only from the exposed version, and only if that holds all that
+//! was exposed anywhere before the query arrived, as far as the answer can tell:
+//!
+//! 1. It waits for a view whose lease covers its arrival. That view has fenced all such versions.
+//! 2. If the answer reads nothing that they change, it is given at once.
+//! 3. If it does, the query waits until they are exposed, and not for any fenced later.
+
+use std::cell::Cell;
+use std::time::Duration;
 
 use domain::base::iana::{ExtendedErrorCode, OptRcode};
 use septet_zone::Snapshot;
-use septet_zone::answer::{Kind, Query, Reply, Transport};
+use septet_zone::answer::{Kind, Leaves, Query, Reply, Shows, TCP_REPLY_BYTES, Transport};
+use septet_zone::proof::{Body, Reading, Wants, Witness};
+use septet_zone::trie::Key;
 
-use crate::Verdict;
+use crate::{Fences, Served, Verdict, View};
 
 /// Enough for any reply to an update.
 const VERDICT_BYTES: usize = 1232;
 
+/// What becomes of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Response {
     /// Send this many bytes of the buffer.
     Reply(usize),
+    /// Keep it with its [`Wait`], and try again when that [is over](View::ends).
+    Wait,
     /// Get a verdict first.
     Update,
+    /// Send nothing.
     Silence,
 }
 
-#[inline]
-pub fn to_message(
-    message: &[u8],
-    snapshot: Option<&Snapshot>,
-    transport: Transport,
-    buffer: &mut [u8],
-) -> Response {
-    let Some(query) = &Query::parse(message) else { return Response::Silence };
-    let mut reply = Reply::new(query, transport, buffer);
-    match (query.kind(), snapshot) {
-        (Kind::Question, Some(snapshot)) => snapshot.answer(&mut reply),
-        (Kind::Question, None) => {
-            reply.set_extended_error(ExtendedErrorCode::NOT_READY.to_int(), "");
-            reply.fail(OptRcode::SERVFAIL);
-        }
-        (Kind::Error(rcode), _) => reply.fail(rcode),
-        (Kind::Update, _) => return Response::Update,
+/// How far a query has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wait {
+    arrived: Duration,
+    min_height: u64,
+    /// The height that it waits for, once a lease has covered it.
+    need: Option<u64>,
+}
+
+impl Wait {
+    /// For a query that had arrived by this time.
+    pub fn new(arrived: Duration) -> Wait {
+        Wait { arrived, min_height: 0, need: None }
     }
-    Response::Reply(reply.finish())
+
+    /// Whether no lease has covered it yet.
+    pub fn wants_lease(&self) -> bool {
+        self.need.is_none()
+    }
+
+    /// The height that the query itself asked for.
+    pub(crate) fn min_height(&self) -> u64 {
+        self.min_height
+    }
+}
+
+impl View {
+    /// Decides `message`, which arrived before this view was loaded. A reply is written to
+    /// `buffer`, which has at least 512 bytes.
+    #[inline]
+    pub fn respond(
+        &self,
+        message: &[u8],
+        transport: Transport,
+        wait: &mut Wait,
+        now: Duration,
+        buffer: &mut [u8],
+    ) -> Response {
+        let Some(query) = &Query::parse(message) else { return Response::Silence };
+        let mut out = Out { query, transport, buffer };
+        match query.kind() {
+            Kind::Update => Response::Update,
+            Kind::Error(rcode) => Response::Reply(out.fail(rcode, None)),
+            Kind::Question => match self.fresh(&mut out, wait) {
+                Some(length) => Response::Reply(length),
+                None if self.gives_up(wait, now) => Response::Reply(self.marked(&mut out)),
+                None => Response::Wait,
+            },
+        }
+    }
+
+    /// False if [`View::respond`] would leave this wait as it is. It costs far less.
+    #[inline]
+    pub fn ends(&self, wait: &Wait, now: Duration) -> bool {
+        let moves_on = match wait.need {
+            None => wait.arrived <= self.lease_until,
+            Some(need) => self.exposed.as_ref().is_some_and(|exposed| exposed.height() >= need),
+        };
+        moves_on || self.gives_up(wait, now)
+    }
+
+    /// The length of the reply to a query that gave [`Response::Wait`] and cannot wait.
+    pub fn fall_back(&self, message: &[u8], transport: Transport, buffer: &mut [u8]) -> usize {
+        let query = &Query::parse(message).expect("it was parsed when it came");
+        self.marked(&mut Out { query, transport, buffer })
+    }
+
+    fn gives_up(&self, wait: &Wait, now: Duration) -> bool {
+        (self.cut_off && wait.wants_lease()) || now.saturating_sub(wait.arrived) >= self.wait_limit
+    }
+
+    #[inline]
+    fn fresh(&self, out: &mut Out, wait: &mut Wait) -> Option<usize> {
+        if let Some(need) = wait.need {
+            let exposed = self.exposed.as_deref().filter(|exposed| exposed.height() >= need)?;
+            return Some(out.answer(exposed, None, false).length);
+        }
+        let min_height = out.query.ask().map_or(0, |ask| ask.min_height);
+        wait.min_height = min_height;
+        if wait.arrived > self.lease_until {
+            return None;
+        }
+        wait.need = Some(self.fenced.max(min_height));
+        let exposed = self.exposed.as_deref().filter(|exposed| exposed.height() >= min_height)?;
+        let fences = (exposed.height() < self.fenced).then_some(&self.fences);
+        let answer = out.answer(exposed, fences, false);
+        let tells_version = match answer.shows {
+            Shows::Leaves => false,
+            Shows::Denial => self.hold_negative,
+            Shows::Version => true,
+        };
+        (fences.is_none() || !(answer.read_fenced || tells_version)).then_some(answer.length)
+    }
+
+    /// Without EDNS there is no way to mark an answer.
+    #[cold]
+    fn marked(&self, out: &mut Out) -> usize {
+        match &self.fallback {
+            Some(fallback) if out.query.edns().is_some() => out.answer(fallback, None, true).length,
+            _ => out.fail(OptRcode::SERVFAIL, Some((ExtendedErrorCode::NOT_READY, ""))),
+        }
+    }
+}
+
+/// A query, and the place for its reply.
+struct Out<'a> {
+    query: &'a Query<'a>,
+    transport: Transport,
+    buffer: &'a mut [u8],
+}
+
+/// A reply that has been written, and may yet be held back.
+struct Answer {
+    length: usize,
+    read_fenced: bool,
+    shows: Shows,
+}
+
+impl Out<'_> {
+    #[inline]
+    fn answer(&mut self, from: &Served, fences: Option<&Fences>, marked: bool) -> Answer {
+        if let Some(ask) = self.query.ask() {
+            return self.evidence(from, ask.wants, fences, marked);
+        }
+        let leaves = Watched { snapshot: &from.snapshot, fences, read_fenced: Cell::new(false) };
+        let mut reply = self.reply(marked);
+        from.snapshot.answerer().answer(&leaves, &mut reply);
+        let (shows, read_fenced) = (reply.shows(), leaves.read_fenced.get());
+        Answer { length: reply.finish(), read_fenced, shows }
+    }
+
+    #[inline(never)]
+    fn evidence(
+        &mut self,
+        from: &Served,
+        wants: Wants,
+        fences: Option<&Fences>,
+        marked: bool,
+    ) -> Answer {
+        let snapshot = &from.snapshot;
+        let reading = Reading::of(snapshot.answerer(), snapshot, self.query);
+        let Some(reading) = reading.filter(|_| snapshot.seal().claim.whole) else {
+            let length = self.fail(OptRcode::SERVFAIL, None);
+            return Answer { length, read_fenced: false, shows: Shows::Leaves };
+        };
+        let length = match encode(&reading, from, wants) {
+            Some(evidence) => {
+                let mut reply = self.reply(marked);
+                reply.set_evidence(&evidence);
+                reply.finish()
+            }
+            None => {
+                let reason = (ExtendedErrorCode::OTHER, "the proof does not fit in a message");
+                self.fail(OptRcode::SERVFAIL, Some(reason))
+            }
+        };
+        let read_fenced = fences.is_some_and(|set| reading.keys().any(|key| set.contains(key)));
+        Answer { length, read_fenced, shows: reading.shows() }
+    }
+
+    #[inline]
+    fn reply(&mut self, marked: bool) -> Reply<'_> {
+        let mut reply = Reply::new(self.query, self.transport, self.buffer);
+        if marked {
+            reply.set_extended_error(ExtendedErrorCode::STALE_ANSWER.to_int(), "");
+        }
+        reply
+    }
+
+    fn fail(&mut self, rcode: OptRcode, reason: Option<(ExtendedErrorCode, &str)>) -> usize {
+        let mut reply = self.reply(false);
+        if let Some((code, text)) = reason {
+            reply.set_extended_error(code.to_int(), text);
+        }
+        reply.fail(rcode);
+        reply.finish()
+    }
+}
+
+/// None if it is too large even for TCP.
+fn encode(reading: &Reading, from: &Served, wants: Wants) -> Option<Vec<u8>> {
+    // The rest of a reply, with the longest question.
+    const ROOM_BYTES: usize = TCP_REPLY_BYTES - 512;
+    if reading.size_bytes() > ROOM_BYTES {
+        return None;
+    }
+    let prove = |roster| reading.prove(&from.snapshot, from.books_root, roster).map(Box::new);
+    let body = match wants {
+        Wants::Proof => Body::Proof(prove(&[])?),
+        Wants::ProofAndRoster => Body::Proof(prove(&from.roster)?),
+        Wants::Digest => Body::Digest(Witness { height: from.height(), digest: reading.digest() }),
+    };
+    Some(body.encode()).filter(|bytes| bytes.len() <= ROOM_BYTES)
+}
+
+/// A snapshot's leaves, noting whether a fenced one is read. A new name changes the link of the
+/// leaf that denied it, so a denial needs no rule of its own.
+struct Watched<'a> {
+    snapshot: &'a Snapshot,
+    fences: Option<&'a Fences>,
+    read_fenced: Cell<bool>,
+}
+
+impl Leaves for Watched<'_> {
+    #[inline]
+    fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
+        let (key, value) = self.snapshot.at_or_covering(hash)?;
+        if self.fences.is_some_and(|fences| fences.contains(key)) {
+            self.read_fenced.set(true);
+        }
+        Some((key, value))
+    }
 }
 
 /// The reply to a message that gave [`Response::Update`]: its header and zone section

@@ -92,7 +92,12 @@ pub fn run(setup: Setup) -> anyhow::Result<()> {
     });
     runner(&folder).start(|ctx| async move {
         let updates = Arc::new(OnTheClock(replica.clone()));
-        let _dns = septet_server::serve(setup.dns, replica.exposed().clone(), updates)?;
+        let _dns = septet_server::serve_with(
+            replica.server_options(),
+            setup.dns,
+            replica.exposed().clone(),
+            updates,
+        )?;
         let http = http::serve(setup.http, replica.clone(), export_to);
         let failure = ctx
             .child("replica")

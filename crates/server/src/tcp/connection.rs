@@ -1,24 +1,26 @@
-//! One TCP connection. Messages are pipelined, and each reply is sent when it is ready, in any
-//! order (RFC 7766 §6.2.1.1).
+//! One TCP connection, plain or under TLS. Messages are pipelined, and each reply is sent when it
+//! is ready, in any order (RFC 7766 §6.2.1.1).
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use septet_zone::answer::{TCP_REPLY_BYTES, Transport};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Activity, Service, SharedActivity};
 use crate::intake::{self, Intake};
-use crate::respond::{self, Response};
+use crate::room::Room;
+use crate::stop::Phase;
+use crate::{Response, View, Wait, uptime};
 
 /// Room made for each read.
-const READ_BYTES: usize = 4 << 10;
-/// With this much unsent, nothing more is read until the client takes some.
+pub const READ_BYTES: usize = 4 << 10;
+/// With this much unsent, nothing more is read or answered until the client takes some.
 const PAUSE_OUTPUT_BYTES: usize = 32 << 10;
 /// Verdicts go on arriving during such a pause. A client that leaves this much unread is dropped.
 const MAX_OUTPUT_BYTES: usize = 1 << 20;
@@ -26,14 +28,17 @@ const MAX_OUTPUT_BYTES: usize = 1 << 20;
 const MAX_WAITING_UPDATES: usize = 16_384;
 /// A block brings many verdicts at once.
 const VERDICTS_PER_WRITE: usize = 256;
+/// How long a client has to take its last replies and close.
+const LINGER: Duration = Duration::from_millis(100);
 
+/// Serves until the client is done or the server stops. `input` has been read already.
 pub async fn serve(
-    mut stream: TcpStream,
-    service: Arc<Service>,
-    activity: Arc<SharedActivity>,
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+    input: BytesMut,
+    service: &Service,
+    activity: &SharedActivity,
 ) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    let (mut reader, mut writer) = stream.split();
     // Bounded by MAX_WAITING_UPDATES.
     let (sender, mut verdicts) = mpsc::unbounded_channel();
     let (intake, clerk) = Intake::new(service.updates.clone(), service.budget.clone());
@@ -41,92 +46,224 @@ pub async fn serve(
     let mut clerk_task = JoinSet::new();
     clerk_task.spawn(clerk.run(move |(), reply| drop(sender.send(reply))));
 
-    let mut state = Connection::new(intake);
-    let (mut more_input, mut replies) = (true, Vec::new());
+    let (mut published, mut phases) = (service.exposed.subscribe(), service.phase.clone());
+    let (mut state, mut replies) = (Connection::new(service, intake, input), Vec::new());
     loop {
-        state.take_messages(&service);
-        let (awaits_verdict, has_output) = (state.waiting_updates > 0, !state.output.is_empty());
-        // A client that has closed only its own half still gets all replies.
-        if !(more_input || awaits_verdict || has_output) || state.output.len() > MAX_OUTPUT_BYTES {
+        let phase = *phases.borrow_and_update();
+        let now = state.answer(phase);
+        let (is_owed, has_output) = (state.is_owed(), state.output.is_pending());
+        let wanted_bytes = state.wanted_bytes(phase);
+        if state.output.bytes.len() > MAX_OUTPUT_BYTES {
             return Ok(());
         }
-        activity.set(Activity { awaits_verdict, last_progress: state.last_progress });
-        let idle = sleep_until(state.last_progress + service.limits.tcp_idle);
-        let may_read = more_input && !state.is_paused();
+        // A client that has closed only its own half still gets all replies.
+        if !(wanted_bytes > 0 || is_owed || has_output) {
+            break;
+        }
+        activity.set(Activity { is_owed, last_progress: state.last_progress });
+        let (may_read, has_waiting) =
+            (wanted_bytes > 0 && !state.output.is_full(), state.room.has_waiting());
+        let mut reader = (&mut reader).take(wanted_bytes);
         tokio::select! {
             biased;
-            written = writer.write_buf(&mut state.output), if has_output => {
+            written = state.output.write_to(&mut writer), if has_output => {
                 written?;
                 state.last_progress = Instant::now();
             }
             1.. = verdicts.recv_many(&mut replies, VERDICTS_PER_WRITE) => {
                 replies.drain(..).for_each(|reply| state.put_verdict(&reply));
             }
-            read = reader.read_buf(&mut state.input), if may_read => more_input = read? > 0,
-            () = idle, if !awaits_verdict => return Ok(()),
+            Ok(()) = published.changed(), if has_waiting => state.review(),
+            Ok(()) = phases.changed() => {}
+            read = reader.read_buf(&mut state.input), if may_read => {
+                state.more_input = is_more(read)?;
+            }
+            () = sleep(state.room.until_tick(now)), if has_waiting => {}
+            () = sleep_until(state.last_progress + service.patience(phase)), if !is_owed => break,
         }
+    }
+    timeout(LINGER, part(reader, writer)).await?
+}
+
+/// TLS calls it an error if the client ends without a farewell, but messages carry their length.
+fn is_more(read: io::Result<usize>) -> io::Result<bool> {
+    match read {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        read => Ok(read? > 0),
     }
 }
 
-/// The bytes on their way in and out.
-struct Connection {
+/// Closing with input unread would reset the connection, and replies on their way could be lost.
+async fn part(
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+) -> io::Result<()> {
+    writer.shutdown().await?;
+    tokio::io::copy(&mut reader, &mut tokio::io::sink()).await.map(drop)
+}
+
+/// The messages on their way in and out.
+struct Connection<'a> {
+    service: &'a Service,
     /// Read into only while it holds no whole message, which bounds it.
     input: BytesMut,
-    output: BytesMut,
+    more_input: bool,
+    had_message: bool,
+    output: Output,
     reply: Vec<u8>,
+    room: Room<()>,
     intake: Intake<()>,
     waiting_updates: usize,
     /// A part of a message is no progress, or a byte now and then would keep a connection open.
     last_progress: Instant,
 }
 
-impl Connection {
-    fn new(intake: Intake<()>) -> Connection {
+impl<'a> Connection<'a> {
+    fn new(service: &'a Service, intake: Intake<()>, input: BytesMut) -> Self {
         Connection {
-            input: BytesMut::new(),
-            output: BytesMut::new(),
+            service,
+            input,
+            more_input: true,
+            had_message: false,
+            output: Output::default(),
             reply: vec![0; TCP_REPLY_BYTES],
+            room: Room::new(Transport::Tcp),
             intake,
             waiting_updates: 0,
             last_progress: Instant::now(),
         }
     }
 
-    fn is_paused(&self) -> bool {
-        self.output.len() >= PAUSE_OUTPUT_BYTES
+    /// Whether the client is waiting for us. Both waits are bounded.
+    fn is_owed(&self) -> bool {
+        self.waiting_updates > 0 || self.room.has_waiting()
     }
 
-    /// Deals with the whole messages in the input, until the output is full.
-    fn take_messages(&mut self, service: &Service) {
-        let snapshot = service.exposed.load();
-        let mut progress = false;
-        while let Some(message) = first_message(&self.input).filter(|_| !self.is_paused()) {
-            let snapshot = snapshot.exposed.as_ref().map(|served| &served.snapshot);
-            match respond::to_message(message, snapshot, Transport::Tcp, &mut self.reply) {
-                Response::Reply(length) => put_message(&mut self.output, &self.reply[..length]),
-                Response::Update => {
-                    if self.waiting_updates < MAX_WAITING_UPDATES && self.intake.offer(message, ())
-                    {
-                        self.waiting_updates += 1;
-                    } else {
-                        put_message(&mut self.output, &intake::busy_reply(message));
-                    }
-                }
-                Response::Silence => {}
+    /// A server that is stopping reads only the rest of a message, or a connection's first.
+    fn wanted_bytes(&self, phase: Phase) -> u64 {
+        match phase {
+            _ if !self.more_input => 0,
+            Phase::Serving => u64::MAX,
+            Phase::Draining if !self.input.is_empty() || !self.had_message => {
+                let length = self.input.first_chunk().map_or(0, |bytes| u16::from_be_bytes(*bytes));
+                (2 + u64::from(length)).saturating_sub(self.input.len() as u64)
             }
-            self.input.advance(2 + message.len());
+            _ => 0,
+        }
+    }
+
+    fn review(&mut self) {
+        let exposed = &self.service.exposed;
+        self.room.review(exposed, &exposed.load(), uptime());
+    }
+
+    /// Deals with the queries whose wait is over and the whole messages in the input, until the
+    /// output is full. Returns the time.
+    fn answer(&mut self, phase: Phase) -> Duration {
+        let exposed = &self.service.exposed;
+        let (view, now) = (exposed.load(), uptime());
+        if self.room.until_tick(now).is_zero() {
+            self.room.review(exposed, &view, now);
+        }
+        if phase >= Phase::Closing {
+            self.room.close();
+        }
+        let (mut input, mut progress) = (std::mem::take(&mut self.input), false);
+        while !self.output.is_full() {
+            if let Some(((), length)) = self.room.reply(&view, now, &mut self.reply) {
+                self.output.put(&self.reply[..length]);
+            } else if let Some(message) = first_message(&input) {
+                self.take(message, &view, now);
+                input.advance(2 + message.len());
+                self.had_message = true;
+            } else {
+                break;
+            }
             progress = true;
         }
         if progress {
             self.last_progress = Instant::now();
         }
-        self.input.reserve(READ_BYTES);
+        input.reserve(READ_BYTES);
+        self.input = input;
+        now
+    }
+
+    fn take(&mut self, message: &[u8], view: &Arc<View>, now: Duration) {
+        if let Some(edge) = &self.service.edge
+            && let Some(reply) = edge.intercept(message, Transport::Tcp, view)
+        {
+            if !reply.is_empty() {
+                self.output.put(&reply);
+            }
+            return;
+        }
+        let mut wait = Wait::new(now);
+        match view.respond(message, Transport::Tcp, &mut wait, now, &mut self.reply) {
+            Response::Reply(length) => self.output.put(&self.reply[..length]),
+            Response::Wait => self.hold(message, wait, view, now),
+            Response::Update => {
+                if self.waiting_updates < MAX_WAITING_UPDATES && self.intake.offer(message, ()) {
+                    self.waiting_updates += 1;
+                } else {
+                    self.output.put(&intake::busy_reply(message));
+                }
+            }
+            Response::Silence => {}
+        }
+    }
+
+    fn hold(&mut self, message: &[u8], wait: Wait, view: &View, now: Duration) {
+        if wait.wants_lease() {
+            self.service.exposed.want_lease();
+        }
+        match self.service.seats.take(message, wait, view, ()) {
+            Some(query) => self.room.admit(query, view, now),
+            None => {
+                let length = view.fall_back(message, Transport::Tcp, &mut self.reply);
+                self.output.put(&self.reply[..length]);
+            }
+        }
     }
 
     fn put_verdict(&mut self, reply: &[u8]) {
         self.waiting_updates -= 1;
         self.last_progress = Instant::now();
-        put_message(&mut self.output, reply);
+        self.output.put(reply);
+    }
+}
+
+/// Replies that the client's socket has not taken yet.
+#[derive(Default)]
+struct Output {
+    bytes: BytesMut,
+    /// TLS may be holding some back.
+    unflushed: bool,
+}
+
+impl Output {
+    fn is_pending(&self) -> bool {
+        self.unflushed
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes.len() >= PAUSE_OUTPUT_BYTES
+    }
+
+    fn put(&mut self, message: &[u8]) {
+        self.bytes.put_u16(message.len() as u16);
+        self.bytes.put_slice(message);
+        self.unflushed = true;
+    }
+
+    /// Makes some progress, and loses nothing if it is cancelled.
+    async fn write_to(&mut self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        if !self.bytes.is_empty() {
+            return writer.write_buf(&mut self.bytes).await.map(drop);
+        }
+        writer.flush().await?;
+        self.unflushed = false;
+        Ok(())
     }
 }
 
@@ -134,9 +271,4 @@ impl Connection {
 fn first_message(input: &[u8]) -> Option<&[u8]> {
     let (length, rest) = input.split_first_chunk()?;
     rest.get(..usize::from(u16::from_be_bytes(*length)))
-}
-
-fn put_message(output: &mut BytesMut, message: &[u8]) {
-    output.put_u16(message.len() as u16);
-    output.put_slice(message);
 }

@@ -1,6 +1,7 @@
 //! TCP (RFC 7766): accepting connections, and keeping their number bounded.
 
 mod connection;
+mod opening;
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -11,27 +12,47 @@ use std::time::Duration;
 
 use nix::errno::Errno;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::Instant;
+use tokio_rustls::TlsAcceptor;
 
-use crate::intake::Budget;
-use crate::{Exposed, Limits, Updates};
+use crate::budget::Budget;
+use crate::room::Seats;
+use crate::stop::Phase;
+use crate::{Edge, Exposed, Limits, Updates};
 
 /// The wait after the system has run out of descriptors or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// How long a server that is stopping waits for a message that a client has begun.
+const STOPPING_IDLE: Duration = Duration::from_millis(200);
 
 /// What all connections share.
 pub struct Service {
     pub exposed: Exposed,
     pub updates: Arc<dyn Updates>,
     pub budget: Budget,
+    pub seats: Seats,
+    pub edge: Option<Arc<dyn Edge>>,
+    pub tls: Option<TlsAcceptor>,
+    pub phase: watch::Receiver<Phase>,
     pub limits: Limits,
+}
+
+impl Service {
+    /// How long a connection may be idle.
+    fn patience(&self, phase: Phase) -> Duration {
+        match phase {
+            Phase::Serving => self.limits.tcp_idle,
+            _ => STOPPING_IDLE,
+        }
+    }
 }
 
 /// How much a connection is in use. The least is closed first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Activity {
-    awaits_verdict: bool,
+    is_owed: bool,
     last_progress: Instant,
 }
 
@@ -70,10 +91,23 @@ impl Acceptor {
         })
     }
 
+    /// Ends when the server is stopping and no connection is left.
     pub async fn run(mut self) {
+        let mut phase = self.service.phase.clone();
+        self.accept_while_serving(&mut phase).await;
+        self.listeners.clear();
+        tokio::select! {
+            () = async { while self.tasks.join_next().await.is_some() {} } => {}
+            _ = phase.wait_for(|phase| *phase == Phase::Closed) => {}
+        }
+        self.tasks.shutdown().await;
+    }
+
+    async fn accept_while_serving(&mut self, phase: &mut watch::Receiver<Phase>) {
         loop {
             tokio::select! {
                 biased;
+                _ = phase.changed() => return,
                 Some(ended) = self.tasks.join_next_with_id() => {
                     // A connection's errors are its client's business.
                     self.open.remove(&ended.map_or_else(|error| error.id(), |(id, _)| id));
@@ -91,10 +125,9 @@ impl Acceptor {
         if self.open.len() >= self.service.limits.tcp_connections {
             self.close_idlest();
         }
-        let activity = Activity { awaits_verdict: false, last_progress: Instant::now() };
+        let activity = Activity { is_owed: false, last_progress: Instant::now() };
         let activity = Arc::new(SharedActivity(Mutex::new(activity)));
-        let task =
-            self.tasks.spawn(connection::serve(stream, self.service.clone(), activity.clone()));
+        let task = self.tasks.spawn(opening::serve(stream, self.service.clone(), activity.clone()));
         self.open.insert(task.id(), (task, activity));
     }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use domain::base::iana::Rcode;
 use futures::future::BoxFuture;
 use septet_server::{
-    Exposed, Limits, Served, Server, Sockets, Updates, Verdict, View, serve_within,
+    Exposed, Limits, Options, Served, Server, Sockets, Updates, Verdict, View, serve_with,
 };
 use septet_zone::testing::LocalSigner;
 use septet_zone::{Name, Snapshot, Validity};
@@ -65,8 +65,9 @@ impl Fixture {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let (address, exposed) = (sockets.tcp[0].local_addr().unwrap(), Exposed::default());
         let (desk, submitted) = mpsc::channel();
+        let options = Options { limits, ..Options::default() };
         let _inside = runtime.enter();
-        let server = serve_within(limits, sockets, exposed.clone(), Arc::new(Desk(desk))).unwrap();
+        let server = serve_with(options, sockets, exposed.clone(), Arc::new(Desk(desk))).unwrap();
         Fixture { address, exposed, submitted: Some(submitted), _server: server, _runtime: runtime }
     }
 

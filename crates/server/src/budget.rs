@@ -1,0 +1,27 @@
+//! A bound on the memory that waiting messages take.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Clones share it.
+#[derive(Clone)]
+pub struct Budget {
+    bytes: Arc<Semaphore>,
+    overhead_bytes: usize,
+}
+
+/// Goes back to the budget when it is dropped.
+pub type Portion = OwnedSemaphorePermit;
+
+impl Budget {
+    /// Each message costs `overhead_bytes` besides its own, which bounds their number too.
+    pub fn new(bytes: usize, overhead_bytes: usize) -> Budget {
+        let bytes = Arc::new(Semaphore::new(bytes.min(Semaphore::MAX_PERMITS)));
+        Budget { bytes, overhead_bytes }
+    }
+
+    pub fn take(&self, message: &[u8]) -> Option<Portion> {
+        self.bytes.clone().try_acquire_many_owned((message.len() + self.overhead_bytes) as u32).ok()
+    }
+}

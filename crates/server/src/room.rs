@@ -1,0 +1,121 @@
+//! The waiting room: queries that wait for a lease or for a version.
+//!
+//! UDP has one room, on a thread of its own. Each TCP connection has its own, so that replies are
+//! made no faster than its client reads them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use septet_zone::answer::Transport;
+
+use crate::budget::{Budget, Portion};
+use crate::{Exposed, Response, View, Wait};
+
+/// How often a room looks for queries that have waited too long, and calls for a lease again.
+pub const TICK: Duration = Duration::from_millis(10);
+/// What a waiting query is taken to cost besides its own bytes.
+const OVERHEAD_BYTES: usize = 256;
+
+/// A query, and the address `To` which its reply goes.
+pub struct Waiting<To> {
+    pub to: To,
+    message: Box<[u8]>,
+    wait: Wait,
+    _seat: Portion,
+}
+
+/// The bound on the rooms of one transport. Clones share it.
+#[derive(Clone)]
+pub struct Seats {
+    usual: Budget,
+    /// Anyone can ask for a height that is years away, and so sit out the whole time limit. Such
+    /// queries can only crowd out each other.
+    ahead: Budget,
+}
+
+impl Seats {
+    pub fn new(bytes: usize) -> Seats {
+        let budget = |bytes| Budget::new(bytes, OVERHEAD_BYTES);
+        Seats { usual: budget(bytes), ahead: budget(bytes / 4) }
+    }
+
+    /// None if the room is full: the caller then [falls back](View::fall_back).
+    pub fn take<To>(&self, message: &[u8], wait: Wait, view: &View, to: To) -> Option<Waiting<To>> {
+        let budget = if wait.min_height() > view.fenced { &self.ahead } else { &self.usual };
+        let _seat = budget.take(message)?;
+        Some(Waiting { to, message: message.into(), wait, _seat })
+    }
+}
+
+/// Queries in no particular order. Their [`Seats`] bound them.
+pub struct Room<To> {
+    transport: Transport,
+    waiting: Vec<Waiting<To>>,
+    /// Those whose wait has ended, and that are still to be tried again.
+    due: VecDeque<Waiting<To>>,
+    next_tick: Duration,
+    closing: bool,
+}
+
+impl<To> Room<To> {
+    pub fn new(transport: Transport) -> Room<To> {
+        let (waiting, due) = Default::default();
+        Room { transport, waiting, due, next_tick: Duration::ZERO, closing: false }
+    }
+
+    /// Whether some query needs a new view, or the passing of time.
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// How long until [`Room::review`] should be called, if no view is published before.
+    pub fn until_tick(&self, now: Duration) -> Duration {
+        self.next_tick.saturating_sub(now)
+    }
+
+    pub fn admit(&mut self, query: Waiting<To>, view: &View, now: Duration) {
+        if self.closing || view.ends(&query.wait, now) {
+            return self.due.push_back(query);
+        }
+        if self.waiting.is_empty() {
+            self.next_tick = now + TICK;
+        }
+        self.waiting.push(query);
+    }
+
+    /// Finds the waits that have ended.
+    pub fn review(&mut self, exposed: &Exposed, view: &View, now: Duration) {
+        self.due.extend(self.waiting.extract_if(.., |query| view.ends(&query.wait, now)));
+        // Not with every view: a replica that publishes one for each call would never rest.
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            if self.waiting.iter().any(|query| query.wait.wants_lease()) {
+                exposed.want_lease();
+            }
+        }
+    }
+
+    /// From now on nothing waits.
+    pub fn close(&mut self) {
+        self.closing = true;
+        self.due.extend(self.waiting.drain(..));
+    }
+
+    /// Writes the next reply that is ready, and returns its address and length.
+    pub fn reply(&mut self, view: &View, now: Duration, buffer: &mut [u8]) -> Option<(To, usize)> {
+        loop {
+            let mut query = self.due.pop_front()?;
+            let length =
+                match view.respond(&query.message, self.transport, &mut query.wait, now, buffer) {
+                    Response::Reply(length) => length,
+                    _ if self.closing => view.fall_back(&query.message, self.transport, buffer),
+                    // It has its lease, and waits for a version.
+                    _ => {
+                        self.waiting.push(query);
+                        continue;
+                    }
+                };
+            return Some((query.to, length));
+        }
+    }
+}

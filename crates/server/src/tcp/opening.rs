@@ -1,0 +1,64 @@
+//! Telling TLS from plain DNS, which share a port.
+
+use std::io::{self, Cursor};
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep_until};
+
+use super::connection::{self, READ_BYTES};
+use super::{Service, SharedActivity};
+use crate::stop::Phase;
+
+/// A handshake record that starts with a ClientHello (RFC 8446 §5.1 and §4). As DNS this would be
+/// a request with the response code 1, which nobody sends.
+const CLIENT_HELLO: [Option<u8>; 6] = [Some(0x16), Some(3), None, None, None, Some(1)];
+
+pub async fn serve(
+    mut stream: TcpStream,
+    service: Arc<Service>,
+    activity: Arc<SharedActivity>,
+) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let (mut reader, writer) = stream.split();
+    let (mut input, opened) = (BytesMut::with_capacity(READ_BYTES), Instant::now());
+    while may_be_tls(&input) && input.len() < CLIENT_HELLO.len() {
+        if in_time(&service, opened, reader.read_buf(&mut input)).await? == 0 {
+            return Ok(());
+        }
+    }
+    let Some(acceptor) = service.tls.as_ref().filter(|_| may_be_tls(&input)) else {
+        return connection::serve(reader, writer, input, &service, &activity).await;
+    };
+    let from_the_start = tokio::io::join(Cursor::new(input).chain(reader), writer);
+    let secured = in_time(&service, opened, acceptor.accept(from_the_start)).await?;
+    let (reader, writer) = tokio::io::split(secured);
+    connection::serve(reader, writer, BytesMut::new(), &service, &activity).await
+}
+
+fn may_be_tls(input: &[u8]) -> bool {
+    CLIENT_HELLO.iter().zip(input).all(|(wanted, byte)| wanted.is_none_or(|value| value == *byte))
+}
+
+/// Until its first message, a connection counts as idle.
+async fn in_time<T>(
+    service: &Service,
+    opened: Instant,
+    step: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let mut phases = service.phase.clone();
+    let stopping = async {
+        let _ = phases.wait_for(|phase| *phase != Phase::Serving).await;
+        sleep_until(opened + service.patience(Phase::Draining)).await;
+    };
+    let idle = sleep_until(opened + service.patience(Phase::Serving));
+    tokio::select! {
+        biased;
+        result = step => return result,
+        () = idle => {}
+        () = stopping => {}
+    }
+    Err(io::ErrorKind::TimedOut.into())
+}

@@ -1,0 +1,145 @@
+//! TLS 1.3 in which a replica proves its identity key, sent as a raw public key (RFC 7250).
+//!
+//! There are no certificates and no names. A handshake tells which key is at the other end, and
+//! the client decides whether a sealed roster lists it. Sessions are never resumed, since a ticket
+//! would let its holder go on speaking for a key.
+
+use std::io;
+use std::sync::{Arc, LazyLock};
+
+use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
+use rustls::client::Resumption;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::{self, CertifiedKey};
+use rustls::version::TLS13;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, Error, ServerConfig, SignatureAlgorithm,
+    SignatureScheme,
+};
+use septet_zone::proof::Identity;
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// What precedes an Ed25519 key in its SubjectPublicKeyInfo (RFC 8410 §4).
+const KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+/// Carries DNS messages as TCP does. Flush it after writing.
+pub type Stream = tokio_rustls::client::TlsStream<TcpStream>;
+
+/// Shakes hands on a connection to a replica's DNS port, and returns the key that it proved.
+/// **Any key will do here**: the caller must find it in a roster. It also bounds the time.
+pub async fn connect(stream: TcpStream) -> io::Result<(Stream, Identity)> {
+    static CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(connector);
+    stream.set_nodelay(true)?;
+    let name = ServerName::from(stream.peer_addr()?.ip());
+    let stream = CONNECTOR.connect(name, stream).await?;
+    let Some([key_info]) = stream.get_ref().1.peer_certificates() else {
+        return Err(io::Error::other("the server did not send exactly one key"));
+    };
+    let identity = key_in(key_info).map_err(io::Error::other)?.to_bytes();
+    Ok((stream, identity))
+}
+
+fn connector() -> TlsConnector {
+    let mut config = ClientConfig::builder_with_provider(default_provider().into())
+        .with_protocol_versions(&[&TLS13])
+        .expect("the provider has TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(AnyProvenKey))
+        .with_no_client_auth();
+    config.resumption = Resumption::disabled();
+    Arc::new(config).into()
+}
+
+pub(crate) fn acceptor(identity: SigningKey) -> TlsAcceptor {
+    let key_info = [KEY_INFO_PREFIX, identity.verifying_key().as_bytes()].concat();
+    let key = CertifiedKey::new(vec![key_info.into()], Arc::new(OwnKey(Arc::new(identity))));
+    let mut config = ServerConfig::builder_with_provider(default_provider().into())
+        .with_protocol_versions(&[&TLS13])
+        .expect("the provider has TLS 1.3")
+        .with_no_client_auth()
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(Arc::new(key))));
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Arc::new(config).into()
+}
+
+fn key_in(key_info: &[u8]) -> Result<VerifyingKey, Error> {
+    let key = key_info.strip_prefix(KEY_INFO_PREFIX).and_then(|key| key.try_into().ok());
+    key.ok_or(CertificateError::BadEncoding.into())
+}
+
+/// Signs handshakes without handing the secret to the provider. What it signs starts with 64
+/// spaces (RFC 8446 §4.4.3), as nothing else does that an identity key signs.
+#[derive(Clone, Debug)]
+struct OwnKey(Arc<SigningKey>);
+
+impl sign::SigningKey for OwnKey {
+    fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn sign::Signer>> {
+        offered.contains(&SignatureScheme::ED25519).then(|| Box::new(self.clone()) as _)
+    }
+
+    fn algorithm(&self) -> SignatureAlgorithm {
+        SignatureAlgorithm::ED25519
+    }
+}
+
+impl sign::Signer for OwnKey {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
+        Ok(self.0.sign(message).to_vec())
+    }
+
+    fn scheme(&self) -> SignatureScheme {
+        SignatureScheme::ED25519
+    }
+}
+
+/// Accepts any Ed25519 key that signs the handshake.
+#[derive(Debug)]
+struct AnyProvenKey;
+
+impl ServerCertVerifier for AnyProvenKey {
+    fn verify_server_cert(
+        &self,
+        key_info: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        key_in(key_info).map(|_| ServerCertVerified::assertion())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        key_info: &CertificateDer,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        let key = key_in(key_info)?;
+        Signature::from_slice(signed.signature())
+            .and_then(|signature| key.verify_strict(message, &signature))
+            .map(|()| HandshakeSignatureValid::assertion())
+            .map_err(|_| CertificateError::BadSignature.into())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(Error::General("TLS 1.2 was not offered".into()))
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+
+    fn requires_raw_public_keys(&self) -> bool {
+        true
+    }
+}
