@@ -3,7 +3,7 @@
 //! This is the public half of DESIGN.md's resharing (section 4), a function of the log alone.
 //! Key generation is the first resharing. Every later one is opened by a ticket.
 
-use crate::{Charter, Cluster, Member, Notice, Roster, Site, Statement};
+use crate::{Charter, Cluster, Member, Notice, Roster, Schedule, Site, Statement};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_threshold::{Dealing, OneTimeKey, Resharing, Sharing};
 use septet_zone::ZoneKey;
@@ -30,6 +30,8 @@ pub struct Affairs {
     pub open: Option<Arc<OpenResharing>>,
     /// Begun when the key is made.
     pub charter: Option<Arc<Charter>>,
+    /// Who may lead.
+    pub schedule: Arc<Schedule>,
 }
 
 /// A key period, with all that a member needs to recover its share, however long it was down.
@@ -67,7 +69,13 @@ impl Affairs {
     pub fn at_genesis(cluster: &Cluster) -> Self {
         let sites = cluster.genesis.sites.clone();
         let roster = Roster { sites, waiting: BTreeMap::new(), waiting_since_ms: 0 };
-        Self { roster: Arc::new(roster), period: None, open: None, charter: None }
+        Self {
+            roster: Arc::new(roster),
+            period: None,
+            open: None,
+            charter: None,
+            schedule: Arc::default(),
+        }
     }
 
     /// Whether `other` is a clone of this, with no change since.
@@ -76,9 +84,16 @@ impl Affairs {
             a.as_ref().map(Arc::as_ptr) == b.as_ref().map(Arc::as_ptr)
         }
         Arc::ptr_eq(&self.roster, &other.roster)
+            && Arc::ptr_eq(&self.schedule, &other.schedule)
             && same(&self.period, &other.period)
             && same(&self.open, &other.open)
             && same(&self.charter, &other.charter)
+    }
+
+    /// Whether both have the same voters and the same leaders, and so belong to one epoch.
+    pub(crate) fn votes_like(&self, other: &Self) -> bool {
+        self.roster.identities() == other.roster.identities()
+            && self.schedule.out().eq(other.schedule.out())
     }
 
     /// The zone key, once there is a charter for it. Nothing is signed before.

@@ -1,10 +1,10 @@
 //! What the replicas agree on.
 
-use crate::{Notice, Site};
+use crate::{Gravity, Notice, Site};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_zone::trie::Hash;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// One entry of the log. Its contents are claims: execution checks each of them.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -21,6 +21,8 @@ pub struct Block {
     pub leader: Site,
     /// The leader has room for another batch of the zone's first signing.
     pub sign_more: bool,
+    /// The leaders that its own has seen waste time.
+    pub accusations: BTreeMap<Site, Gravity>,
     /// Random numbers from replicas that have just started. One that finds its own here knows
     /// that the block was proposed since.
     pub hellos: Vec<[u8; 16]>,

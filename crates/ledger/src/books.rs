@@ -17,6 +17,7 @@ const ROSTER: Key = key(0x10);
 const PERIOD: Key = key(0x20);
 const OPEN: Key = key(0x30);
 const CHARTER: Key = key(0x40);
+const SCHEDULE: Key = key(0x48);
 const REGISTRARS: Key = key(0x50);
 pub(crate) const OUTCOMES: Key = key(0x60);
 
@@ -107,7 +108,9 @@ impl Affairs {
             }
         }
         let roster = part(books, &ROSTER, known.map(|(a, c)| (Some(&a.roster), c)));
+        let schedule = part(books, &SCHEDULE, known.map(|(a, c)| (Some(&a.schedule), c)));
         Self {
+            schedule: schedule.expect("sealed books have a schedule"),
             roster: roster.expect("sealed books have a roster"),
             period: part(books, &PERIOD, known.map(|(a, c)| (a.period.as_ref(), c))),
             open: part(books, &OPEN, known.map(|(a, c)| (a.open.as_ref(), c))),
@@ -126,6 +129,7 @@ impl Affairs {
         }
         let parts = [
             part(ROSTER, Some(&self.roster), written.map(|old| &old.roster)),
+            part(SCHEDULE, Some(&self.schedule), written.map(|old| &old.schedule)),
             part(PERIOD, self.period.as_ref(), written.and_then(|old| old.period.as_ref())),
             part(OPEN, self.open.as_ref(), written.and_then(|old| old.open.as_ref())),
             part(CHARTER, self.charter.as_ref(), written.and_then(|old| old.charter.as_ref())),

@@ -22,6 +22,10 @@ pub const MAX_UPDATE_LIFETIME_S: u64 = 86_400;
 /// time ahead.
 const RESEAL_MS: u64 = 2_000;
 const RESEAL_BLOCKS: u64 = 32;
+/// What one block may cause. A unit is a changed leaf, an update, or so many bytes of one: each
+/// takes up to about 0.1 ms to execute or sign.
+const MAX_BLOCK_WORK: usize = 8192;
+const BYTES_PER_WORK: usize = 64;
 /// RRSIGs start this long ago, for validators with slow clocks.
 const BACKDATE_S: u64 = 3_600;
 /// The most outcomes forgotten in one version. It exceeds what one block can add.
@@ -109,8 +113,13 @@ impl Ledger {
             self.affairs.take(&self.cluster, notice, block.time_ms);
         }
         self.affairs.tick(&self.cluster, block.height, block.time_ms);
-        if self.affairs.roster.identities() != before.roster.identities() {
-            // What the old roster goes on to finalize after this block is void.
+        if self.progress.renewal.whole
+            && let Some(schedule) = self.affairs.schedule.after(&self.cluster, block)
+        {
+            self.affairs.schedule = Arc::new(schedule);
+        }
+        if !self.affairs.votes_like(&before) {
+            // What the old epoch goes on to finalize after this block is void.
             self.progress.epoch += 1;
             self.progress.anchor = finalized.digest;
         }
@@ -122,9 +131,7 @@ impl Ledger {
             changed = true;
         }
         if whole {
-            for (index, update) in block.updates.iter().enumerate() {
-                changed |= self.run_update(update, checked(index)).is_some();
-            }
+            changed |= self.run_updates(&block.updates, checked);
         } else if block.sign_more {
             self.progress.renewal.sign_first(&mut self.zone, block.time_ms);
             changed = true;
@@ -140,25 +147,51 @@ impl Ledger {
         Some(self.finish(key, period, before.roster, affairs, whole))
     }
 
-    /// Gives nothing for what is not a live update, signed by a registrar and new to the log.
-    fn run_update(&mut self, bytes: &Bytes, checked: Option<Verified>) -> Option<Outcome> {
+    /// True if any had an outcome. Those that are left over stay pending, and are proposed again.
+    fn run_updates(
+        &mut self,
+        updates: &[Bytes],
+        checked: impl Fn(usize) -> Option<Verified>,
+    ) -> bool {
+        let (mut work, mut any) = (0, false);
+        for (index, update) in updates.iter().enumerate() {
+            if work + self.zone.edited_leaves() >= MAX_BLOCK_WORK {
+                break;
+            }
+            work += 1 + update.len() / BYTES_PER_WORK;
+            match self.run_update(update, checked(index)) {
+                Ok(outcome) => any |= outcome.is_some(),
+                // No honest leader proposes a forgery, so one wasted check is all that it costs.
+                Err(_) => break,
+            }
+        }
+        any
+    }
+
+    /// Gives nothing for an update that is expired or known, and fails for one that no registrar signed.
+    fn run_update(
+        &mut self,
+        bytes: &Bytes,
+        checked: Option<Verified>,
+    ) -> Result<Option<Outcome>, Refusal> {
         let checked = checked.filter(|checked| checked.request().bytes() == bytes);
         let request = match &checked {
             Some(checked) => checked.request().clone(),
-            None => Request::parse(bytes.clone(), &self.cluster.origin).ok()?,
+            None => Request::parse(bytes.clone(), &self.cluster.origin)?,
         };
         let (validity, now_s) = (request.validity(), self.progress.time_ms / 1000);
         let outcome_key = books::outcome_key(&request);
         let live = (now_s..=now_s + MAX_UPDATE_LIFETIME_S).contains(&validity.expiration.into());
         if !live || self.books.get(&outcome_key).is_some() {
-            return None;
+            return Ok(None);
         }
-        let account: Account =
-            books::decode(self.books.get(&books::account_key(request.signer()))?);
+        let account: Account = books::decode(
+            self.books.get(&books::account_key(request.signer())).ok_or(Refusal::UnknownKey)?,
+        );
         let key = &account.registrar.public_key;
         let update = match checked.filter(|checked| checked.public_key() == key) {
             Some(checked) => checked,
-            None => request.verify(key).ok()?,
+            None => request.verify(key)?,
         };
         let outcome = match u64::from(validity.inception) <= now_s + crate::MAX_CLOCK_SKEW_MS / 1000
         {
@@ -166,7 +199,7 @@ impl Ledger {
             false => Err(Refusal::NotYetValid),
         };
         self.books.put(outcome_key, Some(books::encode(&outcome)));
-        Some(outcome)
+        Ok(Some(outcome))
     }
 
     fn is_seal_due(&self) -> bool {

@@ -14,6 +14,7 @@ mod genesis;
 mod notice;
 mod renewal;
 mod roster;
+mod schedule;
 mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -30,6 +31,7 @@ pub use genesis::{Genesis, InvalidGenesis, Registrar, Settings, SiteCard};
 pub use notice::{Notice, Statement};
 pub use renewal::Renewal;
 pub use roster::{Member, Roster, Site};
+pub use schedule::{Gravity, Schedule};
 pub use status::{Phase, Status};
 pub use version::{State, Step, Summary, Unsealed, Unsound, Version};
 

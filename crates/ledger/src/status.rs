@@ -27,6 +27,8 @@ pub struct Status {
     pub progress: Option<f64>,
     /// No signature of the zone expires before this Unix time.
     pub earliest_expiry_s: Option<u64>,
+    /// The sites that have lost their turns as leader.
+    pub not_leading: Vec<Site>,
     /// How often it has caught each site lying.
     pub lies: std::collections::BTreeMap<Site, u64>,
 }

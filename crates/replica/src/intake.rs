@@ -6,6 +6,7 @@ use crate::{
     fresh::leases::Run,
     links::{Inbox, Outbox},
     notary::Notary,
+    order::{Held, Proposal},
     shared::Shared,
     timing::now_ms,
     watched::Watched,
@@ -39,7 +40,7 @@ const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
 const GOSSIP_AGAIN_MS: u64 = 500;
 const MAX_GOSSIP_BYTES: usize = 256 << 10;
 /// Of a block's bytes, those for updates and those for notices.
-const UPDATE_BYTES: usize = Block::MAX_BYTES / 2;
+const UPDATE_BYTES: usize = 256 << 10;
 const NOTICE_BYTES: usize = Block::MAX_BYTES / 4;
 
 /// Names an update by all of its bytes, its signature too: a forged copy is another update.
@@ -92,6 +93,9 @@ struct Pending {
     /// With the time at which each gives up.
     waiters: Vec<(u64, oneshot::Sender<Answer>)>,
     gossip_at_ms: u64,
+    /// When this replica first saw it waiting, and first told its peers.
+    seen_ms: Option<u64>,
+    told_ms: Option<u64>,
 }
 
 impl Intake {
@@ -152,6 +156,8 @@ impl Intake {
             owner: account.owner.0,
             waiters: Vec::from_iter(waiter),
             gossip_at_ms: 0,
+            seen_ms: None,
+            told_ms: None,
         };
         self.0.update(|pool| pool.add(pending))
     }
@@ -216,6 +222,36 @@ impl Intake {
             block.updates = up_to(updates, max_updates, UPDATE_BYTES);
             pool.arrivals
         })
+    }
+
+    /// Holds a block against what is waiting here and not among the `proposed`. Of the updates
+    /// that it lacks, only those count of which this replica told its leader: others may have
+    /// been kept from it in order to frame it.
+    pub fn review(
+        &self,
+        held: &Held,
+        proposed: &BTreeSet<Fingerprint>,
+        told_by_ms: u64,
+    ) -> Proposal {
+        let included: BTreeSet<_> = held.fingerprints.iter().collect();
+        let bytes: usize = held.block.updates.iter().map(Bytes::len).sum();
+        let (mut review, has_room) = (Proposal::default(), bytes < UPDATE_BYTES / 2);
+        self.0.with(|pool| {
+            for pending in pool
+                .pending
+                .values()
+                .filter(|p| !proposed.contains(&p.fingerprint))
+                .take(Block::MAX_UPDATES)
+            {
+                let is_included = included.contains(&pending.fingerprint);
+                let since_ms = if is_included { pending.seen_ms } else { pending.told_ms };
+                review.had_work_since_ms =
+                    review.had_work_since_ms.into_iter().chain(since_ms).min();
+                review.censors |=
+                    has_room && !is_included && since_ms.is_some_and(|ms| ms <= told_by_ms);
+            }
+        });
+        review
     }
 
     pub async fn arrival_after(&self, token: u64) {
@@ -327,8 +363,10 @@ impl Pool {
             for (_, waiter) in pending.waiters.extract_if(.., |waiter| waiter.0 <= now_ms) {
                 let _ = waiter.send(Err(Unknown::NoQuorum));
             }
+            pending.seen_ms.get_or_insert(now_ms);
             let awaited = !pending.waiters.is_empty();
             if awaited && pending.gossip_at_ms <= now_ms && due_bytes < MAX_GOSSIP_BYTES {
+                pending.told_ms.get_or_insert(now_ms);
                 pending.gossip_at_ms = now_ms + GOSSIP_AGAIN_MS;
                 let bytes = pending.update.request().bytes();
                 due_bytes += bytes.len();

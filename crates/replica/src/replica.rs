@@ -161,6 +161,7 @@ impl Replica {
                 .or(view.fallback.as_ref())
                 .map(|served| served.snapshot.seal().claim.serial),
             height: shared.stored.height(),
+            not_leading: affairs.schedule.out().collect(),
             key_period: affairs.period.map_or(0, |period| period.number),
             dnskey: key.map(|key| key.dnskey_text(&shared.cluster.origin)),
             progress: fraction,

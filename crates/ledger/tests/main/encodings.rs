@@ -25,6 +25,7 @@ fn statements_are_pinned() {
 fn a_block_is_pinned() {
     let statement = Statement::Acknowledgment { resharing: 9, dealer: 5 };
     let block = Block {
+        accusations: [(6, 8)].into(),
         hellos: vec![[7; 16]],
         epoch: 1,
         height: 2,
@@ -36,8 +37,11 @@ fn a_block_is_pinned() {
         updates: vec![Bytes::from_static(b"\xcc")],
     };
     let head = format!("01000000000000000200000000000000{}03000000000000000401", "aa".repeat(32));
-    let notices =
-        format!("01000000{}010000000603090000000000000005{}", "07".repeat(16), "bb".repeat(64));
+    let notices = format!(
+        "01000000060801000000{}010000000603090000000000000005{}",
+        "07".repeat(16),
+        "bb".repeat(64)
+    );
     assert_eq!(encoded(&block), format!("{head}{notices}0100000001000000cc"));
 }
 
@@ -53,5 +57,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "add690945028d8dfb4539157d9fce1dc");
+    assert_eq!(&digest.to_hex()[..32], "0b16aff3f864ef9f0d2759f0655fc38c");
 }

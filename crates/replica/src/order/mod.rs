@@ -2,15 +2,18 @@
 //!
 //! Simplex orders digests. [`blocks`] moves and keeps the blocks behind them, and [`voter`] makes
 //! and judges proposals. One engine runs for each consensus epoch, and the ledger ends an epoch
-//! whenever the roster changes. An engine runs on until the block that ended its epoch is sealed
+//! whenever the roster changes, or a leader that the [`stopwatch`] accuses loses its turns. An engine runs on until the block that ended its epoch is sealed
 //! and stored, because peers may still need its help to learn of that block.
 
 mod alarm;
 mod blocks;
+mod leaders;
 mod patience;
+mod stopwatch;
 mod voter;
 
 pub use blocks::{Blocks, Held, Message as BlockMessage};
+pub use stopwatch::Proposal;
 
 use crate::{
     Runtime,
@@ -21,11 +24,10 @@ use crate::{
 use alarm::Alarm;
 use anyhow::{Context as _, bail};
 use commonware_consensus::{
-    simplex::{self, elector::RoundRobin},
+    simplex,
     types::{Epoch, ViewDelta},
 };
 use commonware_cryptography::{
-    Sha256,
     ed25519::{PrivateKey, PublicKey},
     sha256::Digest,
 };
@@ -36,10 +38,13 @@ use commonware_p2p::{
 };
 use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, buffer::paged::CacheRef};
+use commonware_utils::sync::Mutex;
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration, ordered::Set};
+use leaders::Leaders;
 use patience::{Patience, Patient};
 use septet_ledger::{Affairs, Progress};
 use std::{collections::BTreeMap, sync::Arc};
+use stopwatch::Stopwatch;
 use voter::Voter;
 
 type Scheme = simplex::scheme::ed25519::Scheme;
@@ -72,6 +77,8 @@ impl<E: Runtime> Order<E> {
 
         let patience = Arc::new(Patience::new(self.shared.cluster.genesis.sites.len()));
         let alarm = Alarm::default();
+        let stopwatch =
+            Arc::new(Mutex::new(Stopwatch::new(self.shared.timing, self.shared.cluster.faults())));
         let mut engines: BTreeMap<u64, Handle<()>> = BTreeMap::new();
         let mut ahead: Option<(u64, EpochChannels<E>)> = None;
         let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
@@ -87,7 +94,8 @@ impl<E: Runtime> Order<E> {
                 // The first votes of the next epoch come from peers that get there sooner.
                 ahead = Some((epoch + 1, open(&mut muxes, epoch + 1).await?));
                 if self.shared.is_in(&affairs.roster) {
-                    let engine = self.engine(&progress, &affairs, &patience, &alarm, channels);
+                    let engine =
+                        self.engine(&progress, &affairs, &patience, &stopwatch, &alarm, channels);
                     engines.insert(epoch, engine);
                 }
             }
@@ -124,18 +132,26 @@ impl<E: Runtime> Order<E> {
         progress: &Progress,
         affairs: &Affairs,
         patience: &Arc<Patience>,
+        stopwatch: &Arc<Mutex<Stopwatch>>,
         alarm: &Alarm,
         [votes, certificates, repairs]: EpochChannels<E>,
     ) -> Handle<()> {
         let (epoch, timing) = (progress.epoch, self.shared.timing);
-        tracing::info!(epoch, height = progress.height, "voting");
+        tracing::info!(epoch, height = progress.height, not_leading = ?Vec::from_iter(affairs.schedule.out()), "voting");
         let members = Set::from_iter_dedup(affairs.roster.identities().iter().map(public_key));
+        let leaders = Leaders::new(affairs, &members);
         let scheme = Scheme::signer(&self.shared.cluster.id, members, self.key.clone());
         let ctx = self.ctx.child("epoch").with_attribute("number", epoch);
-        let voter = Voter::new(ctx.child("voter"), self, affairs.roster.clone(), patience.clone());
+        let voter = Voter::new(
+            ctx.child("voter"),
+            self,
+            leaders.clone(),
+            patience.clone(),
+            stopwatch.clone(),
+        );
         let config = simplex::Config {
             scheme: scheme.expect("this incarnation is in the roster"),
-            elector: RoundRobin::<Sha256>::default(),
+            elector: leaders,
             blocker: self.blocker.clone(),
             automaton: voter.clone(),
             relay: voter.clone(),

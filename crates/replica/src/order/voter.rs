@@ -1,6 +1,6 @@
 //! What Simplex asks of the application: propose a block, judge one, and vouch for having it.
 
-use super::{Blocks, Held, Order, Scheme, patience::Patience};
+use super::{Blocks, Held, Leaders, Order, Scheme, Stopwatch, patience::Patience, stopwatch::Turn};
 use crate::{
     Runtime,
     intake::{Fingerprint, Intake, fingerprint},
@@ -18,7 +18,8 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
 use commonware_macros::select;
-use septet_ledger::{Block, MAX_CLOCK_SKEW_MS, Roster};
+use commonware_utils::sync::Mutex;
+use septet_ledger::{Block, MAX_CLOCK_SKEW_MS};
 use septet_zone::trie::Hash;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
@@ -41,8 +42,9 @@ struct Inner<E> {
     shared: Arc<Shared>,
     blocks: Arc<Blocks>,
     intake: Arc<Intake>,
-    roster: Arc<Roster>,
+    leaders: Leaders,
     patience: Arc<Patience>,
+    stopwatch: Arc<Mutex<Stopwatch>>,
 }
 
 /// What a block's unsettled ancestors already hold.
@@ -60,10 +62,16 @@ impl<E> Clone for Voter<E> {
 }
 
 impl<E: Runtime> Voter<E> {
-    pub fn new(ctx: E, order: &Order<E>, roster: Arc<Roster>, patience: Arc<Patience>) -> Self {
+    pub fn new(
+        ctx: E,
+        order: &Order<E>,
+        leaders: Leaders,
+        patience: Arc<Patience>,
+        stopwatch: Arc<Mutex<Stopwatch>>,
+    ) -> Self {
         let (shared, blocks, intake) =
             (order.shared.clone(), order.blocks.clone(), order.intake.clone());
-        Self(Arc::new(Inner { ctx, shared, blocks, intake, roster, patience }))
+        Self(Arc::new(Inner { ctx, shared, blocks, intake, leaders, patience, stopwatch }))
     }
 
     /// Works on an answer for as long as Simplex wants it.
@@ -98,6 +106,7 @@ impl<E: Runtime> Inner<E> {
             height: parent_height + 1,
             parent,
             leader: self.shared.site,
+            accusations: self.stopwatch.lock().accusations(),
             ..Block::default()
         };
         let backlog = self.backlog(parent);
@@ -150,11 +159,10 @@ impl<E: Runtime> Inner<E> {
         let held = self.blocks.obtain(&self.ctx, digest, self.shared.timing.retry / 2).await;
         let (block, parent) = (&held.block, view.parent.1.0);
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
-        let leader = self.roster.card(block.leader).map(|card| &card.member.identity[..]);
         let in_place = block.epoch == view.round.epoch().get()
             && (block.parent, block.height) == (parent, parent_height + 1)
             && block.time_ms > parent_time_ms
-            && leader == Some(&view.leader[..]);
+            && block.leader == self.leaders.of(view.round);
         if !in_place {
             return false;
         }
@@ -166,7 +174,29 @@ impl<E: Runtime> Inner<E> {
         }
         self.wait_for_signers(view.round).await;
         self.blocks.keep(&held);
+        let review = self.review(&held);
+        self.stopwatch.lock().proposed(turn(view.round), review);
         true
+    }
+
+    fn review(&self, held: &Held) -> super::Proposal {
+        let backlog = self.backlog(held.block.parent);
+        let told_by_ms =
+            now_ms(&self.ctx).saturating_sub(self.shared.timing.retry.as_millis() as u64);
+        let mut review = self.intake.review(held, &backlog.proposed, told_by_ms);
+        // An honest leader holds updates back while the signers are behind.
+        review.censors &= backlog.busy.len() < MAX_BUSY_BLOCKS / 2;
+        review
+    }
+
+    fn view_ended(&self, round: Round, has_block: bool) {
+        self.patience.view_ended(self.ctx.current());
+        self.stopwatch.lock().turn_ended(
+            turn(round),
+            self.leaders.of(round),
+            has_block,
+            now_ms(&self.ctx),
+        );
     }
 
     async fn certify(&self, round: Round, digest: Hash) -> bool {
@@ -198,6 +228,10 @@ impl<E: Runtime> Inner<E> {
             self.shared.sealed.after(finalized.saturating_sub(MAX_UNSEALED_BLOCKS)).await;
         }
     }
+}
+
+fn turn(round: Round) -> Turn {
+    (round.epoch().get(), round.view().get())
 }
 
 impl<E: Runtime> Automaton for Voter<E> {
@@ -241,9 +275,8 @@ impl<E: Runtime> Reporter for Voter<E> {
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
                 patience.view_finalized(ctx.current());
             }
-            Activity::Notarization(_) | Activity::Nullification(_) => {
-                patience.view_ended(ctx.current());
-            }
+            Activity::Notarization(votes) => self.0.view_ended(votes.round(), true),
+            Activity::Nullification(votes) => self.0.view_ended(votes.round(), false),
             _ => {}
         }
         Feedback::Ok

@@ -79,6 +79,11 @@ impl Draft {
         &self.origin
     }
 
+    /// How many leaves now differ from the last finished version.
+    pub fn edited_leaves(&self) -> usize {
+        self.edited.len()
+    }
+
     /// The serial of the last version that was finished.
     pub fn serial(&self) -> u32 {
         soa_serial(self.soa().1)

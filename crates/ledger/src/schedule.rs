@@ -1,0 +1,83 @@
+//! Who may lead: the public half of the defence against slow leaders (DESIGN.md, section 3).
+//!
+//! Each leader writes into its block how much time it sees every other leader waste. One that
+//! f + 1 accuse, and so at least one honest site, loses its turns but not its vote.
+
+use crate::{Block, Cluster, Site};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
+
+/// The first term. Each further one is twice as long, so that it does not pay to come back slow.
+const FIRST_TERM_MS: u64 = 60_000;
+const MAX_DOUBLINGS: u8 = 6;
+/// A site that has led for this long since its last term starts from the first again.
+const PARDON_MS: u64 = 2 * 3_600_000;
+
+/// How grave an accusation is: the base-2 logarithm of the milliseconds wasted in a turn.
+pub type Gravity = u8;
+
+/// Who is out, and who stands accused.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Schedule {
+    /// What each site said when it last led: by accuser, then by accused.
+    accusations: BTreeMap<Site, BTreeMap<Site, Gravity>>,
+    /// Those who are out now. There are at most f.
+    out: BTreeMap<Site, Gravity>,
+    /// Each site's last term.
+    terms: BTreeMap<Site, Term>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Term {
+    until_ms: u64,
+    doublings: u8,
+}
+
+impl Schedule {
+    /// The sites that have lost their turns.
+    pub fn out(&self) -> impl Iterator<Item = Site> + '_ {
+        self.out.keys().copied()
+    }
+
+    /// The schedule after `block`, if it differs.
+    pub(crate) fn after(&self, cluster: &Cluster, block: &Block) -> Option<Self> {
+        let mut next = self.clone();
+        let is_leading =
+            |site: &Site| cluster.group.contains(*site) && !self.out.contains_key(site);
+        let said = block.accusations.iter().filter(|(site, _)| is_leading(site));
+        next.accusations
+            .insert(block.leader, said.map(|(site, gravity)| (*site, *gravity)).collect());
+        next.accusations.retain(|_, accused| !accused.is_empty());
+        next.out.retain(|site, _| self.terms[site].until_ms > block.time_ms);
+
+        for site in cluster.group.sites().filter(is_leading) {
+            let mut gravities: Vec<_> =
+                next.accusations.values().filter_map(|a| a.get(&site).copied()).collect();
+            gravities.sort_unstable();
+            if let Some(gravity) = gravities.into_iter().nth_back(cluster.faults()) {
+                next.put_out(site, gravity, cluster.faults(), block.time_ms);
+            }
+        }
+        if !next.out().eq(self.out()) {
+            // One that is out cannot take back what it said.
+            next.accusations.clear();
+        }
+        (next != *self).then_some(next)
+    }
+
+    /// With f out already, a graver case takes the place of the lightest. Otherwise two sites
+    /// that are merely far away would shield two hostile ones.
+    fn put_out(&mut self, site: Site, gravity: Gravity, places: usize, time_ms: u64) {
+        if self.out.len() == places {
+            match self.out.iter().min_by_key(|(_, gravity)| **gravity) {
+                Some((&lightest, &less)) if less < gravity => self.out.remove(&lightest),
+                _ => return,
+            };
+        }
+        let last = self.terms.get(&site).filter(|last| last.until_ms + PARDON_MS > time_ms);
+        let doublings = last.map_or(0, |last| (last.doublings + 1).min(MAX_DOUBLINGS));
+        self.terms
+            .insert(site, Term { until_ms: time_ms + (FIRST_TERM_MS << doublings), doublings });
+        self.out.insert(site, gravity);
+    }
+}

@@ -1,0 +1,148 @@
+//! Times every leader, and works out whom this replica accuses.
+//!
+//! A turn costs the time for which it kept updates waiting, with a fine if it produced no block or
+//! left waiting updates out. What a leader's turns cost beyond the median leader's is its debt,
+//! which is forgiven slowly. So one stall is not held against a site, and yet a leader cannot be
+//! slow now and then for long enough to show in a p99.
+
+use crate::timing::Timing;
+use septet_ledger::{Gravity, Site};
+use std::collections::BTreeMap;
+
+/// A leader may waste one part in this many of the time.
+const FORGIVENESS: f64 = 400.0;
+/// A turn may cost this much more than the median leader's.
+const TOLERANCE: f64 = 1.25;
+const TOLERANCE_MS: f64 = 15.0;
+/// The weight of the latest turn in a leader's averages.
+const WEIGHT: f64 = 0.25;
+
+/// An epoch and a view in it.
+pub type Turn = (u64, u64);
+
+/// What a voter saw of a proposal.
+#[derive(Clone, Copy, Default)]
+pub struct Proposal {
+    /// Since when its leader has had an update to propose, as far as this replica can be sure.
+    pub had_work_since_ms: Option<u64>,
+    /// It has room for an update that its leader must have had, and lacks it.
+    pub censors: bool,
+}
+
+pub struct Stopwatch {
+    timing: Timing,
+    faults: usize,
+    /// The last turn to end, and when.
+    ended: (Turn, u64),
+    proposal: (Turn, Proposal),
+    records: BTreeMap<Site, Record>,
+}
+
+struct Record {
+    cost_ms: f64,
+    /// In the turns in which it wasted any.
+    wasted_ms: f64,
+    debt_ms: f64,
+}
+
+impl Stopwatch {
+    pub fn new(timing: Timing, faults: usize) -> Self {
+        let (ended, proposal, records) = Default::default();
+        Self { timing, faults, ended, proposal, records }
+    }
+
+    pub fn proposed(&mut self, turn: Turn, proposal: Proposal) {
+        self.proposal = (turn, proposal);
+    }
+
+    pub fn turn_ended(&mut self, turn: Turn, leader: Site, has_block: bool, now_ms: u64) {
+        if turn <= self.ended.0 {
+            return;
+        }
+        let (before, began_ms) = std::mem::replace(&mut self.ended, (turn, now_ms));
+        let elapsed_ms = now_ms.saturating_sub(began_ms);
+        for record in self.records.values_mut() {
+            record.debt_ms = (record.debt_ms - elapsed_ms as f64 / FORGIVENESS).max(0.0);
+        }
+        // A turn far beyond its timeouts tells of this replica's pause, or of a lost quorum.
+        if before != (turn.0, turn.1 - 1)
+            || elapsed_ms > 2 * self.timing.certification.as_millis() as u64
+        {
+            return;
+        }
+        let proposal = Some(self.proposal).filter(|seen| seen.0 == turn).unwrap_or_default().1;
+        let beyond_idling_ms = elapsed_ms.saturating_sub(self.timing.idle.as_millis() as u64);
+        let cost_ms = match proposal.had_work_since_ms {
+            _ if !has_block => elapsed_ms + self.timing.retry.as_millis() as u64,
+            _ if proposal.censors => elapsed_ms + self.timing.leader.as_millis() as u64,
+            Some(since_ms) => now_ms.saturating_sub(since_ms.max(began_ms)).max(beyond_idling_ms),
+            None => beyond_idling_ms,
+        };
+        self.charge(leader, cost_ms as f64);
+    }
+
+    fn charge(&mut self, leader: Site, cost_ms: f64) {
+        // Among 2f + 1 the median is an honest leader's, or lies between two of them.
+        let mut costs: Vec<f64> = self.records.values().map(|record| record.cost_ms).collect();
+        costs.sort_by(f64::total_cmp);
+        let median_ms = costs.get(costs.len() / 2).filter(|_| costs.len() > 2 * self.faults);
+        let wasted_ms = median_ms.map_or(0.0, |median| cost_ms - median * TOLERANCE - TOLERANCE_MS);
+
+        let limit_ms = self.limit_ms();
+        let record =
+            self.records.entry(leader).or_insert(Record { cost_ms, wasted_ms: 0.0, debt_ms: 0.0 });
+        record.cost_ms += WEIGHT * (cost_ms - record.cost_ms);
+        if wasted_ms > 0.0 {
+            let weight = if record.debt_ms > 0.0 { WEIGHT } else { 1.0 };
+            record.wasted_ms += weight * (wasted_ms - record.wasted_ms);
+            record.debt_ms = (record.debt_ms + wasted_ms).min(1.1 * limit_ms);
+        }
+    }
+
+    /// More than one turn can waste, so that a single stall accuses nobody.
+    fn limit_ms(&self) -> f64 {
+        2.0 * self.timing.certification.as_millis() as f64
+    }
+
+    pub fn accusations(&self) -> BTreeMap<Site, Gravity> {
+        let accused = self.records.iter().filter(|(_, record)| record.debt_ms > self.limit_ms());
+        accused.map(|(site, record)| (*site, record.wasted_ms.log2() as Gravity)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whom a voter accuses after `turns` in which `turn_of` a leader and a lap gives the length,
+    /// whether there was a block, and whether it censored.
+    fn accused(turns: u64, turn_of: impl Fn(Site, u64) -> (u64, bool, bool)) -> Vec<Site> {
+        let mut stopwatch = Stopwatch::new(Timing::new(&Default::default()), 2);
+        let mut now_ms = 0;
+        for view in 1..=turns {
+            let leader = (view % 7 + 1) as Site;
+            let (length_ms, has_block, censors) = turn_of(leader, view / 7);
+            stopwatch.proposed((0, view), Proposal { had_work_since_ms: Some(0), censors });
+            now_ms += length_ms;
+            stopwatch.turn_ended((0, view), leader, has_block, now_ms);
+        }
+        stopwatch.accusations().into_keys().collect()
+    }
+
+    #[test]
+    fn each_way_to_waste_turns_is_accused() {
+        let (honest, slow) = ((55, true, false), (240, true, false));
+        for hostile in [slow, (400, false, false), (25, false, false), (55, true, true)] {
+            assert_eq!(accused(140, |site, _| if site > 5 { hostile } else { honest }), [6, 7]);
+        }
+        let now_and_then = |site, lap| if site == 3 && lap % 10 == 0 { slow } else { honest };
+        assert_eq!(accused(707, now_and_then), [3]);
+    }
+
+    #[test]
+    fn one_stall_or_a_slow_network_accuses_nobody() {
+        let stall = |site, lap| (if (site, lap) == (3, 5) { 700 } else { 55 }, true, false);
+        assert!(accused(42, stall).is_empty());
+        assert!(accused(700, |site, _| (200 + 10 * u64::from(site), true, false)).is_empty());
+    }
+}
