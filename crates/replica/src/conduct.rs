@@ -1,6 +1,14 @@
 //! The edges of a replica, which the lab wraps to put it on a slow network or turn it hostile.
 
-use septet_server::Edge;
+use crate::{
+    Inside, Lane, Peer,
+    wire::{BatchId, Reply},
+};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use septet_ledger::Block;
+use septet_server::{Edge, View};
+use septet_threshold::Share;
 use std::{net::SocketAddr, sync::Arc};
 
 /// Every method's default is what an honest replica does.
@@ -8,6 +16,35 @@ pub trait Conduct: Send + Sync + 'static {
     /// The address to dial in order to reach a peer at `to`.
     fn route(&self, to: SocketAddr) -> SocketAddr {
         to
+    }
+
+    /// A task to run beside the replica's own, from when its links are up until it ends.
+    fn run(self: Arc<Self>, _inside: Inside) -> Option<BoxFuture<'static, ()>> {
+        None
+    }
+
+    /// Whether messages for peers go to [`Self::divert`], and not onto the links.
+    fn diverts(&self) -> bool {
+        false
+    }
+
+    /// Takes one message for one peer. [`Inside::send`] would send it.
+    fn divert(&self, _lane: Lane, _to: Peer, _message: Bytes) {}
+
+    /// May change the block that the replica is about to propose.
+    fn propose(&self, _block: &mut Block) {}
+
+    /// Learns what a batch signs, and with which share, before its first packet is sent.
+    fn sign(&self, _batch: BatchId, _share: &Arc<Share>, _messages: &[Vec<u8>]) {}
+
+    /// May change a reply on the transfer port. With none, the connection is left to idle.
+    fn transfer(&self, reply: Reply) -> Option<Reply> {
+        Some(reply)
+    }
+
+    /// May change the view that queries are about to get.
+    fn publish(&self, view: View) -> View {
+        view
     }
 
     /// What stands between the DNS sockets and the server. It is asked for once, at the start.

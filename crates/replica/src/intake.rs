@@ -49,7 +49,9 @@ pub fn fingerprint(bytes: &[u8]) -> Fingerprint {
     blake3::hash(bytes).into()
 }
 
+/// What a replica passes on, so that the next leader has it.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
 pub enum Gossip {
     Updates(Vec<Bytes>),
     Notice(Box<Notice>),

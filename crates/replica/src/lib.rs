@@ -17,7 +17,9 @@
 
 mod conduct;
 mod fresh;
+mod inside;
 mod intake;
+mod lane;
 mod links;
 mod notary;
 mod order;
@@ -35,9 +37,21 @@ mod watched;
 
 pub use conduct::{Conduct, Honest};
 pub use fresh::{Policy, Uptime, leases};
+pub use inside::Inside;
+pub use lane::Lane;
 pub use links::Peer;
 pub use replica::{Config, Replica};
 pub use timing::Timing;
+
+/// What replicas send each other, in borsh. Only a [`Conduct`] has use for it.
+pub mod wire {
+    pub use crate::{
+        intake::Gossip,
+        order::BlockMessage,
+        sign::{BatchId, Message as SigningMessage},
+        transfer::{Reply, Request, Table},
+    };
+}
 
 use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner, Storage};
 use rand_core::CryptoRng;

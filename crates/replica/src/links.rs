@@ -4,6 +4,7 @@
 
 use crate::{
     Runtime, encode,
+    lane::{Ends, Lane, Receiving, Sending},
     shared::{Identity, Shared},
 };
 use anyhow::Context as _;
@@ -26,14 +27,16 @@ use commonware_utils::{
     ordered::Map,
     sync::{Mutex, RwLock},
 };
-use septet_ledger::{Block, MAX_CLOCK_SKEW_MS, Site};
+use septet_ledger::{MAX_CLOCK_SKEW_MS, Site};
 use std::{collections::BTreeMap, marker::PhantomData, net::SocketAddr, sync::Arc, time::Duration};
 
-const MAX_MESSAGE_BYTES: usize = Block::MAX_BYTES + 1024;
+const MAX_MESSAGE_BYTES: usize = Lane::Blocks.max_bytes();
 /// For each site: in force at the stored version and at the head, with a ticket, and being dealt to.
 const MAX_INCARNATIONS_PER_SITE: usize = 4;
 
-pub type RawChannel<E> = (lookup::Sender<PublicKey, E>, lookup::Receiver<PublicKey>);
+pub type RawChannel<E> = (Sending<E>, Receiving);
+/// Sends without asking the replica's conduct.
+pub type Bypass = Box<dyn Fn(Lane, Peer, Bytes) + Send + Sync>;
 pub type Channel<M> = (Outbox<M>, Inbox<M>);
 
 /// One channel for each kind of traffic, so that none can crowd out another.
@@ -45,6 +48,7 @@ pub struct Links<E: Runtime> {
     pub gossip: Channel<crate::intake::Gossip>,
     pub signing: Channel<crate::sign::Message>,
     pub leases: Channel<crate::fresh::leases::Message>,
+    pub bypass: Bypass,
 }
 
 /// The sender of a message.
@@ -56,7 +60,7 @@ pub struct Peer {
     pub identity: Identity,
 }
 
-type Directory = Arc<RwLock<BTreeMap<Identity, (Site, PublicKey)>>>;
+pub type Directory = Arc<RwLock<BTreeMap<Identity, (Site, PublicKey)>>>;
 
 /// `identity` is from a roster or a ticket, which admit only valid keys.
 pub fn public_key(identity: &Identity) -> PublicKey {
@@ -102,18 +106,30 @@ pub fn start<E: Runtime>(
         )
     };
     let (mut network, oracle) = lookup::Network::new(ctx.child("p2p"), config);
+    let (directory, mut senders) = (Directory::default(), BTreeMap::new());
     // Queues are allocated ahead as burst times peers, and a burst defaults to a second's worth.
-    let mut channel = |id, per_second, burst| {
-        network.register(id, Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst)))
+    let mut channel = |lane, per_second, burst| {
+        let quota = Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst));
+        let (sender, receiver) = network.register(lane as u64, quota);
+        senders.insert(lane, sender.clone());
+        let ends = Ends { lane, shared: shared.clone(), directory: directory.clone() };
+        let receiving = Receiving::new(ctx.child("lane"), receiver, ends.clone(), oracle.clone());
+        (Sending(sender, ends), receiving)
     };
-    let directory = Directory::default();
     let links = Links {
-        consensus: [channel(0, 2000, 128), channel(1, 2000, 128), channel(2, 500, 64)],
+        consensus: [
+            channel(Lane::Votes, 2000, 128),
+            channel(Lane::Certificates, 2000, 128),
+            channel(Lane::Repairs, 500, 64),
+        ],
         blocker: oracle.clone(),
-        blocks: typed(channel(3, 500, 32), shared, &directory),
-        gossip: typed(channel(4, 200, 32), shared, &directory),
-        signing: typed(channel(5, 5000, 256), shared, &directory),
-        leases: typed(channel(6, 4000, 256), shared, &directory),
+        blocks: typed(channel(Lane::Blocks, 500, 32)),
+        gossip: typed(channel(Lane::Gossip, 200, 32)),
+        signing: typed(channel(Lane::Signing, 5000, 256)),
+        leases: typed(channel(Lane::Leases, 4000, 256)),
+        bypass: Box::new(move |lane, to, bytes| {
+            senders[&lane].clone().send(Recipients::One(public_key(&to.identity)), bytes, true);
+        }),
     };
     let (network, shared) = (network.start(), shared.clone());
     let task = ctx.child("rosters").spawn(move |ctx| async move {
@@ -171,12 +187,10 @@ async fn follow_rosters(
     }
 }
 
-fn typed<E: Runtime, M>(raw: RawChannel<E>, shared: &Arc<Shared>, names: &Directory) -> Channel<M> {
-    let sender = Mutex::new(raw.0);
+fn typed<E: Runtime, M>((sender, receiver): RawChannel<E>) -> Channel<M> {
+    let (directory, sender) = (receiver.ends.directory.clone(), Mutex::new(sender));
     let send = Arc::new(move |to, bytes: Bytes| drop(sender.lock().send(to, bytes, true)));
-    let outbox = Outbox { send, directory: names.clone(), message: PhantomData };
-    let (receiver, directory, shared) = (raw.1, names.clone(), shared.clone());
-    (outbox, Inbox { receiver, directory, shared, message: PhantomData })
+    (Outbox { send, directory, message: PhantomData }, Inbox { receiver, message: PhantomData })
 }
 
 pub struct Outbox<M> {
@@ -199,9 +213,7 @@ impl<M: BorshSerialize> Outbox<M> {
 }
 
 pub struct Inbox<M> {
-    receiver: lookup::Receiver<PublicKey>,
-    directory: Directory,
-    shared: Arc<Shared>,
+    receiver: Receiving,
     message: PhantomData<fn(M)>,
 }
 
@@ -213,14 +225,17 @@ impl<M: BorshDeserialize> Inbox<M> {
                 // The links' own task reports that they have failed.
                 return std::future::pending().await;
             };
-            let identity = Identity::try_from(&key[..]).expect("an Ed25519 key has 32 bytes");
-            let Some(site) = self.directory.read().get(&identity).map(|known| known.0) else {
-                continue;
-            };
+            let ends = &self.receiver.ends;
+            let Some(peer) = ends.peer(&key) else { continue };
             match borsh::from_slice(bytes.as_ref()) {
-                Ok(message) => return (Peer { site, identity }, message),
-                Err(_) => self.shared.blame(site, "a malformed message"),
+                Ok(message) => return (peer, message),
+                Err(_) => ends.shared.blame(peer.site, "a malformed message"),
             }
         }
+    }
+
+    /// For rationing what a message makes this replica do.
+    pub fn now(&self) -> std::time::SystemTime {
+        self.receiver.now()
     }
 }

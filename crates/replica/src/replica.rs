@@ -227,6 +227,16 @@ impl Replica {
         let (blocks, block_journal) =
             Blocks::open(ctx.child("blocks"), shared.clone(), links.blocks.0).await?;
         let (blocks, gossip) = (Arc::new(blocks), Arc::new(links.gossip.0));
+        let inside = crate::Inside {
+            shared: shared.clone(),
+            keyring: keyring.clone(),
+            blocks: blocks.clone(),
+            bypass: links.bypass,
+            world: Box::new(ctx.child("inside")),
+        };
+        if let Some(task) = shared.conduct.clone().run(inside) {
+            ctx.child("conduct").dedicated().spawn(|_| task);
+        }
         let signer = Arc::new(Signer::new(ctx.child("signer"), shared.clone(), links.signing.0));
         let (to_pipeline, finalized) = mpsc::channel(PIPELINE_QUEUE);
         let (from_peers, fetched) = mpsc::channel(PIPELINE_QUEUE);

@@ -33,18 +33,24 @@ const SEAL_PART: u32 = u32::MAX;
 
 pub type Signature = [u8; 64];
 
+/// Names a batch.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct BatchId {
-    height: u64,
-    part: u32,
+    /// Of its version.
+    pub height: u64,
+    /// Counts the version's batches. The seal's is the highest number.
+    pub part: u32,
 }
 
+/// One round of one batch, for one site.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Message {
-    batch: BatchId,
-    packet: Packet,
+    /// Which batch.
+    pub batch: BatchId,
+    /// The sender's row.
+    pub packet: Packet,
     /// The sender is stuck, and wants all that the recipient has to say of this batch.
-    again: bool,
+    pub again: bool,
 }
 
 /// The key period of a version: this replica's share, and who holds the others.
@@ -119,6 +125,7 @@ impl<E: Runtime> Signer<E> {
 
         let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
         let Signers { share, roster } = signers.clone();
+        shared.conduct.sign(id, &share, &messages);
         let blocking = messages.len() > SMALL_BATCH_MESSAGES;
         self.ctx.child("batch").shared(blocking).spawn(move |mut ctx| async move {
             let mut batch = Batch::start(share, messages, &mut ctx);

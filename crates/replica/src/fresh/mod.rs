@@ -264,7 +264,7 @@ impl Exposer {
             || gist(view) != published
             || self.exposed.view().fenced != view.fenced
         {
-            self.exposed.publish(view.clone());
+            self.exposed.publish(shared.conduct.publish(view.clone()));
         }
 
         if let Some((version, Some(_))) = newly_exposed {

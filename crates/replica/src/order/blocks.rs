@@ -7,6 +7,7 @@
 use crate::{
     Runtime, encode,
     intake::{Fingerprint, fingerprint},
+    lane::Ration,
     links::{Inbox, Outbox},
     shared::Shared,
     store::Journal,
@@ -28,9 +29,13 @@ use tokio::sync::mpsc;
 const MAX_OFFERED: usize = 8;
 /// Blocks kept below the stored version, for peers that are a little behind.
 const RETAINED_BLOCKS: u64 = 64;
+/// A request of 33 bytes can fetch a whole block.
+const WANTED_BYTES_PER_S: u64 = 8 << 20;
 const SEGMENT_BYTES: u64 = 1 << 20;
 
+/// A block, or a request for the one with this digest.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
 pub enum Message {
     Block(Arc<Block>),
     Want(Hash),
@@ -155,10 +160,15 @@ impl Blocks {
     }
 
     pub async fn listen(&self, mut inbox: Inbox<Message>) {
+        let mut ration = Ration::new(WANTED_BYTES_PER_S);
         loop {
             match inbox.recv().await {
                 (peer, Message::Want(digest)) => {
-                    if let Some(held) = self.get(&digest) {
+                    let affordable = |held: &Arc<Held>| {
+                        let bytes = borsh::object_length(&held.block).unwrap_or(Block::MAX_BYTES);
+                        ration.take(peer.site, bytes, inbox.now())
+                    };
+                    if let Some(held) = self.get(&digest).filter(affordable) {
                         self.outbox.send(&peer.identity, &Message::Block(held.block.clone()));
                     }
                 }

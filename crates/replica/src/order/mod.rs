@@ -43,7 +43,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use voter::Voter;
 
 type Scheme = simplex::scheme::ed25519::Scheme;
-type Sender<E> = lookup::Sender<PublicKey, E>;
+type Sender<E> = crate::lane::Sending<E>;
 type EpochChannels<E> = [(SubSender<Sender<E>>, SubReceiver<PublicKey>); 3];
 
 /// Vote journals of so many epochs before the stored one are looked for and removed at start.

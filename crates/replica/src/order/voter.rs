@@ -122,6 +122,7 @@ impl<E: Runtime> Inner<E> {
             }
         }
         block.time_ms = now_ms(&self.ctx).max(parent_time_ms + 1);
+        self.shared.conduct.propose(&mut block);
         let held = Held::new(Arc::new(block));
         self.blocks.keep(&held);
         Digest(held.digest)

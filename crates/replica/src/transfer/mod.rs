@@ -12,6 +12,7 @@ pub mod serve;
 mod source;
 
 pub use history::History;
+pub use source::Source;
 
 use crate::encode;
 use anyhow::ensure;
@@ -28,17 +29,21 @@ const MAX_REPLY_BYTES: usize = 16 << 20;
 
 /// One of a state's two tries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
 pub enum Table {
     Zone,
     Books,
 }
 
 impl Table {
+    /// In the order of a seal's roots.
     pub const BOTH: [Self; 2] = [Self::Zone, Self::Books];
 }
 
+/// What is asked of a transfer port.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Request {
+#[allow(missing_docs)]
+pub enum Request {
     /// The source's newest version.
     Newest,
     /// The steps after a height. With `wait`, the source waits a while for one.
@@ -47,8 +52,10 @@ enum Request {
     Part { height: u64, table: Table, prefix: Prefix },
 }
 
+/// What it answers.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Reply {
+#[allow(missing_docs)]
+pub enum Reply {
     /// The source does not have what was asked for.
     Lacking,
     Newest(Box<Summary>),

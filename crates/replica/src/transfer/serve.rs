@@ -77,7 +77,10 @@ impl Server {
                     super::receive(&mut stream, MAX_REQUEST_BYTES).await?;
                 ensure!(cluster == self.shared.cluster.id, "it belongs to another cluster");
                 let reply = self.reply(ctx, request, &mut pinned).await.unwrap_or(Reply::Lacking);
-                super::send(&mut sink, &reply).await
+                match self.shared.conduct.transfer(reply) {
+                    Some(reply) => super::send(&mut sink, &reply).await,
+                    None => Ok(()),
+                }
             };
             select! {
                 done = exchange => done?,

@@ -29,7 +29,7 @@ impl<E: Runtime> Source<E> {
     }
 
     /// A source that fails, or lacks what is asked, is next tried on its site's other port.
-    pub(super) async fn ask(&mut self, request: Request, limit: Duration) -> anyhow::Result<Reply> {
+    pub async fn ask(&mut self, request: Request, limit: Duration) -> anyhow::Result<Reply> {
         let timeout = self.ctx.sleep(limit);
         let reply = select! {
             reply = self.exchange(request) => reply,

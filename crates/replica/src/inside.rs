@@ -1,0 +1,117 @@
+//! All that an attacker who has taken a replica has: its keys, its links and what it knows.
+//!
+//! It is handed to the replica's [`crate::Conduct`], and [`crate::Honest`] drops it. Time comes
+//! from the replica's runtime, so whatever is built on this also runs in the simulator.
+
+use crate::{
+    Lane, Peer, Runtime, Timing,
+    links::Bypass,
+    order::Blocks,
+    secrets::Keyring,
+    shared::Shared,
+    transfer::{Reply, Request, Source},
+};
+use bytes::Bytes;
+use ed25519_dalek::SigningKey;
+use futures::{FutureExt, future::BoxFuture};
+use septet_ledger::{Affairs, Block, Cluster, Progress, Site, Version};
+use septet_zone::trie::Hash;
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+/// One running replica, from within.
+pub struct Inside {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) keyring: Arc<Keyring>,
+    pub(crate) blocks: Arc<Blocks>,
+    pub(crate) bypass: Bypass,
+    pub(crate) world: Box<dyn World>,
+}
+
+/// The part of a [`Runtime`] that is offered, without its type.
+pub(crate) trait World: Send + Sync {
+    fn now(&self) -> SystemTime;
+    fn pause(&self, length: Duration) -> BoxFuture<'static, ()>;
+    fn ask(&self, of: (Arc<Shared>, Site), all: Vec<Request>) -> BoxFuture<'static, Option<Reply>>;
+}
+
+impl<E: Runtime> World for E {
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+
+    fn pause(&self, length: Duration) -> BoxFuture<'static, ()> {
+        self.sleep(length).boxed()
+    }
+
+    fn ask(&self, of: (Arc<Shared>, Site), all: Vec<Request>) -> BoxFuture<'static, Option<Reply>> {
+        let limit = of.0.timing.query_wait;
+        let mut source = Source::new(self.child("source"), of.0, of.1);
+        Box::pin(async move {
+            let mut last = None;
+            for request in all {
+                last = Some(source.ask(request, limit).await.ok()?);
+            }
+            last
+        })
+    }
+}
+
+impl Inside {
+    /// Its site and identity.
+    pub fn me(&self) -> Peer {
+        Peer { site: self.shared.site, identity: self.shared.identity }
+    }
+
+    /// The secret half of its identity.
+    pub fn key(&self) -> &SigningKey {
+        self.keyring.identity()
+    }
+
+    /// Its cluster.
+    pub fn cluster(&self) -> &Cluster {
+        &self.shared.cluster
+    }
+
+    /// Its cluster's timeouts.
+    pub fn timing(&self) -> Timing {
+        self.shared.timing
+    }
+
+    /// As of the last block that it executed.
+    pub fn head(&self) -> (Progress, Affairs) {
+        self.shared.head.with(|head| (head.progress, head.affairs.clone()))
+    }
+
+    /// Its newest sealed version.
+    pub fn sealed(&self) -> Option<Arc<Version>> {
+        self.shared.sealed.get()
+    }
+
+    /// A block that it has proposed or accepted.
+    pub fn block(&self, digest: &Hash) -> Option<Arc<Block>> {
+        self.blocks.get(digest).map(|held| held.block.clone())
+    }
+
+    /// Sends over a link, without passing [`crate::Conduct::divert`].
+    pub fn send(&self, lane: Lane, to: Peer, message: Bytes) {
+        (self.bypass)(lane, to, message);
+    }
+
+    /// Asks a site's transfer port, in turn and on one connection. Gives the last reply.
+    pub fn ask(&self, site: Site, requests: Vec<Request>) -> BoxFuture<'static, Option<Reply>> {
+        self.world.ask((self.shared.clone(), site), requests)
+    }
+
+    /// On its runtime's clock.
+    pub fn now(&self) -> SystemTime {
+        self.world.now()
+    }
+
+    /// On its runtime's clock.
+    pub fn sleep(&self, length: Duration) -> BoxFuture<'static, ()> {
+        self.world.pause(length)
+    }
+}

@@ -1,0 +1,204 @@
+//! The kinds of traffic on a link, and how much of each a peer may send.
+//!
+//! The links count messages and not bytes, and their queues hold thousands. So a peer that sends
+//! more bytes than any honest one would is cut off for a while, before its messages are queued
+//! a second time or looked at.
+
+use crate::{
+    Runtime,
+    links::{Directory, Peer},
+    shared::{Identity, Shared},
+};
+use bytes::{Buf, Bytes};
+use commonware_actor::{Feedback, Unreliable};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{
+    Blocker, CheckedSender, LimitedSender, Message, Receiver, Recipients, authenticated::lookup,
+};
+use commonware_runtime::{Clock, IoBufs};
+use septet_ledger::Block;
+use std::{
+    collections::BTreeMap,
+    fmt,
+    num::NonZeroUsize,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+/// From one site in one lane. An honest one at full load sends less than a third of it.
+const MAX_BYTES_PER_S: u64 = 64 << 20;
+
+/// One kind of traffic. Each has a queue of its own, so that none can crowd out another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Simplex's votes. Each message of Simplex starts with its epoch, as a varint.
+    Votes,
+    /// Simplex's certificates.
+    Certificates,
+    /// Simplex's requests for certificates, and their answers.
+    Repairs,
+    /// [`crate::wire::BlockMessage`].
+    Blocks,
+    /// [`crate::wire::Gossip`].
+    Gossip,
+    /// [`crate::wire::SigningMessage`].
+    Signing,
+    /// [`crate::leases::Message`].
+    Leases,
+}
+
+impl Lane {
+    /// In the order of their numbers.
+    pub const ALL: [Self; 7] = {
+        use Lane::*;
+        [Votes, Certificates, Repairs, Blocks, Gossip, Signing, Leases]
+    };
+
+    /// No honest replica sends a longer message.
+    pub const fn max_bytes(self) -> usize {
+        match self {
+            Self::Votes | Self::Leases => 1 << 10,
+            Self::Certificates | Self::Repairs => 8 << 10,
+            Self::Blocks => Block::MAX_BYTES + 1024,
+            Self::Gossip => Block::MAX_BYTES / 4 + 1024,
+            Self::Signing => 64 << 10,
+        }
+    }
+}
+
+/// Lets each site have so much a second, and a second's worth at once.
+pub struct Ration {
+    per_s: u64,
+    /// When each site will have paid for all that it has had.
+    paid_at: BTreeMap<u8, SystemTime>,
+}
+
+impl Ration {
+    pub fn new(per_s: u64) -> Self {
+        Self { per_s, paid_at: BTreeMap::new() }
+    }
+
+    /// False, and nothing is taken, if `site` has had its ration.
+    pub fn take(&mut self, site: u8, amount: usize, now: SystemTime) -> bool {
+        const BURST: Duration = Duration::from_secs(1);
+        let paid_at = self.paid_at.entry(site).or_insert(now);
+        // A clock that is set back must not leave a site in debt.
+        *paid_at = (*paid_at).clamp(now, now + BURST * 2);
+        let allowed = *paid_at <= now + BURST;
+        if allowed {
+            *paid_at += Duration::from_nanos(amount as u64 * 1_000_000_000 / self.per_s);
+        }
+        allowed
+    }
+}
+
+/// What both ends of a lane know.
+#[derive(Clone)]
+pub struct Ends {
+    pub lane: Lane,
+    pub shared: Arc<Shared>,
+    pub directory: Directory,
+}
+
+impl Ends {
+    pub fn peer(&self, key: &PublicKey) -> Option<Peer> {
+        let identity = Identity::try_from(&key[..]).expect("an Ed25519 key has 32 bytes");
+        self.directory.read().get(&identity).map(|known| Peer { site: known.0, identity })
+    }
+}
+
+/// The sending end of a lane.
+pub struct Sending<E: Clock>(pub lookup::Sender<PublicKey, E>, pub Ends);
+
+impl<E: Clock> Clone for Sending<E> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone(), self.1.clone())
+    }
+}
+
+impl<E: Runtime> LimitedSender for Sending<E> {
+    type PublicKey = PublicKey;
+    type Checked<'a> = Checked<'a, <lookup::Sender<PublicKey, E> as LimitedSender>::Checked<'a>>;
+
+    fn check(&mut self, to: Recipients<PublicKey>) -> Result<Self::Checked<'_>, SystemTime> {
+        Ok(Checked(self.0.check(to)?, &self.1))
+    }
+}
+
+pub struct Checked<'a, C>(C, &'a Ends);
+
+impl<C: CheckedSender<PublicKey = PublicKey>> CheckedSender for Checked<'_, C> {
+    type PublicKey = PublicKey;
+
+    fn recipients(&self) -> Vec<PublicKey> {
+        self.0.recipients()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
+        let Self(checked, ends) = self;
+        if !ends.shared.conduct.diverts() {
+            return checked.send(message, priority);
+        }
+        let mut message: IoBufs = message.into();
+        let message: Bytes = message.copy_to_bytes(message.remaining());
+        for to in checked.recipients().iter().filter_map(|key| ends.peer(key)) {
+            ends.shared.conduct.divert(ends.lane, to, message.clone());
+        }
+        Unreliable::new(Feedback::Ok)
+    }
+}
+
+/// The receiving end of a lane.
+pub struct Receiving {
+    receiver: lookup::Receiver<PublicKey>,
+    pub ends: Ends,
+    oracle: lookup::Oracle<PublicKey>,
+    now: Box<dyn Fn() -> SystemTime + Send + Sync>,
+    bytes: Ration,
+}
+
+impl Receiving {
+    pub fn new(
+        clock: impl Clock,
+        receiver: lookup::Receiver<PublicKey>,
+        ends: Ends,
+        oracle: lookup::Oracle<PublicKey>,
+    ) -> Self {
+        let now = Box::new(move || clock.current());
+        Self { receiver, ends, oracle, now, bytes: Ration::new(MAX_BYTES_PER_S) }
+    }
+
+    pub fn now(&self) -> SystemTime {
+        (self.now)()
+    }
+}
+
+impl Receiver for Receiving {
+    type Error = <lookup::Receiver<PublicKey> as Receiver>::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<PublicKey>, Self::Error> {
+        loop {
+            let (key, message) = self.receiver.recv().await?;
+            let Some(Peer { site, .. }) = self.ends.peer(&key) else { continue };
+            if message.len() > self.ends.lane.max_bytes() {
+                self.ends.shared.blame(site, "an oversized message");
+            } else if self.bytes.take(site, message.len(), (self.now)()) {
+                return Ok((key, message));
+            } else {
+                self.ends.shared.blame(site, "a flood");
+            }
+            self.oracle.block(key);
+        }
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.receiver.capacity()
+    }
+}
+
+impl fmt::Debug for Receiving {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.ends.lane.fmt(f)
+    }
+}
