@@ -8,7 +8,7 @@ use serde_json::Value;
 use std::{
     fs::{self, File},
     io::Write,
-    net::{TcpListener, UdpSocket},
+    net::TcpListener,
     path::{Path, PathBuf},
     process::{self, Child, Command, ExitStatus, Stdio},
     sync::atomic::{AtomicU32, Ordering},
@@ -16,6 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tempfile::{NamedTempFile, TempDir};
+use tokio::net::TcpSocket;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -40,10 +41,6 @@ pub struct Ports {
 impl Ports {
     pub fn claim() -> Self {
         static TRIES: AtomicU32 = AtomicU32::new(0);
-        let is_free = |port| {
-            TcpListener::bind(("127.0.0.1", port)).is_ok()
-                && UdpSocket::bind(("127.0.0.1", port)).is_ok()
-        };
         wait_for("free ports", || {
             let block = (process::id() + TRIES.fetch_add(1, Ordering::Relaxed)) % 40;
             let base = 6_000 + 100 * block as u16;
@@ -51,6 +48,13 @@ impl Ports {
             (base + 1..base + 100).all(is_free).then_some(Self { base, _claim })
         })
     }
+}
+
+/// The probe does not listen: a child that another thread is starting holds a copy of it for a
+/// moment, and would keep the port taken.
+fn is_free(port: u16) -> bool {
+    let probe = TcpSocket::new_v4().unwrap();
+    probe.set_reuseaddr(true).and_then(|()| probe.bind(([127, 0, 0, 1], port).into())).is_ok()
 }
 
 /// A folder in which commands run.
