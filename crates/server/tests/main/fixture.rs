@@ -15,6 +15,7 @@ use septet_zone::testing::LocalSigner;
 use septet_zone::{Name, Snapshot, Validity};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
 
 /// How long a test waits for what should happen at once.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -49,8 +50,8 @@ pub struct Fixture {
     pub address: SocketAddr,
     pub exposed: Exposed,
     submitted: Option<mpsc::Receiver<Submitted>>,
-    _server: Server,
-    _runtime: Runtime,
+    server: Option<Server>,
+    pub runtime: Runtime,
 }
 
 impl Fixture {
@@ -62,13 +63,20 @@ impl Fixture {
 
     /// A server with nothing to serve yet.
     pub fn empty(sockets: Sockets, limits: Limits) -> Fixture {
+        Fixture::with(Options { limits, ..Options::default() }, sockets)
+    }
+
+    pub fn with(options: Options, sockets: Sockets) -> Fixture {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let (address, exposed) = (sockets.tcp[0].local_addr().unwrap(), Exposed::default());
         let (desk, submitted) = mpsc::channel();
-        let options = Options { limits, ..Options::default() };
         let _inside = runtime.enter();
         let server = serve_with(options, sockets, exposed.clone(), Arc::new(Desk(desk))).unwrap();
-        Fixture { address, exposed, submitted: Some(submitted), _server: server, _runtime: runtime }
+        Fixture { address, exposed, submitted: Some(submitted), server: Some(server), runtime }
+    }
+
+    pub fn stop(&mut self, limit: Duration) -> JoinHandle<()> {
+        self.runtime.spawn(self.server.take().unwrap().stop(limit))
     }
 
     pub fn next_update(&self) -> Submitted {
@@ -141,6 +149,17 @@ pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
+pub trait Client {
+    fn send(&self, message: &[u8]);
+
+    fn receive(&self) -> Vec<u8>;
+
+    fn ask(&self, message: &[u8]) -> Vec<u8> {
+        self.send(message);
+        self.receive()
+    }
+}
+
 /// Hears only replies from the address that it asks.
 pub struct Udp(UdpSocket);
 
@@ -152,20 +171,17 @@ impl Udp {
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         Udp(socket)
     }
+}
 
-    pub fn send(&self, message: &[u8]) {
+impl Client for Udp {
+    fn send(&self, message: &[u8]) {
         self.0.send(message).unwrap();
     }
 
-    pub fn receive(&self) -> Vec<u8> {
+    fn receive(&self) -> Vec<u8> {
         let mut reply = [0; 2048];
         let length = self.0.recv(&mut reply).unwrap();
         reply[..length].to_vec()
-    }
-
-    pub fn ask(&self, message: &[u8]) -> Vec<u8> {
-        self.send(message);
-        self.receive()
     }
 }
 
@@ -179,25 +195,22 @@ impl Tcp {
         Tcp(stream)
     }
 
-    pub fn send(&self, message: &[u8]) {
+    pub fn expect_closed(&self) {
+        assert_eq!((&self.0).read(&mut [0]).unwrap(), 0);
+    }
+}
+
+impl Client for Tcp {
+    fn send(&self, message: &[u8]) {
         (&self.0).write_all(&framed(message)).unwrap();
     }
 
-    pub fn receive(&self) -> Vec<u8> {
+    fn receive(&self) -> Vec<u8> {
         let mut length = [0; 2];
         (&self.0).read_exact(&mut length).unwrap();
         let mut reply = vec![0; u16::from_be_bytes(length).into()];
         (&self.0).read_exact(&mut reply).unwrap();
         reply
-    }
-
-    pub fn ask(&self, message: &[u8]) -> Vec<u8> {
-        self.send(message);
-        self.receive()
-    }
-
-    pub fn expect_closed(&self) {
-        assert_eq!((&self.0).read(&mut [0]).unwrap(), 0);
     }
 }
 

@@ -1,6 +1,10 @@
 //! The server on real sockets. What an answer holds is tested in the zone crate.
 
 mod fixture;
+mod guarded;
+mod rule;
 mod sockets;
 mod tcp;
 mod udp;
+mod views;
+mod waiting;

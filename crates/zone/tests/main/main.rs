@@ -7,6 +7,7 @@ mod export;
 mod import;
 mod leaf;
 mod messages;
+mod proofs;
 mod seal;
 mod trie;
 mod zones;

@@ -1,0 +1,119 @@
+//! The rule for one query, stepped by hand.
+
+use std::time::Duration;
+
+use domain::base::iana::{Rcode, Rtype};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use septet_server::{Fences, Response, View, Wait};
+use septet_zone::answer::Transport;
+use septet_zone::proof::Wants;
+
+use crate::fixture::id_and_rcode;
+use crate::views::*;
+
+const ARRIVED: Duration = Duration::from_secs(100);
+const INSTANT: Duration = Duration::from_nanos(1);
+
+/// None if it waits. Checks on the way that [`View::ends`] overlooks nothing.
+fn step(view: &View, query: &[u8], wait: &mut Wait, now: Duration) -> Option<Vec<u8>> {
+    let (mut buffer, before) = ([0; 1232], *wait);
+    let reply = match view.respond(query, Transport::Udp, wait, now, &mut buffer) {
+        Response::Reply(length) => Some(buffer[..length].to_vec()),
+        _ => None,
+    };
+    let moved_on = reply.is_some() || wait.wants_lease() != before.wants_lease();
+    assert_eq!(view.ends(&before, now), moved_on);
+    reply
+}
+
+fn at_once(view: &View, query: &[u8]) -> Option<Vec<u8>> {
+    step(view, query, &mut Wait::new(ARRIVED), ARRIVED)
+}
+
+#[test]
+fn only_what_a_fenced_version_changes_waits() {
+    let mut versioned = still(1);
+    *versioned.last_mut().unwrap() = 4;
+    versioned.extend([0, 19, 0, 0]);
+    let (never, if_held, always) = ([false, false], [false, true], [true, true]);
+    let cases = [
+        (still(1), never),
+        (query(1, "quill.", Rtype::DNSKEY), never),
+        (query(1, "elsewhere.", Rtype::SOA), never),
+        (query(1, "nothing.quill.", Rtype::A), if_held),
+        (query(1, "still.quill.", Rtype::DS), if_held),
+        (moving(1), always),
+        (query(1, "neighbour.quill.", Rtype::NS), always),
+        (query(1, "www.born.quill.", Rtype::A), always),
+        (query(1, "QUILL.", Rtype::SOA), always),
+        (query(1, "_seal.quill.", Rtype::TXT), always),
+        (query(1, "_seal.quill.", Rtype::ANY), always),
+        (versioned, always),
+    ];
+    let (behind, level) = (between(1, 2), between(2, 2));
+    for (i, (plain, waits)) in cases.into_iter().enumerate() {
+        for query in [asking(Wants::Proof, 0, &plain), asking(Wants::Digest, 0, &plain), plain] {
+            for hold_negative in [false, true] {
+                let reply = at_once(&View { hold_negative, ..behind.clone() }, &query);
+                assert_eq!(reply.is_none(), waits[usize::from(hold_negative)], "case {i}");
+                assert!(!reply.is_some_and(|reply| is_marked(&reply)));
+                assert!(at_once(&View { hold_negative, ..level.clone() }, &query).is_some());
+            }
+        }
+    }
+    assert!(at_once(&View { fences: Fences::everything(), ..behind }, &still(1)).is_none());
+}
+
+#[test]
+fn a_query_waits_for_what_the_covering_view_had_fenced_and_no_more() {
+    let (mut wait, later) = (Wait::new(ARRIVED), ARRIVED + Duration::from_secs(1));
+    let mut next = |view: View| step(&view, &moving(1), &mut wait, later).map(|r| moved(&r));
+    assert_eq!(next(View { lease_until: ARRIVED - INSTANT, ..between(1, 1) }), None);
+    // A grant of zero length, which has run out by the time that it comes.
+    assert_eq!(next(View { lease_until: ARRIVED, ..between(1, 3) }), None);
+    assert_eq!(next(between(2, 4)), None);
+    let lapsed = View { lease_until: Duration::ZERO, cut_off: true, ..between(3, 5) };
+    assert_eq!(next(lapsed), Some((1, 3, false)));
+}
+
+#[test]
+fn a_minimum_height_is_waited_for() {
+    let (query, mut wait) = (asking(Wants::Digest, 3, &still(1)), Wait::new(ARRIVED));
+    assert!(step(&between(1, 1), &query, &mut wait, ARRIVED).is_none());
+    assert!(step(&between(2, 2), &query, &mut wait, ARRIVED).is_none());
+    assert!(!is_marked(&step(&between(3, 4), &query, &mut wait, ARRIVED).unwrap()));
+}
+
+#[test]
+fn what_cannot_be_vouched_for_is_marked_or_refused() {
+    let waiting = View { fallback: Some(version(2)), ..between(1, 3) };
+    let (mut wait, limit) = (Wait::new(ARRIVED), ARRIVED + waiting.wait_limit);
+    assert!(step(&waiting, &moving(1), &mut wait, limit - INSTANT).is_none());
+    assert_eq!(moved(&step(&waiting, &moving(1), &mut wait, limit).unwrap()), (1, 2, true));
+
+    let cut_off = View { cut_off: true, ..without_lease() };
+    assert_eq!(moved(&at_once(&cut_off, &moving(1)).unwrap()), (1, 1, true));
+    let large = query(1, "large.quill.", Rtype::TXT);
+    for query in [asking(Wants::Proof, 0, &large), large] {
+        let truncated = at_once(&cut_off, &query).unwrap();
+        assert!(truncated[2] & 2 != 0 && is_marked(&truncated));
+    }
+    let rcode = |view: &View, query: Vec<u8>| id_and_rcode(&at_once(view, &query).unwrap()).1;
+    assert_eq!(rcode(&cut_off, bare(1, "still.quill.", Rtype::NS)), Rcode::SERVFAIL);
+    assert_eq!(rcode(&View { fallback: None, ..cut_off }, still(1)), Rcode::SERVFAIL);
+}
+
+#[test]
+fn fences_hold_their_keys_and_no_others() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for count in [0, 1, 2, 3, 1000] {
+        let keys: Vec<[u8; 20]> = (0..count).map(|_| rng.random()).collect();
+        let fences = Fences::of(&keys);
+        assert!(!fences.contains(&rng.random()));
+        for mut key in keys {
+            assert!(fences.contains(&key));
+            key[19] ^= 1;
+            assert!(!fences.contains(&key));
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! The waiting room and the graceful stop, over both transports.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::net::Shutdown;
+use std::thread;
+use std::time::Duration;
+
+use domain::base::iana::{Rcode, Rtype};
+use septet_server::{Limits, View, uptime};
+use septet_zone::proof::Wants;
+
+use crate::fixture::*;
+use crate::views::*;
+
+fn serving(view: View, limits: Limits) -> (Fixture, [Box<dyn Client>; 2]) {
+    let server = Fixture::empty(bind("127.0.0.1:0"), limits);
+    server.exposed.publish(view);
+    let address = server.address;
+    (server, [Box::new(Udp::to(address)), Box::new(Tcp::to(address))])
+}
+
+/// Returns once the server has read `message`, and has answered a later one before it.
+fn leave_waiting(client: &dyn Client, message: &[u8]) {
+    client.send(message);
+    let mut unknown_opcode = still(999);
+    unknown_opcode[2] = 2 << 3;
+    assert_eq!(id_and_rcode(&client.ask(&unknown_opcode)), (999, Rcode::NOTIMP));
+}
+
+#[test]
+fn a_fenced_query_is_overtaken_and_then_gets_the_new_version() {
+    let (server, clients) = serving(between(1, 2), patient());
+    for client in &clients {
+        client.send(&moving(1));
+        assert_eq!(id_and_rcode(&client.ask(&still(2))), (2, Rcode::NOERROR));
+    }
+    let half_closed = Tcp::to(server.address);
+    leave_waiting(&half_closed, &moving(3));
+    half_closed.0.shutdown(Shutdown::Write).unwrap();
+    server.exposed.publish(between(2, 3));
+    clients.iter().for_each(|client| assert_eq!(moved(&client.receive()), (1, 2, false)));
+    assert_eq!(moved(&half_closed.receive()), (3, 2, false));
+    half_closed.expect_closed();
+}
+
+#[test]
+fn grants_of_zero_length_answer_every_query_that_calls_for_one() {
+    let (server, clients) = serving(without_lease(), patient());
+    let (exposed, view) = (server.exposed.clone(), without_lease());
+    server.runtime.spawn(async move {
+        loop {
+            exposed.lease_wanted().await;
+            exposed.publish(View { lease_until: uptime(), ..view.clone() });
+        }
+    });
+    for client in clients {
+        for _ in 0..50 {
+            (0..50).for_each(|id| client.send(&moving(id)));
+            let replies: BTreeSet<_> = (0..50).map(|_| moved(&client.receive())).collect();
+            assert_eq!(replies, (0..50).map(|id| (id, 1, false)).collect());
+        }
+    }
+}
+
+#[test]
+fn a_wait_ends_marked_at_the_time_limit_or_when_the_replica_is_cut_off() {
+    let wait_limit = Duration::from_millis(50);
+    let (server, clients) = serving(View { wait_limit, ..between(1, 2) }, patient());
+    for client in &clients {
+        let sent = uptime();
+        assert_eq!(moved(&client.ask(&moving(1))), (1, 1, true));
+        assert!(uptime() - sent >= wait_limit);
+    }
+    server.exposed.publish(without_lease());
+    clients.iter().for_each(|client| leave_waiting(&**client, &moving(2)));
+    server.exposed.publish(View { cut_off: true, ..without_lease() });
+    clients.iter().for_each(|client| assert_eq!(moved(&client.receive()), (2, 1, true)));
+}
+
+#[test]
+fn a_full_room_falls_back_and_far_heights_do_not_fill_it() {
+    let limits = Limits { waiting_query_bytes: 8 * (256 + moving(0).len()), ..patient() };
+    let (server, clients) = serving(View::default(), limits);
+    for client in &clients {
+        let far = asking(Wants::Digest, u64::MAX, &still(100));
+        server.exposed.publish(between(1, 2));
+        leave_waiting(&**client, &far);
+        assert!(is_marked(&client.ask(&far)));
+        (0..8).for_each(|id| leave_waiting(&**client, &moving(id)));
+        assert_eq!(moved(&client.ask(&moving(8))), (8, 1, true));
+        server.exposed.publish(between(2, 3));
+        (0..8).for_each(|_| assert!(matches!(moved(&client.receive()), (0..8, 2, false))));
+        // Their seats are free again.
+        (0..8).for_each(|id| leave_waiting(&**client, &moving(id)));
+    }
+}
+
+#[test]
+fn the_default_room_holds_a_lease_time_of_a_busy_replica() {
+    let (server, [udp, tcp]) = serving(without_lease(), patient());
+    for client in [&udp, &tcp] {
+        for id in 0..=u16::MAX {
+            // In steps that a socket's buffer holds.
+            match id % 64 {
+                63 => leave_waiting(&**client, &moving(id)),
+                _ => client.send(&moving(id)),
+            }
+        }
+    }
+    server.exposed.publish(between(2, 2));
+    let replies: BTreeSet<_> = (0..=u16::MAX).map(|_| moved(&tcp.receive())).collect();
+    assert_eq!(replies, (0..=u16::MAX).map(|id| (id, 2, false)).collect());
+    assert!(matches!(moved(&udp.receive()), (_, 2, false)));
+}
+
+#[test]
+fn large_replies_to_waiting_queries_are_made_as_the_client_reads_them() {
+    let (server, [_, tcp]) = serving(without_lease(), patient());
+    (0..3000).for_each(|id| leave_waiting(&*tcp, &query(id, "large.quill.", Rtype::TXT)));
+    server.exposed.publish(between(1, 1));
+    (0..3000).for_each(|_| assert!(tcp.receive().len() > 10_000));
+}
+
+#[test]
+fn a_server_that_stops_finishes_what_it_has_read_and_leaves_the_rest_to_its_heir() {
+    let sockets = bind("127.0.0.1:0");
+    let inherited = sockets.try_clone().unwrap();
+    let mut old = Fixture::empty(sockets, patient());
+    old.exposed.publish(between(1, 2));
+    let (udp, tcp, idle) = (Udp::to(old.address), Tcp::to(old.address), Tcp::to(old.address));
+    idle.ask(&still(1));
+    let updates = [&udp as &dyn Client, &tcp].map(|client| {
+        leave_waiting(client, &moving(1));
+        client.send(&update(2));
+        old.next_update()
+    });
+    // One write, so that the reply shows that the server has the start of the second message.
+    let split = framed(&still(4));
+    (&tcp.0).write_all(&[&framed(&still(3)), &split[..5]].concat()).unwrap();
+    tcp.receive();
+
+    let stopping = old.stop(10 * PATIENCE);
+    idle.expect_closed();
+    (&tcp.0).write_all(&split[5..]).unwrap();
+    assert_eq!(id_and_rcode(&tcp.receive()).0, 4);
+    let heir = Fixture::empty(inherited, patient());
+    heir.exposed.publish(between(3, 3));
+    assert_eq!(moved(&Tcp::to(old.address).ask(&moving(5))), (5, 3, false));
+
+    old.exposed.publish(between(2, 2));
+    assert_eq!([moved(&udp.receive()), moved(&tcp.receive())], [(1, 2, false); 2]);
+    assert!(!stopping.is_finished());
+    updates.into_iter().for_each(|update| update.decide(Rcode::NOERROR));
+    for reply in [udp.receive(), tcp.receive()] {
+        assert_eq!(id_and_rcode(&reply), (2, Rcode::NOERROR));
+    }
+    tcp.expect_closed();
+    wait_until("the server has stopped", || stopping.is_finished());
+    assert_eq!(moved(&udp.ask(&moving(6))), (6, 3, false));
+}
+
+#[test]
+fn what_does_not_finish_before_the_server_stops_still_gets_a_reply() {
+    let (mut server, clients) = serving(between(1, 2), patient());
+    let _undecided = clients.each_ref().map(|client| {
+        leave_waiting(&**client, &moving(1));
+        client.send(&update(2));
+        server.next_update()
+    });
+    let stopping = server.stop(Duration::from_millis(20));
+    for client in &clients {
+        let mut replies = [client.receive(), client.receive()];
+        replies.sort();
+        assert_eq!(moved(&replies[0]), (1, 1, true));
+        assert_eq!(id_and_rcode(&replies[1]), (2, Rcode::SERVFAIL));
+    }
+    wait_until("the server has stopped", || stopping.is_finished());
+}
+
+#[test]
+fn no_datagram_is_lost_while_servers_take_turns() {
+    let sockets = bind("127.0.0.1:0");
+    let start = || {
+        let server = Fixture::empty(sockets.try_clone().unwrap(), patient());
+        server.exposed.publish(View { wait_limit: Duration::from_millis(1), ..between(1, 2) });
+        server
+    };
+    let mut server = start();
+    let udp = Udp::to(server.address);
+    let client = thread::spawn(move || {
+        for _ in 0..100 {
+            (0..20).for_each(|id| udp.send(&if id % 2 == 0 { moving(id) } else { still(id) }));
+            let ids: BTreeSet<_> = (0..20).map(|_| id_and_rcode(&udp.receive()).0).collect();
+            assert_eq!(ids.len(), 20);
+        }
+    });
+    while !client.is_finished() {
+        let mut old = std::mem::replace(&mut server, start());
+        let stopping = old.stop(PATIENCE);
+        wait_until("the server has stopped", || stopping.is_finished());
+    }
+    client.join().unwrap();
+}
