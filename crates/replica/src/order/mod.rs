@@ -48,7 +48,7 @@ use stopwatch::Stopwatch;
 use voter::Voter;
 
 type Scheme = simplex::scheme::ed25519::Scheme;
-type Sender<E> = lookup::Sender<PublicKey, E>;
+type Sender<E> = crate::lane::Sending<E>;
 type EpochChannels<E> = [(SubSender<Sender<E>>, SubReceiver<PublicKey>); 3];
 
 /// Vote journals of so many epochs before the stored one are looked for and removed at start.
