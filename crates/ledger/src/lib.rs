@@ -11,6 +11,7 @@ mod charter;
 mod cluster;
 mod execute;
 mod genesis;
+pub mod handover;
 mod notice;
 mod renewal;
 mod roster;

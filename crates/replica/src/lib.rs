@@ -12,10 +12,14 @@
 //! | `fresh`    | serves it once no peer can answer without it, and lets `intake` acknowledge |
 //!
 //! Beside them, `reshare` plays this replica's part in making and refreshing the key, and
-//! `transfer` fetches what it has missed. All of this takes time, randomness, network and disk
-//! from a [`Runtime`]. [`process`] puts it on a real one, behind real DNS sockets.
+//! `transfer` fetches what it has missed. `fitness` finds out a disk that has gone back, and
+//! `succession` brings a new incarnation into the roster.
+//!
+//! All of this takes time, randomness, network and disk from a [`Runtime`]. [`process`] puts it on
+//! a real one, behind real DNS sockets.
 
 mod conduct;
+mod fitness;
 mod fresh;
 mod inside;
 mod intake;
@@ -31,11 +35,13 @@ pub mod secrets;
 mod shared;
 mod sign;
 mod store;
+mod succession;
 mod timing;
 mod transfer;
 mod watched;
 
 pub use conduct::{Conduct, Honest};
+pub use fitness::Unfit;
 pub use fresh::{Policy, Uptime, leases};
 pub use inside::Inside;
 pub use lane::Lane;

@@ -54,8 +54,8 @@ pub struct Config {
 
 /// One run of one incarnation.
 pub struct Replica {
-    shared: Arc<Shared>,
-    keyring: Arc<Keyring>,
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) keyring: Arc<Keyring>,
     intake: Arc<Intake>,
     notary: Arc<Notary>,
     freshness: Arc<Freshness>,
@@ -84,6 +84,9 @@ impl Replica {
             sealed: Watched::default(),
             stored: Watched::default(),
             caught_up: Watched::default(),
+            disk_is_sound: Watched::default(),
+            has_voted: Watched::default(),
+            allowance: Default::default(),
             fetched: Default::default(),
             lies: Default::default(),
             cluster,
@@ -214,6 +217,7 @@ impl Replica {
     async fn start<E: Runtime>(&self, ctx: &E) -> anyhow::Result<Vec<Task>> {
         let Self { shared, keyring, intake, freshness, exposed, listen, .. } = self;
         let history = Arc::new(History::default());
+        crate::transfer::hold_steps_until_caught_up(ctx, shared.clone());
         let (store, state) = self.load(ctx, &history).await?;
         shared.head.set(Head::of(&state));
 
@@ -276,8 +280,7 @@ impl Replica {
         };
         let on_disk = state.height();
         let follower = Follower::new(shared.clone(), from_peers);
-        let server =
-            Arc::new(serve::Server { shared: shared.clone(), history, places: Default::default() });
+        let server = Arc::new(serve::Server::new(shared.clone(), history, intake.clone()));
 
         // A task gets its own clones of what is listed. Those that compute get a thread too.
         macro_rules! task {
@@ -301,6 +304,7 @@ impl Replica {
             task!(light("storing"), [shared], |_| store.run(&shared, sealed)),
             task!(light("fresh"), [], |ctx| exposer.run(ctx, links.leases, on_disk)),
             task!(heavy("resharing"), [], |_| resharer.run()),
+            task!(heavy("fitness"), [shared, keyring], |ctx| crate::fitness::run(ctx, shared, keyring)),
             task!(light("follow"), [], |ctx| follower.run(ctx)),
             task!(light("serve"), [], |ctx| server.run(ctx, transfer_address)),
         ])

@@ -23,6 +23,12 @@ pub struct Shared {
     pub stored: Milestone,
     /// It has what its peers had when it started, and so may vote.
     pub caught_up: Watched<bool>,
+    /// Its vote journal holds every vote that it is known to have cast.
+    pub disk_is_sound: Watched<bool>,
+    /// It has added to that journal since it started.
+    pub has_voted: Watched<bool>,
+    /// What its transfers may use.
+    pub allowance: crate::transfer::Allowance,
     /// How far a transfer has come, while one runs.
     pub fetched: Mutex<Option<f64>>,
     pub lies: Mutex<BTreeMap<Site, u64>>,

@@ -3,9 +3,11 @@
 use crate::process;
 use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use septet_replica::{Conduct, process::Setup};
+use septet_replica::{Conduct, Policy, process::Setup};
 use septet_warden::{Config, Folder, Listeners};
-use std::{path::PathBuf, sync::Arc};
+use std::{num::NonZeroU64, path::PathBuf, sync::Arc};
+
+const MEGABYTE: NonZeroU64 = NonZeroU64::new(1_000_000).unwrap();
 
 /// What a warden tells its replica.
 #[derive(Debug, clap::Args)]
@@ -17,6 +19,9 @@ pub struct Options {
     /// Which incarnation to run
     #[arg(long)]
     pub incarnation: u64,
+    /// It has no ticket yet, and may make its keys
+    #[arg(long)]
+    pub new: bool,
 }
 
 /// Runs a replica until its warden is gone, or until it fails.
@@ -30,10 +35,13 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         genesis: folder.genesis()?,
         site: config.id,
         incarnation: options.incarnation,
+        is_new: options.new,
+        transfer_bytes_per_s: config.transfer_mb_per_s.map(|mb| MEGABYTE.saturating_mul(mb.into())),
         data_dir: folder.data_dir(),
         secrets_dir: folder.secrets_dir(),
         listen: config.peer_listen,
         export_to: config.export_to,
+        policy: Policy { refuse_stale: config.refuse_stale, hold_negative: config.hold_negative },
         dns,
         http,
         conduct,

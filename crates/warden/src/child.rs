@@ -6,6 +6,7 @@
 use crate::Log;
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
+use septet_ledger::handover::{Order, Report};
 use std::{
     fmt, fs,
     io::{BufRead, BufReader, Read, Write},
@@ -21,25 +22,59 @@ const MAX_LINE_BYTES: u64 = 4096;
 /// A dead child's last lines are read within this time, unless it left its pipe to another.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A replica that is told to retire has this long to answer what it has taken in.
+const RETIRE_TIMEOUT: Duration = Duration::from_millis(150);
+
+/// After each report. An honest replica makes a few in a second.
+const REPORT_PAUSE: Duration = Duration::from_millis(1);
+
 /// A replica process. Dropping it kills it.
 pub(crate) struct Child {
     process: process::Child,
     started: Instant,
     last_words: mpsc::Receiver<Option<String>>,
+    history: mpsc::Receiver<History>,
+}
+
+/// What a replica has reported that bears on why it ended.
+#[derive(Default)]
+struct History {
+    has_voted: bool,
+    is_unfit: bool,
 }
 
 impl Child {
-    pub fn spawn(mut command: Command, log: &Arc<Log>) -> Result<Self> {
+    pub fn spawn(
+        mut command: Command,
+        incarnation: u64,
+        log: &Arc<Log>,
+        on_report: impl Fn(u32, Report) + Send + 'static,
+    ) -> Result<Self> {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut process = command
-            .spawn()
-            .with_context(|| format!("cannot run {}", command.get_program().display()))?;
-        let (stdout, stdout_log) = (process.stdout.take().expect("piped above"), log.clone());
-        let (stderr, stderr_log) = (process.stderr.take().expect("piped above"), log.clone());
+        let mut process = command.spawn().context("cannot start a replica")?;
+        let (stdout, pid) = (process.stdout.take().expect("piped above"), process.id());
+        let (stderr, log) = (process.stderr.take().expect("piped above"), log.clone());
+        let (sender, history) = mpsc::sync_channel(1);
+        thread::spawn(move || sender.send(listen(stdout, |report| on_report(pid, report))));
         let (sender, last_words) = mpsc::sync_channel(1);
-        thread::spawn(move || relay(stdout, &stdout_log));
-        thread::spawn(move || sender.send(relay(stderr, &stderr_log)));
-        Ok(Self { process, started: Instant::now(), last_words })
+        thread::spawn(move || sender.send(relay(stderr, incarnation, &log)));
+        Ok(Self { process, started: Instant::now(), last_words, history })
+    }
+
+    /// Never waits: all the orders of one run fit into a pipe, read or not.
+    pub fn order(&mut self, order: &Order) {
+        let line = serde_json::to_string(order).expect("an order has no map") + "\n";
+        // If the child has died, that is dealt with when it is reaped.
+        let _ = self.process.stdin.as_ref().map(|mut stdin| stdin.write_all(line.as_bytes()));
+    }
+
+    /// Returns when it has ended. Rule: it cannot put that off.
+    pub fn retire(mut self) {
+        self.order(&Order::Retire);
+        let deadline = Instant::now() + RETIRE_TIMEOUT;
+        while matches!(self.process.try_wait(), Ok(None)) && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 
     pub fn pid(&self) -> u32 {
@@ -55,13 +90,16 @@ impl Child {
     /// Ends the process if it still runs, paused or not, and says how it ended.
     pub fn end(mut self) -> Ending {
         let status = self.kill();
-        let by_operator = status.and_then(|status| status.signal()).is_some_and(is_fatal);
+        let (signal, lifetime) = (status.and_then(|status| status.signal()), self.started.elapsed());
+        let by_operator = signal.is_some_and(is_fatal);
         let last_words = self.last_words.recv_timeout(DRAIN_TIMEOUT).ok().flatten();
         let last_words = last_words.filter(|_| !by_operator);
-        Ending { status, last_words, lifetime: self.started.elapsed() }
+        let History { has_voted, is_unfit } = self.history.recv_timeout(DRAIN_TIMEOUT).unwrap_or_default();
+        let panicked_at_start = signal == Some(Signal::SIGABRT as i32) && !has_voted;
+        Ending { status, last_words, lifetime, by_operator, is_unfit, panicked_at_start }
     }
 
-    /// A replica must survive a crash at any moment, so there is no gentler way to stop one.
+    /// A replica must survive a crash at any moment, so this does no harm.
     fn kill(&mut self) -> Option<ExitStatus> {
         self.process.kill().and_then(|()| self.process.wait()).ok()
     }
@@ -78,6 +116,9 @@ pub(crate) struct Ending {
     status: Option<ExitStatus>,
     last_words: Option<String>,
     pub lifetime: Duration,
+    pub by_operator: bool,
+    pub is_unfit: bool,
+    pub panicked_at_start: bool,
 }
 
 impl fmt::Display for Ending {
@@ -88,8 +129,24 @@ impl fmt::Display for Ending {
     }
 }
 
+/// Passes reports on until the pipe closes.
+fn listen(pipe: impl Read, on_report: impl Fn(Report)) -> History {
+    let (mut pipe, mut line, mut history) = (BufReader::new(pipe), Vec::new(), History::default());
+    while matches!(pipe.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line), Ok(1..)) {
+        match serde_json::from_slice(&line) {
+            Ok(Report::Voting) => history.has_voted = true,
+            Ok(Report::Unfit) => history.is_unfit = true,
+            Ok(report) => on_report(report),
+            Err(_) => {}
+        }
+        line.clear();
+        thread::sleep(REPORT_PAUSE);
+    }
+    history
+}
+
 /// Copies lines to the log until the pipe closes. Returns the last error, or else the last line.
-fn relay(pipe: impl Read, mut log: &Log) -> Option<String> {
+fn relay(pipe: impl Read, incarnation: u64, mut log: &Log) -> Option<String> {
     let mut pipe = BufReader::new(pipe);
     let (mut last_error, mut last_line) = (None, None);
     let mut bytes = Vec::new();
@@ -97,7 +154,8 @@ fn relay(pipe: impl Read, mut log: &Log) -> Option<String> {
         // Control characters would reach an operator's terminal.
         let line = String::from_utf8_lossy(&bytes).trim_end().replace(char::is_control, " ");
         // On a full disk the line is lost to the log, but still shown when the replica ends.
-        let _ = log.write_all(format!("{line}\n").as_bytes());
+        // The number tells two replicas apart, and keeps either from passing for the warden.
+        let _ = log.write_all(format!("[{incarnation}] {line}\n").as_bytes());
         match line.strip_prefix("error: ") {
             Some(error) => last_error = Some(error.to_owned()),
             None => last_line = Some(line),

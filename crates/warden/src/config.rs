@@ -6,7 +6,8 @@ use septet_ledger::Site;
 use serde::{Deserialize, Serialize};
 use std::{
     net::{IpAddr, SocketAddr},
-    num::NonZeroUsize,
+    num::{NonZeroU32, NonZeroUsize},
+    path::PathBuf,
 };
 
 const PREAMBLE: &str = "\
@@ -33,6 +34,30 @@ pub struct Config {
     /// Who may export the zone, besides loopback and the other sites.
     #[serde(default)]
     pub export_to: Vec<IpAddr>,
+    /// Answer SERVFAIL where the answer would be marked as perhaps out of date.
+    #[serde(default)]
+    pub refuse_stale: bool,
+    /// Make negative answers wait like the SOA, so that the SOA in them never trails.
+    #[serde(default)]
+    pub hold_negative: bool,
+    /// The most that a replica sends and receives in transfers of the zone, in megabytes a second.
+    pub transfer_mb_per_s: Option<NonZeroU32>,
+    /// For a machine without the memory for two replicas: a recovery ends the old one first, and
+    /// the site counts as one of the faults until the new one is in force.
+    #[serde(default)]
+    pub stop_first: bool,
+    /// What replicas are started from. Unless set, the warden's own executable.
+    pub binary: Option<Pin>,
+}
+
+/// An executable, and what it must be. It is read again at each recovery.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pin {
+    /// Where it is.
+    pub path: PathBuf,
+    /// As `sha256sum` prints it.
+    pub sha256: String,
 }
 
 impl Config {

@@ -1,4 +1,5 @@
-//! How `septet site` talks to a running warden: one line each way over a Unix socket.
+//! How `septet site` talks to a running warden: a line over a Unix socket, and for an answer
+//! any lines of progress and then the outcome.
 //!
 //! The socket lies in the warden's private folder, whose permissions decide who may use it.
 
@@ -23,34 +24,50 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A warden may be about to start, or to replace one that was killed.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// What an operator can ask of a warden. Asking twice does no harm.
+/// What an operator can ask of a warden.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Request {
     /// Run the replica.
     Start,
     /// End the replica, and leave it down.
     Stop,
+    /// Replace it with a new incarnation.
+    Recover {
+        /// All state comes from the peers.
+        cold: bool,
+    },
 }
 
+/// Is told what is going on and, if that is known, which fraction of it is done.
+pub type OnProgress<'a> = &'a mut dyn FnMut(&str, Option<f64>);
+
 impl Request {
+    const ALL: [Self; 4] = [Self::Start, Self::Stop, Self::Recover { cold: false }, Self::Recover { cold: true }];
+
     fn word(self) -> &'static str {
         match self {
             Self::Start => "start",
             Self::Stop => "stop",
+            Self::Recover { cold: false } => "recover",
+            Self::Recover { cold: true } => "recover-cold",
         }
     }
 
     /// Waits until the warden has done it, and returns its report. `None` if no warden runs.
-    pub fn send(self, folder: &Folder) -> Result<Option<String>> {
+    pub fn send(self, folder: &Folder, show: OnProgress) -> Result<Option<String>> {
         use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, NotFound, UnexpectedEof};
         let absent = [NotFound, ConnectionRefused, ConnectionReset, BrokenPipe, UnexpectedEof];
-        let deadline = Instant::now() + ARRIVAL_TIMEOUT;
+        let mut heard_at = Instant::now();
         let reply = loop {
-            match self.exchange(folder) {
+            let mut show = |what: &str, done| {
+                heard_at = Instant::now();
+                show(what, done);
+            };
+            match self.exchange(folder, &mut show) {
                 Err(error) if absent.contains(&error.kind()) => {}
                 reply => break reply.context("no answer from its warden")?,
             }
-            if Instant::now() > deadline {
+            if heard_at.elapsed() > ARRIVAL_TIMEOUT {
                 return Ok(None);
             }
             thread::sleep(Duration::from_millis(20));
@@ -61,10 +78,18 @@ impl Request {
         }
     }
 
-    fn exchange(self, folder: &Folder) -> io::Result<String> {
+    fn exchange(self, folder: &Folder, show: OnProgress) -> io::Result<String> {
         let mut stream = with_socket_path(folder, |path| UnixStream::connect(path))?;
         writeln!(stream, "{}", self.word())?;
-        read_line(&stream, REPLY_TIMEOUT)
+        stream.set_read_timeout(Some(REPLY_TIMEOUT))?;
+        let mut lines = BufReader::new(stream);
+        loop {
+            let line = read_line(&mut lines)?;
+            match line.strip_prefix("progress ").and_then(|rest| rest.split_once(' ')) {
+                Some((done, what)) => show(what, done.parse().ok()),
+                None => return Ok(line),
+            }
+        }
     }
 }
 
@@ -78,9 +103,22 @@ impl Call {
     /// Waits for the next connection, and reads its request.
     pub fn accept(listener: &UnixListener) -> Result<Self> {
         let (stream, _) = listener.accept()?;
-        let line = read_line(&stream, REQUEST_TIMEOUT)?;
-        let request = [Request::Start, Request::Stop].into_iter().find(|r| r.word() == line);
+        stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
+        let line = read_line(&mut BufReader::new(&stream))?;
+        // A caller that reads nothing must not hold up the warden.
+        stream.set_nonblocking(true)?;
+        let request = Request::ALL.into_iter().find(|r| r.word() == line);
         Ok(Self { request: request.with_context(|| format!("unknown request {line:?}"))?, stream })
+    }
+
+    pub fn is_cold(&self) -> bool {
+        self.request == Request::Recover { cold: true }
+    }
+
+    /// False if the caller has gone.
+    pub fn show(&mut self, what: &str, done: Option<f64>) -> bool {
+        let done = done.map_or("-".into(), |done| done.to_string());
+        self.stream.write_all(format!("progress {done} {what}\n").as_bytes()).is_ok()
     }
 
     pub fn reply(mut self, outcome: Result<String>) {
@@ -110,10 +148,9 @@ fn with_socket_path<T>(
     action(Path::new(&format!("/proc/self/fd/{}/control.sock", dir.as_raw_fd())))
 }
 
-fn read_line(stream: &UnixStream, timeout: Duration) -> io::Result<String> {
-    stream.set_read_timeout(Some(timeout))?;
+fn read_line(stream: &mut impl BufRead) -> io::Result<String> {
     let mut line = String::new();
-    match BufReader::new(stream.take(MAX_LINE_BYTES)).read_line(&mut line)? {
+    match stream.take(MAX_LINE_BYTES).read_line(&mut line)? {
         0 => Err(ErrorKind::UnexpectedEof.into()),
         _ => Ok(line.trim_end().into()),
     }

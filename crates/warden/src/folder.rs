@@ -56,6 +56,15 @@ impl Folder {
         self.0.join("replica.pid")
     }
 
+    /// Names the process of an incarnation that is not yet in force, during a recovery.
+    pub fn candidate_pid_file(&self) -> PathBuf {
+        self.0.join("candidate.pid")
+    }
+
+    pub(crate) fn set_pid(&self, pid: u32) -> Result<()> {
+        files::write(&self.pid_file(), format!("{pid}\n"))
+    }
+
     /// The zone and the journals, in a folder for each incarnation.
     pub fn data_dir(&self) -> PathBuf {
         self.0.join("data")
@@ -64,6 +73,14 @@ impl Folder {
     /// The replica's keys and summands, in a folder for each incarnation.
     pub fn secrets_dir(&self) -> PathBuf {
         self.0.join("secrets")
+    }
+
+    pub(crate) fn data_of(&self, incarnation: u64) -> PathBuf {
+        self.data_dir().join(incarnation.to_string())
+    }
+
+    pub(crate) fn secrets_of(&self, incarnation: u64) -> PathBuf {
+        self.secrets_dir().join(incarnation.to_string())
     }
 
     /// The site key, the incarnation number and the control socket. No replica needs any of it.

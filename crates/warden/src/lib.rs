@@ -2,19 +2,24 @@
 //!
 //! It keeps the site key, opens the site's public sockets, and runs the replica as a child that
 //! inherits them. It never reads from those sockets, so nothing that a stranger sends reaches it.
+//! Once a refresh period it replaces the replica with a clean one.
 
+mod binary;
 mod child;
 mod config;
 pub mod control;
 pub mod files;
 mod folder;
+mod inheritance;
 mod listeners;
 mod log;
+mod record;
+mod schedule;
 mod site_key;
 mod supervisor;
 pub mod tether;
 
-pub use config::Config;
+pub use config::{Config, Pin};
 pub use folder::Folder;
 pub use listeners::{Listeners, retry_while_replica_dies};
 pub use log::Log;

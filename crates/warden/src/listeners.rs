@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use septet_server::Sockets;
 use std::{
     net::TcpListener,
-    path::Path,
+    path::{Path, PathBuf},
     process::Command,
     thread,
     time::{Duration, Instant},
@@ -46,10 +46,11 @@ impl Listeners {
 
 /// Repeats a failing `bind` for as long as the replica of a killed warden may be the obstacle.
 pub fn retry_while_replica_dies<T>(folder: &Folder, bind: impl Fn() -> Result<T>) -> Result<T> {
-    let pid = files::read(&folder.pid_file()).ok().and_then(|pid| pid.trim().parse::<u32>().ok());
+    let read_pid = |file: PathBuf| files::read(&file).ok()?.trim().parse::<u32>().ok();
+    let pids = [folder.pid_file(), folder.candidate_pid_file()].map(read_pid);
     let deadline = Instant::now() + DYING_TIMEOUT;
     loop {
-        let lingers = pid.is_some_and(|pid| Path::new(&format!("/proc/{pid}")).exists());
+        let lingers = pids.iter().flatten().any(|pid| Path::new(&format!("/proc/{pid}")).exists());
         match bind() {
             Err(_) if lingers && Instant::now() < deadline => {
                 thread::sleep(Duration::from_millis(20));

@@ -7,6 +7,8 @@ use nix::{
 };
 use std::{
     env,
+    ffi::{CString, OsString},
+    os::unix::ffi::OsStringExt,
     path::Path,
     process::{self, Command},
 };
@@ -27,5 +29,10 @@ pub fn fasten() -> Result<()> {
     let Ok(parent) = env::var(PARENT) else { return Ok(()) };
     prctl::set_pdeathsig(Signal::SIGKILL).context("cannot tie this process to its parent")?;
     ensure!(getppid().to_string() == parent, "the parent, process {parent}, has already ended");
+    // A replica is run by way of /proc, and `ps` would show it under a name from there.
+    let name = env::args_os().next().and_then(|path| Path::new(&path).file_name().map(Into::into));
+    if let Some(Ok(name)) = name.map(|name: OsString| CString::new(name.into_vec())) {
+        let _ = prctl::set_name(&name);
+    }
     Ok(())
 }

@@ -178,6 +178,6 @@ async fn open<E: Runtime>(
     opened.map(Into::into).context("the peer links have failed")
 }
 
-fn journal_of(epoch: u64) -> String {
+pub fn journal_of(epoch: u64) -> String {
     format!("votes-{epoch}")
 }

@@ -1,28 +1,36 @@
 //! A replica as a process: on the operating system's clock, disk and network, behind the sockets
 //! that its warden holds.
 
+mod disk;
 mod http;
+mod warden;
 
-use crate::{Conduct, Config, Replica, secrets::Folder, store::image};
-use anyhow::{Context as _, ensure};
+use crate::{Conduct, Config, Policy, Replica, Unfit, store::image};
+use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_macros::select;
-use commonware_runtime::{Runner as _, Spawner, Supervisor, tokio as runtime};
+use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor, tokio as runtime};
 use futures::{FutureExt, future::BoxFuture};
-use septet_ledger::{Cluster, Genesis, Site};
+use septet_ledger::{Cluster, Genesis, Site, handover::{Order, Report}};
 use septet_server::{Sockets, Updates, Verdict};
 use septet_zone::trie::Trie;
 use std::{
     fs::File,
     net::{IpAddr, TcpListener},
+    num::NonZeroU64,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
-use tokio::sync::oneshot;
 
 /// Threads for votes, links and TCP clients. Signing and UDP have their own.
 const MAX_WORKER_THREADS: usize = 4;
+/// A transfer's thread gets a tenth of the time of one that votes or answers.
+const TRANSFER_NICENESS: i32 = 10;
+/// How long a retiring replica goes on with what it has taken in. Its warden waits little longer.
+const STOP_LIMIT: Duration = Duration::from_millis(80);
+/// For its last message to leave the process.
+const SENDING_TIME: Duration = Duration::from_millis(10);
 
 /// What the warden gives its replica.
 pub struct Setup {
@@ -32,6 +40,10 @@ pub struct Setup {
     pub site: Site,
     /// Its number at that site, from 1.
     pub incarnation: u64,
+    /// It has no ticket yet, and makes its keys if it has none.
+    pub is_new: bool,
+    /// The most that it sends and receives in transfers.
+    pub transfer_bytes_per_s: Option<NonZeroU64>,
     /// Holds a folder for each incarnation's votes and versions.
     pub data_dir: PathBuf,
     /// Holds a folder for each incarnation's secrets.
@@ -40,6 +52,8 @@ pub struct Setup {
     pub listen: IpAddr,
     /// Who may export the zone, besides loopback and the sites.
     pub export_to: Vec<IpAddr>,
+    /// The operator's choices about stale answers.
+    pub policy: Policy,
     /// For queries and updates.
     pub dns: Sockets,
     /// For status and export.
@@ -58,18 +72,20 @@ pub fn prepare(data_dir: &Path, incarnation: u64, zone: Option<&Trie>) -> anyhow
         .start(|ctx| async move { image::write(&ctx, [zone, &Trie::default()], None).await })
 }
 
-/// Runs the replica until standard input closes, which means that its warden is gone.
+/// Runs the replica until its warden retires it or is gone.
 pub fn run(setup: Setup) -> anyhow::Result<()> {
+    run_until_failure(setup).inspect_err(|error| {
+        if error.is::<Unfit>() {
+            warden::report(Report::Unfit);
+        }
+    })
+}
+
+fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let Setup { genesis, site, incarnation, data_dir, secrets_dir, listen, .. } = setup;
     let folder = data_dir.join(incarnation.to_string());
-    // Rule: one without its vote journal might vote twice in a view.
-    ensure!(
-        folder.is_dir(),
-        "{} is gone, and with it the record of this replica's votes",
-        folder.display()
-    );
     let cluster = Arc::new(Cluster::new(genesis).context("the genesis file is invalid")?);
-    let vault = Arc::new(Folder::open(&secrets_dir, incarnation)?);
+    let vault = disk::open_secrets(&secrets_dir, &folder, (&cluster, site, incarnation), setup.is_new)?;
     let sites = cluster.genesis.sites.iter().map(|card| card.host);
     let export_to = sites.chain(setup.export_to).collect();
     let config = Config {
@@ -79,36 +95,71 @@ pub fn run(setup: Setup) -> anyhow::Result<()> {
         vault,
         listen,
         conduct: setup.conduct,
-        policy: Default::default(),
+        policy: setup.policy,
         uptime: Arc::new(septet_server::uptime),
     };
     let replica = Arc::new(Replica::new(config)?);
-    replica.alone();
+    replica.shared.allowance.limit(setup.transfer_bytes_per_s, lower_priority);
+    // Threads inherit their priority, so these must not be started by a transfer's.
+    rayon::current_num_threads();
 
-    let (hang_up, hung_up) = oneshot::channel::<()>();
-    std::thread::spawn(move || {
-        let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-        drop(hang_up);
-    });
+    let doors = Doors { dns: setup.dns, http: setup.http, export_to };
     runner(&folder).start(|ctx| async move {
-        let updates = Arc::new(OnTheClock(replica.clone()));
-        let _dns = septet_server::serve_with(
-            replica.server_options(),
-            setup.dns,
-            replica.exposed().clone(),
-            updates,
-        )?;
-        let http = http::serve(setup.http, replica.clone(), export_to);
-        let failure = ctx
-            .child("replica")
-            .dedicated()
-            .spawn(move |ctx| async move { replica.run(ctx).await });
+        let (running, reporting) = (replica.clone(), replica.clone());
+        let failure = ctx.child("replica").dedicated().spawn(move |ctx| async move { running.run(ctx).await });
+        ctx.child("standing").spawn(move |ctx| async move { reporting.report_to(ctx, warden::report).await });
         select! {
             failure = failure => Err(failure?.context(format!("in {}", folder.display()))),
-            ended = http => ended.context("the HTTP port failed"),
-            _ = hung_up => Ok(()),
+            ended = obey(&ctx, &replica, doors) => ended,
         }
     })
+}
+
+/// The site's public sockets. Every incarnation has them, and reads them only when told to.
+struct Doors {
+    dns: Sockets,
+    http: TcpListener,
+    export_to: Vec<IpAddr>,
+}
+
+async fn obey(ctx: &runtime::Context, replica: &Arc<Replica>, doors: Doors) -> anyhow::Result<()> {
+    let (mut orders, mut doors) = (warden::orders(), Some(doors));
+    let (mut server, mut web) = (None, futures::future::pending().boxed());
+    loop {
+        let order = select! {
+            order = orders.recv() => order,
+            ended = &mut web => return Result::<(), std::io::Error>::context(ended, "the HTTP port failed"),
+        };
+        match order {
+            None => return Ok(()),
+            Some(Order::Ticket(ticket)) => {
+                let (ticket, replica) = (borsh::from_slice(&ticket)?, replica.clone());
+                ctx.child("ticket").spawn(move |ctx| async move { replica.present(ctx, ticket).await });
+            }
+            Some(Order::Serve) => {
+                let Some(Doors { dns, http, export_to }) = doors.take() else { continue };
+                let updates = Arc::new(OnTheClock(replica.clone()));
+                server = Some(septet_server::serve_with(replica.server_options(), dns, replica.exposed().clone(), updates)?);
+                web = http::serve(http, replica.clone(), export_to).boxed();
+            }
+            Some(Order::Alone) => replica.alone(),
+            Some(Order::Retire) => {
+                drop(web);
+                if let Some(server) = server {
+                    server.stop(STOP_LIMIT).await;
+                }
+                replica.surrender().await;
+                ctx.sleep(SENDING_TIME).await;
+                // Its successor waits for this process to end, so nothing is freed piece by piece.
+                std::process::exit(0);
+            }
+        }
+    }
+}
+
+/// On Linux this concerns the calling thread alone.
+fn lower_priority() {
+    let _ = rustix::process::nice(TRANSFER_NICENESS);
 }
 
 fn runner(folder: &Path) -> runtime::Runner {

@@ -4,6 +4,7 @@ mod vault;
 
 pub use vault::{Folder, Vault};
 
+use crate::fitness::{Mark, Unfit};
 use anyhow::Context as _;
 use commonware_utils::sync::Mutex;
 use ed25519_dalek::SigningKey;
@@ -18,6 +19,8 @@ const IDENTITY: &str = "identity";
 const ONE_TIME: &str = "one-time-key-";
 /// Followed by the key period.
 const SUMMANDS: &str = "summands-";
+/// No secret, but kept here because it must not go back with the data.
+const MARK: &str = "mark";
 
 /// Makes a new incarnation's keys under `secrets_dir`, and gives their public halves.
 pub fn create(secrets_dir: &Path, incarnation: u64) -> anyhow::Result<Member> {
@@ -39,9 +42,15 @@ pub fn create_in(
     Ok(Member { incarnation, identity, one_time_key: one_time.public().0 })
 }
 
+/// Whether [`create_in`] got to its end.
+pub fn exist_in(vault: &dyn Vault) -> anyhow::Result<bool> {
+    Ok(vault.list()?.iter().any(|name| name == IDENTITY))
+}
+
 /// All that an incarnation must keep to itself.
 pub struct Keyring {
     identity: SigningKey,
+    vault: Arc<dyn Vault>,
     held: Mutex<Held>,
 }
 
@@ -70,12 +79,36 @@ impl Keyring {
                 periods.insert(period, None);
             }
         }
-        Ok(Self { identity, held: Mutex::new(Held { vault, one_time, periods }) })
+        Ok(Self { identity, vault: vault.clone(), held: Mutex::new(Held { vault, one_time, periods }) })
     }
 
     /// The key of its votes, links and notices.
     pub fn identity(&self) -> &SigningKey {
         &self.identity
+    }
+
+    /// What [`create_in`] gave, until its one-time key has been used and erased.
+    pub fn first_keys(&self, incarnation: u64) -> Option<Member> {
+        let one_time_key = self.held.lock().one_time.get(&0)?.public().0;
+        Some(Member { incarnation, identity: self.identity.verifying_key().to_bytes(), one_time_key })
+    }
+
+    /// Whether a mark was ever set.
+    pub(crate) fn has_run(&self) -> anyhow::Result<bool> {
+        Ok(self.vault.list()?.iter().any(|name| name == MARK))
+    }
+
+    /// How far its vote journal is known to reach.
+    pub(crate) fn mark(&self) -> anyhow::Result<Mark> {
+        match self.has_run()? {
+            true => borsh::from_slice(&self.vault.read(MARK)?).context("the mark is malformed"),
+            false => Ok(Mark::default()),
+        }
+    }
+
+    /// Takes no lock that signing needs, since it waits for the disk.
+    pub(crate) fn set_mark(&self, mark: Mark) -> anyhow::Result<()> {
+        self.vault.write(MARK, &crate::encode(&mark))
     }
 
     /// The private half of one of its one-time keys.
@@ -106,7 +139,7 @@ impl Keyring {
         let name = format!("{SUMMANDS}{}", period.number);
         let summands = match held.periods.get(&period.number) {
             Some(Some(share)) => return Ok(share.clone()),
-            Some(None) => Summands::from_bytes(&held.vault.read(&name)?)?,
+            Some(None) => Summands::from_bytes(&held.vault.read(&name).context(Unfit)?).context(Unfit)?,
             None => {
                 let (_, secret) =
                     held.one_time(&period.resharing.recipients[usize::from(site) - 1])?;
@@ -116,7 +149,7 @@ impl Keyring {
             }
         };
         let share = Share::load(&period.sharing, site, &summands)
-            .with_context(|| format!("the secret {name} is not this cluster's"))?;
+            .with_context(|| format!("the secret {name} is not this cluster's")).context(Unfit)?;
         let share = Arc::new(share);
         held.periods.insert(period.number, Some(share.clone()));
         Ok(share)
@@ -155,7 +188,7 @@ impl Held {
     fn one_time(&self, key: &OneTimeKey) -> anyhow::Result<(u64, Arc<OneTimeSecret>)> {
         let found = self.one_time.iter().find(|(_, secret)| secret.public() == *key);
         let (count, secret) =
-            found.context("the one-time key that the log names is not among the secrets")?;
+            found.context("the one-time key that the log names is not among the secrets").context(Unfit)?;
         Ok((*count, secret.clone()))
     }
 }

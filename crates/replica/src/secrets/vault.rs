@@ -1,6 +1,7 @@
 //! Where an incarnation's secrets lie, apart from the zone data.
 
 use anyhow::{Context as _, ensure};
+use commonware_utils::sync::Mutex;
 use std::{
     fs::{self, DirBuilder, File, OpenOptions},
     io::Write,
@@ -27,25 +28,29 @@ pub trait Vault: Send + Sync + 'static {
 }
 
 /// One file for each secret, which only its owner can read.
-pub struct Folder(PathBuf);
+pub struct Folder {
+    path: PathBuf,
+    /// Held by whoever uses the file [`UNFINISHED`].
+    turn: Mutex<()>,
+}
 
 impl Folder {
     /// Opens the vault of one incarnation, or makes an empty one.
     pub fn open(secrets_dir: &Path, incarnation: u64) -> anyhow::Result<Self> {
-        let folder = Self(secrets_dir.join(incarnation.to_string()));
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder.0);
+        let folder = Self { path: secrets_dir.join(incarnation.to_string()), turn: Mutex::new(()) };
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder.path);
         made.and_then(|()| File::open(secrets_dir)?.sync_all())
-            .with_context(|| format!("cannot make {}", folder.0.display()))?;
-        if folder.0.join(UNFINISHED).exists() {
+            .with_context(|| format!("cannot make {}", folder.path.display()))?;
+        if folder.path.join(UNFINISHED).exists() {
             folder.erase(UNFINISHED)?;
         }
         // A killed process may have renamed a secret into place and not lived to flush that.
-        folder.sync().with_context(|| format!("cannot flush {}", folder.0.display()))?;
+        folder.sync().with_context(|| format!("cannot flush {}", folder.path.display()))?;
         Ok(folder)
     }
 
     fn sync(&self) -> std::io::Result<()> {
-        File::open(&self.0)?.sync_all()
+        File::open(&self.path)?.sync_all()
     }
 }
 
@@ -55,12 +60,12 @@ impl Vault for Folder {
             Ok(entry?.file_name().to_string_lossy().into_owned())
         };
         let names: std::io::Result<_> =
-            fs::read_dir(&self.0).and_then(|all| all.map(name).collect());
-        names.with_context(|| format!("cannot list {}", self.0.display()))
+            fs::read_dir(&self.path).and_then(|all| all.map(name).collect());
+        names.with_context(|| format!("cannot list {}", self.path.display()))
     }
 
     fn read(&self, name: &str) -> anyhow::Result<Zeroizing<Vec<u8>>> {
-        let path = self.0.join(name);
+        let path = self.path.join(name);
         let file = Zeroizing::new(
             fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?,
         );
@@ -79,7 +84,8 @@ impl Vault for Folder {
     }
 
     fn write(&self, name: &str, secret: &[u8]) -> anyhow::Result<()> {
-        let (unfinished, path) = (self.0.join(UNFINISHED), self.0.join(name));
+        let (unfinished, path) = (self.path.join(UNFINISHED), self.path.join(name));
+        let _turn = self.turn.lock();
         let body = Zeroizing::new([&[FORMAT], secret].concat());
         let write = || {
             let mut file =
@@ -94,7 +100,8 @@ impl Vault for Folder {
     }
 
     fn erase(&self, name: &str) -> anyhow::Result<()> {
-        let (unfinished, path) = (self.0.join(UNFINISHED), self.0.join(name));
+        let (unfinished, path) = (self.path.join(UNFINISHED), self.path.join(name));
+        let _turn = self.turn.lock();
         let erase = || {
             // Under its own name, a secret that a crash left half erased would look damaged.
             fs::rename(&path, &unfinished)?;

@@ -21,7 +21,7 @@ use std::{
 const CONNECTIONS_PER_SOURCE: usize = 3;
 const PART_LIMIT: Duration = Duration::from_secs(5);
 
-fn part_limit(shared: &Shared) -> Duration {
+pub fn part_limit(shared: &Shared) -> Duration {
     PART_LIMIT + shared.timing.certification
 }
 
@@ -87,7 +87,7 @@ pub async fn newer_than(
     let started = ctx.current();
     let spawn = |source| {
         let job = job.clone();
-        ctx.child("fetch").shared(true).spawn(move |_| async move { job.draw_on(source).await })
+        ctx.child("fetch").dedicated().spawn(move |ctx| async move { job.draw_on(&ctx, source).await })
     };
     let workers: Vec<_> = sources.into_iter().map(spawn).collect();
     let has_ended = |work: &Work| {
@@ -130,10 +130,11 @@ struct Part {
 }
 
 impl Job {
-    async fn draw_on(&self, mut source: Source<impl Runtime>) {
+    async fn draw_on(&self, ctx: &impl Runtime, mut source: Source<impl Runtime>) {
+        self.shared.allowance.give_way();
         let site = source.site;
         while let Some((place, hash)) = self.work.wait(|work| work.next_for(site)).await {
-            if let Err(error) = self.fetch_part(&mut source, place, hash).await {
+            if let Err(error) = self.fetch_part(ctx, &mut source, place, hash).await {
                 tracing::info!(site, "passing over a source: {error:#}");
                 self.work.update(|work| work.drop_source(site));
             }
@@ -142,6 +143,7 @@ impl Job {
 
     async fn fetch_part(
         &self,
+        ctx: &impl Runtime,
         source: &mut Source<impl Runtime>,
         place: Place,
         hash: Hash,
@@ -156,6 +158,7 @@ impl Job {
                     Subtree::decode(prefix, &chunk).ok().filter(|s| s.hash() == hash)
                 {
                     self.work.update(|work| work.take_chunk(place, subtree, chunk.len()));
+self.shared.allowance.spend(ctx, chunk.len()).await;
                     return Ok(());
                 }
             }

@@ -39,6 +39,7 @@ impl Follower {
         if let Some((_, summary)) = offers.get(self.shared.cluster.faults()) {
             self.shared.sealed.after(summary.seal.claim.height - 1).await;
         }
+        self.shared.disk_is_sound.until(|is_sound| *is_sound).await;
         self.shared.caught_up.set(true);
     }
 

@@ -3,11 +3,15 @@
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use septet_ledger::Version;
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 /// Steps are kept up to a part of the state's size, since beyond that a transfer is as cheap.
 const MIN_STEP_BYTES: usize = 2 << 20;
 const MAX_STEP_BYTES: usize = 64 << 20;
+/// While a peer is catching up they are kept up to the state's whole size, within these bounds.
+const HELD_STEP_BYTES: RangeInclusive<usize> = MAX_STEP_BYTES..=1 << 30;
+/// How long after its last request a peer counts as catching up.
+pub const HOLD_MS: u64 = 8_000;
 const REPLY_BYTES: usize = 1 << 20;
 /// A version must last from when a peer hears of it until it asks for its first part.
 const VERSION_AGE_MS: u64 = 2_000;
@@ -23,6 +27,8 @@ struct Recent {
     steps: VecDeque<(u64, Bytes)>,
     step_bytes: usize,
     versions: VecDeque<Arc<Version>>,
+    /// In block time.
+    held_until_ms: u64,
 }
 
 impl Recent {
@@ -47,12 +53,19 @@ impl History {
         let mut recent = self.0.lock();
         recent.step_bytes += step.len();
         recent.steps.push_back((after, step));
-        recent.trim_steps(MAX_STEP_BYTES);
+        let is_held = recent.held_until_ms > 0;
+        recent.trim_steps(if is_held { *HELD_STEP_BYTES.end() } else { MAX_STEP_BYTES });
     }
 
     pub fn push_version(&self, version: &Arc<Version>) {
         let mut recent = self.0.lock();
-        recent.trim_steps(MIN_STEP_BYTES.max(version.state().zone.size_bytes() as usize / 4));
+        let zone_bytes = version.state().zone.size_bytes() as usize;
+        if recent.held_until_ms > version.seal().claim.time_ms {
+            recent.trim_steps(zone_bytes.clamp(*HELD_STEP_BYTES.start(), *HELD_STEP_BYTES.end()));
+        } else {
+            recent.held_until_ms = 0;
+            recent.trim_steps(MIN_STEP_BYTES.max(zone_bytes / 4));
+        }
         recent.versions.push_back(version.clone());
         let is_old = |old: &Version| {
             old.seal().claim.time_ms + VERSION_AGE_MS < version.seal().claim.time_ms
@@ -61,6 +74,13 @@ impl History {
             || (recent.versions.len() > MIN_VERSIONS && is_old(&recent.versions[0]))
         {
             recent.versions.pop_front();
+        }
+    }
+
+    pub fn hold(&self) {
+        let mut recent = self.0.lock();
+        if let Some(newest) = recent.versions.back() {
+            recent.held_until_ms = newest.seal().claim.time_ms + HOLD_MS;
         }
     }
 

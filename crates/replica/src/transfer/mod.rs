@@ -5,22 +5,27 @@
 //! seal, so a source need not be trusted or even authenticated. It runs on connections of its
 //! own, where it cannot hold up a vote.
 
+mod allowance;
+mod errands;
 pub mod fetch;
 pub mod follow;
 mod history;
 pub mod serve;
 mod source;
 
+pub use allowance::Allowance;
+pub use errands::{exchange_marks, present};
 pub use history::History;
 pub use source::Source;
 
-use crate::encode;
+use crate::{Runtime, encode, fitness::SignedMark, shared::Shared};
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 use commonware_runtime::{Sink, Stream};
-use septet_ledger::Summary;
+use septet_ledger::{Notice, Summary};
 use septet_zone::trie::{Hash, Outline, Prefix, Trie};
+use std::sync::Arc;
 
 /// What a source aims for. Smaller chunks cost more round trips, and larger ones reuse less.
 const CHUNK_BYTES: usize = 256 << 10;
@@ -50,6 +55,12 @@ pub enum Request {
     Steps { after: u64, wait: bool },
     /// A part of a version. The source pins that version for as long as the connection lasts.
     Part { height: u64, table: Table, prefix: Prefix },
+    /// Keep all steps for a while: the asker is about to need them.
+    Hold,
+    /// Put this ticket in a block.
+    Ticket(Box<Notice>),
+    /// Keep this mark, and show the highest that its signer has left.
+    Mark(SignedMark),
 }
 
 /// What it answers.
@@ -64,6 +75,8 @@ pub enum Reply {
     Chunk(Bytes),
     /// The part is too large for one chunk.
     Outline(Outline),
+    Noted,
+    Mark(SignedMark),
 }
 
 /// A request travels with the cluster's digest, which also fixes the protocol's version.
@@ -73,6 +86,17 @@ type Envelope = (Hash, Request);
 pub fn outline_if_large(trie: &Trie, prefix: Prefix, chunk_bytes: usize) -> Option<Outline> {
     let is_large = trie.chunk_bytes(prefix) > chunk_bytes;
     is_large.then(|| trie.outline(prefix, chunk_bytes)).filter(|outline| outline.parts().len() > 1)
+}
+
+/// Without this, the steps after a version could be gone by the time that it is read or fetched,
+/// and under load a large zone would never be caught up with.
+pub fn hold_steps_until_caught_up(ctx: &impl Runtime, shared: Arc<Shared>) {
+    ctx.child("hold").spawn(move |ctx| async move {
+        commonware_macros::select! {
+            _ = shared.caught_up.until(|caught_up| *caught_up) => {},
+            _ = errands::hold_steps(&ctx, &shared) => {},
+        }
+    });
 }
 
 async fn send(sink: &mut impl Sink, message: &impl BorshSerialize) -> anyhow::Result<()> {

@@ -1,12 +1,12 @@
 //! The source's side: hands out sealed versions to the other sites.
 
 use super::{CHUNK_BYTES, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, Table};
-use crate::{Runtime, shared::Shared};
+use crate::{Runtime, fitness::SignedMark, intake::Intake, shared::Shared};
 use anyhow::{Context as _, ensure};
 use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};
 use commonware_utils::sync::Mutex;
-use septet_ledger::Version;
+use septet_ledger::{Site, Version};
 use std::{
     collections::BTreeMap,
     net::{IpAddr, SocketAddr},
@@ -16,19 +16,25 @@ use std::{
 use tokio::sync::Semaphore;
 
 /// For each site at an address: two incarnations, each following and fetching.
-const CONNECTIONS_PER_SITE: usize = 16;
+const CONNECTIONS_PER_SITE: usize = 24;
 /// How long a request for steps may wait for one.
 pub const WAIT_FOR_STEP: Duration = Duration::from_millis(500);
 /// A connection that is quiet for this long is closed, and lets go of its version.
 const IDLE: Duration = Duration::from_secs(10);
 
 pub struct Server {
-    pub shared: Arc<Shared>,
-    pub history: Arc<History>,
-    pub places: Mutex<BTreeMap<IpAddr, Arc<Semaphore>>>,
+    shared: Arc<Shared>,
+    history: Arc<History>,
+    intake: Arc<Intake>,
+    places: Mutex<BTreeMap<IpAddr, Arc<Semaphore>>>,
+    marks: Mutex<BTreeMap<Site, SignedMark>>,
 }
 
 impl Server {
+    pub fn new(shared: Arc<Shared>, history: Arc<History>, intake: Arc<Intake>) -> Self {
+        Self { shared, history, intake, places: Default::default(), marks: Default::default() }
+    }
+
     pub async fn run(
         self: Arc<Self>,
         ctx: impl Runtime,
@@ -110,13 +116,25 @@ impl Server {
                 }
                 self.history.steps_after(after).map(|(steps, more)| Reply::Steps(steps, more))
             }
+            Request::Hold => {
+                self.history.hold();
+                Some(Reply::Noted)
+            }
+            Request::Ticket(ticket) => {
+                // One that is not in force proposes no block, so the ticket must go to another.
+                let taken = self.shared.is_in_force() && self.intake.post(&self.shared, *ticket);
+                taken.then_some(Reply::Noted)
+            }
+            Request::Mark(mark) => Some(Reply::Mark(self.keep(mark))),
             Request::Part { height, table, prefix } => {
                 *pinned = pinned
                     .take()
                     .filter(|v| v.height() == height)
                     .or_else(|| self.history.version(height));
-                let version = pinned.clone()?;
+                let (version, shared) = (pinned.clone()?, self.shared.clone());
+                self.history.hold();
                 let part = move |_| async move {
+                    shared.allowance.give_way();
                     let trie = match table {
                         Table::Zone => &version.state().zone,
                         Table::Books => &version.state().books,
@@ -126,8 +144,24 @@ impl Server {
                         None => Reply::Chunk(trie.chunk(prefix).into()),
                     }
                 };
-                ctx.child("part").shared(true).spawn(part).await.ok()
+                let reply = ctx.child("part").dedicated().spawn(part).await.ok()?;
+                if let Reply::Chunk(chunk) = &reply {
+                    self.shared.allowance.spend(ctx, chunk.len()).await;
+                }
+                Some(reply)
             }
         }
+    }
+
+    /// Returns the highest mark of the same signer.
+    fn keep(&self, new: SignedMark) -> SignedMark {
+        let site = self.shared.head.with(|head| head.affairs.roster.site_of(&new.identity));
+        let Some(site) = site.filter(|_| new.is_genuine()) else { return new };
+        let mut marks = self.marks.lock();
+        let kept = marks.entry(site).or_insert(new);
+        if kept.identity != new.identity || kept.mark < new.mark {
+            *kept = new;
+        }
+        *kept
     }
 }

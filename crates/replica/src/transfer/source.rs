@@ -59,14 +59,18 @@ impl<E: Runtime> Source<E> {
         Ok(reply)
     }
 
-    /// The site's newest version, checked, from whichever of its ports has one.
+    /// Asks for something small, of whichever of the site's incarnations has it.
+    pub(super) async fn ask_either_port(&mut self, request: impl Fn() -> Request, limit: Duration) -> anyhow::Result<Reply> {
+        match self.ask(request(), limit).await {
+            Err(_) | Ok(Reply::Lacking) => self.ask(request(), limit).await,
+            reply => reply,
+        }
+    }
+
+    /// The site's newest version, checked.
     pub async fn newest(&mut self, limit: Duration) -> anyhow::Result<Summary> {
-        let summary = match self.ask(Request::Newest, limit).await {
-            Ok(Reply::Newest(summary)) => summary,
-            _ => match self.ask(Request::Newest, limit).await? {
-                Reply::Newest(summary) => summary,
-                _ => bail!("it has no version"),
-            },
+        let Reply::Newest(summary) = self.ask_either_port(|| Request::Newest, limit).await? else {
+            bail!("it has no version")
         };
         let checked = summary.verify(&self.shared.cluster);
         checked.inspect_err(|unsound| self.shared.blame(self.site, unsound))?;

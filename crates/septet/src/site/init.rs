@@ -58,6 +58,11 @@ pub(super) fn run(options: Options) -> Result<()> {
         peer_listen: listen,
         workers: None,
         export_to: Vec::new(),
+        refuse_stale: false,
+        hold_negative: false,
+        transfer_mb_per_s: None,
+        stop_first: false,
+        binary: None,
     };
     config.save(&folder)?;
     let card = SiteCard { id, host, dns_port, http_port, peer_port, site_key, member };

@@ -1,16 +1,17 @@
-//! `septet site`: all that is done to one site, from making its keys to stopping its replica.
+//! `septet site`: all that is done to one site, from making its keys to replacing its replica.
 
 mod init;
 mod join;
+mod refresh;
 
 pub(crate) use join::install;
+pub(crate) use refresh::Refresh;
 
-use crate::process::{self, say};
+use crate::{process::{self, say}, progress::Progress};
 use anyhow::{Context, Result, bail, ensure};
 use septet_ledger::Site;
 use septet_warden::{Config, Folder, Log, control::Request};
 use std::{
-    env,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -29,6 +30,15 @@ pub enum Command {
     Start(Target),
     /// Stop a site's replica. Its warden stays
     Stop(Target),
+    /// Replace a site's replica with a clean one now, and wait until that is done
+    Recover {
+        /// The site
+        #[command(flatten)]
+        target: Target,
+        /// Fetch all state from the other sites, and use nothing on this one's disk
+        #[arg(long)]
+        cold: bool,
+    },
 }
 
 /// How to run a warden.
@@ -37,6 +47,9 @@ pub struct RunOptions {
     /// The site's folder
     #[arg(long)]
     dir: PathBuf,
+    /// How often the replica is replaced with a clean one, or `off`
+    #[arg(long, value_name = "TIME", default_value_t)]
+    refresh: Refresh,
     /// Leave a replica that dies down, until `septet site start`
     #[arg(long)]
     no_restart: bool,
@@ -69,27 +82,33 @@ pub fn run(command: Command) -> Result<()> {
         Command::Run(options) => run_warden(options),
         Command::Start(target) => ask(&target, Request::Start),
         Command::Stop(target) => ask(&target, Request::Stop),
+        Command::Recover { target, cold } => ask(&target, Request::Recover { cold }),
     }
 }
 
 fn run_warden(options: RunOptions) -> Result<()> {
-    let RunOptions { dir, no_restart, stopped, quiet, replica_args } = options;
+    let RunOptions { dir, refresh, no_restart, stopped, quiet, replica_args } = options;
     let folder = Folder::open(dir)?;
     let config = Config::load(&folder)?;
     let log = Arc::new(Log::open(&folder)?);
     process::log_to_file(log.clone(), if quiet { Level::WARN } else { Level::INFO });
-    let program = env::current_exe().context("cannot find this executable")?;
-    let options = septet_warden::Options { program, replica_args, restart: !no_restart, stopped };
+    let (restart, Refresh(refresh)) = (!no_restart, refresh);
+    let options = septet_warden::Options { replica_args, restart, stopped, refresh };
     let id = config.id;
     septet_warden::run(folder, config, options, log).with_context(|| format!("site {id}"))
 }
 
 fn ask(&Target { id, ref dir }: &Target, request: Request) -> Result<()> {
-    let report = request.send(&find(id, dir)?).with_context(|| format!("site {id}"))?;
+    let mut progress = None;
+    let mut show = |what: &str, done| {
+        progress.get_or_insert_with(Progress::new).show(&format!("site {id}: {what}"), done);
+    };
+    let report = request.send(&find(id, dir)?, &mut show).with_context(|| format!("site {id}"))?;
+    drop(progress);
     match (report, request) {
         (Some(report), _) => say(format_args!("site {id}: {report}")),
         (None, Request::Stop) => say(format_args!("site {id}: nothing runs")),
-        (None, Request::Start) => {
+        (None, Request::Start | Request::Recover { .. }) => {
             bail!("site {id} has no warden running: use `septet up` or `septet site run`")
         }
     }

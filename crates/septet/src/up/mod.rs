@@ -17,6 +17,7 @@ use crate::{
     cluster_file, genesis, import,
     process::{note, say},
     progress::Progress,
+    site::Refresh,
 };
 use anyhow::{Context, Result, ensure};
 use dir::{Dir, Memory};
@@ -69,28 +70,24 @@ pub struct Options {
     /// The first of 100 ports. Site i serves DNS on PORT + i [default: as last time, or 5300]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=i64::from(Ports::MAX_BASE)))]
     port: Option<u16>,
-    /// How often each replica is replaced, or `off`. It has no effect yet
-    #[arg(long, value_name = "TIME", value_parser = parse_refresh)]
-    refresh: Option<Refresh>,
+    /// How often each replica is replaced with a clean one, or `off`
+    #[arg(long, value_name = "TIME", default_value_t)]
+    refresh: Refresh,
     /// Query threads for each replica [default: half of its share of the cores]
     #[arg(long, value_name = "N")]
     workers: Option<NonZeroUsize>,
     /// Leave a replica that dies down, until `septet site start`
     #[arg(long)]
     no_restart: bool,
+    /// Answer SERVFAIL where the answer would be marked as perhaps out of date. Kept in site.toml
+    #[arg(long)]
+    refuse_stale: bool,
+    /// Make negative answers wait, so that the SOA in them never trails. Kept in site.toml
+    #[arg(long)]
+    hold_negative: bool,
     /// The cluster's settings
     #[command(flatten)]
     pub timing: genesis::Timing,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Refresh {
-    Off,
-    Every(Duration),
-}
-
-fn parse_refresh(text: &str) -> Result<Refresh> {
-    Ok(if text == "off" { Refresh::Off } else { Refresh::Every(humantime::parse_duration(text)?) })
 }
 
 fn parse_sites(text: &str) -> Result<Site> {
@@ -104,20 +101,16 @@ pub fn run(
 ) -> Result<()> {
     let stop = Stop::on_signals()?;
     let program = env::current_exe().context("cannot find this executable")?;
-    if let Some(Refresh::Every(period)) = options.refresh {
-        let period = humantime::format_duration(period);
-        note(format_args!("--refresh {period} has no effect yet: replicas are not replaced"));
-    }
     let dir = Dir::open(&options.dir)?;
     let (genesis, memory) = match dir.recall()? {
         Some(memory) => resume(&dir, &options, memory)?,
         None => set_up::run(&dir, &options, &program)?,
     };
-    configure(&dir, &genesis, memory.port, options.workers)?;
+    configure(&dir, &genesis, memory.port, &options)?;
     let mut cluster = describe(&dir, &genesis, memory)?;
 
     stop.be_orderly();
-    let mut wardens = Wardens::new(program, options.no_restart);
+    let mut wardens = Wardens::new(program, options.refresh, options.no_restart);
     for card in &genesis.sites {
         wardens.start(card.id, dir.site(card.id), replica_args(&genesis, card.id)?)?;
     }
@@ -164,17 +157,20 @@ fn resume(dir: &Dir, options: &Options, memory: Memory) -> Result<(Genesis, Memo
     Ok((genesis, memory))
 }
 
-fn configure(dir: &Dir, genesis: &Genesis, port: u16, workers: Option<NonZeroUsize>) -> Result<()> {
+fn configure(dir: &Dir, genesis: &Genesis, port: u16, options: &Options) -> Result<()> {
     // The other half is for ordering and signing.
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let share = NonZeroUsize::new(cores / genesis.sites.len() / 2).unwrap_or(NonZeroUsize::MIN);
     for card in &genesis.sites {
         let (folder, ports) = (dir.site(card.id), Ports::of(card.id, port));
+        let before = Config::load(&folder)?;
         let config = Config {
             dns_listen: ports.dns_addresses(),
             http_listen: (HOST, ports.http).into(),
-            workers: workers.or(Some(share)),
-            ..Config::load(&folder)?
+            workers: options.workers.or(Some(share)),
+refuse_stale: options.refuse_stale || before.refuse_stale,
+hold_negative: options.hold_negative || before.hold_negative,
+            ..before
         };
         config.save(&folder)?;
     }

@@ -1,6 +1,6 @@
 //! The wardens that `septet up` runs, as an init system would on separate machines.
 
-use crate::process::note;
+use crate::{process::note, site::Refresh};
 use anyhow::{Context, Result, bail};
 use nix::{
     sys::signal::{Signal, kill},
@@ -24,6 +24,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// All of them. Dropping this ends them, and so their replicas.
 pub(super) struct Wardens {
     program: PathBuf,
+    /// The option, as every warden gets it.
+    refresh: String,
     no_restart: bool,
     all: Vec<Warden>,
 }
@@ -37,12 +39,12 @@ struct Warden {
 }
 
 impl Wardens {
-    pub fn new(program: PathBuf, no_restart: bool) -> Self {
-        Self { program, no_restart, all: Vec::new() }
+    pub fn new(program: PathBuf, refresh: Refresh, no_restart: bool) -> Self {
+        Self { program, refresh: format!("--refresh={refresh}"), no_restart, all: Vec::new() }
     }
 
     pub fn start(&mut self, id: Site, folder: Folder, replica_args: Vec<String>) -> Result<()> {
-        let flags = if self.no_restart { &["--no-restart"][..] } else { &[] };
+        let flags = if self.no_restart { &[&self.refresh, "--no-restart"][..] } else { &[&*self.refresh] };
         let process = spawn(&self.program, &folder, flags, &replica_args)?;
         self.all.push(Warden { id, folder, replica_args, process, started: Instant::now() });
         Ok(())
@@ -60,7 +62,7 @@ impl Wardens {
 
     /// Replaces any that has ended. Its replica died with it, so `--no-restart` applies.
     pub fn revive(&mut self) -> Result<()> {
-        let flags = if self.no_restart { &["--no-restart", "--stopped"][..] } else { &[] };
+        let flags = if self.no_restart { &[&self.refresh, "--no-restart", "--stopped"][..] } else { &[&*self.refresh] };
         for Warden { id, folder, replica_args, process, started } in &mut self.all {
             let Some(status) = process.try_wait()? else { continue };
             if started.elapsed() < START_INTERVAL {

@@ -1,0 +1,43 @@
+//! What a warden and its replica say to each other: one line of JSON each, on the replica's
+//! standard input and output (DESIGN.md, section 6).
+
+use crate::Member;
+use serde::{Deserialize, Serialize};
+
+/// From the warden.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Order {
+    /// Get this ticket onto the log. It is the encoding of a [`crate::Notice`].
+    Ticket(#[serde(with = "hex")] Vec<u8>),
+    /// Answer on the site's sockets. Until then they are another's to read.
+    Serve,
+    /// No earlier run or incarnation of this site is running any more.
+    Alone,
+    /// Stop answering, give the leases back and end.
+    Retire,
+}
+
+/// From a replica. The warden lets none of it put off a replacement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Report {
+    /// No peer in reach has sealed the whole zone yet.
+    TooEarly,
+    /// It has this fraction of a version.
+    Fetching(f64),
+    /// It has stored a sealed version of the whole zone.
+    Sealed,
+    /// It follows its peers closely, and wants a ticket for these keys.
+    Ready(Member),
+    /// The roster of its stored version names this other incarnation of the site.
+    Named(u64),
+    /// That roster names this very one.
+    InForce,
+    /// The log knows another incarnation of the site with this number, which is not below its own.
+    Outnumbered(u64),
+    /// It has read its vote journal, and has added to it.
+    Voting,
+    /// Its disk does not let it go on as this incarnation. It ends, and says why.
+    Unfit,
+}

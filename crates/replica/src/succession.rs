@@ -1,0 +1,101 @@
+//! A replica's side of a recovery (DESIGN.md, section 6): it tells its warden where it stands in
+//! the roster, and takes its ticket to the peers.
+
+use crate::{
+    Replica, Runtime,
+    shared::Shared,
+    transfer::{self, fetch},
+};
+use futures::future::join4;
+use septet_ledger::{Affairs, Notice, handover::Report};
+use std::{sync::Arc, time::Duration};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Replica {
+    /// Tells `report` of every change in its standing, for as long as it runs.
+    pub async fn report_to(&self, ctx: impl Runtime, report: impl Fn(Report)) {
+        let shared = &self.shared;
+        let founded = async {
+            let offers = fetch::survey(&ctx, shared, fetch::part_limit(shared)).await;
+            if !offers.iter().any(|(_, summary)| summary.seal.claim.whole) {
+                report(Report::TooEarly);
+            }
+        };
+        let voting = async {
+            shared.has_voted.until(|has_voted| *has_voted).await;
+            report(Report::Voting);
+        };
+        let progress = async {
+            while !shared.caught_up.get() {
+                let fetched = *shared.fetched.lock();
+                fetched.into_iter().for_each(|done| report(Report::Fetching(done)));
+                ctx.sleep(PROGRESS_INTERVAL).await;
+            }
+        };
+        join4(founded, voting, progress, self.watch_roster(&ctx, &report)).await;
+    }
+
+    async fn watch_roster(&self, ctx: &impl Runtime, report: &impl Fn(Report)) {
+        let shared = &self.shared;
+        shared.stored.until(|stored| stored.as_ref().is_some_and(|v| v.seal().claim.whole)).await;
+        report(Report::Sealed);
+        shared.caught_up.until(|caught_up| *caught_up).await;
+        let (mut height, mut told) = (0, None);
+        let mut unannounced = self.keyring.first_keys(shared.incarnation);
+        loop {
+            let version = shared.stored.after(height).await;
+            height = version.height();
+            let standing = standing(shared, &version.state().affairs);
+            if told.replace(standing.clone()).as_ref() != Some(&standing) {
+                report(standing.clone());
+            }
+            if let (Report::Named(_), Some(member)) = (standing, unannounced)
+                && is_close_behind(ctx, shared).await
+            {
+                report(Report::Ready(member));
+                unannounced = None;
+            }
+        }
+    }
+
+    /// Hands `ticket` to every peer, again and again until a stored version shows it on the log.
+    pub async fn present(&self, ctx: impl Runtime, ticket: Notice) {
+        let shared = &self.shared;
+        let is_logged = |affairs: &Affairs| is_known(shared, affairs);
+        let logged = shared.stored.until(|v| v.as_ref().is_some_and(|v| is_logged(&v.state().affairs)));
+        commonware_macros::select! {
+            _ = logged => tracing::info!("its ticket is on the log"),
+            _ = transfer::present(&ctx, shared, &ticket) => {},
+        }
+    }
+}
+
+fn is_known(shared: &Shared, affairs: &Affairs) -> bool {
+    affairs.incarnations().any(|(_, member)| member.identity == shared.identity)
+}
+
+fn standing(shared: &Shared, affairs: &Affairs) -> Report {
+    let of_site = || affairs.incarnations().filter(|(site, _)| *site == shared.site);
+    let mut numbers = of_site().map(|(_, member)| member.incarnation);
+    let in_force = numbers.next().expect("a roster names every site, and comes first");
+    let newest = numbers.fold(in_force, u64::max);
+    if shared.is_in(&affairs.roster) {
+        Report::InForce
+    } else if newest >= shared.incarnation && !is_known(shared, affairs) {
+        Report::Outnumbered(newest)
+    } else {
+        Report::Named(in_force)
+    }
+}
+
+/// Whether it stores what its peers have sealed within the time of one view. One that lags more
+/// would stall the cluster if its vote were needed.
+async fn is_close_behind(ctx: &impl Runtime, shared: &Arc<Shared>) -> bool {
+    let offers = fetch::survey(ctx, shared, fetch::part_limit(shared)).await;
+    let Some((_, summary)) = offers.get(shared.cluster.faults()) else { return false };
+    commonware_macros::select! {
+        _ = shared.stored.after(summary.seal.claim.height - 1) => true,
+        _ = ctx.sleep(shared.timing.certification) => false,
+    }
+}

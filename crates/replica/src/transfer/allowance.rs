@@ -1,0 +1,41 @@
+//! What transfers may take from queries and votes: a bounded bandwidth, and spare CPU time.
+
+use commonware_runtime::Clock;
+use commonware_utils::sync::Mutex;
+use std::{
+    num::NonZeroU64,
+    sync::OnceLock,
+    time::{Duration, SystemTime},
+};
+
+/// No limit, until one is set.
+#[derive(Default)]
+pub struct Allowance {
+    limits: OnceLock<(Option<NonZeroU64>, fn())>,
+    /// When all chunks so far are paid for.
+    paid_at: Mutex<Option<SystemTime>>,
+}
+
+impl Allowance {
+    /// `lower_priority` is called on each thread that does nothing but transfer.
+    pub fn limit(&self, bytes_per_s: Option<NonZeroU64>, lower_priority: fn()) {
+        self.limits.get_or_init(|| (bytes_per_s, lower_priority));
+    }
+
+    pub fn give_way(&self) {
+        self.limits.get().into_iter().for_each(|(_, lower_priority)| lower_priority());
+    }
+
+    /// Waits until the limit allows for `bytes` more. All connections share it.
+    pub async fn spend(&self, clock: &impl Clock, bytes: usize) {
+        let Some(&(Some(bytes_per_s), _)) = self.limits.get() else { return };
+        let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_s.get() as f64);
+        let due = {
+            let (mut paid_at, now) = (self.paid_at.lock(), clock.current());
+            let from = paid_at.map_or(now, |paid_at| paid_at.max(now));
+            *paid_at = Some(from + cost);
+            from
+        };
+        clock.sleep_until(due).await;
+    }
+}

@@ -1,0 +1,75 @@
+//! The program that each replica is started from.
+//!
+//! Checking a file and then running it by name would leave a moment in which to swap it. So the
+//! warden runs only what cannot change: a sealed copy in memory, or its own executable.
+
+use crate::{config::Pin, tether};
+use anyhow::{Context, Result, ensure};
+use nix::{
+    fcntl::{FcntlArg, SealFlag, fcntl},
+    sys::memfd::{MFdFlags, memfd_create},
+};
+use sha2::{Digest, Sha256};
+use std::{
+    env,
+    fs::File,
+    io::{Read, Write},
+    os::{fd::AsRawFd, unix::process::CommandExt},
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+const MAX_BYTES: u64 = 1 << 30;
+
+pub(crate) enum Binary {
+    /// The very file that the warden runs from. Linux lets nobody write to it, and the warden
+    /// keeps it whatever becomes of its name.
+    Own,
+    Checked { pin: Pin, copy: File },
+}
+
+impl Binary {
+    pub fn load(pin: Option<&Pin>) -> Result<Self> {
+        let Some(pin) = pin else { return Ok(Self::Own) };
+        let (name, mut bytes) = (pin.path.display(), Vec::new());
+        File::open(&pin.path)
+            .and_then(|file| file.take(MAX_BYTES).read_to_end(&mut bytes))
+            .with_context(|| format!("cannot read {name}"))?;
+        let found = hex::encode(Sha256::digest(&bytes));
+        ensure!(
+            found.eq_ignore_ascii_case(&pin.sha256),
+            "{name} has the SHA-256 {found}, not the one pinned in site.toml: \
+             install the right file, or correct the pin"
+        );
+        let copy = sealed_copy(&bytes).with_context(|| format!("cannot keep a copy of {name}"))?;
+        Ok(Self::Checked { pin: pin.clone(), copy })
+    }
+
+    pub fn pin(&self) -> Option<&Pin> {
+        match self {
+            Self::Own => None,
+            Self::Checked { pin, .. } => Some(pin),
+        }
+    }
+
+    pub fn command(&self) -> Command {
+        let (path, name): (PathBuf, _) = match self {
+            Self::Own => ("/proc/self/exe".into(), env::args_os().next().unwrap_or_default()),
+            Self::Checked { pin, copy } => {
+                (format!("/proc/self/fd/{}", copy.as_raw_fd()).into(), pin.path.clone().into())
+            }
+        };
+        let mut command = tether::command(Path::new(&path));
+        command.arg0(name);
+        command
+    }
+}
+
+fn sealed_copy(bytes: &[u8]) -> Result<File> {
+    let flags = MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING;
+    let mut copy = File::from(memfd_create("septet", flags)?);
+    copy.write_all(bytes)?;
+    let seals = SealFlag::F_SEAL_WRITE | SealFlag::F_SEAL_GROW | SealFlag::F_SEAL_SHRINK;
+    fcntl(&copy, FcntlArg::F_ADD_SEALS(seals | SealFlag::F_SEAL_SEAL))?;
+    Ok(copy)
+}

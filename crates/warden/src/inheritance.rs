@@ -1,0 +1,227 @@
+//! What passes from one incarnation to the next, and what must not.
+//!
+//! A new one gets a copy of the old one's stored versions, and checks it against a seal like any
+//! disk. A link would let the old one change it afterwards. Votes and blocks are never copied,
+//! and secrets are overwritten. The old one may be hostile, and may have put anything in its
+//! folders: so no link is followed, only plain files are opened, and all work is bounded.
+
+use crate::{Folder, files};
+use anyhow::{Context, Result};
+use nix::{
+    dir::Dir,
+    fcntl::{OFlag, open, openat},
+    sys::{stat::Mode, statvfs::statvfs},
+};
+use std::{
+    ffi::{OsStr, OsString},
+    fs::{self, File},
+    io::{self, ErrorKind, Read},
+    os::{
+        fd::OwnedFd,
+        unix::{ffi::OsStrExt, fs::MetadataExt},
+    },
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+/// The folders of a replica's stored versions. Steps come last, so as to be the most recent.
+const VERSIONS: [&str; 2] = ["images", "steps"];
+const MAX_FILES: usize = 256;
+const MAX_COPY_TIME: Duration = Duration::from_secs(60);
+/// One flush of a whole image would hold up the running replica's votes.
+const FLUSH_BYTES: u64 = 4 << 20;
+/// No secret comes near this.
+const MAX_SECRET_BYTES: u64 = 1 << 20;
+
+const UNFOLLOWED: OFlag = OFlag::O_NOFOLLOW.union(OFlag::O_CLOEXEC).union(OFlag::O_NONBLOCK);
+
+/// The making of a new incarnation's data folder, which appears only when it is done.
+pub(crate) struct Preparation {
+    thread: Option<JoinHandle<Result<u64>>>,
+    cancelled: Arc<AtomicBool>,
+}
+
+impl Preparation {
+    pub fn begin(folder: &Folder, from: Option<u64>, number: u64) -> Self {
+        let cancelled = Arc::new(AtomicBool::new(false));
+        let (from, to) = (from.map(|old| folder.data_of(old)), folder.data_of(number));
+        let (deadline, stop) = (Instant::now() + MAX_COPY_TIME, cancelled.clone());
+        let thread = thread::spawn(move || {
+            prepare(from.as_deref(), &to, &|| !stop.load(Relaxed) && Instant::now() < deadline)
+                .with_context(|| format!("cannot make {}", to.display()))
+        });
+        Self { thread: Some(thread), cancelled }
+    }
+
+    /// The bytes that were copied, once it has ended.
+    pub fn outcome(&mut self) -> Option<Result<u64>> {
+        self.thread.take_if(|thread| thread.is_finished())?.join().ok()
+    }
+}
+
+impl Drop for Preparation {
+    fn drop(&mut self) {
+        self.cancelled.store(true, Relaxed);
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+fn prepare(from: Option<&Path>, to: &Path, goes_on: &dyn Fn() -> bool) -> Result<u64> {
+    let draft = to.with_extension("new");
+    remove(&draft)?;
+    files::create_private_dir(&draft)?;
+    // The old one keeps pruning. What is open stays readable.
+    let sources: Vec<_> = from.into_iter().flat_map(open_versions).collect();
+    let disk = statvfs(&draft)?;
+    let room_bytes = disk.blocks_available() * disk.fragment_size() / 4 * 3;
+    let mut copied_bytes = 0;
+    for (name, source) in sources {
+        let target = draft.join(name);
+        match copy(source.take(room_bytes - copied_bytes), &target, goes_on) {
+            Ok(bytes) => copied_bytes += bytes,
+            // The peers have whatever is missing.
+            Err(_) => remove(&target)?,
+        }
+    }
+    fs::rename(&draft, to)?;
+    files::sync_entry(to)?;
+    Ok(copied_bytes)
+}
+
+fn open_versions(data: &Path) -> Vec<(PathBuf, File)> {
+    let Ok(data) = open_folder(data) else { return Vec::new() };
+    let files_of = |folder: &'static str| {
+        let opened = openat(&data, folder, UNFOLLOWED | OFlag::O_DIRECTORY, Mode::empty());
+        let files = opened.map(|dir| plain_files(&dir, OFlag::O_RDONLY)).unwrap_or_default();
+        files.into_iter().map(move |(name, file)| (Path::new(folder).join(name), file))
+    };
+    VERSIONS.into_iter().flat_map(files_of).collect()
+}
+
+fn open_folder(path: &Path) -> nix::Result<OwnedFd> {
+    open(path, UNFOLLOWED | OFlag::O_DIRECTORY, Mode::empty())
+}
+
+/// A file with a second name is left out: it could be any file, the site key included.
+fn plain_files(folder: &OwnedFd, access: OFlag) -> Vec<(OsString, File)> {
+    let Ok(mut listing) = Dir::openat(folder, ".", UNFOLLOWED, Mode::empty()) else {
+        return Vec::new();
+    };
+    let open_plain = |entry: nix::dir::Entry| {
+        let name = entry.file_name();
+        let file = File::from(openat(folder, name, access | UNFOLLOWED, Mode::empty()).ok()?);
+        let is_plain = file.metadata().is_ok_and(|about| about.is_file() && about.nlink() <= 1);
+        is_plain.then(|| (OsStr::from_bytes(name.to_bytes()).to_owned(), file))
+    };
+    listing.iter().take(MAX_FILES).flatten().filter_map(open_plain).collect()
+}
+
+fn copy(mut source: impl Read, target: &Path, goes_on: &dyn Fn() -> bool) -> io::Result<u64> {
+    fs::create_dir_all(target.parent().expect("it lies in a folder"))?;
+    let (mut target, mut total_bytes) = (File::create_new(target)?, 0);
+    while goes_on() {
+        match io::copy(&mut source.by_ref().take(FLUSH_BYTES), &mut target)? {
+            0 => break,
+            bytes => total_bytes += bytes,
+        }
+        target.sync_data()?;
+    }
+    Ok(total_bytes)
+}
+
+/// Erases all incarnations before `number`, secrets first.
+pub(crate) fn erase_before(folder: &Folder, number: u64) -> Result<()> {
+    let is_older = |path: &PathBuf| {
+        let of = path.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok());
+        of.is_some_and(|of| of < number)
+    };
+    let older = |dir| fs::read_dir(dir).into_iter().flatten().flatten().map(|e| e.path()).filter(is_older);
+    let secrets = older(folder.secrets_dir()).map(|secrets| erase_secrets(&secrets));
+    let outcomes: Vec<_> = secrets.chain(older(folder.data_dir()).map(|data| remove(&data))).collect();
+    outcomes.into_iter().collect()
+}
+
+/// Erases an incarnation that no roster can ever name.
+pub(crate) fn erase(folder: &Folder, number: u64) -> Result<()> {
+    erase_secrets(&folder.secrets_of(number))?;
+    remove(&folder.data_of(number).with_extension("new"))?;
+    remove(&folder.data_of(number))
+}
+
+/// Frees the room of an incarnation that may yet have to run again. It can fetch its versions.
+pub(crate) fn shelve(folder: &Folder, number: u64) -> Result<()> {
+    let data = folder.data_of(number);
+    match open_folder(&data) {
+        Ok(_) => VERSIONS.iter().try_for_each(|versions| remove(&data.join(versions))),
+        Err(_) => Ok(()),
+    }
+}
+
+fn erase_secrets(path: &Path) -> Result<()> {
+    let secrets = open_folder(path).map(|dir| plain_files(&dir, OFlag::O_WRONLY));
+    let overwrite = |(_, mut file): (OsString, File)| {
+        let bytes = file.metadata()?.len().min(MAX_SECRET_BYTES);
+        io::copy(&mut io::repeat(0).take(bytes), &mut file)?;
+        file.sync_data()
+    };
+    let overwritten = secrets.unwrap_or_default().into_iter().try_for_each(overwrite);
+    remove(path)?;
+    overwritten.with_context(|| format!("cannot overwrite the secrets in {}", path.display()))
+}
+
+fn remove(path: &Path) -> Result<()> {
+    let removed = match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Ok(about) if about.is_dir() => fs::remove_dir_all(path),
+        _ => fs::remove_file(path),
+    };
+    removed
+        .and_then(|()| files::sync_entry(path))
+        .with_context(|| format!("cannot remove {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::symlink;
+
+    /// A folder in which a hostile replica has laid its traps for `bait`.
+    fn trap(dir: &Path, bait: &Path) {
+        fs::create_dir_all(dir).unwrap();
+        fs::write(dir.join("plain"), "its own").unwrap();
+        symlink(bait, dir.join("soft")).unwrap();
+        fs::hard_link(bait, dir.join("hard")).unwrap();
+        nix::unistd::mkfifo(&dir.join("pipe"), Mode::S_IRWXU).unwrap();
+    }
+
+    #[test]
+    fn only_plain_files_of_stored_versions_are_copied() {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, new, bait] = ["1", "2", "key"].map(|name| dir.path().join(name));
+        fs::write(&bait, "the site key").unwrap();
+        trap(&old.join("images"), &bait);
+        trap(&old.join("votes-0"), &bait);
+        symlink(old.join("votes-0"), old.join("steps")).unwrap();
+        assert_eq!(prepare(Some(&old), &new, &|| true).unwrap(), 7);
+        assert_eq!(fs::read(new.join("images/plain")).unwrap(), b"its own");
+        assert_eq!(fs::read_dir(&new).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn secrets_are_overwritten_and_nothing_else_is() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, bait) = (Folder::new(dir.path()), dir.path().join("key"));
+        fs::write(&bait, "the site key").unwrap();
+        [1, 2].iter().for_each(|number| trap(&folder.secrets_of(*number), &bait));
+        let still_open = File::open(folder.secrets_of(1).join("plain")).unwrap();
+        erase_before(&folder, 2).unwrap();
+        assert_eq!(io::read_to_string(still_open).unwrap(), "\0".repeat(7));
+        assert_eq!(fs::read(&bait).unwrap(), b"the site key");
+        assert!(!folder.secrets_of(1).exists() && folder.secrets_of(2).join("plain").exists());
+    }
+}
