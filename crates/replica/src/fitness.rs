@@ -31,8 +31,9 @@ pub const MARK_INTERVAL: Duration = Duration::from_millis(500);
 pub struct Unfit;
 
 /// The vote journal of `epoch` reaches `view`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct Mark {
     epoch: u64,
     view: u64,
@@ -71,7 +72,11 @@ pub struct Marks {
 }
 
 /// Vouches for the disk once, and then keeps the marks up to date. Ends only with an error.
-pub async fn run(ctx: impl Runtime, shared: Arc<Shared>, keyring: Arc<Keyring>) -> anyhow::Result<()> {
+pub async fn run(
+    ctx: impl Runtime,
+    shared: Arc<Shared>,
+    keyring: Arc<Keyring>,
+) -> anyhow::Result<()> {
     let kept = keyring.mark().context(Unfit)?;
     check(&ctx, &shared, kept, "its secrets show").await?;
     let own = SignedMark::new(kept, keyring.identity());
@@ -107,7 +112,10 @@ pub async fn run(ctx: impl Runtime, shared: Arc<Shared>, keyring: Arc<Keyring>) 
 async fn check(ctx: &impl Runtime, shared: &Shared, mark: Mark, who: &str) -> anyhow::Result<()> {
     let stored_epoch = shared.stored.get().map_or(0, |version| version.state().progress.epoch);
     // It never votes in an epoch before that of its stored version.
-    if mark.epoch < stored_epoch || views(ctx, mark.epoch).await?.last() >= Some(&mark.view) || mark == Mark::default() {
+    if mark.epoch < stored_epoch
+        || views(ctx, mark.epoch).await?.last() >= Some(&mark.view)
+        || mark == Mark::default()
+    {
         return Ok(());
     }
     let Mark { epoch, view } = mark;

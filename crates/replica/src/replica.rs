@@ -304,7 +304,9 @@ impl Replica {
             task!(light("storing"), [shared], |_| store.run(&shared, sealed)),
             task!(light("fresh"), [], |ctx| exposer.run(ctx, links.leases, on_disk)),
             task!(heavy("resharing"), [], |_| resharer.run()),
-            task!(heavy("fitness"), [shared, keyring], |ctx| crate::fitness::run(ctx, shared, keyring)),
+            task!(heavy("fitness"), [shared, keyring], |ctx| crate::fitness::run(
+                ctx, shared, keyring
+            )),
             task!(light("follow"), [], |ctx| follower.run(ctx)),
             task!(light("serve"), [], |ctx| server.run(ctx, transfer_address)),
         ])

@@ -63,7 +63,8 @@ impl Replica {
     pub async fn present(&self, ctx: impl Runtime, ticket: Notice) {
         let shared = &self.shared;
         let is_logged = |affairs: &Affairs| is_known(shared, affairs);
-        let logged = shared.stored.until(|v| v.as_ref().is_some_and(|v| is_logged(&v.state().affairs)));
+        let logged =
+            shared.stored.until(|v| v.as_ref().is_some_and(|v| is_logged(&v.state().affairs)));
         commonware_macros::select! {
             _ = logged => tracing::info!("its ticket is on the log"),
             _ = transfer::present(&ctx, shared, &ticket) => {},

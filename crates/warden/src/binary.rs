@@ -25,7 +25,10 @@ pub(crate) enum Binary {
     /// The very file that the warden runs from. Linux lets nobody write to it, and the warden
     /// keeps it whatever becomes of its name.
     Own,
-    Checked { pin: Pin, copy: File },
+    Checked {
+        pin: Pin,
+        copy: File,
+    },
 }
 
 impl Binary {

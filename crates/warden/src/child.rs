@@ -90,11 +90,13 @@ impl Child {
     /// Ends the process if it still runs, paused or not, and says how it ended.
     pub fn end(mut self) -> Ending {
         let status = self.kill();
-        let (signal, lifetime) = (status.and_then(|status| status.signal()), self.started.elapsed());
+        let (signal, lifetime) =
+            (status.and_then(|status| status.signal()), self.started.elapsed());
         let by_operator = signal.is_some_and(is_fatal);
         let last_words = self.last_words.recv_timeout(DRAIN_TIMEOUT).ok().flatten();
         let last_words = last_words.filter(|_| !by_operator);
-        let History { has_voted, is_unfit } = self.history.recv_timeout(DRAIN_TIMEOUT).unwrap_or_default();
+        let History { has_voted, is_unfit } =
+            self.history.recv_timeout(DRAIN_TIMEOUT).unwrap_or_default();
         let panicked_at_start = signal == Some(Signal::SIGABRT as i32) && !has_voted;
         Ending { status, last_words, lifetime, by_operator, is_unfit, panicked_at_start }
     }

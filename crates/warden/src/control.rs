@@ -42,7 +42,8 @@ pub enum Request {
 pub type OnProgress<'a> = &'a mut dyn FnMut(&str, Option<f64>);
 
 impl Request {
-    const ALL: [Self; 4] = [Self::Start, Self::Stop, Self::Recover { cold: false }, Self::Recover { cold: true }];
+    const ALL: [Self; 4] =
+        [Self::Start, Self::Stop, Self::Recover { cold: false }, Self::Recover { cold: true }];
 
     fn word(self) -> &'static str {
         match self {

@@ -140,9 +140,11 @@ pub(crate) fn erase_before(folder: &Folder, number: u64) -> Result<()> {
         let of = path.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok());
         of.is_some_and(|of| of < number)
     };
-    let older = |dir| fs::read_dir(dir).into_iter().flatten().flatten().map(|e| e.path()).filter(is_older);
+    let older =
+        |dir| fs::read_dir(dir).into_iter().flatten().flatten().map(|e| e.path()).filter(is_older);
     let secrets = older(folder.secrets_dir()).map(|secrets| erase_secrets(&secrets));
-    let outcomes: Vec<_> = secrets.chain(older(folder.data_dir()).map(|data| remove(&data))).collect();
+    let outcomes: Vec<_> =
+        secrets.chain(older(folder.data_dir()).map(|data| remove(&data))).collect();
     outcomes.into_iter().collect()
 }
 

@@ -11,7 +11,10 @@ use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor, tokio as runtime};
 use futures::{FutureExt, future::BoxFuture};
-use septet_ledger::{Cluster, Genesis, Site, handover::{Order, Report}};
+use septet_ledger::{
+    Cluster, Genesis, Site,
+    handover::{Order, Report},
+};
 use septet_server::{Sockets, Updates, Verdict};
 use septet_zone::trie::Trie;
 use std::{
@@ -85,7 +88,8 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let Setup { genesis, site, incarnation, data_dir, secrets_dir, listen, .. } = setup;
     let folder = data_dir.join(incarnation.to_string());
     let cluster = Arc::new(Cluster::new(genesis).context("the genesis file is invalid")?);
-    let vault = disk::open_secrets(&secrets_dir, &folder, (&cluster, site, incarnation), setup.is_new)?;
+    let vault =
+        disk::open_secrets(&secrets_dir, &folder, (&cluster, site, incarnation), setup.is_new)?;
     let sites = cluster.genesis.sites.iter().map(|card| card.host);
     let export_to = sites.chain(setup.export_to).collect();
     let config = Config {
@@ -106,8 +110,12 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let doors = Doors { dns: setup.dns, http: setup.http, export_to };
     runner(&folder).start(|ctx| async move {
         let (running, reporting) = (replica.clone(), replica.clone());
-        let failure = ctx.child("replica").dedicated().spawn(move |ctx| async move { running.run(ctx).await });
-        ctx.child("standing").spawn(move |ctx| async move { reporting.report_to(ctx, warden::report).await });
+        let failure = ctx
+            .child("replica")
+            .dedicated()
+            .spawn(move |ctx| async move { running.run(ctx).await });
+        ctx.child("standing")
+            .spawn(move |ctx| async move { reporting.report_to(ctx, warden::report).await });
         select! {
             failure = failure => Err(failure?.context(format!("in {}", folder.display()))),
             ended = obey(&ctx, &replica, doors) => ended,
@@ -134,12 +142,18 @@ async fn obey(ctx: &runtime::Context, replica: &Arc<Replica>, doors: Doors) -> a
             None => return Ok(()),
             Some(Order::Ticket(ticket)) => {
                 let (ticket, replica) = (borsh::from_slice(&ticket)?, replica.clone());
-                ctx.child("ticket").spawn(move |ctx| async move { replica.present(ctx, ticket).await });
+                ctx.child("ticket")
+                    .spawn(move |ctx| async move { replica.present(ctx, ticket).await });
             }
             Some(Order::Serve) => {
                 let Some(Doors { dns, http, export_to }) = doors.take() else { continue };
                 let updates = Arc::new(OnTheClock(replica.clone()));
-                server = Some(septet_server::serve_with(replica.server_options(), dns, replica.exposed().clone(), updates)?);
+                server = Some(septet_server::serve_with(
+                    replica.server_options(),
+                    dns,
+                    replica.exposed().clone(),
+                    updates,
+                )?);
                 web = http::serve(http, replica.clone(), export_to).boxed();
             }
             Some(Order::Alone) => replica.alone(),

@@ -79,7 +79,11 @@ impl Keyring {
                 periods.insert(period, None);
             }
         }
-        Ok(Self { identity, vault: vault.clone(), held: Mutex::new(Held { vault, one_time, periods }) })
+        Ok(Self {
+            identity,
+            vault: vault.clone(),
+            held: Mutex::new(Held { vault, one_time, periods }),
+        })
     }
 
     /// The key of its votes, links and notices.
@@ -90,7 +94,11 @@ impl Keyring {
     /// What [`create_in`] gave, until its one-time key has been used and erased.
     pub fn first_keys(&self, incarnation: u64) -> Option<Member> {
         let one_time_key = self.held.lock().one_time.get(&0)?.public().0;
-        Some(Member { incarnation, identity: self.identity.verifying_key().to_bytes(), one_time_key })
+        Some(Member {
+            incarnation,
+            identity: self.identity.verifying_key().to_bytes(),
+            one_time_key,
+        })
     }
 
     /// Whether a mark was ever set.
@@ -139,7 +147,9 @@ impl Keyring {
         let name = format!("{SUMMANDS}{}", period.number);
         let summands = match held.periods.get(&period.number) {
             Some(Some(share)) => return Ok(share.clone()),
-            Some(None) => Summands::from_bytes(&held.vault.read(&name).context(Unfit)?).context(Unfit)?,
+            Some(None) => {
+                Summands::from_bytes(&held.vault.read(&name).context(Unfit)?).context(Unfit)?
+            }
             None => {
                 let (_, secret) =
                     held.one_time(&period.resharing.recipients[usize::from(site) - 1])?;
@@ -149,7 +159,8 @@ impl Keyring {
             }
         };
         let share = Share::load(&period.sharing, site, &summands)
-            .with_context(|| format!("the secret {name} is not this cluster's")).context(Unfit)?;
+            .with_context(|| format!("the secret {name} is not this cluster's"))
+            .context(Unfit)?;
         let share = Arc::new(share);
         held.periods.insert(period.number, Some(share.clone()));
         Ok(share)
@@ -187,8 +198,9 @@ impl Keyring {
 impl Held {
     fn one_time(&self, key: &OneTimeKey) -> anyhow::Result<(u64, Arc<OneTimeSecret>)> {
         let found = self.one_time.iter().find(|(_, secret)| secret.public() == *key);
-        let (count, secret) =
-            found.context("the one-time key that the log names is not among the secrets").context(Unfit)?;
+        let (count, secret) = found
+            .context("the one-time key that the log names is not among the secrets")
+            .context(Unfit)?;
         Ok((*count, secret.clone()))
     }
 }

@@ -87,7 +87,9 @@ pub async fn newer_than(
     let started = ctx.current();
     let spawn = |source| {
         let job = job.clone();
-        ctx.child("fetch").dedicated().spawn(move |ctx| async move { job.draw_on(&ctx, source).await })
+        ctx.child("fetch")
+            .dedicated()
+            .spawn(move |ctx| async move { job.draw_on(&ctx, source).await })
     };
     let workers: Vec<_> = sources.into_iter().map(spawn).collect();
     let has_ended = |work: &Work| {
@@ -158,7 +160,7 @@ impl Job {
                     Subtree::decode(prefix, &chunk).ok().filter(|s| s.hash() == hash)
                 {
                     self.work.update(|work| work.take_chunk(place, subtree, chunk.len()));
-self.shared.allowance.spend(ctx, chunk.len()).await;
+                    self.shared.allowance.spend(ctx, chunk.len()).await;
                     return Ok(());
                 }
             }

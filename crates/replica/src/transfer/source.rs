@@ -60,7 +60,11 @@ impl<E: Runtime> Source<E> {
     }
 
     /// Asks for something small, of whichever of the site's incarnations has it.
-    pub(super) async fn ask_either_port(&mut self, request: impl Fn() -> Request, limit: Duration) -> anyhow::Result<Reply> {
+    pub(super) async fn ask_either_port(
+        &mut self,
+        request: impl Fn() -> Request,
+        limit: Duration,
+    ) -> anyhow::Result<Reply> {
         match self.ask(request(), limit).await {
             Err(_) | Ok(Reply::Lacking) => self.ask(request(), limit).await,
             reply => reply,

@@ -7,7 +7,10 @@ mod refresh;
 pub(crate) use join::install;
 pub(crate) use refresh::Refresh;
 
-use crate::{process::{self, say}, progress::Progress};
+use crate::{
+    process::{self, say},
+    progress::Progress,
+};
 use anyhow::{Context, Result, bail, ensure};
 use septet_ledger::Site;
 use septet_warden::{Config, Folder, Log, control::Request};

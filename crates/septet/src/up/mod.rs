@@ -168,8 +168,8 @@ fn configure(dir: &Dir, genesis: &Genesis, port: u16, options: &Options) -> Resu
             dns_listen: ports.dns_addresses(),
             http_listen: (HOST, ports.http).into(),
             workers: options.workers.or(Some(share)),
-refuse_stale: options.refuse_stale || before.refuse_stale,
-hold_negative: options.hold_negative || before.hold_negative,
+            refuse_stale: options.refuse_stale || before.refuse_stale,
+            hold_negative: options.hold_negative || before.hold_negative,
             ..before
         };
         config.save(&folder)?;

@@ -44,7 +44,8 @@ impl Wardens {
     }
 
     pub fn start(&mut self, id: Site, folder: Folder, replica_args: Vec<String>) -> Result<()> {
-        let flags = if self.no_restart { &[&self.refresh, "--no-restart"][..] } else { &[&*self.refresh] };
+        let flags =
+            if self.no_restart { &[&self.refresh, "--no-restart"][..] } else { &[&*self.refresh] };
         let process = spawn(&self.program, &folder, flags, &replica_args)?;
         self.all.push(Warden { id, folder, replica_args, process, started: Instant::now() });
         Ok(())
@@ -62,7 +63,11 @@ impl Wardens {
 
     /// Replaces any that has ended. Its replica died with it, so `--no-restart` applies.
     pub fn revive(&mut self) -> Result<()> {
-        let flags = if self.no_restart { &[&self.refresh, "--no-restart", "--stopped"][..] } else { &[&*self.refresh] };
+        let flags = if self.no_restart {
+            &[&self.refresh, "--no-restart", "--stopped"][..]
+        } else {
+            &[&*self.refresh]
+        };
         for Warden { id, folder, replica_args, process, started } in &mut self.all {
             let Some(status) = process.try_wait()? else { continue };
             if started.elapsed() < START_INTERVAL {

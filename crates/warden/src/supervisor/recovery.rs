@@ -191,7 +191,8 @@ impl Warden {
             self.unstick();
         } else if attempt.child.is_none() && now >= recovery.retry_at {
             self.start_candidate()?;
-        } else if let (Some(child), false) = (&mut attempt.child, has_replica || attempt.stands_in) {
+        } else if let (Some(child), false) = (&mut attempt.child, has_replica || attempt.stands_in)
+        {
             attempt.stands_in = true;
             self.folder.set_pid(child.pid())?;
             child.order(&Order::Serve);
@@ -349,7 +350,8 @@ impl Warden {
         let named = self.current_attempt().and_then(|attempt| attempt.named);
         let newest = self.record.candidate.map_or(0, |candidate| candidate.number);
         let is_shelved = |number: &u64| {
-            (self.incarnation + 1..newest).contains(number) && self.folder.secrets_of(*number).exists()
+            (self.incarnation + 1..newest).contains(number)
+                && self.folder.secrets_of(*number).exists()
         };
         let shelved = named.filter(is_shelved);
         let recovery = self.recovery.as_mut().expect("a recovery is under way");
