@@ -209,13 +209,7 @@ impl Blocks {
             let overtaken = self.shared.head.wait(|head| {
                 Some(head.progress).filter(|head| head.height > height || head.epoch > epoch)
             });
-            let next = async {
-                let newer = |shelf: &mut Shelf| {
-                    shelf.finalized.get(&epoch).copied().filter(|latest| Some(*latest) != reached)
-                };
-                let latest = self.shelf.wait(newer).await;
-                (latest, self.chain(&clock, latest.1, (height, sent.digest)).await)
-            };
+            let next = self.next_chain(&clock, epoch, reached, (height, sent.digest));
             let step = select! {
                 head = overtaken => Err(head),
                 found = next => Ok(found),
@@ -230,6 +224,32 @@ impl Blocks {
                         let _ = to.send((finalized, held)).await;
                     }
                 }
+            }
+        }
+    }
+
+    /// Waits for a finalization other than `reached`, and for the chain from it back to `known`.
+    async fn next_chain(
+        &self,
+        clock: &impl Clock,
+        epoch: u64,
+        reached: Option<(u64, Hash)>,
+        known: (u64, Hash),
+    ) -> ((u64, Hash), Vec<Arc<Held>>) {
+        let newer_than = |old| {
+            self.shelf.wait(move |s| s.finalized.get(&epoch).copied().filter(|l| Some(*l) != old))
+        };
+        let mut latest = newer_than(reached).await;
+        loop {
+            // One that was away hears of old finalizations first, whose blocks nobody has kept.
+            let stale = latest;
+            let superseded = async move {
+                clock.sleep(self.shared.timing.certification).await;
+                newer_than(Some(stale)).await
+            };
+            select! {
+                chain = self.chain(clock, stale.1, known) => return (latest, chain),
+                newer = superseded => latest = newer,
             }
         }
     }
