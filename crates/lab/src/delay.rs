@@ -3,13 +3,17 @@
 //! Where site *i* would dial `127.0.0.1:port`, it dials `127.0.1.i:port`. A proxy listens there,
 //! and so knows both ends of each link. It holds all bytes for the delay, in both directions, on
 //! plain threads: a runtime's timers would add up to a millisecond to every hop.
+//!
+//! A link that is cut takes bytes and delivers none, as TCP does over a broken path. They arrive
+//! when it is healed, unless an end has given up.
 
 use anyhow::{Context, Result};
 use septet_ledger::Site;
 use std::{
+    collections::BTreeSet,
     io::{self, Read, Write},
     net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
-    sync::mpsc,
+    sync::{Arc, Condvar, Mutex, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -18,35 +22,65 @@ const CHUNK_BYTES: usize = 64 * 1024;
 /// In one direction of one link. When they are all under way, the sender waits.
 const CHUNKS_IN_FLIGHT: usize = 1024;
 
+/// The links that are cut, each from one site to another. Clones share them.
+#[derive(Clone, Default)]
+pub struct Cuts(Arc<(Mutex<BTreeSet<Link>>, Condvar)>);
+
+type Link = (Site, Site);
+
+impl Cuts {
+    /// Cuts these, and heals all others.
+    pub fn set(&self, links: impl IntoIterator<Item = Link>) {
+        *self.0.0.lock().expect("nothing panics under it") = links.into_iter().collect();
+        self.0.1.notify_all();
+    }
+
+    fn wait_until_whole(&self, link: Link) {
+        let cuts = self.0.0.lock().expect("nothing panics under it");
+        drop(self.0.1.wait_while(cuts, |cuts| cuts.contains(&link)));
+    }
+}
+
+/// The way from one site to another.
+#[derive(Clone)]
+pub struct Path {
+    /// The sites at its start and its end.
+    pub link: Link,
+    /// One way.
+    pub delay: Duration,
+    /// The cluster's.
+    pub cuts: Cuts,
+}
+
 /// Where site `from` dials to reach `to` through the proxy.
 pub fn detour(from: Site, to: SocketAddr) -> SocketAddr {
     (Ipv4Addr::new(127, 0, 1, from), to.port()).into()
 }
 
-/// Carries the connections of site `from` to the address `to`, until this process ends.
-pub fn carry(from: Site, to: SocketAddr, delay: Duration) -> Result<()> {
-    let address = detour(from, to);
+/// Carries connections along `path` to the address `to`, until this process ends.
+pub fn carry(path: Path, to: SocketAddr) -> Result<()> {
+    let address = detour(path.link.0, to);
     let listener = TcpListener::bind(address).with_context(|| {
         format!("the delay proxy cannot listen on {address}: try another --port")
     })?;
     thread::spawn(move || {
         for dialer in listener.incoming() {
             // If the far end is down, the dialer sees its connection close, and tries again.
-            let _ = dialer.and_then(|dialer| link(dialer, TcpStream::connect(to)?, delay));
+            let _ = dialer.and_then(|dialer| link(dialer, TcpStream::connect(to)?, &path));
         }
     });
     Ok(())
 }
 
-fn link(a: TcpStream, b: TcpStream, delay: Duration) -> io::Result<()> {
+fn link(a: TcpStream, b: TcpStream, path: &Path) -> io::Result<()> {
     a.set_nodelay(true)?;
     b.set_nodelay(true)?;
-    relay(a.try_clone()?, b.try_clone()?, delay);
-    relay(b, a, delay);
+    relay(a.try_clone()?, b.try_clone()?, path.clone());
+    relay(b, a, Path { link: (path.link.1, path.link.0), ..path.clone() });
     Ok(())
 }
 
-fn relay(mut from: TcpStream, mut to: TcpStream, delay: Duration) {
+fn relay(mut from: TcpStream, mut to: TcpStream, Path { link, delay, cuts }: Path) {
     let (enter, leave) = mpsc::sync_channel::<(Instant, Vec<u8>)>(CHUNKS_IN_FLIGHT);
     thread::spawn(move || {
         let mut buffer = vec![0; CHUNK_BYTES];
@@ -59,6 +93,7 @@ fn relay(mut from: TcpStream, mut to: TcpStream, delay: Duration) {
     thread::spawn(move || {
         for (due, chunk) in leave {
             thread::sleep(due.saturating_duration_since(Instant::now()));
+            cuts.wait_until_whole(link);
             if to.write_all(&chunk).is_err() {
                 break;
             }

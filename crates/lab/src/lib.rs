@@ -3,12 +3,15 @@
 //! - [`cluster`] starts real processes and harms them, for tests and for [`mod@bench`].
 //! - [`zone`] makes a zone of any size, and [`model`] says what may be answered from it.
 //! - [`dns`] asks, and [`up`] runs a cluster with [`delay`] between its sites.
+//! - [`hostile`] turns replicas against the rest, and [`cue`] says when.
 //! - [`outside`] runs programs that we did not write, as judges.
 
 pub mod bench;
 pub mod cluster;
+pub mod cue;
 pub mod delay;
 pub mod dns;
+pub mod hostile;
 pub mod model;
 pub mod outside;
 pub mod up;

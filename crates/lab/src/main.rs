@@ -9,7 +9,7 @@ use std::process::ExitCode;
 #[derive(Parser)]
 #[command(name = "septet-lab", version)]
 enum Command {
-    /// `septet up`, with a delay between the sites
+    /// `septet up`, with attackers, and with delay or partitions between the sites
     Up(up::Options),
     /// Start a cluster, load it and check its answers
     ///

@@ -1,10 +1,27 @@
 //! `septet-lab up`: the same cluster as `septet up`, whose replicas have the lab's [`Conduct`].
 
-use crate::delay;
-use anyhow::Result;
-use septet_ledger::{Genesis, Settings, Site};
-use septet_replica::Conduct;
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use crate::{
+    cue,
+    delay::{self, Cuts},
+    hostile::{self, Attack, Hostile, Plan, Role},
+};
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use clap::ValueEnum;
+use futures::future::BoxFuture;
+use septet_ledger::{Block, Genesis, Settings, Site};
+use septet_replica::{
+    Conduct, Honest, Inside, Lane, Peer,
+    wire::{BatchId, Reply},
+};
+use septet_server::{Edge, View};
+use septet_threshold::Share;
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 /// Those of `septet up`, and the lab's.
 #[derive(clap::Args)]
@@ -15,31 +32,108 @@ pub struct Options {
     /// that is given too
     #[arg(long, value_name = "ONE_WAY", default_value_t = 0)]
     delay_ms: u32,
+    /// Put a site in an attacker's hands, also across its recoveries. May be repeated
+    #[arg(long, value_name = "ID=BEHAVIOUR[,BEHAVIOUR]", long_help = behaviours())]
+    hostile: Vec<Role>,
+    /// When the attack begins
+    #[arg(long, value_name = "MOMENT", default_value = "ready")]
+    attack_from: Moment,
+    /// Cut the links that DIR/partition lists, such as `1>2 2>1`, for as long as it lists them
+    #[arg(long)]
+    partitions: bool,
+    /// Answer unmarked with no regard to fences or leases, to see what they prevent
+    #[arg(long)]
+    no_fences: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Moment {
+    /// Before the key is made. A site that answers no queries then keeps `up` from being ready
+    Start,
+    /// When all sites serve the zone
+    Ready,
+    /// When a plan is written to DIR/attack, such as `6=replay 7=silent`. It may be changed later
+    Cue,
+}
+
+fn behaviours() -> String {
+    let line = |value: clap::builder::PossibleValue| {
+        format!("\n  {:15} {}", value.get_name(), value.get_help().cloned().unwrap_or_default())
+    };
+    let lines = Attack::value_variants().iter().filter_map(Attack::to_possible_value).map(line);
+    "Put a site in an attacker's hands, also across its recoveries. May be repeated, and all such \
+     sites collude. The behaviours:\n"
+        .to_owned()
+        + &lines.collect::<String>()
 }
 
 /// Runs a cluster until SIGINT or SIGTERM.
-pub fn run(Options { mut up, delay_ms }: Options) -> Result<()> {
+pub fn run(options: Options) -> Result<()> {
+    let Options { mut up, delay_ms, hostile, attack_from, partitions, no_fences } = options;
     let delay = Duration::from_millis(delay_ms.into());
     if delay_ms > Settings::default().site_delay_ms && !up.dir.join("genesis.json").exists() {
         up.timing.site_delay.get_or_insert(delay);
     }
-    septet::up::run(up, &|genesis, site| match delay_ms {
-        0 => Ok(Vec::new()),
-        _ => hold_back(genesis, site, delay),
+    let (dir, plan, cuts) = (std::path::absolute(&up.dir)?, Plan(hostile), Cuts::default());
+    let attack_file = dir.join(cue::ATTACK);
+    let plan_from = |moment| if attack_from == moment { plan.to_string() } else { String::new() };
+
+    let replica_args = |genesis: &Genesis, site: Site| {
+        if site == 1 {
+            let exists = |site: &Site| genesis.sites.iter().any(|card| card.id == *site);
+            ensure!(plan.gang().iter().all(exists), "--hostile names a site that does not exist");
+            cue::give(&attack_file, &plan_from(Moment::Start))?;
+            if partitions {
+                heed_partitions(&dir.join(cue::PARTITION), cuts.clone())?;
+            }
+        }
+        let mut args = vec![format!("--site={site}")];
+        if delay_ms > 0 || partitions {
+            start_proxies(genesis, site, delay, &cuts)?;
+            args.push("--detour".into());
+        }
+        if plan.gang().contains(&site) {
+            args.push(format!("--attack={}", attack_file.display()));
+        }
+        args.extend(no_fences.then(|| "--no-fences".into()));
+        Ok(args)
+    };
+    septet::up::run(up, &replica_args, &|| match attack_from {
+        Moment::Ready => Ok(cue::give(&attack_file, &plan.to_string())?),
+        Moment::Start | Moment::Cue => Ok(()),
     })
 }
 
-/// Starts the proxies for all that `site` may dial. Returns the arguments that make it use them.
-fn hold_back(genesis: &Genesis, site: Site, delay: Duration) -> Result<Vec<String>> {
+/// Starts with no link cut. Each partition is confirmed by a copy of its file.
+fn heed_partitions(file: &Path, cuts: Cuts) -> Result<()> {
+    cue::give(file, "").with_context(|| format!("cannot write {}", file.display()))?;
+    let heeded = file.with_extension("heeded");
+    cue::watch(file, move |text| {
+        let link = |link: &str| {
+            let (from, to) = link.split_once('>')?;
+            Some((from.parse().ok()?, to.parse().ok()?))
+        };
+        match text.split_whitespace().map(link).collect::<Option<Vec<_>>>() {
+            Some(links) => cuts.set(links),
+            None => return eprintln!("the partition is ignored: write it like `1>2 2>1`"),
+        }
+        let _ = std::fs::write(&heeded, text);
+    });
+    Ok(())
+}
+
+/// For all that `site` may dial.
+fn start_proxies(genesis: &Genesis, site: Site, delay: Duration, cuts: &Cuts) -> Result<()> {
     for peer in &genesis.sites {
         // A site's own incarnations are on one machine.
         let delay = if peer.id == site { Duration::ZERO } else { delay };
+        let path = delay::Path { link: (site, peer.id), delay, cuts: cuts.clone() };
         for incarnation in [1, 2] {
-            delay::carry(site, peer.link_address(incarnation), delay)?;
-            delay::carry(site, peer.transfer_address(incarnation), delay)?;
+            delay::carry(path.clone(), peer.link_address(incarnation))?;
+            delay::carry(path.clone(), peer.transfer_address(incarnation))?;
         }
     }
-    Ok(vec!["--detour".into(), site.to_string()])
+    Ok(())
 }
 
 /// What `septet-lab up` tells a replica, through its warden.
@@ -47,22 +141,79 @@ fn hold_back(genesis: &Genesis, site: Site, delay: Duration) -> Result<Vec<Strin
 pub struct ReplicaOptions {
     #[command(flatten)]
     replica: septet::replica::Options,
-    /// Dial through the proxies of this site
-    #[arg(long, value_name = "SITE")]
-    detour: Option<Site>,
+    /// Its site
+    #[arg(long, default_value_t = 0)]
+    site: Site,
+    /// Dial through that site's proxies
+    #[arg(long)]
+    detour: bool,
+    /// Play that site's role in the plan that this file holds
+    #[arg(long, value_name = "FILE")]
+    attack: Option<PathBuf>,
+    /// Take every exposed version for fresh
+    #[arg(long)]
+    no_fences: bool,
 }
 
 /// Runs a replica until its warden is gone.
-pub fn run_replica(ReplicaOptions { replica, detour }: ReplicaOptions) -> Result<()> {
-    septet::replica::run(replica, Arc::new(LabConduct { detour }))
+pub fn run_replica(options: ReplicaOptions) -> Result<()> {
+    let ReplicaOptions { replica, site, detour, attack, no_fences } = options;
+    let inner = attack.map_or(Arc::new(Honest) as _, |file| hostile_on_cue(site, &file));
+    let detour = detour.then_some(site);
+    septet::replica::run(replica, Arc::new(LabConduct { inner, detour, no_fences }))
 }
 
+fn hostile_on_cue(site: Site, file: &Path) -> Arc<dyn Conduct> {
+    let hostile = Hostile::new(site);
+    let follower = hostile.clone();
+    cue::watch(file, move |text| match text.parse() {
+        Ok(plan) => follower.follow(&plan),
+        Err(error) => eprintln!("the plan of attack is ignored: {error:#}"),
+    });
+    hostile
+}
+
+/// A conduct, honest or not, on the lab's network.
 struct LabConduct {
+    inner: Arc<dyn Conduct>,
     detour: Option<Site>,
+    no_fences: bool,
 }
 
 impl Conduct for LabConduct {
     fn route(&self, to: SocketAddr) -> SocketAddr {
         self.detour.map_or(to, |site| delay::detour(site, to))
+    }
+
+    fn publish(&self, view: View) -> View {
+        self.inner.publish(if self.no_fences { hostile::unfenced(view) } else { view })
+    }
+
+    fn run(self: Arc<Self>, inside: Inside) -> Option<BoxFuture<'static, ()>> {
+        self.inner.clone().run(inside)
+    }
+
+    fn diverts(&self) -> bool {
+        self.inner.diverts()
+    }
+
+    fn divert(&self, lane: Lane, to: Peer, message: Bytes) {
+        self.inner.divert(lane, to, message);
+    }
+
+    fn propose(&self, block: &mut Block) {
+        self.inner.propose(block);
+    }
+
+    fn sign(&self, batch: BatchId, share: &Arc<Share>, messages: &[Vec<u8>]) {
+        self.inner.sign(batch, share, messages);
+    }
+
+    fn transfer(&self, reply: Reply) -> Option<Reply> {
+        self.inner.transfer(reply)
+    }
+
+    fn edge(&self) -> Option<Arc<dyn Edge>> {
+        self.inner.edge()
     }
 }

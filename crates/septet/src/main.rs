@@ -51,7 +51,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Up(options) => up::run(options, &|_, _| Ok(Vec::new()))?,
+        Command::Up(options) => up::run(options, &|_, _| Ok(Vec::new()), &|| Ok(()))?,
         Command::Update(options) => return update::run(options),
         Command::Receipt(command) => receipt::run(command)?,
         Command::Export(options) => export::run(options)?,

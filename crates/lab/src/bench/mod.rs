@@ -53,7 +53,7 @@ const SECOND_NS: u64 = 1_000_000_000;
 /// What the threads of a run share.
 struct Run {
     model: Model,
-    /// Those that are alive when the load starts.
+    /// Those that are honest, and alive when the load starts.
     replicas: Vec<Replica>,
     findings: Findings,
     span_ns: u64,
@@ -76,13 +76,17 @@ impl Replica {
 impl Run {
     fn new(options: &Options, cluster: &Cluster) -> Self {
         let span_ns = u64::from(options.seconds) * SECOND_NS;
+        let gang = options.plan().gang();
         let replica = |site| {
             let address = SockaddrIn::new(127, 0, 0, 1, cluster.dns_address(site).port());
             Replica { site, address, killed: AtomicBool::new(false) }
         };
         Self {
             model: Model::new(options.zone(), options.updates * options.seconds, span_ns),
-            replicas: (1..=options.sites - options.dead).map(replica).collect(),
+            replicas: (1..=options.sites - options.dead)
+                .filter(|site| !gang.contains(site))
+                .map(replica)
+                .collect(),
             findings: Findings::default(),
             span_ns,
             start: OnceLock::new(),
@@ -138,6 +142,7 @@ pub fn run(options: Options) -> Result<Report> {
     eprintln!("looking for every saved update at every live replica");
     let missing = missing_updates(&cluster, &run)?;
     usage.read_disk(&cluster);
+    usage.read_lies(&cluster);
     let report = Report::new(options, &run, &tally, &usage, missing, setup);
     if report.wrong_answers + report.unsaved > 0 {
         eprint!("{}", cluster.log_tails());
@@ -156,6 +161,8 @@ fn start_cluster(options: &Options, runtime: &Runtime) -> Result<Cluster> {
         .no_restart()
         .args(["--delay-ms", &options.delay_ms.to_string()])
         .args(options.refresh.iter().flat_map(|period| ["--refresh", period]))
+        .args(options.hostile.iter().map(|role| format!("--hostile={role}")))
+        .args(["--attack-from", "cue"])
         .args(&options.up_args)
         .patience(PATIENCE + Duration::from_millis(5) * options.size)
         .verbose()
@@ -189,7 +196,8 @@ fn load(
     let registrars = Registrars::new(cluster, options.registrars, runtime)?;
     let resolvers = resolvers(options, run, sampler)?;
     eprintln!("loading it for {} s", options.seconds);
-    let mut usage = Usage::start(cluster);
+    let mut usage = Usage::start(cluster, options.plan().gang());
+    cluster.attack(&options.plan().to_string());
     thread::scope(|scope| {
         scope.spawn(|| audit::judge_samples(run, checker, samples));
         let asking: Vec<_> =

@@ -1,6 +1,9 @@
 //! The command line of `bench`. Versions are compared by these options: add, but never change.
 
-use crate::zone::Zone;
+use crate::{
+    hostile::{Plan, Role},
+    zone::Zone,
+};
 use anyhow::{Result, ensure};
 use clap::value_parser;
 use serde::Serialize;
@@ -50,6 +53,10 @@ pub struct Options {
     /// Replies a second that are checked in full, at most and on average
     #[arg(long, value_name = "PER_S", default_value_t = 2_000, value_parser = value_parser!(u32).range(1..))]
     pub checks: u32,
+    /// As for `septet-lab up`. The attack begins with the load. Queries go only to the other
+    /// sites, and only their CPU and memory are counted
+    #[arg(long, value_name = "ID=BEHAVIOUR[,BEHAVIOUR]")]
+    pub hostile: Vec<Role>,
     /// More arguments for `septet-lab up`
     #[arg(last = true)]
     pub up_args: Vec<String>,
@@ -57,8 +64,11 @@ pub struct Options {
 
 impl Options {
     pub(super) fn check(&self) -> Result<()> {
-        let killed = usize::from(self.dead) + self.kill_at.len();
-        ensure!(killed < self.sites.into(), "--dead and --kill-at must leave a replica alive");
+        let killed = usize::from(self.dead) + self.kill_at.len() + self.plan().gang().len();
+        ensure!(
+            killed < self.sites.into(),
+            "--dead, --kill-at and --hostile must leave an honest replica"
+        );
         ensure!(
             self.kill_at.iter().all(|&at| at < self.seconds),
             "--kill-at must be below --seconds"
@@ -70,6 +80,10 @@ impl Options {
             Zone::NAMES
         );
         Ok(())
+    }
+
+    pub(super) fn plan(&self) -> Plan {
+        Plan(self.hostile.clone())
     }
 
     pub(super) fn zone(&self) -> Zone {

@@ -50,7 +50,7 @@ pub struct Report {
     pub marked_answers: u64,
     /// Answers, over all the CPU time of the replicas, that for updates included.
     pub answers_per_cpu_s: f64,
-    /// User and system time of all replicas together, during the load.
+    /// User and system time of all honest replicas together, during the load.
     pub replica_cpu_s: f64,
     /// The same for the benchmark's own process.
     pub load_cpu_s: f64,
@@ -60,6 +60,8 @@ pub struct Report {
     pub disk_mb: f64,
     /// From nothing to `ready`: writing and importing the zone, making the key, and signing.
     pub setup_s: f64,
+    /// The sites that some honest replica has caught lying.
+    pub named_liars: Vec<u8>,
     /// What was asked for.
     pub options: Options,
 }
@@ -108,6 +110,7 @@ impl Report {
             peak_rss_mb: ratio(usage.peak_rss_bytes, f64::from(1 << 20)),
             disk_mb: ratio(usage.disk_bytes, f64::from(1 << 20)),
             setup_s: seconds(setup),
+            named_liars: usage.liars.iter().copied().collect(),
             options,
         }
     }

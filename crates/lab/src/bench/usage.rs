@@ -1,7 +1,14 @@
-//! What the replicas cost during a run.
+//! What the honest replicas cost during a run, and whom they caught.
 
 use crate::cluster::{Cluster, Process};
-use std::{collections::HashMap, fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
+use septet_ledger::Site;
+use std::{
+    collections::{BTreeSet, HashMap},
+    fs,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    time::Duration,
+};
 
 /// Readings from `/proc`. A process that ends takes its figures with it, so read often.
 #[derive(Default)]
@@ -9,14 +16,17 @@ pub(super) struct Usage {
     /// The CPU time of each replica process when the load began, and when it was last seen.
     replicas: HashMap<Process, (Duration, Duration)>,
     own: (Duration, Duration),
+    honest: Vec<Site>,
+    pub liars: BTreeSet<Site>,
     pub peak_rss_bytes: u64,
     pub disk_bytes: u64,
 }
 
 impl Usage {
     /// Starts counting CPU time from now.
-    pub fn start(cluster: &Cluster) -> Self {
-        let mut usage = Self::default();
+    pub fn start(cluster: &Cluster, gang: BTreeSet<Site>) -> Self {
+        let honest = cluster.sites().filter(|site| !gang.contains(site)).collect();
+        let mut usage = Self { honest, ..Self::default() };
         usage.read(cluster);
         for (first, last) in usage.replicas.values_mut().chain([&mut usage.own]) {
             *first = *last;
@@ -25,7 +35,7 @@ impl Usage {
     }
 
     pub fn read(&mut self, cluster: &Cluster) {
-        for replica in cluster.sites().filter_map(|site| cluster.replica(site)) {
+        for replica in self.honest.iter().filter_map(|site| cluster.replica(*site)) {
             if let Some(time) = replica.cpu_time() {
                 self.replicas.entry(replica).or_default().1 = time;
             }
@@ -38,6 +48,11 @@ impl Usage {
     pub fn read_disk(&mut self, cluster: &Cluster) {
         let sizes = cluster.sites().map(|site| disk_bytes(&cluster.site_dir(site)));
         self.disk_bytes = sizes.max().unwrap_or(0);
+    }
+
+    pub fn read_lies(&mut self, cluster: &Cluster) {
+        let honest = cluster.status().into_iter().flatten().filter(|s| self.honest.contains(&s.id));
+        self.liars = honest.flat_map(|status| status.lies.into_keys()).collect();
     }
 
     pub fn replica_cpu(&self) -> Duration {

@@ -17,7 +17,8 @@ fn bytes_arrive_whole_and_late_in_both_directions() {
         let (stream, _) = listener.accept().unwrap();
         io::copy(&mut &stream, &mut &stream).unwrap();
     });
-    delay::carry(3, address, one_way).unwrap();
+    let path = delay::Path { link: (3, 1), delay: one_way, cuts: Default::default() };
+    delay::carry(path, address).unwrap();
 
     let mut stream = TcpStream::connect(delay::detour(3, address)).unwrap();
     let began = Instant::now();

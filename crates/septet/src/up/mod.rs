@@ -94,10 +94,12 @@ fn parse_sites(text: &str) -> Result<Site> {
     text.parse().ok().filter(|n| [4, 7, 10].contains(n)).context("a cluster has 4, 7 or 10 sites")
 }
 
-/// Runs a cluster until SIGINT or SIGTERM. `replica_args` adds to each site's replica command.
+/// Runs a cluster until SIGINT or SIGTERM. `replica_args` adds to each site's replica command,
+/// and `on_ready` is called just before `ready` is printed.
 pub fn run(
     options: Options,
     replica_args: &dyn Fn(&Genesis, Site) -> Result<Vec<String>>,
+    on_ready: &dyn Fn() -> Result<()>,
 ) -> Result<()> {
     let stop = Stop::on_signals()?;
     let program = env::current_exe().context("cannot find this executable")?;
@@ -116,6 +118,7 @@ pub fn run(
     }
     wait_until_ready(&dir, &mut cluster, &mut wardens, &stop)?;
     if !stop.is_asked() {
+        on_ready()?;
         say(welcome::text(&dir, &cluster));
     }
     while !stop.is_asked() {

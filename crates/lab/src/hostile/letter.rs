@@ -1,0 +1,71 @@
+//! One message to one peer, and how to read and rewrite it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use commonware_codec::{DecodeExt, Encode, varint::UInt};
+use commonware_consensus::simplex::{scheme::ed25519::Scheme, types};
+use commonware_cryptography::sha256::Digest;
+use commonware_p2p::utils::mux;
+use septet_ledger::Block;
+use septet_replica::{Lane, Peer, wire::BlockMessage};
+use std::{sync::Arc, time::Duration};
+
+pub type Vote = types::Vote<Scheme, Digest>;
+
+#[derive(Clone)]
+pub struct Letter {
+    pub lane: Lane,
+    pub to: Peer,
+    pub bytes: Bytes,
+    /// How long it is held back.
+    pub delay: Duration,
+}
+
+impl Letter {
+    /// Its contents, if it is in `lane`.
+    pub fn read<M: BorshDeserialize>(&self, lane: Lane) -> Option<M> {
+        (self.lane == lane).then(|| borsh::from_slice(&self.bytes).ok())?
+    }
+
+    /// To the same peer, with other contents.
+    pub fn saying(&self, message: &impl BorshSerialize) -> Self {
+        Self { bytes: encode(message), ..self.clone() }
+    }
+
+    pub fn block(&self) -> Option<Arc<Block>> {
+        match self.read(Lane::Blocks)? {
+            BlockMessage::Block(block) => Some(block),
+            BlockMessage::Want(_) => None,
+        }
+    }
+
+    pub fn vote(&self) -> Option<Vote> {
+        Vote::decode(self.of_simplex(Lane::Votes)?.1).ok()
+    }
+
+    /// To the same peer, with another vote of the same epoch.
+    pub fn voting(&self, vote: &Vote) -> Self {
+        let (epoch, _) = self.of_simplex(Lane::Votes).expect("it holds a vote");
+        Self { bytes: in_epoch(epoch, &vote.encode()), ..self.clone() }
+    }
+
+    /// Whether it holds a notarization or a nullification, either of which begins the next view.
+    pub fn ends_view(&self) -> bool {
+        self.of_simplex(Lane::Certificates).is_some_and(|(_, rest)| matches!(rest[..], [0 | 1, ..]))
+    }
+
+    fn of_simplex(&self, lane: Lane) -> Option<(u64, Bytes)> {
+        let (epoch, rest) =
+            (self.lane == lane).then(|| mux::parse(self.bytes.clone().into()).ok())??;
+        Some((epoch, Bytes::copy_from_slice(rest.as_ref())))
+    }
+}
+
+pub fn encode(message: &impl BorshSerialize) -> Bytes {
+    borsh::to_vec(message).expect("a vector takes any input").into()
+}
+
+/// A message of Simplex, as it goes over a link.
+pub fn in_epoch(epoch: u64, message: &[u8]) -> Bytes {
+    [&UInt(epoch).encode(), message].concat().into()
+}

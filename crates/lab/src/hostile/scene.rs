@@ -1,0 +1,87 @@
+//! What every behaviour has to work with.
+
+use super::{Plan, letter::encode, lock};
+use borsh::BorshSerialize;
+use commonware_codec::{Copying, DecodeExt};
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_utils::ordered::Set;
+use septet_ledger::{Notice, Site, Statement};
+use septet_replica::{Inside, Lane, Peer};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Deref,
+    sync::{Arc, Mutex},
+    time::{Duration, UNIX_EPOCH},
+};
+
+/// The replica from within, and who its accomplices are.
+pub struct Scene {
+    inside: Arc<Inside>,
+    gang: BTreeSet<Site>,
+    deeds: Mutex<BTreeMap<&'static str, u64>>,
+}
+
+impl Deref for Scene {
+    type Target = Inside;
+
+    fn deref(&self) -> &Inside {
+        &self.inside
+    }
+}
+
+impl Scene {
+    pub fn new(inside: Arc<Inside>, plan: &Plan) -> Self {
+        Self { inside, gang: plan.gang(), deeds: Mutex::default() }
+    }
+
+    /// Leaves word in the log that an attack has taken place.
+    pub fn did(&self, deed: &'static str) {
+        let mut deeds = lock(&self.deeds);
+        let times = deeds.entry(deed).or_default();
+        *times += 1;
+        if times.is_power_of_two() {
+            tracing::info!(times = *times, "attack: {deed}");
+        }
+    }
+
+    pub fn is_hostile(&self, site: Site) -> bool {
+        self.gang.contains(&site)
+    }
+
+    /// The honest replicas in force, by site.
+    pub fn victims(&self) -> Vec<Peer> {
+        let roster = self.head().1.roster;
+        let honest = roster.sites.iter().filter(|card| !self.is_hostile(card.id));
+        honest.map(|card| Peer { site: card.id, identity: card.member.identity }).collect()
+    }
+
+    /// Whether `site` is one of as few honest sites as make a quorum with the gang.
+    pub fn is_favoured(&self, site: Site) -> bool {
+        let needed = self.cluster().quorum().saturating_sub(self.gang.len());
+        self.is_hostile(site) || self.victims().iter().take(needed).any(|peer| peer.site == site)
+    }
+
+    pub fn tell_victims(&self, lane: Lane, message: &impl BorshSerialize) {
+        let bytes = encode(message);
+        self.victims().into_iter().for_each(|victim| self.send(lane, victim, bytes.clone()));
+    }
+
+    /// Signed with this replica's identity, in the name of `site`.
+    pub fn notice(&self, site: Site, statement: Statement) -> Notice {
+        Notice::sign(&self.cluster().id, site, statement, self.key())
+    }
+
+    /// Signs votes, unless this replica has left the roster.
+    pub fn voter(&self) -> Option<Scheme> {
+        let public = |key: &[u8; 32]| PublicKey::decode(Copying(&key[..])).ok();
+        let members =
+            Set::from_iter_dedup(self.head().1.roster.identities().iter().flat_map(public));
+        let key = PrivateKey::decode(Copying(&self.key().as_bytes()[..])).ok()?;
+        Scheme::signer(&self.cluster().id, members, key)
+    }
+
+    pub fn unix_time(&self) -> Duration {
+        self.now().duration_since(UNIX_EPOCH).unwrap_or_default()
+    }
+}
