@@ -36,6 +36,10 @@ impl Vouched {
         self.keys.get(usize::from(site).checked_sub(1)?)
     }
 
+    pub fn names(&self, site: Site, identity: &[u8; 32]) -> bool {
+        self.key(site).is_some_and(|key| key.as_bytes() == identity)
+    }
+
     /// f+1, by the roster and not by the cluster file.
     pub fn threshold(&self) -> usize {
         self.keys.len().saturating_sub(1) / 3 + 1

@@ -166,6 +166,18 @@ impl SignedUpdate {
         })
     }
 
+    /// Signs a well-framed update that another program has built. It gets an ID of ours, so that
+    /// two signings within one second differ.
+    pub(crate) fn adopt(
+        message: &[u8],
+        zone: &Name,
+        key: &RegistrarKey,
+        now: SystemTime,
+    ) -> Result<Self, Refusal> {
+        let message = [&next_message_id().to_be_bytes(), &message[2..]].concat();
+        Self::from_bytes(append_sig0(message, key, now, DEFAULT_LIFETIME), zone)
+    }
+
     /// The DNS message.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
@@ -181,7 +193,7 @@ fn next_message_id() -> u16 {
     NEXT_MESSAGE_ID.fetch_add(1, Ordering::Relaxed)
 }
 
-pub(crate) fn append_sig0(
+fn append_sig0(
     message: Vec<u8>,
     key: &RegistrarKey,
     now: SystemTime,

@@ -7,6 +7,7 @@
 pub mod cluster_file;
 pub mod export;
 pub mod genesis;
+pub mod guard;
 mod import;
 mod owners;
 pub mod process;

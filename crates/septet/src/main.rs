@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::Parser;
 use septet::{
-    cluster_file, export, genesis, process, receipt, registrar, replica, site, status, up, update,
+    cluster_file, export, genesis, guard, process, receipt, registrar, replica, site, status, up, update,
 };
 use septet_replica::Honest;
 use std::{process::ExitCode, sync::Arc};
@@ -19,6 +19,8 @@ enum Command {
     /// Check a receipt of `update`, offline
     #[command(subcommand)]
     Receipt(receipt::Command),
+    /// Serve the zone to a local resolver or nsupdate, trusting no single replica
+    Guard(guard::Options),
     /// Print the signed zone, checked against its seal
     Export(export::Options),
     /// Show what each replica is doing
@@ -54,6 +56,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Up(options) => up::run(options, &|_, _| Ok(Vec::new()), &|| Ok(()))?,
         Command::Update(options) => return update::run(options),
         Command::Receipt(command) => receipt::run(command)?,
+        Command::Guard(options) => guard::run(options)?,
         Command::Export(options) => export::run(options)?,
         Command::Status(options) => status::run(options)?,
         Command::Site(command) => site::run(command)?,

@@ -1,0 +1,168 @@
+//! The guard: a name server for one zone that holds no data, and trusts no single replica.
+//!
+//! `front` takes a query. `inquiry` decides whom to ask, over the TLS connections of `line`, and
+//! when it has heard enough. `hearing` checks each reply, and `sites` keeps the score. `gateway`
+//! passes updates on. `docs/guard.md` states what all this guarantees.
+
+mod front;
+mod gateway;
+mod hearing;
+mod inquiry;
+mod line;
+mod sites;
+mod tsig;
+mod worker;
+
+pub use sites::{Excuse, Lie};
+pub use tsig::TsigKey;
+
+use crate::{Client, Cluster, RECENT, RegistrarKey, trust::Trust};
+use gateway::Gateway;
+use septet_ledger::Site;
+use septet_server::Sockets;
+use septet_zone::proof::Verifier;
+use sites::Sites;
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{Arc, atomic::AtomicU64},
+    thread,
+    time::Duration,
+};
+use tokio::sync::watch;
+use worker::Worker;
+
+/// What it takes for an answer to go out unmarked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// The word of f+1 sites. The answer then includes every saved update.
+    Fresh,
+    /// The word of one site, and a seal no older than this, or than [`RECENT`].
+    Nearest(Duration),
+}
+
+/// How to run a guard.
+pub struct Config {
+    /// Only the origin, the key, and each replica's host and DNS port are used.
+    pub cluster: Cluster,
+    /// For UDP and TCP. Port 0 picks a free one.
+    pub listen: SocketAddr,
+    /// See [`Mode`].
+    pub mode: Mode,
+    /// Threads. Each has a connection of its own to every site.
+    pub workers: usize,
+    /// Signs the updates of local clients.
+    pub key: Option<RegistrarKey>,
+    /// What those clients must sign with. Without it, they must be on loopback.
+    pub tsig_key: Option<TsigKey>,
+}
+
+/// What the workers share.
+struct Core {
+    mode: Mode,
+    trust: Arc<Trust>,
+    verifier: Verifier,
+    sites: Sites,
+    /// The highest version passed on. A query that arrives afterwards gets none below it.
+    floor: AtomicU64,
+    gateway: Gateway,
+    tsig_key: Option<TsigKey>,
+}
+
+impl Core {
+    fn max_age(&self) -> Duration {
+        match self.mode {
+            Mode::Fresh => RECENT,
+            Mode::Nearest(max_age) => max_age.min(RECENT),
+        }
+    }
+}
+
+/// A running guard. Dropping it stops it.
+pub struct Guard {
+    core: Arc<Core>,
+    workers: Vec<Arc<Worker>>,
+    address: SocketAddr,
+    _stop: watch::Sender<()>,
+}
+
+impl Guard {
+    /// Queries run on threads of their own, and updates on the caller's tokio runtime.
+    pub fn start(config: Config) -> io::Result<Self> {
+        let Config { cluster, listen, mode, workers, key, tsig_key } = config;
+        let client = Client::new(&cluster);
+        let no_key = || io::Error::other("the cluster file lacks the zone's DNSKEY");
+        let trust = client.trust.clone().ok_or_else(no_key)?;
+        let core = Arc::new(Core {
+            mode,
+            verifier: Verifier::new(trust.origin.clone(), trust.key),
+            sites: Sites::new(&cluster),
+            floor: AtomicU64::new(0),
+            gateway: Gateway::new(client, cluster.origin, key, tsig_key.is_some()),
+            tsig_key,
+            trust,
+        });
+        let Sockets { udp, tcp } = Sockets::bind(&[listen], workers)?;
+        let (address, stop) = (tcp[0].local_addr()?, watch::Sender::new(()));
+        let mut workers = Vec::new();
+        for socket in udp {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let worker = Arc::new(Worker::new(core.clone()));
+            let serving = {
+                let _inside = runtime.enter();
+                front::serve(worker.clone(), socket, tcp[0].try_clone()?)?
+            };
+            runtime.spawn(serving);
+            let mut stopped = stop.subscribe();
+            thread::Builder::new()
+                .name(format!("guard-{}", workers.len()))
+                .spawn(move || drop(runtime.block_on(stopped.changed())))?;
+            workers.push(worker);
+        }
+        Ok(Self { core, workers, address, _stop: stop })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Resolves once every site has been tried. Some, or all, may be out of reach.
+    pub async fn ready(&self) {
+        for worker in &self.workers {
+            worker.has_tried_all().await;
+        }
+    }
+
+    /// The sites that every worker can ask just now.
+    pub fn in_reach(&self) -> Vec<Site> {
+        let everywhere = |site: &Site| self.workers.iter().all(|worker| worker.reaches(*site));
+        self.core.sites.numbers().filter(everywhere).collect()
+    }
+
+    /// How often `site` has been caught at `lie`.
+    pub fn lies(&self, site: Site, lie: Lie) -> u64 {
+        self.core.sites.lies(site, lie)
+    }
+
+    /// How often a reply of `site` was of no use through no proven fault.
+    pub fn excuses(&self, site: Site, excuse: Excuse) -> u64 {
+        self.core.sites.excuses(site, excuse)
+    }
+
+    /// All counts, in the text format of Prometheus.
+    pub fn metrics(&self) -> String {
+        let mut text = String::from("# TYPE septet_guard_answers_total counter\n");
+        for (index, kind) in worker::ANSWER_KINDS.iter().enumerate() {
+            let count: u64 = self.workers.iter().map(|worker| worker.answers(index)).sum();
+            text += &format!("septet_guard_answers_total{{kind=\"{kind}\"}} {count}\n");
+        }
+        text += "# TYPE septet_guard_site_in_reach gauge\n";
+        let in_reach = self.in_reach();
+        for site in self.core.sites.numbers() {
+            let value = u8::from(in_reach.contains(&site));
+            text += &format!("septet_guard_site_in_reach{{site=\"{site}\"}} {value}\n");
+        }
+        text + &self.core.sites.metrics()
+    }
+}

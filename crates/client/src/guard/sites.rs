@@ -1,0 +1,151 @@
+//! What the guard knows of each site: how far it has come, and how it has behaved.
+
+use crate::Cluster;
+use septet_ledger::Site;
+use septet_server::uptime;
+use std::{
+    net::SocketAddr,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+/// A liar is asked last for this long.
+const SHUN_S: u64 = 60;
+/// One line in the log for each site in this time, at most.
+const LOG_GAP_S: u64 = 10;
+
+/// What no honest replica sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lie {
+    /// A reply that does not follow the format, or that nobody asked for.
+    Malformed,
+    /// A seal that the zone key did not sign, or that of a zone not yet wholly signed.
+    BadSeal,
+    /// Leaves or a roster that the seal does not cover, or too few leaves.
+    BadProof,
+    /// An unmarked version below the height asked for, or far older than another site's.
+    OldSeal,
+    /// A digest that a proof of the same version refutes.
+    FalseDigest,
+    /// The key of another site.
+    Impersonation,
+    /// A key that has been outside the roster for longer than a handover takes.
+    WrongKey,
+}
+
+/// What an honest replica may do, too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Excuse {
+    /// It had nothing to serve.
+    Declined,
+    /// It marked its reply, or its seal was too old for the guard.
+    Stale,
+    /// Others, asked later, answered first.
+    Slow,
+    /// Its key has just left the roster, or is about to enter it.
+    Handover,
+}
+
+const LIES: [&str; 7] = [
+    "malformed",
+    "bad_seal",
+    "bad_proof",
+    "old_seal",
+    "false_digest",
+    "impersonation",
+    "wrong_key",
+];
+const EXCUSES: [&str; 4] = ["declined", "stale", "slow", "handover"];
+
+struct Record {
+    address: SocketAddr,
+    height: AtomicU64,
+    lies: [AtomicU64; LIES.len()],
+    excuses: [AtomicU64; EXCUSES.len()],
+    /// On the clock of [`uptime`], as is the next.
+    shunned_until_s: AtomicU64,
+    quiet_until_s: AtomicU64,
+}
+
+pub(super) struct Sites(Vec<Record>);
+
+impl Sites {
+    pub fn new(cluster: &Cluster) -> Self {
+        let records = cluster.replicas.iter().map(|replica| Record {
+            address: replica.dns_address(),
+            height: AtomicU64::default(),
+            lies: Default::default(),
+            excuses: Default::default(),
+            shunned_until_s: AtomicU64::default(),
+            quiet_until_s: AtomicU64::default(),
+        });
+        Self(records.collect())
+    }
+
+    pub fn numbers(&self) -> impl Iterator<Item = Site> + use<> {
+        1..=self.0.len() as Site
+    }
+
+    fn record(&self, site: Site) -> &Record {
+        &self.0[usize::from(site) - 1]
+    }
+
+    pub fn address(&self, site: Site) -> SocketAddr {
+        self.record(site).address
+    }
+
+    /// The version that `site` last claimed to have exposed.
+    pub fn height(&self, site: Site) -> u64 {
+        self.record(site).height.load(Relaxed)
+    }
+
+    /// The last claim and not the highest, so that a boast ends with the incarnation that made it.
+    pub fn set_height(&self, site: Site, height: u64) {
+        if self.height(site) != height {
+            self.record(site).height.store(height, Relaxed);
+        }
+    }
+
+    pub fn blame(&self, site: Site, lie: Lie) {
+        let (record, now_s) = (self.record(site), uptime().as_secs());
+        let count = record.lies[lie as usize].fetch_add(1, Relaxed) + 1;
+        record.shunned_until_s.store(now_s + SHUN_S, Relaxed);
+        let next_line = |until_s| (until_s <= now_s).then_some(now_s + LOG_GAP_S);
+        if record.quiet_until_s.fetch_update(Relaxed, Relaxed, next_line).is_ok() {
+            let (address, lie) = (record.address, LIES[lie as usize]);
+            tracing::warn!(site, %address, %lie, count, "discarded a lie: tell the zone's operators");
+        }
+    }
+
+    pub fn excuse(&self, site: Site, excuse: Excuse) {
+        self.record(site).excuses[excuse as usize].fetch_add(1, Relaxed);
+    }
+
+    pub fn is_shunned(&self, site: Site) -> bool {
+        let until_s = self.record(site).shunned_until_s.load(Relaxed);
+        until_s > 0 && uptime().as_secs() < until_s
+    }
+
+    pub fn lies(&self, site: Site, lie: Lie) -> u64 {
+        self.record(site).lies[lie as usize].load(Relaxed)
+    }
+
+    pub fn excuses(&self, site: Site, excuse: Excuse) -> u64 {
+        self.record(site).excuses[excuse as usize].load(Relaxed)
+    }
+
+    pub fn metrics(&self) -> String {
+        self.family("septet_guard_lies_total", &LIES, |record| &record.lies)
+            + &self.family("septet_guard_excuses_total", &EXCUSES, |record| &record.excuses)
+    }
+
+    fn family(&self, name: &str, kinds: &[&str], counts: fn(&Record) -> &[AtomicU64]) -> String {
+        let mut text = format!("# TYPE {name} counter\n");
+        for site in self.numbers() {
+            for (kind, count) in kinds.iter().zip(counts(self.record(site))) {
+                let count = count.load(Relaxed);
+                text += &format!("{name}{{site=\"{site}\",kind=\"{kind}\"}} {count}\n");
+            }
+        }
+        text
+    }
+}

@@ -1,0 +1,96 @@
+//! `septet guard`: serves the zone to local resolvers, from replicas that it does not trust.
+
+use crate::process::{log_to_stderr, say};
+use anyhow::{Context, Result, ensure};
+use axum::{Router, routing::get};
+use septet_client::{
+    Cluster, RECENT, RegistrarKey,
+    guard::{self, Config, Guard, TsigKey},
+};
+use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, thread};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
+
+/// Each holds a connection at every site, so more must be asked for.
+const DEFAULT_MAX_WORKERS: usize = 4;
+
+/// What it takes for an answer to go out unmarked.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Mode {
+    /// The word of enough sites that one is honest: answers include every saved update
+    Fresh,
+    /// One site's proof: a hostile one can hold back updates for --max-age
+    Nearest,
+}
+
+/// Where to listen, and whom to ask.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// The cluster's cluster.json
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// Where to take queries and updates, over UDP and TCP
+    #[arg(long, value_name = "ADDR:PORT")]
+    listen: SocketAddr,
+    /// What it takes for an answer to go out unmarked
+    #[arg(long, value_enum, default_value_t = Mode::Fresh)]
+    mode: Mode,
+    /// The oldest seal that `nearest` passes on unmarked
+    #[arg(long, value_name = "TIME", default_value = "5s")]
+    max_age: humantime::Duration,
+    /// A registrar's K*.private file, to sign the updates of any client on loopback
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// Sign only those updates that bear this TSIG key, from any address
+    #[arg(long, value_name = "FILE", requires = "key")]
+    tsig_key: Option<PathBuf>,
+    /// Serve /metrics here, with each site's lies
+    #[arg(long, value_name = "ADDR:PORT")]
+    metrics: Option<SocketAddr>,
+    /// Query threads [default: one for each core, up to 4]
+    #[arg(long, value_name = "N")]
+    workers: Option<NonZeroUsize>,
+}
+
+/// Runs until SIGINT or SIGTERM.
+pub fn run(options: Options) -> Result<()> {
+    ensure!(*options.max_age <= RECENT, "--max-age can be {RECENT:?} at most");
+    log_to_stderr();
+    let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let config = Config {
+        cluster: Cluster::load(&options.cluster)?,
+        listen: options.listen,
+        mode: match options.mode {
+            Mode::Fresh => guard::Mode::Fresh,
+            Mode::Nearest => guard::Mode::Nearest(*options.max_age),
+        },
+        workers: options.workers.map_or(cores.min(DEFAULT_MAX_WORKERS), NonZeroUsize::get),
+        key: options.key.map(RegistrarKey::load).transpose()?,
+        tsig_key: options.tsig_key.map(TsigKey::load).transpose()?,
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(serve(config, options.metrics))
+}
+
+async fn serve(config: Config, metrics: Option<SocketAddr>) -> Result<()> {
+    let mut interrupted = signal(SignalKind::interrupt())?;
+    let mut terminated = signal(SignalKind::terminate())?;
+    let (origin, sites) = (config.cluster.origin.clone(), config.cluster.replicas.len());
+    let guard = Arc::new(Guard::start(config)?);
+    if let Some(address) = metrics {
+        let listener = TcpListener::bind(address).await;
+        let listener = listener.with_context(|| format!("cannot serve metrics on {address}"))?;
+        let guard = guard.clone();
+        let routes = Router::new().route("/metrics", get(async move || guard.metrics()));
+        tokio::spawn(axum::serve(listener, routes).into_future());
+    }
+    guard.ready().await;
+    let (origin, address, in_reach) = (origin.fmt_with_dot(), guard.address(), guard.in_reach().len());
+    say(format_args!("ready: guarding {origin} on {address} with {in_reach} of {sites} sites"));
+    tokio::select! {
+        _ = interrupted.recv() => Ok(()),
+        _ = terminated.recv() => Ok(()),
+    }
+}
