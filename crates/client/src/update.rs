@@ -193,12 +193,7 @@ fn next_message_id() -> u16 {
     NEXT_MESSAGE_ID.fetch_add(1, Ordering::Relaxed)
 }
 
-fn append_sig0(
-    message: Vec<u8>,
-    key: &RegistrarKey,
-    now: SystemTime,
-    lifetime: Duration,
-) -> Bytes {
+fn append_sig0(message: Vec<u8>, key: &RegistrarKey, now: SystemTime, lifetime: Duration) -> Bytes {
     let inception = signature_time(now).wrapping_sub(BACKDATING.as_secs() as u32);
     let validity = Validity { inception, expiration: signature_time(now + lifetime) };
     septet_ledger::update::sign(message, key.name(), &key.secret, validity).into()

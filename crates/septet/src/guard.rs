@@ -87,7 +87,8 @@ async fn serve(config: Config, metrics: Option<SocketAddr>) -> Result<()> {
         tokio::spawn(axum::serve(listener, routes).into_future());
     }
     guard.ready().await;
-    let (origin, address, in_reach) = (origin.fmt_with_dot(), guard.address(), guard.in_reach().len());
+    let (origin, address, in_reach) =
+        (origin.fmt_with_dot(), guard.address(), guard.in_reach().len());
     say(format_args!("ready: guarding {origin} on {address} with {in_reach} of {sites} sites"));
     tokio::select! {
         _ = interrupted.recv() => Ok(()),

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use clap::Parser;
 use septet::{
-    cluster_file, export, genesis, guard, process, receipt, registrar, replica, site, status, up, update,
+    cluster_file, export, genesis, guard, process, receipt, registrar, replica, site, status, up,
+    update,
 };
 use septet_replica::Honest;
 use std::{process::ExitCode, sync::Arc};

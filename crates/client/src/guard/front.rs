@@ -79,9 +79,9 @@ async fn accept(worker: Arc<Worker>, listener: TcpListener) {
 }
 
 /// Replies go out in any order (RFC 7766 section 6.2.1.1), also after the input has ended.
-async fn converse(worker: &Worker, mut stream: TcpStream, from: net::SocketAddr) -> io::Result<()> {
+async fn converse(worker: &Worker, stream: TcpStream, from: net::SocketAddr) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let (reader, mut writer) = stream.split();
+    let (reader, mut writer) = stream.into_split();
     let messages = stream::unfold(BufReader::new(reader), |mut reader| async {
         let read = async {
             let mut message = vec![0; reader.read_u16().await?.into()];

@@ -98,7 +98,8 @@ impl Gateway {
             return Err(refused("sign the update with TSIG or SIG(0)"));
         }
         let signed_at_s = tsig.map_or(0, |tsig| tsig.signed_at_s);
-        let hash = blake3::Hasher::new().update(&signed_at_s.to_be_bytes()).update(message).finalize();
+        let hash =
+            blake3::Hasher::new().update(&signed_at_s.to_be_bytes()).update(message).finalize();
         let (recall, now) = ((hash.into(), tsig.is_none().then_some(from)), SystemTime::now());
         let memory = &mut *self.memory.lock().unwrap_or_else(PoisonError::into_inner);
         memory.sweep(now);
@@ -141,7 +142,10 @@ impl Gateway {
             Outcome::Refused { rcode, reason, .. } => (rcode, reason),
             Outcome::Unknown { until, .. } => {
                 let until = humantime::format_rfc3339_seconds(until);
-                (Rcode::SERVFAIL, Some(format!("outcome unknown: it may take effect until {until}")))
+                (
+                    Rcode::SERVFAIL,
+                    Some(format!("outcome unknown: it may take effect until {until}")),
+                )
             }
         }
     }

@@ -15,7 +15,7 @@ pub use options::Options;
 pub use report::{Report, UNSAVED_MS};
 
 use crate::{
-    cluster::{Cluster, PATIENCE},
+    cluster::{Cluster, Guard, PATIENCE},
     model::{Checker, Exchange, Model, Verdict},
 };
 use anyhow::Result;
@@ -64,6 +64,8 @@ struct Run {
 struct Replica {
     site: Site,
     address: SockaddrIn,
+    /// Where its share of the load goes: to itself, or to the guard.
+    front: SockaddrIn,
     killed: AtomicBool,
 }
 
@@ -74,12 +76,14 @@ impl Replica {
 }
 
 impl Run {
-    fn new(options: &Options, cluster: &Cluster) -> Self {
+    fn new(options: &Options, cluster: &Cluster, guard: Option<&Guard>) -> Self {
         let span_ns = u64::from(options.seconds) * SECOND_NS;
         let gang = options.plan().gang();
         let replica = |site| {
             let address = SockaddrIn::new(127, 0, 0, 1, cluster.dns_address(site).port());
-            Replica { site, address, killed: AtomicBool::new(false) }
+            let front =
+                guard.map_or(address, |g| SockaddrIn::new(127, 0, 0, 1, g.address().port()));
+            Replica { site, address, front, killed: AtomicBool::new(false) }
         };
         Self {
             model: Model::new(options.zone(), options.updates * options.seconds, span_ns),
@@ -137,8 +141,12 @@ pub fn run(options: Options) -> Result<Report> {
         cluster.kill(site);
     }
 
-    let run = Arc::new(Run::new(&options, &cluster));
+    let away = Duration::from_millis(options.guard_delay_ms.unwrap_or(0).into());
+    let guard = options.guard.as_ref().map(|m| Guard::start_away(&cluster, away, &["--mode", m]));
+    let guard = guard.transpose()?;
+    let run = Arc::new(Run::new(&options, &cluster, guard.as_ref()));
     let (tally, mut usage) = load(&options, &cluster, &run, &runtime)?;
+    usage.guard_cpu = guard.and_then(|guard| guard.process().cpu_time());
     eprintln!("looking for every saved update at every live replica");
     let missing = missing_updates(&cluster, &run)?;
     usage.read_disk(&cluster);

@@ -57,6 +57,14 @@ pub struct Options {
     /// sites, and only their CPU and memory are counted
     #[arg(long, value_name = "ID=BEHAVIOUR[,BEHAVIOUR]")]
     pub hostile: Vec<Role>,
+    /// Send the queries of all replicas to one guard in this mode instead
+    #[arg(long, value_name = "MODE", value_parser = ["fresh", "nearest"])]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub guard: Option<String>,
+    /// Delay between the guard and any site, one way
+    #[arg(long, value_name = "ONE_WAY", requires = "guard")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub guard_delay_ms: Option<u32>,
     /// More arguments for `septet-lab up`
     #[arg(last = true)]
     pub up_args: Vec<String>,

@@ -54,6 +54,9 @@ pub struct Report {
     pub replica_cpu_s: f64,
     /// The same for the benchmark's own process.
     pub load_cpu_s: f64,
+    /// The same for the guard, if there is one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub guard_cpu_s: Option<f64>,
     /// The highest peak of any replica since its start, in units of 2^20 bytes.
     pub peak_rss_mb: f64,
     /// The largest site's folder at the end, in the same units.
@@ -107,6 +110,7 @@ impl Report {
             answers_per_cpu_s: ratio(answered, usage.replica_cpu().as_secs_f64()).round(),
             replica_cpu_s: seconds(usage.replica_cpu()),
             load_cpu_s: seconds(usage.own_cpu()),
+            guard_cpu_s: usage.guard_cpu.map(seconds),
             peak_rss_mb: ratio(usage.peak_rss_bytes, f64::from(1 << 20)),
             disk_mb: ratio(usage.disk_bytes, f64::from(1 << 20)),
             setup_s: seconds(setup),

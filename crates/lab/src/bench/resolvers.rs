@@ -231,7 +231,7 @@ impl<'a> Resolvers<'a> {
             let id = self.resolvers[self.turn].remember(query);
             self.tally.lag_ns.saturating_record(now_ns - due_ns);
             self.encode(id, &question, count);
-            addresses[count] = Some(self.run.replicas[replica].address);
+            addresses[count] = Some(self.run.replicas[replica].front);
             count += 1;
         }
         if count > 0 {
@@ -283,7 +283,7 @@ impl<'a> Resolvers<'a> {
         for (arrival, buffer) in arrivals.into_iter().zip(buffers) {
             // Other programs on this machine may still be writing to a port that is now ours.
             if let Some((source, length)) = arrival
-                && let Some(replica) = self.run.replicas.iter().position(|r| r.address == source)
+                && let Some(replica) = self.run.replicas.iter().position(|r| r.front == source)
             {
                 self.take_reply(resolver, replica, &buffer[..length], now_ns);
             }
@@ -304,7 +304,8 @@ impl<'a> Resolvers<'a> {
         let echoed = self.packets[0][dns::HEADER_BYTES..].starts_with(summary.question);
         let exchange =
             Exchange { question: query.question, sent_ns: query.sent_ns, received_ns: now_ns };
-        let verdict = if !echoed || replica != query.replica {
+        let (from, replica) = (self.run.replicas[replica].front, query.replica);
+        let verdict = if !echoed || from != self.run.replicas[replica].front {
             Verdict::Wrong("the reply is to another question".into())
         } else if summary.truncated || [Rcode::SERVFAIL, Rcode::REFUSED].contains(&summary.rcode) {
             self.tally.replicas[replica].failed += 1;

@@ -20,6 +20,7 @@ pub(super) struct Usage {
     pub liars: BTreeSet<Site>,
     pub peak_rss_bytes: u64,
     pub disk_bytes: u64,
+    pub guard_cpu: Option<Duration>,
 }
 
 impl Usage {

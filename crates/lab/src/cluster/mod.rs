@@ -16,11 +16,13 @@
 //! ```
 
 mod builder;
+mod guard;
 mod ports;
 mod process;
 mod up;
 
 pub use builder::{Builder, executable};
+pub use guard::Guard;
 pub use ports::Ports;
 pub use process::Process;
 

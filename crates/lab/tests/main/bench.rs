@@ -42,6 +42,16 @@ fn a_short_run_with_delay_and_a_kill_is_clean() {
 }
 
 #[test]
+fn a_run_through_a_guard_is_clean() {
+    let report = report("--seconds 2 --updates 20 --guard fresh --guard-delay-ms 10");
+    for field in ["wrong_answers", "stale_answers"] {
+        assert_eq!(report[field], 0, "{field} in {report}");
+    }
+    assert!(report["checked_answers"].as_f64() > Some(0.0), "{report}");
+    assert!(report["query_p50_ms"].as_f64() > Some(2.0 * 10.0), "{report}");
+}
+
+#[test]
 fn an_unsaved_update_is_infinitely_slow() {
     let report = report("--seconds 1 --updates 5 --dead 2");
     assert_eq!(report["unsaved"], 5, "{report}");

@@ -4,5 +4,6 @@ mod bench;
 mod checker;
 mod delay;
 mod faults;
+mod guard;
 mod harness;
 mod interop;
