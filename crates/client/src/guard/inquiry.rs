@@ -210,6 +210,10 @@ impl<'a> Inquiry<'a> {
         self.sources.iter().filter(|source| source.owes.is_some()).map(|source| source.site)
     }
 
+    pub fn has_unasked(&self) -> bool {
+        self.sources.iter().any(|source| source.asks == 0)
+    }
+
     /// Whether there is sealed data to fall back on, and too few sites are left to do better.
     pub fn is_hopeless(&self, is_in_reach: impl Fn(Site) -> bool) -> bool {
         let left = self.sources.iter().filter(|source| !source.is_out && is_in_reach(source.site));

@@ -154,7 +154,12 @@ impl Worker {
                 }
             }
             if inquiry.awaited().next().is_none() {
-                return self.last_look(inquiry);
+                if !inquiry.has_unasked() {
+                    return self.last_look(inquiry);
+                }
+                // A site has taken back a claim, or its key has left the roster.
+                inquiry.hedge();
+                continue;
             }
             match timeout_at(hedge_at.min(began + DEADLINE), replies.recv()).await {
                 Ok(heard) => {

@@ -2,6 +2,7 @@
 
 mod bind;
 mod files;
+mod guard;
 mod http;
 mod receipts;
 mod signing;

@@ -1,0 +1,262 @@
+//! The guard against replicas that lag, stall and lie.
+
+mod stage;
+
+use crate::{
+    name, origin,
+    signing::{now_ms, zone_key},
+    submit::sign,
+};
+use domain::base::{MessageBuilder, Rtype, iana::Rcode};
+use septet_client::guard::{Excuse, Guard, Lie, Mode};
+use septet_server::{Response, Served, View, Wait};
+use septet_zone::{
+    Seal, Snapshot,
+    answer::{Query, Reply, Transport},
+    proof::{Body, Evidence, Witness},
+};
+use stage::{Seen::*, *};
+use std::time::Duration;
+
+const ALL: [u8; 7] = [1, 2, 3, 4, 5, 6, 7];
+const NEAREST: Mode = Mode::Nearest(Duration::from_secs(20));
+
+fn assert_nobody_accused(guard: &Guard) {
+    let metrics = guard.metrics();
+    let mut lies = metrics.lines().filter(|line| line.starts_with("septet_guard_lies_total"));
+    assert!(lies.all(|line| line.ends_with(" 0")), "{metrics}");
+}
+
+/// Answers unmarked from `version`, whatever height is asked for, and then edits the evidence.
+fn rewriting(
+    version: Served,
+    edit: fn(&mut Body),
+) -> impl Fn(&Query, &[u8]) -> Option<Vec<u8>> + Send {
+    let view = View::settled(version);
+    move |query, _| {
+        let (mut ask, mut buffer) = (*query.ask()?, vec![0; 65_535]);
+        ask.min_height = 0;
+        let (message, now) = (ask.query(0, query), Duration::ZERO);
+        let honest = view.respond(&message, Transport::Tcp, &mut Wait::new(now), now, &mut buffer);
+        let Response::Reply(length) = honest else { return None };
+        let mut body = Evidence::parse(&buffer[..length]).ok()?.body;
+        edit(&mut body);
+        let (body, mut reply) = (body.encode(), Reply::new(query, Transport::Tcp, &mut buffer));
+        reply.set_evidence(&body);
+        let length = reply.finish();
+        Some(buffer[..length].to_vec())
+    }
+}
+
+fn resealed(version: Served, seal: Seal) -> Served {
+    let snapshot = Snapshot::new(origin(), zone_key(), version.snapshot.trie().clone(), seal);
+    Served { snapshot, ..version }
+}
+
+#[tokio::test]
+async fn each_lie_is_discarded_and_counted_against_its_site() {
+    let genuine = version(10, 10).snapshot.seal().clone();
+    let unsigned = Seal { signature: [1; 64], ..version(11, 666).snapshot.seal().clone() };
+    let omit = |body: &mut Body| {
+        if let Body::Proof(proof) = body {
+            proof.leaves.clear();
+        }
+    };
+    let unwhole = |body: &mut Body| {
+        if let Body::Proof(proof) = body {
+            proof.seal = version_with(11, 666, &FIRST, |c| c.whole = false).snapshot.seal().clone();
+        }
+    };
+    let keep: fn(&mut Body) = |_| {};
+    let cases = [
+        (resealed(version(10, 666), genuine), keep, Lie::BadProof),
+        (resealed(version(11, 666), unsigned), keep, Lie::BadSeal),
+        (version(11, 666), unwhole, Lie::BadSeal),
+        (version(10, 10), omit, Lie::BadProof),
+        (Served { roster: vec![[9; 32]; 7], ..version(10, 10) }, keep, Lie::BadProof),
+        (version_with(3, 3, &FIRST, |claim| claim.time_ms -= 60_000), keep, Lie::OldSeal),
+    ];
+    let case = async |(shown, edit, lie)| {
+        let stage = Stage::new(&[1, 2, 3]);
+        stage.play(1, rewriting(shown, edit));
+        let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+        until("the lie is counted", async || guard.lies(1, lie) > 0).await;
+        // With only two honest sites, the liar's word must not make the third.
+        assert!(matches!(serial(&guard).await, Marked(10)), "{lie:?}");
+        assert_eq!(guard.lies(2, lie) + guard.lies(3, lie), 0);
+    };
+    futures::future::join_all(cases.map(case)).await;
+}
+
+#[tokio::test]
+async fn a_false_digest_is_refuted() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    // Being caught at this puts the site last, so that it is asked for a digest.
+    stage.play(3, |_, message| Some(message[..12].to_vec()));
+    until("the garbage is counted", async || guard.lies(3, Lie::Malformed) > 0).await;
+    let falsify = |body: &mut Body| {
+        if let Body::Digest(Witness { digest, .. }) = body {
+            digest[0] ^= 1;
+        }
+    };
+    stage.play(3, rewriting(version(10, 10), falsify));
+    until("the digest is refuted", async || {
+        assert!(matches!(ink(&guard).await, Marked(10) | Fresh(10)));
+        guard.lies(3, Lie::FalseDigest) > 0
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn two_sites_cannot_replay_a_recent_version() {
+    let stage = Stage::new(&[1, 2, 3]);
+    for site in [1, 2] {
+        stage.play(site, rewriting(version(9, 9), |_| {}));
+    }
+    for question in [("ink.quill.", Rtype::NS), ("quill.", Rtype::SOA)] {
+        let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+        // The one honest site has the newest version, and nobody to confirm it.
+        assert_eq!(ask(&guard, question.0, question.1).await, Marked(10));
+    }
+}
+
+#[tokio::test]
+async fn an_early_seal_does_not_raise_the_floor() {
+    let mut stage = Stage::new(&[1, 2, 3]);
+    for site in [1, 2] {
+        stage.play(site, rewriting(version(11, 10), |_| {}));
+    }
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    until("a liar's proof may have been used", async || ink(&guard).await == Fresh(10)).await;
+    for site in [4, 5] {
+        stage.show(site, leased(version(10, 10)));
+        stage.run(site, (site, 1));
+    }
+    until("five sites are in reach", async || guard.in_reach().len() == 5).await;
+    for _ in 0..10 {
+        assert_eq!(serial(&guard).await, Fresh(10));
+        assert_eq!(ask(&guard, "none.quill.", Rtype::NS).await, Fresh(10));
+    }
+    for site in [1, 2] {
+        stage.stop(site);
+    }
+    assert_eq!(ink(&guard).await, Fresh(10));
+}
+
+#[tokio::test]
+async fn a_name_is_answered_though_no_two_sites_agree() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    // Each question finds a later version than the one before, anywhere.
+    let height = std::sync::Arc::new(std::sync::atomic::AtomicU64::new(11));
+    for site in [1, 2, 3] {
+        let height = height.clone();
+        stage.play(site, move |query, message| {
+            let height = height.fetch_add(1, std::sync::atomic::Ordering::SeqCst);
+            rewriting(version(height, height), |_| {})(query, message)
+        });
+    }
+    for question in [("ink.quill.", Rtype::NS), ("quill.", Rtype::SOA)].repeat(10) {
+        let before = height.load(std::sync::atomic::Ordering::SeqCst);
+        let seen = ask(&guard, question.0, question.1).await;
+        assert!(matches!(seen, Fresh(number) if u64::from(number) >= before), "{seen:?}");
+    }
+    assert_nobody_accused(&guard);
+}
+
+#[tokio::test]
+async fn no_version_is_passed_on_below_an_earlier_one() {
+    for mode in [Mode::Fresh, NEAREST] {
+        let stage = Stage::new(&[1, 2, 3]);
+        let guard = stage.guard(mode, &[1, 2, 3]).await;
+        assert_eq!(serial(&guard).await, Fresh(10));
+        for site in [1, 2, 3] {
+            stage.play(site, rewriting(version(9, 9), |_| {}));
+        }
+        assert_eq!((ink(&guard).await, serial(&guard).await), (Failed, Failed));
+        assert!(guard.lies(1, Lie::OldSeal) > 0);
+    }
+}
+
+#[tokio::test]
+async fn nearest_bounds_the_age_of_the_seal() {
+    let stage = Stage::new(&[1]);
+    let guard = stage.guard(NEAREST, &[1]).await;
+    assert_eq!(ink(&guard).await, Fresh(10));
+    stage.show(1, leased(version_with(11, 11, &FIRST, |claim| claim.time_ms = now_ms() - 21_000)));
+    assert_eq!(ink(&guard).await, Marked(11));
+    assert_nobody_accused(&guard);
+}
+
+#[tokio::test]
+async fn sites_that_answer_only_probes_are_hedged_around() {
+    for mode in [Mode::Fresh, NEAREST] {
+        let mut stage = Stage::new(&[1, 2]);
+        for site in [1, 2] {
+            stage.play(site, |query, _| (query.qtype() != Rtype::DNSKEY).then(Vec::new));
+        }
+        // A site that marks its probes ranks last, so the silent ones are asked first.
+        for site in [3, 4, 5] {
+            let cut_off = View { lease_until: Duration::ZERO, ..View::settled(version(10, 10)) };
+            let honest = rewriting(version(10, 10), |_| {});
+            stage.show(site, cut_off);
+            stage.play(site, move |q, m| (q.qtype() != Rtype::DNSKEY).then(|| honest(q, m))?);
+            stage.run(site, (site, 1));
+        }
+        let guard = stage.guard(mode, &[1, 2, 3, 4, 5]).await;
+        until("both silent sites have been overtaken", async || {
+            assert_eq!(ink(&guard).await, Fresh(10));
+            guard.excuses(1, Excuse::Slow) + guard.excuses(2, Excuse::Slow) > 1
+        })
+        .await;
+        assert_nobody_accused(&guard);
+    }
+}
+
+#[tokio::test]
+async fn one_site_cannot_answer_at_three_addresses() {
+    let mut stage = Stage::new(&[1, 2, 3]);
+    stage.run(2, (1, 1));
+    stage.run(3, (1, 1));
+    let guard = stage.guard(Mode::Fresh, &[1]).await;
+    until("both are found out", async || {
+        [2, 3].map(|s| guard.lies(s, Lie::Impersonation) > 0) == [true; 2]
+    })
+    .await;
+    assert_eq!(ink(&guard).await, Marked(10));
+
+    let mut without_edns = MessageBuilder::new_vec().question();
+    without_edns.push((name("ink.quill."), Rtype::NS)).unwrap();
+    assert_eq!(exchange(&guard, without_edns.as_slice()).await.header().rcode(), Rcode::SERVFAIL);
+}
+
+#[tokio::test]
+async fn every_site_is_replaced_in_turn_with_no_gap() {
+    let (mut stage, mut roster) = (Stage::new(&ALL), FIRST);
+    let guard = stage.guard(Mode::Fresh, &ALL).await;
+    for site in ALL {
+        let height = 10 + u64::from(site);
+        roster[usize::from(site) - 1] = 2;
+        for any in ALL {
+            stage.show(any, leased(version_with(height, height, &roster, |_| {})));
+        }
+        until("the old key is dropped", async || {
+            assert_eq!(ink(&guard).await, Fresh(height as u32));
+            guard.excuses(site, Excuse::Handover) > 0
+        })
+        .await;
+        assert!(!guard.in_reach().contains(&site));
+        stage.run(site, (site, 2));
+        until("the new key is in force", async || guard.in_reach() == ALL).await;
+    }
+    assert_nobody_accused(&guard);
+}
+
+#[tokio::test]
+async fn unsigned_acknowledgments_from_all_sites_are_not_success() {
+    let stage = Stage::new(&ALL);
+    let guard = stage.guard(Mode::Fresh, &ALL).await;
+    let reply = exchange(&guard, sign(Duration::from_secs(4)).bytes()).await;
+    assert_eq!(reply.header().rcode(), Rcode::SERVFAIL);
+}

@@ -1,0 +1,189 @@
+//! Seven real servers whose views a test sets by hand, and a guard in front of them.
+
+use crate::{
+    cluster, name, origin,
+    signing::{identity, now_ms, seal, zone_key},
+};
+use bytes::Bytes;
+use domain::{
+    base::{
+        Message, MessageBuilder, ParsedName, Rtype,
+        iana::{ExtendedErrorCode, Rcode},
+        opt::ExtendedError,
+    },
+    rdata::{Ns, Soa},
+};
+use futures::future::BoxFuture;
+use septet_client::guard::{Config, Guard, Mode};
+use septet_server::{Edge, Exposed, Options, Served, Server, Sockets, Updates, Verdict, View};
+use septet_zone::{
+    Claim, Snapshot, Validity,
+    answer::{Query, Transport},
+    testing::LocalSigner,
+};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+use tokio::{
+    net::UdpSocket,
+    time::{sleep, timeout},
+};
+
+pub const FIRST: [u8; 7] = [1; 7];
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The version whose serial is its height, and in which `ink.quill.` has the server `ns<ink>.`.
+pub fn version(height: u64, ink: u64) -> Served {
+    version_with(height, ink, &FIRST, |_| {})
+}
+
+pub fn version_with(height: u64, ink: u64, roster: &[u8], edit: impl Fn(&mut Claim)) -> Served {
+    let text = format!(
+        "quill. 60 IN SOA ns.example. op.example. {height} 1 1 1 1\nquill. 60 IN NS ns.example.\n\
+         ink.quill. 60 IN NS ns{ink}.\n"
+    );
+    let signer = LocalSigner::new(Validity { inception: 0, expiration: u32::MAX });
+    let trie = signer.sign_zone(&origin(), &text);
+    let mut claim = Claim { time_ms: now_ms(), ..signer.seal(&origin(), &trie, height).claim };
+    edit(&mut claim);
+    let sealed = seal(roster, claim);
+    let snapshot = Snapshot::new(origin(), zone_key(), trie, sealed.seal);
+    Served { snapshot, books_root: [0; 32], roster: sealed.identities }
+}
+
+/// A replica that answers unmarked, and lets a query wait for a later version.
+pub fn leased(version: Served) -> View {
+    View { wait_limit: PATIENCE, ..View::settled(version) }
+}
+
+/// Makes a reply from a query, or with None leaves that to the server.
+type Trick = Box<dyn Fn(&Query, &[u8]) -> Option<Vec<u8>> + Send>;
+
+#[derive(Default)]
+struct Puppet(Mutex<Option<Trick>>);
+
+impl Edge for Puppet {
+    fn intercept(&self, message: &[u8], _: Transport, _: &Arc<View>) -> Option<Vec<u8>> {
+        self.0.lock().unwrap().as_ref()?(&Query::parse(message)?, message)
+    }
+}
+
+impl Updates for Puppet {
+    fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
+        Box::pin(async { Verdict { rcode: Rcode::NOERROR, reason: None, option: None } })
+    }
+}
+
+pub struct Stage {
+    sites: Vec<(Sockets, Exposed, Arc<Puppet>)>,
+    servers: BTreeMap<u8, Server>,
+}
+
+impl Stage {
+    /// Only the sites in `running` answer, at first from version 10.
+    pub fn new(running: &[u8]) -> Self {
+        let bind = || Sockets::bind(&[([127, 0, 0, 1], 0).into()], 1).unwrap();
+        let sites = (0..7).map(|_| (bind(), Exposed::default(), Arc::default())).collect();
+        let mut stage = Self { sites, servers: BTreeMap::new() };
+        for &site in running {
+            stage.show(site, leased(version(10, 10)));
+            stage.run(site, (site, 1));
+        }
+        stage
+    }
+
+    /// Serves at the address of `site` with the key of some site's incarnation.
+    pub fn run(&mut self, site: u8, (keys_site, incarnation): (u8, u8)) {
+        let (sockets, exposed, puppet) = &self.sites[usize::from(site) - 1];
+        let (identity, edge) = (Some(identity(keys_site, incarnation)), Some(puppet.clone() as _));
+        let options = Options { identity, edge, ..Options::default() };
+        let sockets = Sockets { udp: Vec::new(), ..sockets.try_clone().unwrap() };
+        let server = septet_server::serve_with(options, sockets, exposed.clone(), puppet.clone());
+        self.servers.insert(site, server.unwrap());
+    }
+
+    pub fn stop(&mut self, site: u8) {
+        self.servers.remove(&site);
+    }
+
+    pub fn show(&self, site: u8, view: View) {
+        self.sites[usize::from(site) - 1].1.publish(view);
+    }
+
+    pub fn play(
+        &self,
+        site: u8,
+        trick: impl Fn(&Query, &[u8]) -> Option<Vec<u8>> + Send + 'static,
+    ) {
+        *self.sites[usize::from(site) - 1].2.0.lock().unwrap() = Some(Box::new(trick));
+    }
+
+    /// Starts a guard, and waits until it reaches just these sites.
+    pub async fn guard(&self, mode: Mode, in_reach: &[u8]) -> Guard {
+        let ports = self.sites.iter().map(|site| site.0.tcp[0].local_addr().unwrap().port());
+        let (cluster, listen) = (cluster(ports), ([127, 0, 0, 1], 0).into());
+        let config = Config { cluster, listen, mode, workers: 1, key: None, tsig_key: None };
+        let guard = Guard::start(config).unwrap();
+        until("the sites are in reach", async || guard.in_reach() == in_reach).await;
+        guard
+    }
+}
+
+pub async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let waiting = async {
+        while !condition().await {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, waiting).await.unwrap_or_else(|_| panic!("waited in vain until {what}"));
+}
+
+/// The number in an answer: its serial, or else that of the name server.
+#[derive(Debug, PartialEq)]
+pub enum Seen {
+    Fresh(u32),
+    Marked(u32),
+    Failed,
+}
+
+pub async fn exchange(guard: &Guard, message: &[u8]) -> Message<Vec<u8>> {
+    let (socket, mut reply) = (UdpSocket::bind("127.0.0.1:0").await.unwrap(), vec![0; 2048]);
+    socket.send_to(message, guard.address()).await.unwrap();
+    let length = timeout(PATIENCE, socket.recv(&mut reply)).await.unwrap().unwrap();
+    Message::from_octets(reply[..length].to_vec()).unwrap()
+}
+
+pub async fn ask(guard: &Guard, owner: &str, rtype: Rtype) -> Seen {
+    let mut query = MessageBuilder::new_vec().question();
+    query.push((name(owner), rtype)).unwrap();
+    let mut query = query.additional();
+    query.opt(|_| Ok(())).unwrap();
+    let reply = exchange(guard, query.as_slice()).await;
+    if reply.header().rcode() == Rcode::SERVFAIL {
+        return Seen::Failed;
+    }
+    let record = reply.iter().next().unwrap().unwrap().0;
+    let number = match record.to_record::<Soa<ParsedName<_>>>().unwrap() {
+        Some(soa) => soa.data().serial().into_int(),
+        None => {
+            let ns = record.to_record::<Ns<ParsedName<_>>>().unwrap().unwrap();
+            ns.data().nsdname().to_string()[2..].parse().unwrap()
+        }
+    };
+    let opt = reply.opt().unwrap();
+    let error: Option<ExtendedError<&[u8]>> = opt.opt().first();
+    match error.is_some_and(|error| error.code() == ExtendedErrorCode::STALE_ANSWER) {
+        true => Seen::Marked(number),
+        false => Seen::Fresh(number),
+    }
+}
+
+pub async fn ink(guard: &Guard) -> Seen {
+    ask(guard, "ink.quill.", Rtype::NS).await
+}
+
+pub async fn serial(guard: &Guard) -> Seen {
+    ask(guard, "quill.", Rtype::SOA).await
+}
