@@ -41,7 +41,8 @@ impl Guard {
     ) -> Result<Self> {
         let (ports, mut description) = (Ports::reserve()?, cluster.description().clone());
         for replica in description.replicas.iter_mut().filter(|_| !one_way.is_zero()) {
-            delay::carry(AS_SITE, replica.dns_address(), one_way)?;
+            let (link, cuts) = ((AS_SITE, replica.id), delay::Cuts::default());
+            delay::carry(delay::Path { link, delay: one_way, cuts }, replica.dns_address())?;
             replica.host = delay::detour(AS_SITE, replica.dns_address()).ip();
         }
         let file = cluster.dir().join(format!("guard-{}.json", ports.first()));

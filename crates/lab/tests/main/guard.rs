@@ -7,7 +7,7 @@ use septet_lab::{
     outside::{self, Finished, Security, Unbound},
     zone::Zone,
 };
-use std::{fs, net::UdpSocket, path::Path, process::Command, time::Duration};
+use std::{fs, net::UdpSocket, path::Path, process::Command, thread, time::Duration};
 
 fn cluster() -> Cluster {
     Cluster::builder().zone(&Zone { registrars: 2, ..Zone::new(20) }).sites(4).no_restart().start()
@@ -116,6 +116,32 @@ fn unbound_validates_behind_it_and_it_outlives_the_quorum() {
     cluster.resume(1);
     cluster.start(2);
     wait_until("answers are unmarked again", || is_marked(false));
+    assert_eq!(guard.count("septet_guard_lies_total").unwrap(), 0, "{}", guard.log());
+}
+
+#[test]
+fn it_follows_the_roster_while_sites_are_replaced() {
+    let cluster = cluster();
+    let guard = keyed_guard(&cluster, &[]);
+    for site in cluster.sites() {
+        let mut recover = cluster.septet();
+        recover.args(["site", "recover", &site.to_string(), "--dir"]).arg(cluster.dir());
+        thread::scope(|scope| {
+            let recovery = scope.spawn(|| outside::run(&mut recover, ""));
+            for round in (0..).take_while(|&round| round == 0 || !recovery.is_finished()) {
+                let name = format!("s{site}r{round}.quill.");
+                cluster.save("r1", &format!("update add {name} 300 NS ns.example."));
+                let reply = guard.ask(&name, Rtype::NS).unwrap();
+                assert!(reply.records(Rtype::NS).count() == 1 || reply.marked, "{}", reply.rcode);
+            }
+            let Finished { code, text } = recovery.join().unwrap();
+            assert_eq!(code, Some(0), "{text}");
+        });
+    }
+    wait_until("all new keys are pinned", || {
+        guard.count("septet_guard_site_in_reach").unwrap() == 4
+    });
+    wait_until("answers are unmarked", || !guard.ask("quill.", Rtype::SOA).unwrap().marked);
     assert_eq!(guard.count("septet_guard_lies_total").unwrap(), 0, "{}", guard.log());
 }
 
