@@ -1,0 +1,136 @@
+//! Ed25519 keys, RRSIG (RFC 4034, 4035, 8080) and NSEC3 (RFC 5155).
+
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use ed25519_dalek::{Signature, VerifyingKey};
+use sha1::{Digest, Sha1};
+
+use super::{NSEC3, Name, RRSIG, Reader, Record, put_record};
+
+pub const ED25519: u8 = 15;
+
+/// The owner and the data of a KEY or DNSKEY record in text form.
+pub fn parse_key(text: &str) -> Result<(Name, Vec<u8>)> {
+    let line = text.lines().find(|line| !line.starts_with(';')).context("no key record")?;
+    let words: Vec<_> = line.split_whitespace().collect();
+    let at = words.iter().position(|&word| word == "KEY" || word == "DNSKEY");
+    let Some([_, flags, "3", "15", key @ ..]) = at.map(|at| &words[at..]) else {
+        anyhow::bail!("not an Ed25519 key: {line}");
+    };
+    let flags = flags.parse::<u16>()?.to_be_bytes();
+    let data = [&flags[..], &[3, ED25519], &BASE64_STANDARD.decode(key.concat())?].concat();
+    Ok((Name::from_text(words[0]), data))
+}
+
+/// RFC 4034, appendix B.
+pub fn key_tag(data: &[u8]) -> u16 {
+    let weighted = data.iter().zip([256, 1].into_iter().cycle());
+    let sum: u32 = weighted.map(|(&byte, weight)| u32::from(byte) * weight).sum();
+    (sum + (sum >> 16)) as u16
+}
+
+pub struct Validator {
+    origin: Name,
+    pub dnskey: Vec<u8>,
+    key: VerifyingKey,
+    verified: HashSet<Vec<u8>>,
+}
+
+impl Validator {
+    pub fn new(dnskey_text: &str) -> Result<Self> {
+        let (origin, dnskey) = parse_key(dnskey_text)?;
+        let key = VerifyingKey::try_from(&dnskey[4..])?;
+        Ok(Self { origin, dnskey, key, verified: HashSet::new() })
+    }
+
+    /// Checks every signature in a section, and that every RRset not of type `unsigned` has one.
+    pub fn section(&mut self, records: &[Record], unsigned: Option<u16>, now_s: u32) -> Result<()> {
+        let mut signed = Vec::new();
+        for rrsig in records.iter().filter(|record| record.rtype == RRSIG) {
+            signed.push((&rrsig.owner, self.signature(rrsig, records, now_s)?));
+        }
+        for Record { owner, rtype, .. } in records {
+            let exempt = *rtype == RRSIG || Some(*rtype) == unsigned;
+            ensure!(exempt || signed.contains(&(owner, *rtype)), "type {rtype} is not signed");
+        }
+        Ok(())
+    }
+
+    /// RFC 4035, 5.3. Returns the type covered.
+    fn signature(&mut self, rrsig: &Record, records: &[Record], now_s: u32) -> Result<u16> {
+        let mut reader = Reader::new(&rrsig.data);
+        let (rtype, algorithm_and_labels, ttl) = (reader.u16()?, reader.take(2)?, reader.u32()?);
+        let (expiry, inception, tag) = (reader.u32()?, reader.u32()?, reader.u16()?);
+        ensure!(reader.name()? == self.origin && tag == key_tag(&self.dnskey), "another signer");
+        let labels = rrsig.owner.labels().count() as u8;
+        ensure!(algorithm_and_labels == [ED25519, labels], "wrong algorithm or count of labels");
+        ensure!((inception..=expiry).contains(&now_s), "a signature is outside its time");
+
+        let covered = |record: &&Record| record.owner == rrsig.owner && record.rtype == rtype;
+        let mut rrset: Vec<_> = records.iter().filter(covered).collect();
+        rrset.sort_by_key(|record| &record.data);
+        let mut signed = [&rrsig.data[..18], &self.origin.0].concat();
+        for record in rrset {
+            ensure!(record.ttl <= ttl, "a TTL is above the signed one");
+            put_record(&mut signed, &record.owner, (rtype, 1), ttl, &record.data);
+        }
+        let both = [reader.rest(), &signed].concat();
+        let signature = Signature::from_slice(reader.rest())?;
+        if !self.verified.contains(&both) {
+            let verdict = self.key.verify_strict(&signed, &signature);
+            ensure!(verdict.is_ok(), "the signature over type {rtype} is false");
+            self.verified.insert(both);
+        }
+        Ok(rtype)
+    }
+}
+
+pub type Hash = [u8; 20];
+
+/// With no salt and no further iterations, as RFC 9276 asks.
+pub fn hash(name: &Name) -> Hash {
+    Sha1::digest(&name.0).into()
+}
+
+pub struct Nsec3 {
+    pub owner: Hash,
+    pub next: Hash,
+    low_types: Vec<u8>,
+}
+
+impl Nsec3 {
+    pub fn all_in(records: &[Record]) -> Result<Vec<Self>> {
+        records.iter().filter(|record| record.rtype == NSEC3).map(Self::parse).collect()
+    }
+
+    fn parse(record: &Record) -> Result<Self> {
+        let mut reader = Reader::new(&record.data);
+        ensure!(reader.take(5)? == [1, 0, 0, 0, 0], "an NSEC3 has opt-out, iterations or salt");
+        let next = reader.string()?.try_into()?;
+        let low_types =
+            if reader.take(1).is_ok_and(|it| it == [0]) { reader.string()? } else { &[] };
+        let owner = from_base32(record.owner.labels().next().unwrap_or_default());
+        Ok(Self { owner: owner.context("an NSEC3's owner")?, next, low_types: low_types.to_vec() })
+    }
+
+    pub fn covers(&self, hash: &Hash) -> bool {
+        let (above, below) = (self.owner < *hash, *hash < self.next);
+        if self.owner < self.next { above && below } else { above || below }
+    }
+
+    /// For types below 256.
+    pub fn has(&self, rtype: u16) -> bool {
+        self.low_types.get(usize::from(rtype / 8)).is_some_and(|it| it & (0x80 >> (rtype % 8)) != 0)
+    }
+}
+
+fn from_base32(label: &[u8]) -> Option<Hash> {
+    let mut bytes = Vec::new();
+    for group in label.chunks(8) {
+        let push = |bits: u64, &digit| Some(bits << 5 | u64::from(char::from(digit).to_digit(32)?));
+        bytes.extend(&group.iter().try_fold(0, push)?.to_be_bytes()[3..]);
+    }
+    bytes.try_into().ok()
+}

@@ -1,0 +1,286 @@
+//! A seeded schedule of faults for a local cluster, and the list of faults that the judge reads.
+
+mod sites;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::tolerated;
+use crate::history::unix_us;
+use sites::{Means, Sites};
+
+/// Long enough for the judge to count the cluster as healthy again.
+const CALM: Duration = Duration::from_secs(7);
+/// Long enough for an update's SERVFAIL to be overdue.
+const OUTAGE: Duration = Duration::from_secs(18);
+
+/// Something that was done to some sites.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fault {
+    /// In words, for the report.
+    pub what: String,
+    /// What the judge may expect of those sites meanwhile.
+    pub effect: Effect,
+    /// The sites.
+    pub sites: Vec<u8>,
+    /// When it began, by the recorder's wall clock.
+    pub from_unix_ms: i64,
+    /// When it was undone.
+    pub to_unix_ms: i64,
+}
+
+/// What a fault does to its sites.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Effect {
+    /// They certainly neither vote nor answer.
+    Down,
+    /// They reach none of the other sites, but clients reach them.
+    CutOff,
+    /// They count as faulty, and may or may not work.
+    Impaired,
+    /// Nobody may notice.
+    None,
+}
+
+/// One step of a schedule.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Kind {
+    /// SIGKILL for up to f sites
+    Kill,
+    /// SIGSTOP for up to f sites
+    Pause,
+    /// `site stop` for up to f sites
+    Stop,
+    /// Many pauses of about one lease time
+    Flicker,
+    /// One site wakes just as f others are killed
+    Relay,
+    /// SIGKILL for all sites at once
+    KillAll,
+    /// More than f sites are gone, and one of the rest restarts
+    Outage,
+    /// `site recover`, while up to f others are stopped
+    Recover,
+    /// A site comes back with an empty data folder
+    Wipe,
+    /// A site comes back with an older copy of its data folder
+    RollBack,
+}
+
+/// Which faults, and for how long.
+#[derive(Args, Clone)]
+pub struct Schedule {
+    /// Each of these comes once, in an order that the seed decides [default: all]
+    #[arg(long, value_delimiter = ',')]
+    pub kinds: Vec<Kind>,
+    /// How many times to go through the kinds
+    #[arg(long, default_value_t = 1)]
+    pub passes: u32,
+}
+
+/// The options of the `faults` command.
+#[derive(Args)]
+pub struct Options {
+    /// The cluster's folder
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The `septet` executable
+    #[arg(long, value_name = "FILE", default_value = "septet")]
+    pub septet: PathBuf,
+    /// Where to list the faults
+    #[arg(long, value_name = "FILE")]
+    pub faults: PathBuf,
+    /// Decides the order, the victims and the lengths
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Sites that are hostile already. They count against f, and are never the first victims
+    #[arg(long, value_name = "ID,..", value_delimiter = ',')]
+    pub hostile: Vec<u8>,
+    #[command(flatten)]
+    #[expect(missing_docs, reason = "clap would show it as the command's description")]
+    pub schedule: Schedule,
+}
+
+/// Reads a list of faults.
+pub fn read(file: &Path) -> Result<Vec<Fault>> {
+    let context = || format!("cannot read {}", file.display());
+    let text = fs::read_to_string(file).with_context(context)?;
+    let faults = serde_json::Deserializer::from_str(&text).into_iter();
+    faults.collect::<Result<_, _>>().with_context(context)
+}
+
+/// Runs the schedule. The list is written even if a step fails.
+pub fn command(options: &Options) -> Result<()> {
+    let mut injector = Injector {
+        sites: Sites::of(&options.dir, &options.septet)?,
+        rng: ChaCha8Rng::seed_from_u64(options.seed),
+        hostile: &options.hostile,
+        done: Vec::new(),
+    };
+    let outcome = injector.run(&options.schedule);
+    let mut text = String::new();
+    for fault in &injector.done {
+        text += &(serde_json::to_string(fault)? + "\n");
+    }
+    fs::write(&options.faults, text).context("cannot write the list of faults")?;
+    outcome
+}
+
+struct Injector<'a> {
+    sites: Sites,
+    rng: ChaCha8Rng,
+    hostile: &'a [u8],
+    done: Vec<Fault>,
+}
+
+impl Injector<'_> {
+    fn run(&mut self, schedule: &Schedule) -> Result<()> {
+        let all = schedule.kinds.is_empty();
+        let mut kinds = if all { Kind::value_variants() } else { &schedule.kinds }.to_vec();
+        sleep(CALM / 2);
+        for _ in 0..schedule.passes {
+            kinds.shuffle(&mut self.rng);
+            for &kind in &kinds {
+                self.step(kind).with_context(|| format!("during the fault {kind:?}"))?;
+                sleep(CALM);
+            }
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, kind: Kind) -> Result<()> {
+        let mut order = self.sites.ids();
+        order.shuffle(&mut self.rng);
+        order.sort_by_key(|site| self.hostile.contains(site));
+        let most = tolerated(order.len());
+        let spare = most.saturating_sub(self.hostile.len());
+        // Mostly as many as are allowed. Beside f hostile sites, one: that tests safety alone.
+        let count = if self.rng.random_ratio(3, 4) { spare.max(1) } else { 1 };
+        let (few, last) = (&order[..count], order[order.len() - 1]);
+        let hold = Duration::from_millis(self.rng.random_range(4000..6000));
+        let wait = |_: &mut Self| {
+            sleep(hold);
+            Ok(())
+        };
+        match kind {
+            Kind::Kill => self.without(few, Means::Kill, wait),
+            Kind::Pause => self.without(few, Means::Pause, wait),
+            Kind::Stop => self.without(few, Means::Stop, wait),
+            Kind::KillAll => self.without(&order, Means::Kill, wait),
+            Kind::Flicker => self.flicker(few, hold),
+            Kind::Relay => {
+                self.without(&[last], Means::Pause, wait)?;
+                self.without(few, Means::Kill, wait)
+            }
+            Kind::Outage => {
+                let gone = self.rng.random_range(most + 1..order.len());
+                self.outage(&order[..gone], last)
+            }
+            Kind::Recover => self.recover(last, &order[..count.min(spare)]),
+            // A site that forgets its votes is faulty, and promises nothing beside f others.
+            Kind::Wipe | Kind::RollBack if spare == 0 => Ok(()),
+            Kind::Wipe => self.swap_disk(order[0], None),
+            Kind::RollBack => {
+                let copy = self.noted("copy the disk", Effect::Impaired, &order[..1], |this| {
+                    let copy = this.sites.copy_data(order[0]);
+                    sleep(hold);
+                    copy
+                })?;
+                self.swap_disk(order[0], Some(&copy))
+            }
+        }
+    }
+
+    fn noted<T>(
+        &mut self,
+        what: &str,
+        effect: Effect,
+        sites: &[u8],
+        action: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        eprintln!("{what} {sites:?}");
+        let from_unix_ms = unix_us() / 1000;
+        let outcome = action(self);
+        let (what, sites, to_unix_ms) = (what.into(), sites.into(), unix_us() / 1000);
+        self.done.push(Fault { what, effect, sites, from_unix_ms, to_unix_ms });
+        outcome
+    }
+
+    fn without(
+        &mut self,
+        victims: &[u8],
+        means: Means,
+        meanwhile: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let outcome = self.noted(means.verb(), Effect::Down, victims, |this| {
+            this.sites.take_down(victims, means)?;
+            meanwhile(this)
+        });
+        outcome.and(self.sites.bring_back(victims, means))
+    }
+
+    fn flicker(&mut self, victims: &[u8], hold: Duration) -> Result<()> {
+        let lengths: Vec<u64> = (0..64).map(|_| self.rng.random_range(100..900)).collect();
+        self.noted("flicker", Effect::Impaired, victims, |this| {
+            let end = Instant::now() + hold;
+            for pair in lengths.chunks(2).take_while(|_| Instant::now() < end) {
+                this.sites.take_down(victims, Means::Pause)?;
+                sleep(Duration::from_millis(pair[0]));
+                this.sites.bring_back(victims, Means::Pause)?;
+                sleep(Duration::from_millis(pair[1] / 2));
+            }
+            Ok(())
+        })
+    }
+
+    fn outage(&mut self, gone: &[u8], survivor: u8) -> Result<()> {
+        let means = [Means::Kill, Means::Pause, Means::Stop][self.rng.random_range(0..3)];
+        self.without(gone, means, |this| {
+            sleep(OUTAGE);
+            this.without(&[survivor], Means::Kill, |_| {
+                sleep(Duration::from_secs(2));
+                Ok(())
+            })?;
+            sleep(CALM);
+            Ok(())
+        })
+    }
+
+    fn recover(&mut self, site: u8, silent: &[u8]) -> Result<()> {
+        let cold = self.rng.random();
+        let recover = |this: &mut Self| {
+            this.noted(
+                if cold { "recover --cold" } else { "recover" },
+                Effect::None,
+                &[site],
+                |it| {
+                    it.sites.recover(site, cold)?;
+                    sleep(Duration::from_secs(2));
+                    Ok(())
+                },
+            )
+        };
+        if silent.is_empty() { recover(self) } else { self.without(silent, Means::Stop, recover) }
+    }
+
+    fn swap_disk(&mut self, site: u8, older: Option<&Path>) -> Result<()> {
+        let what = if older.is_some() { "roll back" } else { "wipe" };
+        self.noted(what, Effect::Impaired, &[site], |this| {
+            this.sites.take_down(&[site], Means::Stop)?;
+            this.sites.replace_data(site, older)?;
+            this.sites.bring_back(&[site], Means::Stop)?;
+            sleep(CALM);
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! The levers on a local cluster: the paths in `cluster.json`, signals, and `septet site`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::cluster::{Cluster, Replica};
+
+#[derive(Clone, Copy)]
+pub enum Means {
+    Kill,
+    Pause,
+    Stop,
+}
+
+impl Means {
+    pub fn verb(self) -> &'static str {
+        match self {
+            Self::Kill => "kill",
+            Self::Pause => "pause",
+            Self::Stop => "stop",
+        }
+    }
+}
+
+pub struct Sites {
+    dir: PathBuf,
+    septet: PathBuf,
+    replicas: Vec<Replica>,
+    paused: Vec<(u8, Pid)>,
+}
+
+impl Sites {
+    pub fn of(dir: &Path, septet: &Path) -> Result<Self> {
+        let replicas = Cluster::read(&dir.join("cluster.json"))?.replicas;
+        Ok(Self { dir: dir.into(), septet: septet.into(), replicas, paused: Vec::new() })
+    }
+
+    pub fn ids(&self) -> Vec<u8> {
+        self.replicas.iter().map(|replica| replica.id).collect()
+    }
+
+    pub fn take_down(&mut self, sites: &[u8], means: Means) -> Result<()> {
+        if let Means::Stop = means {
+            return self.for_each(sites, &["stop"]);
+        }
+        let pids = sites.iter().map(|&site| self.pid(site)).collect::<Result<Vec<_>>>()?;
+        for (&site, pid) in sites.iter().zip(pids) {
+            if let Means::Pause = means {
+                self.paused.push((site, pid));
+                kill(pid, Signal::SIGSTOP)?;
+            } else {
+                kill(pid, Signal::SIGKILL)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn bring_back(&mut self, sites: &[u8], means: Means) -> Result<()> {
+        let Means::Pause = means else { return self.for_each(sites, &["start"]) };
+        for (_, pid) in self.paused.extract_if(.., |(site, _)| sites.contains(site)) {
+            // Its warden may have replaced it meanwhile.
+            let _ = kill(pid, Signal::SIGCONT);
+        }
+        Ok(())
+    }
+
+    pub fn recover(&self, site: u8, cold: bool) -> Result<()> {
+        self.for_each(&[site], if cold { &["recover", "--cold"] } else { &["recover"] })
+    }
+
+    /// What a snapshot of the disk would hold.
+    pub fn copy_data(&mut self, site: u8) -> Result<PathBuf> {
+        let copy = self.dir.join(format!("older-data-{site}"));
+        let data = self.path(site, |replica| &replica.data_dir)?;
+        self.take_down(&[site], Means::Pause)?;
+        let copied = succeed(Command::new("cp").arg("-aT").arg(data).arg(&copy));
+        self.bring_back(&[site], Means::Pause)?;
+        copied.map(|()| copy)
+    }
+
+    pub fn replace_data(&self, site: u8, older: Option<&Path>) -> Result<()> {
+        let data = self.path(site, |replica| &replica.data_dir)?;
+        fs::remove_dir_all(&data)?;
+        Ok(older.map_or_else(|| fs::create_dir(&data), |older| fs::rename(older, &data))?)
+    }
+
+    fn path(&self, site: u8, which: fn(&Replica) -> &Option<PathBuf>) -> Result<PathBuf> {
+        let replica = self.replicas.iter().find(|replica| replica.id == site);
+        let path = replica.and_then(|replica| which(replica).as_ref());
+        Ok(self.dir.join(path.context("cluster.json names no local paths")?))
+    }
+
+    fn pid(&self, site: u8) -> Result<Pid> {
+        let text = fs::read_to_string(self.path(site, |replica| &replica.pid_file)?)
+            .with_context(|| format!("site {site} has no replica, though nobody ended it"))?;
+        let pid = text.trim().parse()?;
+        ensure!(pid > 1, "site {site} has a false pid file");
+        Ok(Pid::from_raw(pid))
+    }
+
+    /// Runs `septet site ...` for all these sites at once.
+    fn for_each(&self, sites: &[u8], arguments: &[&str]) -> Result<()> {
+        let one = |site: u8| {
+            let mut command = Command::new(&self.septet);
+            command.arg("site").args(arguments).arg(site.to_string());
+            succeed(command.arg("--dir").arg(&self.dir))
+        };
+        thread::scope(|scope| {
+            let all: Vec<_> = sites.iter().map(|&site| scope.spawn(move || one(site))).collect();
+            all.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+        })
+    }
+}
+
+fn succeed(command: &mut Command) -> Result<()> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?} failed: {complaint}");
+    Ok(())
+}

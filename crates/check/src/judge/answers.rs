@@ -1,0 +1,255 @@
+//! From bytes to facts: validates each reply as a resolver would, and says what it shows.
+//!
+//! Of a hostile replica's reply only the signed part counts, and only if it validates.
+
+use std::fmt;
+use std::rc::Rc;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::{Check, Report, Terms, seconds};
+use crate::dns::dnssec::{Nsec3, Validator, hash};
+use crate::dns::workload::{Names, address_of, ds_of, server_of};
+use crate::dns::{AAAA, DNSKEY, DS, Message, NOERROR, NS, NXDOMAIN, Name, Reader, Record};
+use crate::dns::{SERVFAIL, SOA, TXT};
+use crate::history::{Form, History, Micros, Question, Round, SECOND, Server};
+
+/// What a reply says of the name that was asked for.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fact {
+    /// The update whose value the hot name has, if it exists.
+    Hot(u16, Option<u64>),
+    /// Whether this update's receipt exists.
+    Receipt(u64, bool),
+    Soa,
+    /// The sealed root.
+    Seal(String),
+    /// Whether it is the known key, alone.
+    Key(bool),
+}
+
+pub struct Content {
+    pub fact: Fact,
+    pub marked: bool,
+    /// Of any SOA or seal in it. That of a negative answer may trail.
+    pub signed_serial: Option<u32>,
+    pub zone_version: Option<u32>,
+    pub nsec3s: Vec<Nsec3>,
+}
+
+/// A valid reply.
+pub struct Answer<'a> {
+    pub round: &'a Round,
+    pub server: Server,
+    pub honest: bool,
+    pub received_us: Micros,
+    pub content: Rc<Content>,
+}
+
+impl Answer<'_> {
+    /// Whether it is promised to hold every saved update.
+    pub fn is_fresh(&self) -> bool {
+        self.honest && !self.content.marked
+    }
+
+    /// The serial of the version that it claims to come from.
+    pub fn claimed_serial(&self) -> Option<u32> {
+        match self.content.fact {
+            Fact::Soa | Fact::Seal(_) => self.content.signed_serial,
+            _ => self.content.zone_version,
+        }
+    }
+
+    /// The same, if it can be believed.
+    pub fn serial(&self) -> Option<u32> {
+        let signed = matches!(self.content.fact, Fact::Soa | Fact::Seal(_));
+        self.claimed_serial().filter(|_| signed || self.honest)
+    }
+}
+
+impl fmt::Display for Answer<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let (sent, received) = (seconds(self.round.sent_us), seconds(self.received_us));
+        let mark = if self.content.marked { "marked" } else { "unmarked" };
+        write!(out, "{}, asked {:?} at {sent}, ", self.server, self.round.question)?;
+        write!(out, "said {:?} ({mark}", self.content.fact)?;
+        if let Some(serial) = self.claimed_serial() {
+            write!(out, ", serial {serial}")?;
+        }
+        write!(out, ") at {received}")
+    }
+}
+
+/// The valid replies, those of one round side by side, in the order of asking.
+pub fn validate<'a>(
+    history: &'a History,
+    terms: &Terms,
+    report: &mut Report,
+) -> Result<Vec<Answer<'a>>> {
+    let header = &history.header;
+    let mut resolver =
+        Resolver { names: Names::of(header), dnssec: Validator::new(&header.dnskey)? };
+    let mut rounds: Vec<_> = history.rounds.iter().collect();
+    rounds.sort_by_key(|round| round.sent_us);
+    let (mut answers, mut discarded) = (Vec::new(), 0);
+    for (round, reply) in rounds.into_iter().flat_map(|it| it.replies.iter().map(move |r| (it, r)))
+    {
+        let now_s = ((header.unix_us + reply.from.first().map_or(0, |it| it.1)) / SECOND) as u32;
+        let Some(read) = resolver.read(round, &reply.message, now_s).transpose() else { continue };
+        for &(server, received_us) in &reply.from {
+            let honest = !matches!(server, Server::Replica(site) if terms.hostile.contains(&site));
+            let flaw = read.as_ref().map_or_else(Some, |(_, unsigned)| unsigned.as_ref().err());
+            if honest {
+                report.expect(Check::Valid, flaw.is_none(), || {
+                    let (question, time) = (round.question, seconds(round.sent_us));
+                    let flaw = flaw.map(ToString::to_string).unwrap_or_default();
+                    format!("{server}, asked {question:?} at {time}: {flaw}")
+                });
+            } else if flaw.is_some() {
+                discarded += 1;
+            }
+            if let Ok((content, _)) = &read {
+                answers.push(Answer {
+                    round,
+                    server,
+                    honest,
+                    received_us,
+                    content: content.clone(),
+                });
+            }
+        }
+    }
+    let marked = answers.iter().filter(|answer| answer.content.marked).count();
+    let valid = answers.len();
+    report
+        .note(format!("answers: {valid} valid, {marked} of them marked; {discarded} hostile lies"));
+    Ok(answers)
+}
+
+struct Resolver {
+    names: Names,
+    dnssec: Validator,
+}
+
+impl Resolver {
+    /// The signed content, and whether the unsigned parts agree with it. Nothing for SERVFAIL.
+    fn read(
+        &mut self,
+        round: &Round,
+        bytes: &[u8],
+        now_s: u32,
+    ) -> Result<Option<(Rc<Content>, Result<()>)>> {
+        let message = Message::parse(bytes)?;
+        if message.rcode == SERVFAIL {
+            return Ok(None);
+        }
+        ensure!(matches!(message.rcode, NOERROR | NXDOMAIN), "response code {}", message.rcode);
+        ensure!(message.question == Some(self.names.question(round.question)), "another question");
+        self.dnssec.section(&message.answer, None, now_s)?;
+        self.dnssec.section(&message.authority, Some(NS), now_s)?;
+
+        let nsec3s = Nsec3::all_in(&message.authority)?;
+        let origin = &self.names.origin;
+        let mut signed_serial = data_of(&message, origin, SOA).first().copied().map(soa_serial);
+        let fact = match round.question {
+            Question::Soa => signed_serial.map(|_| Fact::Soa).context("no SOA")?,
+            Question::Key => Fact::Key(data_of(&message, origin, DNSKEY) == [&self.dnssec.dnskey]),
+            Question::Seal => {
+                let seal = data_of(&message, &origin.child("_seal"), TXT);
+                let [seal] = seal[..] else { bail!("not one seal") };
+                signed_serial = Some(field(seal, "serial=")?.parse()?);
+                Fact::Seal(field(seal, "root=")?)
+            }
+            Question::Hot(hot, _) => Fact::Hot(hot, self.hot(hot, &message, &nsec3s)?),
+            Question::Receipt(id, _) => Fact::Receipt(id, self.receipt(id, &message, &nsec3s)?),
+        };
+        let (marked, zone_version) = (message.is_marked(), message.zone_version());
+        let content = Content { fact, marked, signed_serial, zone_version, nsec3s };
+        let unsigned = self.check_unsigned(round, &message, &content);
+        Ok(Some((Rc::new(content), unsigned)))
+    }
+
+    fn hot(&self, hot: u16, message: &Message, nsec3s: &[Nsec3]) -> Result<Option<u64>> {
+        let name = self.names.hot(hot);
+        if message.rcode == NXDOMAIN {
+            return self.check_denial(&name, nsec3s).map(|()| None);
+        }
+        let [ds] = data_of(message, &name, DS)[..] else { bail!("not one DS") };
+        let id = u64::from_be_bytes(*ds.last_chunk().context("a short DS")?);
+        ensure!(ds == ds_of(id), "a DS that nobody sent");
+        Ok(Some(id))
+    }
+
+    fn receipt(&self, id: u64, message: &Message, nsec3s: &[Nsec3]) -> Result<bool> {
+        let name = self.names.receipt(id);
+        if message.rcode == NXDOMAIN {
+            return self.check_denial(&name, nsec3s).map(|()| false);
+        }
+        // RFC 5155, 8.6 and 8.9.
+        let own = nsec3s.iter().find(|it| it.owner == hash(&name)).context("no proof of no DS")?;
+        ensure!(own.has(NS) && !own.has(DS) && !own.has(SOA), "the NSEC3 has the wrong types");
+        Ok(true)
+    }
+
+    /// RFC 5155, 8.4, for a name directly below the apex.
+    fn check_denial(&self, name: &Name, nsec3s: &[Nsec3]) -> Result<()> {
+        let origin = &self.names.origin;
+        let covered = |name: &Name| nsec3s.iter().any(|it| it.covers(&hash(name)));
+        ensure!(nsec3s.iter().any(|it| it.owner == hash(origin)), "no closest encloser");
+        ensure!(covered(name), "the name is not denied");
+        ensure!(covered(&origin.child("*")), "the wildcard is not denied");
+        Ok(())
+    }
+
+    fn check_unsigned(&self, round: &Round, message: &Message, content: &Content) -> Result<()> {
+        ensure!(round.zone_version == content.zone_version.is_some(), "ZONEVERSION is amiss");
+        if let (Fact::Soa | Fact::Seal(_), Some(serial)) = (&content.fact, content.zone_version) {
+            ensure!(content.signed_serial == Some(serial), "ZONEVERSION is not the serial");
+        }
+        if let Question::Hot(_, Form::Ds) | Question::Receipt(_, Form::Ds) = round.question {
+            return Ok(());
+        }
+        let (name, mut servers) = match content.fact {
+            Fact::Receipt(id, true) => (self.names.receipt(id), vec![server_of(id).0]),
+            Fact::Hot(hot, Some(id)) => {
+                let (name, host) = (self.names.hot(hot), self.names.hot(hot).child("ns"));
+                let glue = select(message.additional.iter(), &host, AAAA);
+                ensure!(glue == [address_of(id)], "the glue is not that of update {id}");
+                (name, vec![server_of(id).0, host.0])
+            }
+            _ => return Ok(()),
+        };
+        servers.sort();
+        ensure!(data_of(message, &name, NS) == servers, "the NS are not those that were sent");
+        Ok(())
+    }
+}
+
+fn data_of<'a>(message: &'a Message, owner: &Name, rtype: u16) -> Vec<&'a [u8]> {
+    select(message.answer.iter().chain(&message.authority), owner, rtype)
+}
+
+fn select<'a>(
+    records: impl Iterator<Item = &'a Record>,
+    owner: &Name,
+    rtype: u16,
+) -> Vec<&'a [u8]> {
+    let wanted = records.filter(|record| record.owner == *owner && record.rtype == rtype);
+    let mut data: Vec<_> = wanted.map(|record| &record.data[..]).collect();
+    data.sort();
+    data
+}
+
+/// The parser has seen to it that an SOA ends with five numbers.
+fn soa_serial(data: &[u8]) -> u32 {
+    Reader::new(&data[data.len() - 20..]).u32().unwrap_or_default()
+}
+
+fn field(txt: &[u8], prefix: &str) -> Result<String> {
+    let mut reader = Reader::new(txt);
+    loop {
+        if let Some(value) = reader.string()?.strip_prefix(prefix.as_bytes()) {
+            return Ok(String::from_utf8_lossy(value).into());
+        }
+    }
+}

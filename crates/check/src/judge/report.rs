@@ -1,0 +1,143 @@
+//! For each check, how much evidence it had and what it found.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+const EXAMPLES_MAX: usize = 5;
+
+/// One row of `docs/promises.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[expect(missing_docs, reason = "CHECKS describes each")]
+pub enum Check {
+    Valid,
+    Committed,
+    OneContent,
+    OneHistory,
+    Prerequisites,
+    Fresh,
+    Survives,
+    Final,
+    MatchingSerials,
+    GuardSerials,
+    SameKey,
+    Latency,
+    Served,
+    Marked,
+    Unmarked,
+    Servfail,
+    Evidence,
+}
+
+const CHECKS: [(Check, &str); 17] = [
+    (Check::Valid, "P1 honest answers validate"),
+    (Check::Committed, "P1 only what was sent, and not refused, shows"),
+    (Check::OneContent, "P1 one content for each serial"),
+    (Check::OneHistory, "P1 one order, each update in it once"),
+    (Check::Prerequisites, "P1 prerequisites and ownership held"),
+    (Check::Fresh, "P2 unmarked answers hold every saved update"),
+    (Check::Survives, "P2 saved updates are there at the end"),
+    (Check::Final, "P2 a verdict is final"),
+    (Check::MatchingSerials, "P3 matching serials never fall"),
+    (Check::GuardSerials, "P3 a guard's serials never fall"),
+    (Check::SameKey, "P4 the key never changes"),
+    (Check::Latency, "P5 an outcome within 2 s (time)"),
+    (Check::Served, "P5 signed data without a gap (time)"),
+    (Check::Marked, "P5 marks when more than f are gone (time)"),
+    (Check::Unmarked, "P5 no marks in a healthy cluster (time)"),
+    (Check::Servfail, "P5 SERVFAIL in bounded time (time)"),
+    (Check::Evidence, "each fault and promise was put to the test"),
+];
+
+impl Check {
+    fn is_timing(self) -> bool {
+        matches!(
+            self,
+            Self::Latency | Self::Served | Self::Marked | Self::Unmarked | Self::Servfail
+        )
+    }
+
+    /// Whether only some runs have the means to test it.
+    fn is_conditional(self) -> bool {
+        matches!(
+            self,
+            Self::GuardSerials | Self::Marked | Self::Unmarked | Self::Servfail | Self::Evidence
+        )
+    }
+}
+
+#[derive(Default)]
+struct Tally {
+    evidence: u64,
+    violations: u64,
+    examples: Vec<String>,
+}
+
+/// The outcome of all checks.
+#[derive(Default)]
+pub struct Report {
+    tallies: BTreeMap<Check, Tally>,
+    notes: Vec<String>,
+}
+
+impl Report {
+    /// Counts one piece of evidence, for or against.
+    pub(crate) fn expect(&mut self, check: Check, holds: bool, otherwise: impl FnOnce() -> String) {
+        let tally = self.tallies.entry(check).or_default();
+        tally.evidence += 1;
+        if !holds {
+            tally.violations += 1;
+            if tally.examples.len() < EXAMPLES_MAX {
+                tally.examples.push(otherwise());
+            }
+        }
+    }
+
+    pub(crate) fn violate(&mut self, check: Check, how: impl FnOnce() -> String) {
+        self.expect(check, false, how);
+    }
+
+    pub(crate) fn note(&mut self, note: String) {
+        self.notes.push(note);
+    }
+
+    pub(crate) fn require_evidence(&mut self) {
+        for (check, title) in CHECKS.iter().filter(|(check, _)| !check.is_conditional()) {
+            let tested = self.tallies.contains_key(check);
+            self.expect(Check::Evidence, tested, || format!("nothing tested \"{title}\""));
+        }
+    }
+
+    /// How often this check failed.
+    pub fn violations(&self, check: Check) -> u64 {
+        self.tallies.get(&check).map_or(0, |tally| tally.violations)
+    }
+
+    /// Whether all checks passed, those of time aside.
+    pub fn is_safe(&self) -> bool {
+        self.tallies.iter().all(|(check, tally)| check.is_timing() || tally.violations == 0)
+    }
+
+    /// Whether all checks passed.
+    pub fn is_clean(&self) -> bool {
+        self.tallies.values().all(|tally| tally.violations == 0)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        for note in &self.notes {
+            writeln!(out, "{note}")?;
+        }
+        writeln!(out, "\n{:<48}{:>10}{:>12}", "", "evidence", "violations")?;
+        let none = Tally::default();
+        for (check, title) in CHECKS {
+            let Tally { evidence, violations, examples } =
+                self.tallies.get(&check).unwrap_or(&none);
+            writeln!(out, "{title:<48}{evidence:>10}{violations:>12}")?;
+            for example in examples {
+                writeln!(out, "    {example}")?;
+            }
+        }
+        Ok(())
+    }
+}

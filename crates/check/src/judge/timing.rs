@@ -1,0 +1,134 @@
+//! P5, and the other promises of time.
+
+use std::collections::HashMap;
+
+use super::answers::Answer;
+use super::fates::Fates;
+use super::windows::Windows;
+use super::{Check, NEVER, Report, seconds};
+use crate::history::{History, Micros, Question, Round, SECOND, Server};
+
+const OUTCOME_WITHIN: Micros = 2 * SECOND;
+/// The documents say "bounded". This is as long as Septet's own client waits for a reply.
+const SERVFAIL_WITHIN: Micros = 15 * SECOND;
+/// Added to the lease time, for the way to the server and back.
+const ROUND_TRIP: Micros = SECOND / 5;
+
+pub fn check(
+    history: &History,
+    fates: &Fates,
+    answers: &[Answer],
+    windows: &Windows,
+    report: &mut Report,
+) {
+    check_latency(fates, windows, report);
+    check_servfail(history, windows, report);
+    check_marks(answers, windows, report);
+    let mut rounds: Vec<_> = history.rounds.iter().filter(|round| !round.audit).collect();
+    rounds.sort_by_key(|round| round.sent_us);
+    let (still, changing): (Vec<_>, Vec<_>) = rounds.iter().partition(|it| is_still(it, fates));
+    for &server in &history.header.servers {
+        let given = answers.iter().filter(|answer| answer.server == server);
+        let received = given.map(|it| (std::ptr::from_ref(it.round), it.received_us)).collect();
+        let service = Service { server, received, windows };
+        service.check_gaps(&still, true, report);
+        service.check_gaps(&changing, false, report);
+    }
+}
+
+/// An update sent while too few sites are correct has its 2 s once enough of them are.
+fn check_latency(fates: &Fates, windows: &Windows, report: &mut Report) {
+    let mut latencies = Vec::new();
+    for fate in fates.values() {
+        let start_us = windows.next_live_us(fate.update.sent_us, OUTCOME_WITHIN);
+        if start_us == fate.update.sent_us {
+            latencies.push(fate.decided_us().saturating_sub(start_us));
+        }
+        let in_time = fate.decided_us() <= start_us.saturating_add(OUTCOME_WITHIN);
+        report
+            .expect(Check::Latency, in_time, || format!("{fate}, live from {}", seconds(start_us)));
+        if fate.decided_us() == NEVER && start_us != NEVER {
+            report.violate(Check::Final, || format!("{fate} got no outcome in two minutes"));
+        }
+    }
+    latencies.sort_unstable();
+    if let Some(last) = latencies.len().checked_sub(1) {
+        let [median, p99, most] = [50, 99, 100].map(|it| seconds(latencies[last * it / 100]));
+        report.note(format!("with at most f faulty: median {median}, p99 {p99}, most {most}"));
+    }
+}
+
+fn check_servfail(history: &History, windows: &Windows, report: &mut Report) {
+    for update in &history.updates {
+        for attempt in &update.attempts {
+            let (server, due_us) =
+                (Server::Replica(attempt.site), attempt.sent_us + SERVFAIL_WITHIN);
+            let (from_us, to_us) = (attempt.sent_us, attempt.ended_us.min(due_us));
+            let overdue = attempt.ended_us > due_us;
+            if (overdue || attempt.rcode.is_some())
+                && windows.is_stranded(server, from_us, to_us)
+                && windows.is_up(server, from_us, to_us)
+            {
+                report.expect(Check::Servfail, !overdue, || {
+                    format!(
+                        "{server} kept silent on update {} from {}",
+                        update.id,
+                        seconds(from_us)
+                    )
+                });
+            }
+        }
+    }
+}
+
+fn check_marks(answers: &[Answer], windows: &Windows, report: &mut Report) {
+    let lease = Micros::from(windows.terms.lease_ms) * 1000;
+    for answer in answers.iter().filter(|answer| answer.honest && !answer.round.audit) {
+        let (from_us, to_us) = (answer.round.sent_us, answer.received_us);
+        if windows.is_healthy(from_us, to_us) {
+            report.expect(Check::Unmarked, !answer.content.marked, || answer.to_string());
+        } else if windows.is_stranded(answer.server, from_us - lease, to_us) {
+            report.expect(Check::Marked, answer.content.marked, || answer.to_string());
+        }
+    }
+}
+
+/// Whether it asks for a name that has long been as it is.
+fn is_still(round: &Round, fates: &Fates) -> bool {
+    let Question::Receipt(id, _) = round.question else { return false };
+    !round.zone_version && fates.get(&id).is_some_and(|it| it.saved_us < round.sent_us - SECOND)
+}
+
+struct Service<'a> {
+    server: Server,
+    received: HashMap<*const Round, Micros>,
+    windows: &'a Windows<'a>,
+}
+
+impl Service<'_> {
+    /// A gap is the wait for one answer, or a run of questions that all got none. An answer about
+    /// a changing name may wait as long as the update does, unless updates have stopped.
+    fn check_gaps(&self, rounds: &[&Round], still: bool, report: &mut Report) {
+        let Self { server, windows, .. } = *self;
+        let one_lease = Micros::from(windows.terms.lease_ms) * 1000 + ROUND_TRIP;
+        let mut unanswered_since = None;
+        for &round in rounds {
+            let received_us = self.received.get(&std::ptr::from_ref(round)).copied();
+            let (from_us, to_us) = match received_us {
+                Some(received_us) => (round.sent_us, received_us),
+                None => (unanswered_since.unwrap_or(round.sent_us), round.sent_us),
+            };
+            let patient = !still && windows.is_live(from_us, to_us);
+            let limit = if patient { OUTCOME_WITHIN } else { one_lease };
+            let up = windows.is_up(server, from_us, to_us.max(round.sent_us + limit));
+            unanswered_since = (up && received_us.is_none()).then_some(from_us);
+            if up {
+                report.expect(Check::Served, to_us - from_us <= limit, || {
+                    let (from, to) = (seconds(from_us), seconds(to_us));
+                    let what = if received_us.is_some() { "waited" } else { "got no answer" };
+                    format!("{server}: {:?} {what} from {from} to {to}", round.question)
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! The faults on the history's clock: which promises of time apply when, and whether each fault
+//! was put to the test.
+
+use std::collections::BTreeSet;
+
+use super::answers::Answer;
+use super::fates::{Fate, Fates};
+use super::{Check, NEVER, Report, Terms, seconds};
+use crate::cluster::tolerated;
+use crate::faults::{Effect, Fault};
+use crate::history::{History, Micros, SECOND, Server};
+
+/// For so long after its fault was undone, a site does not yet count as correct.
+const SETTLING: Micros = 5 * SECOND;
+/// By so long after it began, a fault has certainly taken hold.
+const ONSET: Micros = SECOND;
+
+struct Window<'a> {
+    fault: &'a Fault,
+    from_us: Micros,
+    to_us: Micros,
+}
+
+pub struct Windows<'a> {
+    all: Vec<Window<'a>>,
+    sites: Vec<u8>,
+    pub terms: &'a Terms,
+}
+
+impl<'a> Windows<'a> {
+    pub fn new(history: &History, faults: &'a [Fault], terms: &'a Terms) -> Self {
+        let on_clock = |unix_ms: i64| unix_ms * 1000 - history.header.unix_us;
+        let window = |fault: &'a Fault| Window {
+            fault,
+            from_us: on_clock(fault.from_unix_ms),
+            to_us: on_clock(fault.to_unix_ms),
+        };
+        let mut all: Vec<_> = faults.iter().map(window).collect();
+        all.sort_by_key(|window| window.from_us);
+        Self { all, sites: history.header.sites().collect(), terms }
+    }
+
+    /// The faults that may be felt at some time in this stretch.
+    fn touching(&self, from_us: Micros, to_us: Micros) -> impl Iterator<Item = &Fault> {
+        let felt = move |it: &&Window| it.from_us <= to_us && from_us < it.to_us + SETTLING;
+        self.all.iter().filter(felt).map(|it| it.fault).filter(|it| it.effect != Effect::None)
+    }
+
+    fn faulty(&self, from_us: Micros, to_us: Micros) -> usize {
+        let sites = self.touching(from_us, to_us).flat_map(|fault| &fault.sites);
+        sites.chain(&self.terms.hostile).collect::<BTreeSet<_>>().len()
+    }
+
+    pub fn is_healthy(&self, from_us: Micros, to_us: Micros) -> bool {
+        self.faulty(from_us, to_us) == 0
+    }
+
+    /// Whether at most f sites are faulty in this whole stretch.
+    pub fn is_live(&self, from_us: Micros, to_us: Micros) -> bool {
+        self.faulty(from_us, to_us) <= tolerated(self.sites.len())
+    }
+
+    /// The start of the first live stretch of this length.
+    pub fn next_live_us(&self, from_us: Micros, length: Micros) -> Micros {
+        let ends = self.all.iter().map(|it| it.to_us + SETTLING).filter(|&end| end > from_us);
+        let live = ends.chain([from_us]).filter(|&start| self.is_live(start, start + length));
+        live.min().unwrap_or(NEVER)
+    }
+
+    /// Whether this server certainly cannot reach 2f+1 sites, in this whole stretch.
+    pub fn is_stranded(&self, server: Server, from_us: Micros, to_us: Micros) -> bool {
+        let holding =
+            self.all.iter().filter(|it| it.from_us + ONSET <= from_us && to_us <= it.to_us);
+        let mut unreachable = BTreeSet::<u8>::new();
+        for Window { fault, .. } in holding {
+            let inside = fault.sites.iter().any(|&site| server == Server::Replica(site));
+            match (fault.effect, server) {
+                (Effect::Down, _) => unreachable.extend(&fault.sites),
+                (Effect::CutOff, Server::Replica(_)) => {
+                    let beyond = |site: &&u8| fault.sites.contains(site) != inside;
+                    unreachable.extend(self.sites.iter().filter(beyond));
+                }
+                _ => {}
+            }
+        }
+        unreachable.len() > tolerated(self.sites.len())
+    }
+
+    /// Whether this server must answer, in this whole stretch.
+    pub fn is_up(&self, server: Server, from_us: Micros, to_us: Micros) -> bool {
+        let Server::Replica(site) = server else { return self.is_live(from_us, to_us) };
+        let silences =
+            |fault: &Fault| fault.effect != Effect::CutOff && fault.sites.contains(&site);
+        !self.terms.hostile.contains(&site) && !self.touching(from_us, to_us).any(silences)
+    }
+
+    pub fn require_evidence(&self, fates: &Fates, answers: &[Answer], report: &mut Report) {
+        for &Window { fault, from_us, to_us } in &self.all {
+            let during = |time: Micros| (from_us..=to_us).contains(&time);
+            let pending = |it: &&Fate| it.update.sent_us < to_us && from_us < it.decided_us();
+            let in_flight = fates.values().filter(pending).count();
+            let saved = fates.values().filter(|fate| during(fate.saved_us)).count();
+            let answered = answers.iter().filter(|it| it.honest && during(it.round.sent_us));
+            let (fresh, marked): (Vec<_>, Vec<_>) = answered.partition(|it| it.is_fresh());
+            let (fresh, marked) = (fresh.len(), marked.len());
+            let (from, to) = (seconds(from_us), seconds(to_us));
+            let title = format!("{} {:?} from {from} to {to}", fault.what, fault.sites);
+            report.note(format!(
+                "{title}: {in_flight} updates in flight, {saved} saved; \
+                 {fresh} unmarked and {marked} marked answers"
+            ));
+
+            let anyone_up =
+                self.sites.iter().any(|&it| self.is_up(Server::Replica(it), from_us, to_us));
+            let tested = if self.is_live(from_us, to_us) {
+                saved > 0 && fresh > 0
+            } else {
+                in_flight > 0 && (fresh + marked > 0 || !anyone_up)
+            };
+            report.expect(Check::Evidence, tested, || format!("no evidence during {title}"));
+            for &site in fault.sites.iter().filter(|site| !self.terms.hostile.contains(site)) {
+                let after = answers.iter().rev().take_while(|answer| answer.round.sent_us > to_us);
+                let back =
+                    after.filter(|it| it.server == Server::Replica(site)).any(Answer::is_fresh);
+                let how = || format!("replica {site} gave no unmarked answer after {title}");
+                report.expect(Check::Evidence, back, how);
+            }
+        }
+    }
+}

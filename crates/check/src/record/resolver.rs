@@ -1,0 +1,96 @@
+//! Rounds of questions, and the audit.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::future::join_all;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{sleep, timeout};
+
+use super::{Clients, net};
+use crate::dns::{Message, NOERROR, NXDOMAIN};
+use crate::history::{Form, Line, Question, Reply, Round};
+
+const ANSWER_LIMIT: Duration = Duration::from_secs(3);
+/// A site that is gone for good must not hold up each of the audit's questions for long.
+const AUDIT_ANSWER_LIMIT: Duration = Duration::from_millis(500);
+const AUDIT_RETRIES_FOR: Duration = Duration::from_secs(60);
+const AUDIT_AT_ONCE: usize = 64;
+
+#[derive(Clone, Copy, Default)]
+pub struct Manner {
+    zone_version: bool,
+    tcp: bool,
+    audit: bool,
+}
+
+impl Manner {
+    pub fn versioned(zone_version: bool) -> Self {
+        Self { zone_version, ..Self::default() }
+    }
+}
+
+pub fn any_form(rng: &mut ChaCha8Rng) -> Form {
+    [Form::Referral, Form::Below, Form::Ds][rng.random_range(0..3)]
+}
+
+pub async fn ask_anything(clients: Arc<Clients>, hot_names: u16, mut rng: ChaCha8Rng) {
+    let (form, begun) = (any_form(&mut rng), clients.updates_begun.load(Ordering::Relaxed));
+    let (zone_version, tcp) = (rng.random_ratio(1, 3), rng.random_ratio(1, 10));
+    let question = match rng.random_range(0..100) {
+        0..45 => Question::Hot(rng.random_range(0..hot_names), form),
+        45..60 => Question::Receipt(begun.saturating_sub(rng.random_range(0..12)), form),
+        60..70 => Question::Receipt(rng.random_range(0..=begun), form),
+        70..76 => Question::Receipt(rng.random_range(1 << 40..1 << 41), form),
+        76..92 => Question::Soa,
+        92..98 => Question::Seal,
+        _ => Question::Key,
+    };
+    ask(&clients, question, Manner { zone_version, tcp, audit: false }).await;
+}
+
+/// Asks every server, and returns how many gave an unmarked answer.
+pub async fn ask(clients: &Clients, question: Question, manner: Manner) -> usize {
+    let Manner { zone_version, tcp, audit } = manner;
+    let id = clients.query_id.fetch_add(1, Ordering::Relaxed);
+    let query = &clients.names.query(id, question, zone_version);
+    let limit = if audit { AUDIT_ANSWER_LIMIT } else { ANSWER_LIMIT };
+    let sent_us = clients.now_us();
+    let exchanges = clients.servers.iter().map(|&(server, address)| async move {
+        let message = timeout(limit, net::exchange(address, query, tcp)).await.ok()?.ok()?;
+        Some((message, (server, clients.now_us())))
+    });
+    let mut replies = Vec::<Reply>::new();
+    for (message, from) in join_all(exchanges).await.into_iter().flatten() {
+        match replies.iter_mut().find(|reply| reply.message == message) {
+            Some(same) => same.from.push(from),
+            None => replies.push(Reply { message, from: vec![from] }),
+        }
+    }
+    let is_unmarked = |reply: &&Reply| {
+        Message::parse(&reply.message)
+            .is_ok_and(|it| matches!(it.rcode, NOERROR | NXDOMAIN) && !it.is_marked())
+    };
+    let unmarked = replies.iter().filter(is_unmarked).map(|reply| reply.from.len()).sum();
+    clients.write(Line::Round(Round { question, zone_version, audit, sent_us, replies }));
+    unmarked
+}
+
+/// Reads back every receipt and every hot name.
+pub async fn audit(clients: &Clients, hot_names: u16) {
+    let deadline = Instant::now() + AUDIT_RETRIES_FOR;
+    let receipts = 0..clients.updates_begun.load(Ordering::Relaxed);
+    let questions = (receipts.map(|id| Question::Receipt(id, Form::Referral)))
+        .chain((0..hot_names).map(|hot| Question::Hot(hot, Form::Referral)))
+        .chain([Question::Soa, Question::Seal, Question::Key]);
+    let manner = Manner { audit: true, ..Manner::default() };
+    let read = |question| async move {
+        while ask(clients, question, manner).await <= clients.quorum && Instant::now() < deadline {
+            sleep(AUDIT_ANSWER_LIMIT).await;
+        }
+    };
+    futures::stream::iter(questions).for_each_concurrent(AUDIT_AT_ONCE, read).await;
+}

@@ -1,0 +1,140 @@
+//! The whole check on a new local cluster.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+use std::net::{SocketAddr, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::{env, thread};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::history::History;
+use crate::judge::{self, Report, Terms};
+use crate::{faults, record};
+
+const GUARD_PORT_OFFSET: u16 = 100;
+
+/// What to run.
+#[derive(Args)]
+pub struct Options {
+    /// A new folder, for the cluster, the history and the list of faults
+    #[arg(long)]
+    dir: PathBuf,
+    /// The folder of `septet` and `septet-lab` [default: that of this program]
+    #[arg(long, value_name = "DIR")]
+    binaries: Option<PathBuf>,
+    /// The first of 101 ports [default: some free ones]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Also start a guard, and ask it
+    #[arg(long)]
+    guard: bool,
+    /// As for `septet-lab up`
+    #[arg(long, value_name = "ID=BEHAVIOUR")]
+    hostile: Vec<String>,
+    #[command(flatten)]
+    load: record::Load,
+    #[command(flatten)]
+    schedule: faults::Schedule,
+    /// Further arguments for `septet-lab up`
+    #[arg(last = true)]
+    up: Vec<String>,
+}
+
+/// Leaves `history.jsonl` and `faults.jsonl` in the folder, to be judged again.
+pub fn run(options: &Options) -> Result<Report> {
+    let dir = &options.dir;
+    let cluster_dir = dir.join("cluster");
+    ensure!(!cluster_dir.exists(), "{} holds a cluster already", dir.display());
+    fs::create_dir_all(dir)?;
+    let binaries = options.binaries.clone().unwrap_or(env::current_exe()?.with_file_name(""));
+    let port = options.port.map_or_else(free_ports, Ok)?;
+    let sites = options.hostile.iter().map(|it| it.split('=').next().unwrap_or_default().parse());
+    let hostile = sites.collect::<Result<Vec<u8>, _>>().context("--hostile takes ID=BEHAVIOUR")?;
+
+    let mut up = Command::new(binaries.join("septet-lab"));
+    up.args(["up", "--no-restart", "--registrars", "5", "--workers", "1", "--port"]);
+    up.arg(port.to_string()).arg("--dir").arg(&cluster_dir).args(&options.up);
+    up.args(options.hostile.iter().flat_map(|site| ["--hostile", site]));
+    let mut services = vec![Service::start(&mut up, &dir.join("up.log"))?];
+
+    let mut recording = record::Options {
+        cluster: cluster_dir.join("cluster.json"),
+        keys: Vec::new(),
+        guard: Vec::new(),
+        history: dir.join("history.jsonl"),
+        seconds: u32::MAX.into(),
+        load: options.load.clone(),
+    };
+    if options.guard {
+        let address = SocketAddr::from(([127, 0, 0, 1], port + GUARD_PORT_OFFSET));
+        let mut guard = Command::new(binaries.join("septet"));
+        guard.args(["guard", "--mode", "fresh", "--listen", &address.to_string(), "--cluster"]);
+        services.push(Service::start(guard.arg(&recording.cluster), &dir.join("guard.log"))?);
+        recording.guard.push(address);
+    }
+    let injecting = faults::Options {
+        dir: cluster_dir,
+        septet: binaries.join("septet"),
+        faults: dir.join("faults.jsonl"),
+        seed: options.load.seed,
+        hostile: hostile.clone(),
+        schedule: options.schedule.clone(),
+    };
+    let injected = record_during(&recording, || faults::command(&injecting))?;
+    drop(services);
+
+    let (history, faults) = (History::read(&recording.history)?, faults::read(&injecting.faults)?);
+    let mut report = judge::judge(&history, &faults, &Terms { hostile, ..Terms::default() })?;
+    if let Err(error) = injected {
+        report.violate(judge::Check::Evidence, || format!("the schedule broke off {error:#}"));
+    }
+    Ok(report)
+}
+
+fn record_during<T: Send>(options: &record::Options, work: impl FnOnce() -> T + Send) -> Result<T> {
+    let (working, finished) = tokio::sync::oneshot::channel::<()>();
+    thread::scope(|scope| {
+        let worker = scope.spawn(move || {
+            let _until_finished = working;
+            work()
+        });
+        record::record(options, async { finished.await.unwrap_or(()) })?;
+        Ok(worker.join().expect("the schedule does not panic"))
+    })
+}
+
+/// Below the ports that the kernel hands out to clients, and those that other tests use.
+fn free_ports() -> Result<u16> {
+    let in_use = |port| TcpStream::connect(("127.0.0.1", port)).is_ok();
+    let candidates = (0..20).map(|step| 6000 + 128 * ((std::process::id() + step) % 20) as u16);
+    let mut free = candidates.filter(|&first| !(first..=first + GUARD_PORT_OFFSET).any(in_use));
+    free.next().context("found no free ports: give --port")
+}
+
+/// A program that prints `ready` and stays, until this is dropped.
+struct Service(Child);
+
+impl Service {
+    fn start(command: &mut Command, log: &Path) -> Result<Self> {
+        command.env("SEPTET_PARENT", std::process::id().to_string());
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(File::create(log)?);
+        let mut service = Self(command.spawn().with_context(|| format!("cannot run {command:?}"))?);
+        let mut output = BufReader::new(service.0.stdout.take().context("no pipe")?);
+        let ready = (&mut output).lines().map_while(Result::ok).any(|it| it.starts_with("ready"));
+        ensure!(ready, "{command:?} did not get ready: {}", fs::read_to_string(log)?);
+        thread::spawn(move || io::copy(&mut output, &mut io::sink()));
+        Ok(service)
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        let _ = kill(Pid::from_raw(self.0.id() as i32), Signal::SIGTERM);
+        let _ = self.0.wait();
+    }
+}
