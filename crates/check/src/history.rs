@@ -112,6 +112,8 @@ pub enum Question {
     Soa,
     /// The TXT at `_seal`.
     Seal,
+    /// The proof of the zone's SOA. Guards are not asked.
+    Proof,
     /// The zone's DNSKEY.
     Key,
     /// A hot delegation.
@@ -199,6 +201,13 @@ impl Header {
     /// How many replicas must say the same: three of seven.
     pub fn quorum(&self) -> usize {
         crate::cluster::tolerated(self.sites().count()) + 1
+    }
+}
+
+impl Question {
+    /// Whether this server is asked it.
+    pub fn is_for(self, server: Server) -> bool {
+        self != Self::Proof || matches!(server, Server::Replica(_))
     }
 }
 

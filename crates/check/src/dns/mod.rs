@@ -1,6 +1,7 @@
 //! As much of DNS as the check needs, written from the RFCs. This file reads messages.
 
 pub mod dnssec;
+pub mod proof;
 pub mod workload;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -77,7 +78,7 @@ impl Message {
         Ok(Self { rcode, question, answer, authority, additional: section(counts[3])? })
     }
 
-    fn options(&self, wanted: u16) -> impl Iterator<Item = &[u8]> {
+    pub fn options(&self, wanted: u16) -> impl Iterator<Item = &[u8]> {
         let opt = self.additional.iter().find(|record| record.rtype == OPT);
         let mut reader = Reader::new(opt.map_or(&[], |record| &record.data));
         let all = std::iter::from_fn(move || {

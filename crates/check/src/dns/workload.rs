@@ -9,6 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use ed25519_dalek::{Signer, SigningKey};
 
 use super::dnssec::{ED25519, key_tag, parse_key};
+use super::proof;
 use super::{A, AAAA, ANY, DNSKEY, DS, NS, Name, OPT, SIG, SOA, TXT, ZONE_VERSION, put_record};
 use crate::history::{Change, Form, Header, Prerequisite, Question};
 
@@ -44,7 +45,7 @@ impl Names {
             Form::Ds => (name, DS),
         };
         match question {
-            Question::Soa => (self.origin.clone(), SOA),
+            Question::Soa | Question::Proof => (self.origin.clone(), SOA),
             Question::Key => (self.origin.clone(), DNSKEY),
             Question::Seal => (self.origin.child("_seal"), TXT),
             Question::Hot(number, form) => in_form(self.hot(number), form),
@@ -55,8 +56,14 @@ impl Names {
     pub fn query(&self, id: u16, question: Question, zone_version: bool) -> Vec<u8> {
         let (name, rtype) = self.question(question);
         let mut out = start([id, 0, 1, 0, 0, 1], &name, rtype);
-        let option = [ZONE_VERSION, 0].map(u16::to_be_bytes);
-        put_opt(&mut out, if zone_version { option.as_flattened() } else { &[] });
+        let option = |code: u16, data: &[u8]| {
+            [[code, data.len() as u16].map(u16::to_be_bytes).as_flattened(), data].concat()
+        };
+        match question {
+            Question::Proof => put_opt(&mut out, &option(proof::OPTION, &proof::ASK)),
+            _ if zone_version => put_opt(&mut out, &option(ZONE_VERSION, &[])),
+            _ => put_opt(&mut out, &[]),
+        }
         out
     }
 

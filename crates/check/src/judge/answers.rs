@@ -11,7 +11,7 @@ use super::{Check, Report, Terms, seconds};
 use crate::dns::dnssec::{Nsec3, Validator, hash};
 use crate::dns::workload::{Names, address_of, ds_of, server_of};
 use crate::dns::{AAAA, DNSKEY, DS, Message, NOERROR, NS, NXDOMAIN, Name, Reader, Record};
-use crate::dns::{SERVFAIL, SOA, TXT};
+use crate::dns::{SERVFAIL, SOA, TXT, proof};
 use crate::history::{Form, History, Micros, Question, Round, SECOND, Server};
 
 /// What a reply says of the name that was asked for.
@@ -22,8 +22,10 @@ pub enum Fact {
     /// Whether this update's receipt exists.
     Receipt(u64, bool),
     Soa,
-    /// The sealed root.
-    Seal(String),
+    /// A seal's height and root.
+    Seal(u64, String),
+    /// The hash of the whole zone.
+    Zone(String),
     /// Whether it is the known key, alone.
     Key(bool),
 }
@@ -55,14 +57,14 @@ impl Answer<'_> {
     /// The serial of the version that it claims to come from.
     pub fn claimed_serial(&self) -> Option<u32> {
         match self.content.fact {
-            Fact::Soa | Fact::Seal(_) => self.content.signed_serial,
+            Fact::Soa | Fact::Seal(..) | Fact::Zone(_) => self.content.signed_serial,
             _ => self.content.zone_version,
         }
     }
 
     /// The same, if it can be believed.
     pub fn serial(&self) -> Option<u32> {
-        let signed = matches!(self.content.fact, Fact::Soa | Fact::Seal(_));
+        let signed = matches!(self.content.fact, Fact::Soa | Fact::Seal(..) | Fact::Zone(_));
         self.claimed_serial().filter(|_| signed || self.honest)
     }
 }
@@ -158,7 +160,14 @@ impl Resolver {
                 let seal = data_of(&message, &origin.child("_seal"), TXT);
                 let [seal] = seal[..] else { bail!("not one seal") };
                 signed_serial = Some(field(seal, "serial=")?.parse()?);
-                Fact::Seal(field(seal, "root=")?)
+                Fact::Seal(field(seal, "height=")?.parse()?, field(seal, "root=")?)
+            }
+            Question::Proof => {
+                let body = message.options(proof::OPTION).next().context("no proof")?;
+                let proof = proof::parse(body, origin, &self.dnssec.dnskey)?;
+                self.dnssec.section(&proof.seal, None, now_s)?;
+                signed_serial = Some(proof.serial);
+                Fact::Zone(hex::encode(proof.zone_hash))
             }
             Question::Hot(hot, _) => Fact::Hot(hot, self.hot(hot, &message, &nsec3s)?),
             Question::Receipt(id, _) => Fact::Receipt(id, self.receipt(id, &message, &nsec3s)?),
@@ -203,7 +212,9 @@ impl Resolver {
 
     fn check_unsigned(&self, round: &Round, message: &Message, content: &Content) -> Result<()> {
         ensure!(round.zone_version == content.zone_version.is_some(), "ZONEVERSION is amiss");
-        if let (Fact::Soa | Fact::Seal(_), Some(serial)) = (&content.fact, content.zone_version) {
+        if let (Fact::Soa | Fact::Seal(..) | Fact::Zone(_), Some(serial)) =
+            (&content.fact, content.zone_version)
+        {
             ensure!(content.signed_serial == Some(serial), "ZONEVERSION is not the serial");
         }
         if let Question::Hot(_, Form::Ds) | Question::Receipt(_, Form::Ds) = round.question {

@@ -9,6 +9,7 @@ use crate::history::{History, Micros, Server};
 
 pub fn check(history: &History, fates: &Fates, answers: &[Answer], report: &mut Report) {
     check_contents(answers, report);
+    check_seals(answers, report);
     check_prefixes(fates, report);
     check_freshness(fates, answers, report);
     check_rising(Check::MatchingSerials, &matching(answers, history.header.quorum()), report);
@@ -27,8 +28,8 @@ fn check_contents(answers: &[Answer], report: &mut Report) {
         let subject = match answer.content.fact {
             Fact::Hot(hot, _) => ("hot", hot.into()),
             Fact::Receipt(id, _) => ("receipt", id),
-            Fact::Seal(_) => ("root", 0),
-            Fact::Soa => continue,
+            Fact::Zone(_) => ("zone", 0),
+            Fact::Soa | Fact::Seal(..) => continue,
             Fact::Key(same) => {
                 report.expect(Check::SameKey, same, || answer.to_string());
                 continue;
@@ -39,6 +40,20 @@ fn check_contents(answers: &[Answer], report: &mut Report) {
             let same = other.content.fact == answer.content.fact;
             report.expect(Check::OneContent, same, || format!("{other}; but {answer}"));
         }
+    }
+}
+
+/// One root and one serial at each height, and no lower serial at a greater height.
+fn check_seals(answers: &[Answer], report: &mut Report) {
+    let seals = answers.iter().filter_map(|answer| match &answer.content.fact {
+        Fact::Seal(height, root) => Some(((*height, answer.serial(), root), answer)),
+        _ => None,
+    });
+    let mut seals: Vec<_> = seals.collect();
+    seals.sort_by_key(|(seal, _)| *seal);
+    for ((low, first), (high, second)) in seals.iter().zip(seals.iter().skip(1)) {
+        let agree = if low.0 == high.0 { low == high } else { low.1 <= high.1 };
+        report.expect(Check::OneContent, agree, || format!("{first}; but {second}"));
     }
 }
 

@@ -112,7 +112,7 @@ impl Service<'_> {
         let Self { server, windows, .. } = *self;
         let one_lease = Micros::from(windows.terms.lease_ms) * 1000 + ROUND_TRIP;
         let mut unanswered_since = None;
-        for &round in rounds {
+        for &round in rounds.iter().filter(|round| round.question.is_for(server)) {
             let received_us = self.received.get(&std::ptr::from_ref(round)).copied();
             let (from_us, to_us) = match received_us {
                 Some(received_us) => (round.sent_us, received_us),

@@ -52,14 +52,24 @@ pub async fn ask_anything(clients: Arc<Clients>, hot_names: u16, mut rng: ChaCha
     ask(&clients, question, Manner { zone_version, tcp, audit: false }).await;
 }
 
-/// Asks every server, and returns how many gave an unmarked answer.
+/// Asks every server, and returns how many gave an unmarked answer. A proof goes with each seal.
 pub async fn ask(clients: &Clients, question: Question, manner: Manner) -> usize {
+    let proof = async {
+        if question == Question::Seal {
+            round(clients, Question::Proof, Manner { zone_version: false, ..manner }).await;
+        }
+    };
+    tokio::join!(round(clients, question, manner), proof).0
+}
+
+async fn round(clients: &Clients, question: Question, manner: Manner) -> usize {
     let Manner { zone_version, tcp, audit } = manner;
     let id = clients.query_id.fetch_add(1, Ordering::Relaxed);
     let query = &clients.names.query(id, question, zone_version);
     let limit = if audit { AUDIT_ANSWER_LIMIT } else { ANSWER_LIMIT };
     let sent_us = clients.now_us();
-    let exchanges = clients.servers.iter().map(|&(server, address)| async move {
+    let asked = clients.servers.iter().filter(|(server, _)| question.is_for(*server));
+    let exchanges = asked.map(|&(server, address)| async move {
         let message = timeout(limit, net::exchange(address, query, tcp)).await.ok()?.ok()?;
         Some((message, (server, clients.now_us())))
     });

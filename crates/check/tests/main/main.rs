@@ -1,0 +1,46 @@
+//! The check on real clusters, and the proof that it can fail.
+//!
+//! These tests run `septet` and `septet-lab` from the same folder as `septet-check`: build the
+//! workspace first. They report the promises of time, but do not fail for them.
+
+mod planted;
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::Mutex;
+
+use septet_check::faults;
+use septet_check::history::History;
+use septet_check::judge::{Check, Terms, judge};
+
+/// Runs the whole check, and says whether it passed. One at a time, as each wants the cores.
+fn run(dir: &Path, arguments: &str) -> bool {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_septet-check"));
+    command.args(["run", "--timing-advisory", "--updates", "25", "--questions", "50", "--dir"]);
+    let output = command.arg(dir).args(arguments.split(' ')).output().unwrap();
+    println!("{}", String::from_utf8_lossy(&[output.stderr, output.stdout].concat()));
+    assert!(matches!(output.status.code(), Some(0 | 1)), "the check could not run");
+    output.status.success()
+}
+
+const FAULTS: &str = "--seed 1 --kinds pause,flicker,relay,kill-all";
+
+#[test]
+fn the_promises_hold_while_sites_fail_under_load() {
+    let dir = tempfile::tempdir().unwrap();
+    let passed = run(dir.path(), &format!("{FAULTS} -- --refresh off"));
+    assert!(passed, "the history and the sites' logs are in {}", dir.keep().display());
+}
+
+#[test]
+fn the_same_check_finds_stale_answers_when_fences_are_off() {
+    let dir = tempfile::tempdir().unwrap();
+    assert!(!run(dir.path(), &format!("{FAULTS} -- --refresh off --no-fences")));
+    let history = History::read(&dir.path().join("history.jsonl")).unwrap();
+    let faults = faults::read(&dir.path().join("faults.jsonl")).unwrap();
+    let report = judge(&history, &faults, &Terms::default()).unwrap();
+    assert!(report.violations(Check::Fresh) > 0);
+    assert_eq!(report.violations(Check::Valid) + report.violations(Check::OneContent), 0);
+}

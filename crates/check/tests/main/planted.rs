@@ -1,0 +1,280 @@
+//! One real history, falsified in one way after another. Each must be caught, by the right check.
+
+use std::sync::LazyLock;
+
+use septet_check::faults::{self, Effect, Fault};
+use septet_check::history::{
+    Attempt, Change, Form, History, Micros, Prerequisite, Question, Reply, Round, SECOND, Server,
+    Update,
+};
+use septet_check::judge::{Check, Report, Terms, judge};
+
+const NOERROR: u8 = 0;
+const NXDOMAIN: u8 = 3;
+const REFUSED: u8 = 5;
+
+#[derive(Clone)]
+struct Case {
+    history: History,
+    faults: Vec<Fault>,
+}
+
+static REAL: LazyLock<Case> = LazyLock::new(|| {
+    let dir = tempfile::tempdir().unwrap();
+    assert!(super::run(dir.path(), "--seed 2 --kinds stop -- --refresh off"));
+    let history = History::read(&dir.path().join("history.jsonl")).unwrap();
+    Case { history, faults: faults::read(&dir.path().join("faults.jsonl")).unwrap() }
+});
+
+impl Case {
+    fn judged(&self) -> Report {
+        judge(&self.history, &self.faults, &Terms::default()).unwrap()
+    }
+
+    /// The first round of this kind with an unmarked answer from at least three, and only that.
+    fn round(&self, wanted: impl Fn(&Round, &[u8]) -> bool) -> Round {
+        let fits = |round: &Round, reply: &Reply| {
+            let marked = find(&reply.message, &[0, 15])
+                .is_some_and(|at| reply.message.get(at + 4..at + 6) == Some(&[0, 3]));
+            let answers = matches!(rcode(&reply.message), NOERROR | NXDOMAIN);
+            reply.from.len() >= 3 && answers && !marked && wanted(round, &reply.message)
+        };
+        let found = self.history.rounds.iter().find_map(|round| {
+            let reply = round.replies.iter().find(|reply| fits(round, reply))?;
+            Some(Round { replies: vec![reply.clone()], ..round.clone() })
+        });
+        found.expect("the load asks such a question")
+    }
+
+    /// Gives an old answer again, after everything else.
+    fn replay(&mut self, mut round: Round) {
+        round.sent_us = self.end_us();
+        round.replies[0].from.iter_mut().for_each(|from| from.1 = round.sent_us + 1);
+        self.history.rounds.push(round);
+    }
+
+    fn end_us(&self) -> Micros {
+        self.history.rounds.iter().map(|round| round.sent_us).max().unwrap() + 5 * SECOND
+    }
+
+    fn saved(&mut self, wanted: impl Fn(&Update) -> bool) -> &mut Update {
+        let mut updates = self.history.updates.iter_mut();
+        updates.find(|it| it.agreed_us(NOERROR, 3).is_some() && wanted(it)).unwrap()
+    }
+
+    fn add_fault(&mut self, sites: &[u8], from_us: Micros, to_us: Micros) {
+        let [from_unix_ms, to_unix_ms] =
+            [from_us, to_us].map(|time| (self.history.header.unix_us + time) / 1000);
+        let (what, effect, sites) = ("planted".into(), Effect::Down, sites.into());
+        self.faults.push(Fault { what, effect, sites, from_unix_ms, to_unix_ms });
+    }
+}
+
+fn rcode(message: &[u8]) -> u8 {
+    message[3] & 15
+}
+
+fn find(message: &[u8], bytes: &[u8]) -> Option<usize> {
+    message.windows(bytes.len()).rposition(|window| window == bytes)
+}
+
+/// The place of the serial in a ZONEVERSION option of a zone with one label.
+fn zone_version(message: &mut [u8]) -> &mut [u8] {
+    let at = find(message, &[0, 19, 0, 6, 1, 0]).unwrap() + 6;
+    &mut message[at..at + 4]
+}
+
+fn is_hot_referral(round: &Round, message: &[u8]) -> bool {
+    matches!(round.question, Question::Hot(_, Form::Referral)) && rcode(message) == NOERROR
+}
+
+fn answer_all(update: &mut Update, rcode: u8) {
+    update.attempts.iter_mut().for_each(|attempt| attempt.rcode = Some(rcode));
+}
+
+fn caught_by(check: Check, plant: impl FnOnce(&mut Case)) {
+    let mut case = REAL.clone();
+    plant(&mut case);
+    let (before, after) = (REAL.judged(), case.judged());
+    assert!(after.violations(check) > before.violations(check), "{after}");
+}
+
+#[test]
+fn a_false_signature() {
+    caught_by(Check::Valid, |case| {
+        let mut round =
+            case.round(|round, _| round.question == Question::Soa && !round.zone_version);
+        let message = &mut round.replies[0].message;
+        let in_signature = message.len() - 11 - 40; // before the OPT record
+        message[in_signature] ^= 1;
+        case.history.rounds.push(round);
+    });
+}
+
+#[test]
+fn a_redirected_referral() {
+    caught_by(Check::Valid, |case| {
+        let mut round = case.round(is_hot_referral);
+        let message = &mut round.replies[0].message;
+        let at = find(message, b"example").unwrap();
+        message[at] = b'z';
+        case.history.rounds.push(round);
+    });
+}
+
+#[test]
+fn a_denial_without_proof() {
+    caught_by(Check::Valid, |case| {
+        let mut round = case.round(is_hot_referral);
+        round.replies[0].message[3] |= NXDOMAIN;
+        case.history.rounds.push(round);
+    });
+}
+
+#[test]
+fn another_key() {
+    caught_by(Check::Valid, |case| {
+        let key = "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="; // RFC 8032, 7.1
+        case.history.header.dnskey = format!("quill. 3600 IN DNSKEY 257 3 15 {key}");
+    });
+}
+
+#[test]
+fn data_that_nobody_sent() {
+    caught_by(Check::Committed, |case| {
+        let id = case.saved(|_| true).id;
+        case.history.updates.retain(|update| update.id != id);
+    });
+}
+
+#[test]
+fn a_refused_update_that_took_effect() {
+    caught_by(Check::Committed, |case| answer_all(case.saved(|_| true), REFUSED));
+}
+
+#[test]
+fn a_saved_update_that_is_lost() {
+    caught_by(Check::Survives, |case| {
+        let mut updates = case.history.updates.iter_mut();
+        answer_all(updates.find(|update| update.refused_us(3).is_some()).unwrap(), NOERROR);
+    });
+}
+
+#[test]
+fn a_verdict_that_changes_on_a_resend() {
+    caught_by(Check::Final, |case| {
+        let time = case.end_us();
+        let resend = Attempt { site: 1, sent_us: time, ended_us: time + 1, rcode: Some(REFUSED) };
+        case.saved(|_| true).attempts.push(resend);
+    });
+}
+
+#[test]
+fn a_stranger_who_takes_a_name() {
+    caught_by(Check::Prerequisites, |case| {
+        case.saved(|it| matches!(it.change, Change::Write(_, Prerequisite::Value(_)))).registrar +=
+            1;
+    });
+}
+
+#[test]
+fn a_stale_referral() {
+    caught_by(Check::Fresh, |case| {
+        case.replay(case.round(|it, message| is_hot_referral(it, message) && !it.zone_version));
+    });
+}
+
+#[test]
+fn a_stale_denial() {
+    caught_by(Check::Fresh, |case| {
+        case.replay(case.round(|it, message| rcode(message) == NXDOMAIN && !it.zone_version));
+    });
+}
+
+#[test]
+fn a_serial_that_falls() {
+    for check in [Check::MatchingSerials, Check::Fresh] {
+        caught_by(check, |case| case.replay(case.round(|it, _| it.question == Question::Soa)));
+    }
+}
+
+#[test]
+fn a_serial_that_falls_behind_a_guard() {
+    caught_by(Check::GuardSerials, |case| {
+        let mut old = case.round(|round, _| round.question == Question::Soa);
+        let mut new = case.round(|round, _| round.question == Question::Soa && round.audit);
+        for round in [&mut old, &mut new] {
+            round.replies[0].from[0].0 = Server::Guard(1);
+        }
+        case.history.header.servers.push(Server::Guard(1));
+        case.history.rounds.push(new);
+        case.replay(old);
+    });
+}
+
+/// The first value of a hot name, labelled with the serial of its last.
+fn bring_back_an_old_value(case: &mut Case) {
+    let versioned = |it: &Round, message: &[u8]| is_hot_referral(it, message) && it.zone_version;
+    let mut old = case.round(versioned);
+    case.history.rounds.reverse();
+    let same_name = |it: &Round| match (it.question, old.question) {
+        (Question::Hot(one, _), Question::Hot(other, _)) => one == other,
+        _ => false,
+    };
+    let mut new = case.round(|it, _| it.zone_version && same_name(it));
+    let serial = zone_version(&mut new.replies[0].message);
+    zone_version(&mut old.replies[0].message).copy_from_slice(serial);
+    case.history.rounds.push(old);
+}
+
+#[test]
+fn two_contents_under_one_serial() {
+    caught_by(Check::OneContent, bring_back_an_old_value);
+}
+
+#[test]
+fn an_update_that_takes_effect_twice() {
+    caught_by(Check::OneHistory, bring_back_an_old_value);
+}
+
+#[test]
+fn a_slow_update() {
+    caught_by(Check::Latency, |case| {
+        let in_time = |it: &Update| it.agreed_us(NOERROR, 3) < Some(it.sent_us + 2 * SECOND);
+        case.saved(in_time).attempts.iter_mut().for_each(|it| it.ended_us += 2 * SECOND);
+    });
+}
+
+#[test]
+fn a_replica_that_stops_serving() {
+    caught_by(Check::Served, |case| case.faults.clear());
+}
+
+#[test]
+fn a_mark_in_a_healthy_cluster() {
+    caught_by(Check::Unmarked, |case| {
+        let mut round =
+            case.round(|round, _| round.question == Question::Soa && !round.zone_version);
+        let message = &mut round.replies[0].message;
+        message.pop();
+        message.extend([6, 0, 15, 0, 2, 0, 3]);
+        case.replay(round);
+    });
+}
+
+#[test]
+fn no_mark_and_no_servfail_with_three_sites_gone() {
+    for check in [Check::Marked, Check::Servfail] {
+        caught_by(check, |case| {
+            case.faults.clear();
+            case.add_fault(&[1, 2, 3], -2 * SECOND, 60 * SECOND);
+            let silence = Attempt { site: 7, sent_us: 0, ended_us: 20 * SECOND, rcode: None };
+            case.saved(|_| true).attempts.push(silence);
+        });
+    }
+}
+
+#[test]
+fn a_fault_that_met_no_load() {
+    caught_by(Check::Evidence, |case| case.add_fault(&[1], -9 * SECOND, -8 * SECOND));
+}
