@@ -59,7 +59,7 @@ pub fn run(options: &Options) -> Result<Report> {
     let mut up = Command::new(binaries.join("septet-lab"));
     up.args(["up", "--no-restart", "--registrars", "5", "--workers", "1", "--port"]);
     up.arg(port.to_string()).arg("--dir").arg(&cluster_dir).args(&options.up);
-    up.args(options.hostile.iter().flat_map(|site| ["--hostile", site]));
+    up.arg("--partitions").args(options.hostile.iter().flat_map(|site| ["--hostile", site]));
     let mut services = vec![Service::start(&mut up, &dir.join("up.log"))?];
 
     let mut recording = record::Options {

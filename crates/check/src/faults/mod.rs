@@ -75,6 +75,12 @@ pub enum Kind {
     Wipe,
     /// A site comes back with an older copy of its data folder
     RollBack,
+    /// Up to f sites are cut off. This and the next two need `septet-lab up --partitions`
+    Isolate,
+    /// Up to f sites only hear, or are only heard
+    OneWay,
+    /// The sites fall into two halves, each too small
+    Split,
 }
 
 /// Which faults, and for how long.
@@ -178,6 +184,12 @@ impl Injector<'_> {
             Kind::Stop => self.without(few, Means::Stop, wait),
             Kind::KillAll => self.without(&order, Means::Kill, wait),
             Kind::Flicker => self.flicker(few, hold),
+            Kind::Isolate => self.partition("isolate", few, (true, true), hold),
+            Kind::OneWay => {
+                let mute = self.rng.random();
+                self.partition(if mute { "mute" } else { "deafen" }, few, (mute, !mute), hold)
+            }
+            Kind::Split => self.partition("split", &order[..=most], (true, true), hold),
             Kind::Relay => {
                 self.without(&[last], Means::Pause, wait)?;
                 self.without(few, Means::Kill, wait)
@@ -240,6 +252,27 @@ impl Injector<'_> {
                 sleep(Duration::from_millis(pair[1] / 2));
             }
             Ok(())
+        })
+    }
+
+    fn partition(
+        &mut self,
+        what: &str,
+        side: &[u8],
+        cut: (bool, bool),
+        hold: Duration,
+    ) -> Result<()> {
+        let (outward, inward) = cut;
+        let mut links = Vec::new();
+        for other in self.sites.ids().into_iter().filter(|site| !side.contains(site)) {
+            links.extend(side.iter().filter(|_| outward).map(|&site| (site, other)));
+            links.extend(side.iter().filter(|_| inward).map(|&site| (other, site)));
+        }
+        let effect = if outward && inward { Effect::CutOff } else { Effect::Impaired };
+        self.noted(what, effect, side, |this| {
+            this.sites.cut(&links)?;
+            sleep(hold);
+            this.sites.cut(&[])
         })
     }
 

@@ -74,6 +74,14 @@ impl Sites {
         self.for_each(&[site], if cold { &["recover", "--cold"] } else { &["recover"] })
     }
 
+    /// Cuts these links, from one site to another, and mends all others.
+    pub fn cut(&self, links: &[(u8, u8)]) -> Result<()> {
+        let listed: Vec<_> = links.iter().map(|(from, to)| format!("{from}>{to}")).collect();
+        let draft = self.dir.join("partition.new");
+        fs::write(&draft, listed.join(" "))?;
+        Ok(fs::rename(draft, self.dir.join("partition"))?)
+    }
+
     /// What a snapshot of the disk would hold.
     pub fn copy_data(&mut self, site: u8) -> Result<PathBuf> {
         let copy = self.dir.join(format!("older-data-{site}"));
