@@ -93,7 +93,8 @@ impl Ledger {
         self.books.rebase(signed.books.clone(), signed.height());
     }
 
-    /// Executes the next block. `checked` may spare the check of the k-th update's signature.
+    /// Executes the next block. `checked` is called for each update that execution comes to, and
+    /// may spare the check of its signature.
     ///
     /// # Panics
     ///

@@ -39,6 +39,8 @@ const WAIT_MS: u64 = 4_000;
 const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
 const GOSSIP_AGAIN_MS: u64 = 500;
 const MAX_GOSSIP_BYTES: usize = 256 << 10;
+/// More than fit in so many bytes, as each has a signature.
+const MAX_GOSSIP_UPDATES: usize = MAX_GOSSIP_BYTES / 64;
 /// Of a block's bytes, those for updates and those for notices.
 const UPDATE_BYTES: usize = 256 << 10;
 const NOTICE_BYTES: usize = Block::MAX_BYTES / 4;
@@ -48,6 +50,12 @@ pub type Fingerprint = Hash;
 
 pub fn fingerprint(bytes: &[u8]) -> Fingerprint {
     blake3::hash(bytes).into()
+}
+
+/// A signature alone would not do: a leader could put it under another statement, and the real
+/// notice would pass for proposed.
+pub fn notice_fingerprint(notice: &Notice) -> Fingerprint {
+    fingerprint(&crate::encode(notice))
 }
 
 /// What a replica passes on, so that the next leader has it.
@@ -143,7 +151,7 @@ impl Intake {
             Some(update) => update.request().clone(),
             None => Request::parse(bytes, &shared.cluster.origin).map_err(refused)?,
         };
-        if waiter.is_none() && (known.is_some() || exposed.state().outcome(&request).is_some()) {
+        if waiter.is_none() && (known.is_some() || judge(&exposed, &request).is_some()) {
             return Ok(());
         }
         let account =
@@ -193,9 +201,8 @@ impl Intake {
     }
 
     /// Forgets the notices and hellos of a finalized block, whatever came of them.
-    pub fn executed(&self, block: &Block) {
-        let is_in_block =
-            |held: &Notice| block.notices.iter().any(|n| n.signature == held.signature);
+    pub fn executed(&self, Held { block, notices, .. }: &Held) {
+        let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
         self.0.with(|pool| {
             pool.notices.retain(|_, notice| !is_in_block(notice));
             pool.hellos.retain(|_, hello| !block.hellos.contains(hello));
@@ -216,7 +223,7 @@ impl Intake {
             pool.notices
                 .retain(|_, n| affairs.expects(&shared.cluster, n.site, &n.statement).is_some());
             let notices =
-                pool.notices.values().filter(|n| !proposed.contains(&fingerprint(&n.signature)));
+                pool.notices.values().filter(|n| !proposed.contains(&notice_fingerprint(n)));
             block.notices = up_to(notices.cloned(), Block::MAX_NOTICES, NOTICE_BYTES);
             block.hellos = pool.hellos.values().copied().collect();
             let updates = pool.pending.values().filter(|p| !proposed.contains(&p.fingerprint));
@@ -295,9 +302,9 @@ impl Intake {
                 (peer, Gossip::Hello(hello)) => self.hello(peer.site, hello),
                 (_, Gossip::Notice(notice)) => drop(self.post(shared, *notice)),
                 (_, Gossip::Updates(updates)) => {
-                    for update in updates {
-                        let _ = self.admit(shared, update, None);
-                    }
+                    // No honest peer passes on a forgery, so a message costs one wasted check.
+                    let is_forged = |update| matches!(self.admit(shared, update, None), Err(Ok(Err(why))) if why.needs_no_key());
+                    updates.into_iter().take(MAX_GOSSIP_UPDATES).any(is_forged);
                 }
             }
         }

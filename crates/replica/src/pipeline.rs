@@ -118,12 +118,17 @@ impl<E: Runtime> Pipeline<E> {
             // A fetched version covers it, or its epoch has ended.
             return Ok(());
         }
-        let executed = self.ledger.execute(finalized, |k| intake.checked(&held.fingerprints[k]));
+        let reached = std::cell::Cell::new(0);
+        let executed = self.ledger.execute(finalized, |k| {
+            reached.set(k + 1);
+            intake.checked(&held.fingerprints[k])
+        });
+        held.reached.get_or_init(|| reached.get());
         if let Some(executed) = &executed {
             freshness.fence(block.height, Some(executed.zone.touched().to_vec()));
         }
         freshness.executed(block);
-        intake.executed(block);
+        intake.executed(held);
         shared.head.update(|head| {
             head.progress = *self.ledger.progress();
             head.affairs = self.ledger.affairs().clone();
@@ -182,10 +187,13 @@ impl<E: Runtime> Pipeline<E> {
         }
     }
 
-    async fn follow(&mut self, steps: Vec<Step>) -> Result<bool, Unsound> {
+    async fn follow(&mut self, mut steps: Vec<Step>) -> Result<bool, Unsound> {
         let height = self.sealed.height();
-        for step in &steps {
+        for step in &mut steps {
             if step.after == self.sealed.height() && step.seal.claim.height > step.after {
+                // The seal covers only the result, so a source could pad what we store and pass on.
+                step.zone.retain(|key, value| self.sealed.zone.get(key) != value.as_deref());
+                step.books.retain(|key, value| self.sealed.books.get(key) != value.as_deref());
                 let version = self.sealed.follow(&self.stages.shared.cluster, step)?;
                 let before = self.sealed.zone.clone();
                 self.skip_to(version.state(), || Some(septet_zone::touched(&before, &step.zone)));

@@ -17,17 +17,17 @@ use septet_threshold::{Batch, Committed, Packet, Share};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 const MAX_BATCH_MESSAGES: usize = 1024;
 /// A batch up to this size takes well under a millisecond, and needs no thread of its own.
 const SMALL_BATCH_MESSAGES: usize = 8;
 /// Packets held from each site for batches that this replica has not yet begun.
 const MAX_EARLY_PACKETS: usize = 256;
-/// Packets that wait for one batch's task.
-const MAX_QUEUED_PACKETS: usize = 128;
+/// Packets from each site that wait for one batch's task. No site can crowd out another's.
+const MAX_QUEUED_PACKETS: usize = 8;
 const MAX_RETRY: Duration = Duration::from_secs(1);
 const SEAL_PART: u32 = u32::MAX;
 
@@ -69,9 +69,29 @@ pub struct Signer<E> {
 
 #[derive(Default)]
 struct Routes {
-    running: BTreeMap<BatchId, mpsc::Sender<(Peer, Message)>>,
+    running: BTreeMap<BatchId, Route>,
     early: BTreeMap<Site, VecDeque<(Peer, Message)>>,
     retired_height: u64,
+}
+
+/// A packet, and its place in a queue.
+type Queued = (Peer, Message, OwnedSemaphorePermit);
+
+/// The way to one batch's task.
+struct Route {
+    queue: mpsc::UnboundedSender<Queued>,
+    places: BTreeMap<Site, Arc<Semaphore>>,
+}
+
+impl Route {
+    fn offer(&mut self, peer: Peer, message: Message) {
+        let new = || Arc::new(Semaphore::new(MAX_QUEUED_PACKETS));
+        if let Ok(place) =
+            self.places.entry(peer.site).or_insert_with(new).clone().try_acquire_owned()
+        {
+            let _ = self.queue.send((peer, message, place));
+        }
+    }
 }
 
 impl<E: Runtime> Signer<E> {
@@ -113,11 +133,13 @@ impl<E: Runtime> Signer<E> {
         signers: &Signers,
     ) -> oneshot::Receiver<Vec<Signature>> {
         let (done, signatures) = oneshot::channel();
-        let (route, packets) = mpsc::channel(MAX_QUEUED_PACKETS);
+        let (queue, packets) = mpsc::unbounded_channel();
+        let mut route = Route { queue, places: BTreeMap::new() };
         let mut routes = self.routes.lock();
         for early in routes.early.values_mut() {
             while let Some(at) = early.iter().position(|(_, message)| message.batch == id) {
-                let _ = route.try_send(early.remove(at).expect("just found"));
+                let (peer, message) = early.remove(at).expect("just found");
+                route.offer(peer, message);
             }
         }
         routes.running.insert(id, route);
@@ -131,7 +153,9 @@ impl<E: Runtime> Signer<E> {
             let mut batch = Batch::start(share, messages, &mut ctx);
             batch.suspect(shared.lies.lock().keys().copied());
             batch.commit(Committed::by_finalized_block());
-            Rounds { id, batch, roster, shared, outbox }.run(ctx, packets, done).await;
+            Rounds { id, batch, roster, shared, outbox, repeated_at: BTreeMap::new() }
+                .run(ctx, packets, done)
+                .await;
         });
         signatures
     }
@@ -161,8 +185,8 @@ impl Routes {
     }
 
     fn route(&mut self, peer: Peer, message: Message) {
-        if let Some(route) = self.running.get(&message.batch) {
-            let _ = route.try_send((peer, message));
+        if let Some(route) = self.running.get_mut(&message.batch) {
+            route.offer(peer, message);
         } else if message.batch.height > self.retired_height
             && message.packet.row().len() <= MAX_BATCH_MESSAGES
         {
@@ -179,13 +203,14 @@ struct Rounds {
     roster: Arc<Roster>,
     shared: Arc<Shared>,
     outbox: Arc<Outbox<Message>>,
+    repeated_at: BTreeMap<Site, SystemTime>,
 }
 
 impl Rounds {
     async fn run(
         mut self,
         ctx: impl Runtime,
-        mut packets: mpsc::Receiver<(Peer, Message)>,
+        mut packets: mpsc::UnboundedReceiver<Queued>,
         done: oneshot::Sender<Vec<Signature>>,
     ) {
         let mut patience = self.shared.timing.retry * 2;
@@ -206,7 +231,7 @@ impl Rounds {
                     retry_at = ctx.current() + patience;
                 },
                 packet = packets.recv() => match packet {
-                    Some((peer, message)) => self.hear(peer, message),
+                    Some(queued) => self.hear(queued, ctx.current()),
                     None => return,
                 },
             }
@@ -215,14 +240,17 @@ impl Rounds {
         for liar in self.batch.liars() {
             self.shared.blame(liar, "a wrong nonce point or signature share");
         }
-        while let Some((peer, message)) = packets.recv().await {
-            self.hear(peer, message);
+        while let Some(queued) = packets.recv().await {
+            self.hear(queued, ctx.current());
         }
     }
 
-    fn hear(&mut self, peer: Peer, message: Message) {
+    fn hear(&mut self, (peer, message, _place): Queued, now: SystemTime) {
         if self.roster.site_of(&peer.identity) == Some(peer.site) {
-            if message.again {
+            // An honest site waits twice as long before it asks again.
+            let is_due = |at: &SystemTime| !(*at..*at + self.shared.timing.retry).contains(&now);
+            if message.again && self.repeated_at.get(&peer.site).is_none_or(is_due) {
+                self.repeated_at.insert(peer.site, now);
                 self.tell(peer.site, &peer.identity, 1, false);
             }
             self.batch.receive(peer.site, message.packet);

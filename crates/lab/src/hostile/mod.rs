@@ -17,6 +17,7 @@ mod flood;
 mod forge_notices;
 mod forge_referral;
 mod forge_updates;
+mod frame;
 mod letter;
 mod plan;
 mod replay;

@@ -24,6 +24,8 @@ pub enum Attack {
     Equivocate,
     /// As leader, names a block and keeps it from some or all. Keeps its signature shares too
     Withhold,
+    /// Accuses every honest leader, and keeps its blocks from the next one to make that look slow
+    Frame,
     /// As leader, proposes just before the timeouts
     SlowLeader,
     /// Sends wrong nonce points and signature shares, in a way that changes with each batch
@@ -66,6 +68,7 @@ impl Attack {
             Self::ForgeNotices => Box::new(forge_notices::ForgeNotices),
             Self::ForgeReferral => Box::new(forge_referral::ForgeReferral),
             Self::ForgeUpdates => Box::<forge_updates::ForgeUpdates>::default(),
+            Self::Frame => Box::new(frame::Frame),
             Self::OnePosition => Box::new(BadShares::telling(&[Lie::OneNonce, Lie::OneShare])),
             Self::Replay => Box::new(replay::Replay::of(view)),
             Self::Silent => Box::new(silent::Silent),

@@ -6,7 +6,7 @@
 
 use crate::{
     Runtime, encode,
-    intake::{Fingerprint, fingerprint},
+    intake::{Fingerprint, fingerprint, notice_fingerprint},
     lane::Ration,
     links::{Inbox, Outbox},
     shared::Shared,
@@ -20,7 +20,7 @@ use septet_ledger::{Block, Finalized, Site};
 use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 use tokio::sync::mpsc;
@@ -31,6 +31,8 @@ const MAX_OFFERED: usize = 8;
 const RETAINED_BLOCKS: u64 = 64;
 /// A request of 33 bytes can fetch a whole block.
 const WANTED_BYTES_PER_S: u64 = 8 << 20;
+/// For so many heights after a site had to ask for a leader's block, it is sent the next ones.
+const REMEMBERED_WANT_BLOCKS: u64 = 512;
 const SEGMENT_BYTES: u64 = 1 << 20;
 
 /// A block, or a request for the one with this digest.
@@ -47,12 +49,18 @@ pub struct Held {
     pub digest: Hash,
     /// Of its updates, in order.
     pub fingerprints: Vec<Fingerprint>,
+    /// Of its notices.
+    pub notices: Vec<Fingerprint>,
+    /// Once it has been executed: how many of its updates execution came to.
+    pub reached: OnceLock<usize>,
 }
 
 impl Held {
     pub fn new(block: Arc<Block>) -> Arc<Self> {
         let fingerprints = block.updates.iter().map(|update| fingerprint(update)).collect();
-        Arc::new(Self { digest: block.digest(), fingerprints, block })
+        let notices = block.notices.iter().map(notice_fingerprint).collect();
+        let reached = OnceLock::new();
+        Arc::new(Self { digest: block.digest(), fingerprints, notices, reached, block })
     }
 }
 
@@ -70,6 +78,8 @@ struct Shelf {
     offered: BTreeMap<Site, VecDeque<Arc<Held>>>,
     /// For each epoch, the latest view known to be finalized, and its block.
     finalized: BTreeMap<u64, (u64, Hash)>,
+    /// By leader and asker: the height of the last block that was asked for.
+    wanted: BTreeMap<(Site, Site), u64>,
 }
 
 impl Shelf {
@@ -147,6 +157,18 @@ impl Blocks {
         }
     }
 
+    /// A leader that keeps its block from the next one makes that one look slow. So the voters
+    /// pass it on, if `next_leader` has lately had to ask for one of this leader's.
+    pub fn pass_on(&self, held: &Held, next_leader: Site) {
+        let Block { leader, height, .. } = *held.block;
+        let wanted = self.shelf.with(|shelf| shelf.wanted.get(&(leader, next_leader)).copied());
+        if wanted.is_some_and(|wanted| wanted + REMEMBERED_WANT_BLOCKS > height)
+            && let Some(card) = self.shared.head.get().affairs.roster.card(next_leader)
+        {
+            self.outbox.send(&card.member.identity, &Message::Block(held.block.clone()));
+        }
+    }
+
     pub fn finalize(&self, epoch: u64, view: u64, digest: Hash) {
         self.shelf.update(|shelf| {
             let latest = shelf.finalized.entry(epoch).or_default();
@@ -169,6 +191,8 @@ impl Blocks {
                         ration.take(peer.site, bytes, inbox.now())
                     };
                     if let Some(held) = self.get(&digest).filter(affordable) {
+                        let Block { leader, height, .. } = *held.block;
+                        self.shelf.with(|shelf| shelf.wanted.insert((leader, peer.site), height));
                         self.outbox.send(&peer.identity, &Message::Block(held.block.clone()));
                     }
                 }

@@ -3,7 +3,7 @@
 use super::{Blocks, Held, Leaders, Order, Scheme, Stopwatch, patience::Patience, stopwatch::Turn};
 use crate::{
     Runtime,
-    intake::{Fingerprint, Intake, fingerprint},
+    intake::{Fingerprint, Intake},
     shared::Shared,
     timing::now_ms,
 };
@@ -51,6 +51,9 @@ struct Inner<E> {
 #[derive(Default)]
 struct Backlog {
     proposed: BTreeSet<Fingerprint>,
+    /// Updates that execution did not come to. A hostile leader can put any behind a forgery, and
+    /// so they are proposed again at once. No leader is blamed for not knowing of them yet.
+    left_over: BTreeSet<Fingerprint>,
     /// The heights of those with work for the signers.
     busy: Vec<u64>,
 }
@@ -109,8 +112,9 @@ impl<E: Runtime> Inner<E> {
             accusations: self.stopwatch.lock().accusations(),
             ..Block::default()
         };
-        let backlog = self.backlog(parent);
         loop {
+            let (executed, backlog) =
+                (self.shared.head.get().progress.height, self.backlog(parent));
             let sealed = self.shared.sealed.height();
             let busy = backlog.busy.iter().filter(|height| **height > sealed).count();
             let is_signing_first = self.shared.head.with(|head| {
@@ -128,6 +132,7 @@ impl<E: Runtime> Inner<E> {
                 _ = self.ctx.sleep_until(give_up) => break,
                 _ = self.intake.arrival_after(arrivals) => {},
                 _ = self.shared.sealed.after(sealed) => {},
+                _ = self.shared.head.until(|head| head.progress.height > executed) => {},
             }
         }
         block.time_ms = now_ms(&self.ctx).max(parent_time_ms + 1);
@@ -145,8 +150,9 @@ impl<E: Runtime> Inner<E> {
         let mut backlog = Backlog::default();
         for held in ancestors.take_while(|held| held.block.height > settled) {
             let block = &held.block;
-            backlog.proposed.extend(&held.fingerprints);
-            backlog.proposed.extend(block.notices.iter().map(|n| fingerprint(&n.signature)));
+            let reached = held.reached.get().copied().unwrap_or(held.fingerprints.len());
+            backlog.proposed.extend(held.fingerprints[..reached].iter().chain(&held.notices));
+            backlog.left_over.extend(&held.fingerprints[reached..]);
             if block.sign_more || !block.updates.is_empty() {
                 backlog.busy.push(block.height);
             }
@@ -175,13 +181,18 @@ impl<E: Runtime> Inner<E> {
         }
         self.wait_for_signers(view.round).await;
         self.blocks.keep(&held);
+        self.blocks.pass_on(
+            &held,
+            self.leaders.of(Round::new(view.round.epoch(), view.round.view().next())),
+        );
         let review = self.review(&held);
         self.stopwatch.lock().proposed(turn(view.round), review);
         true
     }
 
     fn review(&self, held: &Held) -> super::Proposal {
-        let backlog = self.backlog(held.block.parent);
+        let mut backlog = self.backlog(held.block.parent);
+        backlog.proposed.append(&mut backlog.left_over);
         let told_by_ms =
             now_ms(&self.ctx).saturating_sub(self.shared.timing.retry.as_millis() as u64);
         let mut review = self.intake.review(held, &backlog.proposed, told_by_ms);

@@ -8,6 +8,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
     routing::get,
+    serve::ListenerExt,
 };
 use bytes::Bytes;
 use septet_ledger::{Phase, Status, Version};
@@ -44,7 +45,9 @@ pub async fn serve(
         .route("/zone", get(zone))
         .with_state(Arc::new(port));
     let service = routes.into_make_service_with_connect_info::<SocketAddr>();
-    axum::serve(tokio::net::TcpListener::from_std(listener)?, service).await
+    let door = super::door::Door::new(tokio::net::TcpListener::from_std(listener)?);
+    // Of listeners that are not its own, axum tells the client's address only if they are tapped.
+    axum::serve(door.tap_io(|_| {}), service).await
 }
 
 async fn status(State(port): State<Arc<Port>>) -> Json<Status> {

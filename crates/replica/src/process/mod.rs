@@ -2,6 +2,7 @@
 //! that its warden holds.
 
 mod disk;
+mod door;
 mod http;
 mod warden;
 

@@ -5,6 +5,7 @@
 
 use super::{Reply, Request, fetch, serve::WAIT_FOR_STEP, source::Source};
 use crate::{Runtime, pipeline::Fetched, shared::Shared, watched::Watched};
+use anyhow::{Context as _, ensure};
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use septet_ledger::{Site, Step};
@@ -13,6 +14,8 @@ use tokio::sync::{mpsc, oneshot};
 
 /// A source is asked at least every so many pauses, however well things seem to go.
 const PAUSES_BETWEEN_POLLS: u32 = 8;
+/// Only applying a step shows that it is false, and that holds up the pipeline.
+const REST_AFTER_LIE: Duration = Duration::from_secs(60);
 const STEPS_LIMIT: Duration = Duration::from_secs(5);
 
 pub struct Follower {
@@ -48,17 +51,23 @@ impl Follower {
         loop {
             // One that is not in force has no blocks to go by, and lives on steps alone.
             let (after, wait) = (self.shared.sealed.height(), !self.shared.is_in_force());
-            let again = match source
-                .ask(Request::Steps { after, wait }, WAIT_FOR_STEP + STEPS_LIMIT)
-                .await
-            {
-                Ok(Reply::Steps(steps, more)) => self.offer(site, steps).await && (more || wait),
-                Ok(_) => {
-                    self.gap_after.set(Some(after));
-                    false
-                }
-                Err(_) => false,
-            };
+            let again =
+                match source.ask(Request::Steps { after, wait }, WAIT_FOR_STEP + STEPS_LIMIT).await
+                {
+                    Ok(Reply::Steps(steps, more)) => match self.offer(steps).await {
+                        Ok(is_further) => is_further && (more || wait),
+                        Err(lie) => {
+                            self.shared.blame(site, lie);
+                            ctx.sleep(REST_AFTER_LIE).await;
+                            false
+                        }
+                    },
+                    Ok(_) => {
+                        self.gap_after.set(Some(after));
+                        false
+                    }
+                    Err(_) => false,
+                };
             if !again {
                 self.pause(ctx).await;
             }
@@ -66,20 +75,19 @@ impl Follower {
     }
 
     /// True if the steps got this replica further.
-    async fn offer(&self, site: Site, steps: Vec<Bytes>) -> bool {
-        let Ok(steps) =
-            steps.iter().map(|step| borsh::from_slice(step)).collect::<Result<Vec<Step>, _>>()
-        else {
-            self.shared.blame(site, "a malformed step");
-            return false;
-        };
-        if steps.last().is_none_or(|last| last.seal.claim.height <= self.shared.sealed.height()) {
-            return false;
+    async fn offer(&self, steps: Vec<Bytes>) -> anyhow::Result<bool> {
+        let steps: Result<Vec<Step>, _> = steps.iter().map(|s| borsh::from_slice(s)).collect();
+        let steps = steps.context("a malformed step")?;
+        let Some(last) = steps.last() else { return Ok(false) };
+        let cluster = &self.shared.cluster;
+        let key = self.shared.head.with(|head| head.affairs.zone_key(cluster));
+        ensure!(key.is_none_or(|key| last.seal.verify(&cluster.origin, &key)), "a forged seal");
+        if last.seal.claim.height <= self.shared.sealed.height() {
+            return Ok(false);
         }
         let (verdict, judged) = oneshot::channel();
         let _ = self.pipeline.send(Fetched::Steps(steps, verdict)).await;
-        let judged = judged.await.unwrap_or(Ok(false));
-        judged.inspect_err(|unsound| self.shared.blame(site, unsound)).unwrap_or(false)
+        judged.await.unwrap_or(Ok(false)).context("a step that is not the sealed one")
     }
 
     async fn pause(&self, ctx: &impl Runtime) {

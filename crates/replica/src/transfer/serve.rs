@@ -1,6 +1,6 @@
 //! The source's side: hands out sealed versions to the other sites.
 
-use super::{CHUNK_BYTES, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, Table};
+use super::{Allowance, CHUNK_BYTES, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, Table};
 use crate::{Runtime, fitness::SignedMark, intake::Intake, shared::Shared};
 use anyhow::{Context as _, ensure};
 use commonware_macros::select;
@@ -17,6 +17,10 @@ use tokio::sync::Semaphore;
 
 /// For each site at an address: two incarnations, each following and fetching.
 const CONNECTIONS_PER_SITE: usize = 24;
+/// What each site at an address may have of the threads that also carry votes. Chunks are made
+/// elsewhere, so they count only as a request.
+const BYTES_PER_SITE_S: u64 = 16 << 20;
+const BYTES_PER_REQUEST: usize = 16 << 10;
 /// How long a request for steps may wait for one.
 pub const WAIT_FOR_STEP: Duration = Duration::from_millis(500);
 /// A connection that is quiet for this long is closed, and lets go of its version.
@@ -26,8 +30,23 @@ pub struct Server {
     shared: Arc<Shared>,
     history: Arc<History>,
     intake: Arc<Intake>,
-    places: Mutex<BTreeMap<IpAddr, Arc<Semaphore>>>,
+    places: Mutex<BTreeMap<IpAddr, Share>>,
     marks: Mutex<BTreeMap<Site, SignedMark>>,
+}
+
+/// What the sites at one address may use.
+#[derive(Clone)]
+struct Share {
+    connections: Arc<Semaphore>,
+    bytes: Arc<Allowance>,
+}
+
+impl Share {
+    fn of(sites: usize) -> Self {
+        let bytes = Arc::<Allowance>::default();
+        bytes.limit((sites as u64 * BYTES_PER_SITE_S).try_into().ok(), || {});
+        Self { connections: Arc::new(Semaphore::new(sites * CONNECTIONS_PER_SITE)), bytes }
+    }
 }
 
 impl Server {
@@ -47,13 +66,11 @@ impl Server {
                 ctx.sleep(WAIT_FOR_STEP).await;
                 continue;
             };
-            let Some(place) = self.places(from.ip()).and_then(|p| p.try_acquire_owned().ok())
-            else {
-                continue;
-            };
+            let Some(Share { connections, bytes }) = self.places(from.ip()) else { continue };
+            let Ok(place) = connections.try_acquire_owned() else { continue };
             let server = self.clone();
             ctx.child("connection").spawn(move |ctx| async move {
-                if let Err(error) = server.converse(&ctx, sink, stream).await {
+                if let Err(error) = server.converse(&ctx, &bytes, sink, stream).await {
                     tracing::trace!(%from, "a transfer connection ended: {error:#}");
                 }
                 drop(place);
@@ -62,17 +79,18 @@ impl Server {
     }
 
     /// The zone is not for strangers, and one site cannot use up another's connections.
-    fn places(&self, from: IpAddr) -> Option<Arc<Semaphore>> {
+    fn places(&self, from: IpAddr) -> Option<Share> {
         let (from, roster) = (from.to_canonical(), self.shared.head.get().affairs.roster);
         let is_there = |host: IpAddr| host == from || (host.is_loopback() && from.is_loopback());
         let sites = roster.sites.iter().filter(|card| is_there(card.host)).count();
-        let new = || Arc::new(Semaphore::new(sites * CONNECTIONS_PER_SITE));
+        let new = || Share::of(sites);
         (sites > 0).then(|| self.places.lock().entry(from).or_insert_with(new).clone())
     }
 
     async fn converse(
         &self,
         ctx: &impl Runtime,
+        allowance: &Allowance,
         mut sink: impl Sink,
         mut stream: impl Stream,
     ) -> anyhow::Result<()> {
@@ -83,6 +101,9 @@ impl Server {
                     super::receive(&mut stream, MAX_REQUEST_BYTES).await?;
                 ensure!(cluster == self.shared.cluster.id, "it belongs to another cluster");
                 let reply = self.reply(ctx, request, &mut pinned).await.unwrap_or(Reply::Lacking);
+                let steps = if let Reply::Steps(steps, _) = &reply { &steps[..] } else { &[] };
+                let bytes = steps.iter().map(|step| step.len()).sum::<usize>();
+                allowance.spend(ctx, bytes.max(BYTES_PER_REQUEST)).await;
                 match self.shared.conduct.transfer(reply) {
                     Some(reply) => super::send(&mut sink, &reply).await,
                     None => Ok(()),

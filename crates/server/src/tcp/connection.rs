@@ -28,6 +28,8 @@ const MAX_OUTPUT_BYTES: usize = 1 << 20;
 const MAX_WAITING_UPDATES: usize = 16_384;
 /// A block brings many verdicts at once.
 const VERDICTS_PER_WRITE: usize = 256;
+/// After a wrong signature. All connections together can then waste less than one core.
+const REST_AFTER_FORGERY: Duration = Duration::from_millis(50);
 /// How long a client has to take its last replies and close.
 const LINGER: Duration = Duration::from_millis(100);
 
@@ -44,7 +46,8 @@ pub async fn serve(
     let (intake, clerk) = Intake::new(service.updates.clone(), service.budget.clone());
     // A task of its own, so that queries do not wait for signature checks. It ends with this one.
     let mut clerk_task = JoinSet::new();
-    clerk_task.spawn(clerk.run(move |(), reply| drop(sender.send(reply))));
+    clerk_task
+        .spawn(clerk.resting(REST_AFTER_FORGERY).run(move |(), reply| drop(sender.send(reply))));
 
     let (mut published, mut phases) = (service.exposed.subscribe(), service.phase.clone());
     let (mut state, mut replies) = (Connection::new(service, intake, input), Vec::new());
@@ -61,8 +64,8 @@ pub async fn serve(
             break;
         }
         activity.set(Activity { is_owed, last_progress: state.last_progress });
-        let (may_read, has_waiting) =
-            (wanted_bytes > 0 && !state.output.is_full(), state.room.has_waiting());
+        let (is_backed_up, has_waiting) = (state.is_backed_up, state.room.has_waiting());
+        let may_read = wanted_bytes > 0 && !state.output.is_full() && !is_backed_up;
         let mut reader = (&mut reader).take(wanted_bytes);
         tokio::select! {
             biased;
@@ -75,6 +78,7 @@ pub async fn serve(
             }
             Ok(()) = published.changed(), if has_waiting => state.review(),
             Ok(()) = phases.changed() => {}
+            () = state.intake.moved(), if is_backed_up => {}
             read = reader.read_buf(&mut state.input), if may_read => {
                 state.more_input = is_more(read)?;
             }
@@ -113,6 +117,8 @@ struct Connection<'a> {
     reply: Vec<u8>,
     room: Room<()>,
     intake: Intake<()>,
+    /// The input holds a whole message, which waits for the intake.
+    is_backed_up: bool,
     waiting_updates: usize,
     /// A part of a message is no progress, or a byte now and then would keep a connection open.
     last_progress: Instant,
@@ -129,6 +135,7 @@ impl<'a> Connection<'a> {
             reply: vec![0; TCP_REPLY_BYTES],
             room: Room::new(Transport::Tcp),
             intake,
+            is_backed_up: false,
             waiting_updates: 0,
             last_progress: Instant::now(),
         }
@@ -169,10 +176,15 @@ impl<'a> Connection<'a> {
             self.room.close();
         }
         let (mut input, mut progress) = (std::mem::take(&mut self.input), false);
+        self.is_backed_up = false;
         while !self.output.is_full() {
             if let Some(((), length)) = self.room.reply(&view, now, &mut self.reply) {
                 self.output.put(&self.reply[..length]);
             } else if let Some(message) = first_message(&input) {
+                self.is_backed_up = self.intake.is_backed_up();
+                if self.is_backed_up {
+                    break;
+                }
                 self.take(message, &view, now);
                 input.advance(2 + message.len());
                 self.had_message = true;
