@@ -33,6 +33,15 @@ pub(crate) fn get(
     timeout: Duration,
     max_bytes: u64,
 ) -> Result<impl Read + use<>, ureq::Error> {
+    let response = agent(timeout).get(url(replica, path)).call()?;
+    Ok(response.into_body().into_with_config().limit(max_bytes).reader())
+}
+
+pub(crate) fn url(replica: &ReplicaEntry, path: &str) -> String {
+    format!("http://{}{path}", replica.http_address())
+}
+
+pub(crate) fn agent(timeout: Duration) -> ureq::Agent {
     // Neither a proxy from the environment nor a hostile replica's redirect may send us elsewhere.
     let config = ureq::Agent::config_builder()
         .proxy(None)
@@ -41,7 +50,5 @@ pub(crate) fn get(
         .timeout_per_read(Some(READ_TIMEOUT))
         .timeout_global(Some(timeout))
         .build();
-    let url = format!("http://{}{path}", replica.http_address());
-    let response = config.new_agent().get(url).call()?;
-    Ok(response.into_body().into_with_config().limit(max_bytes).reader())
+    config.new_agent()
 }

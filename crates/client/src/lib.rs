@@ -34,6 +34,7 @@ pub mod guard;
 mod http;
 mod key;
 mod link;
+pub mod operators;
 mod receipt;
 pub mod script;
 mod tally;

@@ -1,6 +1,6 @@
 //! What the replicas agree on.
 
-use crate::{Gravity, Notice, Site};
+use crate::{Gravity, Notice, Site, operators::Mandate};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_zone::trie::Hash;
@@ -30,6 +30,8 @@ pub struct Block {
     pub notices: Vec<Notice>,
     /// What registrars have to say.
     pub updates: Vec<Bytes>,
+    /// What operators have to say. It takes effect before the updates.
+    pub mandates: Vec<Mandate>,
 }
 
 impl Block {
@@ -37,6 +39,8 @@ impl Block {
     pub const MAX_UPDATES: usize = 4096;
     /// The most notices in a block.
     pub const MAX_NOTICES: usize = 128;
+    /// The most mandates in a block.
+    pub const MAX_MANDATES: usize = 4;
     /// The longest encoding of a block.
     pub const MAX_BYTES: usize = 2 << 20;
 
@@ -48,6 +52,7 @@ impl Block {
     /// Whether it keeps to the limits on the work that a block may cause.
     pub fn is_within_limits(&self) -> bool {
         self.updates.len() <= Self::MAX_UPDATES
+            && self.mandates.len() <= Self::MAX_MANDATES
             && self.notices.len() <= Self::MAX_NOTICES
             && borsh::object_length(self).is_ok_and(|bytes| bytes <= Self::MAX_BYTES)
     }

@@ -3,7 +3,7 @@
 //! A key's first byte says what it holds. Values are borsh. Because the books are a trie like
 //! the zone, they are sealed, stored and transferred by the same code.
 
-use crate::{Affairs, Registrar, Renewal, update::Refusal, update::Request};
+use crate::{Affairs, Registrar, Renewal, operators::Proposal, update::Refusal, update::Request};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_zone::{
@@ -18,8 +18,12 @@ const PERIOD: Key = key(0x20);
 const OPEN: Key = key(0x30);
 const CHARTER: Key = key(0x40);
 const SCHEDULE: Key = key(0x48);
-const REGISTRARS: Key = key(0x50);
+pub(crate) const REGISTRARS: Key = key(0x50);
 pub(crate) const OUTCOMES: Key = key(0x60);
+pub(crate) const DECISIONS: Key = key(0x70);
+/// Present while updates are frozen.
+pub(crate) const FROZEN: Key = key(0x78);
+pub(crate) const HISTORY: Key = key(0x80);
 
 const fn key(tag: u8) -> Key {
     let mut key = [0; 20];
@@ -51,6 +55,24 @@ pub struct Account {
     pub owner: Owner,
     /// Its name and key.
     pub registrar: Registrar,
+    /// Its key counts only for signatures whose inception is this Unix time or later.
+    pub first_inception_s: u64,
+    /// The operators have suspended it.
+    pub suspended: bool,
+}
+
+impl Account {
+    /// Whether `request` dates from before its key. No later key can take such an update either.
+    pub fn postdates(&self, request: &Request) -> bool {
+        u64::from(request.validity().inception) < self.first_inception_s
+    }
+}
+
+/// The accounts among the entries from [`REGISTRARS`] on.
+pub(crate) fn accounts<'a>(
+    entries: impl Iterator<Item = (&'a Key, &'a [u8])>,
+) -> impl Iterator<Item = Account> {
+    entries.take_while(|(key, _)| key[0] == REGISTRARS[0]).map(|(_, value)| decode(value))
 }
 
 /// What became of an update. It is remembered until the update's signature expires.
@@ -67,16 +89,22 @@ pub(crate) fn account_key(signer: &Name) -> Key {
     key
 }
 
-/// Outcomes sort by expiry, so those to forget are always the first.
-pub(crate) fn outcomes_from(expiration: u32) -> Key {
-    let mut key = OUTCOMES;
+/// Outcomes and decisions sort by expiry, so those to forget are always the first.
+pub(crate) fn expiring_from(kind: Key, expiration: u32) -> Key {
+    let mut key = kind;
     key[1..5].copy_from_slice(&expiration.to_be_bytes());
     key
 }
 
 pub(crate) fn outcome_key(request: &Request) -> Key {
-    let mut key = outcomes_from(request.validity().expiration);
+    let mut key = expiring_from(OUTCOMES, request.validity().expiration);
     key[5..].copy_from_slice(&request.id().0[..15]);
+    key
+}
+
+pub(crate) fn decision_key(proposal: &Proposal) -> Key {
+    let mut key = expiring_from(DECISIONS, proposal.expires_s);
+    key[5..].copy_from_slice(&proposal.id()[..15]);
     key
 }
 

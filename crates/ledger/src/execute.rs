@@ -5,6 +5,8 @@
 
 use crate::{
     Account, Affairs, Cluster, Finalized, Outcome, Period, Progress, Roster, State, books,
+    history::{self, Author},
+    operators::{Mandate, Office},
     update::{Refusal, Request, Verified},
 };
 use bytes::Bytes;
@@ -132,6 +134,7 @@ impl Ledger {
             changed = true;
         }
         if whole {
+            changed |= self.run_mandates(&block.mandates);
             changed |= self.run_updates(&block.updates, checked);
         } else if block.sign_more {
             self.progress.renewal.sign_first(&mut self.zone, block.time_ms);
@@ -146,6 +149,13 @@ impl Ledger {
             self.progress.renewal.renew(&mut self.zone, settings, block.time_ms);
         }
         Some(self.finish(key, period, before.roster, affairs, whole))
+    }
+
+    /// True if any was decided.
+    fn run_mandates(&mut self, mandates: &[Mandate]) -> bool {
+        let Self { cluster, zone, books, affairs, progress, .. } = self;
+        let mut office = Office { cluster, zone, books, affairs, time_ms: progress.time_ms };
+        mandates.iter().filter(|mandate| office.take(mandate)).count() > 0
     }
 
     /// True if any had an outcome. Those that are left over stay pending, and are proposed again.
@@ -189,18 +199,29 @@ impl Ledger {
         let account: Account = books::decode(
             self.books.get(&books::account_key(request.signer())).ok_or(Refusal::UnknownKey)?,
         );
+        // An honest leader may not know yet that the key has changed, so this is no forgery.
+        if account.postdates(&request) {
+            return Ok(None);
+        }
         let key = &account.registrar.public_key;
         let update = match checked.filter(|checked| checked.public_key() == key) {
             Some(checked) => checked,
             None => request.verify(key)?,
         };
-        let outcome = match u64::from(validity.inception) <= now_s + crate::MAX_CLOCK_SKEW_MS / 1000
-        {
-            true => update.apply(account.owner, &mut self.zone),
-            false => Err(Refusal::NotYetValid),
-        };
+        let outcome = self.apply(&update, &account);
         self.books.put(outcome_key, Some(books::encode(&outcome)));
         Ok(Some(outcome))
+    }
+
+    fn apply(&mut self, update: &Verified, account: &Account) -> Outcome {
+        let (time_ms, author) = (self.progress.time_ms, Author::Registrar(account.owner));
+        let inception_s = u64::from(update.request().validity().inception);
+        Refusal::NotYetValid.unless(inception_s <= (time_ms + crate::MAX_CLOCK_SKEW_MS) / 1000)?;
+        Refusal::Suspended.unless(!account.suspended)?;
+        Refusal::Frozen.unless(self.books.get(&books::FROZEN).is_none())?;
+        update.apply_noting(account.owner, &mut self.zone, |name, change| {
+            history::note(&mut self.books, time_ms, author, name, change);
+        })
     }
 
     fn is_seal_due(&self) -> bool {
@@ -210,9 +231,9 @@ impl Ledger {
             || now.height >= last.height + RESEAL_BLOCKS
     }
 
-    fn forget_expired_outcomes(&mut self) {
-        let end = books::outcomes_from((self.progress.time_ms / 1000) as u32);
-        let keys = self.books.iter_from(&books::OUTCOMES).map(|(key, _)| *key);
+    fn forget_expired(&mut self, kind: Key) {
+        let end = books::expiring_from(kind, (self.progress.time_ms / 1000) as u32);
+        let keys = self.books.iter_from(&kind).map(|(key, _)| *key);
         let expired: Vec<Key> = keys.take_while(|key| *key < end).take(MAX_FORGOTTEN).collect();
         for key in expired {
             self.books.put(key, None);
@@ -227,7 +248,8 @@ impl Ledger {
         affairs: Changes,
         bump_serial: bool,
     ) -> Executed {
-        self.forget_expired_outcomes();
+        self.forget_expired(books::OUTCOMES);
+        self.forget_expired(books::DECISIONS);
         for (key, value) in affairs {
             self.books.put(key, value);
         }

@@ -1,6 +1,9 @@
 //! The founding document of a cluster. It is public, and every site holds the same one.
 
-use crate::{Member, Site};
+use crate::{
+    Member, Site,
+    operators::{self, OPERATORS, Operator},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -23,6 +26,8 @@ pub struct Genesis {
     pub sites: Vec<SiteCard>,
     /// The first is owner 1.
     pub registrars: Vec<Registrar>,
+    /// The three of whom two must approve each mandate.
+    pub operators: Vec<Operator>,
     /// What all sites must set alike.
     pub settings: Settings,
 }
@@ -122,6 +127,13 @@ impl Genesis {
         ensure(
             names.len().min(signers.len()) == self.registrars.len(),
             "two registrars have the same name",
+        )?;
+        let names: BTreeSet<_> = self.operators.iter().map(|o| &o.name).collect();
+        let keys = self.operators.iter().map(|o| &o.public_key).filter(|k| operators::is_key(k));
+        ensure(
+            [self.operators.len(), names.len(), keys.collect::<BTreeSet<_>>().len()]
+                == [OPERATORS; 3],
+            "a cluster has three operators, each with a name and a valid key of their own",
         )?;
         ensure(
             (30..=365 * 86_400).contains(&settings.signature_lifetime_s),

@@ -6,6 +6,7 @@
 use crate::{
     Affairs, Block, Cluster, Executed, Finalized, Genesis, Ledger, Member, Notice, Period,
     Registrar, Settings, Site, SiteCard, State, Statement, Step, Version,
+    operators::{Action, Mandate, Operator, Proposal},
 };
 use ed25519_dalek::SigningKey;
 use rand_chacha::ChaCha20Rng;
@@ -22,6 +23,17 @@ pub fn registrar_key() -> SigningKey {
 /// The key of a site's warden.
 pub fn site_key(site: Site) -> SigningKey {
     SigningKey::from_bytes(&[100 + site; 32])
+}
+
+/// The key of operator `o1`, `o2` or `o3`.
+pub fn operator_key(number: u8) -> SigningKey {
+    SigningKey::from_bytes(&[200 + number; 32])
+}
+
+/// Three operators for a genesis file.
+pub fn operators() -> Vec<Operator> {
+    let public_key = |number| operator_key(number).verifying_key().to_bytes();
+    (1..=3).map(|k| Operator { name: format!("o{k}"), public_key: public_key(k) }).collect()
 }
 
 /// The private keys of all incarnations, by their public halves.
@@ -112,6 +124,7 @@ impl Log {
             zone_digest: zone.root(),
             sites: founders.into_iter().zip(1..).map(card).collect(),
             registrars: vec![Registrar { name: "r1".into(), sig0_name: "r1.".into(), public_key }],
+            operators: operators(),
             settings: Settings { signature_lifetime_s: Self::LIFETIME_S, ..Settings::default() },
         };
         let cluster = Arc::new(Cluster::new(genesis).unwrap());
@@ -191,6 +204,17 @@ impl Log {
     /// Signed by the site's warden.
     pub fn ticket(&self, site: Site, member: Member) -> Notice {
         Notice::sign(&self.cluster.id, site, Statement::Ticket(member), &site_key(site))
+    }
+
+    /// Approved by `o1` and `o2`, for a minute.
+    pub fn mandate(&self, action: Action) -> Mandate {
+        let (cluster, expires_s) = (self.cluster.id, (self.time_ms / 1000 + 60) as u32);
+        let nonce = (self.blocks.len() as u128).to_be_bytes();
+        let proposal = Proposal { action, cluster, expires_s, nonce };
+        let mut mandate = Mandate { proposal, approvals: Vec::new() };
+        mandate.approve("o1", &operator_key(1));
+        mandate.approve("o2", &operator_key(2));
+        mandate
     }
 
     /// Replaces the site's one-time key.

@@ -96,7 +96,12 @@ impl State {
         entries.insert(books::PROGRESS, Some(books::encode(&progress)));
         for (registrar, number) in cluster.genesis.registrars.iter().zip(1..) {
             let signer = books::parse_name(&registrar.sig0_name).expect("genesis is checked");
-            let account = Account { owner: Owner(number), registrar: registrar.clone() };
+            let account = Account {
+                owner: Owner(number),
+                registrar: registrar.clone(),
+                first_inception_s: 0,
+                suspended: false,
+            };
             entries.insert(books::account_key(&signer), Some(books::encode(&account)));
         }
         Trie::default().apply(&entries)
@@ -110,6 +115,11 @@ impl State {
     /// The registrar that signs as `signer`.
     pub fn account(&self, signer: &Name) -> Option<Account> {
         self.books.get(&books::account_key(signer)).map(books::decode)
+    }
+
+    /// Whether the operators have frozen updates.
+    pub fn is_frozen(&self) -> bool {
+        self.books.get(&books::FROZEN).is_some()
     }
 
     /// What became of `request`, if it has been executed and has not expired since.

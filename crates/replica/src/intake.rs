@@ -15,7 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use domain::base::iana::Rcode;
 use septet_ledger::{
-    Block, MAX_UPDATE_LIFETIME_S, Notice, Outcome, Site, Version,
+    Block, MAX_CLOCK_SKEW_MS, MAX_UPDATE_LIFETIME_S, Notice, Outcome, Site, Version,
+    operators::Mandate,
     update::{Refusal, Request, Verified, acknowledgment},
 };
 use septet_server::Verdict;
@@ -31,6 +32,7 @@ const MAX_PENDING: usize = 32_768;
 const MAX_PENDING_BYTES: usize = 32 << 20;
 /// One registrar cannot take all the room.
 const MAX_PENDING_PER_REGISTRAR: usize = MAX_PENDING / 4;
+const MAX_MANDATES: usize = 64;
 /// Senders waiting for one update: a client's resends, at most.
 const MAX_WAITERS: usize = 8;
 /// After this a sender is told that the outcome is unknown. The update stays pending.
@@ -73,6 +75,7 @@ enum Unknown {
     NotReady,
     Busy,
     TooLongLived,
+    KeyMayCome,
     NoQuorum,
 }
 
@@ -94,6 +97,7 @@ struct Pool {
     pending_by_owner: BTreeMap<u32, usize>,
     notices: BTreeMap<(Site, (u8, Site)), Notice>,
     hellos: BTreeMap<Site, Run>,
+    mandates: Vec<Mandate>,
 }
 
 struct Pending {
@@ -154,11 +158,16 @@ impl Intake {
         if waiter.is_none() && (known.is_some() || judge(&exposed, &request).is_some()) {
             return Ok(());
         }
-        let account =
-            exposed.state().account(request.signer()).ok_or(refused(Refusal::UnknownKey))?;
+        let unsigned = |refusal| judge_unsigned(&exposed, &request, refusal);
+        let account = exposed.state().account(request.signer());
+        let account = account.ok_or_else(|| unsigned(Refusal::UnknownKey))?;
+        if account.postdates(&request) {
+            // It may have been saved under the key before.
+            return Err(judge(&exposed, &request).unwrap_or(refused(Refusal::BeforeKey)));
+        }
         let update = match known {
             Some(update) => update,
-            None => request.verify(&account.registrar.public_key).map_err(refused)?,
+            None => request.clone().verify(&account.registrar.public_key).map_err(unsigned)?,
         };
         let pending = Pending {
             update,
@@ -200,11 +209,28 @@ impl Intake {
         });
     }
 
-    /// Forgets the notices and hellos of a finalized block, whatever came of them.
+    /// Holds a mandate, whose approvals have been checked, until this replica leads.
+    pub fn order(&self, mandate: &Mandate) {
+        self.0.update(|pool| {
+            let is_new = pool.mandates.iter().all(|held| held.proposal != mandate.proposal);
+            if is_new && pool.mandates.len() < MAX_MANDATES {
+                pool.arrivals += 1;
+                pool.mandates.push(mandate.clone());
+            }
+        });
+    }
+
+    /// The version whose outcomes may be told.
+    pub fn exposed(&self) -> Option<Arc<Version>> {
+        self.0.with(|pool| pool.exposed.clone())
+    }
+
+    /// Forgets the notices, mandates and hellos of a finalized block, whatever came of them.
     pub fn executed(&self, Held { block, notices, .. }: &Held) {
         let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
         self.0.with(|pool| {
             pool.notices.retain(|_, notice| !is_in_block(notice));
+            pool.mandates.retain(|mandate| !block.mandates.contains(mandate));
             pool.hellos.retain(|_, hello| !block.hellos.contains(hello));
         });
     }
@@ -225,6 +251,7 @@ impl Intake {
             let notices =
                 pool.notices.values().filter(|n| !proposed.contains(&notice_fingerprint(n)));
             block.notices = up_to(notices.cloned(), Block::MAX_NOTICES, NOTICE_BYTES);
+            block.mandates = pool.mandates.iter().take(Block::MAX_MANDATES).cloned().collect();
             block.hellos = pool.hellos.values().copied().collect();
             let updates = pool.pending.values().filter(|p| !proposed.contains(&p.fingerprint));
             let updates = updates.map(|pending| pending.update.request().bytes().clone());
@@ -283,6 +310,10 @@ impl Intake {
                         settled.push((arrival, Err(Unknown::NoQuorum)))
                     }
                     Some(answer) => settled.push((arrival, answer)),
+                    // Left here, it would look like a forgery in this replica's blocks.
+                    None if has_lost_key(&exposed, &pending.update) => {
+                        settled.push((arrival, Err(Unknown::NoQuorum)))
+                    }
                     None => {}
                 }
             }
@@ -400,6 +431,22 @@ fn judge(exposed: &Version, request: &Request) -> Option<Answer> {
     }
 }
 
+/// The answer to an update that no registrar's present key has signed. Operators may yet admit
+/// the key that did, but only for updates that become valid after that.
+fn judge_unsigned(exposed: &Version, request: &Request, refusal: Refusal) -> Answer {
+    let latest_s = (exposed.state().progress.time_ms + MAX_CLOCK_SKEW_MS) / 1000;
+    match u64::from(request.validity().inception) <= latest_s {
+        true => Ok(Err(refusal)),
+        false => Err(Unknown::KeyMayCome),
+    }
+}
+
+fn has_lost_key(exposed: &Version, update: &Verified) -> bool {
+    exposed.state().account(update.request().signer()).is_none_or(|account| {
+        account.registrar.public_key != *update.public_key() || account.postdates(update.request())
+    })
+}
+
 /// The first of `items` that fit both limits.
 fn up_to<T: BorshSerialize>(
     items: impl Iterator<Item = T>,
@@ -424,6 +471,7 @@ fn verdict(answer: Answer) -> Verdict {
         Err(Unknown::NotReady) => unknown(14, "this replica is not ready: ask another"),
         Err(Unknown::Busy) => unknown(0, "too many updates are waiting: send it again later"),
         Err(Unknown::TooLongLived) => unknown(0, "its signature must expire within a day"),
+        Err(Unknown::KeyMayCome) => unknown(0, "no known key signed it, and it is not valid yet"),
         Err(Unknown::NoQuorum) => unknown(0, "not decided in time: send the same bytes again"),
     };
     Verdict { rcode, reason, option: None }

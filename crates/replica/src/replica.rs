@@ -56,7 +56,7 @@ pub struct Config {
 pub struct Replica {
     pub(crate) shared: Arc<Shared>,
     pub(crate) keyring: Arc<Keyring>,
-    intake: Arc<Intake>,
+    pub(crate) intake: Arc<Intake>,
     notary: Arc<Notary>,
     freshness: Arc<Freshness>,
     exposed: Exposed,

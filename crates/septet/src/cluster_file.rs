@@ -24,6 +24,9 @@ pub struct Options {
     /// The file that `septet genesis` wrote
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
+    /// The approved files that have replaced sites since, oldest first
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    replaced: Vec<PathBuf>,
     /// Where to write it
     #[arg(long, value_name = "FILE", default_value = "cluster.json")]
     out: PathBuf,
@@ -34,7 +37,12 @@ pub struct Options {
 
 /// Runs the command.
 pub fn run(options: Options) -> Result<()> {
-    let mut cluster = without_key(&genesis::load(&options.genesis)?)?;
+    let founded = genesis::load_cluster(&options.genesis)?;
+    let mut cluster = without_key(&founded.genesis)?;
+    for path in &options.replaced {
+        let card = septet_warden::replacement(&founded, path)?;
+        cluster.replicas[usize::from(card.id) - 1] = entry(&card);
+    }
     wait_for_key(&mut cluster, *options.timeout)?;
     files::write_json(&options.out, &cluster)?;
     note(format_args!("wrote {}. The parent zone needs this record:", options.out.display()));
@@ -62,9 +70,12 @@ fn wait_for_key(cluster: &mut Cluster, timeout: Duration) -> Result<()> {
     }
 }
 
+fn entry(card: &SiteCard) -> ReplicaEntry {
+    ReplicaEntry::remote(card.id, card.host, card.dns_port, card.http_port)
+}
+
 /// What the genesis alone tells clients.
 pub(crate) fn without_key(genesis: &Genesis) -> Result<Cluster> {
-    let entry = |c: &SiteCard| ReplicaEntry::remote(c.id, c.host, c.dns_port, c.http_port);
     Ok(Cluster {
         origin: import::parse_origin(&genesis.origin)?,
         dnskey: String::new(),

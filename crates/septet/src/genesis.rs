@@ -7,7 +7,7 @@ use crate::{
     registrar,
 };
 use anyhow::{Context, Result, ensure};
-use septet_ledger::{Genesis, Registrar, Settings, SiteCard};
+use septet_ledger::{Genesis, Registrar, Settings, SiteCard, operators::Operator};
 use septet_warden::files;
 use septet_zone::Name;
 use std::{
@@ -33,6 +33,9 @@ pub struct Options {
     /// The public K*.key file of each registrar
     #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
     registrars: Vec<PathBuf>,
+    /// The public file of each of the three operators
+    #[arg(long, value_name = "FILE", num_args = 3, required = true)]
+    operators: Vec<PathBuf>,
     #[command(flatten)]
     timing: Timing,
     /// Where to write it
@@ -70,7 +73,10 @@ pub fn run(options: Options) -> Result<()> {
     ensure!(!out.exists(), "{} exists: move it away, or choose another --out", out.display());
     let cards = options.cards.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
     let registrars = options.registrars.iter().map(|path| registrar::load_public(path));
-    let mut genesis = assemble(origin, cards, registrars.collect::<Result<_>>()?, &options.timing)?;
+    let registrars = registrars.collect::<Result<_>>()?;
+    let operators = options.operators.iter().map(|path| files::read_json(path));
+    let operators = operators.collect::<Result<_>>()?;
+    let mut genesis = assemble(origin, cards, registrars, operators, &options.timing)?;
 
     let owners = owners_in(&genesis, options.owners.as_deref())?;
     genesis.zone_digest = import::from_file(&options.zone, origin, &owners)?.trie.root();
@@ -92,6 +98,7 @@ pub(crate) fn assemble(
     origin: &Name,
     mut sites: Vec<SiteCard>,
     registrars: Vec<Registrar>,
+    operators: Vec<Operator>,
     timing: &Timing,
 ) -> Result<Genesis> {
     sites.sort_by_key(|card| card.id);
@@ -101,6 +108,7 @@ pub(crate) fn assemble(
         zone_digest: [0; 32],
         sites,
         registrars,
+        operators,
         settings: timing.applied_to(Settings::default()),
     };
     genesis.check().context("cannot found this cluster")?;
@@ -112,6 +120,11 @@ pub(crate) fn load(path: &Path) -> Result<Genesis> {
     let genesis: Genesis = files::read_json(path)?;
     genesis.check().with_context(|| format!("{} is not valid", path.display()))?;
     Ok(genesis)
+}
+
+/// As [`load`], with what follows from it.
+pub(crate) fn load_cluster(path: &Path) -> Result<septet_ledger::Cluster> {
+    Ok(septet_ledger::Cluster::new(load(path)?)?)
 }
 
 /// Reads an owners file that may name only the registrars of `genesis`.

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use clap::Parser;
 use septet::{
-    cluster_file, export, genesis, guard, process, receipt, registrar, replica, site, status, up,
-    update,
+    cluster_file, export, genesis, guard, history, operator, process, receipt, registrar, replica,
+    site, status, up, update,
 };
 use septet_replica::Honest;
 use std::{process::ExitCode, sync::Arc};
@@ -32,6 +32,11 @@ enum Command {
     /// Make a registrar's key
     #[command(subcommand)]
     Registrar(registrar::Command),
+    /// Propose, approve and submit what two of the three operators may order
+    #[command(subcommand)]
+    Operator(operator::Command),
+    /// Show who changed a name, and when
+    History(history::Options),
     /// Write the founding document of a cluster, from public files
     Genesis(genesis::Options),
     /// Write cluster.json for clients, once the sites have made the zone key
@@ -62,6 +67,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Status(options) => status::run(options)?,
         Command::Site(command) => site::run(command)?,
         Command::Registrar(command) => registrar::run(command)?,
+        Command::Operator(command) => return operator::run(command),
+        Command::History(options) => history::run(options)?,
         Command::Genesis(options) => genesis::run(options)?,
         Command::ClusterFile(options) => cluster_file::run(options)?,
         Command::Replica(options) => replica::run(options, Arc::new(Honest))?,

@@ -31,8 +31,10 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     raise_open_files_limit().context("cannot raise the limit on open files")?;
     let folder = Folder::open(options.dir)?;
     let config = Config::load(&folder)?;
+    let genesis = folder.genesis()?;
     septet_replica::process::run(Setup {
-        genesis: folder.genesis()?,
+        replaced: folder.replaced(&genesis)?,
+        genesis,
         site: config.id,
         incarnation: options.incarnation,
         is_new: options.new,

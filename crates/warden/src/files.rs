@@ -17,7 +17,7 @@ pub fn write(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
 }
 
 /// As [`write`], for the owner's eyes only.
-pub(crate) fn write_secret(path: &Path, content: &[u8]) -> Result<()> {
+pub fn write_secret(path: &Path, content: &[u8]) -> Result<()> {
     write_with_mode(path, content, 0o600)
 }
 

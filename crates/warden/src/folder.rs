@@ -2,7 +2,10 @@
 
 use crate::files::{self, Lock};
 use anyhow::{Context, Result, ensure};
-use septet_ledger::Genesis;
+use septet_ledger::{
+    Cluster, Genesis, SiteCard,
+    operators::{Action, Mandate},
+};
 use std::path::{Path, PathBuf};
 
 /// The folder of one site.
@@ -107,6 +110,18 @@ impl Folder {
         Ok(genesis)
     }
 
+    /// Holds the mandate that last replaced site `id`, if this site has been told of one.
+    pub fn replacement_file(&self, id: u8) -> PathBuf {
+        self.0.join(format!("replaced-{id}.json"))
+    }
+
+    /// The cards that the operators have put in place of those in `genesis`.
+    pub fn replaced(&self, genesis: &Genesis) -> Result<Vec<SiteCard>> {
+        let cluster = Cluster::new(genesis.clone())?;
+        let paths = genesis.sites.iter().map(|card| self.replacement_file(card.id));
+        paths.filter(|path| path.exists()).map(|path| replacement(&cluster, &path)).collect()
+    }
+
     /// The number of the incarnation in force.
     pub fn incarnation(&self) -> Result<u64> {
         let path = self.incarnation_file();
@@ -121,5 +136,15 @@ impl Folder {
 
     fn incarnation_file(&self) -> PathBuf {
         self.warden_dir().join("incarnation")
+    }
+}
+
+/// The card in a file in which the operators of `cluster` have approved a site's replacement.
+pub fn replacement(cluster: &Cluster, path: &Path) -> Result<SiteCard> {
+    let mandate: Mandate = files::read_json(path)?;
+    mandate.check_approvals(cluster).with_context(|| format!("{} is void", path.display()))?;
+    match mandate.proposal.action {
+        Action::ReplaceSite(card) if cluster.group.contains(card.id) => Ok(card),
+        _ => anyhow::bail!("{} replaces no site", path.display()),
     }
 }

@@ -20,7 +20,7 @@ mod supervisor;
 pub mod tether;
 
 pub use config::{Config, Pin};
-pub use folder::Folder;
+pub use folder::{Folder, replacement};
 pub use listeners::{Listeners, retry_while_replica_dies};
 pub use log::Log;
 pub use site_key::SiteKey;

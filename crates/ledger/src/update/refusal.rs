@@ -37,6 +37,10 @@ pub enum Refusal {
     Expired = 15,
     #[error("the SIG(0) is not valid yet: check the sender's clock")]
     NotYetValid = 16,
+    #[error(
+        "the SIG(0) dates from before the registrar's key came into force: sign it again later"
+    )]
+    BeforeKey = 17,
 
     // Its prerequisites.
     #[error("a prerequisite failed: the name is not in use")]
@@ -81,6 +85,12 @@ pub enum Refusal {
     TooMuchGlue = 45,
     #[error("an update changes at most {MAX_NAMES} delegations and names above them: split it")]
     TooManyNames = 46,
+
+    // The operators' doing.
+    #[error("the registry's operators have suspended this registrar")]
+    Suspended = 50,
+    #[error("the registry's operators have frozen updates: sign it again after the thaw")]
+    Frozen = 51,
 }
 
 impl Refusal {
@@ -94,6 +104,7 @@ impl Refusal {
             | Self::UnknownKey
             | Self::BadSignature
             | Self::Expired
+            | Self::BeforeKey
             | Self::NotYetValid => Rcode::NOTAUTH,
             Self::NameNotInUse => Rcode::NXDOMAIN,
             Self::NameInUse => Rcode::YXDOMAIN,
@@ -120,12 +131,22 @@ impl Refusal {
     /// Whether someone with no registrar's key can bring it about.
     pub fn needs_no_key(self) -> bool {
         use Refusal::*;
-        [Malformed, TooLarge, WrongZone, Unsigned, Tsig, WrongAlgorithm, UnknownKey, BadSignature]
-            .contains(&self)
+        [
+            Malformed,
+            TooLarge,
+            WrongZone,
+            Unsigned,
+            Tsig,
+            WrongAlgorithm,
+            UnknownKey,
+            BadSignature,
+            BeforeKey,
+        ]
+        .contains(&self)
     }
 
     /// Refuses with `self` unless the condition `holds`.
-    pub(super) fn unless(self, holds: bool) -> Result<(), Self> {
+    pub(crate) fn unless(self, holds: bool) -> Result<(), Self> {
         if holds { Ok(()) } else { Err(self) }
     }
 }

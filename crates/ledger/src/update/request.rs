@@ -10,6 +10,7 @@ use super::{
     view::View,
     wire::{self, Fields, HEADER_BYTES, Reader},
 };
+use crate::history::Change;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use domain::base::{
@@ -130,6 +131,16 @@ impl Verified {
 
     /// Applies the update on behalf of `owner`: all of it, or, if it is refused, none.
     pub fn apply(&self, owner: Owner, draft: &mut Draft) -> Result<(), Refusal> {
+        self.apply_noting(owner, draft, |_, _| {})
+    }
+
+    /// As [`Self::apply`], and tells `note` of each delegation that changes.
+    pub(crate) fn apply_noting(
+        &self,
+        owner: Owner,
+        draft: &mut Draft,
+        mut note: impl FnMut(&Name, Change),
+    ) -> Result<(), Refusal> {
         let Parsed { bytes, body_bytes, .. } = &*self.request.0;
         let (prerequisites, changes) = wire::sections(&bytes[..*body_bytes])?;
         let mut zone = View::new(draft);
@@ -137,7 +148,8 @@ impl Verified {
         let edits = changes::edits(changes, owner, &mut zone)?;
         policy::check(&edits, &mut zone)?;
 
-        for Edit { cut, after, .. } in edits {
+        for Edit { cut, before, after } in edits {
+            note(&cut, Change::between(!before.is_empty(), !after.is_empty()));
             let records = after.rrsets().flat_map(Rrset::records).collect();
             draft
                 .set_delegation(&cut, (!after.is_empty()).then_some(Delegation { owner, records }));

@@ -34,6 +34,7 @@ fn a_block_is_pinned() {
         leader: 4,
         sign_more: true,
         notices: vec![Notice { site: 6, statement, signature: [0xbb; 64] }],
+        mandates: Vec::new(),
         updates: vec![Bytes::from_static(b"\xcc")],
     };
     let head = format!("01000000000000000200000000000000{}03000000000000000401", "aa".repeat(32));
@@ -42,7 +43,7 @@ fn a_block_is_pinned() {
         "07".repeat(16),
         "bb".repeat(64)
     );
-    assert_eq!(encoded(&block), format!("{head}{notices}0100000001000000cc"));
+    assert_eq!(encoded(&block), format!("{head}{notices}0100000001000000cc00000000"));
 }
 
 /// Its steps cover the digests of genesis and of every block, each kind of entry in the books,
@@ -57,5 +58,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "0b16aff3f864ef9f0d2759f0655fc38c");
+    assert_eq!(&digest.to_hex()[..32], "9b5c5efca807921e68a270a925e35d24");
 }

@@ -12,12 +12,12 @@ use septet_ledger::{
 use septet_zone::{Draft, Name, Place, Validity, leaf::Leaf};
 use std::time::{Duration, UNIX_EPOCH};
 
-fn name(text: &str) -> Name {
+pub fn name(text: &str) -> Name {
     text.parse().unwrap()
 }
 
 /// Adds the name with one NS record, or deletes it. `nonce` makes it another update.
-fn message(label: &str, add: bool, nonce: u16) -> Vec<u8> {
+pub fn message(label: &str, add: bool, nonce: u16) -> Vec<u8> {
     let mut message = nonce.to_be_bytes().to_vec();
     message.extend(b"\x28\0\0\x01\0\0\0\x01\0\0\x05quill\0\0\x06\0\x01");
     message.extend(name(&format!("{label}.quill.")).as_slice());
@@ -29,7 +29,7 @@ fn message(label: &str, add: bool, nonce: u16) -> Vec<u8> {
 }
 
 /// From and until so many seconds after the last block.
-fn validity(log: &Log, from_s: i64, until_s: i64) -> Validity {
+pub fn validity(log: &Log, from_s: i64, until_s: i64) -> Validity {
     let at = |offset_s| (log.time_ms as i64 / 1000 + offset_s) as u32;
     Validity { inception: at(from_s), expiration: at(until_s) }
 }
@@ -55,11 +55,11 @@ fn request(update: &Bytes) -> Request {
     Request::parse(update.clone(), &name("quill.")).unwrap()
 }
 
-fn outcome(log: &Log, update: &Bytes) -> Option<Outcome> {
+pub fn outcome(log: &Log, update: &Bytes) -> Option<Outcome> {
     log.state().outcome(&request(update))
 }
 
-fn exists(log: &Log, label: &str) -> bool {
+pub fn exists(log: &Log, label: &str) -> bool {
     let draft = Draft::new(name("quill."), log.state().zone.clone());
     draft.find(&name(&format!("{label}.quill."))) != Place::Absent
 }
@@ -97,7 +97,7 @@ fn an_update_applies_once_and_is_forgotten_only_when_it_has_expired() {
         assert_eq!(outcome(&log, &first), is_live.then_some(Ok(())));
     }
     log.idle(70_000);
-    assert_eq!(log.state().books.len(), books);
+    assert_eq!(log.state().books.len(), books + 2, "only the history of two changes stays");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod encodings;
 mod execution;
+mod operators;
 mod renewal;
 mod resharing;
 mod update;

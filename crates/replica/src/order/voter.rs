@@ -124,8 +124,8 @@ impl<E: Runtime> Inner<E> {
             block.sign_more = is_signing_first && busy < MAX_FIRST_BATCHES;
             let room = if busy < MAX_BUSY_BLOCKS { Block::MAX_UPDATES } else { 0 };
             let arrivals = self.intake.fill(&self.shared, &mut block, &backlog.proposed, room);
-            if block.sign_more || block.updates.len() + block.notices.len() + block.hellos.len() > 0
-            {
+            let said = block.notices.len() + block.hellos.len() + block.mandates.len();
+            if block.sign_more || block.updates.len() + said > 0 {
                 break;
             }
             select! {

@@ -26,6 +26,9 @@ const EXPORT_BUFFER_BYTES: usize = 1 << 20;
 /// An export whose reader takes nothing for this long is cut off.
 const EXPORT_STALL: Duration = Duration::from_secs(30);
 
+pub const NOT_FOR_STRANGERS: (StatusCode, &str) =
+    (StatusCode::FORBIDDEN, "add this address to export_to in site.toml\n");
+
 struct Port {
     replica: Arc<Replica>,
     export_to: Vec<IpAddr>,
@@ -38,16 +41,25 @@ pub async fn serve(
     export_to: Vec<IpAddr>,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
+    let operators = super::operators::routes(replica.clone(), export_to.clone());
     let port = Port { replica, export_to, exports: Arc::new(Semaphore::new(MAX_EXPORTS)) };
     let routes = Router::new()
         .route("/status", get(status))
         .route("/healthz", get(health))
         .route("/zone", get(zone))
-        .with_state(Arc::new(port));
+        .with_state(Arc::new(port))
+        .merge(operators);
     let service = routes.into_make_service_with_connect_info::<SocketAddr>();
     let door = super::door::Door::new(tokio::net::TcpListener::from_std(listener)?);
     // Of listeners that are not its own, axum tells the client's address only if they are tapped.
     axum::serve(door.tap_io(|_| {}), service).await
+}
+
+/// Loopback, the sites where they are now, and whoever the site's operator has listed.
+pub fn is_trusted(replica: &Replica, export_to: &[IpAddr], from: SocketAddr) -> bool {
+    let from = from.ip().to_canonical();
+    let roster = replica.shared.head.with(|head| head.affairs.roster.clone());
+    from.is_loopback() || export_to.contains(&from) || roster.sites.iter().any(|c| c.host == from)
 }
 
 async fn status(State(port): State<Arc<Port>>) -> Json<Status> {
@@ -65,10 +77,8 @@ async fn zone(
     State(port): State<Arc<Port>>,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
 ) -> Response {
-    let from = from.ip().to_canonical();
-    if !from.is_loopback() && !port.export_to.contains(&from) {
-        return (StatusCode::FORBIDDEN, "add this address to export_to in site.toml\n")
-            .into_response();
+    if !is_trusted(&port.replica, &port.export_to, from) {
+        return NOT_FOR_STRANGERS.into_response();
     }
     let version = port.replica.stored().filter(|version| version.seal().claim.whole);
     let (Some(version), Ok(turn)) = (version, port.exports.clone().try_acquire_owned()) else {

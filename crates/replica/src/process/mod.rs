@@ -4,6 +4,7 @@
 mod disk;
 mod door;
 mod http;
+mod operators;
 mod warden;
 
 use crate::{Conduct, Config, Policy, Replica, Unfit, store::image};
@@ -13,7 +14,7 @@ use commonware_macros::select;
 use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor, tokio as runtime};
 use futures::{FutureExt, future::BoxFuture};
 use septet_ledger::{
-    Cluster, Genesis, Site,
+    Cluster, Genesis, Site, SiteCard,
     handover::{Order, Report},
 };
 use septet_server::{Sockets, Updates, Verdict};
@@ -40,6 +41,8 @@ const SENDING_TIME: Duration = Duration::from_millis(10);
 pub struct Setup {
     /// The cluster's founding document.
     pub genesis: Genesis,
+    /// The cards that operators have put in place of those in it.
+    pub replaced: Vec<SiteCard>,
     /// The replica's site.
     pub site: Site,
     /// Its number at that site, from 1.
@@ -91,8 +94,6 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let cluster = Arc::new(Cluster::new(genesis).context("the genesis file is invalid")?);
     let vault =
         disk::open_secrets(&secrets_dir, &folder, (&cluster, site, incarnation), setup.is_new)?;
-    let sites = cluster.genesis.sites.iter().map(|card| card.host);
-    let export_to = sites.chain(setup.export_to).collect();
     let config = Config {
         cluster,
         site,
@@ -104,11 +105,18 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
         uptime: Arc::new(septet_server::uptime),
     };
     let replica = Arc::new(Replica::new(config)?);
+    // Until it has a version, these are the only addresses at which it can look for one.
+    replica.shared.head.update(|head| {
+        for card in &mut Arc::make_mut(&mut head.affairs.roster).sites {
+            let new = setup.replaced.iter().find(|new| new.id == card.id);
+            *card = new.unwrap_or(card).clone();
+        }
+    });
     replica.shared.allowance.limit(setup.transfer_bytes_per_s, lower_priority);
     // Threads inherit their priority, so these must not be started by a transfer's.
     rayon::current_num_threads();
 
-    let doors = Doors { dns: setup.dns, http: setup.http, export_to };
+    let doors = Doors { dns: setup.dns, http: setup.http, export_to: setup.export_to };
     runner(&folder).start(|ctx| async move {
         let (running, reporting) = (replica.clone(), replica.clone());
         let failure = ctx

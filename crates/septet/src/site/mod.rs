@@ -3,6 +3,7 @@
 mod init;
 mod join;
 mod refresh;
+mod replace;
 
 pub(crate) use join::install;
 pub(crate) use refresh::Refresh;
@@ -27,6 +28,8 @@ pub enum Command {
     Init(init::Options),
     /// Check a genesis file, and import the zone that it names
     Join(join::Options),
+    /// Note that the operators have replaced a site. On its new machine, this takes the place of `join`
+    Replace(replace::Options),
     /// Run a site in the foreground: its warden, which runs its replica
     Run(RunOptions),
     /// Start a site's replica
@@ -82,6 +85,7 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Init(options) => init::run(options),
         Command::Join(options) => join::run(options),
+        Command::Replace(options) => replace::run(options),
         Command::Run(options) => run_warden(options),
         Command::Start(target) => ask(&target, Request::Start),
         Command::Stop(target) => ask(&target, Request::Stop),

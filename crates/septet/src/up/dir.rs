@@ -66,6 +66,10 @@ impl Dir {
         self.path.join("registrars")
     }
 
+    pub fn operators_dir(&self) -> PathBuf {
+        self.path.join("operators")
+    }
+
     /// `path`, which one of the methods above led to, as cluster.json gives it.
     pub fn relative(&self, path: &Path) -> PathBuf {
         path.strip_prefix(&self.path).unwrap_or(path).into()
@@ -92,7 +96,8 @@ impl Dir {
     /// Clears what an unfinished set-up left, and refuses to go near anything else.
     pub fn make_room(&self) -> Result<()> {
         let sites = (1..=MAX_SITES).map(|id| self.site(id).path().into());
-        let others = [self.genesis_file(), self.cluster_file(), self.registrars_dir()];
+        let others =
+            [self.genesis_file(), self.cluster_file(), self.registrars_dir(), self.operators_dir()];
         let is_ours = self.unfinished_file().exists();
         for path in sites.chain(others).filter(|path| path.symlink_metadata().is_ok()) {
             let name = path.display();

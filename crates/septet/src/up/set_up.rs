@@ -7,7 +7,7 @@ use super::{
     sample,
 };
 use crate::{
-    genesis, import,
+    genesis, import, operator,
     owners::{Owners, Strangers},
     progress::Progress,
     registrar, site,
@@ -46,7 +46,10 @@ pub(super) fn run(dir: &Dir, options: &Options, program: &Path) -> Result<(Genes
     progress.show("making keys", None);
     let (registrars, private_key_files) = make_registrars(dir, owners.registrars())?;
     let cards = ids.map(|id| make_site(dir, id, port, program)).collect::<Result<_>>()?;
-    let genesis = genesis::assemble(&origin, cards, registrars, &options.timing)?;
+    files::create_private_dir(&dir.operators_dir())?;
+    let operators = ["o1", "o2", "o3"].map(|name| operator::create(name, &dir.operators_dir()));
+    let operators = operators.into_iter().collect::<Result<_>>()?;
+    let genesis = genesis::assemble(&origin, cards, registrars, operators, &options.timing)?;
     let genesis = Genesis { zone_digest: zone.trie.root(), ..genesis };
     files::write_json(&dir.genesis_file(), &genesis)?;
 

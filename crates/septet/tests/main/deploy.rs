@@ -50,11 +50,17 @@ fn found(sites: &[Machine], acme: &Machine) -> (String, String) {
     for (site, id) in sites.iter().zip(1..) {
         send(site, "site/card.json", &founder, &format!("card-{id}.json"));
     }
+    for name in ["ann", "bo", "cy"] {
+        let (operator, file) = (Machine::new(), format!("{name}.operator"));
+        operator.succeed(&format!("operator keygen {name}"));
+        send(&operator, &file, &founder, &file);
+    }
     founder.write("quill.zone", ZONE);
     founder.write("owners.txt", "pine.quill. acme\n");
     let printed = founder.succeed(&format!(
         "genesis --origin quill. --zone quill.zone --owners owners.txt --site-delay 25ms \
          --cards card-3.json card-1.json card-4.json card-2.json \
+         --operators ann.operator bo.operator cy.operator \
          --registrars {registry_key} {acme_key}"
     ));
     for site in sites {

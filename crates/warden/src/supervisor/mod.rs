@@ -89,9 +89,12 @@ pub fn run(folder: Folder, config: Config, options: Options, log: Arc<Log>) -> R
 
 fn load_site_key(folder: &Folder, config: &Config, genesis: &Genesis) -> Result<SiteKey> {
     let key = SiteKey::load(folder)?;
+    let replaced = folder.replaced(genesis)?;
+    let card = replaced.iter().chain(&genesis.sites).find(|card| card.id == config.id);
     ensure!(
-        genesis.sites.iter().any(|card| card.id == config.id && card.site_key == key.public()),
-        "{} does not name this site's key as that of site {}: is it another cluster's?",
+        card.is_some_and(|card| card.site_key == key.public()),
+        "{} does not name this site's key as that of site {}: is it another cluster's, or has \
+         the site been replaced?",
         folder.genesis_file().display(),
         config.id
     );

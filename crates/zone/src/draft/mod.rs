@@ -127,6 +127,34 @@ impl Draft {
         self.edit(key, node);
     }
 
+    /// Replaces all records at a name of the registry's own. An SOA keeps the zone's serial.
+    ///
+    /// The caller has checked that the name is in the zone and in no delegation, that the records
+    /// make no delegation of it, and that the apex keeps its SOA and its negative TTL.
+    pub fn set_records(&mut self, name: &Name, records: Vec<Record>) {
+        let (name, serial) = (lower_case(name), self.serial());
+        let (key, mut node) = (key_of(&name), node_with(name.clone(), Owner(0), records));
+        change_serial(&mut node, |_| serial);
+        let old = self.node(&key);
+        if let Some(old) = &old {
+            (node.children, node.is_seal) = (old.children, old.is_seal);
+        }
+        let stays = node.children > 0 || !is_bare(&node);
+        match (old.is_some(), stays) {
+            (false, true) => self.add_to_ancestors(&name),
+            (true, false) => self.remove_from_ancestors(&name),
+            _ => {}
+        }
+        self.edit(key, stays.then_some(node));
+    }
+
+    /// Adds to the serial (RFC 1982), besides what [`finish`](Self::finish) may add.
+    pub fn advance_serial(&mut self, by: u32) {
+        let mut apex = self.apex_node();
+        change_serial(&mut apex, |serial| serial.wrapping_add(by));
+        self.edit(self.apex, Some(apex));
+    }
+
     /// Makes `key` the apex's only DNSKEY.
     pub fn publish_key(&mut self, key: &ZoneKey) {
         let mut apex = self.apex_node();
@@ -168,9 +196,7 @@ impl Draft {
         bump_serial: bool,
     ) -> Unsigned {
         if bump_serial && self.is_changed() {
-            let mut apex = self.apex_node();
-            change_serial(&mut apex, |serial| serial.wrapping_add(1));
-            self.edit(self.apex, Some(apex));
+            self.advance_serial(1);
         }
         let mut before = self.write_edits();
         self.finished.commit(height);

@@ -18,7 +18,7 @@ use domain::base::iana::{Class, Rtype};
 
 use crate::draft::lower_case;
 use crate::trie::Trie;
-use crate::{Name, Owner};
+use crate::{Name, Owner, Record};
 
 /// The name of an NSEC3 record is the origin and a label of 33 bytes.
 const MAX_ORIGIN_BYTES: usize = 255 - 33;
@@ -52,6 +52,24 @@ pub fn import(
     table
         .and_then(|table| leaves::build(&origin, table, &owner_of))
         .map_err(|Fault { line, reason }| ImportError { file: file_name.into(), line, reason })
+}
+
+/// One record of the zone `origin`, with its `data` read and judged as that of a zone file is.
+pub fn record(
+    origin: &Name,
+    name: &Name,
+    ttl: u32,
+    rtype: Rtype,
+    data: &str,
+) -> Result<Record, Reason> {
+    if data.contains(['\n', '\r']) {
+        return Err(Reason::syntax("a record's data must be on one line"));
+    }
+    let line = format!("{} {ttl} IN {rtype} {data}\n", name.fmt_with_dot());
+    let mut table = reader::read(origin, line.as_bytes()).map_err(|fault| fault.reason)?;
+    let run = table.sorted_runs().pop().ok_or(Reason::Type(rtype))?;
+    let row = table.rows(&run).next().ok_or(Reason::Type(rtype))?;
+    Ok(Record { name: lower_case(name), rtype, ttl: row.ttl, rdata: row.rdata.to_vec().into() })
 }
 
 /// Why an import stopped, and where.

@@ -1,0 +1,87 @@
+//! What operators ask of the HTTP ports. Both calls block, and trust no single site.
+
+use crate::{Cluster, ReplicaEntry, http};
+use septet_ledger::{
+    Site,
+    history::{Event, History},
+    operators::{Decision, Mandate, SealedDecision},
+};
+use septet_zone::{Name, ZoneKey};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Read,
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+const MAX_DECISION_BYTES: u64 = 16 << 10;
+const MAX_HISTORY_BYTES: u64 = 1 << 20;
+
+/// Hands `mandate` to every site until f + 1 show a decision that `key` has sealed, and gives that
+/// with their numbers. With `None` the outcome is unknown, and it is safe to submit it again.
+pub fn submit(
+    cluster: &Cluster,
+    key: ZoneKey,
+    mandate: &Mandate,
+    deadline: Instant,
+) -> Option<(Decision, Vec<Site>)> {
+    let (sender, decisions) = mpsc::channel();
+    for replica in cluster.replicas.iter().cloned() {
+        let (sender, mandate, origin) = (sender.clone(), mandate.clone(), cluster.origin.clone());
+        thread::spawn(move || {
+            loop {
+                let shown = post(&replica, &mandate);
+                let decision = shown.and_then(|it| it.verify(&mandate.proposal, &origin, &key));
+                // The send fails once the caller has what it needs.
+                if sender.send((replica.id, decision)).is_err() || decision.is_some() {
+                    return;
+                }
+                thread::sleep(ASK_AGAIN);
+            }
+        });
+    }
+    let mut sites = BTreeSet::new();
+    loop {
+        let left = deadline.checked_duration_since(Instant::now())?;
+        if let (site, Some(decision)) = decisions.recv_timeout(left).ok()? {
+            sites.insert(site);
+            if sites.len() == cluster.threshold() {
+                return Some((decision, sites.into_iter().collect()));
+            }
+        }
+    }
+}
+
+fn post(replica: &ReplicaEntry, mandate: &Mandate) -> Option<SealedDecision> {
+    let request = http::agent(REQUEST_TIMEOUT).post(http::url(replica, "/mandate"));
+    let body = request.send(borsh::to_vec(mandate).ok()?).ok()?.into_body();
+    borsh::from_slice(&body.into_with_config().limit(MAX_DECISION_BYTES).read_to_vec().ok()?).ok()
+}
+
+/// The changes of `name` that f + 1 sites tell alike. `None` if fewer answer at all.
+pub fn history(cluster: &Cluster, name: &Name) -> Option<History> {
+    let path = format!("/history/{}", hex::encode(name.as_slice()));
+    let ask = |replica| {
+        let mut json = Vec::new();
+        let mut body = http::get(replica, &path, REQUEST_TIMEOUT, MAX_HISTORY_BYTES).ok()?;
+        body.read_to_end(&mut json).ok()?;
+        serde_json::from_slice::<History>(&json).ok()
+    };
+    let told: Vec<History> = thread::scope(|scope| {
+        let threads: Vec<_> = cluster.replicas.iter().map(|r| scope.spawn(|| ask(r))).collect();
+        threads.into_iter().filter_map(|thread| thread.join().ok()?).collect()
+    });
+    let mut starts: Vec<u32> = told.iter().map(|history| history.since_s).collect();
+    starts.sort_unstable();
+    let since_s = starts.into_iter().nth_back(cluster.threshold() - 1)?;
+
+    let mut votes: BTreeMap<Event, usize> = BTreeMap::new();
+    for event in told.into_iter().flat_map(|history| BTreeSet::from_iter(history.events)) {
+        *votes.entry(event).or_default() += 1;
+    }
+    votes.retain(|_, votes| *votes >= cluster.threshold());
+    Some(History { since_s, events: votes.into_keys().collect() })
+}

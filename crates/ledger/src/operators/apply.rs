@@ -1,0 +1,142 @@
+//! Carries out the mandates of a finalized block.
+
+use super::{Action, Decision, Mandate, Objection, records};
+use crate::{
+    Account, Affairs, Cluster, MAX_CLOCK_SKEW_MS, Member, Registrar, SiteCard, books,
+    history::{self, Author, Change},
+};
+use bytes::Bytes;
+use ed25519_dalek::VerifyingKey;
+use septet_zone::{Delegation, Draft, Name, Owner, Place, trie::Overlay};
+use std::sync::Arc;
+
+/// All that a mandate may change.
+pub(crate) struct Office<'a> {
+    pub cluster: &'a Cluster,
+    pub zone: &'a mut Draft,
+    pub books: &'a mut Overlay,
+    pub affairs: &'a mut Affairs,
+    pub time_ms: u64,
+}
+
+impl Office<'_> {
+    /// True if `mandate` was decided now. One that is void or known changes nothing.
+    pub fn take(&mut self, mandate: &Mandate) -> bool {
+        let key = books::decision_key(&mandate.proposal);
+        let is_due = self.books.get(&key).is_none()
+            && mandate.check(self.cluster, self.time_ms / 1000).is_ok();
+        if is_due {
+            let decision = self.act(mandate);
+            self.books.put(key, Some(books::encode(&decision)));
+        }
+        is_due
+    }
+
+    fn act(&mut self, mandate: &Mandate) -> Decision {
+        match &mandate.proposal.action {
+            Action::AddRegistrar(registrar) => self.add(registrar)?,
+            Action::ChangeKey(registrar) => self.change_key(registrar)?,
+            Action::Suspend { registrar } => {
+                self.write(Account { suspended: true, ..self.account(registrar)? });
+            }
+            Action::Reinstate { registrar } => {
+                self.write(Account { suspended: false, ..self.account(registrar)? });
+            }
+            Action::Move { delegation, to } => {
+                let owner = to.as_ref().map_or(Ok(Owner(0)), |to| Ok(self.account(to)?.owner))?;
+                let cut = self.move_delegation(delegation, owner)?;
+                self.note(mandate, &cut, Change::MovedTo(owner));
+            }
+            Action::SetRecords { name, rtype, ttl, data } => {
+                let (name, change) = records::set(self.zone, name, rtype, *ttl, data)?;
+                self.note(mandate, &name, change);
+            }
+            Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
+            Action::Thaw => self.books.put(books::FROZEN, None),
+            Action::ReplaceSite(card) => self.replace_site(card)?,
+            Action::Renew { .. } | Action::Refound { .. } => Err(Objection::NotForTheLog)?,
+        }
+        Ok(())
+    }
+
+    fn accounts(&self) -> impl Iterator<Item = Account> {
+        books::accounts(self.books.iter_from(&books::REGISTRARS))
+    }
+
+    fn account(&self, name: &str) -> Result<Account, Objection> {
+        self.accounts().find(|a| a.registrar.name == name).ok_or(Objection::NoSuchRegistrar)
+    }
+
+    fn write(&mut self, account: Account) {
+        let signer = books::parse_name(&account.registrar.sig0_name).expect("checked on admission");
+        self.books.put(books::account_key(&signer), Some(books::encode(&account)));
+    }
+
+    /// Rule: a refusal is final. Replicas refuse what no known key has signed without asking the
+    /// log, if it is valid by then. So a new key takes only what becomes valid after now.
+    fn first_inception_s(&self) -> u64 {
+        (self.time_ms + MAX_CLOCK_SKEW_MS) / 1000 + 1
+    }
+
+    fn add(&mut self, new: &Registrar) -> Decision {
+        let signer = books::parse_name(&new.sig0_name).ok_or(Objection::Invalid)?;
+        Objection::Invalid.unless(is_key(&new.public_key))?;
+        let is_new = self.books.get(&books::account_key(&signer)).is_none();
+        Objection::RegistrarExists.unless(is_new && self.account(&new.name).is_err())?;
+        // No account is ever removed, so no number is used twice.
+        let owner = Owner(self.accounts().count() as u32 + 1);
+        let first_inception_s = self.first_inception_s();
+        self.write(Account { owner, registrar: new.clone(), first_inception_s, suspended: false });
+        Ok(())
+    }
+
+    fn change_key(&mut self, new: &Registrar) -> Decision {
+        let old = self.account(&new.name)?;
+        let keeps_name = old.registrar.sig0_name == new.sig0_name;
+        Objection::Invalid.unless(keeps_name && is_key(&new.public_key))?;
+        Objection::KeyInUse.unless(old.registrar.public_key != new.public_key)?;
+        let first_inception_s = self.first_inception_s();
+        self.write(Account { registrar: new.clone(), first_inception_s, ..old });
+        Ok(())
+    }
+
+    fn move_delegation(&mut self, name: &str, owner: Owner) -> Result<Name, Objection> {
+        let name = books::parse_name(name).ok_or(Objection::Invalid)?;
+        match self.zone.find(&name) {
+            Place::Delegation { cut, delegation } if cut == name => {
+                self.zone.set_delegation(&cut, Some(Delegation { owner, ..delegation }));
+                Ok(cut)
+            }
+            _ => Err(Objection::NoSuchDelegation),
+        }
+    }
+
+    /// The old incarnation keeps its vote and its share until the new warden's ticket has led to
+    /// a resharing. All that the old warden has asked for and not yet got is dropped.
+    fn replace_site(&mut self, new: &SiteCard) -> Decision {
+        let roster = &self.affairs.roster;
+        let old = roster.card(new.id).ok_or(Objection::Invalid)?.member;
+        let has_ports = (1..=u16::MAX - 3).contains(&new.peer_port);
+        Objection::Invalid.unless(has_ports && is_key(&new.site_key))?;
+        Objection::KeyInUse.unless(roster.sites.iter().all(|c| c.site_key != new.site_key))?;
+
+        let roster = Arc::make_mut(&mut self.affairs.roster);
+        // The count starts again, since the old warden may have used up the numbers.
+        let member = Member { incarnation: 1, ..old };
+        *roster.card_mut(new.id) = SiteCard { member, ..new.clone() };
+        roster.waiting.remove(&new.id);
+        // An open resharing has pinned either a void ticket or the old count. Others' tickets
+        // still wait, and open another.
+        self.affairs.open = None;
+        Ok(())
+    }
+
+    fn note(&mut self, mandate: &Mandate, name: &Name, change: Change) {
+        let author = Author::Operators(mandate.proposal.id());
+        history::note(self.books, self.time_ms, author, name, change);
+    }
+}
+
+pub(crate) fn is_key(key: &[u8; 32]) -> bool {
+    VerifyingKey::from_bytes(key).is_ok_and(|key| !key.is_weak())
+}

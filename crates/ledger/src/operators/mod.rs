@@ -1,0 +1,252 @@
+//! What the registry's operators may order, and how two of the three approve it.
+//!
+//! A [`Mandate`] is a file that people read, approve on their own machines and pass on. Most go
+//! through the log, which applies each once. Those of a rescue are for sites that have no log any
+//! more, and each site checks them for itself.
+
+mod apply;
+mod records;
+
+pub(crate) use apply::{Office, is_key};
+
+use crate::{Cluster, Registrar, Site, SiteCard, books};
+use borsh::{BorshDeserialize, BorshSerialize};
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use septet_zone::{
+    Name, Seal, ZoneKey, seal,
+    trie::{Hash, Path},
+};
+use serde::{Deserialize, Serialize};
+
+/// A cluster has so many operators.
+pub const OPERATORS: usize = 3;
+/// So many of them must approve.
+pub const APPROVALS: usize = 2;
+
+/// One who may approve.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize)]
+#[serde(deny_unknown_fields)]
+pub struct Operator {
+    /// What approvals call them.
+    pub name: String,
+    /// Their Ed25519 key.
+    #[serde(with = "hex")]
+    pub public_key: [u8; 32],
+}
+
+/// What is to be done. Names and records are text, so that what is signed is what was read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Action {
+    /// Admits a registrar.
+    AddRegistrar(Registrar),
+    /// Gives a registrar another key. The old one is void at once.
+    ChangeKey(Registrar),
+    /// Refuses all updates of a registrar. Its delegations stay.
+    Suspend { registrar: String },
+    /// Ends a suspension.
+    Reinstate { registrar: String },
+    /// Gives a delegation to a registrar, or with none to the registry itself.
+    Move { delegation: String, to: Option<String> },
+    /// Replaces one of the registry's own RRsets. With no data, deletes it.
+    SetRecords { name: String, rtype: String, ttl: u32, data: Vec<String> },
+    /// Refuses all registrars' updates.
+    Freeze,
+    /// Ends a freeze.
+    Thaw,
+    /// Gives a site another warden and address. The card's `member` is not used.
+    ReplaceSite(SiteCard),
+    /// Has `signers` sign all of an estate anew, as of `signed_at_s`.
+    Renew {
+        #[serde(with = "hex")]
+        estate: Hash,
+        step: u32,
+        signed_at_s: u64,
+        signers: Vec<Site>,
+    },
+    /// Has the survivors deal the zone key to the sites of a draft genesis file.
+    Refound {
+        #[serde(with = "hex")]
+        genesis: Hash,
+    },
+}
+
+/// All that an approval covers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    /// What is to be done.
+    pub action: Action,
+    /// The digest of the cluster's genesis file, which also fixes this file's format.
+    #[serde(with = "hex")]
+    pub cluster: Hash,
+    /// After this Unix time it is void.
+    pub expires_s: u32,
+    /// Tells it from an earlier proposal of the same action.
+    #[serde(with = "hex")]
+    pub nonce: [u8; 16],
+}
+
+/// One operator's signature.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Approval {
+    /// As in the genesis file.
+    pub operator: String,
+    /// Over the proposal's id.
+    #[serde(with = "hex")]
+    pub signature: [u8; 64],
+}
+
+/// A proposal, with its approvals so far.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Mandate {
+    /// What is approved.
+    pub proposal: Proposal,
+    /// By whom.
+    pub approvals: Vec<Approval>,
+}
+
+/// Why a mandate has no force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message says what it means")]
+pub enum Void {
+    #[error("it is for another cluster")]
+    OtherCluster,
+    #[error("it is larger than {} bytes", Mandate::MAX_BYTES)]
+    TooLarge,
+    #[error("it needs the approval of {APPROVALS} different operators")]
+    TooFewApprovals,
+    #[error("an approval is not by this cluster's operators, or the file was changed after it")]
+    BadApproval,
+    #[error("it has expired: propose it again")]
+    Expired,
+    #[error("it must expire within a week")]
+    TooLongLived,
+}
+
+/// What the log made of a mandate, or why it refused. Remembered until the mandate expires.
+pub type Decision = Result<(), Objection>;
+
+/// Why the log refused a mandate. The order is part of the replicated state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each variant's message says what it means")]
+pub enum Objection {
+    #[error("a name, key, address or record in it is not valid here")]
+    Invalid,
+    #[error("there is a registrar of that name already")]
+    RegistrarExists,
+    #[error("there is no registrar of that name")]
+    NoSuchRegistrar,
+    #[error("there is no delegation at that very name")]
+    NoSuchDelegation,
+    #[error("the name lies in a registrar's delegation: move that to the registry first")]
+    NotTheRegistrys,
+    #[error(
+        "the apex needs its SOA and NS; a delegation needs NS, and has only DS and glue besides"
+    )]
+    BadShape,
+    #[error("the TTL of negative answers cannot change: every NSEC3 signature covers it")]
+    NegativeTtl,
+    #[error("the name would have too many records")]
+    TooManyRecords,
+    #[error("that key is in use already")]
+    KeyInUse,
+    #[error("it is for `septet rescue`, and not for the log")]
+    NotForTheLog,
+}
+
+impl Proposal {
+    /// What operators sign, and compare.
+    pub fn id(&self) -> Hash {
+        crate::digest("septet 1 proposal", self)
+    }
+}
+
+impl Mandate {
+    /// The longest encoding.
+    pub const MAX_BYTES: usize = 16 << 10;
+    /// Its decision must be remembered for as long as it lasts.
+    pub const MAX_LIFETIME_S: u64 = 7 * 86_400;
+
+    /// Adds the approval of `operator`, in place of any earlier one.
+    pub fn approve(&mut self, operator: &str, key: &SigningKey) {
+        let signature = key.sign(&self.proposal.id()).to_bytes();
+        self.approvals.retain(|approval| approval.operator != operator);
+        self.approvals.push(Approval { operator: operator.into(), signature });
+    }
+
+    /// Whether it is in force at the Unix time `now_s`.
+    pub fn check(&self, cluster: &Cluster, now_s: u64) -> Result<(), Void> {
+        self.check_time(now_s)?;
+        self.check_approvals(cluster)
+    }
+
+    /// The part of [`Self::check`] that costs nothing.
+    pub fn check_time(&self, now_s: u64) -> Result<(), Void> {
+        match u64::from(self.proposal.expires_s).checked_sub(now_s) {
+            None => Err(Void::Expired),
+            Some(left_s) if left_s > Self::MAX_LIFETIME_S => Err(Void::TooLongLived),
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// Whether enough operators approved it. At most three signatures are checked.
+    pub fn check_approvals(&self, cluster: &Cluster) -> Result<(), Void> {
+        let ensure = |holds: bool, void| holds.then_some(()).ok_or(void);
+        ensure(self.proposal.cluster == cluster.id, Void::OtherCluster)?;
+        ensure(self.is_within_limits(), Void::TooLarge)?;
+        let (id, mut approved) = (self.proposal.id(), 0);
+        for operator in &cluster.genesis.operators {
+            if let Some(approval) = self.approvals.iter().find(|a| a.operator == operator.name) {
+                let key = VerifyingKey::from_bytes(&operator.public_key);
+                let signature = Signature::from(approval.signature);
+                let holds = key.is_ok_and(|key| key.verify_strict(&id, &signature).is_ok());
+                ensure(holds, Void::BadApproval)?;
+                approved += 1;
+            }
+        }
+        ensure(approved >= APPROVALS, Void::TooFewApprovals)
+    }
+
+    pub(crate) fn is_within_limits(&self) -> bool {
+        borsh::object_length(self).is_ok_and(|bytes| bytes <= Self::MAX_BYTES)
+    }
+}
+
+/// A decision, with what shows that the zone key has sealed it. No site need be trusted for it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SealedDecision {
+    decision: Decision,
+    path: Path,
+    zone_root: Hash,
+    seal: Seal,
+}
+
+impl SealedDecision {
+    /// What `version` says of `proposal`, if anything.
+    pub fn of(version: &crate::Version, proposal: &Proposal) -> Option<Self> {
+        let (state, key) = (version.state(), books::decision_key(proposal));
+        Some(Self {
+            decision: books::decode(state.books.get(&key)?),
+            path: state.books.prove(&key)?,
+            zone_root: state.zone.root(),
+            seal: version.seal().clone(),
+        })
+    }
+
+    /// The decision, if it is the one on `proposal` that `key` has sealed.
+    pub fn verify(&self, proposal: &Proposal, origin: &Name, key: &ZoneKey) -> Option<Decision> {
+        let books = self.path.root(&books::decision_key(proposal), &books::encode(&self.decision));
+        let is_covered = self.seal.claim.root == seal::root(&self.zone_root, &books);
+        (is_covered && self.seal.verify(origin, key)).then_some(self.decision)
+    }
+}
+
+impl Objection {
+    fn unless(self, holds: bool) -> Decision {
+        if holds { Ok(()) } else { Err(self) }
+    }
+}

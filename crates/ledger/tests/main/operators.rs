@@ -1,0 +1,201 @@
+//! Mandates take two operators, work once, and never undo a refusal.
+
+use crate::execution::{add, exists, message, name, outcome, run, validity};
+use bytes::Bytes;
+use domain::base::iana::Rtype;
+use ed25519_dalek::SigningKey;
+use septet_ledger::{
+    Notice, Registrar, SiteCard, Statement,
+    history::History,
+    operators::{Action, Decision, Mandate, Objection, SealedDecision},
+    testing::{Log, operator_key},
+    update::{self, Refusal},
+};
+use septet_zone::{Draft, Place};
+
+fn post(log: &mut Log, mandate: &Mandate) -> Option<Decision> {
+    log.append(|block| block.mandates.push(mandate.clone()));
+    let version = &log.versions.last().unwrap().0;
+    let sealed = SealedDecision::of(version, &mandate.proposal)?;
+    Some(sealed.verify(&mandate.proposal, &log.cluster.origin, &version.key()).unwrap())
+}
+
+fn order(log: &mut Log, action: Action) -> Decision {
+    post(log, &log.mandate(action)).unwrap()
+}
+
+fn registrar(name: &str, seed: u8) -> (Registrar, SigningKey) {
+    let key = SigningKey::from_bytes(&[seed; 32]);
+    let public_key = key.verifying_key().to_bytes();
+    (Registrar { name: name.into(), sig0_name: format!("{name}."), public_key }, key)
+}
+
+fn add_as(log: &Log, signer: &str, key: &SigningKey, label: &str, from_s: i64) -> Bytes {
+    update::sign(message(label, true, 0), &name(signer), key, validity(log, from_s, 600)).into()
+}
+
+fn set(log: &mut Log, name: &str, rtype: &str, data: &[&str]) -> Decision {
+    let data = data.iter().map(|data| data.to_string()).collect();
+    order(log, Action::SetRecords { name: name.into(), rtype: rtype.into(), ttl: 60, data })
+}
+
+#[test]
+fn only_two_different_operators_of_this_cluster_in_time_are_obeyed() {
+    let mut log = Log::serving(1, 1);
+    let spoilers: [fn(&mut Mandate); 7] = [
+        |m| drop(m.approvals.pop()),
+        |m| m.approvals[1] = m.approvals[0].clone(),
+        |m| m.approve("o2", &operator_key(1)),
+        |m| m.proposal.nonce[0] ^= 1,
+        |m| reapproved(m, |m| m.proposal.cluster[0] ^= 1),
+        |m| reapproved(m, |m| m.proposal.expires_s -= 62),
+        |m| reapproved(m, |m| m.proposal.expires_s += 7 * 86_400),
+    ];
+    fn reapproved(mandate: &mut Mandate, change: fn(&mut Mandate)) {
+        change(mandate);
+        (1..=2).for_each(|k| mandate.approve(&format!("o{k}"), &operator_key(k)));
+    }
+    for (spoil, number) in spoilers.into_iter().zip(1..) {
+        let mut mandate = log.mandate(Action::Freeze);
+        spoil(&mut mandate);
+        assert_eq!(post(&mut log, &mandate), None, "spoiler {number}");
+        assert!(!log.state().is_frozen());
+    }
+    assert_eq!(order(&mut log, Action::Freeze), Ok(()));
+    assert!(log.state().is_frozen());
+}
+
+#[test]
+fn a_mandate_works_once_and_is_forgotten_when_it_has_expired() {
+    let mut log = Log::serving(1, 1);
+    let (entries, freeze) = (log.state().books.len(), log.mandate(Action::Freeze));
+    post(&mut log, &freeze);
+    order(&mut log, Action::Thaw).unwrap();
+    assert_eq!(post(&mut log, &freeze), Some(Ok(())));
+    assert!(!log.state().is_frozen());
+    log.idle(62_000);
+    assert_eq!(post(&mut log, &freeze), None);
+    assert_eq!(log.state().books.len(), entries);
+}
+
+#[test]
+fn an_update_refused_as_frozen_or_suspended_stays_refused() {
+    let (mut log, r1) = (Log::serving(1, 1), || "r1".to_owned());
+    for (stop, go, refusal) in [
+        (Action::Freeze, Action::Thaw, Refusal::Frozen),
+        (
+            Action::Suspend { registrar: r1() },
+            Action::Reinstate { registrar: r1() },
+            Refusal::Suspended,
+        ),
+    ] {
+        order(&mut log, stop).unwrap();
+        let refused = add(&log, "early");
+        run(&mut log, &[&refused]);
+        order(&mut log, go).unwrap();
+        let late = add(&log, "late");
+        run(&mut log, &[&refused, &late]);
+        assert_eq!(
+            (outcome(&log, &refused), outcome(&log, &late)),
+            (Some(Err(refusal)), Some(Ok(())))
+        );
+        assert!(!exists(&log, "early"));
+    }
+}
+
+#[test]
+fn a_new_key_takes_no_update_that_a_replica_may_have_refused_as_unknown() {
+    let (mut log, (r2, key)) = (Log::serving(1, 1), registrar("r2", 2));
+    let refused = add_as(&log, "r2.", &key, "early", 10);
+    order(&mut log, Action::AddRegistrar(r2.clone())).unwrap();
+    assert_eq!(order(&mut log, Action::AddRegistrar(r2)), Err(Objection::RegistrarExists));
+    log.idle(12_000);
+    let late = add_as(&log, "r2.", &key, "late", 0);
+    run(&mut log, &[&refused, &late]);
+    assert!(!exists(&log, "early") && exists(&log, "late"));
+
+    let taken = add(&log, "late");
+    run(&mut log, &[&taken]);
+    assert_eq!(outcome(&log, &taken), Some(Err(Refusal::NotOwner)));
+}
+
+#[test]
+fn an_update_under_a_changed_key_is_void_and_holds_up_no_other() {
+    let (mut log, (r1, key)) = (Log::serving(1, 1), registrar("r1", 9));
+    let pending = add(&log, "old");
+    order(&mut log, Action::ChangeKey(r1)).unwrap();
+    log.idle(30_000);
+    let (new, stolen) = (add_as(&log, "r1.", &key, "new", 0), add(&log, "stolen"));
+    run(&mut log, &[&pending, &new, &stolen]);
+    assert_eq!(["old", "new", "stolen"].map(|label| exists(&log, label)), [false, true, false]);
+}
+
+#[test]
+fn the_registry_changes_only_its_own_records_and_keeps_the_zone_whole() {
+    let mut log = Log::serving(1, 1);
+    let find = |log: &Log, at| Draft::new(name("quill."), log.state().zone.clone()).find(&name(at));
+    let (leaves, serial) =
+        (log.state().zone.len(), log.versions.last().unwrap().0.seal().claim.serial);
+    set(&mut log, "quill.", "SOA", &["ns.example. new.example. 99 2 2 2 1"]).unwrap();
+    assert_eq!(log.versions.last().unwrap().0.seal().claim.serial, serial + 1);
+    let Place::Registry(apex) = find(&log, "quill.") else { panic!() };
+    assert!(apex.iter().any(|record| record.rtype == Rtype::DNSKEY));
+
+    set(&mut log, "a.nic.quill.", "A", &["192.0.2.1"]).unwrap();
+    assert_eq!(find(&log, "nic.quill."), Place::EmptyNonTerminal);
+    for (name, rtype, data, objection) in [
+        ("quill.", "SOA", &["ns.example. a.example. 1 1 1 1 30"][..], Objection::NegativeTtl),
+        ("quill.", "NS", &[], Objection::BadShape),
+        ("quill.", "DNSKEY", &[], Objection::Invalid),
+        ("_seal.quill.", "A", &["192.0.2.1"], Objection::Invalid),
+        ("*.quill.", "A", &["192.0.2.1"], Objection::Invalid),
+        ("x.quill.", "A", &["192.0.2.1\ny.quill. 60 A 192.0.2.2"], Objection::Invalid),
+        ("nic.quill.", "NS", &["ns.example."], Objection::BadShape),
+        ("d0.quill.", "NS", &["ns.example."], Objection::NotTheRegistrys),
+    ] {
+        assert_eq!(set(&mut log, name, rtype, data), Err(objection), "{name} {rtype}");
+    }
+    set(&mut log, "a.nic.quill.", "A", &[]).unwrap();
+    assert_eq!(log.state().zone.len(), leaves);
+
+    order(&mut log, Action::Move { delegation: "d0.quill.".into(), to: None }).unwrap();
+    assert_eq!(set(&mut log, "d0.quill.", "TXT", &["a"]), Err(Objection::BadShape));
+    set(&mut log, "d0.quill.", "NS", &[]).unwrap();
+    let history = History::of(log.state(), &name("d0.quill."));
+    let told: Vec<_> = history.events.iter().map(|event| &event.what).collect();
+    assert_eq!(told, ["moved to the registry", "deleted"]);
+}
+
+#[test]
+fn a_replaced_wardens_tickets_are_void_even_those_that_wait() {
+    let (mut log, key) = (Log::serving(1, 1), SigningKey::from_bytes(&[77; 32]));
+    let greedy = log.keys.member(u64::MAX);
+    log.post([log.ticket(3, greedy)]);
+    log.idle(5_000);
+    log.finish_resharing();
+    let other = log.open_refresh(5);
+    let waiting = log.keys.member(9);
+    log.post([log.ticket(4, waiting)]);
+
+    let mut replace = |site: u8, key: &SigningKey| {
+        let old = log.affairs().roster.card(site).unwrap().clone();
+        let site_key = key.verifying_key().to_bytes();
+        order(
+            &mut log,
+            Action::ReplaceSite(SiteCard { site_key, host: [10, 0, 0, site].into(), ..old }),
+        )
+    };
+    assert_eq!(replace(3, &key), Ok(()));
+    assert_eq!(replace(4, &key), Err(Objection::KeyInUse));
+    assert_eq!(replace(4, &SigningKey::from_bytes(&[78; 32])), Ok(()));
+    let (new, late) = (log.keys.member(2), log.keys.member(3));
+    let ticket = Notice::sign(&log.cluster.id, 3, Statement::Ticket(new), &key);
+    log.post([ticket, log.ticket(3, late), log.ticket(4, waiting)]);
+    log.idle(5_000);
+    log.finish_resharing();
+
+    let roster = &log.affairs().roster;
+    assert_eq!([3, 5].map(|site| roster.card(site).unwrap().member), [new, other]);
+    assert_eq!(roster.card(4).unwrap().member.incarnation, 1);
+    assert!(roster.waiting.is_empty());
+}

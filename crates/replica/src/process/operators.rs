@@ -1,0 +1,91 @@
+//! The operators' part of the HTTP port: their mandates, and the history of a name.
+
+use super::http::{NOT_FOR_STRANGERS, is_trusted};
+use crate::{Replica, encode};
+use axum::{
+    Json, Router,
+    extract::{ConnectInfo, DefaultBodyLimit, Path, State},
+    http::StatusCode,
+    routing::{get, post},
+};
+use bytes::Bytes;
+use commonware_utils::sync::Mutex;
+use septet_ledger::{
+    history::History,
+    operators::{Mandate, SealedDecision},
+};
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::sync::Semaphore;
+
+/// A stranger's mandate is checked at most this often, which takes about 1% of a core. An operator
+/// at an address in `export_to` is never kept waiting by that.
+const STRANGERS_PAUSE: Duration = Duration::from_millis(10);
+
+struct Desk {
+    replica: Arc<Replica>,
+    export_to: Vec<IpAddr>,
+    next_stranger: Mutex<Instant>,
+    /// A search reads all of the history, so one runs at a time.
+    search: Arc<Semaphore>,
+}
+
+type Failure = (StatusCode, &'static str);
+const NOT_READY: Failure = (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n");
+
+pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>) -> Router {
+    let (next_stranger, search) = (Mutex::new(Instant::now()), Arc::new(Semaphore::new(1)));
+    Router::new()
+        .route("/mandate", post(mandate).layer(DefaultBodyLimit::max(Mandate::MAX_BYTES)))
+        .route("/history/{name}", get(history))
+        .with_state(Arc::new(Desk { replica, export_to, next_stranger, search }))
+}
+
+/// Never waits: the sender asks again until there is a decision.
+async fn mandate(
+    State(desk): State<Arc<Desk>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    body: Bytes,
+) -> Result<(StatusCode, Bytes), Failure> {
+    let Desk { replica, export_to, .. } = &*desk;
+    if !is_trusted(replica, export_to, from) && !desk.has_time_for_stranger() {
+        return Err((StatusCode::TOO_MANY_REQUESTS, "busy with strangers: see export_to\n"));
+    }
+    let void = (StatusCode::BAD_REQUEST, "no mandate that is in force here\n");
+    let mandate: Mandate = borsh::from_slice(&body).map_err(|_| void)?;
+    let exposed = replica.intake.exposed().ok_or(NOT_READY)?;
+    if let Some(decision) = SealedDecision::of(&exposed, &mandate.proposal) {
+        return Ok((StatusCode::OK, encode(&decision)));
+    }
+    let now_s = exposed.state().progress.time_ms / 1000;
+    mandate.check(&replica.shared.cluster, now_s).map_err(|_| void)?;
+    replica.intake.order(&mandate);
+    Ok((StatusCode::ACCEPTED, Bytes::new()))
+}
+
+impl Desk {
+    fn has_time_for_stranger(&self) -> bool {
+        let (now, mut next) = (Instant::now(), self.next_stranger.lock());
+        (now >= *next).then(|| *next = now + STRANGERS_PAUSE).is_some()
+    }
+}
+
+/// `name` is in wire form, as hex.
+async fn history(
+    State(desk): State<Arc<Desk>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Path(name): Path<String>,
+) -> Result<Json<History>, Failure> {
+    if !is_trusted(&desk.replica, &desk.export_to, from) {
+        return Err(NOT_FOR_STRANGERS);
+    }
+    let name = hex::decode(name).ok().and_then(|w| septet_zone::Name::from_octets(w.into()).ok());
+    let name = name.ok_or((StatusCode::BAD_REQUEST, "that is no name\n"))?;
+    let turn = desk.search.clone().acquire_owned().await;
+    let exposed = desk.replica.intake.exposed().ok_or(NOT_READY)?;
+    let search = move || (History::of(exposed.state(), &name), turn).0;
+    tokio::task::spawn_blocking(search).await.map(Json).map_err(|_| NOT_READY)
+}

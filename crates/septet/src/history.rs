@@ -1,0 +1,41 @@
+//! `septet history`: who changed a name, and when.
+
+use crate::{
+    import,
+    operator::date,
+    process::{note, say},
+};
+use anyhow::{Context, Result};
+use septet_client::Cluster;
+use septet_ledger::history::RETAINED;
+use septet_zone::Name;
+use std::path::PathBuf;
+
+/// Which name, of which cluster.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// A delegation, or a name of the registry's own. Glue counts as its delegation
+    #[arg(value_parser = import::parse_origin)]
+    name: Name,
+    /// The cluster's cluster.json
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+}
+
+/// Runs the command.
+pub fn run(Options { name, cluster }: Options) -> Result<()> {
+    let cluster = Cluster::load(cluster)?;
+    let history = septet_client::operators::history(&cluster, &name).with_context(|| {
+        let needed = cluster.threshold();
+        format!("fewer than {needed} sites answer: is this address in their export_to?")
+    })?;
+    for event in &history.events {
+        say(format_args!("{}  {} by {}", date(event.time_s.into()), event.what, event.by));
+    }
+    let since = match history.since_s {
+        0 => "the zone was imported".into(),
+        since_s => format!("{} (the zone's last {RETAINED} are kept)", date(since_s.into())),
+    };
+    note(format_args!("changes of {name} since {since}: {}", history.events.len()));
+    Ok(())
+}
