@@ -6,7 +6,9 @@ use super::{
     *,
 };
 use domain::base::iana::Rcode;
+use ed25519_dalek::Signer;
 use septet_client::{Client, DEFAULT_LIFETIME, InvalidReceipt, Outcome, Receipt, SignedUpdate};
+use septet_ledger::update::acknowledgment::{self, Acknowledgment, Finding};
 use septet_zone::{Claim, ZoneKey};
 use std::{
     sync::atomic::{AtomicUsize, Ordering},
@@ -117,4 +119,19 @@ async fn a_receipt_survives_its_file_and_no_change() {
     assert_eq!(changed(&|r| r.roster.identities.truncate(1)), InvalidReceipt::Roster);
     let long_ago = seal(&FIRST, Claim { time_ms: now_ms() - 600_000, ..Claim::default() });
     assert_eq!(changed(&|r| r.roster = long_ago.clone()), InvalidReceipt::OldRoster);
+}
+
+#[test]
+fn what_is_signed_is_what_the_document_says() {
+    let update = blake3::derive_key("septet 1 acknowledged update", b"update");
+    let fields = [&[3][..], &zone_key().0, &update, &[5, 18, 0]].concat();
+    let signature = identity(3, 1).sign(&blake3::derive_key("septet 1 acknowledgment", &fields));
+    let update = acknowledgment::digest(b"update");
+    let finding = Finding { zone_key: zone_key(), update, rcode: 5, extended_error: 18 };
+    let signed = Acknowledgment {
+        signature: finding.sign(3, &identity(3, 1)),
+        roster: seal(&FIRST, Claim::default()),
+    };
+    let bytes = borsh::to_vec(&signed).unwrap();
+    assert_eq!((&bytes[..64], bytes.len()), (&signature.to_bytes()[..], 64 + 157 + 4 + 4 * 32));
 }

@@ -7,7 +7,17 @@ use septet_lab::{
     outside::{self, Finished, Security, Unbound},
     zone::Zone,
 };
-use std::{fs, net::UdpSocket, path::Path, process::Command, thread, time::Duration};
+use septet_ledger::update::acknowledgment;
+use std::{
+    fs,
+    net::{SocketAddr, UdpSocket},
+    path::Path,
+    process::Command,
+    thread,
+    time::Duration,
+};
+
+type Send = fn(SocketAddr, &[u8], Duration) -> anyhow::Result<Vec<u8>>;
 
 fn cluster() -> Cluster {
     Cluster::builder().zone(&Zone { registrars: 2, ..Zone::new(20) }).sites(4).no_restart().start()
@@ -30,6 +40,27 @@ fn is_delegated(guard: &Guard, name: &str) -> bool {
     let reply = guard.ask(name, Rtype::NS).unwrap();
     assert!([Rcode::NOERROR, Rcode::NXDOMAIN].contains(&reply.rcode), "{}", reply.rcode);
     reply.records(Rtype::NS).count() > 0
+}
+
+#[test]
+fn its_replies_are_those_of_a_replica_to_the_byte() {
+    let (cluster, zone) = (cluster(), Zone::new(20));
+    let guard = Guard::start(&cluster, &["--workers", "2"]).unwrap();
+    let names = (0..5).map(|index| zone.name(index).to_string());
+    let names = names.chain(["quill.", "No.Such.quill.", "elsewhere."].map(String::from));
+    let types = [Rtype::NS, Rtype::DS, Rtype::SOA, Rtype::ANY, Rtype::AXFR];
+    for (name, rtype) in names.flat_map(|name| types.map(|rtype| (name.clone(), rtype))) {
+        let mut plain = Vec::new();
+        dns::push_query(&mut plain, 7, &name, rtype, true);
+        let with_zoneversion = [&plain[..plain.len() - 2], &[0, 4, 0, 19, 0, 0]].concat();
+        for (query, send) in [(plain, dns::over_udp as Send), (with_zoneversion, dns::over_tcp)] {
+            let reply = |server| send(server, &query, Duration::from_secs(10)).unwrap();
+            // A renewal of signatures may come between the two.
+            wait_until(&format!("both reply alike to {name} {rtype}"), || {
+                reply(guard.address()) == reply(cluster.dns_address(1))
+            });
+        }
+    }
 }
 
 #[test]
@@ -143,6 +174,20 @@ fn it_follows_the_roster_while_sites_are_replaced() {
     });
     wait_until("answers are unmarked", || !guard.ask("quill.", Rtype::SOA).unwrap().marked);
     assert_eq!(guard.count("septet_guard_lies_total").unwrap(), 0, "{}", guard.log());
+}
+
+#[test]
+fn junk_gets_signed_refusals_only_up_to_a_rate() {
+    let cluster = cluster();
+    let junk = acknowledgment::enclose(b"junk", 1);
+    let is_signed = || {
+        let reply = dns::over_udp(cluster.dns_address(1), &junk, Duration::from_secs(10)).unwrap();
+        assert_eq!(reply[3], Rcode::FORMERR.to_int());
+        reply.len() > 300
+    };
+    assert!(is_signed());
+    wait_until("the ration has run out", || (0..2_000).any(|_| !is_signed()));
+    wait_until("there is a new ration", is_signed);
 }
 
 #[test]
