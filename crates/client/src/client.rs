@@ -35,7 +35,7 @@ const SIGN_AGAIN: Duration = Duration::from_millis(750);
 pub struct Client {
     links: Arc<[(Site, Link)]>,
     /// None if the cluster file has no zone key.
-    pub(crate) trust: Option<Arc<Trust>>,
+    trust: Option<Arc<Trust>>,
 }
 
 impl Client {
@@ -50,6 +50,11 @@ impl Client {
         let links = cluster.replicas.iter().map(|r| (r.id, Link::spawn(r.dns_address(), patience)));
         let trust = cluster.zone_key().map(|key| Arc::new(Trust::new(cluster.origin.clone(), key)));
         Self { links: links.collect(), trust: trust.ok() }
+    }
+
+    /// Shares what is known of the roster.
+    pub(crate) fn trusting(self, trust: Arc<Trust>) -> Self {
+        Self { trust: Some(trust), ..self }
     }
 
     /// Sends the update to all replicas until f+1 sign the same final answer. Gives up at

@@ -5,7 +5,7 @@
 //! retransmission or a replay of that message gets the same update, or its outcome.
 
 use super::tsig::Authentic;
-use crate::{Client, DEFAULT_LIFETIME, Outcome, RegistrarKey, SignedUpdate};
+use crate::{Client, Cluster, DEFAULT_LIFETIME, Outcome, RegistrarKey, SignedUpdate, trust::Trust};
 use bytes::Bytes;
 use domain::base::iana::Rcode;
 use septet_ledger::update::Refusal;
@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 
 /// `nsupdate` gives up on UDP after twelve seconds.
 const PATIENCE: Duration = Duration::from_secs(8);
-const MAX_IN_FLIGHT: usize = 4_096;
+const MAX_IN_FLIGHT: usize = 2_048;
 const MAX_REMEMBERED_BYTES: usize = 128 << 20;
 /// What a remembered update is taken to cost besides two copies of its bytes.
 const OVERHEAD_BYTES: usize = 512;
@@ -30,12 +30,19 @@ const SWEEP_GAP: Duration = Duration::from_secs(1);
 type Verdict = (Rcode, Option<String>);
 
 pub(super) struct Gateway {
-    client: Client,
+    own: Lane,
+    /// Replicas slow down a connection that brings forgeries, and anyone can have one relayed.
+    relayed: Lane,
     origin: Name,
     key: Option<RegistrarKey>,
     requires_tsig: bool,
-    in_flight: Semaphore,
     memory: Mutex<Memory>,
+}
+
+/// Connections to all sites, and a bound on the updates that wait for them.
+struct Lane {
+    client: Client,
+    in_flight: Semaphore,
 }
 
 /// A local client's message, and what became of it.
@@ -59,13 +66,17 @@ struct Memory {
 
 impl Gateway {
     pub fn new(
-        client: Client,
-        origin: Name,
+        cluster: &Cluster,
+        trust: &Arc<Trust>,
         key: Option<RegistrarKey>,
         requires_tsig: bool,
     ) -> Self {
-        let (in_flight, memory) = (Semaphore::new(MAX_IN_FLIGHT), Mutex::default());
-        Self { client, origin, key, requires_tsig, in_flight, memory }
+        let [own, relayed] = [(); 2].map(|()| Lane {
+            client: Client::new(cluster).trusting(trust.clone()),
+            in_flight: Semaphore::new(MAX_IN_FLIGHT),
+        });
+        let (origin, memory) = (cluster.origin.clone(), Mutex::default());
+        Self { own, relayed, origin, key, requires_tsig, memory }
     }
 
     pub async fn pass_on(
@@ -74,10 +85,9 @@ impl Gateway {
         tsig: Option<&Authentic>,
         from: SocketAddr,
     ) -> Verdict {
-        let Ok(_place) = self.in_flight.try_acquire() else { return busy() };
         let message = tsig.map_or(message, |tsig| &tsig.message);
         match SignedUpdate::from_bytes(Bytes::copy_from_slice(message), &self.origin) {
-            Ok(update) => self.submit(&update).await,
+            Ok(update) => self.relayed.submit(&update).await,
             Err(Refusal::Unsigned) => match self.errand(message, tsig, from) {
                 Ok(errand) => self.run(&errand).await,
                 Err(verdict) => verdict,
@@ -130,13 +140,16 @@ impl Gateway {
         if let Some(verdict) = errand.settled.get() {
             return verdict.clone();
         }
-        match self.submit(&errand.update).await {
+        match self.own.submit(&errand.update).await {
             unknown @ (Rcode::SERVFAIL, _) => unknown,
             verdict => errand.settled.get_or_init(|| verdict).clone(),
         }
     }
+}
 
+impl Lane {
     async fn submit(&self, update: &SignedUpdate) -> Verdict {
+        let Ok(_place) = self.in_flight.try_acquire() else { return busy() };
         match self.client.submit(update, Instant::now() + PATIENCE).await {
             Outcome::Saved { .. } => (Rcode::NOERROR, None),
             Outcome::Refused { rcode, reason, .. } => (rcode, reason),

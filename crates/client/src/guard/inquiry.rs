@@ -23,7 +23,7 @@ use septet_zone::{
 /// Questions to one site for one query.
 const MAX_ASKS: u8 = 4;
 
-/// A site that was in reach when the query came.
+/// A site that was connected when the query came.
 #[derive(Default)]
 struct Source {
     site: Site,

@@ -32,7 +32,7 @@ const MAX_IN_FLIGHT: usize = 8_192;
 const READ_BYTES: usize = 64 << 10;
 /// A probe keeps the connection open, the roster recent and the round trip known.
 const PROBE_GAP: Duration = Duration::from_millis(500);
-/// A site that has owed replies and sent none for this long is out of reach.
+/// A site that has owed replies and sent none for this long is asked last, and not waited for.
 const SILENCE: Duration = Duration::from_secs(1);
 /// For a handshake or a probe.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -54,6 +54,7 @@ pub(super) type Ear = mpsc::UnboundedSender<Heard>;
 /// The least is asked first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
+    pub is_silent: bool,
     is_shunned: bool,
     is_stale: bool,
     pub round_trip: Duration,
@@ -98,11 +99,12 @@ impl Line {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// None if the site is out of reach, or its key is not in force.
+    /// None if there is no connection, or its key is not in force.
     pub fn rank(&self, core: &Core, roster: &Vouched, now: Instant) -> Option<Rank> {
         let state = self.state();
         let silence = state.silent_since.map_or(Duration::ZERO, |since| now - since);
-        (roster.names(self.site, &state.identity?) && silence < SILENCE).then(|| Rank {
+        roster.names(self.site, &state.identity?).then(|| Rank {
+            is_silent: silence >= SILENCE,
             is_shunned: core.sites.is_shunned(self.site),
             is_stale: state.is_stale,
             round_trip: state.round_trip.unwrap_or(SILENCE).max(silence),

@@ -16,7 +16,7 @@ mod worker;
 pub use sites::{Excuse, Lie};
 pub use tsig::TsigKey;
 
-use crate::{Client, Cluster, RECENT, RegistrarKey, trust::Trust};
+use crate::{Cluster, RECENT, RegistrarKey, trust::Trust};
 use gateway::Gateway;
 use septet_ledger::Site;
 use septet_server::Sockets;
@@ -90,15 +90,15 @@ impl Guard {
     /// Queries run on threads of their own, and updates on the caller's tokio runtime.
     pub fn start(config: Config) -> io::Result<Self> {
         let Config { cluster, listen, mode, workers, key, tsig_key } = config;
-        let client = Client::new(&cluster);
-        let no_key = || io::Error::other("the cluster file lacks the zone's DNSKEY");
-        let trust = client.trust.clone().ok_or_else(no_key)?;
+        let no_key = |error| io::Error::other(format!("the cluster file's dnskey: {error}"));
+        let trust =
+            Arc::new(Trust::new(cluster.origin.clone(), cluster.zone_key().map_err(no_key)?));
         let core = Arc::new(Core {
             mode,
             verifier: Verifier::new(trust.origin.clone(), trust.key),
             sites: Sites::new(&cluster),
             floor: AtomicU64::new(0),
-            gateway: Gateway::new(client, cluster.origin, key, tsig_key.is_some()),
+            gateway: Gateway::new(&cluster, &trust, key, tsig_key.is_some()),
             tsig_key,
             trust,
         });

@@ -66,7 +66,8 @@ impl Worker {
 
     pub fn reaches(&self, site: Site) -> bool {
         let roster = self.core.trust.newest();
-        roster.and_then(|r| self.line(site).rank(&self.core, &r, Instant::now())).is_some()
+        let rank = roster.and_then(|r| self.line(site).rank(&self.core, &r, Instant::now()));
+        rank.is_some_and(|rank| !rank.is_silent)
     }
 
     pub fn answers(&self, kind: usize) -> u64 {
@@ -133,7 +134,8 @@ impl Worker {
         let mut ranks: Vec<(Rank, Site)> = self.lines.iter().filter_map(rank).collect();
         ranks.sort_unstable();
         let needed = if core.mode == Mode::Fresh { roster.threshold() } else { 1 };
-        let slowest = ranks.iter().take(needed).map(|(rank, _)| rank.round_trip).max()?;
+        let first = ranks.iter().take(needed).filter(|(rank, _)| !rank.is_silent);
+        let slowest = first.map(|(rank, _)| rank.round_trip).max().unwrap_or_default();
         let asks_for_serial = query.wants_version()
             || query.name().starts_with(SEAL_LABEL)
             || (query.qtype() == Rtype::SOA && query.name() == core.trust.origin.as_slice());

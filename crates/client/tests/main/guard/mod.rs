@@ -215,6 +215,19 @@ async fn sites_that_answer_only_probes_are_hedged_around() {
 }
 
 #[tokio::test]
+async fn sites_that_have_all_been_silent_are_still_asked() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    for site in [1, 2, 3] {
+        stage.play(site, |query, _| (query.qtype() == Rtype::DNSKEY).then(Vec::new));
+    }
+    until("one that follows a silence is answered", async || {
+        guard.in_reach().is_empty() && ink(&guard).await == Fresh(10)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn one_site_cannot_answer_at_three_addresses() {
     let mut stage = Stage::new(&[1, 2, 3]);
     stage.run(2, (1, 1));
