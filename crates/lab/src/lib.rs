@@ -5,6 +5,7 @@
 //! - [`dns`] asks, and [`up`] runs a cluster with [`delay`] between its sites.
 //! - [`hostile`] turns replicas against the rest, and [`cue`] says when.
 //! - [`outside`] runs programs that we did not write, as judges.
+//! - [`sim`] runs a whole cluster from a seed, with faults, and checks every promise.
 
 pub mod bench;
 pub mod cluster;
@@ -14,6 +15,7 @@ pub mod dns;
 pub mod hostile;
 pub mod model;
 pub mod outside;
+pub mod sim;
 pub mod up;
 pub mod zone;
 

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::Parser;
-use septet_lab::{bench, up};
+use septet_lab::{bench, sim, up};
 use std::process::ExitCode;
 
 /// Septet under load, faults and delay.
@@ -17,6 +17,11 @@ enum Command {
     /// An update that is not saved within 10 s counts as 1000000000 ms. The exit status is 1 if
     /// any answer was wrong, or any saved update is missing at the end.
     Bench(bench::Options),
+    /// Simulate whole clusters under faults and attacks, and check every promise
+    ///
+    /// A seed decides all that happens, so it replays a failure exactly. The exit status is 1 if
+    /// any run broke a promise.
+    Sim(sim::Options),
     /// As `septet site`. `up` runs its wardens through this
     #[command(subcommand, hide = true)]
     Site(septet::site::Command),
@@ -36,6 +41,11 @@ fn run(command: Command) -> Result<ExitCode> {
             let report = bench::run(options)?;
             println!("{}", serde_json::to_string(&report)?);
             if report.wrong_answers > 0 {
+                return Ok(ExitCode::FAILURE);
+            }
+        }
+        Command::Sim(options) => {
+            if !sim::run(options) {
                 return Ok(ExitCode::FAILURE);
             }
         }

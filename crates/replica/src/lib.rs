@@ -47,6 +47,7 @@ pub use inside::Inside;
 pub use lane::Lane;
 pub use links::Peer;
 pub use replica::{Config, Replica};
+pub use store::store_imported;
 pub use timing::Timing;
 
 /// What replicas send each other, in borsh. Only a [`Conduct`] has use for it.

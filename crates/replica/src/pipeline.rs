@@ -115,7 +115,9 @@ impl<E: Runtime> Pipeline<E> {
         let Stages { shared, intake, freshness, keyring, signer, .. } = &self.stages;
         let (block, progress) = (finalized.block(), self.ledger.progress());
         if (block.parent, block.epoch) != (progress.digest, progress.epoch) {
-            // A fetched version covers it, or its epoch has ended.
+            let is_void = block.epoch < progress.epoch && block.height > progress.height;
+            let why = if is_void { "its epoch has ended" } else { "a fetched version covers it" };
+            tracing::debug!(height = block.height, "a finalized block is passed over: {why}");
             return Ok(());
         }
         let reached = std::cell::Cell::new(0);

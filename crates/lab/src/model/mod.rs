@@ -10,6 +10,7 @@ mod question;
 
 pub use check::Checker;
 pub use plan::Change;
+pub(crate) use proof::Validator;
 pub use question::{Question, Subject};
 
 use crate::zone::{Delegation, Zone};

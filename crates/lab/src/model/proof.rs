@@ -24,7 +24,7 @@ pub(super) enum Denial {
     NoDs(String),
 }
 
-pub(super) struct Validator {
+pub(crate) struct Validator {
     dnskey: Record,
     key: VerifyingKey,
     /// Signed data, each followed by its signature.
@@ -49,6 +49,11 @@ impl Validator {
 
     /// Every RRset but NS and glue has one good signature, and there are no other signatures.
     pub fn check_signatures(&mut self, reply: &Reply) -> Result<()> {
+        self.check_signatures_at(reply, SystemTime::UNIX_EPOCH.elapsed()?.as_secs() as u32)
+    }
+
+    /// The same, at a Unix time.
+    pub fn check_signatures_at(&mut self, reply: &Reply, now: u32) -> Result<()> {
         let mut signed = 0;
         for section in [&reply.answer, &reply.authority] {
             let mut rrsets = BTreeMap::<_, Vec<_>>::new();
@@ -62,7 +67,7 @@ impl Validator {
                 };
                 let rrsig = section.iter().find(covers).context("there is none");
                 rrsig
-                    .and_then(|rrsig| self.verify(rrsig, rrset))
+                    .and_then(|rrsig| self.verify(rrsig, rrset, now))
                     .with_context(|| format!("the RRSIG of {name} {rtype}"))?;
                 signed += 1;
             }
@@ -72,12 +77,11 @@ impl Validator {
     }
 
     /// RFC 4035, section 5.3.
-    fn verify(&mut self, rrsig: &Record, mut rrset: Vec<&Record>) -> Result<()> {
+    fn verify(&mut self, rrsig: &Record, mut rrset: Vec<&Record>, now: u32) -> Result<()> {
         let (head, signature) = rrsig.rdata.split_last_chunk::<64>().context("it is too short")?;
         let (fields, signer) = head.split_first_chunk::<18>().context("it is too short")?;
         let number = |at: usize| u32::from_be_bytes([0, 1, 2, 3].map(|i| fields[at + i]));
         let (original_ttl, expiration, inception) = (number(4), number(8), number(12));
-        let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() as u32;
         let in_order = |a: u32, b: u32| b.wrapping_sub(a) < 1 << 31;
         let labels = rrsig.name.split('.').filter(|label| !label.is_empty()).count();
         ensure!(fields[2] == 15 && fields[16..] == self.tag(), "it names another key");
@@ -115,7 +119,7 @@ impl Validator {
     }
 
     /// RFC 5155, sections 8.4, 8.6 and 8.9. The signatures must have been checked.
-    pub fn check_denial(&self, reply: &Reply, denial: &Denial) -> Result<()> {
+    pub(super) fn check_denial(&self, reply: &Reply, denial: &Denial) -> Result<()> {
         let origin = self.dnskey.name.as_str();
         let nsec3s = reply.authority.iter().filter(|record| record.rtype == Rtype::NSEC3);
         let links: Vec<_> = nsec3s.map(|r| Link::parse(r, origin)).collect::<Result<_>>()?;

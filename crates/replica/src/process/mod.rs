@@ -7,7 +7,7 @@ mod http;
 mod operators;
 mod warden;
 
-use crate::{Conduct, Config, Policy, Replica, Unfit, store::image};
+use crate::{Conduct, Config, Policy, Replica, Unfit, store_imported};
 use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_macros::select;
@@ -75,8 +75,7 @@ pub fn prepare(data_dir: &Path, incarnation: u64, zone: Option<&Trie>) -> anyhow
     let made = std::fs::create_dir_all(&folder).and_then(|()| File::open(data_dir)?.sync_all());
     made.with_context(|| format!("cannot make {}", folder.display()))?;
     let Some(zone) = zone else { return Ok(()) };
-    runner(&folder)
-        .start(|ctx| async move { image::write(&ctx, [zone, &Trie::default()], None).await })
+    runner(&folder).start(|ctx| async move { store_imported(&ctx, zone).await })
 }
 
 /// Runs the replica until its warden retires it or is gone.

@@ -15,7 +15,7 @@ use crate::{Runtime, shared::Shared, transfer::History};
 use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_macros::select;
-use commonware_runtime::Handle;
+use commonware_runtime::{Handle, Storage};
 use septet_ledger::{Cluster, State, Step, Version};
 use septet_zone::{
     Seal,
@@ -51,6 +51,11 @@ pub struct Store<E: Runtime> {
     journal: Journal<E>,
     /// Writes an image, and gives its height.
     imaging: Option<Handle<anyhow::Result<u64>>>,
+}
+
+/// Writes the zone from which a founding incarnation starts.
+pub async fn store_imported(storage: &impl Storage, zone: &Trie) -> anyhow::Result<()> {
+    image::write(storage, [zone, &Trie::default()], None).await
 }
 
 impl<E: Runtime> Store<E> {

@@ -91,7 +91,8 @@ impl Question {
         let over_tcp = Self { tcp: true, ..self.clone() };
         let [(whole, bytes), (knots_whole, knots_bytes)] = [replica, knot].map(|s| over_tcp.ask(s));
         let ours_is_right = if bytes > self.udp_bytes() {
-            ours.header.tc() || ours.has_all_that_matters_of(&whole)
+            ours.question == whole.question
+                && (ours.is_truncation_of(&whole) || ours.has_all_that_matters_of(&whole))
         } else {
             ours == whole && knots_bytes > self.udp_bytes()
         };
@@ -100,6 +101,12 @@ impl Question {
 }
 
 impl Answer {
+    fn is_truncation_of(&self, whole: &Self) -> bool {
+        let mut header = whole.header;
+        header.set_tc(true);
+        self.header == header
+    }
+
     /// Of the additional section, only glue below the cut must be there (RFC 9471).
     fn has_all_that_matters_of(&self, whole: &Self) -> bool {
         let cut = whole.sections[1].iter().find(|record| record.rtype == Rtype::NS);

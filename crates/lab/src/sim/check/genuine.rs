@@ -1,0 +1,138 @@
+//! P1: the zone key signs only committed data, and every answer that validates reflects a prefix
+//! of the one committed history.
+
+use crate::{
+    dns::Reply,
+    model::Validator,
+    sim::{
+        machine::BEGINNING,
+        workload::{Count, ORIGIN, Question, WRITERS},
+        world::World,
+    },
+};
+use anyhow::{Context, Result, ensure};
+use domain::base::iana::Rtype;
+use septet_ledger::Cluster;
+use septet_replica::wire::BatchId;
+use septet_server::{Response, Served, View, Wait};
+use septet_zone::{Claim, ZoneKey, answer::Transport, seal};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+
+pub struct Genuine {
+    cluster: Arc<Cluster>,
+    imported_leaves: usize,
+    /// The key period and the digest of each batch, as the first replica to sign it had them.
+    batches: BTreeMap<BatchId, (u64, blake3::Hash)>,
+    /// By height: every version that was served, and how many of each writer's updates it holds.
+    history: BTreeMap<u64, (Claim, [Count; WRITERS])>,
+    key: Option<(ZoneKey, Validator)>,
+}
+
+impl Genuine {
+    pub fn new(cluster: Arc<Cluster>, imported_leaves: usize) -> Self {
+        let (batches, history, key) = Default::default();
+        Self { cluster, imported_leaves, batches, history, key }
+    }
+
+    pub fn has_seen_a_version(&self) -> bool {
+        !self.history.is_empty()
+    }
+
+    pub fn signs(&mut self, batch: BatchId, period: u64, digest: blake3::Hash) -> Result<()> {
+        let first = self.batches.entry(batch).or_insert((period, digest));
+        ensure!(*first == (period, digest), "it signs other data at height {}", batch.height);
+        Ok(())
+    }
+
+    pub fn serves(&mut self, version: &Arc<Served>, world: &World) -> Result<()> {
+        let (snapshot, origin) = (&version.snapshot, &self.cluster.origin);
+        let (claim, zone) = (snapshot.seal().claim, snapshot.trie());
+        let height = claim.height;
+        let root = seal::root(&zone.root(), &version.books_root);
+        ensure!(root == claim.root, "what it serves at height {height} is not what was sealed");
+        if let Some((first, _)) = self.history.get(&height) {
+            ensure!(*first == claim, "there are two versions at height {height}");
+            return Ok(());
+        }
+        if self.key.is_none() {
+            let validator = Validator::new(ORIGIN, &snapshot.key().dnskey_text(origin))?;
+            self.key = Some((*snapshot.key(), validator));
+        }
+        let is_sealed = |(key, _): &(ZoneKey, _)| snapshot.seal().verify(origin, key);
+        ensure!(self.key.as_ref().is_some_and(is_sealed), "height {height} has a false seal");
+
+        let counts = counts_in(version)?;
+        let added = counts.iter().map(|count| usize::from(*count)).sum::<usize>();
+        ensure!(zone.len() == self.imported_leaves + added, "height {height} has stray names");
+        let this = (claim, counts);
+        let sent = (claim, world.progress.sent.each_ref().map(|sent| sent.get()));
+        let (before, after) =
+            (self.history.range(..height).last(), self.history.range(height..).next());
+        let in_order = before.is_none_or(|before| precedes(before.1, &this))
+            && precedes(&this, after.map_or(&sent, |after| after.1));
+        ensure!(in_order, "height {height}, with {counts:?} updates, is of no one history");
+        self.history.insert(height, this);
+        Ok(())
+    }
+
+    /// An honest answer validates. Gives how many of its writer's updates it includes.
+    pub fn answer(
+        &mut self,
+        question: Question,
+        reply: &Reply,
+        world: &World,
+    ) -> Result<RangeInclusive<Count>> {
+        self.validate(reply, world).with_context(|| format!("its answer to {question:?}"))?;
+        self.find_in_history(question, reply)
+    }
+
+    /// A hostile one may be anything that does not validate.
+    pub fn hostile_answer(
+        &mut self,
+        question: Question,
+        reply: &[u8],
+        world: &World,
+    ) -> Result<()> {
+        match Reply::parse(reply) {
+            Ok(reply) if self.validate(&reply, world).is_ok() => {
+                self.find_in_history(question, &reply).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn validate(&mut self, reply: &Reply, world: &World) -> Result<()> {
+        ensure!(reply.records(Rtype::RRSIG).next().is_some(), "it is not signed");
+        let (_, validator) = self.key.as_mut().context("no version was served")?;
+        validator.check_signatures_at(reply, (BEGINNING + world.time.now()).as_secs() as u32)
+    }
+
+    fn find_in_history(&self, question: Question, reply: &Reply) -> Result<RangeInclusive<Count>> {
+        let (counts, serial) = (question.counts(reply)?, reply.serial());
+        let fits = |(claim, held): &(Claim, [Count; WRITERS])| {
+            question.writer().is_none_or(|writer| counts.contains(&held[writer]))
+                && serial.is_none_or(|serial| serial == claim.serial)
+        };
+        ensure!(
+            self.history.values().rev().any(fits),
+            "no version answers {question:?} as it does"
+        );
+        Ok(counts)
+    }
+}
+
+fn precedes(one: &(Claim, [Count; WRITERS]), other: &(Claim, [Count; WRITERS])) -> bool {
+    one.0.serial <= other.0.serial && one.1.iter().zip(other.1).all(|(one, other)| *one <= other)
+}
+
+fn counts_in(version: &Arc<Served>) -> Result<[Count; WRITERS]> {
+    let view = View { exposed: Some(version.clone()), ..View::default() };
+    let (mut counts, mut buffer, now) = ([0; WRITERS], [0; 1024], Duration::ZERO);
+    for (writer, count) in counts.iter_mut().enumerate() {
+        let (question, wait) = (Question::Count(writer), &mut Wait::new(now));
+        let response = view.respond(&question.query(), Transport::Tcp, wait, now, &mut buffer);
+        let Response::Reply(length) = response else { anyhow::bail!("a version gives no answer") };
+        *count = *question.counts(&Reply::parse(&buffer[..length])?)?.start();
+    }
+    Ok(counts)
+}

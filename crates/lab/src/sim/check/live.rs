@@ -1,0 +1,128 @@
+//! P5: with 2f + 1 correct replicas in reach of each other, every update is saved within 2 s.
+//! Otherwise signed data is still served.
+//!
+//! The time runs for each set of 2f + 1 sites on its own, whatever the others do. It begins when
+//! all are correct, their links are well, and each has stored what any replica had stored when
+//! that came to be so. A handover does not stop it.
+
+use crate::sim::{machine::USUAL_FLUSH, process::Process, workload::WRITERS, world::World};
+use anyhow::{Result, ensure};
+use septet_ledger::{Cluster, Phase, Site};
+use std::{collections::BTreeMap, time::Duration};
+
+const UPDATE_LIMIT: Duration = Duration::from_secs(2);
+/// A replica refuses while it catches up, and its view may trail its status by a moment.
+const REFUSAL_LIMIT: Duration = Duration::from_millis(500);
+
+pub struct Live {
+    /// For each writer whose last update is not saved: when it was sent.
+    pub waiting_since: [Option<Duration>; WRITERS],
+    quorums: Vec<(Vec<Site>, Standing)>,
+    /// Since when a site has refused every query, without catching up.
+    refusing_since: BTreeMap<Site, Duration>,
+}
+
+#[derive(Clone, Copy)]
+enum Standing {
+    Apart,
+    /// With this height.
+    CatchingUp(u64),
+    ReadySince(Duration),
+}
+
+impl Live {
+    pub fn new(cluster: &Cluster) -> Self {
+        let sites = cluster.genesis.sites.len() as Site;
+        let members = |set: u32| (1..=sites).filter(|site| set >> (site - 1) & 1 == 1).collect();
+        let sets = (0..1_u32 << sites).filter(|set| set.count_ones() as usize == cluster.quorum());
+        let quorums = sets.map(|set| (members(set), Standing::Apart)).collect();
+        Self { waiting_since: [None; WRITERS], quorums, refusing_since: BTreeMap::new() }
+    }
+
+    /// These sites have lost touch with each other for a moment.
+    pub fn disturb(&mut self, sites: &[Site]) {
+        for (members, standing) in &mut self.quorums {
+            if sites.iter().all(|site| members.contains(site)) {
+                *standing = Standing::Apart;
+            }
+        }
+    }
+
+    pub fn answered(
+        &mut self,
+        site: Site,
+        process: &Process,
+        is_served: bool,
+        now: Duration,
+    ) -> Result<()> {
+        if is_served || !has_its_zone(process) {
+            self.refusing_since.remove(&site);
+            return Ok(());
+        }
+        let refusing = now - *self.refusing_since.entry(site).or_insert(now);
+        ensure!(refusing <= REFUSAL_LIMIT, "it has the zone, and has refused for {refusing:?}");
+        Ok(())
+    }
+
+    pub fn look_over(&mut self, world: &World) -> Result<()> {
+        let now = world.time.now();
+        let stored = |site| world.warden(site).replica.as_ref()?.replica.stored();
+        let newest = world.sites().filter_map(stored).map(|version| version.height()).max();
+        let correct: BTreeMap<Site, u64> = world
+            .sites()
+            .filter_map(|site| Some((site, height_if_correct(site, world)?)))
+            .collect();
+        let has_zone = |site: &Site| {
+            let warden = world.warden(*site);
+            warden.machine.paused_until().is_none()
+                && warden.answering().is_some_and(|process| has_its_zone(&process))
+        };
+        self.refusing_since.retain(|site, _| has_zone(site));
+        let is_ill =
+            |(from, to): &(Site, Site)| !world.network.link(*from, *to, |l| l.is_well(now));
+        let links = world.sites().flat_map(|from| world.sites().map(move |to| (from, to)));
+        let ill: Vec<_> = links.filter(is_ill).collect();
+        let oldest = self.waiting_since.iter().flatten().min();
+
+        for (members, standing) in &mut self.quorums {
+            let lowest = members.iter().map(|site| correct.get(site).copied()).min().flatten();
+            let is_linked = !ill.iter().any(|(a, b)| members.contains(a) && members.contains(b));
+            *standing = match (*standing, lowest.filter(|_| is_linked)) {
+                (_, None) => Standing::Apart,
+                (Standing::Apart, _) => Standing::CatchingUp(newest.unwrap_or(0)),
+                (Standing::CatchingUp(goal), Some(h)) if h >= goal => Standing::ReadySince(now),
+                (same, _) => same,
+            };
+            if let (Standing::ReadySince(ready), Some(sent)) = (*standing, oldest) {
+                let since = ready.max(*sent);
+                let is_in_time = now - since <= UPDATE_LIMIT;
+                ensure!(is_in_time, "an update has waited since {since:.3?} for sites {members:?}");
+            }
+        }
+        Ok(())
+    }
+}
+
+fn has_its_zone(process: &Process) -> bool {
+    matches!(process.replica.status().state, Phase::Serving | Phase::CutOff)
+        && process.replica.stored().is_some_and(|version| version.seal().claim.whole)
+}
+
+/// The height of its stored version, if nothing is wrong with the site.
+fn height_if_correct(site: Site, world: &World) -> Option<u64> {
+    let warden = world.warden(site);
+    let process = warden.replica.as_ref()?;
+    if !process.has_served.get() && process.replica.status().state == Phase::Serving {
+        process.has_served.set(true);
+        process.incarnation.is_tampered.set(false);
+    }
+    let is_awake = warden.machine.paused_until().is_none();
+    let condition = warden.machine.condition.lock();
+    let is_correct = process.is_honest()
+        && process.has_served.get()
+        && !warden.lacks_its_candidate()
+        && is_awake
+        && condition.flush == USUAL_FLUSH
+        && condition.skew_ms.abs() <= world.script.skew_ms;
+    process.replica.stored().filter(|_| is_correct).map(|version| version.height())
+}

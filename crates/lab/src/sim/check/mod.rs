@@ -1,0 +1,183 @@
+//! One checker for each promise of DESIGN.md, section 1. This module shows them what happens.
+
+mod genuine;
+mod live;
+mod rising;
+mod saved;
+mod secret;
+
+use super::{
+    process::Process,
+    tap::Sight,
+    workload::{Count, Question, WRITERS},
+    world::World,
+};
+use crate::dns::Reply;
+use anyhow::Result;
+use domain::base::iana::Rcode;
+use septet_ledger::{Cluster, Site};
+use std::{fmt, sync::Arc, time::Duration};
+
+/// What a run can break.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// P1, no forgery.
+    Genuine,
+    /// P2, saved.
+    Saved,
+    /// P3, no going back.
+    Rising,
+    /// P4, secret key.
+    Secret,
+    /// P5, live. A replica that stops or panics without cause breaks this one.
+    Live,
+}
+
+impl Promise {
+    /// Puts a checker's complaint down to this promise.
+    pub(super) fn at<T>(self, site: Site, checked: Result<T>) -> Result<T, Violation> {
+        checked.map_err(|error| Violation {
+            promise: self,
+            problem: format!("site {site}: {error:#}"),
+        })
+    }
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// How.
+    pub problem: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "P{} is broken: {}", self.promise as u8 + 1, self.problem)
+    }
+}
+
+/// Differs between two runs that differ in any byte or instant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fingerprint([u8; 16]);
+
+impl Fingerprint {
+    pub(super) fn add(&mut self, now: Duration, bytes: &[u8]) {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.0).update(&now.as_nanos().to_le_bytes()).update(bytes);
+        hasher.finalize_xof().fill(&mut self.0);
+    }
+}
+
+impl fmt::Display for Fingerprint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+/// What honest replicas had told some client when a query was sent.
+#[derive(Clone, Copy)]
+pub struct Known {
+    counts: [Count; WRITERS],
+    serial: u32,
+}
+
+pub struct Checkers {
+    genuine: genuine::Genuine,
+    pub saved: saved::Saved,
+    rising: rising::Rising,
+    pub secret: secret::Secret,
+    pub live: live::Live,
+}
+
+impl Checkers {
+    /// `leaves` are those of the imported zone.
+    pub fn new(cluster: Arc<Cluster>, leaves: usize) -> Self {
+        let (saved, rising, secret) = Default::default();
+        let live = live::Live::new(&cluster);
+        Self { genuine: genuine::Genuine::new(cluster, leaves), saved, rising, secret, live }
+    }
+
+    /// Whether some replica has served the zone.
+    pub fn is_founded(&self) -> bool {
+        self.genuine.has_seen_a_version()
+    }
+
+    pub fn known(&self) -> Known {
+        Known { counts: self.saved.counts(), serial: self.rising.serial() }
+    }
+
+    /// Judges a reply.
+    pub fn answered(
+        &mut self,
+        site: Site,
+        process: &Process,
+        (question, known): (Question, Known),
+        reply: &[u8],
+        world: &World,
+    ) -> Result<(), Violation> {
+        // The version may be newer than the last look.
+        self.look_into(site, process, world)?;
+        if !process.is_honest() {
+            return Promise::Genuine.at(site, self.genuine.hostile_answer(question, reply, world));
+        }
+        let reply = Promise::Genuine.at(site, Reply::parse(reply))?;
+        let is_served = reply.rcode != Rcode::SERVFAIL;
+        Promise::Live.at(site, self.live.answered(site, process, is_served, world.time.now()))?;
+        if !is_served {
+            tracing::trace!("SERVFAIL");
+            return Ok(());
+        }
+        let counts = Promise::Genuine.at(site, self.genuine.answer(question, &reply, world))?;
+        if reply.marked {
+            tracing::debug!("an answer is marked");
+            return Ok(());
+        }
+        tracing::debug!("an answer is unmarked");
+        if let Some(writer) = question.writer() {
+            let due = known.counts[writer];
+            Promise::Saved.at(site, self.saved.answered(site, writer, counts, due))?;
+        }
+        // The SOA of a denial may trail, unless the operator has those answers held too.
+        let is_held = matches!(question, Question::Serial) || world.setup.policy.hold_negative;
+        let Some(serial) = reply.serial().filter(|_| is_held) else { return Ok(()) };
+        Promise::Rising.at(site, self.rising.answered(serial, known.serial))
+    }
+
+    /// Judges what a process has done since the last look.
+    pub fn look_into(
+        &mut self,
+        site: Site,
+        process: &Process,
+        world: &World,
+    ) -> Result<(), Violation> {
+        let incarnation = &process.incarnation;
+        for sight in process.tap.take_sights() {
+            match sight {
+                Sight::Loaded(height) => {
+                    Promise::Saved.at(site, saved::loaded(incarnation, height))?
+                }
+                Sight::Signs(batch, period, digest) => {
+                    Promise::Genuine.at(site, self.genuine.signs(batch, period, digest))?;
+                }
+                Sight::Serves(version, is_exposed) => {
+                    Promise::Genuine.at(site, self.genuine.serves(&version, world))?;
+                    if is_exposed {
+                        incarnation.exposed_height.set(version.height());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Judges how things stand.
+    pub fn look_over(&mut self, world: &World) -> Result<(), Violation> {
+        for site in world.sites() {
+            Promise::Secret.at(site, self.secret.look_at(site, world))?;
+        }
+        let problem = |error| Violation { promise: Promise::Live, problem: format!("{error:#}") };
+        self.live.look_over(world).map_err(problem)
+    }
+}

@@ -1,0 +1,67 @@
+//! P2: a saved update survives any crash, and every unmarked answer includes it.
+//!
+//! This asks for more, as the design does: one honest acknowledgment or answer is enough to bind
+//! all honest replicas.
+
+use crate::sim::{
+    process::Incarnation,
+    workload::{Count, WRITERS},
+};
+use anyhow::{Result, ensure};
+use domain::base::iana::Rcode;
+use septet_ledger::Site;
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+#[derive(Default)]
+pub struct Saved {
+    /// The most that a client has been told.
+    counts: [Count; WRITERS],
+    /// The most that each site has shown in an unmarked answer.
+    served: BTreeMap<Site, [Count; WRITERS]>,
+}
+
+impl Saved {
+    pub fn counts(&self) -> [Count; WRITERS] {
+        self.counts
+    }
+
+    pub fn has_served(&self, site: Site, goals: [Count; WRITERS]) -> bool {
+        self.served
+            .get(&site)
+            .is_some_and(|most| most.iter().zip(goals).all(|(k, goal)| *k >= goal))
+    }
+
+    /// True if no client knew of it yet.
+    pub fn acknowledged(&mut self, writer: usize, count: Count, rcode: Rcode) -> Result<bool> {
+        // Its prerequisite fails if the one before is lost, or if it is executed twice.
+        ensure!(rcode == Rcode::NOERROR, "update {count} of writer {writer} gets {rcode}");
+        let is_news = count > self.counts[writer];
+        self.counts[writer] = self.counts[writer].max(count);
+        Ok(is_news)
+    }
+
+    /// `due` were known when the query was sent.
+    pub fn answered(
+        &mut self,
+        site: Site,
+        writer: usize,
+        included: RangeInclusive<Count>,
+        due: Count,
+    ) -> Result<()> {
+        ensure!(*included.end() >= due, "an unmarked answer lacks update {due} of writer {writer}");
+        for most in [&mut self.counts, self.served.entry(site).or_default()] {
+            most[writer] = most[writer].max(*included.start());
+        }
+        Ok(())
+    }
+}
+
+/// What a replica has acknowledged is on its own disk.
+pub fn loaded(incarnation: &Incarnation, height: u64) -> Result<()> {
+    let exposed = incarnation.exposed_height.get();
+    ensure!(
+        height >= exposed || incarnation.is_tampered.get(),
+        "it acknowledged height {exposed}, and starts again from {height}"
+    );
+    Ok(())
+}

@@ -1,0 +1,107 @@
+//! P4: an attacker who moves from site to site never has f + 1 shares of one key period.
+//!
+//! It keeps all that was ever in a compromised vault. A one-time key gives it the share that any
+//! resharing on the log, earlier or later, encrypts to that key.
+//!
+//! A wrong nonce point from an honest site would give the key away as well, so no honest replica
+//! may ever catch another lying.
+
+use crate::sim::world::World;
+use anyhow::{Result, ensure};
+use septet_ledger::{Affairs, Site};
+use septet_threshold::{OneTimeKey, OneTimeSecret};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// How long a replica may take to erase what a stored version has made needless.
+const ERASING: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Secret {
+    /// By key period: the one-time keys to which it was dealt.
+    recipients: BTreeMap<u64, Vec<OneTimeKey>>,
+    /// Each secret that was seen, by site, incarnation and name.
+    seen: BTreeSet<(Site, u64, String)>,
+    stolen_keys: Vec<OneTimeKey>,
+    /// Each with its key period.
+    stolen_shares: BTreeSet<(u64, Site)>,
+    /// The period since which each site has had no use for older secrets, and from when.
+    refreshed: BTreeMap<Site, (u64, Duration)>,
+}
+
+impl Secret {
+    /// The promise is for one refresh period. A site that has missed the latest one is at fault
+    /// until it has caught up, and so the attacker leaves it alone.
+    pub fn may_move_to(&self, site: Site, world: &World) -> bool {
+        let newest = self.recipients.keys().last();
+        let is_refreshed = |(period, since): &(u64, Duration)| {
+            Some(period) == newest && *since + ERASING <= world.time.now()
+        };
+        self.seen.is_empty() || self.refreshed.get(&site).is_some_and(is_refreshed)
+    }
+
+    pub fn look_at(&mut self, site: Site, world: &World) -> Result<()> {
+        let warden = world.warden(site);
+        let stored = warden.replica.as_ref().and_then(|process| process.replica.stored());
+        let is_awake = warden.machine.paused_until().is_none()
+            && warden.replica.as_ref().is_some_and(|process| process.has_served.get());
+        let period = stored.and_then(|version| self.note(site, &version.state().affairs));
+        match period.filter(|_| is_awake) {
+            Some(period) if self.refreshed.get(&site).is_some_and(|old| old.0 == period) => {}
+            Some(period) => drop(self.refreshed.insert(site, (period, world.time.now()))),
+            None => drop(self.refreshed.remove(&site)),
+        }
+        if warden.incarnation.is_compromised.get() {
+            for (name, secret) in warden.incarnation.vault.0.lock().iter() {
+                if self.seen.insert((site, warden.incarnation.number, name.clone())) {
+                    self.steal(site, name, secret);
+                }
+            }
+        }
+        for process in warden.processes().filter(|process| process.is_honest()) {
+            for liar in process.replica.status().lies.into_keys() {
+                let was_taken = self.seen.iter().any(|secret| secret.0 == liar)
+                    || world.plan.borrow().gang().contains(&liar);
+                ensure!(was_taken, "it has caught site {liar} lying, which is honest");
+            }
+        }
+        self.count_shares(world.setup.cluster.faults())
+    }
+
+    /// Gives the period in force, unless the site's logged key is one of an earlier period.
+    fn note(&mut self, site: Site, affairs: &Affairs) -> Option<u64> {
+        let period = affairs.period.as_ref()?;
+        self.recipients.entry(period.number).or_insert_with(|| period.resharing.recipients.clone());
+        let logged = OneTimeKey(affairs.roster.card(site)?.member.one_time_key);
+        let is_used = self.recipients.range(..period.number).any(|(_, all)| all.contains(&logged));
+        let dealt_to = period.resharing.recipients[usize::from(site) - 1];
+        let was_reused = self.recipients.range(..period.number).any(|(_, a)| a.contains(&dealt_to));
+        let is_pinned = affairs
+            .open
+            .as_ref()
+            .is_some_and(|open| was_reused && open.resharing.recipients.contains(&dealt_to));
+        (!is_used && !is_pinned).then_some(period.number)
+    }
+
+    fn steal(&mut self, site: Site, name: &str, secret: &[u8]) {
+        if let Some(period) = name.strip_prefix("summands-").and_then(|n| n.parse().ok()) {
+            tracing::info!(site, period, "a share is stolen");
+            self.stolen_shares.insert((period, site));
+        } else if let (true, Ok(bytes)) = (name.starts_with("one-time-key-"), secret.try_into()) {
+            self.stolen_keys.push(OneTimeSecret::from_bytes(bytes).public());
+        }
+    }
+
+    fn count_shares(&mut self, faults: usize) -> Result<()> {
+        for (period, recipients) in &self.recipients {
+            let readable = (1..).zip(recipients).filter(|(_, key)| self.stolen_keys.contains(key));
+            self.stolen_shares.extend(readable.map(|(site, _)| (*period, site)));
+            let shares = self.stolen_shares.range((*period, 0)..=(*period, Site::MAX));
+            let sites: Vec<Site> = shares.map(|share| share.1).collect();
+            ensure!(sites.len() <= faults, "the attacker has shares {sites:?} of period {period}");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! What a site's replicas run on: clocks, a disk and a network, each of which can fail.
+
+mod disk;
+mod host;
+mod network;
+mod vault;
+
+pub use disk::Disk;
+pub use host::{Host, Life};
+pub use network::Network;
+pub use vault::MemoryVault;
+
+use crate::zone::Dice;
+use commonware_runtime::{Clock, deterministic::Context};
+use commonware_utils::sync::Mutex;
+use rand::RngExt;
+use septet_ledger::Site;
+use std::{
+    ops::Range,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+/// When every run begins, in Unix time.
+pub const BEGINNING: Duration = Duration::from_secs(1_800_000_000);
+/// What the design allows a lease's clock to gain or lose.
+const MAX_DRIFT: f64 = 0.01;
+/// How long a flush takes on a disk that is well.
+pub const USUAL_FLUSH: Range<Duration> = Duration::from_micros(200)..Duration::from_millis(4);
+
+/// True time, counted from the beginning. No replica sees it.
+#[derive(Clone)]
+pub struct Time(Arc<Context>);
+
+impl Time {
+    pub fn new(context: Context) -> Self {
+        Self(Arc::new(context))
+    }
+
+    pub fn now(&self) -> Duration {
+        self.0.current().duration_since(SystemTime::UNIX_EPOCH + BEGINNING).unwrap_or_default()
+    }
+
+    pub fn sleep(&self, length: Duration) -> impl Future<Output = ()> + Send + use<> {
+        self.0.sleep(length)
+    }
+
+    pub fn until(&self, moment: Duration) -> impl Future<Output = ()> + Send + use<> {
+        self.0.sleep_until(SystemTime::UNIX_EPOCH + BEGINNING + moment)
+    }
+}
+
+/// One site's computer.
+pub struct Machine {
+    pub site: Site,
+    pub time: Time,
+    pub network: Arc<Network>,
+    pub condition: Mutex<Condition>,
+    uptime_rate: f64,
+}
+
+/// What is wrong with a machine.
+pub struct Condition {
+    /// How far its wall clock is ahead.
+    pub skew_ms: i64,
+    pub booted_at: Duration,
+    pub paused_until: Duration,
+    pub flush: Range<Duration>,
+    /// A planted bug: flushes of stored versions return before they are done.
+    pub flushes_late: bool,
+    pub dice: Dice,
+}
+
+impl Machine {
+    pub fn new(site: Site, time: Time, network: Arc<Network>, mut dice: Dice) -> Self {
+        // The extremes are what the rule must bear.
+        let uptime_rate = 1.0 + MAX_DRIFT * f64::from(dice.random_range(-1..=1));
+        let condition = Condition {
+            skew_ms: 0,
+            booted_at: Duration::ZERO,
+            paused_until: Duration::ZERO,
+            flush: USUAL_FLUSH,
+            flushes_late: false,
+            dice,
+        };
+        Self { site, time, network, condition: Mutex::new(condition), uptime_rate }
+    }
+
+    pub fn wall_clock(&self) -> SystemTime {
+        let (skew_ms, now) = (self.condition.lock().skew_ms, self.time.now());
+        let skew = Duration::from_millis(skew_ms.unsigned_abs());
+        let true_time = SystemTime::UNIX_EPOCH + BEGINNING + now;
+        if skew_ms < 0 { true_time - skew } else { true_time + skew }
+    }
+
+    /// The clock of leases. It begins anew after a loss of power.
+    pub fn uptime(&self) -> Duration {
+        const BOOTING: Duration = Duration::from_secs(5);
+        let since_boot = self.time.now().saturating_sub(self.condition.lock().booted_at);
+        BOOTING + since_boot.mul_f64(self.uptime_rate)
+    }
+
+    /// When it wakes, if it is paused.
+    pub fn paused_until(&self) -> Option<Duration> {
+        let until = self.condition.lock().paused_until;
+        (until > self.time.now()).then_some(until)
+    }
+
+    async fn flush(&self) {
+        let length = {
+            let Condition { flush, dice, .. } = &mut *self.condition.lock();
+            dice.random_range(flush.clone())
+        };
+        self.time.sleep(length).await;
+    }
+}

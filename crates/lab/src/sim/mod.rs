@@ -1,0 +1,110 @@
+//! A whole cluster of real replicas in one thread, on simulated time. A seed decides everything.
+//!
+//! | Module     | Does |
+//! |------------|------|
+//! | `script`   | draws the size of the cluster and the kinds of fault |
+//! | `machine`  | gives each site clocks, a disk and a network |
+//! | `process`  | runs one replica there, and `tap` watches it |
+//! | `warden`   | starts, restarts and replaces a site's replica |
+//! | `clients`  | send the updates and queries of `workload` |
+//! | `faults`   | strikes |
+//! | `check`    | holds all that happens against the promises |
+//!
+//! Computing takes no simulated time, so a run says nothing about speed or floods.
+
+mod check;
+mod clients;
+mod command;
+mod faults;
+mod log;
+mod machine;
+mod planted;
+mod process;
+mod script;
+mod tap;
+mod warden;
+mod workload;
+mod world;
+
+pub use check::{Fingerprint, Promise, Violation};
+pub use command::{Options, run};
+pub use log::Tally;
+pub use planted::Bug;
+
+use commonware_runtime::{Runner as _, deterministic};
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Mutex,
+    thread,
+    time::{Duration, SystemTime},
+};
+use tracing_subscriber::filter::Targets;
+use world::World;
+
+/// The simulated time that one round of all ready tasks takes.
+const ROUND: Duration = Duration::from_micros(100);
+
+/// What one run came to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// It replays the run.
+    pub seed: u64,
+    /// The first broken promise, which ends a run.
+    pub violation: Option<Violation>,
+    /// In simulated time.
+    pub length: Duration,
+    /// Of all traffic, and of the order in which tasks ran.
+    pub fingerprint: Fingerprint,
+    /// What it reached.
+    pub tally: Tally,
+}
+
+/// Runs one seed, and prints the log that `shown` selects.
+pub fn simulate(seed: u64, bug: Option<Bug>, shown: Option<Targets>) -> Outcome {
+    let play = move || {
+        let config = deterministic::Config::new()
+            .with_seed(seed)
+            .with_cycle(ROUND)
+            .with_start_time(SystemTime::UNIX_EPOCH + machine::BEGINNING);
+        deterministic::Runner::new(config).start(|context| async move {
+            let auditor = context.auditor();
+            let world = World::found(context, seed, bug).await.expect("a script can be played");
+            let violation = world.run().await.err();
+            let (length, mut fingerprint) = (world.time.now(), world.network.fingerprint());
+            fingerprint.add(length, auditor.state().as_bytes());
+            (violation, length, fingerprint)
+        })
+    };
+    // The zone's code spreads work over the pool that it is called in: here, over this one thread.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).stack_size(16 << 20).build();
+    let (played, tally) = pool
+        .expect("a thread can be started")
+        .install(|| log::during(shown, || catch_unwind(AssertUnwindSafe(play))));
+    let (violation, length, fingerprint) = played.unwrap_or_else(|panic| {
+        let words = panic.downcast_ref::<String>().map(String::as_str);
+        let words = words.or(panic.downcast_ref().copied()).unwrap_or_default();
+        let violation = Violation { promise: Promise::Live, problem: format!("a panic: {words}") };
+        (Some(violation), Duration::ZERO, Fingerprint::default())
+    });
+    Outcome { seed, violation, length, fingerprint, tally }
+}
+
+/// Runs `seeds` on all cores, and shows each outcome to `each` until that returns false.
+pub fn sweep(
+    seeds: impl Iterator<Item = u64> + Send,
+    bug: Option<Bug>,
+    each: impl FnMut(Outcome) -> bool + Send,
+) {
+    let (seeds, each) = (Mutex::new(Some(seeds)), Mutex::new(each));
+    let next = || seeds.lock().ok()?.as_mut()?.next();
+    let work = || {
+        while let Some(seed) = next() {
+            let outcome = simulate(seed, bug, None);
+            if !each.lock().is_ok_and(|mut each| each(outcome)) {
+                let _ = seeds.lock().map(|mut seeds| seeds.take());
+            }
+        }
+    };
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| (0..cores).for_each(|_| drop(scope.spawn(work))));
+}

@@ -1,0 +1,178 @@
+//! One run of one incarnation: the real replica, behind the server's real decision on each query.
+
+use super::{
+    machine::{Disk, Host, Life, Machine, MemoryVault, Network},
+    planted::Bug,
+    tap::Tap,
+};
+use anyhow::Result;
+use bytes::Bytes;
+use commonware_macros::select;
+use commonware_runtime::{Handle, Spawner, Supervisor, deterministic::Context};
+use commonware_utils::sync::Mutex;
+use domain::base::iana::Rcode;
+use septet_ledger::{Cluster, Notice, handover::Report};
+use septet_replica::{Config, Policy, Replica};
+use septet_server::{Edge, Response, Wait};
+use septet_zone::answer::Transport;
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, UNIX_EPOCH},
+};
+
+/// How often the server calls for a lease while a query waits.
+const CALL_AGAIN: Duration = Duration::from_millis(10);
+const REPLY_BYTES: usize = 4096;
+
+/// What outlives a run.
+#[derive(Default)]
+pub struct Incarnation {
+    pub number: u64,
+    pub disk: Arc<Disk>,
+    pub vault: Arc<MemoryVault>,
+    pub is_compromised: Cell<bool>,
+    /// The simulator has changed its disk since it last served.
+    pub is_tampered: Cell<bool>,
+    /// The height of the newest version from which it has acknowledged or answered.
+    pub exposed_height: Cell<u64>,
+}
+
+/// What all replicas of a run are given.
+pub struct Setup {
+    pub cluster: Arc<Cluster>,
+    pub policy: Policy,
+    pub bug: Option<Bug>,
+}
+
+pub struct Process {
+    pub replica: Arc<Replica>,
+    pub tap: Arc<Tap>,
+    pub incarnation: Rc<Incarnation>,
+    /// It has been seen to serve, or was handed the site.
+    pub has_served: Cell<bool>,
+    /// Its reports, and at last its error.
+    heard: Arc<Mutex<Vec<Result<Report>>>>,
+    host: Host,
+    tasks: RefCell<Vec<Handle<()>>>,
+}
+
+impl Process {
+    pub fn start(
+        context: Context,
+        setup: &Setup,
+        machine: Arc<Machine>,
+        incarnation: Rc<Incarnation>,
+    ) -> Result<Self> {
+        let (site, disk, clock) = (machine.site, incarnation.disk.clone(), machine.clone());
+        let tap = Arc::new(Tap::new(site, setup.bug));
+        let replica = Arc::new(Replica::new(Config {
+            cluster: setup.cluster.clone(),
+            site,
+            incarnation: incarnation.number,
+            vault: incarnation.vault.clone(),
+            listen: Network::host_of(site),
+            conduct: tap.clone(),
+            policy: setup.policy,
+            uptime: Arc::new(move || clock.uptime()),
+        })?);
+        disk.flush();
+        let life = Life { machine, disk, incarnation: incarnation.number, has_ended: false.into() };
+        let host = Host { inner: context, life: life.into() };
+        let (has_served, heard, tasks) = Default::default();
+        let process = Self { replica, tap, incarnation, has_served, heard, host, tasks };
+
+        let heard = process.heard.clone();
+        process.spawn("replica", |replica, host| async move {
+            let life = host.life.clone();
+            let error = replica.run(host).await;
+            life.has_ended.store(true, Relaxed);
+            heard.lock().push(Err(error));
+        });
+        let heard = process.heard.clone();
+        process.spawn("standing", |replica, host| async move {
+            replica.report_to(host, |report| heard.lock().push(Ok(report))).await;
+        });
+        Ok(process)
+    }
+
+    fn spawn<Work: Future<Output = ()> + Send + 'static>(
+        &self,
+        label: &'static str,
+        work: impl FnOnce(Arc<Replica>, Host) -> Work + Send + 'static,
+    ) {
+        let replica = self.replica.clone();
+        self.tasks.borrow_mut().push(self.host.child(label).spawn(|host| work(replica, host)));
+    }
+
+    pub fn is_honest(&self) -> bool {
+        !self.incarnation.is_compromised.get()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.host.life.has_ended.load(Relaxed)
+    }
+
+    pub fn hear(&self) -> Vec<Result<Report>> {
+        std::mem::take(&mut self.heard.lock())
+    }
+
+    pub fn present(&self, ticket: Notice) {
+        self.spawn("ticket", |replica, host| async move { replica.present(host, ticket).await });
+    }
+
+    pub fn surrender(&self) {
+        self.spawn("surrender", |replica, _| async move { replica.surrender().await });
+    }
+
+    pub fn kill(&self) {
+        self.host.life.has_ended.store(true, Relaxed);
+        self.tasks.take().iter().for_each(Handle::abort);
+    }
+
+    /// The reply, unless the process ends first.
+    pub async fn ask(&self, query: &[u8]) -> Option<Vec<u8>> {
+        let (life, exposed) = (&self.host.life, self.replica.exposed());
+        life.awake().await?;
+        if let Some(reply) = self.tap.hostile.intercept(query, Transport::Tcp, &exposed.view()) {
+            return Some(reply).filter(|reply| !reply.is_empty());
+        }
+        let (mut wait, mut buffer) = (Wait::new(life.machine.uptime()), [0; REPLY_BYTES]);
+        loop {
+            let (view, now) = (exposed.view(), life.machine.uptime());
+            match view.respond(query, Transport::Tcp, &mut wait, now, &mut buffer) {
+                Response::Reply(length) => return Some(buffer[..length].to_vec()),
+                Response::Wait => {}
+                Response::Update | Response::Silence => return None,
+            }
+            while !exposed.view().ends(&wait, life.machine.uptime()) {
+                if wait.wants_lease() {
+                    exposed.want_lease();
+                }
+                select! {
+                    _ = self.tap.published.notified() => {},
+                    _ = life.machine.time.sleep(CALL_AGAIN) => {},
+                }
+                life.awake().await?;
+            }
+        }
+    }
+
+    /// The code of its verdict, unless the process ends first.
+    pub async fn submit(&self, update: Bytes) -> Option<Rcode> {
+        let (life, view) = (&self.host.life, self.replica.exposed().view());
+        life.awake().await?;
+        if let Some(reply) = self.tap.hostile.intercept(&update, Transport::Tcp, &view) {
+            return reply.get(3).map(|flags| Rcode::masked_from_int(*flags));
+        }
+        let now = life.machine.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let mut verdict = std::pin::pin!(self.replica.submit(update, now.as_millis() as u64));
+        loop {
+            select! {
+                verdict = &mut verdict => return life.awake().await.map(|()| verdict.rcode),
+                _ = life.machine.time.sleep(10 * CALL_AGAIN) => life.awake().await?,
+            }
+        }
+    }
+}

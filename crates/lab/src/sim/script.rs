@@ -1,0 +1,65 @@
+//! What a seed decides before its run begins.
+//!
+//! Each run has only some kinds of fault, so that one kind can strike again and again without
+//! the others getting in its way.
+
+use super::{faults::Fault, planted::Bug};
+use crate::zone::{Dice, dice};
+use rand::{RngExt, seq::IndexedRandom};
+use septet_ledger::{Settings, Site};
+use septet_replica::Policy;
+use std::time::Duration;
+
+#[derive(Debug)]
+pub struct Script {
+    pub sites: Site,
+    /// Besides those that the writers change. A large zone has more than one chunk.
+    pub delegations: usize,
+    /// The shortest keeps signatures being renewed.
+    pub lifetime_s: u32,
+    pub policy: Policy,
+    /// How far a healthy wall clock may be off, either way.
+    pub skew_ms: i64,
+    pub faults: Vec<Fault>,
+    /// Faults begin with key generation, and not with the first seal.
+    pub strikes_early: bool,
+    pub mean_gap: Duration,
+    /// For how long faults strike.
+    pub length: Duration,
+}
+
+impl Script {
+    pub fn draw(seed: u64, bug: Option<Bug>) -> Self {
+        let dice = &mut dice(seed, b's', 0);
+        let share = dice.random_range(0.15..0.6);
+        let mut faults: Vec<_> =
+            Fault::ALL.into_iter().filter(|_| dice.random_bool(share)).collect();
+        faults.extend(Fault::ALL.choose(dice));
+        let is_large = dice.random_ratio(1, 40);
+        let script = Self {
+            sites: if is_large || dice.random() { 4 } else { 7 },
+            delegations: if is_large { 2_000 } else { 8 },
+            lifetime_s: if !is_large && dice.random_ratio(1, 4) { 300 } else { 86_400 },
+            policy: Policy { refuse_stale: false, hold_negative: dice.random_ratio(1, 4) },
+            skew_ms: *[0, 20, 200].choose(dice).expect("it is not empty"),
+            faults,
+            strikes_early: dice.random_ratio(1, 5),
+            mean_gap: Duration::from_millis(dice.random_range(300..1_500)),
+            length: Duration::from_millis(dice.random_range(4_000..12_000)),
+        };
+        match bug {
+            // Real attackers would make it more than one site too many.
+            Some(Bug::SmallQuorum) => Self { faults: vec![Fault::Partition, Fault::Lag], ..script },
+            _ => script,
+        }
+    }
+
+    pub fn draw_skew_ms(&self, dice: &mut Dice) -> i64 {
+        dice.random_range(-self.skew_ms..=self.skew_ms)
+    }
+
+    /// No more than the cluster's setting.
+    pub fn draw_delay(&self, dice: &mut Dice) -> Duration {
+        Duration::from_millis(dice.random_range(2..=Settings::default().site_delay_ms).into())
+    }
+}

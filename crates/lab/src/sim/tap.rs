@@ -1,0 +1,96 @@
+//! A replica's conduct in the simulation: that of [`Hostile`], watched for the checkers.
+
+use super::planted::Bug;
+use crate::hostile::Hostile;
+use bytes::Bytes;
+use commonware_utils::sync::Mutex;
+use futures::future::BoxFuture;
+use septet_ledger::{Block, Site};
+use septet_replica::{
+    Conduct, Inside, Lane, Peer,
+    wire::{BatchId, Reply},
+};
+use septet_server::{Served, View};
+use septet_threshold::Share;
+use std::sync::Arc;
+use tokio::sync::Notify;
+
+/// Something that a replica did.
+pub enum Sight {
+    /// It starts from the version at this height.
+    Loaded(u64),
+    /// It signs, in a key period, messages with this digest.
+    Signs(BatchId, u64, blake3::Hash),
+    /// Queries may get this version: unmarked if `true`.
+    Serves(Arc<Served>, bool),
+}
+
+pub struct Tap {
+    pub hostile: Arc<Hostile>,
+    pub published: Notify,
+    bug: Option<Bug>,
+    seen: Mutex<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    sights: Vec<Sight>,
+    /// Of the exposed version and the fallback.
+    heights: [u64; 2],
+}
+
+impl Tap {
+    pub fn new(site: Site, bug: Option<Bug>) -> Self {
+        Self { hostile: Hostile::new(site), published: Notify::new(), bug, seen: Mutex::default() }
+    }
+
+    pub fn take_sights(&self) -> Vec<Sight> {
+        std::mem::take(&mut self.seen.lock().sights)
+    }
+}
+
+impl Conduct for Tap {
+    fn run(self: Arc<Self>, inside: Inside) -> Option<BoxFuture<'static, ()>> {
+        let height = inside.sealed().map_or(0, |version| version.height());
+        self.seen.lock().sights.push(Sight::Loaded(height));
+        self.hostile.clone().run(inside)
+    }
+
+    fn diverts(&self) -> bool {
+        self.hostile.diverts()
+    }
+
+    fn divert(&self, lane: Lane, to: Peer, message: Bytes) {
+        self.hostile.divert(lane, to, message);
+    }
+
+    fn propose(&self, block: &mut Block) {
+        self.hostile.propose(block);
+    }
+
+    fn sign(&self, batch: BatchId, share: &Arc<Share>, messages: &[Vec<u8>]) {
+        let digest = blake3::hash(&borsh::to_vec(messages).expect("a vector takes any input"));
+        self.seen.lock().sights.push(Sight::Signs(batch, share.sharing().number(), digest));
+        self.hostile.sign(batch, share, messages);
+    }
+
+    fn transfer(&self, reply: Reply) -> Option<Reply> {
+        self.hostile.transfer(reply)
+    }
+
+    fn publish(&self, mut view: View) -> View {
+        if let Some(bug) = self.bug {
+            view = bug.spoil(view);
+        }
+        let Seen { sights, heights } = &mut *self.seen.lock();
+        let versions = [(&view.exposed, true), (&view.fallback, false)];
+        for ((served, is_exposed), height) in versions.into_iter().zip(heights) {
+            if let Some(served) = served.as_ref().filter(|served| served.height() != *height) {
+                *height = served.height();
+                sights.push(Sight::Serves(served.clone(), is_exposed));
+            }
+        }
+        self.published.notify_waiters();
+        self.hostile.publish(view)
+    }
+}

@@ -1,0 +1,119 @@
+//! The zone and its updates, made so that any answer tells which updates it includes.
+//!
+//! The k-th update of writer `w` requires that the DS of `w` has the key tag k - 1, changes it to
+//! k, and adds the delegation `w-k`. So none can take effect twice, or out of its turn.
+
+use crate::dns::{self, Reply};
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use domain::base::iana::{Class, Rcode, Rtype};
+use ed25519_dalek::SigningKey;
+use septet_ledger::{Registrar, update};
+use septet_zone::{Owner, Validity, import, trie::Trie};
+use std::{cell::Cell, ops::RangeInclusive, time::Duration};
+
+pub const ORIGIN: &str = "quill.";
+pub const WRITERS: usize = 3;
+/// The registrar that owns the writers' names, and one that owns nothing.
+pub const OWNER: u8 = 1;
+pub const INTRUDER: u8 = 2;
+const UPDATE_LIFETIME_S: u32 = 600;
+
+/// A number of updates of one writer.
+pub type Count = u16;
+
+/// How many updates each writer has sent, and how many of them are saved.
+#[derive(Default)]
+pub struct Progress {
+    pub sent: [Cell<Count>; WRITERS],
+    pub saved: [Cell<Count>; WRITERS],
+}
+
+fn name_of(writer: usize) -> String {
+    format!("w{writer}.{ORIGIN}")
+}
+
+fn key_of(registrar: u8) -> SigningKey {
+    SigningKey::from_bytes(&[registrar; 32])
+}
+
+pub fn registrars() -> Vec<Registrar> {
+    let registrar = |number| Registrar {
+        name: format!("r{number}"),
+        sig0_name: format!("r{number}."),
+        public_key: key_of(number).verifying_key().to_bytes(),
+    };
+    [OWNER, INTRUDER].map(registrar).into()
+}
+
+pub fn zone(delegations: usize) -> Result<Trie> {
+    let mut text = format!("{ORIGIN} 60 SOA ns.example. a.example. 1 60 60 60 60\n");
+    let names = (0..delegations).map(|k| format!("d{k}.{ORIGIN}")).chain((0..WRITERS).map(name_of));
+    text.extend(names.chain([ORIGIN.into()]).map(|name| format!("{name} 60 NS ns.example.\n")));
+    text.extend((0..WRITERS).map(|w| format!("{} 60 DS 0 15 2 {}\n", name_of(w), "00".repeat(32))));
+    Ok(import(&ORIGIN.parse()?, "the simulated zone", text.as_bytes(), |_| Owner(1))?.trie)
+}
+
+/// The update that brings `writer` to `count`, signed at a Unix time.
+pub fn update(writer: usize, count: Count, registrar: u8, now: Duration) -> Bytes {
+    let ds = |count: Count| [&count.to_be_bytes()[..], &[15, 2], &[0; 32]].concat();
+    let (name, new_name) = (name_of(writer), format!("w{writer}-{count}.{ORIGIN}"));
+    // The opcode UPDATE, one zone, one prerequisite and three changes (RFC 2136, section 2).
+    let mut message = vec![0, 0, 0x28, 0, 0, 1, 0, 1, 0, 3, 0, 0];
+    dns::push_question(&mut message, ORIGIN, Rtype::SOA);
+    for (name, rtype, class, ttl, rdata) in [
+        (&name, Rtype::DS, Class::IN, 0_u32, ds(count - 1)),
+        (&name, Rtype::DS, Class::ANY, 0, Vec::new()),
+        (&name, Rtype::DS, Class::IN, 60, ds(count)),
+        (&new_name, Rtype::NS, Class::IN, 60, b"\x02ns\x07example\0".to_vec()),
+    ] {
+        dns::push_name(&mut message, name);
+        message.extend([rtype.to_int(), class.to_int()].map(u16::to_be_bytes).as_flattened());
+        message.extend(ttl.to_be_bytes());
+        message.extend((rdata.len() as u16).to_be_bytes());
+        message.extend(rdata);
+    }
+    let (signer, now_s) = (format!("r{registrar}.").parse(), now.as_secs() as u32);
+    let validity = Validity { inception: now_s - 300, expiration: now_s + UPDATE_LIFETIME_S };
+    update::sign(message, &signer.expect("it is a name"), &key_of(registrar), validity).into()
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Question {
+    Serial,
+    /// A writer's DS.
+    Count(usize),
+    /// The delegation that one of its updates adds.
+    Name(usize, Count),
+}
+
+impl Question {
+    pub fn query(self) -> Vec<u8> {
+        let (name, rtype) = match self {
+            Self::Serial => (ORIGIN.into(), Rtype::SOA),
+            Self::Count(writer) => (name_of(writer), Rtype::DS),
+            Self::Name(writer, count) => (format!("w{writer}-{count}.{ORIGIN}"), Rtype::NS),
+        };
+        let mut query = Vec::new();
+        dns::push_query(&mut query, 0, &name, rtype, true);
+        query
+    }
+
+    pub fn writer(self) -> Option<usize> {
+        match self {
+            Self::Serial => None,
+            Self::Count(writer) | Self::Name(writer, _) => Some(writer),
+        }
+    }
+
+    /// How many of its writer's updates `reply` may include.
+    pub fn counts(self, reply: &Reply) -> Result<RangeInclusive<Count>> {
+        let tag = || reply.records(Rtype::DS).next()?.rdata.first_chunk().copied();
+        Ok(match self {
+            Self::Serial => 0..=Count::MAX,
+            Self::Count(_) => tag().map(Count::from_be_bytes).map(|k| k..=k).context("no DS")?,
+            Self::Name(_, count) if reply.rcode == Rcode::NXDOMAIN => 0..=count - 1,
+            Self::Name(_, count) => count..=Count::MAX,
+        })
+    }
+}

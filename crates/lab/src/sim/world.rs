@@ -1,0 +1,166 @@
+//! One run: founds a cluster, harms it under load, leaves it in peace, and checks all the while.
+
+use super::{
+    check::{Checkers, Promise, Violation},
+    clients, faults, log,
+    machine::{Host, Life, Machine, Network, Time},
+    planted::Bug,
+    process::{Incarnation, Process, Setup},
+    script::Script,
+    warden::Warden,
+    workload,
+};
+use crate::{
+    hostile::Plan,
+    zone::{Dice, dice},
+};
+use anyhow::Result;
+use commonware_macros::select;
+use commonware_runtime::{Supervisor, deterministic::Context};
+use ed25519_dalek::SigningKey;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use septet_ledger::{Cluster, Genesis, Settings, Site, SiteCard};
+use septet_replica::secrets;
+use std::{
+    cell::{Cell, RefCell, RefMut},
+    ops::RangeInclusive,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+/// How often wardens act and checkers look.
+pub const TICK: Duration = Duration::from_millis(10);
+
+pub struct World {
+    pub seed: u64,
+    pub script: Script,
+    pub setup: Setup,
+    pub time: Time,
+    pub network: Arc<Network>,
+    /// What the compromised incarnations do.
+    pub plan: RefCell<Plan>,
+    pub checkers: RefCell<Checkers>,
+    pub progress: workload::Progress,
+    wardens: Vec<RefCell<Warden>>,
+    /// All that have been started, and whose last deeds may be unchecked.
+    processes: RefCell<Vec<(Site, Rc<Process>)>>,
+    starts: Cell<u64>,
+    context: Context,
+}
+
+/// A source of secrets that follows from the seed.
+pub fn key_maker(dice: &mut Dice) -> StdRng {
+    StdRng::from_seed(dice.random())
+}
+
+impl World {
+    pub async fn found(context: Context, seed: u64, bug: Option<Bug>) -> Result<Self> {
+        let (script, time) = (Script::draw(seed, bug), Time::new(context.child("time")));
+        tracing::info!(?script, "a run begins");
+        let network = Arc::new(Network::new(time.clone(), dice(seed, b'n', 0)));
+        let (zone, mut dice) = (workload::zone(script.delegations)?, dice(seed, b'w', 0));
+        let (mut wardens, mut sites) = (Vec::new(), Vec::new());
+        for site in 1..=script.sites {
+            let own_dice = crate::zone::dice(seed, b'm', site.into());
+            let machine = Arc::new(Machine::new(site, time.clone(), network.clone(), own_dice));
+            machine.condition.lock().skew_ms = script.draw_skew_ms(&mut dice);
+            machine.condition.lock().flushes_late = bug == Some(Bug::EarlyAck);
+            for to in 1..=script.sites {
+                network.link(site, to, |link| link.delay = script.draw_delay(&mut dice));
+            }
+            let first = Incarnation { number: 1, ..Incarnation::default() };
+            let (disk, has_ended) = (first.disk.clone(), false.into());
+            let life = Life { machine: machine.clone(), disk, incarnation: 1, has_ended }.into();
+            septet_replica::store_imported(&Host { inner: context.child("init"), life }, &zone)
+                .await?;
+            let key = SigningKey::from_bytes(&dice.random());
+            sites.push(SiteCard {
+                id: site,
+                host: Network::host_of(site),
+                dns_port: 53,
+                http_port: 80,
+                peer_port: 5320,
+                site_key: key.verifying_key().to_bytes(),
+                member: secrets::create_in(&*first.vault, 1, &mut key_maker(&mut dice))?,
+            });
+            wardens.push(RefCell::new(Warden::new(machine, key, first.into())));
+        }
+        let cluster = Arc::new(Cluster::new(Genesis {
+            format: Genesis::FORMAT,
+            origin: workload::ORIGIN.into(),
+            zone_digest: zone.root(),
+            sites,
+            registrars: workload::registrars(),
+            settings: Settings { signature_lifetime_s: script.lifetime_s, ..Settings::default() },
+        })?);
+        let checkers = Checkers::new(cluster.clone(), zone.len()).into();
+        let setup = Setup { cluster, policy: script.policy, bug };
+        let (plan, progress, processes, starts) = Default::default();
+        #[rustfmt::skip]
+        let world = Self {
+            seed, script, setup, time, network, plan, checkers, progress, wardens, processes,
+            starts, context,
+        };
+        Ok(world)
+    }
+
+    pub async fn run(&self) -> Result<(), Violation> {
+        let story = async {
+            faults::strike(self).await;
+            tracing::info!("the faults are over");
+            clients::wait_until_all_is_well(self).await
+        };
+        select! {
+            violation = self.watch() => Err(violation),
+            violation = clients::run(self) => Err(violation),
+            ending = story => ending,
+        }
+    }
+
+    pub fn sites(&self) -> RangeInclusive<Site> {
+        1..=self.script.sites
+    }
+
+    pub fn warden(&self, site: Site) -> RefMut<'_, Warden> {
+        self.wardens[usize::from(site) - 1].borrow_mut()
+    }
+
+    pub fn start(
+        &self,
+        machine: &Arc<Machine>,
+        incarnation: &Rc<Incarnation>,
+    ) -> Result<Rc<Process>> {
+        self.starts.update(|starts| starts + 1);
+        let context = self.context.child("process").with_attribute("run", self.starts.get());
+        let process = Process::start(context, &self.setup, machine.clone(), incarnation.clone())?;
+        if incarnation.is_compromised.get() {
+            process.tap.hostile.follow(&self.plan.borrow());
+        }
+        let process = Rc::new(process);
+        self.processes.borrow_mut().push((machine.site, process.clone()));
+        Ok(process)
+    }
+
+    async fn watch(&self) -> Violation {
+        loop {
+            log::set_time(self.time.now());
+            if let Err(violation) = self.tick() {
+                return violation;
+            }
+            self.time.sleep(TICK).await;
+        }
+    }
+
+    fn tick(&self) -> Result<(), Violation> {
+        let mut checkers = self.checkers.borrow_mut();
+        for (site, process) in self.processes.borrow().iter() {
+            checkers.look_into(*site, process, self)?;
+        }
+        self.processes.borrow_mut().retain(|(_, process)| !process.has_ended());
+        for site in self.sites() {
+            Promise::Live.at(site, self.warden(site).tick(self))?;
+        }
+        checkers.look_over(self)
+    }
+}
