@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-const EXAMPLES_MAX: usize = 5;
-
 /// One row of `docs/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[expect(missing_docs, reason = "CHECKS describes each")]
@@ -86,7 +84,8 @@ impl Report {
         tally.evidence += 1;
         if !holds {
             tally.violations += 1;
-            if tally.examples.len() < EXAMPLES_MAX {
+            // Violations come in bursts, and the first few would all show the same one.
+            if tally.violations.is_power_of_two() {
                 tally.examples.push(otherwise());
             }
         }

@@ -25,7 +25,7 @@ fn run(dir: &Path, arguments: &str) -> bool {
     output.status.success()
 }
 
-const FAULTS: &str = "--seed 1 --kinds isolate,flicker,relay,kill-all";
+const FAULTS: &str = "--seed 1 --guard --kinds isolate,flicker,relay,kill-all";
 
 #[test]
 fn the_promises_hold_while_sites_fail_under_load() {
