@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use domain::base::iana::{Class, Rcode, Rtype};
 use ed25519_dalek::SigningKey;
-use septet_ledger::{Registrar, update};
+use septet_ledger::{Registrar, operators::Operator, update};
 use septet_zone::{Owner, Validity, import, trie::Trie};
 use std::{cell::Cell, ops::RangeInclusive, time::Duration};
 
@@ -44,6 +44,12 @@ pub fn registrars() -> Vec<Registrar> {
         public_key: key_of(number).verifying_key().to_bytes(),
     };
     [OWNER, INTRUDER].map(registrar).into()
+}
+
+/// They give no mandate.
+pub fn operators() -> Vec<Operator> {
+    let public_key = |number: u8| key_of(100 + number).verifying_key().to_bytes();
+    (1..=3).map(|k| Operator { name: format!("o{k}"), public_key: public_key(k) }).collect()
 }
 
 pub fn zone(delegations: usize) -> Result<Trie> {

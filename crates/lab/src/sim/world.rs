@@ -92,6 +92,7 @@ impl World {
             zone_digest: zone.root(),
             sites,
             registrars: workload::registrars(),
+            operators: workload::operators(),
             settings: Settings { signature_lifetime_s: script.lifetime_s, ..Settings::default() },
         })?);
         let checkers = Checkers::new(cluster.clone(), zone.len()).into();
