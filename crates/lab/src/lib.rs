@@ -11,6 +11,7 @@ pub mod bench;
 pub mod cluster;
 pub mod cue;
 pub mod delay;
+pub mod demo;
 pub mod dns;
 pub mod hostile;
 pub mod model;

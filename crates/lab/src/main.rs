@@ -22,6 +22,8 @@ enum Command {
     /// A seed decides all that happens, so it replays a failure exactly. The exit status is 1 if
     /// any run broke a promise.
     Sim(sim::Options),
+    /// Show two hostile replicas mislead a stock Unbound, and a guard stop them. Needs `unbound`
+    Demo,
     /// As `septet site`. `up` runs its wardens through this
     #[command(subcommand, hide = true)]
     Site(septet::site::Command),
@@ -49,6 +51,7 @@ fn run(command: Command) -> Result<ExitCode> {
                 return Ok(ExitCode::FAILURE);
             }
         }
+        Command::Demo => septet_lab::demo::run()?,
         Command::Site(command) => septet::site::run(command)?,
         Command::Replica(options) => up::run_replica(options)?,
     }

@@ -14,11 +14,12 @@ use std::{
     io::{Read, Write},
     net::{Ipv4Addr, SocketAddr, TcpStream},
     path::PathBuf,
+    sync::atomic::{AtomicU8, Ordering},
     time::Duration,
 };
 
-/// The delay proxy takes the guard for a site with this number.
-const AS_SITE: Site = 200;
+/// The delay proxy takes each guard for a site, with a number of its own above 127.
+static AS_SITE: AtomicU8 = AtomicU8::new(0);
 
 /// A running guard. It ends when it is dropped.
 pub struct Guard {
@@ -39,11 +40,24 @@ impl Guard {
         one_way: Duration,
         args: &[impl AsRef<OsStr>],
     ) -> Result<Self> {
+        Self::start_among(cluster, |_| one_way, args)
+    }
+
+    /// The same, at a distance of its own from each site.
+    pub fn start_among(
+        cluster: &Cluster,
+        one_way: impl Fn(Site) -> Duration,
+        args: &[impl AsRef<OsStr>],
+    ) -> Result<Self> {
         let (ports, mut description) = (Ports::reserve()?, cluster.description().clone());
-        for replica in description.replicas.iter_mut().filter(|_| !one_way.is_zero()) {
-            let (link, cuts) = ((AS_SITE, replica.id), delay::Cuts::default());
-            delay::carry(delay::Path { link, delay: one_way, cuts }, replica.dns_address())?;
-            replica.host = delay::detour(AS_SITE, replica.dns_address()).ip();
+        let as_site = AS_SITE.fetch_add(1, Ordering::Relaxed) | 128;
+        for replica in description.replicas.iter_mut().filter(|r| !one_way(r.id).is_zero()) {
+            let (link, cuts) = ((as_site, replica.id), delay::Cuts::default());
+            delay::carry(
+                delay::Path { link, delay: one_way(replica.id), cuts },
+                replica.dns_address(),
+            )?;
+            replica.host = delay::detour(as_site, replica.dns_address()).ip();
         }
         let file = cluster.dir().join(format!("guard-{}.json", ports.first()));
         fs::write(&file, serde_json::to_vec(&description)?)?;

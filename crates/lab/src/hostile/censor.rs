@@ -1,6 +1,6 @@
-//! Proposes on time, and proposes nothing.
+//! Acts as a leader that has been sent nothing: it idles for a while, and proposes an empty block.
 
-use super::*;
+use super::{letter::Vote, *};
 use septet_replica::wire::Gossip;
 
 pub struct Censor;
@@ -13,7 +13,12 @@ impl Behaviour for Censor {
         (block.updates, block.notices, block.hellos) = Default::default();
     }
 
-    fn send(&self, _: &Scene, letter: Letter) -> Vec<Letter> {
+    fn send(&self, scene: &Scene, mut letter: Letter) -> Vec<Letter> {
+        if let Some(Vote::Notarize(vote)) = letter.vote()
+            && scene.block(&vote.proposal.payload.0).is_some_and(|b| b.leader == scene.me().site)
+        {
+            letter.delay += scene.timing().idle;
+        }
         match letter.read(Lane::Gossip) {
             Some(Gossip::Updates(_)) => Vec::new(),
             _ => vec![letter],

@@ -16,7 +16,9 @@ impl Behaviour for FalseTime {
         let now_ms = scene.unix_time().as_millis() as u64;
         let as_far_as_allowed = block.time_ms.max(now_ms + MAX_CLOCK_SKEW_MS - 500);
         let times = [as_far_as_allowed, now_ms + YEAR_MS, u64::MAX, now_ms - 3_600_000, 0];
-        block.time_ms = times[self.turn.fetch_add(1, Relaxed) % times.len()];
+        // Accomplices start at different places, as neither will have many turns.
+        let turn = self.turn.fetch_add(1, Relaxed) + usize::from(block.leader % 2) * 2;
+        block.time_ms = times[turn % times.len()];
         scene.did("proposed a false time");
     }
 }

@@ -54,6 +54,10 @@ impl Daemon {
         (Ipv4Addr::LOCALHOST, self.ports.first()).into()
     }
 
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.dir.path().join("log")).unwrap_or_default()
+    }
+
     pub fn wait_until_ready(&self, is_ready: impl Fn() -> bool) {
         let ready = poll(PATIENCE, || {
             assert!(self.process.is_alive(), "{} has ended", self.program);
@@ -68,8 +72,7 @@ impl Drop for Daemon {
         let _ = self.process.signal(Signal::SIGKILL);
         self.keeper.take().map(JoinHandle::join);
         if thread::panicking() {
-            let log = fs::read_to_string(self.dir.path().join("log")).unwrap_or_default();
-            eprintln!("---- the log of {}\n{log}", self.program);
+            eprintln!("---- the log of {}\n{}", self.program, self.log());
         }
     }
 }

@@ -71,6 +71,11 @@ stub-zone:
         self.0.address()
     }
 
+    /// All that it has logged.
+    pub fn log(&self) -> String {
+        self.0.log()
+    }
+
     /// Its answer, and its opinion of that. A bogus answer is the one that it would not pass on.
     pub fn resolve(&self, name: &str, rtype: Rtype) -> (Security, Reply) {
         let (header, reply) = self.ask(name, rtype, false);

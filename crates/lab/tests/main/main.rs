@@ -6,4 +6,5 @@ mod delay;
 mod faults;
 mod guard;
 mod harness;
+mod hostile;
 mod interop;

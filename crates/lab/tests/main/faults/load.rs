@@ -10,6 +10,7 @@ use septet_lab::{
     cluster::{Cluster, PATIENCE, wait_until},
     dns::push_name,
 };
+use septet_ledger::Site;
 use septet_zone::{Name, Record};
 use std::{
     sync::{
@@ -98,13 +99,19 @@ impl Load {
     /// Stops, and checks that every site serves exactly what was saved.
     #[track_caller]
     pub fn audit(self, cluster: &Cluster) {
+        self.audit_among(cluster, &cluster.sites().collect::<Vec<_>>());
+    }
+
+    /// The same for the `honest` sites, which may blame all others.
+    #[track_caller]
+    pub fn audit_among(self, cluster: &Cluster, honest: &[Site]) {
         self.wait_for_rounds(1);
         self.shared.stop.store(true, Ordering::Relaxed);
         wait_until("the last updates are saved", || self.writers.iter().all(|w| w.is_finished()));
         for (writer, count) in self.counts().into_iter().enumerate() {
             let (name, mut expected) = (self.shared.counter(writer), Vec::new());
             push_name(&mut expected, &format!("n{count}.example."));
-            for site in cluster.sites() {
+            for &site in honest {
                 wait_until(&format!("site {site} serves count {count} of {name}"), || {
                     cluster.ask(site, &name, Rtype::NS).is_ok_and(|reply| {
                         reply.records(Rtype::NS).map(|ns| &ns.rdata).eq([&expected])
@@ -113,11 +120,14 @@ impl Load {
             }
         }
         self.runtime.shutdown_background();
-        super::assert_key_is_kept(cluster);
-        for site in cluster.sites() {
+        super::assert_key_is_kept(cluster, honest);
+        let others = Vec::from_iter(cluster.sites().filter(|site| !honest.contains(site)));
+        let names_other = |line: &str| others.iter().any(|s| line.contains(&format!(" site={s} ")));
+        for &site in honest {
             let log = cluster.log(site);
             assert!(!log.contains("a bug in Septet"), "site {site} panicked:\n{log}");
-            assert!(!log.contains("lying"), "site {site} blamed an honest one:\n{log}");
+            let is_just = log.lines().filter(|line| line.contains("lying")).all(names_other);
+            assert!(is_just, "site {site} blamed an honest one:\n{log}");
         }
     }
 }

@@ -4,7 +4,7 @@ mod catching_up;
 mod disks;
 mod flat;
 mod kills;
-mod load;
+pub mod load;
 mod outages;
 
 use load::{Load, Weight};
@@ -76,11 +76,11 @@ fn lose_state(cluster: &Cluster, site: Site) {
     wait_until("the log tells of a transfer", || transfers() > before);
 }
 
-/// Every site serves the key that `cluster.json` got when it was made.
-fn assert_key_is_kept(cluster: &Cluster) {
+/// Each of `sites` serves the key that `cluster.json` got when it was made.
+fn assert_key_is_kept(cluster: &Cluster, sites: &[Site]) {
     let (description, origin) = (cluster.description(), cluster.description().origin.to_string());
     let expected = description.zone_key().unwrap().dnskey_rdata();
-    for site in cluster.sites() {
+    for &site in sites {
         let reply = cluster.query(site, &origin, Rtype::DNSKEY);
         let keys: Vec<_> = reply.records(Rtype::DNSKEY).map(|key| &key.rdata[..]).collect();
         assert_eq!(keys, [&expected[..]], "site {site}");

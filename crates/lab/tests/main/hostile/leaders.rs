@@ -1,0 +1,124 @@
+//! Attacks on ordering.
+
+use super::*;
+use septet_lab::{Rcode, cluster::Ports, hostile::FORGED_LABEL};
+use septet_ledger::MAX_CLOCK_SKEW_MS;
+use std::{
+    fs,
+    process::{Command, Stdio},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+#[test]
+fn silent_sites_are_not_waited_for() {
+    let siege = Siege::by(NEIGHBOURS, "silent");
+    siege.has_done("kept silent", 64);
+    assert!(siege.cluster.ask(6, "quill.", Rtype::SOA).is_err());
+    siege.is_withstood();
+}
+
+#[test]
+fn slow_leaders_lose_their_turns_and_again_after_probation() {
+    let siege = Siege::by(NEIGHBOURS, "slow-leader");
+    siege.has_done("delayed its proposal", 8).both_lose_their_turns();
+
+    siege.cluster.attack("");
+    let is_out = |site| siege.not_leading().contains(&site);
+    wait_until("their terms have ended", || !is_out(6) && !is_out(7));
+    siege.cluster.attack("6=slow-leader 7=slow-leader");
+    siege.both_lose_their_turns();
+    siege.is_withstood();
+}
+
+#[test]
+fn leaders_that_withhold_blocks_lose_their_turns() {
+    let siege = Siege::by(NEIGHBOURS, "withhold");
+    siege.has_done("withheld a block", 8).both_lose_their_turns();
+    siege.is_withstood();
+}
+
+#[test]
+fn censors_lose_their_turns() {
+    let siege = Siege::by(APART, "censor");
+    siege.has_done("left waiting updates out", 2).both_lose_their_turns();
+    siege.is_withstood();
+}
+
+/// The timeouts are long, so that a busy machine cannot make an honest leader really slow.
+#[test]
+fn honest_leaders_cannot_be_framed() {
+    let builder = Cluster::builder().zone(&Zone::new(200)).args(["--site-delay", "200ms"]);
+    let siege = Siege::of(builder, APART, "frame");
+    siege.has_done("accused honest leaders", 32).has_done("kept a block from the next leader", 32);
+    let out = siege.not_leading();
+    assert!(out.iter().all(|site| siege.gang.contains(site)), "{out:?} have lost their turns");
+    siege.is_withstood();
+}
+
+#[test]
+fn two_blocks_for_one_height_make_one_history() {
+    let siege = Siege::by(NEIGHBOURS, "equivocate");
+    siege.has_done("sent a second block", 2).has_done("voted for two blocks", 4);
+    siege.is_withstood();
+}
+
+#[test]
+fn forged_updates_take_no_effect_and_hide_no_real_one() {
+    let siege = Siege::by(APART, "forge-updates");
+    siege.has_done("proposed forged updates", 8);
+    siege.load.wait_for_rounds(2);
+    for site in siege.honest() {
+        let reply = siege.cluster.query(site, &format!("{FORGED_LABEL}.quill."), Rtype::NS);
+        assert_eq!(reply.rcode, Rcode::NXDOMAIN, "site {site}");
+    }
+    siege.is_withstood();
+}
+
+#[test]
+fn false_block_times_move_the_clock_by_seconds_at_most() {
+    let siege = Siege::by(NEIGHBOURS, "false-time");
+    // A signature starts an hour before its block.
+    let ahead_s = || {
+        let reply = siege.cluster.query(1, "quill.", Rtype::SOA);
+        let inception = reply.records(Rtype::RRSIG).next()?.rdata[12..16].try_into().unwrap();
+        let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();
+        let ahead_s = i64::from(u32::from_be_bytes(inception)) + 3600 - now_s as i64;
+        assert!((-1800..=1 + MAX_CLOCK_SKEW_MS as i64 / 1000).contains(&ahead_s), "{ahead_s} s");
+        Some(ahead_s)
+    };
+    wait_until("the clock has been pushed ahead", || ahead_s() > Some(2));
+    siege.has_done("proposed a false time", 2);
+    siege.load.wait_for_rounds(2);
+    wait_until("the clock has been read again", || ahead_s().is_some());
+    siege.is_withstood();
+}
+
+/// Site 7 runs twice with one set of keys, each copy linked to some of its peers and unaware of
+/// the other. With site 6 equivocating too, both copies vote, lead, sign and grant.
+#[test]
+fn twins_of_one_site_are_one_voice() {
+    let siege = Siege::by(NEIGHBOURS, "equivocate");
+    let (cluster, ports) = (&siege.cluster, Ports::reserve().unwrap());
+    cluster.kill(7);
+    let twin = cluster.dir().join("twin");
+    let mut copy = Command::new("cp");
+    assert!(copy.arg("-a").arg(cluster.site_dir(7)).arg(&twin).status().unwrap().success());
+    let (dns, http) = (ports.first(), ports.first() + 1);
+    let config = format!(
+        "id = 7\ndns_listen = [\"127.0.0.1:{dns}\"]\nhttp_listen = \"127.0.0.1:{http}\"\n\
+         peer_listen = \"127.0.0.2\"\nworkers = 1\n"
+    );
+    fs::write(twin.join("site.toml"), config).unwrap();
+
+    let mut command = Command::new("setpriv");
+    command.args(["--pdeathsig", "KILL"]).arg(cluster.septet().get_program());
+    command.args(["site", "run", "--dir"]).arg(&twin).stdout(Stdio::null());
+    let mut warden = command.stderr(Stdio::null()).spawn().unwrap();
+    let votes = |log: &str| log.matches(" voting ").count();
+    let before = votes(&cluster.log(7));
+    wait_until("the twin votes", || votes(&fs::read_to_string(twin.join("site.log")).unwrap()) > before);
+    cluster.start(7);
+    wait_until("the original votes too", || votes(&cluster.log(7)) > before);
+    siege.is_withstood();
+    warden.kill().and_then(|()| warden.wait()).unwrap();
+}

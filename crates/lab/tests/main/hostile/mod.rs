@@ -1,0 +1,120 @@
+//! Two sites that collude do their worst. Each test shows that the attack took place, and then
+//! that it failed. `docs/attacks.md` lists them.
+
+mod answers;
+mod floods;
+mod keys;
+mod leaders;
+
+use crate::faults::load::{Load, Weight};
+use septet_lab::{
+    Rtype,
+    cluster::{Builder, Cluster, wait_until},
+    outside::{Security, delv},
+    zone::Zone,
+};
+use septet_ledger::{Site, Status};
+use std::collections::BTreeSet;
+
+/// They lead one after the other.
+const NEIGHBOURS: [Site; 2] = [6, 7];
+/// They leave the honest leaders as few turns in a row as they can.
+const APART: [Site; 2] = [3, 6];
+
+/// A cluster under load and under attack.
+struct Siege {
+    // Dropped first, so that it ends before its cluster.
+    load: Load,
+    cluster: Cluster,
+    gang: [Site; 2],
+}
+
+impl Siege {
+    fn by(gang: [Site; 2], attacks: &str) -> Self {
+        Self::of(Cluster::builder().zone(&Zone::new(200)), gang, attacks)
+    }
+
+    fn of(builder: Builder, gang: [Site; 2], attacks: &str) -> Self {
+        let hostile = gang.map(|site| format!("--hostile={site}={attacks}"));
+        let cluster = builder.lab().no_restart().args(hostile).args(["--refresh", "off"]).start();
+        Self { load: Load::start(&cluster, Weight::Light), cluster, gang }
+    }
+
+    fn honest(&self) -> Vec<Site> {
+        self.cluster.sites().filter(|site| !self.gang.contains(site)).collect()
+    }
+
+    fn statuses(&self, sites: &[Site]) -> Vec<Status> {
+        self.cluster.status().into_iter().flatten().filter(|s| sites.contains(&s.id)).collect()
+    }
+
+    /// Waits until both have done it so many `times`, which is a power of two.
+    #[track_caller]
+    fn has_done(&self, deed: &str, times: u32) -> &Self {
+        let line = format!("attack: {deed} times={times}\n");
+        wait_until(&format!("both hostile sites have logged `{line}`"), || {
+            self.gang.iter().all(|site| self.cluster.log(*site).contains(&line))
+        });
+        self
+    }
+
+    /// Whom the running honest replicas have caught.
+    fn named(&self) -> BTreeSet<Site> {
+        self.statuses(&self.honest()).into_iter().flat_map(|s| s.lies.into_keys()).collect()
+    }
+
+    #[track_caller]
+    fn both_are_named(&self) -> &Self {
+        wait_until("both are named", || self.named().is_superset(&self.gang.into()));
+        self
+    }
+
+    fn not_leading(&self) -> Vec<Site> {
+        self.statuses(&self.honest()).pop().expect("an honest site runs").not_leading
+    }
+
+    #[track_caller]
+    fn both_lose_their_turns(&self) -> &Self {
+        wait_until("both have lost their turns", || self.not_leading() == self.gang);
+        self
+    }
+
+    #[track_caller]
+    fn recover(&self, site: Site, args: &[&str]) {
+        let mut command = self.cluster.septet();
+        command.args(["site", "recover", &site.to_string(), "--dir"]).arg(self.cluster.dir());
+        let output = command.args(args).output().unwrap();
+        assert!(output.status.success(), "site {site} was not recovered: {output:?}");
+    }
+
+    /// Checks the promises at every honest site, while the attack goes on.
+    #[track_caller]
+    fn is_withstood(self) {
+        let (cluster, honest) = (&self.cluster, self.honest());
+        // P5: updates are saved.
+        self.load.wait_for_rounds(5);
+        // P2: a saved update is in every unmarked answer, at once.
+        let ds = format!("update add probe.quill. 60 DS 1 15 2 {}", "ab".repeat(32));
+        cluster.save("r1", &format!("update add probe.quill. 60 NS ns.example.\n{ds}"));
+        honest.iter().for_each(|site| assert_not_stale(cluster, *site, "probe.quill."));
+        // P2 again: none was lost or applied twice.
+        self.load.audit_among(cluster, &honest);
+        // P1: there is one history, and what was signed under attack validates.
+        wait_until("the honest sites show one seal", || {
+            let seal = |site: &Site| cluster.query(*site, "_seal.quill.", Rtype::TXT).answer;
+            let seals: BTreeSet<_> = honest.iter().map(seal).collect();
+            seals.len() == 1 && seals.iter().all(|seal| !seal.is_empty())
+        });
+        let dnskey = &cluster.description().dnskey;
+        let (security, text) = delv(cluster.dns_address(honest[0]), dnskey, "probe.quill. DS");
+        assert_eq!(security, Security::Secure, "{text}");
+    }
+}
+
+/// The delegation `name` is saved. The site may be unsure, but must not deny it unmarked.
+#[track_caller]
+fn assert_not_stale(cluster: &Cluster, site: Site, name: &str) {
+    let reply = cluster.query(site, name, Rtype::NS);
+    let is_unsure = reply.marked || reply.rcode == septet_lab::Rcode::SERVFAIL;
+    assert!(is_unsure || reply.records(Rtype::NS).count() > 0, "site {site}: {reply:?}");
+}
