@@ -31,6 +31,8 @@ pub struct Status {
     pub not_leading: Vec<Site>,
     /// How often it has caught each site lying.
     pub lies: std::collections::BTreeMap<Site, u64>,
+    /// How often a transfer of its own has gone on without each site.
+    pub passed_over: std::collections::BTreeMap<Site, u64>,
 }
 
 /// What a replica is doing.

@@ -89,6 +89,7 @@ impl Replica {
             allowance: Default::default(),
             fetched: Default::default(),
             lies: Default::default(),
+            passed_over: Default::default(),
             cluster,
         });
         let (intake, freshness, exposed) = Default::default();
@@ -173,6 +174,7 @@ impl Replica {
                 .whole
                 .then(|| progress.renewal.earliest_expiry_s(settings)),
             lies: shared.lies.lock().clone(),
+            passed_over: shared.passed_over.lock().clone(),
         }
     }
 
@@ -201,7 +203,10 @@ impl Replica {
             Found::Sealed(version) => version,
             Found::Remains(mut tries) => loop {
                 *shared.fetched.lock() = Some(0.0);
-                if let Some(version) = fetch::newer_than(ctx, shared, 0, &mut tries).await {
+                let checkpoint = |tries| store.keep_remains(tries);
+                if let Some(version) =
+                    fetch::newer_than(ctx, shared, 0, &mut tries, checkpoint).await
+                {
                     store.replace(&version).await?;
                     history.push_version(&version);
                     break version;

@@ -11,7 +11,7 @@ use crate::{
     shared::Shared,
 };
 use commonware_macros::select;
-use septet_ledger::{Affairs, Notice, OpenResharing, Site, Statement};
+use septet_ledger::{Affairs, Notice, OpenResharing, Site, Statement, Version};
 use septet_threshold::OneTimeKey;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -53,11 +53,18 @@ impl<E: Runtime> Resharer<E> {
                 .retain(|_, (notice, _)| is_expected(&shared, &affairs, &notice.statement));
             self.work_out(&affairs)?;
             self.speak();
-            if let Some(stored) = shared.stored.get() {
-                self.keyring.erase_old(shared.site, &stored.state().affairs)?;
-            }
+            let stored = shared.stored.get().map(|version| version.state().affairs.clone());
+            stored.iter().try_for_each(|stored| self.keyring.erase_old(shared.site, stored))?;
+            // Until they are erased, old secrets are a loot that adds up with others.
+            let has_moved = |version: &Option<Arc<Version>>| {
+                version
+                    .as_ref()
+                    .zip(stored.as_ref())
+                    .is_some_and(|(v, old)| !v.state().affairs.is_same(old))
+            };
             select! {
                 _ = shared.head.until(|head| !head.affairs.is_same(&affairs)) => {},
+                _ = shared.stored.until(has_moved) => {},
                 _ = self.ctx.sleep(shared.timing.retry) => {},
             }
         }
@@ -104,6 +111,7 @@ impl<E: Runtime> Resharer<E> {
                 .transpose()?;
             let dealing = Arc::new(open.resharing.deal(site, share.as_deref(), &mut self.ctx)?);
             self.say(affairs, Statement::Dealing { resharing: open.resharing.number, dealing });
+            tracing::info!(number = open.resharing.number, "resharing: dealt");
         }
         Ok(())
     }
@@ -120,7 +128,10 @@ impl<E: Runtime> Resharer<E> {
             let secret =
                 self.keyring.one_time_secret(&open.resharing.recipients[usize::from(site) - 1])?;
             match open.resharing.check(dealer, dealing, site, &secret) {
-                Ok(()) => self.say(affairs, acknowledgment),
+                Ok(()) => {
+                    tracing::info!(number = resharing, dealer, "resharing: acknowledged");
+                    self.say(affairs, acknowledgment);
+                }
                 Err(flaw) => {
                     self.rejected.insert((resharing, dealer));
                     self.shared.blame(dealer, flaw);

@@ -32,6 +32,7 @@ pub struct Shared {
     /// How far a transfer has come, while one runs.
     pub fetched: Mutex<Option<f64>>,
     pub lies: Mutex<BTreeMap<Site, u64>>,
+    pub passed_over: Mutex<BTreeMap<Site, u64>>,
 }
 
 #[derive(Clone)]
@@ -79,6 +80,16 @@ impl Shared {
     /// The other sites' numbers.
     pub fn peers(&self) -> impl Iterator<Item = Site> + '_ {
         self.cluster.genesis.sites.iter().map(|card| card.id).filter(|&id| id != self.site)
+    }
+
+    /// Notes that a transfer went on without `site`. That may happen to an honest one too.
+    pub fn pass_over(&self, site: Site, why: impl std::fmt::Display) {
+        let mut passed_over = self.passed_over.lock();
+        let count = passed_over.entry(site).or_default();
+        *count += 1;
+        if count.is_power_of_two() {
+            tracing::info!(site, times = *count, "passing over a source: {why}");
+        }
     }
 
     /// Notes that `site` did what no honest replica does. A liar cannot fill the log.

@@ -66,7 +66,7 @@ impl Replica {
         let logged =
             shared.stored.until(|v| v.as_ref().is_some_and(|v| is_logged(&v.state().affairs)));
         commonware_macros::select! {
-            _ = logged => tracing::info!("its ticket is on the log"),
+            _ = logged => tracing::info!("recovery: ticket logged"),
             _ = transfer::present(&ctx, shared, &ticket) => {},
         }
     }

@@ -223,6 +223,11 @@ impl Cluster {
         self.site_command("start", site);
     }
 
+    /// Runs `septet site recover`, which returns when a new incarnation has taken over.
+    pub fn recover(&self, site: Site) {
+        self.site_command("recover", site);
+    }
+
     fn site_command(&self, verb: &str, site: Site) {
         let mut command = self.septet();
         command.args(["site", verb, &site.to_string(), "--dir"]).arg(self.dir());

@@ -3,31 +3,51 @@
 //! Simplex panics when it cannot write, and a panic is reported as a bug. So the engine never
 //! sees the failure: its write hangs, and with it the vote, until the replica has stopped.
 
-use crate::watched::Watched;
+use crate::{Unfit, watched::Watched};
 use commonware_runtime::{Blob, Error, Handle, IoBufs, IoBufsMut, ReadOptions, WriteOptions};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed}};
+
+/// Simplex cuts off what it cannot read. It flushes one file at a time, so a crash tears one, and
+/// a second crash perhaps another. More are damage, which may have cost votes that were sent.
+const MAX_TORN_FILES: usize = 2;
 
 #[derive(Clone, Default)]
-pub struct Alarm(Arc<Watched<Option<Error>>>);
+pub struct Alarm {
+    failure: Arc<Watched<Option<anyhow::Error>>>,
+    torn_files: Arc<AtomicUsize>,
+}
 
 impl Alarm {
     /// Returns only if `work` succeeds.
     pub async fn guard<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-        match work.await {
+        use Error::{BlobCorrupt, BlobLayoutMismatch, BlobVersionMismatch};
+        let failure = match work.await {
             Ok(done) => return Ok(done),
-            Err(error) => self.0.set(Some(error)),
-        }
+            Err(error @ (BlobCorrupt(..) | BlobLayoutMismatch { .. } | BlobVersionMismatch { .. })) => {
+                damage(error.into())
+            }
+            Err(error) => anyhow::Error::new(error)
+                .context("cannot write to the vote journal: is the disk full?"),
+        };
+        self.raise(failure).await
+    }
+
+    async fn raise<T>(&self, failure: anyhow::Error) -> T {
+        self.failure.set(Some(failure));
         std::future::pending().await
     }
 
     pub async fn raised(&self) -> anyhow::Error {
-        anyhow::Error::new(self.0.wait(Option::take).await)
-            .context("cannot write to the vote journal: is the disk full?")
+        self.failure.wait(Option::take).await
     }
 }
 
-/// A file of the vote journal.
-pub struct Guarded<B>(pub B, pub Alarm);
+fn damage(finding: anyhow::Error) -> anyhow::Error {
+    finding.context("its vote journal is damaged").context(Unfit)
+}
+
+/// A file of the vote journal, and whether it has been cut short.
+pub struct Guarded<B>(pub B, pub Alarm, pub AtomicBool);
 
 impl<B: Blob> Blob for Guarded<B> {
     async fn read_at_buf(
@@ -59,6 +79,9 @@ impl<B: Blob> Blob for Guarded<B> {
     }
 
     async fn resize(&self, len: u64) -> Result<(), Error> {
+        if !self.2.swap(true, Relaxed) && self.1.torn_files.fetch_add(1, Relaxed) >= MAX_TORN_FILES {
+            return self.1.raise(damage(anyhow::anyhow!("several of its files are torn"))).await;
+        }
         self.1.guard(self.0.resize(len)).await
     }
 

@@ -180,7 +180,7 @@ impl<E: Runtime> Storage for Patient<E> {
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         let opening = self.inner.open_versioned(partition, name, versions);
         let (blob, size, version) = self.alarm.guard(opening).await?;
-        Ok((Guarded(blob, self.alarm.clone()), size, version))
+        Ok((Guarded(blob, self.alarm.clone(), false.into()), size, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {

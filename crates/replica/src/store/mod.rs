@@ -90,6 +90,14 @@ impl<E: Runtime> Store<E> {
         Ok((Self { ctx, journal, imaging: None }, found))
     }
 
+    /// Replaces an image that was not to be believed with what a transfer has made of it so far.
+    pub fn keep_remains(&self, [zone, books]: [Trie; 2]) -> impl Future<Output = ()> + use<E> {
+        let write = move |ctx| async move { image::write(&ctx, [&zone, &books], None).await };
+        let written = self.ctx.child("remains").dedicated().spawn(write);
+        // A disk that fails here fails again when the version is stored.
+        async move { drop(written.await) }
+    }
+
     /// Replaces all that is on disk with `version`.
     pub async fn replace(&mut self, version: &Arc<Version>) -> anyhow::Result<()> {
         if let Some(imaging) = self.imaging.take() {

@@ -4,22 +4,31 @@
 //! from the sealed ones. So an old or damaged disk, or a transfer that broke off, is not wasted.
 //! A source that lies or fails is dropped, and a slow one's parts are given to others as well.
 
-use super::{Reply, Request, Table, source::Source};
+use super::{
+    Reply, Request,
+    source::Source,
+    work::{Place, Work},
+};
 use crate::{Runtime, shared::Shared, watched::Watched};
 use anyhow::bail;
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
-use septet_ledger::{Site, Summary, Version};
-use septet_zone::trie::{EMPTY_HASH, Hash, Outline, Prefix, Subtree, Trie};
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
+use septet_ledger::{Summary, Version};
+use septet_zone::{
+    Claim,
+    trie::{Hash, Subtree, Trie},
 };
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 const CONNECTIONS_PER_SOURCE: usize = 3;
 const PART_LIMIT: Duration = Duration::from_secs(5);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// Even an idle zone is sealed several times in this.
+const OLD_SEAL_MS: u64 = 10_000;
+/// A source is slow if another sends this many times as much.
+const SLOW_RATIO: u64 = 8;
+/// Checkpoints take no more of the disk than this. A transfer that is faster makes none.
+const CHECKPOINT_BYTES_PER_S: u64 = 20 << 20;
 
 pub fn part_limit(shared: &Shared) -> Duration {
     PART_LIMIT + shared.timing.certification
@@ -55,35 +64,34 @@ pub async fn survey<E: Runtime>(
     offers
 }
 
-/// Turns `tries` into a version above `height`, or as nearly as the peers in reach allow.
-pub async fn newer_than(
+/// Turns `tries` into a version above `height`, or as nearly as the peers in reach allow. Now and
+/// then during a slow transfer, `checkpoint` is given what has come so far.
+pub async fn newer_than<Kept: Future<Output = ()>>(
     ctx: &impl Runtime,
     shared: &Arc<Shared>,
     height: u64,
     tries: &mut [Trie; 2],
+    checkpoint: impl Fn([Trie; 2]) -> Kept,
 ) -> Option<Arc<Version>> {
     // Nothing else can help now, so this waits even for a network far slower than its setting.
-    let offers = survey(ctx, shared, part_limit(shared)).await;
+    let mut offers = survey(ctx, shared, part_limit(shared)).await;
     let newer = offers.iter().map(|offer| &offer.1).filter(|s| s.seal.claim.height > height);
     // Liars can neither choose an old version for us, nor one that only they hold.
     let summary = newer.take(shared.cluster.faults() + 1).last()?.clone();
-    tracing::info!(
-        height = summary.seal.claim.height,
-        sources = offers.len(),
-        "fetching a version"
-    );
+    let Claim { height, time_ms, .. } = summary.seal.claim;
+    for site in shared.peers().filter(|site| offers.iter().all(|offer| offer.0.site != *site)) {
+        shared.pass_over(site, "it offered no version in time");
+    }
+    for (source, _) in
+        offers.extract_if(.., |offer| offer.1.seal.claim.time_ms + OLD_SEAL_MS < time_ms)
+    {
+        shared.pass_over(source.site, "it offered an old seal");
+    }
+    tracing::info!(height, sources = offers.len(), "fetching a version");
 
     let mut work = Work::new(std::mem::take(tries), &summary, shared.cluster.faults());
-    let mut sources = Vec::new();
-    for (source, _) in &offers {
-        work.sources.insert(source.site);
-        sources.extend((0..CONNECTIONS_PER_SOURCE).map(|_| source.twin()));
-    }
-    let job = Arc::new(Job {
-        shared: shared.clone(),
-        height: summary.seal.claim.height,
-        work: Watched::new(work),
-    });
+    work.sources.extend(offers.iter().map(|offer| (offer.0.site, 0)));
+    let job = Arc::new(Job { shared: shared.clone(), height, work: Watched::new(work) });
     let started = ctx.current();
     let spawn = |source| {
         let job = job.clone();
@@ -91,13 +99,12 @@ pub async fn newer_than(
             .dedicated()
             .spawn(move |ctx| async move { job.draw_on(&ctx, source).await })
     };
-    let workers: Vec<_> = sources.into_iter().map(spawn).collect();
-    let has_ended = |work: &Work| {
-        *shared.fetched.lock() = Some(work.fraction());
-        work.parts.is_empty() || work.sources.is_empty()
-    };
-    job.work.until(has_ended).await;
+    let sources =
+        offers.iter().flat_map(|offer| (0..CONNECTIONS_PER_SOURCE).map(|_| offer.0.twin()));
+    let workers: Vec<_> = sources.map(spawn).collect();
+    job.oversee(ctx, offers.len(), checkpoint).await;
     workers.iter().for_each(|worker| worker.abort());
+    job.name_the_slow();
     let bytes;
     (*tries, bytes) = job.work.with(|work| (work.tries.clone(), work.fetched_bytes));
     *shared.fetched.lock() = None;
@@ -114,31 +121,52 @@ struct Job {
     work: Watched<Work>,
 }
 
-type Place = (Table, Prefix);
-
-struct Work {
-    tries: [Trie; 2],
-    /// Where the tries still differ from the version.
-    parts: BTreeMap<Place, Part>,
-    sources: BTreeSet<Site>,
-    faults: usize,
-    fetched_bytes: u64,
-}
-
-struct Part {
-    hash: Hash,
-    asked: BTreeSet<Site>,
-    outlines: Vec<(Site, Outline)>,
-}
-
 impl Job {
+    /// Returns when the version is here, or when those that are left of the `sources` may all be
+    /// hostile and could drip for ever. The next attempt asks everyone again.
+    async fn oversee<Kept: Future<Output = ()>>(
+        &self,
+        ctx: &impl Runtime,
+        sources: usize,
+        checkpoint: impl Fn([Trie; 2]) -> Kept,
+    ) {
+        let too_few = self.shared.cluster.faults().min(sources - 1);
+        let mut kept_at = ctx.current();
+        loop {
+            let (fraction, tries) = self.work.with(|work| (work.fraction(), work.tries.clone()));
+            *self.shared.fetched.lock() = Some(fraction);
+            let interval = Duration::from_secs(1 + tries[0].size_bytes() / CHECKPOINT_BYTES_PER_S);
+            if ctx.current() > kept_at + interval {
+                checkpoint(tries).await;
+                kept_at = ctx.current();
+            }
+            select! {
+                _ = self.work.until(|work| work.is_done() || work.sources.len() <= too_few) => return,
+                _ = ctx.sleep(PROGRESS_INTERVAL) => {},
+            }
+        }
+    }
+
+    /// One that stalls or drips has lost its work to the others, mostly before any limit ran out.
+    fn name_the_slow(&self) {
+        let sent = self.work.with(|work| work.sources.clone());
+        let most = sent.values().copied().max().unwrap_or(0);
+        for (site, chunks) in
+            sent.into_iter().filter(|(_, chunks)| (chunks + 1) * SLOW_RATIO <= most)
+        {
+            self.shared
+                .pass_over(site, format_args!("it sent {chunks} chunks, and another {most}"));
+        }
+    }
+
     async fn draw_on(&self, ctx: &impl Runtime, mut source: Source<impl Runtime>) {
         self.shared.allowance.give_way();
         let site = source.site;
         while let Some((place, hash)) = self.work.wait(|work| work.next_for(site)).await {
             if let Err(error) = self.fetch_part(ctx, &mut source, place, hash).await {
-                tracing::info!(site, "passing over a source: {error:#}");
-                self.work.update(|work| work.drop_source(site));
+                if self.work.update(|work| work.drop_source(site)) {
+                    self.shared.pass_over(site, format_args!("{error:#}"));
+                }
             }
         }
     }
@@ -159,7 +187,7 @@ impl Job {
                 if let Some(subtree) =
                     Subtree::decode(prefix, &chunk).ok().filter(|s| s.hash() == hash)
                 {
-                    self.work.update(|work| work.take_chunk(place, subtree, chunk.len()));
+                    self.work.update(|work| work.take_chunk(place, site, subtree, chunk.len()));
                     self.shared.allowance.spend(ctx, chunk.len()).await;
                     return Ok(());
                 }
@@ -175,89 +203,5 @@ impl Job {
         }
         self.shared.blame(site, "a chunk that is not the sealed one");
         bail!("it lied")
-    }
-}
-
-impl Work {
-    fn new(tries: [Trie; 2], summary: &Summary, faults: usize) -> Self {
-        let mut work = Self {
-            tries,
-            parts: BTreeMap::new(),
-            sources: BTreeSet::new(),
-            faults,
-            fetched_bytes: 0,
-        };
-        for (table, root) in Table::BOTH.into_iter().zip(summary.roots) {
-            work.want((table, Prefix::ALL), root);
-        }
-        work
-    }
-
-    fn want(&mut self, place @ (table, prefix): Place, hash: Hash) {
-        let trie = &mut self.tries[table as usize];
-        if hash == EMPTY_HASH {
-            *trie = trie.graft(Trie::default().subtree(prefix));
-        } else if trie.hash_of(prefix) != hash {
-            self.parts.insert(place, Part { hash, asked: BTreeSet::new(), outlines: Vec::new() });
-        }
-    }
-
-    /// Nothing if `site` should wait, and an inner nothing if it should stop.
-    fn next_for(&mut self, site: Site) -> Option<Option<(Place, Hash)>> {
-        if !self.sources.contains(&site) {
-            return Some(None);
-        }
-        let unasked = self.parts.iter().find(|(_, part)| part.asked.is_empty());
-        let others = || self.parts.iter().filter(|(_, part)| !part.asked.contains(&site));
-        let place = *unasked.or_else(|| others().min_by_key(|(_, part)| part.asked.len()))?.0;
-        let part = self.parts.get_mut(&place)?;
-        part.asked.insert(site);
-        Some(Some((place, part.hash)))
-    }
-
-    fn drop_source(&mut self, site: Site) {
-        self.sources.remove(&site);
-        for part in self.parts.values_mut() {
-            part.asked.remove(&site);
-        }
-        for place in self.parts.keys().copied().collect::<Vec<_>>() {
-            self.descend_if_agreed(place);
-        }
-    }
-
-    fn take_chunk(&mut self, place: Place, subtree: Subtree, bytes: usize) {
-        self.fetched_bytes += bytes as u64;
-        if self.parts.remove(&place).is_some() {
-            let trie = &mut self.tries[place.0 as usize];
-            *trie = trie.graft(subtree);
-        }
-    }
-
-    /// How much of the zone is in place.
-    fn fraction(&self) -> f64 {
-        let zone = self.parts.keys().filter(|place| place.0 == Table::Zone);
-        1.0 - zone.map(|place| 0.5f64.powi(place.1.bits() as i32)).sum::<f64>()
-    }
-
-    fn take_outline(&mut self, place: Place, site: Site, outline: Outline) {
-        self.fetched_bytes += borsh::object_length(&outline).unwrap_or(0) as u64;
-        self.parts.entry(place).and_modify(|part| part.outlines.push((site, outline)));
-        self.descend_if_agreed(place);
-    }
-
-    /// Any outline that checks is true, but a liar's could cut a part into needless crumbs. So
-    /// one is taken when f + 1 sources agree on it, or else the shortest that there is.
-    fn descend_if_agreed(&mut self, place: Place) {
-        let Some(Part { outlines, .. }) = self.parts.get(&place) else { return };
-        let alike = |a: &Outline| outlines.iter().filter(|b| a.parts().eq(b.1.parts())).count();
-        let all_heard = self.sources.iter().all(|site| outlines.iter().any(|o| o.0 == *site));
-        let good = outlines.iter().map(|o| &o.1).filter(|o| all_heard || alike(o) > self.faults);
-        if let Some(outline) = good.min_by_key(|outline| outline.parts().len()) {
-            let parts: Vec<_> = outline.parts().collect();
-            self.parts.remove(&place);
-            for (prefix, hash) in parts {
-                self.want((place.0, prefix), hash);
-            }
-        }
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context as _, ensure};
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use septet_ledger::{Site, Step};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
 /// A source is asked at least every so many pauses, however well things seem to go.
@@ -21,13 +21,13 @@ const STEPS_LIMIT: Duration = Duration::from_secs(5);
 pub struct Follower {
     shared: Arc<Shared>,
     pipeline: mpsc::Sender<Fetched>,
-    /// A height after which some source no longer has the steps.
-    gap_after: Watched<Option<u64>>,
+    /// The sources that, when last asked, no longer had the steps that this replica needs.
+    lacking: Watched<BTreeSet<Site>>,
 }
 
 impl Follower {
     pub fn new(shared: Arc<Shared>, pipeline: mpsc::Sender<Fetched>) -> Self {
-        Self { shared, pipeline, gap_after: Watched::default() }
+        Self { shared, pipeline, lacking: Watched::default() }
     }
 
     pub async fn run(&self, ctx: impl Runtime) {
@@ -54,16 +54,18 @@ impl Follower {
             let again =
                 match source.ask(Request::Steps { after, wait }, WAIT_FOR_STEP + STEPS_LIMIT).await
                 {
-                    Ok(Reply::Steps(steps, more)) => match self.offer(steps).await {
+                    Ok(Reply::Steps(steps, more)) => {
+self.lacking.with(|sites| sites.remove(&site));
+match self.offer(steps).await {
                         Ok(is_further) => is_further && (more || wait),
                         Err(lie) => {
                             self.shared.blame(site, lie);
                             ctx.sleep(REST_AFTER_LIE).await;
                             false
                         }
-                    },
+}}
                     Ok(_) => {
-                        self.gap_after.set(Some(after));
+                        self.lacking.update(|sites| sites.insert(site));
                         false
                     }
                     Err(_) => false,
@@ -104,22 +106,30 @@ impl Follower {
         }
     }
 
-    /// Fetches a whole version, but only when no source's steps help: one that merely claims to
-    /// lack them must not be able to cause so much work.
+    /// Fetches a whole version when no source's steps help, or when f + 1 lack them. So a liar can
+    /// neither cause that much work, nor prevent it by handing out old steps one at a time.
     async fn close_gaps(&self, ctx: &impl Runtime) {
-        let shared = &self.shared;
+        let (shared, mut unfinished) = (&self.shared, None);
         loop {
-            let height = self.gap_after.wait(Option::take).await;
+            self.lacking.until(|sites| !sites.is_empty()).await;
+            let before = shared.sealed.height();
             ctx.sleep(shared.timing.retry * (PAUSES_BETWEEN_POLLS + 2)).await;
-            if shared.sealed.height() != height {
+            let (height, lacking) = (shared.sealed.height(), self.lacking.with(std::mem::take));
+            let is_stuck = height == before && !lacking.is_empty();
+            if !is_stuck && lacking.len() <= shared.cluster.faults() {
+                unfinished = None;
                 continue;
             }
-            let mut tries = match shared.sealed.get() {
-                Some(version) => [version.state().zone.clone(), version.state().books.clone()],
-                None => Default::default(),
-            };
-            if let Some(version) = fetch::newer_than(ctx, shared, height, &mut tries).await {
-                let _ = self.pipeline.send(Fetched::Whole(version)).await;
+            let own = || Some(shared.sealed.get()?.state().clone()).map(|s| [s.zone, s.books]);
+            let mut tries = unfinished.take().or_else(own).unwrap_or_default();
+            match fetch::newer_than(ctx, shared, height, &mut tries, |_| async {}).await {
+                Some(version) => {
+                    let height = version.height();
+                    let _ = self.pipeline.send(Fetched::Whole(version)).await;
+                    shared.sealed.after(height - 1).await;
+                    self.lacking.with(BTreeSet::clear);
+                }
+                None => unfinished = Some(tries),
             }
         }
     }

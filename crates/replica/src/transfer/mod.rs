@@ -12,6 +12,7 @@ pub mod follow;
 mod history;
 pub mod serve;
 mod source;
+mod work;
 
 pub use allowance::Allowance;
 pub use errands::{exchange_marks, present};

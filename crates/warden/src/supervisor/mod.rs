@@ -349,8 +349,8 @@ impl Warden {
             return;
         }
         if ending.panicked_at_start {
-            // That is how Simplex refuses a damaged vote journal. It may also be a mere bug, at
-            // all sites at once, so this incarnation is not given up.
+            // That is how Simplex refuses some damage to its journal. It may also be a mere bug,
+            // at all sites at once, so this incarnation is not given up.
             self.recover("the replica panicked before it voted", false);
         }
         self.on_failure(&ending.to_string());

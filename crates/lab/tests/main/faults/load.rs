@@ -90,7 +90,8 @@ impl Load {
         });
     }
 
-    fn counts(&self) -> Vec<u64> {
+    /// Each writer's last saved count.
+    pub fn counts(&self) -> Vec<u64> {
         let refusals = self.shared.refusals.lock().unwrap().clone();
         assert!(refusals.is_empty(), "an update was lost or applied twice: {refusals:#?}");
         self.shared.saved.lock().unwrap().clone()

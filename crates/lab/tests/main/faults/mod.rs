@@ -6,6 +6,7 @@ mod flat;
 mod kills;
 pub mod load;
 mod outages;
+mod recovery;
 
 use load::{Load, Weight};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -24,7 +25,7 @@ use std::{
 
 /// A small zone, whose replicas stay down until the test starts them.
 fn small_cluster() -> Builder {
-    Cluster::builder().zone(&Zone::new(200)).no_restart()
+    Cluster::builder().zone(&Zone::new(200)).no_restart().args(["--refresh", "off"])
 }
 
 /// Chooses victims and moments.

@@ -1,0 +1,183 @@
+//! What was stolen from a site is worthless once that site has been replaced (P4).
+
+use super::*;
+use septet_lab::{cluster::executable, delay, dns};
+use septet_ledger::{Genesis, Period, Step};
+use septet_replica::wire::{Reply, Request as Question};
+use septet_server::Sockets;
+use septet_threshold::{OneTimeSecret, Share, Summands, frost};
+use std::{
+    collections::BTreeMap,
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
+};
+
+const FORGERY: &[u8] = b"what the zone never said";
+
+fn genesis(cluster: &Cluster) -> Genesis {
+    serde_json::from_slice(&fs::read(cluster.dir().join("genesis.json")).unwrap()).unwrap()
+}
+
+/// The contents of all files under `folder`, as a burglar finds them while its owner works.
+fn steal(folder: &Path) -> Vec<Vec<u8>> {
+    let take = |(path, _): (PathBuf, u64)| match path.is_dir() {
+        true => steal(&path),
+        false => Vec::from_iter(fs::read(path)),
+    };
+    files(folder).into_iter().flat_map(take).collect()
+}
+
+fn steal_from(cluster: &Cluster, sites: &[Site]) -> Vec<Vec<u8>> {
+    sites.iter().flat_map(|site| steal(&cluster.site_dir(*site))).collect()
+}
+
+/// Every key period on the log, with its dealings, from a site that has never been replaced.
+fn whole_log(cluster: &Cluster, site: Site) -> Vec<Period> {
+    let genesis = genesis(cluster);
+    let mut source =
+        TcpStream::connect(genesis.sites[usize::from(site) - 1].transfer_address(1)).unwrap();
+    let (mut periods, mut after, mut more) = (Vec::new(), 0, true);
+    while more {
+        let question =
+            borsh::to_vec(&(genesis.digest(), Question::Steps { after, wait: false })).unwrap();
+        source
+            .write_all(&[&(question.len() as u32).to_be_bytes()[..], &question].concat())
+            .unwrap();
+        source.read_exact(&mut [0; 4]).unwrap();
+        let Reply::Steps(steps, has_more) =
+            borsh::BorshDeserialize::deserialize_reader(&mut source).unwrap()
+        else {
+            panic!("site {site} no longer has the whole log");
+        };
+        for step in steps.iter().map(|step| borsh::from_slice::<Step>(step).unwrap()) {
+            periods
+                .extend(step.books.values().flatten().flat_map(|v| borsh::from_slice::<Period>(v)));
+            after = step.seal.claim.height;
+        }
+        more = has_more;
+    }
+    periods
+}
+
+/// For each period, every share that the loot holds or can decrypt. A file's name is no guide: each
+/// is tried as every kind of secret, of every site and period.
+fn shares(loot: &[Vec<u8>], log: &[Period]) -> Vec<BTreeMap<Site, Share>> {
+    let bodies: Vec<_> =
+        loot.iter().filter_map(|file| file.get(1..file.len().checked_sub(32)?)).collect();
+    let keys: Vec<_> = bodies
+        .iter()
+        .filter_map(|body| Some(OneTimeSecret::from_bytes((*body).try_into().ok()?)))
+        .collect();
+    let share = |period: &Period, site| {
+        let stored = bodies.iter().flat_map(|body| Summands::from_bytes(body));
+        let decrypted =
+            keys.iter().flat_map(|key| period.resharing.receive(&period.dealings, site, key));
+        let share = stored
+            .chain(decrypted)
+            .find_map(|summands| Share::load(&period.sharing, site, &summands).ok());
+        share.map(|share| (site, share))
+    };
+    log.iter().map(|period| (1..=7).filter_map(|site| share(period, site)).collect()).collect()
+}
+
+/// Signs with the zone key, if the shares of any period allow it.
+fn forge(shares: &[BTreeMap<Site, Share>]) -> Option<[u8; 64]> {
+    shares.iter().find_map(|of_period| {
+        let signers: Vec<&Share> = of_period.values().take(3).collect();
+        let commit = |share: &&Share| frost::commit(share, &mut rand::rng()).unwrap();
+        let (nonces, commitments): (Vec<_>, Vec<_>) = signers.iter().map(commit).unzip();
+        let commitments: Vec<_> =
+            signers.iter().map(|share| share.site()).zip(commitments).collect();
+        let respond = |(share, nonces): (&&Share, _)| {
+            Some((share.site(), frost::sign(share, nonces, FORGERY, &commitments).ok()?))
+        };
+        let responses: Vec<_> = signers.iter().zip(nonces).map(respond).collect::<Option<_>>()?;
+        frost::aggregate(signers.first()?.sharing(), FORGERY, &commitments, &responses).ok()
+    })
+}
+
+#[test]
+fn an_attacker_who_moves_from_site_to_site_never_gets_the_key() {
+    let cluster = small_cluster().start();
+    let mut loot = Vec::new();
+    for (pair, period) in [([1, 2], 3), ([3, 4], 5), ([5, 6], 7)] {
+        loot.extend(steal_from(&cluster, &pair));
+        pair.into_iter().for_each(|site| cluster.recover(site));
+        for site in cluster.sites() {
+            let secrets =
+                cluster.site_dir(site).join(format!("secrets/{}", incarnation(&cluster, site)));
+            wait_until("the site is in the new period", || {
+                status(&cluster, site).key_period == period
+                    && !secrets.join(format!("summands-{}", period - 1)).exists()
+            });
+        }
+    }
+    loot.extend(steal_from(&cluster, &[1, 7]));
+    let log = whole_log(&cluster, 7);
+    let stolen = shares(&loot, &log);
+    // A stolen one-time key opens the period that begins before its own site is replaced.
+    assert_eq!(stolen.iter().map(BTreeMap::len).collect::<Vec<_>>(), [2, 1, 2, 1, 2, 1, 2]);
+    assert_eq!(forge(&stolen), None);
+
+    loot.extend(steal_from(&cluster, &[2]));
+    let signature = forge(&shares(&loot, &log)).expect("three sites of one period hold the key");
+    assert!(cluster.description().zone_key().unwrap().verify(FORGERY, &signature));
+}
+
+/// A replica run from a stolen folder. It reaches the peers' links but not their transfer ports,
+/// so it never learns that it is superseded: only they can keep it out.
+struct Impostor {
+    process: Child,
+    address: std::net::SocketAddr,
+}
+
+impl Impostor {
+    fn start(folder: &Path) -> Self {
+        let sockets = Sockets::bind(&["127.0.0.1:0".parse().unwrap()], 1).unwrap();
+        let mut command = Command::new(executable("septet-lab").unwrap());
+        command.args(["replica", "--incarnation", "1", "--detour", "1", "--dir"]).arg(folder);
+        sockets.pass_to(&TcpListener::bind("127.0.0.1:0").unwrap(), &mut command).unwrap();
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        let process = command.spawn().unwrap();
+        process.stdin.as_ref().unwrap().write_all(b"\"serve\"\n\"alone\"\n").unwrap();
+        Self { process, address: sockets.udp[0].local_addr().unwrap() }
+    }
+
+    /// An unmarked answer takes grants from a quorum.
+    fn is_marked(&self) -> Option<bool> {
+        let reply = dns::ask(self.address, "quill.", Rtype::DNSKEY, Duration::from_secs(3)).ok()?;
+        reply.authoritative.then_some(reply.marked)
+    }
+}
+
+impl Drop for Impostor {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+#[test]
+fn a_stolen_identity_counts_with_the_peers_until_it_is_replaced_and_no_longer() {
+    let cluster = small_cluster().sites(4).start();
+    for card in &genesis(&cluster).sites {
+        delay::carry(1, card.link_address(1), Duration::ZERO).unwrap();
+    }
+    let loot = cluster.dir().join("loot");
+    cluster.stop(4);
+    cluster.stop(1);
+    copy(&cluster.site_dir(1), &loot);
+    let impostor = Impostor::start(&loot);
+    // Two sites are left, and a quorum is three.
+    cluster.save("r1", "update add before.quill. 3600 NS ns.example.");
+    wait_until("the impostor has a lease", || impostor.is_marked() == Some(false));
+    drop(impostor);
+
+    cluster.start(4);
+    cluster.recover(1);
+    let impostor = Impostor::start(&loot);
+    wait_until("the impostor has asked for grants in vain", || impostor.is_marked() == Some(true));
+    cluster.stop(4);
+    cluster.stop(1);
+    let outcome = cluster.update("r1", "update add after.quill. 3600 NS ns.example.");
+    assert_eq!((outcome.status.code(), impostor.is_marked()), (Some(2), Some(true)));
+}

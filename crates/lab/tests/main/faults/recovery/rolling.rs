@@ -1,0 +1,128 @@
+//! It makes before it breaks: nobody notices a recovery, even with no site to spare.
+
+use super::*;
+use septet_lab::{
+    Rcode,
+    dns::{Reply, Summary, push_query},
+};
+use std::{
+    net::UdpSocket,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+const QUERY_INTERVAL: Duration = Duration::from_micros(500);
+/// Under 0.1% of the 2,000 queries in the second of the handover.
+const MAX_LOST: usize = 1;
+
+/// Asks one site for the first writer's count, in an open loop.
+struct Resolver<'a> {
+    socket: UdpSocket,
+    load: &'a Load,
+    /// For each query: the count that was saved before it was sent, and what became of it.
+    queries: Mutex<Vec<(u64, Option<Reply>)>>,
+    stop: AtomicBool,
+}
+
+impl<'a> Resolver<'a> {
+    fn new(cluster: &Cluster, site: Site, load: &'a Load) -> Self {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        // Queries that have waited are all answered at once.
+        nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::RcvBuf, &(4 << 20))
+            .unwrap();
+        socket.connect(cluster.dns_address(site)).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+        Self { socket, load, queries: Mutex::default(), stop: AtomicBool::new(false) }
+    }
+
+    fn ask(&self) {
+        for number in (0..).take_while(|_| !self.stop.load(Relaxed)) {
+            let mut query = Vec::new();
+            push_query(&mut query, 0, &format!("{number:08}.writer-0.quill."), Rtype::A, false);
+            self.queries.lock().unwrap().push((self.load.counts()[0], None));
+            self.socket.send(&query).unwrap();
+            thread::sleep(QUERY_INTERVAL);
+        }
+    }
+
+    fn listen(&self) {
+        let (mut buffer, mut answered) = ([0; 2048], 0);
+        while !self.stop.load(Relaxed) || answered < self.queries.lock().unwrap().len() {
+            let Ok(length) = self.socket.recv(&mut buffer) else {
+                if self.stop.load(Relaxed) { return } else { continue }
+            };
+            let label = &Summary::of(&buffer[..length]).unwrap().question[1..9];
+            let number: usize = str::from_utf8(label).unwrap().parse().unwrap();
+            self.queries.lock().unwrap()[number].1 = Some(Reply::parse(&buffer[..length]).unwrap());
+            answered += 1;
+        }
+    }
+
+    fn judge(self, site: Site) {
+        let queries = self.queries.into_inner().unwrap();
+        let answered = queries.iter().filter_map(|(saved, reply)| Some((saved, reply.as_ref()?)));
+        let answered: Vec<_> =
+            answered.filter(|(_, reply)| reply.rcode == Rcode::NOERROR).collect();
+        let unmarked: Vec<_> = answered.iter().filter(|(_, reply)| !reply.marked).collect();
+        for (saved, reply) in &unmarked {
+            let target = &reply.records(Rtype::NS).next().unwrap().rdata;
+            let count = str::from_utf8(&target[2..=usize::from(target[0])]).unwrap();
+            assert!(
+                count.parse::<u64>().unwrap() >= **saved,
+                "site {site} gave {count} after {saved}"
+            );
+        }
+        let (lost, marked) = (queries.len() - answered.len(), answered.len() - unmarked.len());
+        println!("site {site}: of {} queries, {lost} lost and {marked} marked", queries.len());
+        assert!(lost <= MAX_LOST, "site {site} lost {lost} queries");
+        assert!(!queries.last().unwrap().1.as_ref().unwrap().marked);
+    }
+}
+
+#[test]
+fn each_of_five_is_replaced_while_two_are_silent() {
+    let cluster = small_cluster().start();
+    let load = Load::start(&cluster, Weight::Light);
+    cluster.pause(6);
+    cluster.pause(7);
+    for site in 1..=5 {
+        load.wait_for_rounds(2);
+        let (resolver, old) =
+            (Resolver::new(&cluster, site, &load), cluster.replica(site).unwrap());
+        thread::scope(|scope| {
+            scope.spawn(|| resolver.ask());
+            scope.spawn(|| resolver.listen());
+            let recovering = scope.spawn(|| {
+                cluster.recover(site);
+                assert!(!old.is_alive() && cluster.replica(site).is_some());
+                load.wait_for_rounds(3);
+            });
+            let outcome = recovering.join();
+            resolver.stop.store(true, Relaxed);
+            outcome.unwrap();
+        });
+        resolver.judge(site);
+        wait_until_replaced(&cluster, site, 1);
+        assert_eq!(status(&cluster, site).key_period, u64::from(site) + 1);
+    }
+    // These two have slept through five resharings.
+    cluster.resume(6);
+    cluster.resume(7);
+    prove_needed(&cluster, &load, 7);
+    load.audit(&cluster);
+}
+
+/// A paused replica does nothing that its warden asks, and tells it nothing.
+#[test]
+fn the_clock_replaces_every_replica_again_and_again_willing_or_not() {
+    let builder = Cluster::builder().zone(&Zone::new(200)).sites(4);
+    let cluster = builder.args(["--refresh", "8s"]).start();
+    let load = Load::start(&cluster, Weight::Light);
+    cluster.pause(4);
+    for site in cluster.sites() {
+        wait_until("the site has had two turns", || status(&cluster, site).incarnation >= 3);
+    }
+    load.audit(&cluster);
+}

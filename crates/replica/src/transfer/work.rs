@@ -1,0 +1,115 @@
+//! Which parts of a version are still wanted, and which source is asked for which.
+
+use super::Table;
+use septet_ledger::{Site, Summary};
+use septet_zone::trie::{EMPTY_HASH, Hash, Outline, Prefix, Subtree, Trie};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub type Place = (Table, Prefix);
+
+pub struct Work {
+    pub tries: [Trie; 2],
+    /// Where the tries still differ from the version.
+    parts: BTreeMap<Place, Part>,
+    /// Those still in use, and how many chunks each has sent.
+    pub sources: BTreeMap<Site, u64>,
+    faults: usize,
+    pub fetched_bytes: u64,
+}
+
+struct Part {
+    hash: Hash,
+    asked: BTreeSet<Site>,
+    outlines: Vec<(Site, Outline)>,
+}
+
+impl Work {
+    pub fn new(tries: [Trie; 2], summary: &Summary, faults: usize) -> Self {
+        let mut work = Self {
+            tries,
+            parts: BTreeMap::new(),
+            sources: BTreeMap::new(),
+            faults,
+            fetched_bytes: 0,
+        };
+        for (table, root) in Table::BOTH.into_iter().zip(summary.roots) {
+            work.want((table, Prefix::ALL), root);
+        }
+        work
+    }
+
+    fn want(&mut self, place @ (table, prefix): Place, hash: Hash) {
+        let trie = &mut self.tries[table as usize];
+        if hash == EMPTY_HASH {
+            *trie = trie.graft(Trie::default().subtree(prefix));
+        } else if trie.hash_of(prefix) != hash {
+            self.parts.insert(place, Part { hash, asked: BTreeSet::new(), outlines: Vec::new() });
+        }
+    }
+
+    /// Nothing if `site` should wait, and an inner nothing if it should stop.
+    pub fn next_for(&mut self, site: Site) -> Option<Option<(Place, Hash)>> {
+        if !self.sources.contains_key(&site) {
+            return Some(None);
+        }
+        let unasked = self.parts.iter().find(|(_, part)| part.asked.is_empty());
+        let others = || self.parts.iter().filter(|(_, part)| !part.asked.contains(&site));
+        let place = *unasked.or_else(|| others().min_by_key(|(_, part)| part.asked.len()))?.0;
+        let part = self.parts.get_mut(&place)?;
+        part.asked.insert(site);
+        Some(Some((place, part.hash)))
+    }
+
+    /// True if it was still in use.
+    pub fn drop_source(&mut self, site: Site) -> bool {
+        let was_used = self.sources.remove(&site).is_some();
+        for part in self.parts.values_mut() {
+            part.asked.remove(&site);
+        }
+        for place in self.parts.keys().copied().collect::<Vec<_>>() {
+            self.descend_if_agreed(place);
+        }
+        was_used
+    }
+
+    pub fn take_chunk(&mut self, place: Place, site: Site, subtree: Subtree, bytes: usize) {
+        self.sources.entry(site).and_modify(|sent| *sent += 1);
+        self.fetched_bytes += bytes as u64;
+        if self.parts.remove(&place).is_some() {
+            let trie = &mut self.tries[place.0 as usize];
+            *trie = trie.graft(subtree);
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    /// How much of the zone is in place.
+    pub fn fraction(&self) -> f64 {
+        let zone = self.parts.keys().filter(|place| place.0 == Table::Zone);
+        1.0 - zone.map(|place| 0.5f64.powi(place.1.bits() as i32)).sum::<f64>()
+    }
+
+    pub fn take_outline(&mut self, place: Place, site: Site, outline: Outline) {
+        self.fetched_bytes += borsh::object_length(&outline).unwrap_or(0) as u64;
+        self.parts.entry(place).and_modify(|part| part.outlines.push((site, outline)));
+        self.descend_if_agreed(place);
+    }
+
+    /// Any outline that checks is true, but a liar's could cut a part into needless crumbs. So
+    /// one is taken when f + 1 sources agree on it, or else the shortest that there is.
+    fn descend_if_agreed(&mut self, place: Place) {
+        let Some(Part { outlines, .. }) = self.parts.get(&place) else { return };
+        let alike = |a: &Outline| outlines.iter().filter(|b| a.parts().eq(b.1.parts())).count();
+        let all_heard = self.sources.keys().all(|site| outlines.iter().any(|o| o.0 == *site));
+        let good = outlines.iter().map(|o| &o.1).filter(|o| all_heard || alike(o) > self.faults);
+        if let Some(outline) = good.min_by_key(|outline| outline.parts().len()) {
+            let parts: Vec<_> = outline.parts().collect();
+            self.parts.remove(&place);
+            for (prefix, hash) in parts {
+                self.want((place.0, prefix), hash);
+            }
+        }
+    }
+}
