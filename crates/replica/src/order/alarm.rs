@@ -5,7 +5,10 @@
 
 use crate::{Unfit, watched::Watched};
 use commonware_runtime::{Blob, Error, Handle, IoBufs, IoBufsMut, ReadOptions, WriteOptions};
-use std::sync::{Arc, atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed}};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+};
 
 /// Simplex cuts off what it cannot read. It flushes one file at a time, so a crash tears one, and
 /// a second crash perhaps another. More are damage, which may have cost votes that were sent.
@@ -23,9 +26,9 @@ impl Alarm {
         use Error::{BlobCorrupt, BlobLayoutMismatch, BlobVersionMismatch};
         let failure = match work.await {
             Ok(done) => return Ok(done),
-            Err(error @ (BlobCorrupt(..) | BlobLayoutMismatch { .. } | BlobVersionMismatch { .. })) => {
-                damage(error.into())
-            }
+            Err(
+                error @ (BlobCorrupt(..) | BlobLayoutMismatch { .. } | BlobVersionMismatch { .. }),
+            ) => damage(error.into()),
             Err(error) => anyhow::Error::new(error)
                 .context("cannot write to the vote journal: is the disk full?"),
         };
@@ -79,7 +82,8 @@ impl<B: Blob> Blob for Guarded<B> {
     }
 
     async fn resize(&self, len: u64) -> Result<(), Error> {
-        if !self.2.swap(true, Relaxed) && self.1.torn_files.fetch_add(1, Relaxed) >= MAX_TORN_FILES {
+        if !self.2.swap(true, Relaxed) && self.1.torn_files.fetch_add(1, Relaxed) >= MAX_TORN_FILES
+        {
             return self.1.raise(damage(anyhow::anyhow!("several of its files are torn"))).await;
         }
         self.1.guard(self.0.resize(len)).await

@@ -47,8 +47,11 @@ impl Fate {
     }
 }
 
+/// Asks no other site, since a paused one takes seconds to give no answer.
 fn status(cluster: &Cluster, site: Site) -> Status {
-    cluster.status().swap_remove(usize::from(site) - 1).unwrap_or_default()
+    let mut alone = cluster.description().clone();
+    alone.replicas.retain(|replica| replica.id == site);
+    septet_client::status(&alone).remove(0).unwrap_or_default()
 }
 
 fn wait_until_serving(cluster: &Cluster, site: Site) {

@@ -124,18 +124,24 @@ fn an_attacker_who_moves_from_site_to_site_never_gets_the_key() {
     assert!(cluster.description().zone_key().unwrap().verify(FORGERY, &signature));
 }
 
-/// A replica run from a stolen folder. It reaches the peers' links but not their transfer ports,
-/// so it never learns that it is superseded: only they can keep it out.
+/// An impostor's ways to the peers. Without their transfer ports it never learns that it is
+/// superseded, and so only they can keep it out.
+const ALL_PORTS: Site = 1;
+const LINKS_ONLY: Site = 2;
+
+/// A replica run from a stolen folder.
 struct Impostor {
     process: Child,
     address: std::net::SocketAddr,
 }
 
 impl Impostor {
-    fn start(folder: &Path) -> Self {
+    fn start(folder: &Path, way: Site) -> Self {
         let sockets = Sockets::bind(&["127.0.0.1:0".parse().unwrap()], 1).unwrap();
         let mut command = Command::new(executable("septet-lab").unwrap());
-        command.args(["replica", "--incarnation", "1", "--detour", "1", "--dir"]).arg(folder);
+        command
+            .args(["replica", "--incarnation", "1", "--detour", &format!("--site={way}"), "--dir"])
+            .arg(folder);
         sockets.pass_to(&TcpListener::bind("127.0.0.1:0").unwrap(), &mut command).unwrap();
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         let process = command.spawn().unwrap();
@@ -160,13 +166,21 @@ impl Drop for Impostor {
 fn a_stolen_identity_counts_with_the_peers_until_it_is_replaced_and_no_longer() {
     let cluster = small_cluster().sites(4).start();
     for card in &genesis(&cluster).sites {
-        delay::carry(1, card.link_address(1), Duration::ZERO).unwrap();
+        let ports = [card.link_address(1), card.transfer_address(1), card.link_address(1)];
+        for (way, to) in [ALL_PORTS, ALL_PORTS, LINKS_ONLY].into_iter().zip(ports) {
+            let path = delay::Path {
+                link: (way, card.id),
+                delay: Duration::ZERO,
+                cuts: Default::default(),
+            };
+            delay::carry(path, to).unwrap();
+        }
     }
     let loot = cluster.dir().join("loot");
     cluster.stop(4);
     cluster.stop(1);
     copy(&cluster.site_dir(1), &loot);
-    let impostor = Impostor::start(&loot);
+    let impostor = Impostor::start(&loot, ALL_PORTS);
     // Two sites are left, and a quorum is three.
     cluster.save("r1", "update add before.quill. 3600 NS ns.example.");
     wait_until("the impostor has a lease", || impostor.is_marked() == Some(false));
@@ -174,7 +188,7 @@ fn a_stolen_identity_counts_with_the_peers_until_it_is_replaced_and_no_longer() 
 
     cluster.start(4);
     cluster.recover(1);
-    let impostor = Impostor::start(&loot);
+    let impostor = Impostor::start(&loot, LINKS_ONLY);
     wait_until("the impostor has asked for grants in vain", || impostor.is_marked() == Some(true));
     cluster.stop(4);
     cluster.stop(1);

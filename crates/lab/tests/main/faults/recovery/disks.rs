@@ -52,10 +52,10 @@ fn scramble_after(folder: &Path, kept_bytes: usize) {
         match path.is_dir() {
             true => scramble_after(&path, kept_bytes),
             false => {
-let mut bytes = fs::read(&path).unwrap();
-bytes.iter_mut().skip(kept_bytes).for_each(|byte| *byte = 0xa5);
-fs::write(path, bytes).unwrap();
-}
+                let mut bytes = fs::read(&path).unwrap();
+                bytes.iter_mut().skip(kept_bytes).for_each(|byte| *byte = 0xa5);
+                fs::write(path, bytes).unwrap();
+            }
         }
     }
 }
