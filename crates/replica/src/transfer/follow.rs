@@ -55,15 +55,16 @@ impl Follower {
                 match source.ask(Request::Steps { after, wait }, WAIT_FOR_STEP + STEPS_LIMIT).await
                 {
                     Ok(Reply::Steps(steps, more)) => {
-self.lacking.with(|sites| sites.remove(&site));
-match self.offer(steps).await {
-                        Ok(is_further) => is_further && (more || wait),
-                        Err(lie) => {
-                            self.shared.blame(site, lie);
-                            ctx.sleep(REST_AFTER_LIE).await;
-                            false
+                        self.lacking.with(|sites| sites.remove(&site));
+                        match self.offer(steps).await {
+                            Ok(is_further) => is_further && (more || wait),
+                            Err(lie) => {
+                                self.shared.blame(site, lie);
+                                ctx.sleep(REST_AFTER_LIE).await;
+                                false
+                            }
                         }
-}}
+                    }
                     Ok(_) => {
                         self.lacking.update(|sites| sites.insert(site));
                         false
