@@ -29,6 +29,8 @@ pub struct Status {
     pub earliest_expiry_s: Option<u64>,
     /// The sites that have lost their turns as leader.
     pub not_leading: Vec<Site>,
+    /// The sites that it does not hear.
+    pub silent: Vec<Site>,
     /// How often it has caught each site lying.
     pub lies: std::collections::BTreeMap<Site, u64>,
     /// How often a transfer of its own has gone on without each site.

@@ -107,6 +107,8 @@ pub fn start<E: Runtime>(
     };
     let (mut network, oracle) = lookup::Network::new(ctx.child("p2p"), config);
     let (directory, mut senders) = (Directory::default(), BTreeMap::new());
+    // A lane over its rate holds up its whole link. The rates are so far above honest traffic
+    // that what piled up during a pause or a partition is read in a small part of that time.
     // Queues are allocated ahead as burst times peers, and a burst defaults to a second's worth.
     let mut channel = |lane, per_second, burst| {
         let quota = Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst));
@@ -118,15 +120,15 @@ pub fn start<E: Runtime>(
     };
     let links = Links {
         consensus: [
-            channel(Lane::Votes, 2000, 128),
-            channel(Lane::Certificates, 2000, 128),
+            channel(Lane::Votes, 5000, 128),
+            channel(Lane::Certificates, 5000, 128),
             channel(Lane::Repairs, 500, 64),
         ],
         blocker: oracle.clone(),
-        blocks: typed(channel(Lane::Blocks, 500, 32)),
-        gossip: typed(channel(Lane::Gossip, 200, 32)),
-        signing: typed(channel(Lane::Signing, 5000, 256)),
-        leases: typed(channel(Lane::Leases, 4000, 256)),
+        blocks: typed(channel(Lane::Blocks, 2000, 32)),
+        gossip: typed(channel(Lane::Gossip, 4000, 32)),
+        signing: typed(channel(Lane::Signing, 20_000, 256)),
+        leases: typed(channel(Lane::Leases, 20_000, 256)),
         bypass: Box::new(move |lane, to, bytes| {
             senders[&lane].clone().send(Recipients::One(public_key(&to.identity)), bytes, true);
         }),

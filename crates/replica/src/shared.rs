@@ -31,6 +31,8 @@ pub struct Shared {
     pub allowance: crate::transfer::Allowance,
     /// How far a transfer has come, while one runs.
     pub fetched: Mutex<Option<f64>>,
+    /// The sites that it does not hear.
+    pub silent: Mutex<Vec<Site>>,
     pub lies: Mutex<BTreeMap<Site, u64>>,
     pub passed_over: Mutex<BTreeMap<Site, u64>>,
 }

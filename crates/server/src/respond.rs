@@ -102,7 +102,7 @@ impl View {
     }
 
     fn gives_up(&self, wait: &Wait, now: Duration) -> bool {
-        (self.cut_off && wait.wants_lease()) || now.saturating_sub(wait.arrived) >= self.wait_limit
+        self.cut_off || now.saturating_sub(wait.arrived) >= self.wait_limit
     }
 
     #[inline]

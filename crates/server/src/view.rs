@@ -45,7 +45,7 @@ pub struct View {
     pub fenced: u64,
     /// The lease covers queries that arrived at or before this time, which may be in the past.
     pub lease_until: Duration,
-    /// Queries that the lease does not cover get the fallback without waiting.
+    /// No query waits: one that would gets the fallback.
     pub cut_off: bool,
     /// A query that has waited this long gets the fallback.
     pub wait_limit: Duration,

@@ -82,6 +82,7 @@ pub struct Leases {
     peers: BTreeMap<Identity, Holder>,
     grants: BTreeMap<Site, Grants>,
     asks_in_vain: u32,
+    cut_off: bool,
     lateness: Lateness,
     outbox: Vec<(Option<Identity>, Message)>,
 }
@@ -139,6 +140,7 @@ impl Leases {
             peers: BTreeMap::new(),
             grants: BTreeMap::new(),
             asks_in_vain: 0,
+            cut_off: false,
             lateness: Lateness::new(timing),
             outbox: Vec::new(),
         }
@@ -249,6 +251,10 @@ impl Leases {
             self.asks_in_vain = 0;
             self.grants.values_mut().for_each(|grants| grants.answered = false);
         }
+        // When a partition heals, grants come before they can be used. Going back to holding
+        // queries then would open a second gap.
+        let is_lease_old = self.lease_until() + self.timing.lease < now;
+        self.cut_off = self.asks_in_vain > ASKS_PER_LEASE || (self.cut_off && is_lease_old);
         let Message { fenced, released, .. } = self.message(Body::Status);
         if self.told != (fenced, released) {
             self.broadcast(Body::Status, now);
@@ -279,7 +285,12 @@ impl Leases {
     /// It has asked for a whole lease time in vain. Asks are counted and not timed, so one that
     /// wakes from a pause asks first.
     pub fn is_cut_off(&self) -> bool {
-        self.surrendered || self.asks_in_vain > ASKS_PER_LEASE
+        self.surrendered || self.cut_off
+    }
+
+    /// Whether `site` has spoken within the last two lease times.
+    pub fn hears(&self, site: Site) -> bool {
+        self.peers.values().any(|peer| peer.site == site)
     }
 
     /// What to send: each to one peer, or to all.

@@ -149,6 +149,7 @@ impl Exposer {
                 (asked_at, is_lease_wanted) = (now, false);
             }
             if is_routine {
+                self.note_silence(&leases);
                 routine_ask_at = now + timing.lease / ASKS_PER_LEASE;
                 if let Some(hello) = hello {
                     self.intake.hello(shared.site, hello);
@@ -218,6 +219,14 @@ impl Exposer {
             }
             (news.surrendering, news.hello.filter(|_| !news.greeted))
         })
+    }
+
+    /// A missing link between two sites shows in nothing else until two more have failed.
+    fn note_silence(&self, leases: &Leases) {
+        let silent: Vec<_> = self.shared.peers().filter(|site| !leases.hears(*site)).collect();
+        if std::mem::replace(&mut *self.shared.silent.lock(), silent.clone()) != silent {
+            tracing::info!(?silent, "the sites in reach have changed");
+        }
     }
 
     /// A zone that is not yet whole is never served.

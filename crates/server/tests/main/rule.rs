@@ -93,6 +93,8 @@ fn what_cannot_be_vouched_for_is_marked_or_refused() {
 
     let cut_off = View { cut_off: true, ..without_lease() };
     assert_eq!(moved(&at_once(&cut_off, &moving(1)).unwrap()), (1, 1, true));
+    let fenced_for_good = View { cut_off: true, ..between(1, 2) };
+    assert!(is_marked(&at_once(&fenced_for_good, &moving(1)).unwrap()));
     let large = query(1, "large.quill.", Rtype::TXT);
     for query in [asking(Wants::Proof, 0, &large), large] {
         let truncated = at_once(&cut_off, &query).unwrap();

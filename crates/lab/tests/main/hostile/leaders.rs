@@ -116,7 +116,9 @@ fn twins_of_one_site_are_one_voice() {
     let mut warden = command.stderr(Stdio::null()).spawn().unwrap();
     let votes = |log: &str| log.matches(" voting ").count();
     let before = votes(&cluster.log(7));
-    wait_until("the twin votes", || votes(&fs::read_to_string(twin.join("site.log")).unwrap()) > before);
+    wait_until("the twin votes", || {
+        votes(&fs::read_to_string(twin.join("site.log")).unwrap()) > before
+    });
     cluster.start(7);
     wait_until("the original votes too", || votes(&cluster.log(7)) > before);
     siege.is_withstood();
