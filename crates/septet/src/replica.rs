@@ -45,6 +45,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         export_to: config.export_to,
         policy: Policy { refuse_stale: config.refuse_stale, hold_negative: config.hold_negative },
         dns,
+        dns_settings: config.dns,
         http,
         conduct,
     })

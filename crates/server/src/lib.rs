@@ -6,11 +6,15 @@
 //! Updates are passed to [`Updates`], and answered when it has a verdict.
 
 mod budget;
+mod counts;
 mod exposed;
 mod fences;
+mod front;
 mod intake;
 mod respond;
 mod room;
+mod secondaries;
+pub mod settings;
 mod sockets;
 mod stop;
 mod sys;
@@ -28,12 +32,15 @@ use septet_zone::answer::Transport;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+pub use crate::counts::{Counts, counts};
 pub use crate::exposed::Exposed;
 pub use crate::fences::Fences;
+use crate::front::Front;
 use crate::intake::Intake;
 pub use crate::intake::{Updates, Verdict};
 pub use crate::respond::{Response, Wait};
 use crate::room::Seats;
+pub use crate::settings::Settings;
 pub use crate::sockets::Sockets;
 pub use crate::stop::Server;
 use crate::stop::{Phase, UntilClosing};
@@ -82,6 +89,8 @@ pub trait Edge: Send + Sync + 'static {
 pub struct Options {
     /// What strangers can make it hold.
     pub limits: Limits,
+    /// The operator's choices.
+    pub settings: Settings,
     /// With the replica's identity key, the TCP ports speak [`tls`] too.
     pub identity: Option<SigningKey>,
     /// None, except in the lab.
@@ -95,7 +104,7 @@ pub fn serve(sockets: Sockets, exposed: Exposed, updates: Arc<dyn Updates>) -> i
 
 /// As [`serve`], with other options.
 pub fn serve_with(
-    Options { limits, identity, edge }: Options,
+    Options { limits, settings, identity, edge }: Options,
     sockets: Sockets,
     exposed: Exposed,
     updates: Arc<dyn Updates>,
@@ -105,14 +114,30 @@ pub fn serve_with(
     let budget = || intake::budget(limits.waiting_update_bytes);
     let seats = || Seats::new(limits.waiting_query_bytes);
 
+    let front = Arc::new(Front::new(&settings)?);
+    let (chores, mut phases) =
+        (secondaries::notify::run(front.primary.clone(), exposed.clone()), phase.subscribe());
+    tasks.spawn(async move {
+        tokio::select! {
+            () = chores => {}
+            _ = phases.changed() => {}
+        }
+    });
+
     let (intake, clerk) = Intake::new(updates.clone(), budget());
     tasks.spawn(clerk.run(udp::send_verdict));
-    let service =
-        udp::Service { exposed: exposed.clone(), intake, seats: seats(), edge: edge.clone() };
+    let service = udp::Service {
+        exposed: exposed.clone(),
+        front: front.clone(),
+        intake,
+        seats: seats(),
+        edge: edge.clone(),
+    };
     let workers = udp::Workers::start(sockets.udp, service)?;
 
     let service = tcp::Service {
         exposed,
+        front,
         updates,
         budget: budget(),
         seats: seats(),

@@ -73,13 +73,20 @@ impl View {
         buffer: &mut [u8],
     ) -> Response {
         let Some(query) = &Query::parse(message) else { return Response::Silence };
-        let mut out = Out { query, transport, buffer };
-        match query.kind() {
+        self.decide(&mut Out::new(query, transport, buffer), wait, now)
+    }
+
+    #[inline]
+    pub(crate) fn decide(&self, out: &mut Out, wait: &mut Wait, now: Duration) -> Response {
+        match out.query.kind() {
             Kind::Update => Response::Update,
-            Kind::Error(rcode) => Response::Reply(out.fail(rcode, None)),
-            Kind::Question => match self.fresh(&mut out, wait) {
+            Kind::Error(rcode) => {
+                let reason = (ExtendedErrorCode::NOT_SUPPORTED, "");
+                Response::Reply(out.fail(rcode, (rcode == OptRcode::NOTIMP).then_some(reason)))
+            }
+            Kind::Question => match self.fresh(out, wait) {
                 Some(length) => Response::Reply(length),
-                None if self.gives_up(wait, now) => Response::Reply(self.marked(&mut out)),
+                None if self.gives_up(wait, now) => Response::Reply(self.marked(out)),
                 None => Response::Wait,
             },
         }
@@ -98,7 +105,7 @@ impl View {
     /// The length of the reply to a query that gave [`Response::Wait`] and cannot wait.
     pub fn fall_back(&self, message: &[u8], transport: Transport, buffer: &mut [u8]) -> usize {
         let query = &Query::parse(message).expect("it was parsed when it came");
-        self.marked(&mut Out { query, transport, buffer })
+        self.marked(&mut Out::new(query, transport, buffer))
     }
 
     fn gives_up(&self, wait: &Wait, now: Duration) -> bool {
@@ -130,7 +137,7 @@ impl View {
 
     /// Without EDNS there is no way to mark an answer.
     #[cold]
-    fn marked(&self, out: &mut Out) -> usize {
+    pub(crate) fn marked(&self, out: &mut Out) -> usize {
         match &self.fallback {
             Some(fallback) if out.query.edns().is_some() => out.answer(fallback, None, true).length,
             _ => out.fail(OptRcode::SERVFAIL, Some((ExtendedErrorCode::NOT_READY, ""))),
@@ -139,10 +146,14 @@ impl View {
 }
 
 /// A query, and the place for its reply.
-struct Out<'a> {
-    query: &'a Query<'a>,
+pub(crate) struct Out<'a> {
+    pub query: &'a Query<'a>,
     transport: Transport,
-    buffer: &'a mut [u8],
+    pub buffer: &'a mut [u8],
+    /// Encoded EDNS options for any reply.
+    pub options: &'a [u8],
+    /// The code of a failure that the header has no room for.
+    extended_rcode: Option<OptRcode>,
 }
 
 /// A reply that has been written, and may yet be held back.
@@ -152,7 +163,34 @@ struct Answer {
     shows: Shows,
 }
 
-impl Out<'_> {
+impl<'a> Out<'a> {
+    #[inline]
+    pub fn new(query: &'a Query<'a>, transport: Transport, buffer: &'a mut [u8]) -> Self {
+        Out { query, transport, buffer, options: &[], extended_rcode: None }
+    }
+
+    /// The code of the reply that has been written.
+    #[inline]
+    pub fn rcode(&self) -> OptRcode {
+        self.extended_rcode.unwrap_or(OptRcode::masked_from_int((self.buffer[3] & 0xf).into()))
+    }
+
+    /// Writes a reply that says only to ask again over TCP.
+    pub fn truncated(&mut self) -> usize {
+        let mut reply = self.reply(false);
+        reply.truncate();
+        reply.finish()
+    }
+
+    /// Writes a reply that was made elsewhere, if the client takes that much.
+    pub fn copy(&mut self, reply: &[u8]) -> usize {
+        if reply.len() > self.reply(false).limit_bytes() {
+            return self.truncated();
+        }
+        self.buffer[..reply.len()].copy_from_slice(reply);
+        reply.len()
+    }
+
     #[inline]
     fn answer(&mut self, from: &Served, fences: Option<&Fences>, marked: bool) -> Answer {
         if let Some(ask) = self.query.ask() {
@@ -197,13 +235,15 @@ impl Out<'_> {
     #[inline]
     fn reply(&mut self, marked: bool) -> Reply<'_> {
         let mut reply = Reply::new(self.query, self.transport, self.buffer);
+        reply.set_options(self.options);
         if marked {
             reply.set_extended_error(ExtendedErrorCode::STALE_ANSWER.to_int(), "");
         }
         reply
     }
 
-    fn fail(&mut self, rcode: OptRcode, reason: Option<(ExtendedErrorCode, &str)>) -> usize {
+    pub fn fail(&mut self, rcode: OptRcode, reason: Option<(ExtendedErrorCode, &str)>) -> usize {
+        self.extended_rcode = Some(rcode).filter(|rcode| rcode.is_ext());
         let mut reply = self.reply(false);
         if let Some((code, text)) = reason {
             reply.set_extended_error(code.to_int(), text);

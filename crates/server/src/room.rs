@@ -4,11 +4,13 @@
 //! made no faster than its client reads them.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use septet_zone::answer::Transport;
 
 use crate::budget::{Budget, Portion};
+use crate::front::{Front, Incoming};
 use crate::{Exposed, Response, View, Wait};
 
 /// How often a room looks for queries that have waited too long, and calls for a lease again.
@@ -20,6 +22,7 @@ const OVERHEAD_BYTES: usize = 256;
 pub struct Waiting<To> {
     pub to: To,
     message: Box<[u8]>,
+    client: IpAddr,
     wait: Wait,
     _seat: Portion,
 }
@@ -40,10 +43,16 @@ impl Seats {
     }
 
     /// None if the room is full: the caller then [falls back](View::fall_back).
-    pub fn take<To>(&self, message: &[u8], wait: Wait, view: &View, to: To) -> Option<Waiting<To>> {
+    pub fn take<To>(
+        &self,
+        query: Incoming,
+        wait: Wait,
+        view: &View,
+        to: To,
+    ) -> Option<Waiting<To>> {
         let budget = if wait.min_height() > view.fenced { &self.ahead } else { &self.usual };
-        let _seat = budget.take(message)?;
-        Some(Waiting { to, message: message.into(), wait, _seat })
+        let _seat = budget.take(query.message)?;
+        Some(Waiting { to, message: query.message.into(), client: query.client, wait, _seat })
     }
 }
 
@@ -102,20 +111,30 @@ impl<To> Room<To> {
     }
 
     /// Writes the next reply that is ready, and returns its address and length.
-    pub fn reply(&mut self, view: &View, now: Duration, buffer: &mut [u8]) -> Option<(To, usize)> {
+    pub fn reply(
+        &mut self,
+        front: &Front,
+        view: &View,
+        now: Duration,
+        buffer: &mut [u8],
+    ) -> Option<(To, usize)> {
         loop {
             let mut query = self.due.pop_front()?;
-            let length =
-                match view.respond(&query.message, self.transport, &mut query.wait, now, buffer) {
-                    Response::Reply(length) => length,
-                    _ if self.closing => view.fall_back(&query.message, self.transport, buffer),
-                    // It has its lease, and waits for a version.
-                    _ => {
-                        self.waiting.push(query);
-                        continue;
-                    }
-                };
-            return Some((query.to, length));
+            let (message, client) = (&*query.message, query.client);
+            let incoming = Incoming { message, client, transport: self.transport };
+            let length = match front.respond(view, incoming, &mut query.wait, now, buffer).0 {
+                Response::Reply(length) => Some(length),
+                Response::Wait if self.closing => front.fall_back(view, incoming, now, buffer),
+                // It has its lease, and waits for a version.
+                Response::Wait => {
+                    self.waiting.push(query);
+                    continue;
+                }
+                Response::Update | Response::Silence => None,
+            };
+            if let Some(length) = length {
+                return Some((query.to, length));
+            }
         }
     }
 }

@@ -6,7 +6,7 @@
 
 #![allow(unsafe_code)]
 
-use std::net::UdpSocket;
+use std::net::{IpAddr, UdpSocket};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -25,7 +25,7 @@ const SLOT_BYTES: usize = (1 << 16) + 192;
 /// The two ends of a datagram: who sent it, and which of our addresses it was for.
 #[derive(Clone, Copy)]
 pub struct Peer {
-    /// Large enough for either family. Only the kernel reads it.
+    /// Large enough for either family.
     address: sockaddr_in6,
     address_bytes: libc::socklen_t,
     control: Control,
@@ -49,6 +49,16 @@ union PacketInfo {
 }
 
 impl Peer {
+    /// The sender's address.
+    #[inline]
+    pub fn ip(&self) -> IpAddr {
+        match c_int::from(self.address.sin6_family) {
+            // A `sockaddr_in` has its address where a `sockaddr_in6` has its flow.
+            libc::AF_INET => self.address.sin6_flowinfo.to_ne_bytes().into(),
+            _ => IpAddr::from(self.address.sin6_addr.s6_addr).to_canonical(),
+        }
+    }
+
     /// Turns the destination of a query into the source of its reply (RFC 2181 §4.1). The routing
     /// table chooses the interface, which need not be the one that the query came by.
     fn turn_around(&mut self) {

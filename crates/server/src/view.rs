@@ -29,6 +29,11 @@ impl Served {
     pub fn height(&self) -> u64 {
         self.snapshot.seal().claim.height
     }
+
+    /// That of its SOA.
+    pub fn serial(&self) -> u32 {
+        self.snapshot.seal().claim.serial
+    }
 }
 
 /// All that decides a query's fate. It is published whole, and its times are on [`uptime`].

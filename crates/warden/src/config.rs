@@ -3,6 +3,7 @@
 use crate::{Folder, files};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::Site;
+use septet_server::Settings;
 use serde::{Deserialize, Serialize};
 use std::{
     net::{IpAddr, SocketAddr},
@@ -48,6 +49,9 @@ pub struct Config {
     pub stop_first: bool,
     /// What replicas are started from. Unless set, the warden's own executable.
     pub binary: Option<Pin>,
+    /// NSID, cookies, the rate limit and secondaries.
+    #[serde(default, skip_serializing_if = "Settings::is_default")]
+    pub dns: Settings,
 }
 
 /// An executable, and what it must be. It is read again at each recovery.
@@ -67,6 +71,7 @@ impl Config {
         let config: Self = toml::from_str(&files::read(&path)?)
             .with_context(|| format!("{} is malformed", path.display()))?;
         ensure!(!config.dns_listen.is_empty(), "{}: dns_listen is empty", path.display());
+        config.dns.check().with_context(|| path.display().to_string())?;
         Ok(config)
     }
 

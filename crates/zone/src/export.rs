@@ -14,9 +14,7 @@ use base64::prelude::BASE64_STANDARD;
 use domain::base::iana::Rtype;
 use rayon::prelude::*;
 
-use crate::leaf::{Rrset, Signer};
-use crate::seal::SEAL_TTL_S;
-use crate::{Name, Node, Snapshot, nsec3};
+use crate::{Record, Records, Snapshot, nsec3};
 
 /// How many leaves one thread writes out at a time, and how many such pieces wait at most.
 const PIECE_LEAVES: usize = 256;
@@ -25,26 +23,26 @@ const BATCH_PIECES: usize = 64;
 /// Writes the signed zone, with its NSEC3 chain and its seal. `out` needs no buffer.
 pub fn export(snapshot: &Snapshot, mut out: impl Write) -> io::Result<()> {
     let apex_key = nsec3::hash(snapshot.origin().as_slice());
-    let apex = snapshot.trie().get(&apex_key).map(Node::decode);
-    let soa = apex.as_ref().and_then(|apex| apex.rrset(Rtype::SOA));
-    let (Some(apex), Some(soa)) = (&apex, soa) else {
+    let (Some(apex), Some(records)) = (snapshot.trie().get(&apex_key), Records::new(snapshot))
+    else {
         return Err(io::Error::new(
             io::ErrorKind::InvalidData,
             "the zone has no SOA at its origin",
         ));
     };
-    let exporter = Exporter {
-        snapshot,
-        signer: Signer::new(snapshot.origin().clone(), snapshot.key()),
-        nsec3_ttl: nsec3::negative_ttl(soa.ttl, &soa.rdatas[0]),
+    let text = |values: &[&[u8]]| {
+        let mut text = String::new();
+        for record in values.iter().flat_map(|value| records.of_leaf(value)) {
+            line(&mut text, &record).map_err(io::Error::other)?;
+        }
+        io::Result::Ok(text)
     };
-    out.write_all(exporter.text([apex.clone()])?.as_bytes())?;
+    out.write_all(text(&[apex])?.as_bytes())?;
 
     let others = snapshot.trie().iter().filter(|(key, _)| **key != apex_key);
     let mut values = others.map(|(_, value)| value).peekable();
     while values.peek().is_some() {
         let batch: Vec<&[u8]> = values.by_ref().take(BATCH_PIECES * PIECE_LEAVES).collect();
-        let text = |piece: &[&[u8]]| exporter.text(piece.iter().map(|value| Node::decode(value)));
         for piece in batch.par_chunks(PIECE_LEAVES).map(text).collect::<Vec<_>>() {
             out.write_all(piece?.as_bytes())?;
         }
@@ -52,49 +50,8 @@ pub fn export(snapshot: &Snapshot, mut out: impl Write) -> io::Result<()> {
     out.flush()
 }
 
-struct Exporter<'a> {
-    snapshot: &'a Snapshot,
-    signer: Signer,
-    nsec3_ttl: u32,
-}
-
-impl Exporter<'_> {
-    fn text(&self, nodes: impl IntoIterator<Item = Node>) -> io::Result<String> {
-        let mut out = String::new();
-        nodes
-            .into_iter()
-            .try_for_each(|node| self.node(&mut out, node))
-            .map_err(io::Error::other)?;
-        Ok(out)
-    }
-
-    fn node(&self, out: &mut String, mut node: Node) -> fmt::Result {
-        let (origin, seal) = (self.snapshot.origin(), self.snapshot.seal());
-        node.rrsets.sort_by_key(|rrset| rrset.rtype != Rtype::SOA);
-        for rrset in &node.rrsets {
-            self.rrset(out, &node.name, rrset)?;
-        }
-        if node.is_seal {
-            let rrsig = seal.rrsig_rdata(origin, self.snapshot.key());
-            line(out, &node.name, SEAL_TTL_S, Rtype::TXT, &seal.txt_rdata())?;
-            line(out, &node.name, SEAL_TTL_S, Rtype::RRSIG, &rrsig)?;
-        }
-        for glue in &node.glue {
-            line(out, &glue.name, glue.ttl, glue.rtype, &glue.rdata)?;
-        }
-        self.rrset(out, &node.nsec3_name(origin), &node.nsec3(self.nsec3_ttl))
-    }
-
-    fn rrset(&self, out: &mut String, name: &Name, rrset: &Rrset) -> fmt::Result {
-        for rdata in &rrset.rdatas {
-            line(out, name, rrset.ttl, rrset.rtype, rdata)?;
-        }
-        let rrsig = self.signer.rrsig(name, rrset);
-        rrsig.map_or(Ok(()), |rdata| line(out, name, rrset.ttl, Rtype::RRSIG, &rdata))
-    }
-}
-
-fn line(out: &mut String, name: &Name, ttl: u32, rtype: Rtype, rdata: &[u8]) -> fmt::Result {
+fn line(out: &mut String, record: &Record) -> fmt::Result {
+    let Record { ref name, rtype, ttl, ref rdata } = *record;
     write_name(out, &mut name.as_slice())?;
     write!(out, "\t{ttl}\tIN\t{}\t", Mnemonic(rtype))?;
     let start = out.len();
@@ -149,8 +106,8 @@ fn fields(rtype: Rtype) -> Option<&'static [Field]> {
         Rtype::SRV => &[U16, U16, U16, Domain],
         Rtype::SSHFP => &[U8, U8, Hex],
         Rtype::TLSA => &[U8, U8, U8, Hex],
-        Rtype::DS => &[U16, U8, U8, Hex],
-        Rtype::DNSKEY => &[U16, U8, U8, Base64],
+        Rtype::DS | Rtype::CDS => &[U16, U8, U8, Hex],
+        Rtype::DNSKEY | Rtype::CDNSKEY => &[U16, U8, U8, Base64],
         Rtype::RRSIG => &[Type, U8, U8, U32, Time, Time, U16, Domain, Base64],
         Rtype::NSEC3 => &[U8, U8, U16, NoSalt, NextHash, Bitmap],
         Rtype::NSEC3PARAM => &[U8, U8, U16, NoSalt],

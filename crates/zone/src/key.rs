@@ -65,10 +65,16 @@ impl ZoneKey {
 
     /// The DS for the parent zone, with SHA-256 (RFC 4509), as a line of a zone file.
     pub fn ds_text(&self, origin: &Name) -> String {
+        let digest = hex::encode_upper(&self.ds_rdata(origin)[4..]);
+        let origin = origin.fmt_with_dot();
+        format!("{origin} {DNSKEY_TTL_S} IN DS {} {ALGORITHM} 2 {digest}", self.tag())
+    }
+
+    /// The data of that record, and of the CDS.
+    pub fn ds_rdata(&self, origin: &Name) -> Vec<u8> {
         let owner = origin.as_slice().to_ascii_lowercase();
         let digest = Sha256::new().chain_update(owner).chain_update(self.dnskey_rdata());
-        let (origin, digest) = (origin.fmt_with_dot(), hex::encode_upper(digest.finalize()));
-        format!("{origin} {DNSKEY_TTL_S} IN DS {} {ALGORITHM} 2 {digest}", self.tag())
+        [&self.tag().to_be_bytes(), &[ALGORITHM, 2], &digest.finalize()[..]].concat()
     }
 
     /// Whether this key signed `message`, by the strict rule: what passes here passes everywhere.

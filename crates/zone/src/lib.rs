@@ -8,6 +8,7 @@ pub mod key;
 pub mod leaf;
 pub mod nsec3;
 pub mod proof;
+mod records;
 pub mod seal;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -19,6 +20,7 @@ pub use export::export;
 pub use import::{ImportError, Imported, import};
 pub use key::{Validity, ZoneKey};
 pub use leaf::{Leaf, Node, Owner, Record};
+pub use records::Records;
 pub use seal::{Claim, Seal};
 pub use trie::Trie;
 

@@ -17,7 +17,7 @@ use septet_ledger::{
     Cluster, Genesis, Site, SiteCard,
     handover::{Order, Report},
 };
-use septet_server::{Sockets, Updates, Verdict};
+use septet_server::{Options, Settings, Sockets, Updates, Verdict};
 use septet_zone::trie::Trie;
 use std::{
     fs::File,
@@ -63,6 +63,8 @@ pub struct Setup {
     pub policy: Policy,
     /// For queries and updates.
     pub dns: Sockets,
+    /// How they are served.
+    pub dns_settings: Settings,
     /// For status and export.
     pub http: TcpListener,
     /// [`crate::Honest`], except in the lab.
@@ -115,7 +117,9 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     // Threads inherit their priority, so these must not be started by a transfer's.
     rayon::current_num_threads();
 
-    let doors = Doors { dns: setup.dns, http: setup.http, export_to: setup.export_to };
+    let mut settings = setup.dns_settings;
+    settings.nsid.get_or_insert_with(|| format!("site-{site}"));
+    let doors = Doors { dns: setup.dns, settings, http: setup.http, export_to: setup.export_to };
     runner(&folder).start(|ctx| async move {
         let (running, reporting) = (replica.clone(), replica.clone());
         let failure = ctx
@@ -134,6 +138,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
 /// The site's public sockets. Every incarnation has them, and reads them only when told to.
 struct Doors {
     dns: Sockets,
+    settings: Settings,
     http: TcpListener,
     export_to: Vec<IpAddr>,
 }
@@ -154,10 +159,10 @@ async fn obey(ctx: &runtime::Context, replica: &Arc<Replica>, doors: Doors) -> a
                     .spawn(move |ctx| async move { replica.present(ctx, ticket).await });
             }
             Some(Order::Serve) => {
-                let Some(Doors { dns, http, export_to }) = doors.take() else { continue };
+                let Some(Doors { dns, settings, http, export_to }) = doors.take() else { continue };
                 let updates = Arc::new(OnTheClock(replica.clone()));
                 server = Some(septet_server::serve_with(
-                    replica.server_options(),
+                    Options { settings, ..replica.server_options() },
                     dns,
                     replica.exposed().clone(),
                     updates,

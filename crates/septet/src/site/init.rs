@@ -63,6 +63,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         transfer_mb_per_s: None,
         stop_first: false,
         binary: None,
+        dns: Default::default(),
     };
     config.save(&folder)?;
     let card = SiteCard { id, host, dns_port, http_port, peer_port, site_key, member };

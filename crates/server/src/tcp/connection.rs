@@ -2,6 +2,7 @@
 //! is ready, in any order (RFC 7766 §6.2.1.1).
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Activity, Service, SharedActivity};
+use crate::front::Incoming;
 use crate::intake::{self, Intake};
 use crate::room::Room;
 use crate::stop::Phase;
@@ -38,6 +40,7 @@ pub async fn serve(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
     input: BytesMut,
+    client: IpAddr,
     service: &Service,
     activity: &SharedActivity,
 ) -> io::Result<()> {
@@ -50,7 +53,7 @@ pub async fn serve(
         .spawn(clerk.resting(REST_AFTER_FORGERY).run(move |(), reply| drop(sender.send(reply))));
 
     let (mut published, mut phases) = (service.exposed.subscribe(), service.phase.clone());
-    let (mut state, mut replies) = (Connection::new(service, intake, input), Vec::new());
+    let (mut state, mut replies) = (Connection::new(service, client, intake, input), Vec::new());
     loop {
         let phase = *phases.borrow_and_update();
         let now = state.answer(phase);
@@ -60,18 +63,27 @@ pub async fn serve(
             return Ok(());
         }
         // A client that has closed only its own half still gets all replies.
-        if !(wanted_bytes > 0 || is_owed || has_output) {
+        let is_transferring = state.transfer.is_some();
+        if !(wanted_bytes > 0 || is_owed || has_output || is_transferring) {
             break;
         }
-        activity.set(Activity { is_owed, last_progress: state.last_progress });
+        let last_progress = state.last_progress;
+        activity.set(Activity { is_owed: is_owed || is_transferring, last_progress });
         let (is_backed_up, has_waiting) = (state.is_backed_up, state.room.has_waiting());
-        let may_read = wanted_bytes > 0 && !state.output.is_full() && !is_backed_up;
+        let has_room = !state.output.is_full();
+        let may_read = wanted_bytes > 0 && has_room && !is_backed_up && !is_transferring;
         let mut reader = (&mut reader).take(wanted_bytes);
         tokio::select! {
             biased;
             written = state.output.write_to(&mut writer), if has_output => {
                 written?;
                 state.last_progress = Instant::now();
+            }
+            next = async { state.transfer.as_mut()?.recv().await }, if is_transferring && has_room => {
+                match next {
+                    Some(message) => state.output.put(&message),
+                    None => state.transfer = None,
+                }
             }
             1.. = verdicts.recv_many(&mut replies, VERDICTS_PER_WRITE) => {
                 replies.drain(..).for_each(|reply| state.put_verdict(&reply));
@@ -109,6 +121,9 @@ async fn part(
 /// The messages on their way in and out.
 struct Connection<'a> {
     service: &'a Service,
+    client: IpAddr,
+    /// The messages of a zone transfer. Further requests wait for its end.
+    transfer: Option<mpsc::Receiver<Vec<u8>>>,
     /// Read into only while it holds no whole message, which bounds it.
     input: BytesMut,
     more_input: bool,
@@ -125,9 +140,11 @@ struct Connection<'a> {
 }
 
 impl<'a> Connection<'a> {
-    fn new(service: &'a Service, intake: Intake<()>, input: BytesMut) -> Self {
+    fn new(service: &'a Service, client: IpAddr, intake: Intake<()>, input: BytesMut) -> Self {
         Connection {
             service,
+            client,
+            transfer: None,
             input,
             more_input: true,
             had_message: false,
@@ -178,9 +195,12 @@ impl<'a> Connection<'a> {
         let (mut input, mut progress) = (std::mem::take(&mut self.input), false);
         self.is_backed_up = false;
         while !self.output.is_full() {
-            if let Some(((), length)) = self.room.reply(&view, now, &mut self.reply) {
+            if let Some(((), length)) =
+                self.room.reply(&self.service.front, &view, now, &mut self.reply)
+            {
                 self.output.put(&self.reply[..length]);
-            } else if let Some(message) = first_message(&input) {
+            } else if let Some(message) = first_message(&input).filter(|_| self.transfer.is_none())
+            {
                 self.is_backed_up = self.intake.is_backed_up();
                 if self.is_backed_up {
                     break;
@@ -211,9 +231,13 @@ impl<'a> Connection<'a> {
             return;
         }
         let mut wait = Wait::new(now);
-        match view.respond(message, Transport::Tcp, &mut wait, now, &mut self.reply) {
+        let incoming = Incoming { message, client: self.client, transport: Transport::Tcp };
+        let (response, transfer) =
+            self.service.front.respond(view, incoming, &mut wait, now, &mut self.reply);
+        self.transfer = transfer.map(|transfer| transfer.start());
+        match response {
             Response::Reply(length) => self.output.put(&self.reply[..length]),
-            Response::Wait => self.hold(message, wait, view, now),
+            Response::Wait => self.hold(incoming, wait, view, now),
             Response::Update => {
                 if self.waiting_updates < MAX_WAITING_UPDATES && self.intake.offer(message, ()) {
                     self.waiting_updates += 1;
@@ -225,15 +249,18 @@ impl<'a> Connection<'a> {
         }
     }
 
-    fn hold(&mut self, message: &[u8], wait: Wait, view: &View, now: Duration) {
+    fn hold(&mut self, incoming: Incoming, wait: Wait, view: &View, now: Duration) {
         if wait.wants_lease() {
             self.service.exposed.want_lease();
         }
-        match self.service.seats.take(message, wait, view, ()) {
+        match self.service.seats.take(incoming, wait, view, ()) {
             Some(query) => self.room.admit(query, view, now),
             None => {
-                let length = view.fall_back(message, Transport::Tcp, &mut self.reply);
-                self.output.put(&self.reply[..length]);
+                if let Some(length) =
+                    self.service.front.fall_back(view, incoming, now, &mut self.reply)
+                {
+                    self.output.put(&self.reply[..length]);
+                }
             }
         }
     }

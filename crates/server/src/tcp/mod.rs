@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
 use crate::budget::Budget;
+use crate::front::Front;
 use crate::room::Seats;
 use crate::stop::Phase;
 use crate::{Edge, Exposed, Limits, Updates};
@@ -30,6 +31,7 @@ const STOPPING_IDLE: Duration = Duration::from_millis(200);
 /// What all connections share.
 pub struct Service {
     pub exposed: Exposed,
+    pub front: Arc<Front>,
     pub updates: Arc<dyn Updates>,
     pub budget: Budget,
     pub seats: Seats,

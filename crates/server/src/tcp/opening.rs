@@ -22,6 +22,7 @@ pub async fn serve(
     activity: Arc<SharedActivity>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    let client = stream.peer_addr()?.ip().to_canonical();
     let (mut reader, writer) = stream.split();
     let (mut input, opened) = (BytesMut::with_capacity(READ_BYTES), Instant::now());
     while may_be_tls(&input) && input.len() < CLIENT_HELLO.len() {
@@ -30,12 +31,12 @@ pub async fn serve(
         }
     }
     let Some(acceptor) = service.tls.as_ref().filter(|_| may_be_tls(&input)) else {
-        return connection::serve(reader, writer, input, &service, &activity).await;
+        return connection::serve(reader, writer, input, client, &service, &activity).await;
     };
     let from_the_start = tokio::io::join(Cursor::new(input).chain(reader), writer);
     let secured = in_time(&service, opened, acceptor.accept(from_the_start)).await?;
     let (reader, writer) = tokio::io::split(secured);
-    connection::serve(reader, writer, BytesMut::new(), &service, &activity).await
+    connection::serve(reader, writer, BytesMut::new(), client, &service, &activity).await
 }
 
 fn may_be_tls(input: &[u8]) -> bool {

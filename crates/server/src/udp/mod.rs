@@ -13,6 +13,7 @@ use std::time::Duration;
 use septet_zone::answer::{Transport, UDP_REPLY_BYTES};
 
 use self::usher::{Door, Usher};
+use crate::front::{Front, Incoming};
 use crate::intake::{self, Intake};
 use crate::room::{Seats, Waiting};
 use crate::sys::{self, BATCH, Inbox, Peer};
@@ -33,6 +34,7 @@ pub fn send_verdict((socket, peer): ReturnAddress, reply: Vec<u8>) {
 #[derive(Clone)]
 pub struct Service {
     pub exposed: Exposed,
+    pub front: Arc<Front>,
     pub intake: Intake<ReturnAddress>,
     pub seats: Seats,
     pub edge: Option<Arc<dyn Edge>>,
@@ -47,7 +49,7 @@ pub struct Workers {
 
 impl Workers {
     pub fn start(sockets: Vec<UdpSocket>, service: Service) -> io::Result<Workers> {
-        let usher = Usher::start(service.exposed.clone())?;
+        let usher = Usher::start(service.exposed.clone(), service.front.clone())?;
         let mut workers = Workers { stop: Arc::default(), threads: Vec::new(), usher };
         for (i, socket) in sockets.into_iter().enumerate() {
             socket.set_nonblocking(false)?;
@@ -138,7 +140,7 @@ impl Worker {
         batch: &mut Batch,
         out: &mut [u8],
     ) -> Option<usize> {
-        let Service { intake, seats, edge, .. } = &self.service;
+        let Service { front, intake, seats, edge, .. } = &self.service;
         let (view, address) = (batch.view, || (self.socket.clone(), *peer));
         if let Some(edge) = edge
             && let Some(reply) = edge.intercept(message, Transport::Udp, view)
@@ -147,13 +149,14 @@ impl Worker {
             return None;
         }
         let mut wait = Wait::new(batch.now);
-        match view.respond(message, Transport::Udp, &mut wait, batch.now, out) {
+        let incoming = Incoming { message, client: peer.ip(), transport: Transport::Udp };
+        match front.respond(view, incoming, &mut wait, batch.now, out).0 {
             Response::Reply(length) => return Some(length),
             Response::Wait => {
                 batch.wants_lease |= wait.wants_lease();
-                match seats.take(message, wait, view, address()) {
+                match seats.take(incoming, wait, view, address()) {
                     Some(query) => batch.waiting.push(query),
-                    None => return Some(view.fall_back(message, Transport::Udp, out)),
+                    None => return front.fall_back(view, incoming, batch.now, out),
                 }
             }
             Response::Update => {

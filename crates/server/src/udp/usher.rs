@@ -8,6 +8,7 @@ use std::{io, mem};
 use septet_zone::answer::{Transport, UDP_REPLY_BYTES};
 
 use super::ReturnAddress;
+use crate::front::Front;
 use crate::room::{Room, Waiting};
 use crate::sys::{self, BATCH};
 use crate::{Exposed, View, uptime};
@@ -52,10 +53,10 @@ pub struct Usher {
 }
 
 impl Usher {
-    pub fn start(exposed: Exposed) -> io::Result<Usher> {
+    pub fn start(exposed: Exposed, front: Arc<Front>) -> io::Result<Usher> {
         let shared = Arc::<Shared>::default();
         let (builder, its_own) = (thread::Builder::new().name("udp-room".into()), shared.clone());
-        let thread = builder.spawn(move || run(&exposed, &its_own))?;
+        let thread = builder.spawn(move || run(&exposed, &front, &its_own))?;
         Ok(Usher { door: Door { shared, usher: thread.thread().clone() }, thread: Some(thread) })
     }
 
@@ -72,7 +73,7 @@ impl Usher {
     }
 }
 
-fn run(exposed: &Exposed, shared: &Shared) {
+fn run(exposed: &Exposed, front: &Front, shared: &Shared) {
     exposed.subscribe_thread(thread::current());
     let (mut room, mut published) = (Room::new(Transport::Udp), exposed.subscribe());
     let (mut newcomers, mut buffers) = (Vec::new(), vec![[0; UDP_REPLY_BYTES]; BATCH]);
@@ -90,7 +91,7 @@ fn run(exposed: &Exposed, shared: &Shared) {
         if deadline.is_some_and(|deadline| now >= *deadline) {
             room.close();
         }
-        while send_batch(&mut room, &view, now, &mut buffers) {}
+        while send_batch(&mut room, front, &view, now, &mut buffers) {}
         drop(view);
 
         match room.has_waiting() {
@@ -104,12 +105,13 @@ fn run(exposed: &Exposed, shared: &Shared) {
 /// False if no reply was ready.
 fn send_batch(
     room: &mut Room<ReturnAddress>,
+    front: &Front,
     view: &View,
     now: Duration,
     buffers: &mut [[u8; UDP_REPLY_BYTES]],
 ) -> bool {
     let replies = buffers.iter_mut().map_while(|buffer| {
-        let ((socket, peer), length) = room.reply(view, now, buffer)?;
+        let ((socket, peer), length) = room.reply(front, view, now, buffer)?;
         Some((socket, peer, &buffer[..length]))
     });
     let mut replies: Vec<_> = replies.collect();

@@ -6,10 +6,12 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use domain::base::Message;
 use domain::base::iana::Rcode;
+use domain::base::opt::UnknownOptData;
 use futures::future::BoxFuture;
 use septet_server::{
-    Exposed, Limits, Options, Served, Server, Sockets, Updates, Verdict, View, serve_with,
+    Exposed, Limits, Options, Served, Server, Settings, Sockets, Updates, Verdict, View, serve_with,
 };
 use septet_zone::testing::LocalSigner;
 use septet_zone::{Name, Snapshot, Validity};
@@ -66,6 +68,12 @@ impl Fixture {
         Fixture::with(Options { limits, ..Options::default() }, sockets)
     }
 
+    /// As [`Fixture::empty`], with an operator's settings.
+    pub fn set(settings: Settings) -> Fixture {
+        let options = Options { settings, limits: patient(), ..Options::default() };
+        Fixture::with(options, bind("127.0.0.1:0"))
+    }
+
     pub fn with(options: Options, sockets: Sockets) -> Fixture {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let (address, exposed) = (sockets.tcp[0].local_addr().unwrap(), Exposed::default());
@@ -110,7 +118,7 @@ pub fn snapshot(serial: u32) -> View {
     View::settled(Served { snapshot, books_root: [0; 32], roster: vec![] })
 }
 
-fn message(id: u16, opcode: u8, qtype: u8) -> Vec<u8> {
+pub fn message(id: u16, opcode: u8, qtype: u8) -> Vec<u8> {
     let header = [opcode << 3, 0, 0, 1, 0, 0, 0, 0, 0, 0];
     [&id.to_be_bytes()[..], &header, b"\x05quill\0", &[0, qtype, 0, 1]].concat()
 }
@@ -134,6 +142,13 @@ pub fn with_edns(mut message: Vec<u8>) -> Vec<u8> {
 
 pub fn id_and_rcode(reply: &[u8]) -> (u16, Rcode) {
     (u16::from_be_bytes([reply[0], reply[1]]), Rcode::masked_from_int(reply[3]))
+}
+
+/// The data of one EDNS option.
+pub fn option(reply: &[u8], code: u16) -> Option<Vec<u8>> {
+    let opt = Message::from_slice(reply).unwrap().opt()?;
+    let mut options = opt.opt().iter::<UnknownOptData<_>>().map(Result::unwrap);
+    options.find(|option| option.code().to_int() == code).map(|option| option.as_slice().to_vec())
 }
 
 /// From the reply to [`soa_query`].

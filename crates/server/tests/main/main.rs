@@ -2,7 +2,9 @@
 
 mod fixture;
 mod guarded;
+mod public;
 mod rule;
+mod secondaries;
 mod sockets;
 mod tcp;
 mod udp;

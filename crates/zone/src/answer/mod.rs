@@ -22,7 +22,9 @@ pub use self::snapshot::Snapshot;
 
 const HEADER_BYTES: usize = 12;
 const MAX_NAME_BYTES: usize = 255;
-/// The code of the EDNS option (RFC 9660).
+// The codes of EDNS options (RFC 5001, RFC 7873, RFC 9660).
+const NSID: u16 = 3;
+const COOKIE: u16 = 10;
 pub(crate) const ZONEVERSION: u16 = 19;
 
 // The header's second word (RFC 1035 §4.1.1, RFC 4035 §3.2).

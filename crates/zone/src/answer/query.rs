@@ -2,7 +2,7 @@
 
 use domain::base::iana::{Class, Opcode, OptRcode, Rtype};
 
-use super::{FLAG_QR, HEADER_BYTES, MAX_NAME_BYTES, OPCODE_MASK, ZONEVERSION};
+use super::{COOKIE, FLAG_QR, HEADER_BYTES, MAX_NAME_BYTES, NSID, OPCODE_MASK, ZONEVERSION};
 use crate::proof::{self, Ask};
 
 /// A message that deserves a reply, if only FORMERR.
@@ -18,6 +18,10 @@ pub struct Query<'a> {
     qclass: Class,
     edns: Option<Edns<'a>>,
     wants_version: bool,
+    wants_nsid: bool,
+    cookie: Option<&'a [u8]>,
+    has_tsig: bool,
+    is_empty: bool,
     ask: Option<Ask>,
     well_formed: bool,
 }
@@ -80,6 +84,10 @@ impl<'a> Query<'a> {
             qclass: Class::from_int(0),
             edns: None,
             wants_version: false,
+            wants_nsid: false,
+            cookie: None,
+            has_tsig: false,
+            is_empty: word(2) == 0,
             ask: None,
             well_formed: false,
         };
@@ -130,6 +138,26 @@ impl<'a> Query<'a> {
         self.wants_version
     }
 
+    /// Whether it asks for NSID (RFC 5001).
+    pub fn wants_nsid(&self) -> bool {
+        self.wants_nsid
+    }
+
+    /// The client's cookie of 8 bytes, and the server's if it has one (RFC 7873 §4).
+    pub fn cookie(&self) -> Option<&'a [u8]> {
+        self.cookie
+    }
+
+    /// Whether it has a TSIG record, which nobody has checked yet.
+    pub fn has_tsig(&self) -> bool {
+        self.has_tsig
+    }
+
+    /// Whether all that is wrong with it is that it has no question.
+    pub fn is_empty(&self) -> bool {
+        self.is_empty && self.well_formed && self.kind() == Kind::Error(OptRcode::FORMERR)
+    }
+
     /// What it asks for in place of the answer, if anything.
     #[inline]
     pub fn ask(&self) -> Option<&Ask> {
@@ -161,6 +189,7 @@ impl<'a> Query<'a> {
         }
         for _ in 0..additionals {
             let record = body.record()?;
+            self.has_tsig |= record.rtype == Rtype::TSIG;
             if record.rtype == Rtype::OPT {
                 self.read_opt(record)?;
             }
@@ -195,6 +224,12 @@ impl<'a> Query<'a> {
         while !options.0.is_empty() {
             match options.option()? {
                 _ if self.flags & FLAG_QR != 0 => {}
+                _ if version != 0 => {}
+                (NSID, _) => self.wants_nsid = true,
+                // Only the first counts, and a wrong length is an error (RFC 7873 §5.2).
+                (COOKIE, data) if self.cookie.is_none() => {
+                    self.cookie = Some(matches!(data.len(), 8 | 16..=40).then_some(data)?);
+                }
                 (ZONEVERSION, []) if !self.wants_version => self.wants_version = true,
                 (proof::OPTION_CODE, data) if self.ask.is_none() => {
                     self.ask = Some(borsh::from_slice(data).ok()?);

@@ -65,6 +65,8 @@ pub struct Reply<'a> {
     error: Option<(u16, &'a str)>,
     version: Option<Version>,
     evidence: Option<(u16, &'a [u8])>,
+    /// Encoded, and the same whatever the answer.
+    options: &'a [u8],
     shows: Shows,
 }
 
@@ -108,6 +110,7 @@ impl<'a> Reply<'a> {
             error: None,
             version: None,
             evidence: None,
+            options: &[],
             shows: Shows::Leaves,
         }
     }
@@ -137,6 +140,23 @@ impl<'a> Reply<'a> {
         self.evidence = self.evidence.filter(|_| self.fits());
     }
 
+    /// Adds options that are already encoded, if the query has EDNS. Call it before answering.
+    #[inline]
+    pub fn set_options(&mut self, options: &'a [u8]) {
+        self.options = options;
+    }
+
+    /// Makes this a reply with no records, which sends the client to TCP (RFC 2181 §9).
+    pub fn truncate(&mut self) {
+        self.clear();
+        self.flags |= FLAG_TC;
+    }
+
+    /// The most that the client takes.
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
     /// What the answer so far tells.
     #[inline]
     pub fn shows(&self) -> Shows {
@@ -147,12 +167,11 @@ impl<'a> Reply<'a> {
     #[inline]
     pub fn finish(mut self) -> usize {
         if !self.fits() {
-            // The client must ask again over TCP, and ignore what it got (RFC 2181 §9).
-            self.clear();
-            self.flags |= FLAG_TC;
+            self.truncate();
             // The Extended DNS Error stays: it may be the mark of a stale answer.
             self.evidence = None;
             self.version = self.version.filter(|_| self.fits());
+            self.options = if self.fits() { self.options } else { &[] };
         }
         let has_opt = self.put_opt();
         let [answers, authorities, additionals] = self.counts;
@@ -217,6 +236,7 @@ impl<'a> Reply<'a> {
         self.error.map_or(0, |(_, text)| ERROR_BYTES + text.len())
             + self.version.map_or(0, |version| OPTION_BYTES + version.len())
             + self.evidence.map_or(0, |(_, data)| OPTION_BYTES + data.len())
+            + self.options.len()
     }
 
     /// Unknown flags and options are not echoed (RFC 6891 §6.1.2 and §6.1.4).
@@ -228,6 +248,9 @@ impl<'a> Reply<'a> {
         self.wire.put_u16(UDP_REPLY_BYTES as u16);
         self.wire.put(&[rcode_high, 0, dnssec_ok << 7, 0]);
         self.wire.put_u16(self.option_bytes() as u16);
+        if !self.options.is_empty() {
+            self.wire.put(self.options);
+        }
         if let Some((code, text)) = self.error {
             self.wire.put_u16(OptionCode::EXTENDED_ERROR.to_int());
             self.wire.put_u16(2 + text.len() as u16);

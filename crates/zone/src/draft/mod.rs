@@ -158,14 +158,15 @@ impl Draft {
     /// Makes `key` the apex's only DNSKEY.
     pub fn publish_key(&mut self, key: &ZoneKey) {
         let mut apex = self.apex_node();
-        let rdatas = vec![Bytes::copy_from_slice(&key.dnskey_rdata())];
-        apex.rrsets.retain(|rrset| rrset.rtype != Rtype::DNSKEY);
-        apex.rrsets.push(Rrset {
-            rtype: Rtype::DNSKEY,
-            ttl: DNSKEY_TTL_S,
-            rdatas,
-            signature: None,
-        });
+        let (dnskey, ds) = (key.dnskey_rdata().to_vec(), key.ds_rdata(&self.origin));
+        // CDS and CDNSKEY tell the parent which DS to publish (RFC 7344).
+        for (rtype, rdata) in
+            [(Rtype::DNSKEY, dnskey.clone()), (Rtype::CDS, ds), (Rtype::CDNSKEY, dnskey)]
+        {
+            let rdatas = vec![Bytes::from(rdata)];
+            apex.rrsets.retain(|rrset| rrset.rtype != rtype);
+            apex.rrsets.push(Rrset { rtype, ttl: DNSKEY_TTL_S, rdatas, signature: None });
+        }
         apex.rrsets.sort_by_key(|rrset| rrset.rtype);
         self.edit(self.apex, Some(apex));
     }

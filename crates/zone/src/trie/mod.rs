@@ -22,6 +22,7 @@
 //! an inner node. Whoever grinds keys can make a path longer, but never longer than 160 steps.
 
 mod bucket;
+mod diff;
 mod hash;
 mod image;
 mod iter;

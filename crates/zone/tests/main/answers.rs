@@ -107,7 +107,7 @@ fn nxdomain_is_proved_at_any_depth_below_any_origin() {
 fn a_denial_lists_the_types_that_exist() {
     let zone = snapshot("quill.", "");
     for (qname, types) in [
-        ("quill.", "NS SOA MX RRSIG DNSKEY NSEC3PARAM"),
+        ("quill.", "NS SOA MX RRSIG DNSKEY NSEC3PARAM CDS CDNSKEY"),
         ("plain.quill.", "NS"),
         ("deep.quill.", ""),
         ("_seal.quill.", "TXT RRSIG"),

@@ -155,7 +155,8 @@ fn without_signatures(zone: &Trie) -> Vec<Node> {
     let mut nodes: Vec<Node> = zone.iter().map(|(_, value)| Node::decode(value)).collect();
     for node in &mut nodes {
         node.nsec3_signature = None;
-        node.rrsets.retain(|rrset| rrset.rtype != Rtype::DNSKEY);
+        node.rrsets
+            .retain(|rrset| ![Rtype::DNSKEY, Rtype::CDS, Rtype::CDNSKEY].contains(&rrset.rtype));
         node.rrsets.iter_mut().for_each(|rrset| rrset.signature = None);
     }
     nodes

@@ -116,7 +116,7 @@ fn fields(zone: &str) -> impl Iterator<Item = Vec<&str>> {
 /// The records of a zone file, in order, without the SOA and what signing adds.
 fn content(zone: &str) -> Vec<String> {
     let is_content = |fields: &Vec<&str>| {
-        !["SOA", "DNSKEY", "RRSIG", "NSEC3", "NSEC3PARAM"].contains(&fields[3])
+        !["SOA", "DNSKEY", "CDS", "CDNSKEY", "RRSIG", "NSEC3", "NSEC3PARAM"].contains(&fields[3])
             && !fields[0].starts_with("_seal.")
     };
     let mut lines: Vec<_> = fields(zone).filter(is_content).map(|f| f.join(" ")).collect();

@@ -1,0 +1,163 @@
+//! All of a reply that depends on who asked: cookies, NSID, the rate limit, and leave to transfer
+//! the zone. What the reply says is for [`View`] to decide.
+
+mod cookie;
+mod limit;
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use domain::base::iana::{OptRcode, OptionCode, Rtype};
+use septet_zone::answer::{Kind, Query, Transport};
+
+use self::cookie::{CLIENT_BYTES, Cookie, Cookies};
+use self::limit::{Fate, Limiter};
+use crate::counts::{self, Event};
+use crate::respond::Out;
+use crate::secondaries::{Decision, Primary, Transfer};
+use crate::settings::{Settings, invalid};
+use crate::{Response, View, Wait};
+
+const MAX_NSID_BYTES: usize = 64;
+/// A cookie and an NSID, each behind its code and length.
+const OPTIONS_BYTES: usize = 4 + size_of::<Cookie>() + 4 + MAX_NSID_BYTES;
+
+/// A message, and how it came.
+#[derive(Clone, Copy)]
+pub struct Incoming<'a> {
+    pub message: &'a [u8],
+    pub client: IpAddr,
+    pub transport: Transport,
+}
+
+pub struct Front {
+    nsid: Vec<u8>,
+    cookies: Cookies,
+    limiter: Limiter,
+    pub primary: Arc<Primary>,
+}
+
+impl Front {
+    pub fn new(settings: &Settings) -> io::Result<Front> {
+        let nsid = settings.nsid.clone().unwrap_or_default().into_bytes();
+        if nsid.len() > MAX_NSID_BYTES {
+            return Err(invalid(format!("nsid is longer than {MAX_NSID_BYTES} bytes")));
+        }
+        let mut secret: [u8; 16] = rand::random();
+        if let Some(text) = &settings.cookie_secret {
+            hex::decode_to_slice(&text.0, &mut secret)
+                .map_err(|_| invalid("cookie_secret must be 32 hex digits"))?;
+        }
+        let limiter = Limiter::new(settings.rate_limit.clone());
+        let primary = Arc::new(Primary::new(&settings.secondaries)?);
+        Ok(Front { nsid, cookies: Cookies(secret), limiter, primary })
+    }
+
+    /// As [`View::respond`]. Over TCP there may be a transfer, which is then the whole reply.
+    #[inline]
+    pub fn respond(
+        &self,
+        view: &View,
+        incoming: Incoming,
+        wait: &mut Wait,
+        now: Duration,
+        buffer: &mut [u8],
+    ) -> (Response, Option<Box<Transfer>>) {
+        let mut transfer = None;
+        let response = self.around(incoming, now, buffer, |out| {
+            let is_transfer = matches!(out.query.qtype(), Rtype::AXFR | Rtype::IXFR);
+            if !((is_transfer || out.query.has_tsig()) && out.query.kind() == Kind::Question) {
+                return view.decide(out, wait, now);
+            }
+            match self.primary.decide(view, incoming, out) {
+                Decision::Respond(response) => response,
+                Decision::Transfer(granted) => {
+                    counts::query(incoming.transport, out.query.qtype(), OptRcode::NOERROR);
+                    transfer = Some(granted);
+                    Response::Silence
+                }
+            }
+        });
+        (response, transfer)
+    }
+
+    /// The length of the reply to a query that cannot wait, unless the rate limit drops it.
+    pub fn fall_back(
+        &self,
+        view: &View,
+        incoming: Incoming,
+        now: Duration,
+        buffer: &mut [u8],
+    ) -> Option<usize> {
+        match self.around(incoming, now, buffer, |out| Response::Reply(view.marked(out))) {
+            Response::Reply(length) => Some(length),
+            _ => None,
+        }
+    }
+
+    /// What comes before and after `decide`, for every query.
+    #[inline]
+    fn around(
+        &self,
+        Incoming { message, client, transport }: Incoming,
+        now: Duration,
+        buffer: &mut [u8],
+        decide: impl FnOnce(&mut Out) -> Response,
+    ) -> Response {
+        let Some(query) = &Query::parse(message) else { return Response::Silence };
+        let mut options = Options { bytes: [0; OPTIONS_BYTES], length: 0 };
+        let is_proven = query.cookie().is_some_and(|sent| {
+            let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+            let (cookie, is_valid) = self.cookies.exchange(sent, client, unix.as_secs() as u32);
+            options.push(OptionCode::COOKIE, &cookie);
+            is_valid
+        });
+        if query.wants_nsid() && !self.nsid.is_empty() {
+            options.push(OptionCode::NSID, &self.nsid);
+        }
+        let mut out = Out::new(query, transport, buffer);
+        out.options = &options.bytes[..options.length];
+
+        let response = match query.cookie().filter(|_| query.is_empty()) {
+            // It asks only for a cookie, or whether its own is good (RFC 7873 §5.4).
+            Some(sent) if is_proven || sent.len() == CLIENT_BYTES => {
+                Response::Reply(out.fail(OptRcode::NOERROR, None))
+            }
+            Some(_) => Response::Reply(out.fail(OptRcode::BADCOOKIE, None)),
+            None => decide(&mut out),
+        };
+        let Response::Reply(length) = response else { return response };
+        counts::query(transport, query.qtype(), out.rcode());
+        if is_proven || transport == Transport::Tcp {
+            return response;
+        }
+        match self.limiter.judge(client, &out.buffer[..length], now) {
+            Fate::Send => response,
+            Fate::Slip => {
+                counts::event(Event::Slipped);
+                Response::Reply(out.truncated())
+            }
+            Fate::Drop => {
+                counts::event(Event::Dropped);
+                Response::Silence
+            }
+        }
+    }
+}
+
+/// Encoded EDNS options.
+struct Options {
+    bytes: [u8; OPTIONS_BYTES],
+    length: usize,
+}
+
+impl Options {
+    fn push(&mut self, code: OptionCode, data: &[u8]) {
+        for part in [&code.to_int().to_be_bytes(), &(data.len() as u16).to_be_bytes(), data] {
+            self.bytes[self.length..][..part.len()].copy_from_slice(part);
+            self.length += part.len();
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The versions that secondaries were given, from which an IXFR can start.
+//!
+//! Many versions have the same serial and differ in their seals, and an IXFR must delete exactly
+//! the seal that the secondary has. So the first one given out stands for its serial.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use crate::Served;
+
+const MAX_VERSIONS: usize = 64;
+
+pub struct History {
+    /// The oldest first.
+    versions: Mutex<VecDeque<Arc<Served>>>,
+    max_leaves: usize,
+}
+
+impl History {
+    pub fn new(max_leaves: usize) -> History {
+        History { versions: Mutex::default(), max_leaves }
+    }
+
+    pub fn find(&self, serial: u32) -> Option<Arc<Served>> {
+        self.versions().iter().find(|kept| kept.serial() == serial).cloned()
+    }
+
+    /// The version to give out for the serial of `exposed`.
+    pub fn pin(&self, exposed: &Arc<Served>) -> Arc<Served> {
+        let mut versions = self.versions();
+        if let Some(kept) = versions.iter().find(|kept| kept.serial() == exposed.serial()) {
+            return kept.clone();
+        }
+        if versions.len() == MAX_VERSIONS {
+            versions.pop_front();
+        }
+        versions.push_back(exposed.clone());
+        exposed.clone()
+    }
+
+    /// A kept version costs the memory of all that has changed since. This forgets those that
+    /// cost too much, and is too slow for a thread that answers.
+    pub fn trim(&self, exposed: &Served) {
+        let oldest = || self.versions().front().cloned();
+        while let Some(oldest) = oldest() {
+            let mut changed = oldest.snapshot.trie().diff(exposed.snapshot.trie());
+            if changed.nth(self.max_leaves).is_none() {
+                return;
+            }
+            self.versions().retain(|kept| !Arc::ptr_eq(kept, &oldest));
+        }
+    }
+
+    fn versions(&self) -> MutexGuard<'_, VecDeque<Arc<Served>>> {
+        self.versions.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

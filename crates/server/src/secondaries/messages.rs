@@ -1,0 +1,123 @@
+//! The messages of a reply to a secondary, each signed if the request was (RFC 8945 §5.3.1).
+
+use std::iter::Peekable;
+use std::sync::Arc;
+
+use domain::base::iana::{Class, ExtendedErrorCode, OptionCode, Rcode};
+use domain::base::message_builder::{AnswerBuilder, OptBuilder};
+use domain::base::name::ToLabelIter;
+use domain::base::record::ComposeRecord;
+use domain::base::wire::Composer;
+use domain::base::{Message, MessageBuilder};
+use domain::dep::octseq::OctetsBuilder;
+use domain::rdata::tsig::Time48;
+use domain::tsig::{Key, ServerSequence};
+use septet_zone::Record;
+use septet_zone::answer::{TCP_REPLY_BYTES, UDP_REPLY_BYTES};
+
+/// A message ends before the record that would take it past this, unless that is its first.
+const MESSAGE_BYTES: usize = 16 << 10;
+/// To the name in the question, which every message repeats.
+const ORIGIN_POINTER: [u8; 2] = [0xc0, 12];
+
+pub struct Messages {
+    request: Message<Vec<u8>>,
+    /// Encoded EDNS options.
+    options: Vec<u8>,
+    tsig: Option<ServerSequence<Arc<Key>>>,
+}
+
+impl Messages {
+    pub fn new(
+        request: Message<Vec<u8>>,
+        options: &[u8],
+        tsig: Option<ServerSequence<Arc<Key>>>,
+    ) -> Messages {
+        Messages { request, options: options.to_vec(), tsig }
+    }
+
+    /// A message with the next of `records`. None if one is too large for any message.
+    pub fn next(
+        &mut self,
+        records: &mut Peekable<impl Iterator<Item = Record>>,
+    ) -> Option<Vec<u8>> {
+        let origin_bytes = self.request.first_question()?.qname().compose_len().into();
+        let mut message = self.start(Rcode::NOERROR)?;
+        message.header_mut().set_aa(true);
+        while let Some(record) = records.next_if(|record| {
+            message.counts().ancount() == 0
+                || message.as_slice().len() + record.rdata.len() < MESSAGE_BYTES
+        }) {
+            message.push(InZone { record, origin_bytes }).ok()?;
+        }
+        self.finish(message, None)
+    }
+
+    pub fn refusal(
+        &mut self,
+        rcode: Rcode,
+        code: ExtendedErrorCode,
+        text: &str,
+    ) -> Option<Vec<u8>> {
+        let reason = [&code.to_int().to_be_bytes(), text.as_bytes()].concat();
+        self.finish(self.start(rcode)?, Some(&reason))
+    }
+
+    fn start(&self, rcode: Rcode) -> Option<AnswerBuilder<Vec<u8>>> {
+        MessageBuilder::new_vec().start_answer(&self.request, rcode).ok()
+    }
+
+    fn finish(
+        &mut self,
+        message: AnswerBuilder<Vec<u8>>,
+        reason: Option<&[u8]>,
+    ) -> Option<Vec<u8>> {
+        let mut message = message.additional();
+        if let Some(theirs) = self.request.opt() {
+            let fill = |opt: &mut OptBuilder<Vec<u8>>| {
+                opt.set_udp_payload_size(UDP_REPLY_BYTES as u16);
+                opt.set_dnssec_ok(theirs.dnssec_ok());
+                let reason = reason.map(|data| (OptionCode::EXTENDED_ERROR, data));
+                decode(&self.options).chain(reason).try_for_each(|(code, data)| {
+                    opt.push_raw_option(code, data.len() as u16, |to| to.append_slice(data))
+                })
+            };
+            message.opt(fill).ok()?;
+        }
+        if let Some(tsig) = &mut self.tsig {
+            tsig.answer(&mut message, Time48::now()).ok()?;
+        }
+        Some(message.finish()).filter(|message| message.len() <= TCP_REPLY_BYTES)
+    }
+}
+
+fn decode(mut options: &[u8]) -> impl Iterator<Item = (OptionCode, &[u8])> {
+    std::iter::from_fn(move || {
+        let [a, b, c, d] = *options.split_off(..4)? else { return None };
+        let data = options.split_off(..usize::from(u16::from_be_bytes([c, d])))?;
+        Some((OptionCode::from_int(u16::from_be_bytes([a, b])), data))
+    })
+}
+
+/// A record whose owner ends in the origin. Only that is compressed: most of a signed zone is
+/// hashes and signatures.
+struct InZone {
+    record: Record,
+    origin_bytes: usize,
+}
+
+impl ComposeRecord for InZone {
+    fn compose_record<T: Composer + ?Sized>(&self, target: &mut T) -> Result<(), T::AppendError> {
+        let Record { name, rtype, ttl, rdata } = &self.record;
+        let parts: [&[u8]; 7] = [
+            &name.as_slice()[..name.len() - self.origin_bytes],
+            if self.origin_bytes > 1 { &ORIGIN_POINTER } else { &[0] },
+            &rtype.to_int().to_be_bytes(),
+            &Class::IN.to_int().to_be_bytes(),
+            &ttl.to_be_bytes(),
+            &(rdata.len() as u16).to_be_bytes(),
+            rdata,
+        ];
+        parts.into_iter().try_for_each(|part| target.append_slice(part))
+    }
+}

@@ -1,0 +1,105 @@
+//! Cookies, NSID, the rate limit and the counters.
+
+use std::time::{Duration, Instant};
+
+use domain::base::Message;
+use domain::base::iana::{OptRcode, Rtype};
+use septet_server::settings::RateLimit;
+use septet_server::{Settings, View, counts};
+use septet_zone::answer::Transport;
+
+use crate::fixture::*;
+
+const NSID: u16 = 3;
+const COOKIE: u16 = 10;
+
+fn with_option(query: Vec<u8>, code: u16, data: &[u8]) -> Vec<u8> {
+    let (mut query, length) = (with_edns(query), data.len() as u16);
+    query.truncate(query.len() - 2);
+    [&query, [length + 4, code, length].map(u16::to_be_bytes).as_flattened(), data].concat()
+}
+
+fn rcode(reply: &[u8]) -> OptRcode {
+    Message::from_slice(reply).unwrap().opt_rcode()
+}
+
+fn is_truncated(reply: &[u8]) -> bool {
+    reply[2] & 2 != 0
+}
+
+#[test]
+fn a_cookie_is_given_and_recognised() {
+    let fixture = Fixture::new(patient());
+    let udp = Udp::to(fixture.address);
+    let cookie = option(&udp.ask(&with_option(soa_query(1), COOKIE, b"a client")), COOKIE).unwrap();
+    assert_eq!((cookie.len(), &cookie[..8]), (24, &b"a client"[..]));
+
+    let check = |cookie: &[u8]| rcode(&udp.ask(&with_option(vec![0; 12], COOKIE, cookie)));
+    assert_eq!(check(&cookie), OptRcode::NOERROR);
+    assert_eq!(check(&[b"another ", &cookie[8..]].concat()), OptRcode::BADCOOKIE);
+    for length in [0, 7, 9, 15, 41] {
+        let reply = udp.ask(&with_option(soa_query(2), COOKIE, &vec![1; length]));
+        assert_eq!(rcode(&reply), OptRcode::FORMERR, "{length} bytes");
+    }
+}
+
+#[test]
+fn nsid_is_told_only_when_asked_and_also_after_a_wait() {
+    let fixture = Fixture::set(Settings { nsid: Some("north".into()), ..Settings::default() });
+    let wait_limit = Duration::from_millis(1);
+    for view in [snapshot(1), View { lease_until: Duration::ZERO, wait_limit, ..snapshot(1) }] {
+        fixture.exposed.publish(view);
+        for client in [&Udp::to(fixture.address) as &dyn Client, &Tcp::to(fixture.address)] {
+            let reply = client.ask(&with_option(soa_query(1), NSID, b""));
+            assert_eq!(option(&reply, NSID).unwrap(), b"north");
+            assert_eq!(option(&client.ask(&with_edns(soa_query(2))), NSID), None);
+        }
+    }
+}
+
+#[test]
+fn a_flood_is_limited_but_not_cookies_or_tcp_or_other_classes() {
+    const FLOOD: u16 = 100;
+    let rate_limit = RateLimit { per_second: 3, slip: 2, exempt: vec![] };
+    let fixture = Fixture::set(Settings { rate_limit, ..Settings::default() });
+    fixture.exposed.publish(snapshot(1));
+    let (udp, tcp) = (Udp::to(fixture.address), Tcp::to(fixture.address));
+    let cookie = option(&tcp.ask(&with_option(soa_query(0), COOKIE, b"a client")), COOKIE).unwrap();
+    let forged = [&cookie[..23], &[!cookie[23]]].concat();
+
+    let started = Instant::now();
+    (0..FLOOD).for_each(|id| udp.send(&with_option(soa_query(id), COOKIE, &forged)));
+    udp.send(&with_option(soa_query(FLOOD), COOKIE, &cookie));
+    let replies = std::iter::repeat_with(|| udp.receive());
+    let replies = replies.take_while(|reply| id_and_rcode(reply).0 != FLOOD);
+    let (slipped, whole): (Vec<_>, Vec<_>) = replies.partition(|reply| is_truncated(reply));
+    let seconds = started.elapsed().as_secs() as usize + 2;
+    assert!((3..=3 * seconds).contains(&whole.len()), "{} were answered", whole.len());
+    assert!(slipped.len().abs_diff((usize::from(FLOOD) - whole.len()) / 2) <= seconds);
+    assert!(slipped.iter().all(|it| it[6..10] == [0; 4] && option(it, COOKIE).is_some()));
+    assert!(counts().dropped > 0 && counts().slipped > 0);
+
+    for id in 0..FLOOD {
+        assert!(!is_truncated(&udp.ask(&with_option(soa_query(id), COOKIE, &cookie))));
+        assert!(!is_truncated(&tcp.ask(&soa_query(id))));
+    }
+    assert!(!is_truncated(&udp.ask(&message(1, 0, Rtype::MX.to_int() as u8))));
+}
+
+#[test]
+fn loopback_is_not_limited_and_queries_are_counted() {
+    let rate_limit = RateLimit { per_second: 1, ..RateLimit::default() };
+    let fixture = Fixture::set(Settings { rate_limit, ..Settings::default() });
+    fixture.exposed.publish(snapshot(1));
+    // Counts are the whole process's, and no other test asks for this type twenty times.
+    let count = |transport| {
+        let mut all = counts().by_type.into_iter();
+        all.find(|it| (it.0, it.1) == (transport, Some(Rtype::LOC))).map_or(0, |it| it.2)
+    };
+    let (udp, query) = (Udp::to(fixture.address), message(1, 0, Rtype::LOC.to_int() as u8));
+    assert!((0..40).all(|_| !is_truncated(&udp.ask(&query))));
+    Tcp::to(fixture.address).ask(&query);
+    assert!(count(Transport::Udp) >= 40 && (1..20).contains(&count(Transport::Tcp)));
+    let is_noerror = |it: &(_, _, u64)| (it.0, it.1) == (Transport::Udp, OptRcode::NOERROR);
+    assert!(counts().by_code.iter().any(|it| is_noerror(it) && it.2 >= 40));
+}

@@ -1,0 +1,119 @@
+//! Who gets a transfer, and of which version. The lab has Knot and NSD judge TSIG and NOTIFY.
+
+use std::collections::BTreeSet;
+
+use domain::base::iana::{Rcode, Rtype};
+use domain::base::{Message, ParsedName};
+use domain::rdata::AllRecordData;
+use septet_server::settings::{Allow, Secondaries, Secret, TsigKey};
+use septet_server::{Served, Settings, View};
+use septet_zone::testing::LocalSigner;
+use septet_zone::{Name, Snapshot, Validity};
+
+use crate::fixture::*;
+
+const EXTENDED_ERROR: u16 = 15;
+
+/// The delegations numbered from `serial`, sealed at `height`.
+fn version(serial: u32, height: u64) -> View {
+    let signer = LocalSigner::new(Validity { inception: 1000, expiration: 2000 });
+    let origin: Name = "quill.".parse().unwrap();
+    let mut text = format!("$TTL 60\n@ SOA ns.example. x {serial} 1 1 1 1\n@ NS ns.example.\n");
+    text.extend((serial..serial + 2000).map(|i| format!("d{i} NS ns.d{i}\nns.d{i} A 192.0.2.1\n")));
+    let trie = signer.sign_zone(&origin, &text);
+    let seal = signer.seal(&origin, &trie, height);
+    let snapshot = Snapshot::new(origin, signer.key(), trie, seal);
+    View::settled(Served { snapshot, books_root: [0; 32], roster: vec![] })
+}
+
+fn serving(secondaries: Secondaries) -> Fixture {
+    let fixture = Fixture::set(Settings { secondaries, ..Settings::default() });
+    fixture.exposed.publish(version(1, 1));
+    fixture
+}
+
+fn axfr() -> Vec<u8> {
+    message(1, 0, Rtype::AXFR.to_int() as u8)
+}
+
+fn ixfr(serial: u32) -> Vec<u8> {
+    let mut query = message(1, 0, Rtype::IXFR.to_int() as u8);
+    query[9] = 1;
+    let soa = [0xc0, 12, 0, 6, 0, 1, 0, 0, 0, 0, 0, 22, 0, 0];
+    [&query, &soa[..], &serial.to_be_bytes(), &[0; 16]].concat()
+}
+
+fn records(reply: &[u8]) -> Vec<String> {
+    let answer = Message::from_slice(reply).unwrap().answer().unwrap();
+    let records = answer.into_records::<AllRecordData<_, ParsedName<_>>>();
+    records.map(|record| record.unwrap().to_string()).collect()
+}
+
+/// The runs of records between the SOAs of a transfer that has this many of them.
+fn runs(tcp: &Tcp, mut received: Vec<String>, soas: usize) -> Vec<BTreeSet<String>> {
+    let is_soa = |record: &String| record.contains(" IN SOA ");
+    while received.iter().filter(|record| is_soa(record)).count() < soas {
+        received.extend(records(&tcp.receive()));
+    }
+    assert_eq!(received.first(), received.last());
+    let runs = received.split(is_soa).filter(|run| !run.is_empty());
+    runs.map(|run| run.iter().cloned().collect()).collect()
+}
+
+fn whole(tcp: &Tcp, query: &[u8]) -> BTreeSet<String> {
+    runs(tcp, records(&tcp.ask(query)), 2).remove(0)
+}
+
+#[test]
+fn a_transfer_keeps_its_version_and_an_ixfr_leads_from_there_to_the_next() {
+    let fixture = serving(Secondaries::default());
+    let tcp = Tcp::to(fixture.address);
+    let first = whole(&tcp, &axfr());
+    assert!(first.len() > 4 * 2000);
+
+    // A new seal under the same serial.
+    fixture.exposed.publish(version(1, 2));
+    let begun = records(&tcp.ask(&axfr()));
+    fixture.exposed.publish(version(5, 3));
+    assert_eq!(runs(&tcp, begun, 2), std::slice::from_ref(&first));
+
+    let [deleted, added] = runs(&tcp, records(&tcp.ask(&ixfr(1))), 4).try_into().unwrap();
+    assert!(deleted.is_subset(&first) && added.is_disjoint(&first) && added.len() < 100);
+    let second = whole(&tcp, &axfr());
+    assert_eq!(&(&first - &deleted) | &added, second);
+
+    assert_eq!(whole(&tcp, &ixfr(3)), second, "no secondary was given that serial");
+    assert_eq!(records(&tcp.ask(&ixfr(5))).len(), 1);
+    assert_eq!(records(&Udp::to(fixture.address).ask(&ixfr(1))).len(), 1);
+}
+
+#[test]
+fn a_version_that_is_too_far_behind_is_forgotten() {
+    let fixture = serving(Secondaries { ixfr_leaves: 10, ..Secondaries::default() });
+    whole(&Tcp::to(fixture.address), &axfr());
+    let first = std::sync::Arc::downgrade(&fixture.exposed.current().unwrap());
+    fixture.exposed.publish(version(20, 2));
+    wait_until("it is freed", || first.strong_count() == 0);
+    assert!(whole(&Tcp::to(fixture.address), &ixfr(1)).len() > 4 * 2000);
+}
+
+#[test]
+fn each_refusal_gives_its_reason() {
+    let refusal = |client: &dyn Client| {
+        let reply = client.ask(&with_edns(axfr()));
+        assert!(records(&reply).is_empty());
+        (id_and_rcode(&reply).1, option(&reply, EXTENDED_ERROR).unwrap()[1])
+    };
+    let secret = Secret("c2l4dGVlbiBieXRlcywgb3IgbW9yZQ==".into());
+    let keys = vec![TsigKey { name: "k".into(), algorithm: "hmac-sha256".into(), secret }];
+    for (from, key) in [("192.0.2.0/24", None), ("127.0.0.1/32", Some("k".into()))] {
+        let allow = vec![Allow { from: from.parse().unwrap(), key }];
+        let fixture = serving(Secondaries { allow, keys: keys.clone(), ..Secondaries::default() });
+        assert_eq!(refusal(&Tcp::to(fixture.address)), (Rcode::REFUSED, 18));
+    }
+    let fixture = serving(Secondaries { max_transfers: 0, ..Secondaries::default() });
+    assert_eq!(refusal(&Tcp::to(fixture.address)), (Rcode::SERVFAIL, 0));
+    assert_eq!(refusal(&Udp::to(fixture.address)), (Rcode::NOTIMP, 21));
+    fixture.exposed.publish(View { cut_off: true, ..version(1, 1) });
+    assert_eq!(refusal(&Tcp::to(fixture.address)), (Rcode::SERVFAIL, 14));
+}
