@@ -13,6 +13,7 @@ pub struct Builder {
     zone: Option<Zone>,
     files: Vec<(&'static str, String)>,
     workers: u32,
+    port: Option<u16>,
     patience: Option<Duration>,
     verbose: bool,
 }
@@ -26,6 +27,7 @@ impl Builder {
             zone: None,
             files,
             workers: 1,
+            port: None,
             patience: Some(PATIENCE),
             verbose: false,
         }
@@ -77,6 +79,12 @@ impl Builder {
         self
     }
 
+    /// `--port`, in place of a free one: for a test in a network namespace of its own.
+    pub fn port(mut self, port: u16) -> Self {
+        self.port = Some(port);
+        self
+    }
+
     /// A replica that dies stays down until [`Cluster::start`].
     pub fn no_restart(self) -> Self {
         self.args(["--no-restart"])
@@ -119,7 +127,7 @@ impl Builder {
         let mut option =
             |name: &str, value: OsString| args.extend([format!("--{name}").into(), value]);
         option("dir", dir.path().into());
-        option("port", ports.first().to_string().into());
+        option("port", self.port.unwrap_or(ports.first()).to_string().into());
         option("workers", self.workers.to_string().into());
         let mut file = |name| {
             let path = dir.path().join(format!("{name}.txt"));

@@ -5,9 +5,11 @@
 
 mod daemon;
 mod knot;
+mod secondary;
 mod unbound;
 
 pub use knot::Knot;
+pub use secondary::Secondary;
 pub use unbound::Unbound;
 
 use std::{

@@ -98,7 +98,7 @@ fn bind_finds_the_same_records_in_the_source_and_in_the_export() {
         assert!(output.status.success(), "{output:?}");
         let text = String::from_utf8(output.stdout).unwrap().to_lowercase();
         let lines = text.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
-        let added = ["rrsig", "nsec3", "nsec3param", "dnskey"];
+        let added = ["rrsig", "nsec3", "nsec3param", "dnskey", "cds", "cdnskey"];
         lines
             .filter(|words| {
                 ![";", "_seal.quill."].contains(&words[0]) && !added.contains(&words[3])

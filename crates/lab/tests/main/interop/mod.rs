@@ -1,6 +1,7 @@
 //! Whole clusters, as registrars, resolvers and operators meet them, judged wherever possible by
 //! programs that we did not write. Checks that can share a cluster do.
 
+mod audits;
 mod history;
 mod import;
 mod knot;
@@ -8,6 +9,7 @@ mod random;
 mod registrars;
 mod renewal;
 mod resend;
+mod secondaries;
 mod sizes;
 mod validators;
 mod wire;

@@ -1,0 +1,120 @@
+//! Knot and NSD follow a site by NOTIFY, AXFR and IXFR while updates go on.
+
+use super::*;
+use outside::Secondary;
+use std::{
+    fmt::Write,
+    net::SocketAddr,
+    process::Command,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+};
+
+/// Enough for a transfer of many messages.
+const DELEGATIONS: usize = 3000;
+/// How many new serials each secondary must be seen to reach under load.
+const STEPS: usize = 4;
+
+#[test]
+fn knot_and_nsd_follow_a_site_under_load_and_their_zones_verify() {
+    let more: String =
+        (0..DELEGATIONS).map(|i| format!("d{i}.quill. 3600 IN NS ns.example.\n")).collect();
+    let builder = Cluster::builder().sites(4).args(["--refresh", "off"]);
+    let cluster = builder.zone_text(ORIGIN, &format!("{ZONE}{more}")).start();
+    let primary = cluster.dns_address(1);
+    assert!(complaints(&cluster, &transfer(primary, &[])).is_empty(), "loopback is let in");
+
+    let secondaries = [Secondary::knot(ORIGIN, primary), Secondary::nsd(ORIGIN, primary)];
+    configure(&cluster, &secondaries);
+    let whole_transfers = || cluster.log(1).matches("AXFR sent").count();
+    let is_done = AtomicBool::new(false);
+    let at_first = thread::scope(|scope| {
+        scope.spawn(|| load(&cluster, &is_done));
+        let following = scope.spawn(|| {
+            secondaries.iter().for_each(await_new_serial);
+            let at_first = whole_transfers();
+            (0..STEPS).for_each(|_| secondaries.iter().for_each(await_new_serial));
+            at_first
+        });
+        let at_first = following.join();
+        is_done.store(true, Ordering::Relaxed);
+        at_first.unwrap()
+    });
+    settle(&cluster);
+    for secondary in &secondaries {
+        wait_until("it has caught up", || serial(secondary.address()) == serial(primary));
+    }
+    assert_eq!(whole_transfers(), at_first, "an IXFR did not apply");
+
+    let signed = format!("-yhmac-sha256:{}:{}", Secondary::KEY, Secondary::SECRET);
+    let zone = transfer(primary, &[&signed]);
+    assert_eq!(content(&zone).len(), content(&export(&cluster)).len());
+    for secondary in &secondaries {
+        let copy = transfer(secondary.address(), &[]);
+        assert_eq!(complaints(&cluster, &copy), Vec::<String>::new());
+        assert!(copy == zone, "the copy differs from the primary's zone");
+    }
+    assert!(transfer(primary, &[]).is_empty(), "an unsigned request is let in");
+    assert!(transfer(primary, &[&signed.replace("YSBz", "AAAA")]).is_empty(), "a wrong key is");
+}
+
+/// Restarts site 1 as the primary of these alone.
+fn configure(cluster: &Cluster, secondaries: &[Secondary]) {
+    let (key, secret, file) =
+        (Secondary::KEY, Secondary::SECRET, cluster.site_dir(1).join("site.toml"));
+    let notify = |it: &Secondary| format!("{{ to = '{}', key = '{key}' }}", it.address());
+    let notify = secondaries.iter().map(notify).collect::<Vec<_>>().join(", ");
+    let settings = format!(
+        "{}
+[dns.secondaries]
+keys = [{{ name = '{key}', algorithm = 'hmac-sha256', secret = '{secret}' }}]
+allow = [{{ from = '127.0.0.1/32', key = '{key}' }}]
+notify = [{notify}]
+",
+        fs::read_to_string(&file).unwrap()
+    );
+    cluster.stop(1);
+    fs::write(file, settings).unwrap();
+    cluster.start(1);
+}
+
+/// Adds, changes and deletes delegations, with glue and empty non-terminals.
+fn load(cluster: &Cluster, is_done: &AtomicBool) {
+    for round in (0..).take_while(|_| !is_done.load(Ordering::Relaxed)) {
+        let mut script = String::new();
+        for i in round * 20..(round + 1) * 20 {
+            let (new, old) = (format!("n{i}.e{round}.quill."), i.max(50) - 50);
+            let _ = writeln!(script, "update add {new} 60 NS ns.{new}");
+            let _ = writeln!(script, "update add ns.{new} 60 A 192.0.2.1");
+            let _ = writeln!(script, "update add {new} 60 DS {}", ds(i as u16));
+            let _ = writeln!(script, "update delete n{old}.e{}.quill. DS", old / 20);
+        }
+        cluster.save("r1", &script);
+        let verb = if round % 3 == 0 { "add" } else { "delete" };
+        let ttl = if round % 3 == 0 { "60" } else { "" };
+        cluster.save("r1", &format!("update {verb} in.and.out.quill. {ttl} NS ns.example.\n"));
+    }
+}
+
+fn serial(server: SocketAddr) -> Option<u32> {
+    dns::ask(server, ORIGIN, Rtype::SOA, Duration::from_secs(1)).ok()?.serial()
+}
+
+/// The SOA's refresh time is longer than any test, so only a NOTIFY brings this about.
+fn await_new_serial(secondary: &Secondary) {
+    let before = serial(secondary.address());
+    wait_until("the secondary has a new serial", || serial(secondary.address()) > before);
+}
+
+/// The records that `dig` gets by AXFR, sorted, with the SOA first and once.
+fn transfer(server: SocketAddr, args: &[&str]) -> String {
+    let mut dig = Command::new("dig");
+    dig.arg(format!("@{}", server.ip())).args(["-p", &server.port().to_string(), ORIGIN, "AXFR"]);
+    let text = outside::run(dig.args(args), "").text;
+    let records = fields(&text).filter(|fields| fields[3] != "TSIG");
+    let mut lines: Vec<_> = records.map(|it| (it[3] != "SOA", it.join(" ") + "\n")).collect();
+    assert!(lines.is_empty() || !text.contains("verify"), "dig does not trust a signature");
+    lines.sort();
+    lines.dedup();
+    lines.into_iter().map(|(_, line)| line).collect()
+}
