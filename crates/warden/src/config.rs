@@ -77,6 +77,10 @@ impl Config {
 
     /// Replaces the settings of the site in `folder`.
     pub fn save(&self, folder: &Folder) -> Result<()> {
-        files::write(&folder.config_file(), format!("{PREAMBLE}{}", toml::to_string(self)?))
+        let (path, text) = (folder.config_file(), format!("{PREAMBLE}{}", toml::to_string(self)?));
+        if self.dns.cookie_secret.is_some() || !self.dns.secondaries.keys.is_empty() {
+            return files::write_secret(&path, text.as_bytes());
+        }
+        files::write(&path, text)
     }
 }

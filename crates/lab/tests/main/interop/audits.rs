@@ -35,14 +35,15 @@ fn dnsviz_and_zonemaster_find_no_error() {
     let wrong = format!("{}{}", &ds[..ds.len() - 8], "0".repeat(8));
 
     let report = dnsviz(&cluster, &dig("CDNSKEY"));
-    assert!(!report.contains("\"errors\"") && !report.contains("\"warnings\""), "{report}");
-    assert!(report.contains("\"SECURE\"") && report.contains("NSEC3"), "{report}");
-    assert!(dnsviz(&cluster, &format!("257 3 15 {}=", "A".repeat(43))).contains("\"errors\""));
+    let is_clean = |report: &str| {
+        !["\"errors\"", "\"warnings\"", "[!]", "[?]"].iter().any(|mark| report.contains(mark))
+    };
+    assert!(is_clean(&report) && report.contains("\"VALID\""), "{report}");
+    assert!(!is_clean(&dnsviz(&cluster, &format!("257 3 15 {}=", "A".repeat(43)))));
 
     let report = zonemaster(ds);
     let is_bad = |line: &str| ["WARNING", "ERROR", "CRITICAL"].iter().any(|it| line.contains(it));
-    println!("{report}");
-    assert!(!report.lines().any(is_bad), "{report}");
+    assert!(!report.lines().any(is_bad) && report.contains("HAS_CDS_AND_CDNSKEY"), "{report}");
     assert!(zonemaster(&wrong).lines().any(is_bad));
 }
 
@@ -56,11 +57,14 @@ fn succeed(command: &mut Command) -> String {
 fn dnsviz(cluster: &Cluster, key: &str) -> String {
     let (probed, anchor) = (cluster.dir().join("probed.json"), cluster.dir().join("anchor"));
     fs::write(&anchor, format!("{ORIGIN} 3600 IN DNSKEY {key}\n")).unwrap();
-    let servers = "quill:a.nic.quill=127.0.0.1,b.nic.quill=[::1]";
+    // `+`: do not look for a parent.
+    let servers = "quill+:a.nic.quill=127.0.0.1,b.nic.quill=[::1]";
     let mut probe = Command::new("dnsviz");
-    probe.args(["probe", "-A", "-E", "-a", "quill", "-x", servers, "-o"]).arg(&probed);
+    probe.args(["probe", "-A", "-E", "-x", servers, "-o"]).arg(&probed);
     succeed(probe.args(["quill", "a.nic.quill", "none.quill"]));
-    succeed(Command::new("dnsviz").args(["grok", "-r"]).arg(probed).arg("-t").arg(anchor))
+    // Debian 12's `grok` fails if it is given an anchor.
+    succeed(Command::new("dnsviz").args(["grok", "-r"]).arg(&probed))
+        + &succeed(Command::new("dnsviz").args(["print", "-r"]).arg(probed).arg("-t").arg(anchor))
 }
 
 fn zonemaster(ds: &str) -> String {
