@@ -49,13 +49,16 @@ impl Sites {
         if let Means::Stop = means {
             return self.for_each(sites, &["stop"]);
         }
-        let pids = sites.iter().map(|&site| self.pid(site)).collect::<Result<Vec<_>>>()?;
-        for (&site, pid) in sites.iter().zip(pids) {
+        let signal = if let Means::Pause = means { Signal::SIGSTOP } else { Signal::SIGKILL };
+        for &site in sites {
+            let file = self.path(site, |replica| &replica.pid_file)?;
+            // During a recovery the site has a second process, which may answer too.
+            let files = [file.with_file_name("candidate.pid"), file];
+            let pids = files.iter().filter_map(|file| read_pid(file));
+            let hit: Vec<_> = pids.filter(|&pid| kill(pid, signal).is_ok()).collect();
+            ensure!(!hit.is_empty(), "site {site} has no replica, though nobody ended it");
             if let Means::Pause = means {
-                self.paused.push((site, pid));
-                kill(pid, Signal::SIGSTOP)?;
-            } else {
-                kill(pid, Signal::SIGKILL)?;
+                self.paused.extend(hit.into_iter().map(|pid| (site, pid)));
             }
         }
         Ok(())
@@ -104,14 +107,6 @@ impl Sites {
         Ok(self.dir.join(path.context("cluster.json names no local paths")?))
     }
 
-    fn pid(&self, site: u8) -> Result<Pid> {
-        let text = fs::read_to_string(self.path(site, |replica| &replica.pid_file)?)
-            .with_context(|| format!("site {site} has no replica, though nobody ended it"))?;
-        let pid = text.trim().parse()?;
-        ensure!(pid > 1, "site {site} has a false pid file");
-        Ok(Pid::from_raw(pid))
-    }
-
     /// Runs `septet site ...` for all these sites at once.
     fn for_each(&self, sites: &[u8], arguments: &[&str]) -> Result<()> {
         let one = |site: u8| {
@@ -124,6 +119,11 @@ impl Sites {
             all.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
         })
     }
+}
+
+fn read_pid(file: &Path) -> Option<Pid> {
+    let pid = fs::read_to_string(file).ok()?.trim().parse().ok()?;
+    (pid > 1).then(|| Pid::from_raw(pid))
 }
 
 fn succeed(command: &mut Command) -> Result<()> {
