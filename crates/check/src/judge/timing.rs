@@ -1,11 +1,13 @@
 //! P5, and the other promises of time.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use super::answers::Answer;
-use super::fates::Fates;
+use super::fates::{Fate, Fates};
 use super::windows::Windows;
 use super::{Check, NEVER, Report, seconds};
+use crate::dns::dnssec::{Hash, hash};
+use crate::dns::workload::Names;
 use crate::history::{History, Micros, Question, Round, SECOND, Server};
 
 const OUTCOME_WITHIN: Micros = 2 * SECOND;
@@ -26,7 +28,8 @@ pub fn check(
     check_marks(answers, windows, report);
     let mut rounds: Vec<_> = history.rounds.iter().filter(|round| !round.audit).collect();
     rounds.sort_by_key(|round| round.sent_us);
-    let (still, changing): (Vec<_>, Vec<_>) = rounds.iter().partition(|it| is_still(it, fates));
+    let chain = Chain::new(history, fates);
+    let (still, changing): (Vec<_>, Vec<_>) = rounds.iter().partition(|it| chain.is_still(it));
     for &server in &history.header.servers {
         let given = answers.iter().filter(|answer| answer.server == server);
         let received = given.map(|it| (std::ptr::from_ref(it.round), it.received_us)).collect();
@@ -93,10 +96,35 @@ fn check_marks(answers: &[Answer], windows: &Windows, report: &mut Report) {
     }
 }
 
-/// Whether it asks for a name that has long been as it is.
-fn is_still(round: &Round, fates: &Fates) -> bool {
-    let Question::Receipt(id, _) = round.question else { return false };
-    !round.zone_version && fates.get(&id).is_some_and(|it| it.saved_us < round.sent_us - SECOND)
+/// The recording's names in the order of their NSEC3 records, each with its update. Hot names
+/// have none.
+struct Chain<'a> {
+    names: Names,
+    links: BTreeMap<Hash, Option<&'a Fate<'a>>>,
+}
+
+impl<'a> Chain<'a> {
+    fn new(history: &History, fates: &'a Fates) -> Self {
+        let (names, mut links) = (Names::of(&history.header), BTreeMap::new());
+        for fate in fates.values().filter(|fate| fate.refused_us == NEVER) {
+            links.insert(hash(&names.receipt(fate.update.id)), Some(fate));
+            links.extend(fate.update.change.hot().map(|hot| (hash(&names.hot(hot)), None)));
+        }
+        Self { names, links }
+    }
+
+    /// Whether it asks for a name that has long been as it is. Its NSEC3 is part of the answer,
+    /// and changes when the next name does.
+    fn is_still(&self, round: &Round) -> bool {
+        let Question::Receipt(id, _) = round.question else { return false };
+        let own = hash(&self.names.receipt(id));
+        let is_old =
+            |link: &Option<&Fate>| link.is_some_and(|it| it.saved_us < round.sent_us - SECOND);
+        let onward = self.links.range(own..).chain(self.links.range(..own)).map(|(_, link)| link);
+        let next =
+            onward.skip(1).find(|link| link.is_none_or(|it| it.update.sent_us < round.sent_us));
+        !round.zone_version && self.links.get(&own).is_some_and(is_old) && next.is_none_or(is_old)
+    }
 }
 
 struct Service<'a> {
