@@ -13,3 +13,18 @@ The choices were made by reasoning, and no alternative was built.
 - **Judged after answering**, because only the answer tells its class. It saves the victim's
   bandwidth, not our processor.
 
+## What it costs
+
+`crates/server/examples/costs.rs` served a million delegations to `dnsperf`, with DO and a fifth of
+the names denied. Three servers ran at once, for five rounds of 5 s. For this the limiter counted
+loopback, with a limit that was never reached. The 32-core machine was shared, with a load average
+above 120. These are microseconds of processor time for a query, the median and the range:
+
+| Server | In user mode | In all |
+|---|---|---|
+| Before the limiter, cookies and counters | 2.13 (1.94 to 2.20) | 4.38 (3.85 to 4.97) |
+| With them | 2.21 (2.08 to 2.63) | 3.92 (3.73 to 5.21) |
+| And a cookie made for each query | 2.19 (2.02 to 2.20) | 4.12 (3.62 to 4.20) |
+
+The difference is within the noise. There was one client network, so many threads and many slots
+are not measured.
