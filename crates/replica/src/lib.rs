@@ -18,6 +18,7 @@
 //! All of this takes time, randomness, network and disk from a [`Runtime`]. [`process`] puts it on
 //! a real one, behind real DNS sockets.
 
+mod clock;
 mod conduct;
 mod fitness;
 mod fresh;
@@ -40,6 +41,7 @@ mod timing;
 mod transfer;
 mod watched;
 
+pub use clock::ClockSetBack;
 pub use conduct::{Conduct, Honest};
 pub use fitness::Unfit;
 pub use fresh::{Policy, Uptime, leases};

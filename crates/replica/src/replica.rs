@@ -223,7 +223,7 @@ impl Replica {
     }
 
     async fn start<E: Runtime>(&self, ctx: &E) -> anyhow::Result<Vec<Task>> {
-        let Self { shared, keyring, intake, freshness, exposed, listen, .. } = self;
+        let Self { shared, keyring, intake, freshness, exposed, listen, uptime, .. } = self;
         let history = Arc::new(History::default());
         crate::transfer::hold_steps_until_caught_up(ctx, shared.clone());
         let (store, state) = self.load(ctx, &history).await?;
@@ -284,7 +284,7 @@ impl Replica {
             gossip: gossip.clone(),
             exposed: exposed.clone(),
             policy: self.policy,
-            uptime: self.uptime.clone(),
+            uptime: uptime.clone(),
         };
         let on_disk = state.height();
         let follower = Follower::new(shared.clone(), from_peers);
@@ -315,6 +315,7 @@ impl Replica {
             task!(heavy("fitness"), [shared, keyring], |ctx| crate::fitness::run(
                 ctx, shared, keyring
             )),
+            task!(light("clock"), [uptime], |ctx| crate::clock::watch(ctx, uptime)),
             task!(light("follow"), [], |ctx| follower.run(ctx)),
             task!(light("serve"), [], |ctx| server.run(ctx, transfer_address)),
         ])

@@ -237,9 +237,9 @@ impl Blow<'_> {
             (self.world.warden(site).machine.clone(), MAX_CLOCK_SKEW_MS as i64);
         let skew_ms = self.dice.random_range(-2 * limit_ms..2 * limit_ms);
         tracing::info!(site, skew_ms, ?until, "fault: a clock is set wrong");
-        machine.condition.lock().skew_ms = skew_ms;
+        machine.set_clock(skew_ms);
         self.world.time.until(until).await;
-        machine.condition.lock().skew_ms = self.world.script.draw_skew_ms(&mut self.dice);
+        machine.set_clock(self.world.script.draw_skew_ms(&mut self.dice));
     }
 
     /// Whether lasting harm to `site` leaves no more than f such sites.

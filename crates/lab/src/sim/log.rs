@@ -60,7 +60,10 @@ struct Counter;
 
 impl<S: Subscriber> Layer<S> for Counter {
     fn on_event(&self, event: &Event, _: Context<S>) {
-        let message = read(event).0.replace(|c: char| c.is_ascii_digit(), "");
+        let message = read(event).0;
+        // What follows a bracket is a list, of which there are too many.
+        let message = message.split(": [").next().unwrap_or_default();
+        let message = message.replace(|c: char| c.is_ascii_digit(), "");
         TALLY.with_borrow_mut(|tally| *tally.entry(message).or_default() += 1);
     }
 }

@@ -12,7 +12,7 @@ use anyhow::{Context as _, Result, ensure};
 use ed25519_dalek::SigningKey;
 use rand::RngExt;
 use septet_ledger::{Notice, Statement, handover::Report};
-use septet_replica::{Unfit, secrets};
+use septet_replica::{ClockSetBack, Unfit, secrets};
 use std::{rc::Rc, sync::Arc, time::Duration};
 
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(20);
@@ -138,7 +138,10 @@ impl Warden {
         }
         let candidate = self.candidate.as_ref().and_then(|new| new.process.clone());
         for heard in candidate.iter().flat_map(|process| process.hear()) {
-            self.hear_candidate(heard.context("a candidate has failed")?, world);
+            match heard {
+                Err(error) if error.is::<ClockSetBack>() => self.kill_candidate(now + SENDING_TIME),
+                heard => self.hear_candidate(heard.context("a candidate has failed")?, world),
+            }
         }
         let is_stuck = |new: &mut Candidate| new.stuck_at.take_if(|at| now >= *at).is_some();
         if self.candidate.as_mut().is_some_and(is_stuck) {
@@ -164,6 +167,11 @@ impl Warden {
 
     fn hear_replica(&mut self, heard: Result<Report>, now: Duration) -> Result<()> {
         let Err(error) = heard else { return Ok(()) };
+        if error.is::<ClockSetBack>() {
+            tracing::info!(site = self.machine.site, "a replica stops for its clock");
+            self.kill_replica(now + SENDING_TIME);
+            return Ok(());
+        }
         let is_explained = error.is::<Unfit>() && self.incarnation.is_tampered.get();
         ensure!(is_explained, "a replica has stopped: {error:#}");
         tracing::info!(site = self.machine.site, "a replica finds itself unfit");

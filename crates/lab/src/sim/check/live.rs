@@ -123,6 +123,7 @@ fn height_if_correct(site: Site, world: &World) -> Option<u64> {
         && !warden.lacks_its_candidate()
         && is_awake
         && condition.flush == USUAL_FLUSH
+        && condition.set_back_until <= world.time.now()
         && condition.skew_ms.abs() <= world.script.skew_ms;
     process.replica.stored().filter(|_| is_correct).map(|version| version.height())
 }

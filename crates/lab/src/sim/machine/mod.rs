@@ -15,6 +15,7 @@ use commonware_runtime::{Clock, deterministic::Context};
 use commonware_utils::sync::Mutex;
 use rand::RngExt;
 use septet_ledger::Site;
+use septet_replica::ClockSetBack;
 use std::{
     ops::Range,
     sync::Arc,
@@ -63,6 +64,8 @@ pub struct Machine {
 pub struct Condition {
     /// How far its wall clock is ahead.
     pub skew_ms: i64,
+    /// Until then its timers suffer from a clock that was set back.
+    pub set_back_until: Duration,
     pub booted_at: Duration,
     pub paused_until: Duration,
     pub flush: Range<Duration>,
@@ -77,6 +80,7 @@ impl Machine {
         let uptime_rate = 1.0 + MAX_DRIFT * f64::from(dice.random_range(-1..=1));
         let condition = Condition {
             skew_ms: 0,
+            set_back_until: Duration::ZERO,
             booted_at: Duration::ZERO,
             paused_until: Duration::ZERO,
             flush: USUAL_FLUSH,
@@ -91,6 +95,14 @@ impl Machine {
         let skew = Duration::from_millis(skew_ms.unsigned_abs());
         let true_time = SystemTime::UNIX_EPOCH + BEGINNING + now;
         if skew_ms < 0 { true_time - skew } else { true_time + skew }
+    }
+
+    pub fn set_clock(&self, skew_ms: i64) {
+        let mut condition = self.condition.lock();
+        let back = Duration::from_millis((condition.skew_ms - skew_ms).max(0) as u64);
+        let until = self.time.now() + back.min(ClockSetBack::LIMIT);
+        (condition.skew_ms, condition.set_back_until) =
+            (skew_ms, until.max(condition.set_back_until));
     }
 
     /// The clock of leases. It begins anew after a loss of power.
