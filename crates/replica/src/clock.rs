@@ -7,7 +7,8 @@
 use crate::{Runtime, Uptime, timing::now_ms};
 use std::time::Duration;
 
-const INTERVAL: Duration = Duration::from_millis(250);
+/// A clock that jumps ahead and back between two looks does the same harm, and goes unseen.
+const INTERVAL: Duration = Duration::from_millis(25);
 
 /// The error of a replica that only needs to be started again.
 #[derive(Debug, thiserror::Error)]

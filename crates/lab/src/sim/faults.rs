@@ -235,6 +235,9 @@ impl Blow<'_> {
     async fn set_clock(&mut self, site: Site, until: Duration) {
         let (machine, limit_ms) =
             (self.world.warden(site).machine.clone(), MAX_CLOCK_SKEW_MS as i64);
+        if machine.condition.lock().skew_ms.abs() > self.world.script.skew_ms {
+            return;
+        }
         let skew_ms = self.dice.random_range(-2 * limit_ms..2 * limit_ms);
         tracing::info!(site, skew_ms, ?until, "fault: a clock is set wrong");
         machine.set_clock(skew_ms);
