@@ -69,11 +69,12 @@ impl Affairs {
     pub fn at_genesis(cluster: &Cluster) -> Self {
         let sites = cluster.genesis.sites.clone();
         let roster = Roster { sites, waiting: BTreeMap::new(), waiting_since_ms: 0 };
+        let key = cluster.genesis.heritage.as_ref().map(|heritage| heritage.key());
         Self {
             roster: Arc::new(roster),
-            period: None,
+            period: cluster.first_period.clone(),
             open: None,
-            charter: None,
+            charter: key.map(|key| Arc::new(Charter { key, witnesses: BTreeMap::new() })),
             schedule: Arc::default(),
         }
     }

@@ -1,8 +1,9 @@
 //! The facts about a cluster that never change.
 
-use crate::{Genesis, InvalidGenesis};
+use crate::{Genesis, InvalidGenesis, Period};
 use septet_threshold::Group;
 use septet_zone::{Name, trie::Hash};
+use std::sync::Arc;
 
 /// A checked genesis file, and what follows from it.
 #[derive(Debug)]
@@ -15,6 +16,8 @@ pub struct Cluster {
     pub origin: Name,
     /// The number of sites, and the quorums that follow from it.
     pub group: Group,
+    /// The key period with which a re-founded cluster starts.
+    pub(crate) first_period: Option<Arc<Period>>,
 }
 
 impl Cluster {
@@ -24,7 +27,8 @@ impl Cluster {
         let origin = crate::books::parse_name(&genesis.origin)
             .ok_or_else(|| InvalidGenesis(format!("{} is no domain name", genesis.origin)))?;
         let group = Group::new(genesis.sites.len() as u8).expect("checked above");
-        Ok(Self { id: genesis.digest(), origin, group, genesis })
+        let first_period = genesis.first_period()?.map(Arc::new);
+        Ok(Self { id: genesis.digest(), origin, group, first_period, genesis })
     }
 
     /// The number of sites that may be hostile: f.

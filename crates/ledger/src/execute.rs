@@ -257,11 +257,7 @@ impl Ledger {
         self.written = (self.progress, self.affairs.clone());
 
         let Progress { height, time_ms, renewal, .. } = self.progress;
-        let lifetime_s = u64::from(self.cluster.genesis.settings.signature_lifetime_s);
-        let validity = Validity {
-            inception: (time_ms / 1000).saturating_sub(BACKDATE_S) as u32,
-            expiration: (time_ms / 1000 + lifetime_s) as u32,
-        };
+        let validity = validity_at(time_ms / 1000, &self.cluster.genesis.settings);
         let zone = self.zone.finish(height, &key, validity, bump_serial);
         let claim = Claim {
             height,
@@ -274,5 +270,13 @@ impl Ledger {
         };
         let (books, affairs) = (self.books.commit(height), self.affairs.clone());
         Executed { period, signers, zone, books, progress: self.progress, affairs, claim, key }
+    }
+}
+
+/// That of a signature made at the Unix time `now_s`.
+pub(crate) fn validity_at(now_s: u64, settings: &crate::Settings) -> Validity {
+    Validity {
+        inception: now_s.saturating_sub(BACKDATE_S) as u32,
+        expiration: (now_s + u64::from(settings.signature_lifetime_s)) as u32,
     }
 }

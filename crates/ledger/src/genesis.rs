@@ -30,6 +30,9 @@ pub struct Genesis {
     pub operators: Vec<Operator>,
     /// What all sites must set alike.
     pub settings: Settings,
+    /// What it takes over, if it is founded on what another cluster has left.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heritage: Option<crate::rescue::Heritage>,
 }
 
 /// All that one site makes public about itself.

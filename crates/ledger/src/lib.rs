@@ -16,6 +16,7 @@ pub mod history;
 mod notice;
 pub mod operators;
 mod renewal;
+pub mod rescue;
 mod roster;
 mod schedule;
 mod status;

@@ -125,6 +125,7 @@ impl Log {
             sites: founders.into_iter().zip(1..).map(card).collect(),
             registrars: vec![Registrar { name: "r1".into(), sig0_name: "r1.".into(), public_key }],
             operators: operators(),
+            heritage: None,
             settings: Settings { signature_lifetime_s: Self::LIFETIME_S, ..Settings::default() },
         };
         let cluster = Arc::new(Cluster::new(genesis).unwrap());

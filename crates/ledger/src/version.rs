@@ -1,7 +1,7 @@
 //! The replicated state, and the only ways to come by a sealed one.
 
 use crate::{
-    Account, Affairs, Charter, Cluster, Executed, Outcome, Progress, books, update::Request,
+    Account, Affairs, Charter, Cluster, Executed, Outcome, Progress, books, rescue, update::Request,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
@@ -47,10 +47,10 @@ pub struct Step {
 pub struct Unsealed {
     /// Its state.
     pub state: State,
-    claim: Claim,
-    key: ZoneKey,
-    after: u64,
-    changes: [Changes; 2],
+    pub(crate) claim: Claim,
+    pub(crate) key: ZoneKey,
+    pub(crate) after: u64,
+    pub(crate) changes: [Changes; 2],
 }
 
 /// Enough to check any part of a version, given only the genesis file.
@@ -81,17 +81,34 @@ pub enum Unsound {
 impl State {
     /// The state before the first block. `zone` is as imported.
     pub fn at_genesis(cluster: &Cluster, zone: Trie) -> Result<Self, Unsound> {
-        if zone.root() != cluster.genesis.zone_digest {
-            return Err(Unsound::Root);
-        }
-        let books = Self::books_at_genesis(cluster);
+        Self::at_start(cluster, [zone, Trie::default()])
+    }
+
+    /// As [`Self::at_genesis`], with the books that a re-founded cluster carries over.
+    pub fn at_start(cluster: &Cluster, [zone, books]: [Trie; 2]) -> Result<Self, Unsound> {
+        let carried = match &cluster.genesis.heritage {
+            Some(heritage) => {
+                Some(rescue::carried(&books)).filter(|it| it.root() == heritage.books_digest)
+            }
+            None => Some(Trie::default()),
+        };
+        let carried = carried.filter(|_| zone.root() == cluster.genesis.zone_digest);
+        let books = Self::books_at_genesis(cluster, &carried.ok_or(Unsound::Root)?);
         let affairs = Affairs::read(&books, None);
         Ok(Self::read(zone, books, affairs))
     }
 
-    /// The books before the first block.
-    pub fn books_at_genesis(cluster: &Cluster) -> Trie {
-        let progress = Progress { digest: cluster.id, anchor: cluster.id, ..Progress::default() };
+    /// The books before the first block, given those that are `carried` over, if any.
+    pub fn books_at_genesis(cluster: &Cluster, carried: &Trie) -> Trie {
+        let heritage = cluster.genesis.heritage.as_ref();
+        let (height, time_ms) = heritage.map_or((0, 0), |it| (it.height, it.time_ms));
+        let progress = Progress {
+            height,
+            time_ms,
+            digest: cluster.id,
+            anchor: cluster.id,
+            ..Progress::default()
+        };
         let mut entries = Affairs::at_genesis(cluster).changes(None);
         entries.insert(books::PROGRESS, Some(books::encode(&progress)));
         for (registrar, number) in cluster.genesis.registrars.iter().zip(1..) {
@@ -104,12 +121,14 @@ impl State {
             };
             entries.insert(books::account_key(&signer), Some(books::encode(&account)));
         }
-        Trie::default().apply(&entries)
+        carried.apply(&entries)
     }
 
-    /// The height of its last block.
+    /// The height of its last block. Zero before the first, even in a re-founded cluster, whose
+    /// blocks go on from its predecessor's heights.
     pub fn height(&self) -> u64 {
-        self.progress.height
+        let Progress { epoch, digest, anchor, height, .. } = self.progress;
+        if epoch == 0 && digest == anchor { 0 } else { height }
     }
 
     /// The registrar that signs as `signer`.
@@ -159,7 +178,7 @@ impl State {
         Ok(Version { state: State::read(zone, books, affairs), seal: step.seal.clone(), key })
     }
 
-    fn read(zone: Trie, books: Trie, affairs: Affairs) -> Self {
+    pub(crate) fn read(zone: Trie, books: Trie, affairs: Affairs) -> Self {
         let progress = books.get(&books::PROGRESS).map(books::decode);
         Self { progress: progress.expect("sealed books have a height"), affairs, zone, books }
     }

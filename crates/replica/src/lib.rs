@@ -30,6 +30,7 @@ mod notary;
 mod order;
 mod pipeline;
 pub mod process;
+pub mod remains;
 mod replica;
 mod reshare;
 pub mod secrets;

@@ -109,6 +109,7 @@ pub(crate) fn assemble(
         sites,
         registrars,
         operators,
+        heritage: None,
         settings: timing.applied_to(Settings::default()),
     };
     genesis.check().context("cannot found this cluster")?;

@@ -17,6 +17,7 @@ mod progress;
 pub mod receipt;
 pub mod registrar;
 pub mod replica;
+pub mod rescue;
 pub mod site;
 pub mod status;
 pub mod up;

@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::Parser;
 use septet::{
     cluster_file, export, genesis, guard, history, operator, process, receipt, registrar, replica,
-    site, status, up, update,
+    rescue, site, status, up, update,
 };
 use septet_replica::Honest;
 use std::{process::ExitCode, sync::Arc};
@@ -35,6 +35,9 @@ enum Command {
     /// Propose, approve and submit what two of the three operators may order
     #[command(subcommand)]
     Operator(operator::Command),
+    /// With too few sites left: renew the signatures, and found the cluster again
+    #[command(subcommand)]
+    Rescue(rescue::Command),
     /// Show who changed a name, and when
     History(history::Options),
     /// Write the founding document of a cluster, from public files
@@ -68,6 +71,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Site(command) => site::run(command)?,
         Command::Registrar(command) => registrar::run(command)?,
         Command::Operator(command) => return operator::run(command),
+        Command::Rescue(command) => rescue::run(command)?,
         Command::History(options) => history::run(options)?,
         Command::Genesis(options) => genesis::run(options)?,
         Command::ClusterFile(options) => cluster_file::run(options)?,

@@ -110,6 +110,21 @@ impl Folder {
         Ok(genesis)
     }
 
+    /// Whether the site has left its cluster for good. No replica may run here again.
+    pub fn has_withdrawn(&self) -> bool {
+        self.withdrawn_file().exists()
+    }
+
+    /// Records, durably, that it has.
+    pub fn withdraw(&self) -> Result<()> {
+        let warning = "This site has testified in a rescue. If it voted again, saved updates could be lost.\n";
+        files::write(&self.withdrawn_file(), warning)
+    }
+
+    fn withdrawn_file(&self) -> PathBuf {
+        self.warden_dir().join("withdrawn")
+    }
+
     /// Holds the mandate that last replaced site `id`, if this site has been told of one.
     pub fn replacement_file(&self, id: u8) -> PathBuf {
         self.0.join(format!("replaced-{id}.json"))

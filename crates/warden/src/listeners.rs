@@ -24,7 +24,8 @@ pub struct Listeners {
 }
 
 impl Listeners {
-    pub(crate) fn bind(config: &Config) -> Result<Self> {
+    /// Opens them.
+    pub fn bind(config: &Config) -> Result<Self> {
         let half_the_cores = thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
         let workers = config.workers.map_or(half_the_cores, usize::from);
         let dns = Sockets::bind(&config.dns_listen, workers)?;

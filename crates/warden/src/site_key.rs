@@ -35,6 +35,11 @@ impl SiteKey {
         self.0.verifying_key().to_bytes()
     }
 
+    /// Signs a digest that is apart from those of all other purposes.
+    pub fn sign(&self, digest: &[u8; 32]) -> [u8; 64] {
+        ed25519_dalek::Signer::sign(&self.0, digest).to_bytes()
+    }
+
     /// The encoded notice that names the site's next incarnation.
     pub(crate) fn sign_ticket(&self, cluster: &[u8; 32], site: Site, keys: Member) -> Vec<u8> {
         let ticket = Notice::sign(cluster, site, Statement::Ticket(keys), &self.0);

@@ -87,6 +87,7 @@ impl World {
             wardens.push(RefCell::new(Warden::new(machine, key, first.into())));
         }
         let cluster = Arc::new(Cluster::new(Genesis {
+            heritage: None,
             format: Genesis::FORMAT,
             origin: workload::ORIGIN.into(),
             zone_digest: zone.root(),

@@ -8,3 +8,4 @@ mod guard;
 mod harness;
 mod hostile;
 mod interop;
+mod operators;

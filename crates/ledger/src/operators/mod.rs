@@ -24,7 +24,7 @@ pub const OPERATORS: usize = 3;
 pub const APPROVALS: usize = 2;
 
 /// One who may approve.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Operator {
     /// What approvals call them.
@@ -65,10 +65,13 @@ pub enum Action {
         signed_at_s: u64,
         signers: Vec<Site>,
     },
-    /// Has the survivors deal the zone key to the sites of a draft genesis file.
+    /// Has the survivors deal the zone key to new sites, which go on from an estate.
     Refound {
         #[serde(with = "hex")]
-        genesis: Hash,
+        estate: Hash,
+        step: u32,
+        sites: Vec<SiteCard>,
+        operators: Vec<Operator>,
     },
 }
 

@@ -4,6 +4,7 @@ mod encodings;
 mod execution;
 mod operators;
 mod renewal;
+mod rescue;
 mod resharing;
 mod update;
 mod versions;

@@ -47,7 +47,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use stopwatch::Stopwatch;
 use voter::Voter;
 
-type Scheme = simplex::scheme::ed25519::Scheme;
+pub type Scheme = simplex::scheme::ed25519::Scheme;
 type Sender<E> = crate::lane::Sending<E>;
 type EpochChannels<E> = [(SubSender<Sender<E>>, SubReceiver<PublicKey>); 3];
 

@@ -7,7 +7,7 @@ mod http;
 mod operators;
 mod warden;
 
-use crate::{Conduct, Config, Policy, Replica, Unfit, store_imported};
+use crate::{Conduct, Config, Policy, Replica, Unfit, store::image};
 use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_macros::select;
@@ -73,11 +73,21 @@ pub struct Setup {
 
 /// Makes the data folder of a new incarnation. A founding one starts from the imported `zone`.
 pub fn prepare(data_dir: &Path, incarnation: u64, zone: Option<&Trie>) -> anyhow::Result<()> {
+    let no_books = Trie::default();
+    prepare_with(data_dir, incarnation, zone.map(|zone| [zone, &no_books]))
+}
+
+/// As [`prepare`], with a zone and the books that a re-founded cluster carries over.
+pub fn prepare_with(
+    data_dir: &Path,
+    incarnation: u64,
+    tries: Option<[&Trie; 2]>,
+) -> anyhow::Result<()> {
     let folder = data_dir.join(incarnation.to_string());
     let made = std::fs::create_dir_all(&folder).and_then(|()| File::open(data_dir)?.sync_all());
     made.with_context(|| format!("cannot make {}", folder.display()))?;
-    let Some(zone) = zone else { return Ok(()) };
-    runner(&folder).start(|ctx| async move { store_imported(&ctx, zone).await })
+    let Some(tries) = tries else { return Ok(()) };
+    runner(&folder).start(|ctx| async move { image::write(&ctx, tries, None).await })
 }
 
 /// Runs the replica until its warden retires it or is gone.
@@ -189,7 +199,7 @@ fn lower_priority() {
     let _ = rustix::process::nice(TRANSFER_NICENESS);
 }
 
-fn runner(folder: &Path) -> runtime::Runner {
+pub(crate) fn runner(folder: &Path) -> runtime::Runner {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let config = runtime::Config::new()
         .with_worker_threads(cores.clamp(2, MAX_WORKER_THREADS))

@@ -68,8 +68,8 @@ impl<E: Runtime> Store<E> {
         let image::Image { height, tries, seal, .. } = image::read_newest(&ctx).await?;
         let mut replay = Replay { height, tries, seal, changes: Default::default() };
         if height == 0 {
-            // The image of the imported zone has no books, since they follow from genesis.
-            replay.tries[1] = State::books_at_genesis(cluster);
+            // The image of the imported zone lacks the books that follow from genesis.
+            replay.tries[1] = State::books_at_genesis(cluster, &replay.tries[1]);
         }
         let read = |record: Bytes| {
             let step: Step = borsh::from_slice(&record).ok()?;
@@ -201,7 +201,7 @@ impl Replay {
     fn finish(mut self, cluster: &Cluster) -> Found {
         self.apply();
         let found = match self.seal {
-            None => State::at_genesis(cluster, self.tries[0].clone()).map(Found::Genesis),
+            None => State::at_start(cluster, self.tries.clone()).map(Found::Genesis),
             Some(seal) => {
                 Version::verify(cluster, self.tries.clone(), seal).map(|v| Found::Sealed(v.into()))
             }

@@ -4,7 +4,10 @@ use super::date;
 use crate::{import, registrar};
 use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
-use septet_ledger::operators::Action;
+use septet_ledger::{
+    SiteCard,
+    operators::{Action, Operator},
+};
 use septet_warden::files;
 use septet_zone::Name;
 use std::path::PathBuf;
@@ -112,23 +115,29 @@ pub(super) fn describe(action: &Action) -> String {
         }
         Action::Freeze => "freeze all updates".into(),
         Action::Thaw => "thaw updates".into(),
-        Action::ReplaceSite(card) => format!(
-            "give site {} to the warden with the key {}, at {} (ports {}, {} and from {})",
-            card.id,
-            hex::encode(card.site_key),
-            card.host,
-            card.dns_port,
-            card.http_port,
-            card.peer_port
-        ),
+        Action::ReplaceSite(card) => format!("replace {}", site(card)),
         Action::Renew { estate, step, signed_at_s, signers } => format!(
             "have sites {signers:?} sign all of estate {} anew, as of {} (step {step})",
             hex::encode(estate),
             date(*signed_at_s)
         ),
-        Action::Refound { genesis } => {
-            format!("deal the zone key to the sites of the draft {}", hex::encode(genesis))
+        Action::Refound { estate, step, sites, operators } => {
+            let first =
+                format!("deal the zone key and estate {} (step {step}) to", hex::encode(estate));
+            let operator =
+                |o: &Operator| format!("operator {}: key {}", o.name, hex::encode(o.public_key));
+            let lines = sites.iter().map(site).chain(operators.iter().map(operator));
+            return lines.fold(first, |all, line| format!("{all}\n    {}", printable(&line)));
         }
     };
-    words.chars().flat_map(|c| c.escape_default().skip(usize::from("\"'\\".contains(c)))).collect()
+    printable(&words)
+}
+
+/// An approver checks the card's digest with whoever runs that site.
+fn site(card: &SiteCard) -> String {
+    format!("site {}: card {}, at {}", card.id, crate::site::card_digest(card), card.host)
+}
+
+fn printable(text: &str) -> String {
+    text.replace(|c: char| !(c.is_ascii_graphic() || c == ' '), "?")
 }

@@ -72,7 +72,14 @@ pub(super) fn run(options: Options) -> Result<()> {
         "made site {id}: hand its public card, {}, to whoever runs `septet genesis`",
         folder.card_file().display()
     ));
+    say(format_args!("card {}", card_digest(&card)));
     Ok(())
+}
+
+/// What operators compare before they approve a card.
+pub(crate) fn card_digest(card: &SiteCard) -> String {
+    let encoded = borsh::to_vec(card).expect("a vector takes any input");
+    hex::encode(&blake3::derive_key("septet 1 card", &encoded)[..16])
 }
 
 fn claim(dir: PathBuf) -> Result<Folder> {

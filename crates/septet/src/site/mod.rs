@@ -5,6 +5,7 @@ mod join;
 mod refresh;
 mod replace;
 
+pub(crate) use init::card_digest;
 pub(crate) use join::install;
 pub(crate) use refresh::Refresh;
 
@@ -99,6 +100,9 @@ fn run_warden(options: RunOptions) -> Result<()> {
     let config = Config::load(&folder)?;
     let log = Arc::new(Log::open(&folder)?);
     process::log_to_file(log.clone(), if quiet { Level::WARN } else { Level::INFO });
+    if folder.has_withdrawn() {
+        return crate::rescue::serve(folder.path());
+    }
     let (restart, Refresh(refresh)) = (!no_restart, refresh);
     let options = septet_warden::Options { replica_args, restart, stopped, refresh };
     let id = config.id;

@@ -67,6 +67,7 @@ enum Event {
 /// Supervises the site in `folder` until SIGINT or SIGTERM.
 pub fn run(folder: Folder, config: Config, options: Options, log: Arc<Log>) -> Result<()> {
     let _lock = folder.lock()?;
+    ensure!(!folder.has_withdrawn(), "it has withdrawn from its cluster, and runs no replica");
     let (sender, events) = mpsc::sync_channel(MAX_EVENTS);
     let mut warden = Warden::new(folder, config, options, log, sender.clone())?;
     subscribe(&warden.folder, sender)?;

@@ -1,0 +1,142 @@
+//! docs/operators.md.
+
+use super::*;
+use septet_client::{Client, Outcome, RegistrarKey, SignedUpdate, script};
+use septet_lab::cluster::PATIENCE;
+use std::time::{Duration, Instant, SystemTime};
+
+const GUIDE: &str = include_str!("../../../../../docs/operators.md");
+
+fn cluster() -> Cluster {
+    Cluster::builder().sites(4).args(["--refresh", "off"]).start()
+}
+
+/// Proposes, approves and submits `action`, and gives what the last step did.
+fn try_order(shell: &Shell, action: &str) -> (Option<i32>, String) {
+    let _ = fs::remove_file(shell.folder.join("proposal.json"));
+    shell.succeed(&format!("operator propose {action}"));
+    for operator in ["o2", "o3"] {
+        shell.approve(&step(GUIDE, "operator approve"), operator);
+    }
+    shell.run(&step(GUIDE, "operator submit"))
+}
+
+#[track_caller]
+fn order(shell: &Shell, action: &str) {
+    let (code, printed) = try_order(shell, action);
+    assert!(code == Some(0) && printed.contains("done"), "{action}: {printed}");
+}
+
+/// The client dates a signature a minute back. `ahead_s` undoes some of that.
+fn sign(cluster: &Cluster, key: &Path, lines: &str, ahead_s: u64) -> SignedUpdate {
+    let update = script::parse(&format!("{lines}\nsend\n"), &cluster.description().origin).unwrap();
+    let time = SystemTime::now() + Duration::from_secs(ahead_s);
+    update[0].sign(&RegistrarKey::load(key).unwrap(), time, Duration::from_secs(3_600))
+}
+
+/// "saved", or the reason for the refusal.
+fn send(cluster: &Cluster, update: &SignedUpdate) -> String {
+    let submit = async {
+        Client::new(cluster.description()).submit(update, Instant::now() + PATIENCE).await
+    };
+    match tokio::runtime::Runtime::new().unwrap().block_on(submit) {
+        Outcome::Saved { .. } => "saved".into(),
+        Outcome::Refused { reason, .. } => reason.unwrap(),
+        unknown => panic!("{unknown:?}"),
+    }
+}
+
+/// Makes a registrar's key, and gives its private and its public file.
+fn keygen(shell: &Shell, name: &str) -> (PathBuf, String) {
+    let printed = shell.succeed(&format!("registrar keygen {name} --dir new-keys"));
+    let file = |ending| printed.split_whitespace().find(|word| word.ends_with(ending)).unwrap();
+    (shell.folder.join(file(".private")), file(".key").into())
+}
+
+#[test]
+fn a_freeze_and_a_suspension_refuse_for_good_and_end_when_told_to() {
+    let cluster = cluster();
+    let (shell, r1) = (Shell::of(&cluster), cluster.key_file("r1"));
+    for (stop, go, why) in
+        [("freeze", "thaw", "frozen"), ("suspend r1", "reinstate r1", "suspended")]
+    {
+        order(&shell, stop);
+        shell.copy("proposal.json", "stop.json");
+        let refused = sign(&cluster, &r1, &add("early"), 0);
+        assert!(send(&cluster, &refused).contains(why));
+        assert_eq!(cluster.update("r2", &add(why)).status.success(), why == "suspended");
+        order(&shell, go);
+        shell.succeed("operator submit stop.json");
+        assert!(send(&cluster, &refused).contains(why));
+        cluster.save("r1", &add(&format!("after-{why}")));
+    }
+    assert_eq!(cluster.query(1, "early.quill.", Rtype::DS).rcode, Rcode::NXDOMAIN);
+    let (code, printed) = try_order(&shell, "suspend nobody");
+    assert!(code == Some(1) && printed.contains("no registrar of that name"), "{printed}");
+}
+
+#[test]
+fn keys_come_and_go_and_no_verdict_changes() {
+    let cluster = cluster();
+    let (shell, old_key) = (Shell::of(&cluster), cluster.key_file("r1"));
+    let ((acme, acme_public), (new_key, new_public)) =
+        (keygen(&shell, "acme"), keygen(&shell, "r1"));
+    let saved = sign(&cluster, &old_key, &add("oldest"), 0);
+    let refused = [&acme, &new_key].map(|key| sign(&cluster, key, &add("early"), 60));
+    assert_eq!(send(&cluster, &saved), "saved");
+    assert!(send(&cluster, &refused[0]).contains("no registrar"));
+    assert!(send(&cluster, &refused[1]).contains("does not verify"));
+
+    order(&shell, &format!("add-registrar {acme_public}"));
+    order(&shell, &format!("change-key {new_public}"));
+    for (key, label) in [(&new_key, "by-r1"), (&acme, "by-acme")] {
+        wait_until("the new key counts", || {
+            send(&cluster, &sign(&cluster, key, &add(label), 60)) == "saved"
+        });
+    }
+    assert_eq!(send(&cluster, &saved), "saved");
+    assert!(refused.iter().all(|update| send(&cluster, update).contains("dates from before")));
+    assert!(
+        send(&cluster, &sign(&cluster, &old_key, &add("early"), 60)).contains("does not verify")
+    );
+    assert_eq!(cluster.query(1, "early.quill.", Rtype::DS).rcode, Rcode::NXDOMAIN);
+}
+
+#[test]
+fn moves_and_the_registrys_own_records_validate_and_are_in_the_history() {
+    let cluster = cluster();
+    let shell = Shell::of(&cluster);
+    cluster.save("r1", &add("moved"));
+    order(&shell, "move moved.quill. r2");
+    let change = "update add moved.quill. 60 NS ns2.example.";
+    assert_eq!(cluster.update("r1", change).status.code(), Some(1));
+    cluster.save("r2", change);
+
+    let minimum = *cluster.query(1, "quill.", Rtype::SOA).answer[0].rdata.last_chunk().unwrap();
+    let soa = format!("a.example. new.example. 1 7 7 7 {}", u32::from_be_bytes(minimum));
+    order(&shell, &format!("set-records quill. SOA '{soa}'"));
+    order(&shell, "set-records quill. NS a.example. b.example. c.example.");
+    order(&shell, "set-records www.about.quill. TXT '\"two words\"' --ttl 60");
+    // The history is replicated state, so a site that starts clean has it too.
+    shell.succeed("site recover 1 --dir . --cold");
+    cluster.stop(3);
+
+    let unbound = Unbound::of(&cluster);
+    assert_validates(&unbound, &["moved"]);
+    for (name, rtype, count) in [
+        ("quill.", Rtype::SOA, 1),
+        ("quill.", Rtype::NS, 3),
+        ("www.about.quill.", Rtype::TXT, 1),
+        ("about.quill.", Rtype::TXT, 0),
+    ] {
+        let (security, reply) = unbound.resolve(name, rtype);
+        assert_eq!((security, reply.records(rtype).count()), (Security::Secure, count), "{name}");
+    }
+    cluster.stop(4);
+    let told = shell.with("NAME", "moved.quill.").succeed(&step(GUIDE, "history"));
+    let expected = ["created by r1", "moved to r2 by the operators", "changed by r2", ": 3"];
+    assert!(
+        told.lines().zip(expected).filter(|(line, it)| line.contains(it)).count() == 4,
+        "{told}"
+    );
+}

@@ -1,0 +1,151 @@
+//! What operators do, by the very commands of their documents.
+
+mod actions;
+mod replace;
+mod rescue;
+
+use septet_lab::{
+    Rcode, Rtype,
+    cluster::{Cluster, Ports, executable, wait_until},
+    outside::{Security, Unbound},
+};
+use septet_ledger::{Phase, Site};
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+};
+
+/// One person's shell. Its folder stands for the mail by which public files travel.
+#[derive(Clone)]
+struct Shell {
+    folder: PathBuf,
+    variables: Vec<(&'static str, String)>,
+}
+
+/// Ends with the test.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+/// The `nth` command in `runbook` that starts with `start`.
+fn nth_step(runbook: &str, start: &str, nth: usize) -> String {
+    let commands = runbook.lines().filter_map(|line| line.strip_prefix("    septet "));
+    let found = commands.filter(|command| command.starts_with(start)).nth(nth);
+    found.unwrap_or_else(|| panic!("the runbook has no `septet {start}`")).into()
+}
+
+fn step(runbook: &str, start: &str) -> String {
+    nth_step(runbook, start, 0)
+}
+
+impl Shell {
+    fn of(cluster: &Cluster) -> Self {
+        Self { folder: cluster.dir().into(), variables: Vec::new() }
+    }
+
+    fn with(&self, name: &'static str, value: impl ToString) -> Self {
+        let mut shell = self.clone();
+        shell.variables.push((name, value.to_string()));
+        shell
+    }
+
+    fn at(&self, site: Site) -> Self {
+        self.with("N", site).with("DIR", format!("site-{site}"))
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new("sh");
+        command
+            .arg("-c")
+            .arg(format!("exec \"$0\" {arguments}"))
+            .arg(executable("septet").unwrap());
+        command.current_dir(&self.folder).envs(self.variables.clone()).stdin(Stdio::null());
+        command.env("SEPTET_PARENT", std::process::id().to_string());
+        command
+    }
+
+    /// Its exit code, and all that it printed.
+    fn run(&self, arguments: &str) -> (Option<i32>, String) {
+        let output = self.command(arguments).output().unwrap();
+        (
+            output.status.code(),
+            String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into(),
+        )
+    }
+
+    #[track_caller]
+    fn succeed(&self, arguments: &str) -> String {
+        let (code, printed) = self.run(arguments);
+        assert_eq!(code, Some(0), "septet {arguments}\n{printed}");
+        printed
+    }
+
+    #[track_caller]
+    fn fail(&self, arguments: &str, why: &str) {
+        let (code, printed) = self.run(arguments);
+        assert!(code == Some(1) && printed.contains(why), "septet {arguments}\n{code:?} {printed}");
+    }
+
+    fn spawn(&self, arguments: &str) -> Running {
+        Running(
+            self.command(arguments).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap(),
+        )
+    }
+
+    /// Runs a document's `operator approve` as one of the operators of `septet up`.
+    fn approve(&self, command: &str, operator: &str) {
+        self.with("KEY", format!("operators/{operator}.secret"))
+            .succeed(&format!("{command} --yes"));
+    }
+
+    /// Runs a runbook's `site init` at an address of its own. Gives where it will take queries.
+    fn init(&self, command: &str, site: Site, ports: &Ports) -> SocketAddr {
+        let (host, port) = (format!("127.0.9.{site}"), ports.first());
+        let ports = format!("--dns-port {port} --http-port {} --peer-port {}", port + 1, port + 2);
+        self.with("HOST", &host).succeed(&format!("{command} {ports}"));
+        SocketAddr::new(host.parse().unwrap(), port)
+    }
+
+    fn copy(&self, from: &str, to: &str) {
+        fs::copy(self.folder.join(from), self.folder.join(to)).unwrap();
+    }
+
+    /// Sends one update to the sites of a cluster file.
+    fn update(&self, cluster_file: &str, key: &Path, line: &str) -> (Option<i32>, String) {
+        let key = key.display();
+        self.run(&format!("update --cluster {cluster_file} --key {key} <<END\n{line}\nsend\nEND"))
+    }
+
+    fn wait_until_all_serve(&self, cluster_file: &str) -> septet_client::Cluster {
+        let sites = septet_client::Cluster::load(self.folder.join(cluster_file)).unwrap();
+        wait_until("all sites serve", || {
+            let states = septet_client::status(&sites).into_iter().map(|it| it.map(|it| it.state));
+            states.into_iter().all(|state| state == Some(Phase::Serving))
+        });
+        sites
+    }
+}
+
+/// A new delegation, with a DS so that a validator has something to check.
+fn add(label: &str) -> String {
+    let digest = "ab".repeat(32);
+    format!(
+        "update add {label}.quill. 60 NS ns.example.\nupdate add {label}.quill. 60 DS 1 15 2 {digest}"
+    )
+}
+
+#[track_caller]
+fn assert_validates(unbound: &Unbound, labels: &[&str]) {
+    for label in labels {
+        let (security, reply) = unbound.resolve(&format!("{label}.quill."), Rtype::DS);
+        assert_eq!((security, reply.records(Rtype::DS).count()), (Security::Secure, 1), "{label}");
+    }
+    let (security, reply) = unbound.resolve("no-such-name.quill.", Rtype::A);
+    assert_eq!((security, reply.rcode), (Security::Secure, Rcode::NXDOMAIN));
+}

@@ -1,0 +1,182 @@
+//! docs/runbooks/renew-signatures.md, and then docs/runbooks/refound.md.
+
+use super::*;
+use septet_client::{Client, Outcome, RegistrarKey, SignedUpdate, script};
+use septet_lab::{cluster::PATIENCE, dns, zone::Zone};
+use std::{
+    thread,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+const RENEW: &str = include_str!("../../../../../docs/runbooks/renew-signatures.md");
+const REFOUND: &str = include_str!("../../../../../docs/runbooks/refound.md");
+const SURVIVORS: [Site; 3] = [2, 5, 7];
+const LIFETIME_S: u64 = 14 * 86_400;
+
+fn now_s() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs()
+}
+
+/// The height in the seal and the serial that a server shows.
+fn standing(server: SocketAddr) -> Option<(u64, u32)> {
+    let ask = |name, rtype| dns::ask(server, name, rtype, Duration::from_secs(1)).ok();
+    let seal = ask("_seal.quill.", Rtype::TXT)?;
+    let text = String::from_utf8_lossy(&seal.records(Rtype::TXT).next()?.rdata).into_owned();
+    let digits = text.split_once("height=")?.1.split(|c: char| !c.is_ascii_digit()).next()?;
+    Some((digits.parse().ok()?, ask("quill.", Rtype::SOA)?.serial()?))
+}
+
+fn submit(sites: &septet_client::Cluster, update: &SignedUpdate) -> Outcome {
+    let deadline = Instant::now() + PATIENCE;
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async { Client::new(sites).submit(update, deadline).await })
+}
+
+/// Saves `last`, and loses four sites. The survivors' stores are as if they had been too slow for
+/// that update, so only its block is on their disks. Gives what the cluster last showed.
+fn disaster(cluster: &mut Cluster) -> (u64, u32) {
+    let stores = || {
+        let data = SURVIVORS.map(|site| cluster.site_dir(site).join("data"));
+        let incarnations = data.into_iter().flat_map(|data| fs::read_dir(data).unwrap().flatten());
+        incarnations.flat_map(|it| fs::read_dir(it.path().join("steps")).unwrap().flatten())
+    };
+    let sizes: Vec<_> =
+        stores().map(|file| (file.path(), file.metadata().unwrap().len())).collect();
+    cluster.save("r1", &add("last"));
+    let shown = standing(cluster.dns_address(1)).unwrap();
+    cluster.kill_all();
+    for (file, size) in sizes {
+        fs::File::options().write(true).open(file).unwrap().set_len(size).unwrap();
+    }
+    for lost in cluster.sites().filter(|site| !SURVIVORS.contains(site)) {
+        fs::remove_dir_all(cluster.site_dir(lost)).unwrap();
+    }
+    shown
+}
+
+/// Steps 1 and 2. Gives the survivors' servers.
+fn settle(shell: &Shell) -> [Running; 3] {
+    let servers = SURVIVORS.map(|site| {
+        shell.at(site).succeed(&step(RENEW, "rescue withdraw"));
+        if site == SURVIVORS[1] {
+            shell.at(site).fail(&step(RENEW, "rescue settle"), "it takes those of 3 sites");
+        }
+        shell.at(site).spawn(&step(RENEW, "site run"))
+    });
+    let estates = SURVIVORS.map(|site| shell.at(site).succeed(&step(RENEW, "rescue settle")));
+    assert!(estates.iter().all(|it| *it == estates[0] && !it.contains("warning")), "{estates:?}");
+    servers
+}
+
+/// Steps 3 and 4, with a crash of all signers on the way.
+fn renew(shell: &Shell) {
+    let sign = step(RENEW, "rescue renew");
+    shell.at(2).with("SIGNERS", "2,5,7").succeed(&step(RENEW, "rescue propose-renewal"));
+    shell.approve(&step(RENEW, "operator approve"), "o1");
+    shell.at(2).fail(&sign, "2 different operators");
+    shell.approve(&step(RENEW, "operator approve"), "o2");
+
+    let signers = SURVIVORS.map(|site| shell.at(site).spawn(&sign));
+    let has_batch = |site| shell.folder.join(format!("site-{site}/rescue/signatures/1")).exists();
+    wait_until("all have the first batch", || SURVIVORS.into_iter().all(has_batch));
+    drop(signers);
+    let sign = &sign;
+    thread::scope(|scope| {
+        for signer in SURVIVORS.map(|site| scope.spawn(move || shell.at(site).succeed(sign))) {
+            assert!(!signer.join().unwrap().contains("kept 0 "));
+        }
+    });
+}
+
+/// Steps 1 to 6. Gives the new wardens.
+fn refound(shell: &Shell, ports: &Ports) -> Vec<Running> {
+    let new = |site| shell.with("N", site).with("NEW", format!("new-{site}"));
+    for site in 1..=7 {
+        new(site).init(&step(REFOUND, "site init"), site, ports);
+        shell.copy(&format!("new-{site}/card.json"), &format!("card-{site}.json"));
+    }
+    shell.at(5).succeed(&step(REFOUND, "rescue propose-founding"));
+    shell.approve(&step(REFOUND, "operator approve"), "o2");
+    shell.at(5).fail(&step(REFOUND, "rescue deal"), "2 different operators");
+    shell.approve(&step(REFOUND, "operator approve"), "o3");
+    for site in SURVIVORS {
+        shell.at(site).succeed(&step(REFOUND, "rescue deal"));
+    }
+    shell.at(2).fail(&step(RENEW, "rescue renew"), "signs no more");
+    shell.succeed(&step(REFOUND, "rescue found"));
+    shell.copy("site-7/rescue/estate", "estate");
+    let start = |site| {
+        new(site).succeed(&step(REFOUND, "rescue join"));
+        new(site).spawn(&(step(REFOUND, "site run") + " --refresh off"))
+    };
+    let wardens = (1..=7).map(start).collect();
+    shell.succeed(&step(REFOUND, "cluster-file"));
+    wardens
+}
+
+#[test]
+fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
+    let mut cluster = Cluster::builder()
+        .zone(&Zone { registrars: 2, ..Zone::new(2_500) })
+        .args(["--refresh", "off"])
+        .start();
+    let (shell, ports, old) =
+        (Shell::of(&cluster), Ports::reserve().unwrap(), cluster.description().clone());
+    shell.succeed("site recover 5 --dir .");
+    let key = RegistrarKey::load(cluster.key_file("r1")).unwrap();
+    let replayed = script::parse(&(add("gone") + "\nsend\n"), &old.origin).unwrap();
+    let replayed = replayed[0].sign(&key, SystemTime::now(), Duration::from_secs(3_600));
+    assert!(matches!(submit(&old, &replayed), Outcome::Saved { .. }));
+    cluster.save("r1", "update delete gone.quill.");
+    let before = disaster(&mut cluster);
+    let lost_s = now_s();
+
+    let _servers = settle(&shell);
+    let survivors = SURVIVORS.map(|site| cluster.dns_address(site));
+    wait_until("the survivors serve", || survivors.iter().all(|it| standing(*it).is_some()));
+    assert_eq!(cluster.query(2, "last.quill.", Rtype::DS).rcode, Rcode::NXDOMAIN);
+    // A validator whose clock stands just after all that the old cluster signed has expired.
+    let clock = format!("  val-override-date: \"{}\"", lost_s + LIFETIME_S + 1);
+    let later = || Unbound::start(&old.dnskey, &survivors, &clock);
+    assert_eq!(later().resolve("quill.", Rtype::SOA).0, Security::Bogus);
+    wait_until("new signatures would outlast that", || now_s() > lost_s + 1);
+
+    renew(&shell);
+    let is_renewed = |it: &SocketAddr| standing(*it).is_some_and(|now| now.1 > before.1);
+    wait_until("the survivors serve the renewed zone", || survivors.iter().all(is_renewed));
+    let renewed = standing(survivors[0]).unwrap();
+    assert!(renewed.0 > before.0, "{renewed:?} after {before:?}");
+    let unbound = later();
+    assert_validates(&unbound, &["last"]);
+    for number in 0..200 {
+        assert_eq!(unbound.resolve(&format!("x{number}.quill."), Rtype::A).0, Security::Secure);
+    }
+
+    let mut wardens = refound(&shell, &ports);
+    let new = shell.wait_until_all_serve("new-cluster.json");
+    let servers: Vec<_> = new.replicas.iter().map(|replica| replica.dns_address()).collect();
+    let founded = standing(servers[0]).unwrap();
+    assert!(founded.0 > renewed.0 && founded.1 > renewed.1, "{founded:?} after {renewed:?}");
+    for site in SURVIVORS {
+        shell.at(site).succeed(&step(REFOUND, "rescue erase"));
+        shell.at(site).fail("rescue deal --dir $DIR founding.json --out again", "secrets");
+    }
+
+    // It is an ordinary cluster: it restarts, refreshes its shares, and does without two sites.
+    drop(wardens.remove(0));
+    wardens.push(shell.spawn("site run --dir new-1 --refresh off"));
+    shell.wait_until_all_serve("new-cluster.json");
+    wardens.drain(..2);
+    shell.succeed("site recover 4 --dir new-4 --cold");
+    assert!(matches!(submit(&new, &replayed), Outcome::Saved { .. }));
+    let (code, printed) = shell.update("new-cluster.json", &cluster.key_file("r1"), &add("first"));
+    assert_eq!(code, Some(0), "{printed}");
+    let (code, printed) = shell.update("new-cluster.json", &cluster.key_file("r2"), &add("last"));
+    assert!(code == Some(1) && printed.contains("someone else"), "{printed}");
+    let unbound = Unbound::start(&old.dnskey, &servers[3..], "");
+    assert_validates(&unbound, &["last", "first"]);
+    assert_eq!(unbound.resolve("gone.quill.", Rtype::DS).1.rcode, Rcode::NXDOMAIN);
+    assert!(
+        shell.succeed("history last.quill. --cluster new-cluster.json").contains("created by r1")
+    );
+}

@@ -1,0 +1,163 @@
+//! The state that a dead cluster leaves behind.
+//!
+//! A saved update may be in no survivor's stored version. But 2f + 1 sites stored its block before
+//! it was finalized, and wrote down a certificate for it or for a descendant, so one of any f + 1
+//! did. Every block notarized in a later view descends from it. So the chain of the highest
+//! certificate holds all saved updates, and perhaps a few whose senders were told "unknown".
+
+use crate::{
+    Affairs, Block, Cluster, Finalized, Ledger, Period, Progress, Roster, State, Version, books,
+};
+use septet_zone::{
+    Draft, Validity, ZoneKey,
+    trie::{Changes, Hash, Trie},
+};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Stands for the signatures of what was executed and never signed. No estate is served as it is.
+const BLANK: [u8; 64] = [0; 64];
+
+/// A block for which a verified certificate was found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tip {
+    /// The view in which it was proposed.
+    pub view: u64,
+    /// The certificate is a finalization, not a mere notarization.
+    pub is_final: bool,
+    /// The block's digest.
+    pub digest: Hash,
+}
+
+/// The last state of a cluster. Its signatures are not to be relied on.
+#[derive(Clone)]
+pub struct Estate {
+    pub(super) cluster: Arc<Cluster>,
+    pub(super) state: State,
+}
+
+impl Estate {
+    /// So many renewals and foundings may be attempted. RFC 1982 allows far more.
+    pub const MAX_STEP: u32 = 1 << 20;
+
+    /// Goes on from `base`, the newest version that a survivor holds, with their `blocks`. `tips`
+    /// gives the certificates of one epoch that its roster has signed. The flag says that a block
+    /// known to be final is missing, which takes a damaged disk or a survivor that hides it.
+    pub fn settle(
+        cluster: Arc<Cluster>,
+        base: &Version,
+        blocks: &BTreeMap<Hash, Arc<Block>>,
+        tips: impl Fn(u64, &Roster) -> Vec<Tip>,
+    ) -> (Self, bool) {
+        let mut state = base.state().clone();
+        let mut ledger = Ledger::new(cluster.clone(), &state);
+        loop {
+            let start = *ledger.progress();
+            let (chain, is_short) =
+                best_chain(&start, blocks, tips(start.epoch, &ledger.affairs().roster));
+            for finalized in chain {
+                if let Some(executed) = ledger.execute(&finalized, |_| None) {
+                    let blanks = vec![BLANK; executed.zone.messages().len()];
+                    state = state.assemble(&executed, &blanks).state;
+                }
+                if ledger.progress().epoch != start.epoch {
+                    // The rest of this chain is void.
+                    break;
+                }
+            }
+            if ledger.progress().epoch == start.epoch {
+                return (Self { cluster, state }, is_short);
+            }
+        }
+    }
+
+    /// The estate with these tries, if their id is `id`.
+    pub fn with_id(cluster: Arc<Cluster>, [zone, books]: [Trie; 2], id: &Hash) -> Option<Self> {
+        (Self::id_of(&cluster.id, [&zone, &books]) == *id).then(|| {
+            let affairs = Affairs::read(&books, None);
+            Self { cluster, state: State::read(zone, books, affairs) }
+        })
+    }
+
+    /// What the survivors compare, and the operators approve.
+    pub fn id(&self) -> Hash {
+        Self::id_of(&self.cluster.id, [&self.state.zone, &self.state.books])
+    }
+
+    pub(super) fn id_of(cluster: &Hash, tries: [&Trie; 2]) -> Hash {
+        crate::digest("septet 1 estate", &(cluster, tries.map(Trie::root)))
+    }
+
+    /// The dead cluster.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Its state.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// The key period whose shares the survivors hold, or can decrypt.
+    pub fn period(&self) -> &Period {
+        self.state.affairs.period.as_ref().expect("an estate goes on from a sealed version")
+    }
+
+    /// The zone key.
+    pub fn key(&self) -> ZoneKey {
+        ZoneKey(self.period().sharing.public_key())
+    }
+
+    /// The zone's serial.
+    pub fn serial(&self) -> u32 {
+        Draft::new(self.cluster.origin.clone(), self.state.zone.clone()).serial()
+    }
+}
+
+/// `zone` with `step` added to its serial. Each renewal or founding has a higher step than the
+/// last, so that no client ever sees the serial or the height fall.
+pub(super) fn advanced(origin: &septet_zone::Name, key: &ZoneKey, zone: &Trie, step: u32) -> Trie {
+    let mut draft = Draft::new(origin.clone(), zone.clone());
+    draft.advance_serial(step);
+    let unsigned = draft.finish(1, key, Validity { inception: 0, expiration: 0 }, false);
+    zone.apply(&unsigned.signed(zone, &vec![BLANK; unsigned.messages().len()]))
+}
+
+/// What of `books` concerns the zone and not the sites: registrars, outcomes, history.
+pub(crate) fn carried(books: &Trie) -> Trie {
+    let keys = books.iter().map(|(key, _)| *key).take_while(|key| *key < books::REGISTRARS);
+    books.apply(&keys.map(|key| (key, None)).collect::<Changes>())
+}
+
+/// The chain to the highest tip whose blocks are all there, and whether a final one is beyond it.
+/// A block that was only notarized may well be on no survivor's disk.
+fn best_chain(
+    start: &Progress,
+    blocks: &BTreeMap<Hash, Arc<Block>>,
+    mut tips: Vec<Tip>,
+) -> (Vec<Finalized>, bool) {
+    tips.sort_unstable();
+    let mut skipped = Vec::new();
+    for tip in tips.into_iter().rev() {
+        match chain(start, blocks, tip.digest) {
+            Some(chain) => return (chain, !skipped.is_empty()),
+            None => skipped.extend(tip.is_final.then_some(tip.digest)),
+        }
+    }
+    let is_later = |digest| blocks.get(digest).is_some_and(|block| block.height > start.height);
+    (Vec::new(), skipped.iter().any(is_later))
+}
+
+fn chain(
+    start: &Progress,
+    blocks: &BTreeMap<Hash, Arc<Block>>,
+    mut digest: Hash,
+) -> Option<Vec<Finalized>> {
+    let mut chain = Vec::new();
+    while digest != start.digest {
+        let block = blocks.get(&digest).filter(|block| block.epoch == start.epoch)?;
+        chain.push(Finalized { block: block.clone(), digest });
+        digest = block.parent;
+    }
+    chain.reverse();
+    Some(chain)
+}

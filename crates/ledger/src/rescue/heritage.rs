@@ -1,0 +1,138 @@
+//! What a re-founded cluster takes over: the zone, the books, and the key.
+//!
+//! Its genesis file holds the whole first resharing, dealt by the survivors, in place of key
+//! generation. No log is there to collect acknowledgments, so each founder checks every dealing
+//! before it joins. From then on it is an ordinary cluster: its founders witness the key for a new
+//! charter, and sign the zone as if for the first time.
+
+use super::{
+    Estate,
+    estate::{advanced, carried},
+};
+use crate::{Cluster, Genesis, InvalidGenesis, Period, Site, SiteCard, operators::Operator};
+use borsh::BorshSerialize;
+use septet_threshold::{Dealing, OneTimeKey, Resharing, Sharing};
+use septet_zone::{
+    ZoneKey,
+    trie::{Hash, Trie},
+};
+use serde::{Deserialize, Serialize};
+
+/// The part of a genesis file that only a re-founded cluster has.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize)]
+#[serde(deny_unknown_fields)]
+pub struct Heritage {
+    /// The digest of the dead cluster's genesis file.
+    #[serde(with = "hex")]
+    pub predecessor: Hash,
+    /// The id of its estate.
+    #[serde(with = "hex")]
+    pub estate: Hash,
+    /// What is added to the estate's serial and height.
+    pub step: u32,
+    /// The first block's height follows this.
+    pub height: u64,
+    /// The first block's time is later than this, so no forgotten update comes to life again.
+    pub time_ms: u64,
+    /// The root of the books that are carried over.
+    #[serde(with = "hex")]
+    pub books_digest: Hash,
+    /// The number of the last key period.
+    pub period: u64,
+    /// Its public side.
+    #[serde(with = "encoded")]
+    pub sharing: Sharing,
+    /// Those of f + 1 survivors. A draft has fewer.
+    #[serde(with = "encoded")]
+    pub dealings: Vec<(Site, Dealing)>,
+}
+
+impl Estate {
+    /// The genesis of a successor, without dealings.
+    pub fn draft(&self, step: u32, sites: Vec<SiteCard>, operators: Vec<Operator>) -> Genesis {
+        let (state, period, cluster) = (&self.state, self.period(), &self.cluster);
+        let heritage = Heritage {
+            predecessor: cluster.id,
+            estate: self.id(),
+            step,
+            height: state.height() + u64::from(step),
+            time_ms: state.progress.time_ms,
+            books_digest: carried(&state.books).root(),
+            period: period.number,
+            sharing: period.sharing.clone(),
+            dealings: Vec::new(),
+        };
+        Genesis {
+            zone_digest: advanced(&cluster.origin, &self.key(), &state.zone, step).root(),
+            sites,
+            registrars: Vec::new(),
+            operators,
+            heritage: Some(heritage),
+            ..cluster.genesis.clone()
+        }
+    }
+}
+
+impl Heritage {
+    /// The zone key.
+    pub fn key(&self) -> ZoneKey {
+        ZoneKey(self.sharing.public_key())
+    }
+
+    /// The zone and the books from which `heir` starts, if `estate` is the one that it names.
+    pub fn tries(&self, heir: &Cluster, estate: [&Trie; 2]) -> Option<[Trie; 2]> {
+        let is_named = Estate::id_of(&self.predecessor, estate) == self.estate;
+        let zone = || advanced(&heir.origin, &self.key(), estate[0], self.step);
+        is_named.then(|| [zone(), carried(estate[1])])
+    }
+}
+
+impl Genesis {
+    /// This file without its dealings, which are bound to all the rest.
+    pub fn undealt(&self) -> Self {
+        let mut draft = self.clone();
+        draft.heritage.iter_mut().for_each(|heritage| heritage.dealings.clear());
+        draft
+    }
+
+    /// What the survivors deal for.
+    pub fn first_resharing(&self) -> Option<Resharing> {
+        let heritage = self.heritage.as_ref()?;
+        let recipient = |card: &SiteCard| OneTimeKey(card.member.one_time_key);
+        Some(Resharing {
+            cluster: self.undealt().digest(),
+            number: heritage.height,
+            recipients: self.sites.iter().map(recipient).collect(),
+            previous: Some(heritage.sharing.clone()),
+        })
+    }
+
+    /// The key period that the dealings make.
+    pub(crate) fn first_period(&self) -> Result<Option<Period>, InvalidGenesis> {
+        let Some((heritage, resharing)) = self.heritage.as_ref().zip(self.first_resharing()) else {
+            return Ok(None);
+        };
+        let (dealings, number) = (heritage.dealings.clone(), heritage.period.saturating_add(1));
+        let sharing = resharing.combine(&dealings);
+        let sharing = sharing.map_err(|error| InvalidGenesis(format!("its dealings: {error}")))?;
+        Ok(Some(Period { number, sharing, resharing, dealings }))
+    }
+}
+
+/// Borsh as hex, for what nobody can check by eye.
+mod encoded {
+    use borsh::{BorshDeserialize, BorshSerialize};
+    use serde::{Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(value: &impl BorshSerialize, to: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(crate::books::encode(value), to)
+    }
+
+    pub fn deserialize<'de, D, T>(from: D) -> Result<T, D::Error>
+    where
+        D: Deserializer<'de>,
+        T: BorshDeserialize,
+    {
+        borsh::from_slice(&hex::deserialize::<_, Vec<u8>>(from)?).map_err(Error::custom)
+    }
+}

@@ -1,0 +1,14 @@
+//! What f + 1 surviving sites can still do when the others are lost for good.
+//!
+//! They leave the cluster, pool what they hold, and each works out the same [`Estate`]: the state
+//! with every saved update in it. They can then sign it anew ([`Resigning`]), and deal the key to
+//! a new cluster whose genesis file names it ([`Heritage`]).
+
+mod estate;
+mod heritage;
+mod resigning;
+
+pub(crate) use estate::carried;
+pub use estate::{Estate, Tip};
+pub use heritage::Heritage;
+pub use resigning::Resigning;

@@ -1,0 +1,73 @@
+//! Signs all of an estate anew, batch by batch, and seals the result.
+//!
+//! Every signer derives the messages from its own estate, so none signs on another's word.
+
+use super::{Estate, estate::advanced};
+use crate::{Progress, State, Unsealed, books, execute::validity_at};
+use septet_zone::{
+    Claim, Draft, Unsigned, Validity, seal,
+    trie::{Changes, Key, Trie},
+};
+
+/// Some thousands of signatures: seconds of work, which is all that a break can cost.
+const BATCH_LEAVES: usize = 2048;
+
+/// A renewal under way.
+pub struct Resigning {
+    estate: Estate,
+    step: u32,
+    validity: Validity,
+    zone: Trie,
+    /// Where the next batch starts.
+    cursor: Option<Key>,
+}
+
+impl Resigning {
+    /// The new signatures are as if made at the Unix time `signed_at_s`.
+    pub fn new(estate: &Estate, step: u32, signed_at_s: u64) -> Self {
+        let cluster = &estate.cluster;
+        let zone = advanced(&cluster.origin, &estate.key(), &estate.state.zone, step);
+        let validity = validity_at(signed_at_s, &cluster.genesis.settings);
+        Self { estate: estate.clone(), step, validity, zone, cursor: Some(Key::default()) }
+    }
+
+    /// Has `sign` give the verified signatures of the next batch. False if there was none left.
+    pub fn advance<E>(
+        &mut self,
+        sign: impl FnOnce(&[Vec<u8>]) -> Result<Vec<[u8; 64]>, E>,
+    ) -> Result<bool, E> {
+        let Some(cursor) = self.cursor else { return Ok(false) };
+        let mut draft = Draft::new(self.estate.cluster.origin.clone(), self.zone.clone());
+        let next = draft.renew(&cursor, None, BATCH_LEAVES);
+        let batch: Unsigned = draft.finish(1, &self.estate.key(), self.validity, false);
+        self.zone = self.zone.apply(&batch.signed(&self.zone, &sign(batch.messages())?));
+        self.cursor = next;
+        Ok(true)
+    }
+
+    /// How much is done, from 0 to 1.
+    pub fn fraction(&self) -> f64 {
+        self.cursor.map_or(1.0, |[a, b, ..]| f64::from(u16::from_be_bytes([a, b])) / 65_536.0)
+    }
+
+    /// The renewed version, once there is no batch left. Its seal keeps the estate's time: a
+    /// recent one would vouch for a roster whose sites are mostly lost.
+    pub fn finish(self) -> Unsealed {
+        assert!(self.cursor.is_none(), "every batch is signed");
+        let (old, key) = (&self.estate.state, self.estate.key());
+        let progress = Progress { height: old.height() + u64::from(self.step), ..old.progress };
+        let books =
+            old.books.apply(&Changes::from([(books::PROGRESS, Some(books::encode(&progress)))]));
+        let claim = Claim {
+            height: progress.height,
+            serial: self.estate.serial().wrapping_add(self.step),
+            time_ms: progress.time_ms,
+            roster: old.affairs.roster.digest(),
+            root: seal::root(&self.zone.root(), &books.root()),
+            whole: true,
+            validity: self.validity,
+        };
+        let state = State { zone: self.zone, books, progress, affairs: old.affairs.clone() };
+        Unsealed { state, claim, key, after: old.height(), changes: Default::default() }
+    }
+}

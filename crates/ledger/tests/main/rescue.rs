@@ -1,0 +1,80 @@
+//! An estate holds every finalized block, and no void one.
+
+use crate::execution::{add, name, run};
+use septet_ledger::{
+    Block, Version,
+    rescue::{Estate, Tip},
+    testing::Log,
+};
+use septet_zone::{Draft, Place};
+use std::sync::Arc;
+
+/// A block with its view, and whether a survivor has its finalization.
+type Certified = (Block, u64, bool);
+
+/// The blocks after `base`, each notarized in the view of its height.
+fn blocks_after(log: &Log, base: &Version) -> Vec<Certified> {
+    let blocks = log.blocks.iter().map(|it| it.block()).filter(|it| it.height > base.height());
+    blocks.map(|block| (block.clone(), block.height, false)).collect()
+}
+
+fn settle(log: &Log, base: &Version, certified: &[Certified], lost: &[u64]) -> (Estate, bool) {
+    let held = certified.iter().filter(|(_, view, _)| !lost.contains(view));
+    let blocks = held.map(|(block, ..)| (block.digest(), Arc::new(block.clone()))).collect();
+    Estate::settle(log.cluster.clone(), base, &blocks, |epoch, _| {
+        let of_epoch = certified.iter().filter(|(block, ..)| block.epoch == epoch);
+        of_epoch
+            .map(|&(ref block, view, is_final)| Tip { view, is_final, digest: block.digest() })
+            .collect()
+    })
+}
+
+fn has(estate: &Estate, label: &str) -> bool {
+    let draft = Draft::new(name("quill."), estate.state().zone.clone());
+    draft.find(&name(&format!("{label}.quill."))) != Place::Absent
+}
+
+fn save(log: &mut Log, label: &str) -> Block {
+    let update = add(log, label);
+    run(log, &[&update]);
+    log.blocks.last().unwrap().block().clone()
+}
+
+#[test]
+fn it_follows_the_log_into_a_new_epoch_and_key_period_and_leaves_void_blocks_out() {
+    let mut log = Log::serving(1, 1);
+    let base = log.versions.last().unwrap().0.clone();
+    save(&mut log, "one");
+    log.open_refresh(3);
+    log.finish_resharing();
+    let end = log.blocks.last().unwrap().block().clone();
+    let (parent, height, updates) = (end.digest(), end.height + 1, vec![add(&log, "void")]);
+    let void = Block { parent, height, updates, notices: Vec::new(), ..end };
+    save(&mut log, "two");
+
+    let mut certified = blocks_after(&log, &base);
+    certified.push((void, 1_000, true));
+    let (estate, has_gap) = settle(&log, &base, &certified, &[]);
+    assert_eq!(["one", "two", "void"].map(|label| has(&estate, label)), [true, true, false]);
+    assert_eq!((estate.period().number, has_gap), (2, false));
+    assert_eq!(estate.state().books.root(), log.state().books.root());
+    assert_eq!(estate.serial(), log.versions.last().unwrap().0.seal().claim.serial);
+}
+
+#[test]
+fn the_highest_view_wins_over_a_longer_fork_and_a_missing_block_matters_only_if_final() {
+    let mut log = Log::serving(1, 1);
+    let base = log.versions.last().unwrap().0.clone();
+    let updates = vec![add(&log, "fork")];
+    let saved = save(&mut log, "saved");
+    let unheld = save(&mut log, "unheld");
+    let fork = Block { updates, ..saved.clone() };
+    let longer = Block { parent: fork.digest(), updates: Vec::new(), ..unheld.clone() };
+    let mut certified =
+        [(fork, 1, false), (longer, 2, false), (saved, 3, false), (unheld, 4, false)];
+
+    let (estate, has_gap) = settle(&log, &base, &certified, &[4]);
+    assert_eq!((has(&estate, "saved"), has(&estate, "fork"), has_gap), (true, false, false));
+    certified[3].2 = true;
+    assert!(settle(&log, &base, &certified, &[4]).1);
+}

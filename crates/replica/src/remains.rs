@@ -1,0 +1,149 @@
+//! What a site's disk holds once its replica has stopped for good, for a rescue.
+
+use crate::{
+    Runtime,
+    links::public_key,
+    order::{Scheme, journal_of},
+    process::runner,
+    secrets::{self, Folder, Keyring},
+    store::{Found, Journal, Store},
+    transfer::History,
+};
+use anyhow::Context as _;
+use bytes::Bytes;
+use commonware_codec::{Decode, Encode};
+use commonware_consensus::simplex::types::Artifact;
+use commonware_cryptography::{certificate::Verifier, sha256::Digest};
+use commonware_parallel::Sequential;
+use commonware_runtime::{ReadOptions, Runner as _, buffer::paged::CacheRef};
+use commonware_storage::journal::segmented::variable as votes;
+use commonware_utils::{NZU16, NZUsize, ordered::Set};
+use septet_ledger::{Block, Cluster, Roster, Site, Version, rescue::Tip};
+use std::{fs, path::Path, sync::Arc};
+
+type Entry = Artifact<Scheme, Digest>;
+
+/// All that the site's incarnations hold together. During a recovery there are two.
+#[derive(Default)]
+pub struct Remains {
+    /// The newest sealed version.
+    pub version: Option<Arc<Version>>,
+    /// The blocks after it, final or not.
+    pub blocks: Vec<Arc<Block>>,
+    /// The notarizations and finalizations in the vote journals, for [`tips`].
+    pub certificates: Vec<Bytes>,
+}
+
+impl Remains {
+    /// Reads every incarnation under `data_dir`. None of them may be running.
+    pub fn read(cluster: &Cluster, data_dir: &Path) -> anyhow::Result<Self> {
+        let mut remains = Self::default();
+        for incarnation in incarnations(data_dir)? {
+            let folder = data_dir.join(incarnation.to_string());
+            let epochs = numbered(&folder, journal_of(0).trim_end_matches('0'))?;
+            runner(&folder)
+                .start(|ctx| remains.add(ctx, cluster, epochs))
+                .with_context(|| format!("cannot read {}", folder.display()))?;
+        }
+        let height = remains.version.as_ref().map_or(0, |version| version.height());
+        remains.blocks.retain(|block| block.height > height);
+        Ok(remains)
+    }
+
+    async fn add(
+        &mut self,
+        ctx: impl Runtime,
+        cluster: &Cluster,
+        epochs: Vec<u64>,
+    ) -> anyhow::Result<()> {
+        let (_, found) = Store::open(ctx.child("store"), cluster, &History::default()).await?;
+        if let Found::Sealed(version) = found {
+            let both = self.version.take().into_iter().chain([version]);
+            self.version = both.max_by_key(|version| version.height());
+        }
+        let keep = |record: Bytes| {
+            self.blocks.push(borsh::from_slice(&record).ok()?);
+            self.blocks.last().map(|block| block.height)
+        };
+        Journal::open(ctx.child("blocks"), "blocks", u64::MAX, keep).await?;
+        for epoch in epochs {
+            self.add_certificates(ctx.child("votes").with_attribute("epoch", epoch), epoch).await?;
+        }
+        Ok(())
+    }
+
+    async fn add_certificates(&mut self, ctx: impl Runtime, epoch: u64) -> anyhow::Result<()> {
+        let config = votes::Config {
+            partition: journal_of(epoch),
+            compression: None,
+            codec_config: Scheme::certificate_codec_config_unbounded(),
+            page_cache: CacheRef::new(NZU16!(4096), NZUsize!(64)),
+            write_buffer: NZUsize!(16 << 10),
+        };
+        let journal = votes::Journal::<_, Entry>::init(ctx, config).await?;
+        let mut replay = journal.replay(0, 0, NZUsize!(64 << 10), ReadOptions::DONT_CACHE).await?;
+        while let Some(item) = replay.next().await {
+            if let (.., entry @ (Entry::Notarization(_) | Entry::Finalization(_))) = item? {
+                self.certificates.push(entry.encode());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The blocks that those of `certificates` name which a quorum of `roster` signed in `epoch`.
+pub fn tips(cluster: &Cluster, certificates: &[Bytes], epoch: u64, roster: &Roster) -> Vec<Tip> {
+    let members = Set::from_iter_dedup(roster.identities().iter().map(public_key));
+    let scheme = Scheme::verifier(&cluster.id, members);
+    let tip = |bytes: &Bytes| {
+        let rng = &mut rand::rng();
+        let (proposal, is_final) =
+            match Entry::decode_cfg(bytes.clone(), &scheme.certificate_codec_config()).ok()? {
+                Entry::Notarization(it) if it.verify(rng, &scheme, &Sequential) => {
+                    (it.proposal, false)
+                }
+                Entry::Finalization(it) if it.verify(rng, &scheme, &Sequential) => {
+                    (it.proposal, true)
+                }
+                _ => return None,
+            };
+        let tip = Tip { view: proposal.round.view().get(), is_final, digest: proposal.payload.0 };
+        (proposal.round.epoch().get() == epoch).then_some(tip)
+    };
+    certificates.iter().filter_map(tip).collect()
+}
+
+/// The secrets of the incarnation that `roster` names for `site`. The warden may not have known
+/// yet that this one was in force.
+pub fn keyring(secrets_dir: &Path, site: Site, roster: &Roster) -> anyhow::Result<Keyring> {
+    let member = roster.card(site).context("no such site")?.member;
+    let folder = secrets_dir.join(member.incarnation.to_string());
+    let missing = || format!("{} does not hold the secrets of site {site}", folder.display());
+    anyhow::ensure!(folder.is_dir(), missing());
+    let vault = Folder::open(secrets_dir, member.incarnation)?;
+    anyhow::ensure!(secrets::exist_in(&vault)?, missing());
+    let keyring = Keyring::open(Arc::new(vault))?;
+    anyhow::ensure!(keyring.identity().verifying_key().to_bytes() == member.identity, missing());
+    Ok(keyring)
+}
+
+/// Erases the secrets of every incarnation.
+pub fn erase(secrets_dir: &Path) -> anyhow::Result<()> {
+    for incarnation in incarnations(secrets_dir)? {
+        let vault: &dyn secrets::Vault = &Folder::open(secrets_dir, incarnation)?;
+        vault.list()?.iter().try_for_each(|name| vault.erase(name))?;
+    }
+    Ok(())
+}
+
+fn incarnations(dir: &Path) -> anyhow::Result<Vec<u64>> {
+    numbered(dir, "")
+}
+
+/// The numbers that follow `prefix` in the names of the entries of `dir`.
+fn numbered(dir: &Path, prefix: &str) -> anyhow::Result<Vec<u64>> {
+    let entries = fs::read_dir(dir).with_context(|| format!("cannot list {}", dir.display()))?;
+    let number =
+        |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(prefix)?.parse().ok();
+    Ok(entries.flatten().filter_map(number).collect())
+}

@@ -1,0 +1,56 @@
+//! The large files of a rescue: a line that says what it is, a head, and a state's two tries.
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_ledger::State;
+use septet_warden::files;
+use septet_zone::Trie;
+use std::{
+    fs::{self, File},
+    io::{self, BufReader, BufWriter, Read, Write},
+    path::{Path, PathBuf},
+};
+
+fn first_line(kind: &str) -> String {
+    format!("septet {kind} 1\n")
+}
+
+/// Replaces `path` durably.
+pub fn write(path: &Path, kind: &str, head: &impl BorshSerialize, state: &State) -> Result<()> {
+    let draft = path.with_added_extension("new");
+    let replace = || -> io::Result<()> {
+        let mut out = BufWriter::new(File::create(&draft)?);
+        out.write_all(first_line(kind).as_bytes())?;
+        head.serialize(&mut out)?;
+        state.zone.write_to(&mut out)?;
+        state.books.write_to(&mut out)?;
+        out.into_inner()?.sync_all()?;
+        fs::rename(&draft, path)?;
+        files::sync_entry(path)
+    };
+    replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The part of a file that has not been read yet.
+pub struct Rest(BufReader<File>, PathBuf);
+
+/// Reads the head. Nothing in the file has been verified.
+pub fn open<Head: BorshDeserialize>(path: &Path, kind: &str) -> Result<(Head, Rest)> {
+    let read = || {
+        let (mut input, expected) = (BufReader::new(File::open(path)?), first_line(kind));
+        let mut found = vec![0; expected.len()];
+        input.read_exact(&mut found)?;
+        ensure!(found == expected.as_bytes(), "it is no {kind} of this release");
+        Ok((Head::deserialize_reader(&mut input)?, Rest(input, path.into())))
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+impl Rest {
+    pub fn tries(mut self) -> Result<[Trie; 2]> {
+        let mut read = || {
+            Trie::read_from(&mut self.0).with_context(|| format!("{} is damaged", self.1.display()))
+        };
+        Ok([read()?, read()?])
+    }
+}

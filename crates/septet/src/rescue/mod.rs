@@ -1,0 +1,153 @@
+//! `septet rescue`: what f + 1 sites can do when the others are lost for good.
+//!
+//! docs/runbooks/ has the steps. Each command runs at one site and reads that site's secrets
+//! alone. All that it writes or sends for others is public.
+
+mod bundle;
+mod mesh;
+mod refound;
+mod renew;
+mod serve;
+mod survivor;
+mod testimony;
+
+pub(crate) use serve::serve;
+
+use crate::{operator::Terms, process::say};
+use anyhow::{Result, ensure};
+use septet_ledger::Site;
+use std::path::PathBuf;
+use survivor::Survivor;
+
+/// The steps of a rescue, in their order.
+#[derive(Debug, clap::Subcommand)]
+#[command(after_help = "Follow docs/runbooks/renew-signatures.md and docs/runbooks/refound.md.")]
+#[allow(missing_docs, reason = "`at` and `terms` explain themselves")]
+pub enum Command {
+    /// Leave the cluster for good, and write down all that this site holds
+    Withdraw {
+        #[command(flatten)]
+        at: At,
+        /// Where to write the testimony
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        /// Confirms that this site will never vote in this cluster again
+        #[arg(long, required = true)]
+        for_good: bool,
+    },
+    /// Work out the cluster's last state, its estate, from all survivors' testimonies
+    Settle {
+        #[command(flatten)]
+        at: At,
+        /// This site's own among them
+        #[arg(value_name = "TESTIMONY", required = true)]
+        testimonies: Vec<PathBuf>,
+    },
+    /// Propose that the survivors sign the estate anew
+    ProposeRenewal {
+        #[command(flatten)]
+        at: At,
+        /// The sites that are to sign: exactly 3 of 7
+        #[arg(long, value_name = "ID,ID,ID", value_delimiter = ',', required = true)]
+        signers: Vec<Site>,
+        #[command(flatten)]
+        terms: Terms,
+    },
+    /// Sign with the other signers. After a break it goes on where it stopped
+    Renew {
+        #[command(flatten)]
+        at: At,
+        /// The approved proposal
+        file: PathBuf,
+    },
+    /// Propose that the survivors deal the zone key to a new cluster
+    ProposeFounding {
+        #[command(flatten)]
+        at: At,
+        /// The card.json of each new site, as many as before
+        #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+        cards: Vec<PathBuf>,
+        /// The public file of each of its three operators [default: as before]
+        #[arg(long, value_name = "FILE", num_args = 3)]
+        operators: Vec<PathBuf>,
+        #[command(flatten)]
+        terms: Terms,
+    },
+    /// Split this site's share among the new sites, encrypted to each
+    Deal {
+        #[command(flatten)]
+        at: At,
+        /// The approved proposal
+        file: PathBuf,
+        /// Where to write the dealing
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Write the new cluster's genesis file from the survivors' dealings
+    Found {
+        /// Exactly 3 for 7 sites
+        #[arg(value_name = "DEALING", required = true)]
+        dealings: Vec<PathBuf>,
+        /// Where to write it
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// At a new site, in place of `site join`: check the dealings, and take the estate in
+    Join {
+        #[command(flatten)]
+        at: At,
+        /// The file that `rescue found` wrote
+        #[arg(long, value_name = "FILE")]
+        genesis: PathBuf,
+        /// The file rescue/estate from any survivor's folder
+        #[arg(long, value_name = "FILE")]
+        estate: PathBuf,
+    },
+    /// Erase a survivor's old share, once the new cluster serves
+    Erase {
+        #[command(flatten)]
+        at: At,
+        /// Confirms that the new cluster serves, and has saved an update
+        #[arg(long, required = true)]
+        for_good: bool,
+    },
+}
+
+/// The site at which a step is taken.
+#[derive(Debug, clap::Args)]
+pub struct At {
+    /// The site's folder
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+/// Runs the command.
+pub fn run(command: Command) -> Result<()> {
+    let survivor = |at: At| Survivor::open(&at.dir);
+    match command {
+        Command::Withdraw { at, out, .. } => testimony::withdraw(&at.dir, &out),
+        Command::Settle { at, testimonies } => testimony::settle(&survivor(at)?, &testimonies),
+        Command::ProposeRenewal { at, signers, terms } => {
+            renew::propose(&survivor(at)?, signers, &terms)
+        }
+        Command::Renew { at, file } => renew::run(&survivor(at)?, &file),
+        Command::ProposeFounding { at, cards, operators, terms } => {
+            refound::propose(&survivor(at)?, &cards, &operators, &terms)
+        }
+        Command::Deal { at, file, out } => refound::deal(&survivor(at)?, &file, &out),
+        Command::Found { dealings, out } => refound::found(&dealings, &out),
+        Command::Join { at, genesis, estate } => refound::join(&at.dir, &genesis, &estate),
+        Command::Erase { at, .. } => erase(&survivor(at)?),
+    }
+}
+
+fn erase(survivor: &Survivor) -> Result<()> {
+    septet_replica::remains::erase(&survivor.folder.secrets_dir())?;
+    say(format_args!("site {} holds no part of the zone key any more", survivor.config.id));
+    Ok(())
+}
+
+fn ensure_free(out: &std::path::Path) -> Result<()> {
+    ensure!(!out.exists(), "{} exists: move it away, or choose another --out", out.display());
+    Ok(())
+}

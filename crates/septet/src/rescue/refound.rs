@@ -1,0 +1,119 @@
+//! Founds a new cluster on an estate, under the same zone key.
+//!
+//! The proposal fixes all of the new genesis file but its dealings. A survivor's dealing is that
+//! file with its own dealing in it, so anyone can put the whole together.
+
+use super::{
+    bundle,
+    survivor::{ESTATE, Survivor},
+};
+use crate::{
+    genesis,
+    operator::{self, Terms},
+    process::say,
+};
+use anyhow::{Context, Result, bail, ensure};
+use septet_ledger::{Cluster, Genesis, SiteCard, State, operators::Action, rescue::Heritage};
+use septet_replica::remains;
+use septet_threshold::OneTimeKey;
+use septet_warden::{Folder, files};
+use std::path::{Path, PathBuf};
+
+fn read_all<T: serde::de::DeserializeOwned>(paths: &[PathBuf]) -> Result<Vec<T>> {
+    paths.iter().map(|path| files::read_json(path)).collect()
+}
+
+fn heritage(genesis: &mut Genesis) -> Result<&mut Heritage> {
+    genesis.heritage.as_mut().context("that file is not of a re-founded cluster")
+}
+
+pub fn propose(
+    survivor: &Survivor,
+    cards: &[PathBuf],
+    operators: &[PathBuf],
+    terms: &Terms,
+) -> Result<()> {
+    let (estate, step, old) =
+        (survivor.estate()?, survivor.next_step()?, &survivor.cluster.genesis);
+    let mut sites: Vec<SiteCard> = read_all(cards)?;
+    sites.sort_by_key(|card| card.id);
+    ensure!(sites.len() == old.sites.len(), "the new cluster must have {} sites", old.sites.len());
+    let operators = if operators.is_empty() { old.operators.clone() } else { read_all(operators)? };
+    estate
+        .draft(step, sites.clone(), operators.clone())
+        .check()
+        .context("cannot found this cluster")?;
+    terms
+        .propose(&survivor.cluster, Action::Refound { estate: estate.id(), step, sites, operators })
+}
+
+pub fn deal(survivor: &Survivor, file: &Path, out: &Path) -> Result<()> {
+    super::ensure_free(out)?;
+    let proposal = operator::load_approved(&survivor.cluster, file)?.proposal;
+    let Action::Refound { estate, step, sites, operators } = proposal.action.clone() else {
+        bail!("{} orders no founding", file.display())
+    };
+    let (estate, me) = (survivor.estate_named(&estate)?, survivor.config.id);
+    let (mut draft, share) = (estate.draft(step, sites, operators), survivor.share(&estate)?);
+    draft.check().context("cannot found this cluster")?;
+    let resharing = draft.first_resharing().context("a draft has a heritage")?;
+    heritage(&mut draft)?.dealings.push((me, resharing.deal(me, Some(&share), &mut rand::rng())?));
+    survivor.take_step(step, &proposal, true)?;
+    files::write_json(out, &draft)?;
+    say(format_args!("site {me} has dealt: send {} to whoever runs `rescue found`", out.display()));
+    Ok(())
+}
+
+pub fn found(dealings: &[PathBuf], out: &Path) -> Result<()> {
+    super::ensure_free(out)?;
+    let drafts: Vec<Genesis> = read_all(dealings)?;
+    let mut whole = drafts.first().context("there is no dealing")?.undealt();
+    for (mut draft, path) in drafts.into_iter().zip(dealings) {
+        ensure!(draft.undealt() == whole.undealt(), "{} is for another proposal", path.display());
+        heritage(&mut whole)?.dealings.append(&mut heritage(&mut draft)?.dealings);
+    }
+    heritage(&mut whole)?.dealings.sort_by_key(|(dealer, _)| *dealer);
+    let cluster = Cluster::new(whole).context("cannot found this cluster")?;
+    files::write_json(out, &cluster.genesis)?;
+    say(genesis::fingerprint(&cluster.genesis));
+    say("next, at each new site: septet rescue join");
+    Ok(())
+}
+
+pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
+    let folder = Folder::open(dir)?;
+    let _lock = folder.lock()?;
+    ensure!(!folder.genesis_file().exists(), "{} has already joined a cluster", dir.display());
+    let cluster = genesis::load_cluster(genesis_file)?;
+    let heritage = cluster.genesis.heritage.as_ref().context("that cluster is not re-founded")?;
+    let card: SiteCard = files::read_json(&folder.card_file())?;
+    ensure!(cluster.genesis.sites.contains(&card), "that genesis does not hold this site's card");
+
+    let (_, rest) = bundle::open::<[u8; 32]>(estate_file, ESTATE)?;
+    let tries = heritage.tries(&cluster, rest.tries()?.each_ref());
+    let tries = tries.context("that is not the estate that the genesis names")?;
+    let state =
+        State::at_start(&cluster, tries.clone()).context("the genesis and its estate differ")?;
+
+    let resharing = cluster.genesis.first_resharing().context("a heritage has a resharing")?;
+    let keyring = remains::keyring(&folder.secrets_dir(), card.id, &state.affairs.roster)?;
+    let secret = keyring.one_time_secret(&OneTimeKey(card.member.one_time_key))?;
+    for (dealer, dealing) in &heritage.dealings {
+        let checked = resharing.check(*dealer, dealing, card.id, &secret);
+        checked
+            .with_context(|| format!("the dealing of survivor {dealer} is bad: tell all sites"))?;
+    }
+    septet_replica::process::prepare_with(
+        &folder.data_dir(),
+        folder.incarnation()?,
+        Some(tries.each_ref()),
+    )?;
+    files::write_json(&folder.genesis_file(), &cluster.genesis)?;
+    say(format_args!(
+        "site {} has joined. The parent zone must already have this record:",
+        card.id
+    ));
+    say(heritage.key().ds_text(&cluster.origin));
+    say(genesis::fingerprint(&cluster.genesis));
+    Ok(())
+}

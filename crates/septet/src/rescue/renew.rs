@@ -1,0 +1,158 @@
+//! `rescue renew`: f + 1 survivors sign the estate anew with FROST, in lockstep, batch by batch.
+//!
+//! Rule: a nonce is used once. Nonces exist only in memory, for the two rounds of one batch, so
+//! no crash or restored disk can bring one back. What is kept is each batch's finished signatures.
+
+use super::{mesh::Mesh, survivor::Survivor};
+use crate::{
+    operator::{self, Terms, date, now_s},
+    process::{note, say},
+    progress::Progress,
+};
+use anyhow::{Context, Result, bail, ensure};
+use rayon::prelude::*;
+use septet_ledger::{
+    MAX_CLOCK_SKEW_MS, Site,
+    operators::Action,
+    rescue::{Estate, Resigning},
+};
+use septet_threshold::{Share, frost};
+use septet_warden::files;
+use septet_zone::ZoneKey;
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Instant,
+};
+
+type Signature = [u8; 64];
+
+pub fn propose(survivor: &Survivor, signers: Vec<Site>, terms: &Terms) -> Result<()> {
+    let (estate, step) = (survivor.estate()?, survivor.next_step()?);
+    addresses(&estate, &signers)?;
+    let action = Action::Renew { estate: estate.id(), step, signed_at_s: now_s(), signers };
+    terms.propose(&survivor.cluster, action)
+}
+
+fn addresses(estate: &Estate, signers: &[Site]) -> Result<BTreeMap<Site, SocketAddr>> {
+    let cards = signers.iter().filter_map(|site| estate.state().affairs.roster.card(*site));
+    let found: BTreeMap<_, _> = cards.map(|card| (card.id, card.link_address(0))).collect();
+    let needed = estate.cluster().faults() + 1;
+    ensure!(
+        [found.len(), signers.len()] == [needed; 2],
+        "it takes exactly {needed} different sites"
+    );
+    Ok(found)
+}
+
+pub fn run(survivor: &Survivor, file: &Path) -> Result<()> {
+    let proposal = operator::load_approved(&survivor.cluster, file)?.proposal;
+    let Action::Renew { estate, step, signed_at_s, signers } = &proposal.action else {
+        bail!("{} orders no renewal", file.display())
+    };
+    // Signatures from the future would outlive the lifetime that the cluster has promised.
+    ensure!(*signed_at_s <= now_s() + MAX_CLOCK_SKEW_MS / 1000, "its time is ahead of this clock");
+    let (estate, me) = (survivor.estate_named(estate)?, survivor.config.id);
+    let signers = addresses(&estate, signers)?;
+    let port = signers.get(&me).context("this site is not among its signers")?.port();
+    let (share, folder) = (survivor.share(&estate)?, survivor.path("signatures"));
+    files::create_private_dir(&folder)?;
+    let _lock = files::Lock::take(&folder, "a renewal is already running here")?;
+    survivor.take_step(*step, &proposal, false)?;
+
+    note("waiting for the other signers");
+    let mesh = Mesh::join(me, (survivor.config.peer_listen, port).into(), &signers, proposal.id())?;
+    let mut signer =
+        Signer { mesh, share, key: estate.key(), folder, batches: 0, made: 0, kept: 0 };
+    let (started, mut progress) = (Instant::now(), Progress::new());
+    let mut resigning = Resigning::new(&estate, *step, *signed_at_s);
+    while resigning.advance(|messages| signer.batch(messages))? {
+        progress.show("signing", Some(resigning.fraction()));
+    }
+    let unsealed = resigning.finish();
+    let signature = signer.batch(&[unsealed.message(&survivor.cluster)])?[0];
+    let (version, _) = unsealed.seal(signature);
+    let elapsed = started.elapsed();
+    survivor.set_version(&version)?;
+    drop(progress);
+
+    let (Signer { made, kept, .. }, claim) = (signer, version.seal().claim);
+    say(format_args!(
+        "made {made} signatures in {elapsed:.1?}, and kept {kept} from an earlier run"
+    ));
+    say(format_args!(
+        "serial {} is valid until {}",
+        claim.serial,
+        date(claim.validity.expiration.into())
+    ));
+    Ok(())
+}
+
+struct Signer {
+    mesh: Mesh,
+    share: Arc<Share>,
+    key: ZoneKey,
+    /// Has a file for each batch. Those of another renewal fail their check, and are replaced.
+    folder: PathBuf,
+    batches: u64,
+    made: usize,
+    kept: usize,
+}
+
+impl Signer {
+    /// FROST's signatures are random and the seal covers them, so all signers must keep the same.
+    fn batch(&mut self, messages: &[Vec<u8>]) -> Result<Vec<Signature>> {
+        self.batches += 1;
+        let file = self.folder.join(self.batches.to_string());
+        let stored = self.stored(&file, messages);
+        let digest = stored.as_ref().map(|it| *blake3::hash(it.as_flattened()).as_bytes());
+        let is_shared = self.mesh.exchange(digest)?.iter().all(|(_, theirs)| *theirs == digest);
+        if let Some(signatures) = stored.filter(|_| is_shared) {
+            self.kept += signatures.len();
+            return Ok(signatures);
+        }
+        let signatures = self.sign(messages)?;
+        files::write(&file, signatures.as_flattened())?;
+        self.made += signatures.len();
+        Ok(signatures)
+    }
+
+    fn stored(&self, file: &Path, messages: &[Vec<u8>]) -> Option<Vec<Signature>> {
+        let signatures = fs::read(file).ok()?.as_chunks().0.to_vec();
+        let verifies = |(message, signature): (&Vec<u8>, _)| self.key.verify(message, signature);
+        let is_whole = signatures.len() == messages.len();
+        (is_whole && messages.par_iter().zip(&signatures).all(verifies)).then_some(signatures)
+    }
+
+    fn sign(&self, messages: &[Vec<u8>]) -> Result<Vec<Signature>> {
+        let share = &*self.share;
+        let drawn = messages.par_iter().map(|_| frost::commit(share, &mut rand::rng()));
+        let (nonces, commitments): (Vec<_>, Vec<_>) = drawn.collect::<Result<_, _>>()?;
+        let commitments = self.round(commitments)?;
+
+        let inputs = (nonces, messages, &commitments).into_par_iter();
+        let responses =
+            inputs.map(|(nonces, message, all)| frost::sign(share, nonces, message, all));
+        let responses = self.round(responses.collect::<Result<_, _>>()?)?;
+
+        let inputs = (messages, &commitments, &responses).into_par_iter();
+        let signatures = inputs.map(|(m, c, r)| frost::aggregate(share.sharing(), m, c, r));
+        Ok(signatures.collect::<Result<_, _>>()?)
+    }
+
+    /// Exchanges one value for each message, and gives all signers' values by message.
+    fn round<T>(&self, own: Vec<T>) -> Result<Vec<Vec<(Site, T)>>>
+    where
+        T: borsh::BorshSerialize + borsh::BorshDeserialize + Copy,
+    {
+        let count = own.len();
+        let said = self.mesh.exchange(own)?;
+        if let Some((site, _)) = said.iter().find(|(_, values)| values.len() != count) {
+            bail!("site {site} signs something else");
+        }
+        Ok((0..count).map(|k| said.iter().map(|(site, all)| (*site, all[k])).collect()).collect())
+    }
+}

@@ -1,0 +1,73 @@
+//! What `site run` does at a site that has withdrawn: it answers queries, and nothing else.
+//!
+//! All answers are marked, since it holds no lease and a successor may already take updates.
+
+use super::survivor::Survivor;
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use domain::base::iana::Rcode;
+use septet_ledger::Version;
+use septet_replica::remains;
+use septet_server::{Exposed, Options, Served, Updates, Verdict, View};
+use septet_warden::Listeners;
+use septet_zone::Snapshot;
+use std::{fs, future, path::Path, pin::Pin, sync::Arc, thread, time::Duration};
+use tracing::{info, warn};
+
+/// How often it looks for a renewed version.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+struct NoUpdates;
+
+impl Updates for NoUpdates {
+    fn submit(&self, _: Bytes) -> Pin<Box<dyn Future<Output = Verdict> + Send>> {
+        // Extended DNS Error 14 is Not Ready (RFC 8914).
+        let reason = Some((14, "this site has left its cluster, and takes no updates".into()));
+        Box::pin(future::ready(Verdict { rcode: Rcode::SERVFAIL, reason, option: None }))
+    }
+}
+
+/// Runs until the process is ended.
+pub(crate) fn serve(dir: &Path) -> Result<()> {
+    let survivor = Survivor::open(dir)?;
+    let Survivor { folder, config, .. } = &survivor;
+    ensure!(
+        !config.refuse_stale,
+        "a site that has withdrawn has only marked answers, and site.toml says refuse_stale"
+    );
+    let _lock = folder.lock()?;
+    let written = || fs::metadata(survivor.version_file()).and_then(|file| file.modified()).ok();
+    let (mut seen, version, exposed) = (written(), survivor.version()?, Exposed::default());
+    let keyring =
+        remains::keyring(&folder.secrets_dir(), config.id, &version.state().affairs.roster);
+    let identity = keyring.ok().map(|keyring| keyring.identity().clone());
+    publish(&survivor, &exposed, version);
+
+    let runtime = tokio::runtime::Runtime::new()?;
+    let (_inside, Listeners { dns, .. }) = (runtime.enter(), Listeners::bind(config)?);
+    let options = Options { identity, ..Options::default() };
+    let _server = septet_server::serve_with(options, dns, exposed.clone(), Arc::new(NoUpdates))?;
+    loop {
+        thread::sleep(POLL_INTERVAL);
+        if std::mem::replace(&mut seen, written()) != seen {
+            match survivor.version() {
+                Ok(version) => publish(&survivor, &exposed, version),
+                Err(error) => warn!("{error:#}"),
+            }
+        }
+    }
+}
+
+fn publish(survivor: &Survivor, exposed: &Exposed, version: Version) {
+    if exposed.view().fallback.as_ref().is_some_and(|old| old.height() > version.height()) {
+        return warn!("the new file holds an older version, which is not served");
+    }
+    let (state, seal, origin) = (version.state(), version.seal(), survivor.cluster.origin.clone());
+    info!(serial = seal.claim.serial, "this site has withdrawn, and only answers queries");
+    let served = Served {
+        snapshot: Snapshot::new(origin, version.key(), state.zone.clone(), seal.clone()),
+        roster: state.affairs.roster.identities(),
+        books_root: state.books.root(),
+    };
+    exposed.publish(View { fallback: Some(served.into()), cut_off: true, ..View::default() });
+}

@@ -1,0 +1,113 @@
+//! A site that has withdrawn, and what it keeps under `rescue/`.
+
+use super::bundle;
+use anyhow::{Context, Result, ensure};
+use septet_ledger::{Cluster, Version, operators::Proposal, rescue::Estate};
+use septet_replica::remains;
+use septet_threshold::Share;
+use septet_warden::{Config, Folder, files};
+use serde::{Deserialize, Serialize};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+pub const ESTATE: &str = "estate";
+const VERSION: &str = "version";
+
+pub struct Survivor {
+    pub folder: Folder,
+    pub config: Config,
+    pub cluster: Arc<Cluster>,
+}
+
+/// The last mandate for which this site has used its share.
+#[derive(Default, Serialize, Deserialize)]
+struct Used {
+    step: u32,
+    proposal: String,
+    has_dealt: bool,
+}
+
+impl Survivor {
+    /// Any site that has joined a cluster.
+    pub fn about_to_be(dir: &Path) -> Result<Self> {
+        let folder = Folder::open(dir)?;
+        let (config, cluster) = (Config::load(&folder)?, Cluster::new(folder.genesis()?)?.into());
+        Ok(Self { folder, config, cluster })
+    }
+
+    pub fn open(dir: &Path) -> Result<Self> {
+        let survivor = Self::about_to_be(dir)?;
+        ensure!(survivor.folder.has_withdrawn(), "first run `septet rescue withdraw` here");
+        Ok(survivor)
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join("rescue").join(name)
+    }
+
+    /// What it answers queries from.
+    pub fn version_file(&self) -> PathBuf {
+        self.path(VERSION)
+    }
+
+    pub fn version(&self) -> Result<Version> {
+        let (seal, rest) = bundle::open(&self.version_file(), VERSION)?;
+        Version::verify(&self.cluster, rest.tries()?, seal)
+            .with_context(|| format!("{} is not to be believed", self.version_file().display()))
+    }
+
+    pub fn set_version(&self, version: &Version) -> Result<()> {
+        bundle::write(&self.version_file(), VERSION, version.seal(), version.state())
+    }
+
+    pub fn estate(&self) -> Result<Estate> {
+        ensure!(self.path(ESTATE).exists(), "first run `septet rescue settle` here");
+        let (id, rest) = bundle::open(&self.path(ESTATE), ESTATE)?;
+        Estate::with_id(self.cluster.clone(), rest.tries()?, &id).context("its estate is damaged")
+    }
+
+    /// The estate, if it is the one that the operators have named.
+    pub fn estate_named(&self, id: &[u8; 32]) -> Result<Estate> {
+        let estate = self.estate()?;
+        ensure!(estate.id() == *id, "this site has another estate: did all settle the same files?");
+        Ok(estate)
+    }
+
+    /// Once something has been signed or dealt, another estate could take it back.
+    pub fn set_estate(&self, estate: &Estate) -> Result<()> {
+        let is_fixed = self.used()?.step > 0 && self.estate()?.id() != estate.id();
+        ensure!(!is_fixed, "this site has already signed or dealt for another estate");
+        bundle::write(&self.path(ESTATE), ESTATE, &estate.id(), estate.state())
+    }
+
+    pub fn share(&self, estate: &Estate) -> Result<Arc<Share>> {
+        let (site, roster) = (self.config.id, &estate.state().affairs.roster);
+        remains::keyring(&self.folder.secrets_dir(), site, roster)?.share(site, estate.period())
+    }
+
+    fn used(&self) -> Result<Used> {
+        let path = self.path("used.json");
+        if path.exists() { files::read_json(&path) } else { Ok(Used::default()) }
+    }
+
+    pub fn next_step(&self) -> Result<u32> {
+        Ok(self.used()?.step + 1)
+    }
+
+    /// Notes, before the share is used, that it is used for `proposal`. Steps only rise, so no
+    /// serial or height stands for two versions. Once there may be a successor, they are its own.
+    pub fn take_step(&self, step: u32, proposal: &Proposal, deals: bool) -> Result<()> {
+        let (used, proposal) = (self.used()?, hex::encode(proposal.id()));
+        ensure!(
+            deals || !used.has_dealt,
+            "this site has dealt to a new cluster, and signs no more"
+        );
+        ensure!(
+            (used.step + 1..=Estate::MAX_STEP).contains(&step) || used.proposal == proposal,
+            "this site is past step {step}: make a new proposal here"
+        );
+        files::write_json(&self.path("used.json"), &Used { step, proposal, has_dealt: deals })
+    }
+}
