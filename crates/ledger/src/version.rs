@@ -6,7 +6,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
     Claim, Name, Owner, Seal, ZoneKey, seal,
-    trie::{Changes, Hash, Trie},
+    trie::{Changes, Hash, Prefix, Trie},
 };
 
 /// All replicated state after some block. Immutable, and cheap to clone.
@@ -134,6 +134,11 @@ impl State {
     /// The registrar that signs as `signer`.
     pub fn account(&self, signer: &Name) -> Option<Account> {
         self.books.get(&books::account_key(signer)).map(books::decode)
+    }
+
+    /// Differs between two states if any account does.
+    pub fn accounts_digest(&self) -> Hash {
+        self.books.hash_of(Prefix::new(&books::REGISTRARS, 8))
     }
 
     /// Whether the operators have frozen updates.

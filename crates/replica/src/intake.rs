@@ -302,6 +302,8 @@ impl Intake {
     /// Acknowledges, or refuses for good, all updates whose outcome `exposed` holds.
     pub fn settle(&self, exposed: Arc<Version>) {
         self.0.with(|pool| {
+            let accounts = pool.exposed.as_ref().map(|before| before.state().accounts_digest());
+            let accounts_differ = accounts != Some(exposed.state().accounts_digest());
             let mut settled = Vec::new();
             for (&arrival, pending) in &pool.pending {
                 match judge(&exposed, pending.update.request()) {
@@ -311,7 +313,7 @@ impl Intake {
                     }
                     Some(answer) => settled.push((arrival, answer)),
                     // Left here, it would look like a forgery in this replica's blocks.
-                    None if has_lost_key(&exposed, &pending.update) => {
+                    None if accounts_differ && has_lost_key(&exposed, &pending.update) => {
                         settled.push((arrival, Err(Unknown::NoQuorum)))
                     }
                     None => {}
@@ -364,6 +366,9 @@ impl Pool {
         let request = new.update.request();
         if let Some(answer) = self.exposed.as_ref().and_then(|exposed| judge(exposed, request)) {
             return Err(answer);
+        }
+        if self.exposed.as_ref().is_some_and(|exposed| has_lost_key(exposed, &new.update)) {
+            return Err(Err(Unknown::NoQuorum));
         }
         if let Some(known) =
             self.arrival_of.get(&new.fingerprint).and_then(|k| self.pending.get_mut(k))

@@ -124,7 +124,7 @@ pub enum Void {
     TooFewApprovals,
     #[error("an approval is not by this cluster's operators, or the file was changed after it")]
     BadApproval,
-    #[error("it has expired: propose it again")]
+    #[error("it has expired, so if it has not taken effect by now it never will")]
     Expired,
     #[error("it must expire within a week")]
     TooLongLived,

@@ -58,5 +58,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "7fd13367d4e48d3e5993942b3621c50c");
+    assert_eq!(&digest.to_hex()[..32], "eb2471586bf4d651b5651edac73a8d6f");
 }

@@ -281,7 +281,8 @@ fn every_clause_is_needed() {
         NoReleaseQuorum, QuorumOfFour, NoFloor, NoWaitAfterStart, NoRunName, LeaseFromReceipt,
         NoHold, ExposeDiskAtStart, NoStartBlock,
     ];
-    let catches = |mutant| (0..2_000).find(|seed| World::play(*seed, Some(mutant)).stale_answers > 0);
+    let catches =
+        |mutant| (0..2_000).find(|seed| World::play(*seed, Some(mutant)).stale_answers > 0);
     let caught = mutants.map(|mutant| (mutant, catches(mutant)));
     println!("caught at these seeds: {caught:?}");
     assert!(caught.iter().all(|(_, seed)| seed.is_some()), "{caught:?}");
