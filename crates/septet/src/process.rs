@@ -19,7 +19,7 @@ use tracing_subscriber::{
 
 /// Takes a filter such as `debug` or `septet_replica=trace`.
 const LOG_VARIABLE: &str = "SEPTET_LOG";
-const DEFAULT_LOG_FILTER: &str = "error,septet=info,commonware_consensus=warn";
+const DEFAULT_LOG_FILTER: &str = "warn,septet=info";
 
 /// Runs `command` as the whole of this process, and reports its error.
 pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {

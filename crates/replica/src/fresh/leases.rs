@@ -254,7 +254,7 @@ impl Leases {
         // When a partition heals, grants come before they can be used. Going back to holding
         // queries then would open a second gap.
         let is_lease_old = self.lease_until() + self.timing.lease < now;
-        self.cut_off = self.asks_in_vain > ASKS_PER_LEASE || (self.cut_off && is_lease_old);
+        self.cut_off = self.asks_in_vain >= ASKS_PER_LEASE || (self.cut_off && is_lease_old);
         let Message { fenced, released, .. } = self.message(Body::Status);
         if self.told != (fenced, released) {
             self.broadcast(Body::Status, now);
@@ -282,7 +282,7 @@ impl Leases {
         self.agreed.min(self.fenced)
     }
 
-    /// It has asked for a whole lease time in vain. Asks are counted and not timed, so one that
+    /// No quorum has answered for a whole lease time. Asks are counted and not timed, so one that
     /// wakes from a pause asks first.
     pub fn is_cut_off(&self) -> bool {
         self.surrendered || self.cut_off

@@ -145,7 +145,8 @@ impl Exposer {
             has_been_in_force |= shared.is_in_force();
             let is_routine = now >= routine_ask_at;
             if has_been_in_force && (is_routine || (is_lease_wanted && now >= asked_at + ASK_GAP)) {
-                leases.ask(now, is_routine);
+                // The first ask starts the count of those in vain.
+                leases.ask(now, is_routine && !asked_at.is_zero());
                 (asked_at, is_lease_wanted) = (now, false);
             }
             if is_routine {
@@ -174,7 +175,7 @@ impl Exposer {
                 _ = shared.stored.after(unexposed.stored_height) => {},
                 (peer, message) = inbox.recv() => leases.receive(peer, message, (self.uptime)()),
                 _ = self.exposed.lease_wanted() => is_lease_wanted = true,
-                _ = ctx.sleep(if is_lease_wanted { ASK_GAP } else { TICK }) => {},
+                _ = ctx.sleep(routine_ask_at.saturating_sub(now).min(if is_lease_wanted { ASK_GAP } else { TICK })) => {},
             }
             for (peer, message) in
                 std::iter::from_fn(|| inbox.recv().now_or_never()).take(MAX_BURST)

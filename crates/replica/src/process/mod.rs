@@ -37,6 +37,10 @@ const STOP_LIMIT: Duration = Duration::from_millis(80);
 /// For its last message to leave the process.
 const SENDING_TIME: Duration = Duration::from_millis(10);
 
+/// A link that carries nothing for this long is made anew. After a partition TCP itself would
+/// wait for about as long again as the partition had lasted.
+const DEAD_CONNECTION: Duration = Duration::from_secs(5);
+
 /// What the warden gives its replica.
 pub struct Setup {
     /// The cluster's founding document.
@@ -204,6 +208,7 @@ pub(crate) fn runner(folder: &Path) -> runtime::Runner {
     let config = runtime::Config::new()
         .with_worker_threads(cores.clamp(2, MAX_WORKER_THREADS))
         .with_tcp_nodelay(Some(true))
+        .with_read_write_timeout(DEAD_CONNECTION)
         .with_storage_directory(folder);
     runtime::Runner::new(config)
 }
