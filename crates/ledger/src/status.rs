@@ -31,6 +31,14 @@ pub struct Status {
     pub not_leading: Vec<Site>,
     /// The sites that it does not hear.
     pub silent: Vec<Site>,
+    /// The sites whose next incarnation has its ticket on the log, and awaits a resharing.
+    pub waiting: Vec<Site>,
+    /// Whether operators have frozen updates.
+    pub frozen: bool,
+    /// The Unix time at which this incarnation made its keys.
+    pub born_s: Option<u64>,
+    /// How far its warden has come with its successor, if there is one.
+    pub recovery: Option<String>,
     /// How often it has caught each site lying.
     pub lies: std::collections::BTreeMap<Site, u64>,
     /// How often a transfer of its own has gone on without each site.
@@ -54,4 +62,23 @@ pub enum Phase {
     Serving,
     /// Out of reach of a quorum: its answers are marked, and updates wait.
     CutOff,
+}
+
+impl Phase {
+    /// Every one.
+    pub const ALL: [Self; 6] = [
+        Self::Starting,
+        Self::MakingKey,
+        Self::Signing,
+        Self::CatchingUp,
+        Self::Serving,
+        Self::CutOff,
+    ];
+}
+
+/// As in JSON.
+impl std::fmt::Display for Phase {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.serialize(f)
+    }
 }

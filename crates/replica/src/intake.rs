@@ -110,6 +110,8 @@ struct Pending {
     /// When this replica first saw it waiting, and first told its peers.
     seen_ms: Option<u64>,
     told_ms: Option<u64>,
+    /// When a client first handed it in here.
+    asked_at: Option<Duration>,
 }
 
 impl Intake {
@@ -173,6 +175,7 @@ impl Intake {
             update,
             fingerprint,
             owner: account.owner.0,
+            asked_at: waiter.as_ref().map(|_| shared.meter.now()),
             waiters: Vec::from_iter(waiter),
             gossip_at_ms: 0,
             seen_ms: None,
@@ -184,6 +187,18 @@ impl Intake {
     /// The update with this fingerprint, if its signature has been checked here.
     pub fn checked(&self, fingerprint: &Fingerprint) -> Option<Verified> {
         self.0.with(|pool| pool.find(fingerprint))
+    }
+
+    /// When clients handed these updates in, for those that they handed in here.
+    pub fn asked_at(&self, updates: &[Fingerprint]) -> Vec<Duration> {
+        self.0.with(|pool| {
+            updates.iter().filter_map(|f| pool.pending[pool.arrival_of.get(f)?].asked_at).collect()
+        })
+    }
+
+    /// How many updates wait for their outcome.
+    pub fn pending(&self) -> usize {
+        self.0.with(|pool| pool.pending.len())
     }
 
     /// Holds `notice` for a leader, if the log has use for it. True if so.
@@ -373,6 +388,7 @@ impl Pool {
         if let Some(known) =
             self.arrival_of.get(&new.fingerprint).and_then(|k| self.pending.get_mut(k))
         {
+            known.asked_at = known.asked_at.or(new.asked_at);
             known.waiters.extend(new.waiters);
             let excess = known.waiters.len().saturating_sub(MAX_WAITERS);
             known.waiters.drain(..excess);

@@ -26,6 +26,7 @@ mod inside;
 mod intake;
 mod lane;
 mod links;
+mod meter;
 mod notary;
 mod order;
 mod pipeline;

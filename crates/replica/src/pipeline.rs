@@ -8,6 +8,7 @@ use crate::{
     Runtime, encode,
     fresh::Freshness,
     intake::Intake,
+    meter::Stage,
     order::Held,
     secrets::Keyring,
     shared::{Head, Shared},
@@ -120,6 +121,8 @@ impl<E: Runtime> Pipeline<E> {
             tracing::debug!(height = block.height, "a finalized block is passed over: {why}");
             return Ok(());
         }
+        let begun_at = shared.meter.now();
+        shared.meter.blocks.inc();
         let reached = std::cell::Cell::new(0);
         let executed = self.ledger.execute(finalized, |k| {
             reached.set(k + 1);
@@ -137,6 +140,10 @@ impl<E: Runtime> Pipeline<E> {
             head.version_height = executed.as_ref().map_or(head.version_height, Executed::height);
         });
         let Some(executed) = executed else { return Ok(()) };
+        let [kept_at, finalized_at] =
+            [&held.kept_at, &held.finalized_at].map(|at| at.get().copied().unwrap_or_default());
+        let arrivals = intake.asked_at(&held.fingerprints[..reached.get()]);
+        shared.meter.executed(block.height, arrivals, [kept_at, finalized_at, begun_at]);
 
         let share = keyring.share(shared.site, &executed.period)?;
         let (signers, height) = (Signers { share, roster: executed.signers.clone() }, block.height);
@@ -149,8 +156,11 @@ impl<E: Runtime> Pipeline<E> {
     }
 
     fn note(&mut self, finished: Option<Finished>) {
+        let meter = &self.stages.shared.meter;
         match finished {
             Some(Finished::Records { height, signatures }) => {
+                meter.passed(Stage::Signing, height);
+                meter.signatures.inc_by(signatures.len() as u64);
                 if let Some(waiting) =
                     self.signing.iter_mut().find(|s| s.executed.height() == height)
                 {
@@ -175,6 +185,7 @@ impl<E: Runtime> Pipeline<E> {
         {
             let (unsealed, height) =
                 (self.signed.assemble(&executed, &signatures), executed.height());
+            self.stages.shared.meter.passed(Stage::Assembling, height);
             let signature = self.stages.signer.sign_seal(&unsealed, &signers);
             let finished =
                 async move { Some(Finished::Seal { height, signature: signature.await? }) };
@@ -230,6 +241,8 @@ impl<E: Runtime> Pipeline<E> {
 
     async fn pass_on(&mut self, version: Arc<Version>, step: Option<&Step>) {
         let Stages { shared, history, store, .. } = &self.stages;
+        shared.meter.passed(Stage::Sealing, version.height());
+        shared.meter.versions.inc();
         let step = step.map(encode);
         history.push(self.sealed.height(), &version, step.clone());
         self.sealed = version.state().clone();

@@ -5,6 +5,7 @@ use crate::{
     fresh::{Exposer, Freshness, Policy, Uptime},
     intake::Intake,
     links,
+    meter::Meter,
     notary::Notary,
     order::{Blocks, Order},
     pipeline::{Pipeline, Stages},
@@ -89,6 +90,7 @@ impl Replica {
             allowance: Default::default(),
             fetched: Default::default(),
             silent: Default::default(),
+            meter: Meter::new(uptime.clone()),
             lies: Default::default(),
             passed_over: Default::default(),
             cluster,
@@ -168,6 +170,8 @@ impl Replica {
             height: shared.stored.height(),
             not_leading: affairs.schedule.out().collect(),
             silent: shared.silent.lock().clone(),
+            waiting: affairs.roster.waiting.keys().copied().collect(),
+            frozen: self.stored().is_some_and(|version| version.state().is_frozen()),
             key_period: affairs.period.map_or(0, |period| period.number),
             dnskey: key.map(|key| key.dnskey_text(&shared.cluster.origin)),
             progress: fraction,
@@ -177,6 +181,7 @@ impl Replica {
                 .then(|| progress.renewal.earliest_expiry_s(settings)),
             lies: shared.lies.lock().clone(),
             passed_over: shared.passed_over.lock().clone(),
+            ..Status::default()
         }
     }
 

@@ -1,6 +1,6 @@
 //! What every stage may know: who this replica is, and how far each stage has come.
 
-use crate::{Conduct, timing::Timing, watched::Watched};
+use crate::{Conduct, meter::Meter, timing::Timing, watched::Watched};
 use commonware_utils::sync::Mutex;
 use septet_ledger::{Affairs, Cluster, Progress, Roster, Site, State, Version};
 use std::{collections::BTreeMap, sync::Arc};
@@ -33,6 +33,7 @@ pub struct Shared {
     pub fetched: Mutex<Option<f64>>,
     /// The sites that it does not hear.
     pub silent: Mutex<Vec<Site>>,
+    pub meter: Meter,
     pub lies: Mutex<BTreeMap<Site, u64>>,
     pub passed_over: Mutex<BTreeMap<Site, u64>>,
 }

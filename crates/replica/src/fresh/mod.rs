@@ -278,7 +278,9 @@ impl Exposer {
         }
 
         if let Some((version, Some(_))) = newly_exposed {
+            let height = version.height();
             self.intake.settle(version);
+            shared.meter.exposed(height);
         }
     }
 }

@@ -53,14 +53,17 @@ pub struct Held {
     pub notices: Vec<Fingerprint>,
     /// Once it has been executed: how many of its updates execution came to.
     pub reached: OnceLock<usize>,
+    /// When this replica first kept it, and when it knew it to be finalized.
+    pub kept_at: OnceLock<Duration>,
+    pub finalized_at: OnceLock<Duration>,
 }
 
 impl Held {
     pub fn new(block: Arc<Block>) -> Arc<Self> {
         let fingerprints = block.updates.iter().map(|update| fingerprint(update)).collect();
         let notices = block.notices.iter().map(notice_fingerprint).collect();
-        let reached = OnceLock::new();
-        Arc::new(Self { digest: block.digest(), fingerprints, notices, reached, block })
+        let (digest, (reached, kept_at, finalized_at)) = (block.digest(), Default::default());
+        Arc::new(Self { digest, fingerprints, notices, reached, kept_at, finalized_at, block })
     }
 }
 
@@ -138,6 +141,7 @@ impl Blocks {
 
     /// Keeps a block, and starts to write it.
     pub fn keep(&self, held: &Arc<Held>) {
+        held.kept_at.get_or_init(|| self.shared.meter.now());
         self.shelf.update(|shelf| {
             shelf.kept.entry(held.digest).or_insert_with(|| {
                 shelf.unwritten.push(held.clone());
@@ -254,6 +258,7 @@ impl Blocks {
                     reached = Some(latest);
                     for held in chain.into_iter().rev() {
                         (sent.height, sent.digest) = (held.block.height, held.digest);
+                        held.finalized_at.get_or_init(|| self.shared.meter.now());
                         let finalized = Finalized::by_consensus(held.block.clone(), held.digest);
                         let _ = to.send((finalized, held)).await;
                     }

@@ -5,7 +5,7 @@ use axum::{
     Json, Router,
     body::Body,
     extract::{ConnectInfo, State},
-    http::StatusCode,
+    http::{StatusCode, header},
     response::{IntoResponse, Response},
     routing::get,
     serve::ListenerExt,
@@ -46,6 +46,7 @@ pub async fn serve(
     let routes = Router::new()
         .route("/status", get(status))
         .route("/healthz", get(health))
+        .route("/metrics", get(metrics))
         .route("/zone", get(zone))
         .with_state(Arc::new(port))
         .merge(operators);
@@ -64,6 +65,11 @@ pub fn is_trusted(replica: &Replica, export_to: &[IpAddr], from: SocketAddr) -> 
 
 async fn status(State(port): State<Arc<Port>>) -> Json<Status> {
     Json(port.replica.status())
+}
+
+async fn metrics(State(port): State<Arc<Port>>) -> impl IntoResponse {
+    let page = super::metrics::render(port.replica.clone(), port.replica.status());
+    ([(header::CONTENT_TYPE, super::metrics::CONTENT_TYPE)], page)
 }
 
 async fn health(State(port): State<Arc<Port>>) -> (StatusCode, &'static str) {

@@ -4,6 +4,7 @@
 mod disk;
 mod door;
 mod http;
+mod metrics;
 mod operators;
 mod warden;
 

@@ -11,7 +11,7 @@ mod tests;
 
 pub use journal::Journal;
 
-use crate::{Runtime, shared::Shared, transfer::History};
+use crate::{Runtime, meter::Stage, shared::Shared, transfer::History};
 use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_macros::select;
@@ -129,7 +129,9 @@ impl<E: Runtime> Store<E> {
                 },
                 _ = queue.recv_many(&mut batch, MAX_QUEUED_VERSIONS) => {
                     let newest = batch.last().context("the pipeline has stopped")?.version.clone();
+                    let heights: Vec<_> = batch.iter().map(|next| next.version.height()).collect();
                     self.store(batch).await?;
+                    heights.into_iter().for_each(|h| shared.meter.passed(Stage::Storing, h));
                     shared.stored.set(Some(newest.clone()));
                     self.image_if_due(newest).await?;
                 },

@@ -1,0 +1,156 @@
+//! `/metrics`, for Prometheus. docs/monitoring.md explains them.
+
+use crate::{Replica, meter::STAGES};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric, text},
+    metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
+use septet_ledger::{Phase, Site, Status};
+use std::{fmt, sync::Arc};
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn render(replica: Arc<Replica>, status: Status) -> String {
+    let mut registry = Registry::with_prefix("septet");
+    registry.register_collector(Box::new(Scrape { replica, status }));
+    let mut page = String::new();
+    text::encode(&mut page, &registry).expect("a string takes any input");
+    page
+}
+
+struct Scrape {
+    replica: Arc<Replica>,
+    status: Status,
+}
+
+impl fmt::Debug for Scrape {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.status.fmt(f)
+    }
+}
+
+impl Collector for Scrape {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut page = Page(encoder);
+        self.replica(&mut page)?;
+        self.sites(&mut page)?;
+        self.updates(&mut page)?;
+        queries(&mut page)
+    }
+}
+
+impl Scrape {
+    fn replica(&self, page: &mut Page) -> fmt::Result {
+        let (status, cluster) = (&self.status, &self.replica.shared.cluster);
+        let info = vec![
+            ("origin", cluster.origin.fmt_with_dot().to_string()),
+            ("version", env!("CARGO_PKG_VERSION").into()),
+        ];
+        page.family("build", "The zone, and the version of Septet.", [(info, gauge(true))])?;
+        let states = Phase::ALL.map(|s| (vec![("state", s.to_string())], gauge(s == status.state)));
+        page.family("state", "1 for what this replica is doing.", states)?;
+        let lifetime_s = cluster.genesis.settings.signature_lifetime_s;
+        let gauges = [
+            ("site", "This site's number.", Some(status.id.into())),
+            ("quorum", "Sites needed for an update.", Some(cluster.quorum() as u64)),
+            ("incarnation", "This replica's number at its site.", Some(status.incarnation)),
+            ("incarnation_birth_timestamp_seconds", "When it made its keys.", status.born_s),
+            ("lease", "1 if it holds a lease.", Some(status.has_lease.into())),
+            ("serial", "Of the version that it serves.", status.serial.map(u64::from)),
+            ("height", "Of its newest stored version.", Some(status.height)),
+            ("key_period", "Counts the resharings of the zone key.", Some(status.key_period)),
+            ("frozen", "1 if operators have frozen updates.", Some(status.frozen.into())),
+            ("signature_lifetime_seconds", "How long an RRSIG is valid.", Some(lifetime_s.into())),
+            (
+                "earliest_expiry_timestamp_seconds",
+                "No RRSIG of the zone expires before this.",
+                status.earliest_expiry_s,
+            ),
+        ];
+        for (name, help, value) in gauges {
+            value.map_or(Ok(()), |value| page.one(name, help, &ConstGauge::new(value)))?;
+        }
+        let help = "1 while this site's warden is bringing in a new incarnation.";
+        page.one("recovery_running", help, &gauge(status.recovery.is_some()))
+    }
+
+    /// Every site has a series from the start, so that its first lie shows as an increase.
+    fn sites(&self, page: &mut Page) -> fmt::Result {
+        let (status, group) = (&self.status, self.replica.shared.cluster.group);
+        let sites = || group.sites().map(|site: Site| (vec![("site", site.to_string())], site));
+        let counters = [
+            ("lies", "Times that this replica has caught a site lying.", &status.lies),
+            ("passed_over", "Times that a transfer went on without a site.", &status.passed_over),
+        ];
+        for (name, help, counts) in counters {
+            let count = |site| ConstCounter::new(counts.get(&site).copied().unwrap_or(0));
+            page.family(name, help, sites().map(|(label, site)| (label, count(site))))?;
+        }
+        let flags = [
+            ("site_silent", "1 if this replica does not hear a site.", &status.silent),
+            ("site_not_leading", "1 if a site has lost its turns as leader.", &status.not_leading),
+            ("site_waiting", "1 if a site's new incarnation awaits a resharing.", &status.waiting),
+        ];
+        flags.into_iter().try_for_each(|(name, help, set)| {
+            page.family(name, help, sites().map(|(label, s)| (label, gauge(set.contains(&s)))))
+        })
+    }
+
+    fn updates(&self, page: &mut Page) -> fmt::Result {
+        let meter = &self.replica.shared.meter;
+        page.one("update_seconds", "From an update's arrival here to its outcome.", &meter.total)?;
+        let stages = STAGES.iter().zip(meter.stages.clone());
+        let stages = stages.map(|(stage, times)| (vec![("stage", stage.to_string())], times));
+        page.family("update_stage_seconds", "The same time, by stage.", stages)?;
+        let pending = ConstGauge::new(self.replica.intake.pending() as u64);
+        page.one("updates_pending", "Updates whose outcome is not yet exposed.", &pending)?;
+        page.one("blocks", "Blocks executed.", &meter.blocks)?;
+        page.one("versions", "Versions sealed or fetched.", &meter.versions)?;
+        page.one("signatures", "RRSIGs made, without the seals.", &meter.signatures)
+    }
+}
+
+fn queries(page: &mut Page) -> fmt::Result {
+    let counts = septet_server::counts();
+    let row = |transport, label, count: u64| {
+        let transport = format!("{transport:?}").to_lowercase();
+        (vec![("transport", transport), label], ConstCounter::new(count))
+    };
+    let by_type = counts.by_type.iter().map(|&(transport, rtype, count)| {
+        row(transport, ("type", rtype.map_or("other".into(), |t| t.to_string())), count)
+    });
+    page.family("queries", "Queries, by type.", by_type)?;
+    let by_code = counts.by_code.iter().map(|&(t, code, n)| row(t, ("code", code.to_string()), n));
+    page.family("replies", "The same queries, by the code of their reply.", by_code)?;
+    let of = |name, (value, n): (&str, u64)| (vec![(name, value.into())], ConstCounter::new(n));
+    let limited = [("dropped", counts.dropped), ("slipped", counts.slipped)];
+    page.family("rate_limited", "Replies over the rate limit.", limited.map(|l| of("action", l)))?;
+    let transfers = [("AXFR", counts.axfr), ("IXFR", counts.ixfr)];
+    page.family("zone_transfers", "Transfers to secondaries.", transfers.map(|t| of("type", t)))
+}
+
+fn gauge(is_so: bool) -> ConstGauge<u64> {
+    ConstGauge::new(is_so.into())
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn one(&mut self, name: &str, help: &str, metric: &impl EncodeMetric) -> fmt::Result {
+        metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
+    }
+
+    fn family<M: EncodeMetric>(
+        &mut self,
+        name: &str,
+        help: &str,
+        rows: impl IntoIterator<Item = (Vec<(&'static str, String)>, M)>,
+    ) -> fmt::Result {
+        let mut rows = rows.into_iter().peekable();
+        let kind = rows.peek().map_or(MetricType::Counter, |(_, metric)| metric.metric_type());
+        let mut family = self.0.encode_descriptor(name, help, None, kind)?;
+        rows.try_for_each(|(labels, metric)| metric.encode(family.encode_family(&labels)?))
+    }
+}
