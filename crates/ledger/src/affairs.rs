@@ -3,7 +3,7 @@
 //! This is the public half of DESIGN.md's resharing (section 4), a function of the log alone.
 //! Key generation is the first resharing. Every later one is opened by a ticket.
 
-use crate::{Charter, Cluster, Member, Notice, Roster, Schedule, Site, Statement};
+use crate::{Candidacy, Charter, Cluster, Member, Notice, Roster, Schedule, Site, Statement};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_threshold::{Dealing, OneTimeKey, Resharing, Sharing};
 use septet_zone::ZoneKey;
@@ -123,7 +123,7 @@ impl Affairs {
         let card = self.roster.card(site)?;
         let open = |number| self.open.as_ref().filter(|open| open.resharing.number == number);
         match said {
-            Statement::Ticket(new) => {
+            Statement::Ticket(Candidacy { member: new, .. }) => {
                 self.zone_key(cluster)?;
                 // Rule: quorums count sites, so no key may stand for two of them.
                 let newest = self.incarnations().all(|(other, known)| {
@@ -161,12 +161,12 @@ impl Affairs {
             return;
         }
         match &notice.statement {
-            Statement::Ticket(member) if member.is_valid() => {
+            Statement::Ticket(new) if new.is_valid(&cluster.id, site) => {
                 let roster = Arc::make_mut(&mut self.roster);
                 if roster.waiting.is_empty() {
                     roster.waiting_since_ms = time_ms;
                 }
-                roster.waiting.insert(site, *member);
+                roster.waiting.insert(site, new.member);
             }
             Statement::OneTimeKey { key, .. } if OneTimeKey(*key).is_valid() => {
                 Arc::make_mut(&mut self.roster).card_mut(site).member.one_time_key = *key;

@@ -1,7 +1,7 @@
 //! What a warden and its replica say to each other: one line of JSON each, on the replica's
 //! standard input and output (DESIGN.md, section 6).
 
-use crate::Member;
+use crate::Candidacy;
 use serde::{Deserialize, Serialize};
 
 /// From the warden.
@@ -29,7 +29,7 @@ pub enum Report {
     /// It has stored a sealed version of the whole zone.
     Sealed,
     /// It follows its peers closely, and wants a ticket for these keys.
-    Ready(Member),
+    Ready(Candidacy),
     /// The roster of its stored version names this other incarnation of the site.
     Named(u64),
     /// That roster names this very one.

@@ -32,7 +32,7 @@ pub use charter::Charter;
 pub use cluster::Cluster;
 pub use execute::{Executed, Ledger, MAX_UPDATE_LIFETIME_S};
 pub use genesis::{Genesis, InvalidGenesis, Registrar, Settings, SiteCard};
-pub use notice::{Notice, Statement};
+pub use notice::{Candidacy, Notice, Statement};
 pub use renewal::Renewal;
 pub use roster::{Member, Roster, Site};
 pub use schedule::{Gravity, Schedule};

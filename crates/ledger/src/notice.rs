@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use septet_threshold::Dealing;
 use septet_zone::{ZoneKey, trie::Hash};
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// A signed statement of one site.
@@ -22,7 +23,7 @@ pub struct Notice {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Statement {
     /// The warden names the site's next incarnation.
-    Ticket(Member),
+    Ticket(Candidacy),
     /// A member's one-time key has been used, and this is its next one.
     OneTimeKey {
         /// The used key. Naming it makes a replay void.
@@ -46,6 +47,39 @@ pub enum Statement {
     },
     /// A founding member saw key generation end with this key.
     Witness(ZoneKey),
+}
+
+/// A new incarnation's keys, and its own word that they are for this site.
+///
+/// No key may stand for two sites. Without that word a hostile warden could copy the identity from
+/// another site's ticket into its own, and so keep that site from recovering.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub struct Candidacy {
+    /// The keys.
+    pub member: Member,
+    /// By the identity among them.
+    #[serde(with = "hex")]
+    pub consent: [u8; 64],
+}
+
+impl Candidacy {
+    /// `identity` is the secret half of the member's.
+    pub fn sign(cluster: &Hash, site: Site, member: Member, identity: &SigningKey) -> Self {
+        let consent = identity.sign(&Self::signed_bytes(cluster, site, &member)).to_bytes();
+        Self { member, consent }
+    }
+
+    /// Whether the keys are sound, and their holder means them for `site`.
+    pub fn is_valid(&self, cluster: &Hash, site: Site) -> bool {
+        let message = Self::signed_bytes(cluster, site, &self.member);
+        self.member.is_valid() && verifies(&self.member.identity, &message, &self.consent)
+    }
+
+    fn signed_bytes(cluster: &Hash, site: Site, member: &Member) -> Hash {
+        crate::digest("septet 1 candidacy", &(cluster, site, member))
+    }
 }
 
 impl Statement {
@@ -75,8 +109,11 @@ impl Notice {
     /// Whether `key` signed it for this cluster.
     pub fn is_signed_by(&self, cluster: &Cluster, key: &[u8; 32]) -> bool {
         let message = self.statement.signed_bytes(&cluster.id, self.site);
-        let signature = Signature::from_bytes(&self.signature);
-        VerifyingKey::from_bytes(key)
-            .is_ok_and(|key| key.verify_strict(&message, &signature).is_ok())
+        verifies(key, &message, &self.signature)
     }
+}
+
+fn verifies(key: &[u8; 32], message: &Hash, signature: &[u8; 64]) -> bool {
+    let signature = Signature::from_bytes(signature);
+    VerifyingKey::from_bytes(key).is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
 }

@@ -4,8 +4,8 @@
 //! holds every site's secrets, so it is only built with the `testing` feature.
 
 use crate::{
-    Affairs, Block, Cluster, Executed, Finalized, Genesis, Ledger, Member, Notice, Period,
-    Registrar, Settings, Site, SiteCard, State, Statement, Step, Version,
+    Affairs, Block, Candidacy, Cluster, Executed, Finalized, Genesis, Ledger, Member, Notice,
+    Period, Registrar, Settings, Site, SiteCard, State, Statement, Step, Version,
     operators::{Action, Mandate, Operator, Proposal},
 };
 use ed25519_dalek::SigningKey;
@@ -204,7 +204,18 @@ impl Log {
 
     /// Signed by the site's warden.
     pub fn ticket(&self, site: Site, member: Member) -> Notice {
-        Notice::sign(&self.cluster.id, site, Statement::Ticket(member), &site_key(site))
+        Notice::sign(
+            &self.cluster.id,
+            site,
+            Statement::Ticket(self.candidacy(site, member)),
+            &site_key(site),
+        )
+    }
+
+    /// With the member's consent, if its identity is one that [`Self::keys`] made.
+    pub fn candidacy(&self, site: Site, member: Member) -> Candidacy {
+        let identity = self.keys.identities.get(&member.identity).cloned();
+        Candidacy::sign(&self.cluster.id, site, member, &identity.unwrap_or(site_key(site)))
     }
 
     /// Approved by `o1` and `o2`, for a minute.

@@ -7,7 +7,7 @@ use crate::{
     transfer::{self, fetch},
 };
 use futures::future::join4;
-use septet_ledger::{Affairs, Notice, handover::Report};
+use septet_ledger::{Affairs, Candidacy, Notice, handover::Report};
 use std::{sync::Arc, time::Duration};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -53,7 +53,8 @@ impl Replica {
             if let (Report::Named(_), Some(member)) = (standing, unannounced)
                 && is_close_behind(ctx, shared).await
             {
-                report(Report::Ready(member));
+                let (cluster, identity) = (&shared.cluster.id, self.keyring.identity());
+                report(Report::Ready(Candidacy::sign(cluster, shared.site, member, identity)));
                 unannounced = None;
             }
         }

@@ -5,7 +5,7 @@
 
 use crate::{Folder, files};
 use anyhow::Result;
-use septet_ledger::Member;
+use septet_ledger::Candidacy;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 use tracing::warn;
@@ -25,7 +25,7 @@ pub(crate) struct Candidate {
     /// It takes nothing from this site's disk.
     pub cold: bool,
     /// Rule: these are on disk before their ticket is signed, so that no number gets two.
-    pub keys: Option<Member>,
+    pub keys: Option<Candidacy>,
 }
 
 impl Record {

@@ -4,7 +4,7 @@ use crate::{Folder, files};
 use anyhow::{Context, Result};
 use ed25519_dalek::SigningKey;
 use rand::Rng;
-use septet_ledger::{Member, Notice, Site, Statement};
+use septet_ledger::{Candidacy, Notice, Site, Statement};
 use std::{fs::File, io::Read, path::PathBuf};
 use zeroize::Zeroizing;
 
@@ -41,7 +41,7 @@ impl SiteKey {
     }
 
     /// The encoded notice that names the site's next incarnation.
-    pub(crate) fn sign_ticket(&self, cluster: &[u8; 32], site: Site, keys: Member) -> Vec<u8> {
+    pub(crate) fn sign_ticket(&self, cluster: &[u8; 32], site: Site, keys: Candidacy) -> Vec<u8> {
         let ticket = Notice::sign(cluster, site, Statement::Ticket(keys), &self.0);
         borsh::to_vec(&ticket).expect("a vector takes any input")
     }

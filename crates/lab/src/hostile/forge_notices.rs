@@ -5,7 +5,7 @@
 //! take the real one for proposed already. That would put off its own replacement for ever.
 
 use super::*;
-use septet_ledger::{Member, Notice, Statement};
+use septet_ledger::{Candidacy, Member, Notice, Statement};
 use septet_replica::wire::Gossip;
 
 const PERIOD: Duration = Duration::from_millis(50);
@@ -37,9 +37,11 @@ impl Behaviour for ForgeNotices {
 
 fn tickets(scene: &Scene) -> Vec<Notice> {
     let ticket = |card: &septet_ledger::SiteCard| {
-        let identity = ed25519_dalek::SigningKey::from_bytes(&[card.id; 32]).verifying_key();
-        let member = Member { incarnation: 1 << 40, identity: identity.to_bytes(), ..card.member };
-        scene.notice(card.id, Statement::Ticket(member))
+        let identity = ed25519_dalek::SigningKey::from_bytes(&[card.id; 32]);
+        let public = identity.verifying_key().to_bytes();
+        let member = Member { incarnation: 1 << 40, identity: public, ..card.member };
+        let candidacy = Candidacy::sign(&scene.cluster().id, card.id, member, &identity);
+        scene.notice(card.id, Statement::Ticket(candidacy))
     };
     scene.head().1.roster.sites.iter().map(ticket).collect()
 }

@@ -2,7 +2,7 @@
 
 use crate::execution::{add, run};
 use bytes::Bytes;
-use septet_ledger::{Block, Member, Notice, Statement, testing::Log};
+use septet_ledger::{Block, Candidacy, Member, Notice, Statement, testing::Log};
 use septet_zone::ZoneKey;
 
 fn encoded(value: &impl borsh::BorshSerialize) -> String {
@@ -13,7 +13,8 @@ fn encoded(value: &impl borsh::BorshSerialize) -> String {
 fn statements_are_pinned() {
     let (a, b) = ("aa".repeat(32), "bb".repeat(32));
     let member = Member { incarnation: 2, identity: [0xaa; 32], one_time_key: [0xbb; 32] };
-    assert_eq!(encoded(&Statement::Ticket(member)), format!("000200000000000000{a}{b}"));
+    let ticket = Statement::Ticket(Candidacy { member, consent: [0xaa; 64] });
+    assert_eq!(encoded(&ticket), format!("000200000000000000{a}{b}{a}{a}"));
     let key = Statement::OneTimeKey { replaces: [0xaa; 32], key: [0xbb; 32] };
     assert_eq!(encoded(&key), format!("01{a}{b}"));
     let acknowledgment = Statement::Acknowledgment { resharing: 9, dealer: 5 };

@@ -189,7 +189,7 @@ fn a_replaced_wardens_tickets_are_void_even_those_that_wait() {
     assert_eq!(replace(4, &key), Err(Objection::KeyInUse));
     assert_eq!(replace(4, &SigningKey::from_bytes(&[78; 32])), Ok(()));
     let (new, late) = (log.keys.member(2), log.keys.member(3));
-    let ticket = Notice::sign(&log.cluster.id, 3, Statement::Ticket(new), &key);
+    let ticket = Notice::sign(&log.cluster.id, 3, Statement::Ticket(log.candidacy(3, new)), &key);
     log.post([ticket, log.ticket(3, late), log.ticket(4, waiting)]);
     log.idle(5_000);
     log.finish_resharing();

@@ -205,6 +205,17 @@ fn a_ticket_needs_a_rising_counter_and_sound_keys_of_its_own() {
 }
 
 #[test]
+fn a_hostile_warden_cannot_claim_another_sites_candidate() {
+    let mut log = Log::serving(1, 3);
+    let member = log.keys.member(2);
+    let real = log.ticket(1, member);
+    let warden = septet_ledger::testing::site_key(7);
+    let theft = Notice::sign(&log.cluster.id, 7, real.statement.clone(), &warden);
+    log.post([theft, real]);
+    assert_eq!(log.affairs().roster.waiting, [(1, member)].into());
+}
+
+#[test]
 fn a_resharing_pins_keys_and_tickets_when_it_opens() {
     let mut log = Log::serving(1, 3);
     let founders = log.period().resharing.recipients.clone();

@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 /// A source is asked at least every so many pauses, however well things seem to go.
 const PAUSES_BETWEEN_POLLS: u32 = 8;
 /// Only applying a step shows that it is false, and that holds up the pipeline.
-const REST_AFTER_LIE: Duration = Duration::from_secs(60);
+const REST_AFTER_LIE: Duration = Duration::from_secs(10);
 const STEPS_LIMIT: Duration = Duration::from_secs(5);
 
 pub struct Follower {

@@ -16,7 +16,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
-    Member,
+    Candidacy,
     handover::{Order, Report},
 };
 use std::time::{Duration, Instant};
@@ -284,12 +284,16 @@ impl Warden {
         }
     }
 
-    fn grant_ticket(&mut self, keys: Member) -> Result<()> {
+    fn grant_ticket(&mut self, keys: Candidacy) -> Result<()> {
         let candidate = self.current_attempt().expect("it has reported").candidate;
         if let Some(granted) = candidate.keys {
             return (granted == keys).then_some(()).context("it has lost the keys of its ticket");
         }
-        ensure!(keys.incarnation == candidate.number && keys.is_valid(), "its keys are invalid");
+        ensure!(
+            keys.member.incarnation == candidate.number
+                && keys.is_valid(&self.cluster, self.config.id),
+            "its keys are invalid"
+        );
         let candidate = Candidate { keys: Some(keys), ..candidate };
         self.record.candidate = Some(candidate);
         self.record.save(&self.folder)?;
@@ -302,7 +306,7 @@ impl Warden {
         Ok(())
     }
 
-    fn ticket(&self, keys: Member) -> Order {
+    fn ticket(&self, keys: Candidacy) -> Order {
         Order::Ticket(self.site_key.sign_ticket(&self.cluster, self.config.id, keys))
     }
 
