@@ -65,6 +65,8 @@ pub struct Report {
     pub setup_s: f64,
     /// The sites that some honest replica has caught lying.
     pub named_liars: Vec<u8>,
+    /// The sites that are without their turns as leader at the end.
+    pub not_leading: Vec<u8>,
     /// What was asked for.
     pub options: Options,
 }
@@ -115,6 +117,7 @@ impl Report {
             disk_mb: ratio(usage.disk_bytes, f64::from(1 << 20)),
             setup_s: seconds(setup),
             named_liars: usage.liars.iter().copied().collect(),
+            not_leading: usage.not_leading.clone(),
             options,
         }
     }

@@ -18,6 +18,7 @@ pub(super) struct Usage {
     own: (Duration, Duration),
     honest: Vec<Site>,
     pub liars: BTreeSet<Site>,
+    pub not_leading: Vec<Site>,
     pub peak_rss_bytes: u64,
     pub disk_bytes: u64,
     pub guard_cpu: Option<Duration>,
@@ -53,7 +54,10 @@ impl Usage {
 
     pub fn read_lies(&mut self, cluster: &Cluster) {
         let honest = cluster.status().into_iter().flatten().filter(|s| self.honest.contains(&s.id));
-        self.liars = honest.flat_map(|status| status.lies.into_keys()).collect();
+        for status in honest.collect::<Vec<_>>() {
+            self.liars.extend(status.lies.into_keys());
+            self.not_leading = status.not_leading;
+        }
     }
 
     pub fn replica_cpu(&self) -> Duration {
