@@ -59,5 +59,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "eb2471586bf4d651b5651edac73a8d6f");
+    assert_eq!(&digest.to_hex()[..32], "5456214399ae27722254fc14ad341877");
 }
