@@ -22,14 +22,18 @@ impl Allowance {
         self.limits.get_or_init(|| (bytes_per_s, lower_priority));
     }
 
+    pub fn bytes_per_s(&self) -> Option<u64> {
+        Some(self.limits.get()?.0?.get())
+    }
+
     pub fn give_way(&self) {
         self.limits.get().into_iter().for_each(|(_, lower_priority)| lower_priority());
     }
 
     /// Waits until the limit allows for `bytes` more. All connections share it.
     pub async fn spend(&self, clock: &impl Clock, bytes: usize) {
-        let Some(&(Some(bytes_per_s), _)) = self.limits.get() else { return };
-        let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_s.get() as f64);
+        let Some(bytes_per_s) = self.bytes_per_s() else { return };
+        let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
         let due = {
             let (mut paid_at, now) = (self.paid_at.lock(), clock.current());
             let from = paid_at.map_or(now, |paid_at| paid_at.max(now));

@@ -20,7 +20,11 @@ use septet_zone::{
 };
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-const CONNECTIONS_PER_SOURCE: usize = 3;
+/// Each has one request under way, so between distant sites their number sets the speed. Under a
+/// tight limit so many would wait their turn for longer than a source keeps an idle one open.
+const CONNECTIONS_PER_SOURCE: usize = 10;
+const CONNECTIONS_UNDER_TIGHT_LIMIT: usize = 3;
+const TIGHT_BYTES_PER_S: u64 = 5_000_000;
 const PART_LIMIT: Duration = Duration::from_secs(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Even an idle zone is sealed several times in this.
@@ -99,8 +103,9 @@ pub async fn newer_than<Kept: Future<Output = ()>>(
             .dedicated()
             .spawn(move |ctx| async move { job.draw_on(&ctx, source).await })
     };
-    let sources =
-        offers.iter().flat_map(|offer| (0..CONNECTIONS_PER_SOURCE).map(|_| offer.0.twin()));
+    let is_tight = shared.allowance.bytes_per_s().is_some_and(|limit| limit < TIGHT_BYTES_PER_S);
+    let connections = if is_tight { CONNECTIONS_UNDER_TIGHT_LIMIT } else { CONNECTIONS_PER_SOURCE };
+    let sources = offers.iter().flat_map(|offer| (0..connections).map(|_| offer.0.twin()));
     let workers: Vec<_> = sources.map(spawn).collect();
     job.oversee(ctx, offers.len(), checkpoint).await;
     workers.iter().for_each(|worker| worker.abort());
