@@ -61,7 +61,7 @@ enum Event {
     Wake,
     Call(Call),
     /// From the process with this id.
-    Report(u32, Report),
+    Report(u32, Box<Report>),
 }
 
 /// Supervises the site in `folder` until SIGINT or SIGTERM.
@@ -78,7 +78,7 @@ pub fn run(folder: Folder, config: Config, options: Options, log: Arc<Log>) -> R
             Event::Shutdown => break,
             Event::Wake => {}
             Event::Call(call) => warden.serve(call),
-            Event::Report(pid, report) => warden.hear(pid, report),
+            Event::Report(pid, report) => warden.hear(pid, *report),
         }
         // After every event, so that no flood of them can hold up what is due.
         warden.tick();
@@ -298,7 +298,7 @@ impl Warden {
         command.args(is_new.then_some("--new")).args(&self.options.replica_args);
         listeners.pass_to(&mut command)?;
         let events = self.events.clone();
-        let on_report = move |pid, report| drop(events.send(Event::Report(pid, report)));
+        let on_report = move |pid, report| drop(events.send(Event::Report(pid, Box::new(report))));
         Child::spawn(command, incarnation, &self.log, on_report)
     }
 
