@@ -4,7 +4,7 @@
 //! signature that is still being made, so it runs ahead of signing by as many versions as it likes.
 
 use crate::{
-    Account, Affairs, Cluster, Finalized, Outcome, Period, Progress, Roster, State, books,
+    Account, Affairs, Block, Cluster, Finalized, Outcome, Period, Progress, Roster, State, books,
     history::{self, Author},
     operators::{Mandate, Office},
     update::{Refusal, Request, Verified},
@@ -12,7 +12,7 @@ use crate::{
 use bytes::Bytes;
 use septet_zone::{
     Claim, Draft, Unsigned, Validity, ZoneKey,
-    trie::{Changes, Key, Overlay},
+    trie::{Changes, Hash, Key, Overlay},
 };
 use std::sync::Arc;
 
@@ -31,9 +31,10 @@ const BYTES_PER_WORK: usize = 64;
 /// RRSIGs start this long ago, for validators with slow clocks.
 const BACKDATE_S: u64 = 3_600;
 /// The most outcomes forgotten in one version. It exceeds what one block can add.
-const MAX_FORGOTTEN: usize = 2 * crate::Block::MAX_UPDATES;
+const MAX_FORGOTTEN: usize = 2 * Block::MAX_UPDATES;
 
 /// The state after the last executed block, signed or not.
+#[derive(Clone)]
 pub struct Ledger {
     cluster: Arc<Cluster>,
     zone: Draft,
@@ -63,6 +64,30 @@ impl Executed {
     /// The height of its block.
     pub fn height(&self) -> u64 {
         self.progress.height
+    }
+
+    /// The digest of its block.
+    pub fn digest(&self) -> Hash {
+        self.progress.digest
+    }
+}
+
+/// What a block will do if it is finalized. Its messages are fit for round 1 of signing, and
+/// only [`Ledger::adopt`] gets anything else out of it.
+pub struct Rehearsal {
+    ledger: Ledger,
+    executed: Option<Executed>,
+}
+
+impl Rehearsal {
+    /// Whether it was made of this block.
+    pub fn is_of(&self, finalized: &Finalized) -> bool {
+        self.ledger.progress.digest == finalized.digest
+    }
+
+    /// What would have to be signed, in which key period, and by whom.
+    pub fn to_sign(&self) -> Option<(&[Vec<u8>], &Period, &Arc<Roster>)> {
+        self.executed.as_ref().map(|next| (next.zone.messages(), &*next.period, &next.signers))
     }
 }
 
@@ -106,10 +131,42 @@ impl Ledger {
         finalized: &Finalized,
         checked: impl Fn(usize) -> Option<Verified>,
     ) -> Option<Executed> {
-        let (block, before) = (finalized.block(), self.affairs.clone());
+        self.run(finalized.block(), finalized.digest, checked)
+    }
+
+    /// As [`Self::execute`], for a block that is not yet final. The ledger stays as it is.
+    pub fn rehearse(
+        &self,
+        block: &Block,
+        digest: Hash,
+        checked: impl Fn(usize) -> Option<Verified>,
+    ) -> Rehearsal {
+        let mut ledger = self.clone();
+        let executed = ledger.run(block, digest, checked);
+        Rehearsal { ledger, executed }
+    }
+
+    /// As [`Self::execute`], with the work already done.
+    ///
+    /// # Panics
+    ///
+    /// If the block does not follow the last one, or is not the one that was rehearsed.
+    pub fn adopt(&mut self, rehearsal: Rehearsal, finalized: &Finalized) -> Option<Executed> {
+        assert!(rehearsal.is_of(finalized) && finalized.block().parent == self.progress.digest);
+        *self = rehearsal.ledger;
+        rehearsal.executed
+    }
+
+    fn run(
+        &mut self,
+        block: &Block,
+        digest: Hash,
+        checked: impl Fn(usize) -> Option<Verified>,
+    ) -> Option<Executed> {
+        let before = self.affairs.clone();
         assert_eq!((block.parent, block.epoch), (self.progress.digest, self.progress.epoch));
         self.progress.height = block.height;
-        self.progress.digest = finalized.digest;
+        self.progress.digest = digest;
         self.progress.time_ms = block.time_ms;
 
         for notice in &block.notices {
@@ -124,7 +181,7 @@ impl Ledger {
         if !self.affairs.votes_like(&before) {
             // What the old epoch goes on to finalize after this block is void.
             self.progress.epoch += 1;
-            self.progress.anchor = finalized.digest;
+            self.progress.anchor = digest;
         }
 
         let (key, period) = (before.zone_key(&self.cluster)?, before.period?);

@@ -30,7 +30,7 @@ pub use block::{Block, Finalized};
 pub use books::{Account, Outcome, Progress};
 pub use charter::Charter;
 pub use cluster::Cluster;
-pub use execute::{Executed, Ledger, MAX_UPDATE_LIFETIME_S};
+pub use execute::{Executed, Ledger, MAX_UPDATE_LIFETIME_S, Rehearsal};
 pub use genesis::{Genesis, InvalidGenesis, Registrar, Settings, SiteCard};
 pub use notice::{Candidacy, Notice, Statement};
 pub use renewal::Renewal;

@@ -3,6 +3,7 @@
 
 use crate::{
     Runtime,
+    fair::{self, Crowd, Room},
     fresh::leases::Run,
     links::{Inbox, Outbox},
     notary::Notary,
@@ -30,8 +31,6 @@ use tokio::sync::oneshot;
 
 const MAX_PENDING: usize = 32_768;
 const MAX_PENDING_BYTES: usize = 32 << 20;
-/// One registrar cannot take all the room.
-const MAX_PENDING_PER_REGISTRAR: usize = MAX_PENDING / 4;
 const MAX_MANDATES: usize = 64;
 /// Senders waiting for one update: a client's resends, at most.
 const MAX_WAITERS: usize = 8;
@@ -94,7 +93,7 @@ struct Pool {
     /// Counts all that has come in, so that a waiting leader can tell that something has.
     arrivals: u64,
     pending_bytes: usize,
-    pending_by_owner: BTreeMap<u32, usize>,
+    crowd: Crowd,
     notices: BTreeMap<(Site, (u8, Site)), Notice>,
     hellos: BTreeMap<Site, Run>,
     mandates: Vec<Mandate>,
@@ -166,6 +165,12 @@ impl Intake {
         if account.postdates(&request) {
             // It may have been saved under the key before.
             return Err(judge(&exposed, &request).unwrap_or(refused(Refusal::BeforeKey)));
+        }
+        // Turning an update away must cost less than taking it.
+        let is_crowded_out =
+            known.is_none() && !self.0.with(|pool| pool.crowd.admits(account.owner.0));
+        if is_crowded_out && judge(&exposed, &request).is_none() {
+            return Err(Err(Unknown::Busy));
         }
         let update = match known {
             Some(update) => update,
@@ -257,7 +262,7 @@ impl Intake {
         shared: &Shared,
         block: &mut Block,
         proposed: &BTreeSet<Fingerprint>,
-        max_updates: usize,
+        room: Room,
     ) -> u64 {
         let affairs = shared.head.with(|head| head.affairs.clone());
         self.0.with(|pool| {
@@ -269,8 +274,8 @@ impl Intake {
             block.mandates = pool.mandates.iter().take(Block::MAX_MANDATES).cloned().collect();
             block.hellos = pool.hellos.values().copied().collect();
             let updates = pool.pending.values().filter(|p| !proposed.contains(&p.fingerprint));
-            let updates = updates.map(|pending| pending.update.request().bytes().clone());
-            block.updates = up_to(updates, max_updates, UPDATE_BYTES);
+            let updates = room.deal(updates.map(|p| (p.owner, p.update.request().bytes())));
+            block.updates = up_to(updates.into_iter().cloned(), Block::MAX_UPDATES, UPDATE_BYTES);
             pool.arrivals
         })
     }
@@ -285,8 +290,8 @@ impl Intake {
         told_by_ms: u64,
     ) -> Proposal {
         let included: BTreeSet<_> = held.fingerprints.iter().collect();
-        let bytes: usize = held.block.updates.iter().map(Bytes::len).sum();
-        let (mut review, has_room) = (Proposal::default(), bytes < UPDATE_BYTES / 2);
+        let weight: usize = held.block.updates.iter().map(fair::weight).sum();
+        let (mut review, has_room) = (Proposal::default(), weight < fair::LIGHT_BLOCK);
         self.0.with(|pool| {
             for pending in pool
                 .pending
@@ -394,14 +399,10 @@ impl Pool {
             known.waiters.drain(..excess);
             return Ok(());
         }
-        let of_owner = self.pending_by_owner.entry(new.owner).or_default();
-        if self.pending.len() >= MAX_PENDING
-            || self.pending_bytes >= MAX_PENDING_BYTES
-            || *of_owner >= MAX_PENDING_PER_REGISTRAR
-        {
+        if self.pending.len() >= MAX_PENDING || self.pending_bytes >= MAX_PENDING_BYTES {
             return Err(Err(Unknown::Busy));
         }
-        *of_owner += 1;
+        self.crowd.enter(new.owner);
         self.pending_bytes += request.bytes().len();
         self.arrivals += 1;
         self.arrival_of.insert(new.fingerprint, self.arrivals);
@@ -413,7 +414,7 @@ impl Pool {
         let pending = self.pending.remove(&arrival).expect("the caller has just seen it");
         self.arrival_of.remove(&pending.fingerprint);
         self.pending_bytes -= pending.update.request().bytes().len();
-        self.pending_by_owner.entry(pending.owner).and_modify(|count| *count -= 1);
+        self.crowd.leave(pending.owner);
         pending
     }
 

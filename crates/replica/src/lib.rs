@@ -20,6 +20,7 @@
 
 mod clock;
 mod conduct;
+mod fair;
 mod fitness;
 mod fresh;
 mod inside;

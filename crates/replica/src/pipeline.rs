@@ -19,9 +19,12 @@ use crate::{
 use anyhow::Context as _;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use septet_ledger::{Executed, Finalized, Ledger, State, Step, Unsealed, Unsound, Version};
+use septet_ledger::{
+    Executed, Finalized, Ledger, Rehearsal, State, Step, Unsealed, Unsound, Version,
+    update::Verified,
+};
 use septet_zone::trie::Key;
-use std::{collections::VecDeque, sync::Arc};
+use std::{cell::Cell, collections::VecDeque, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 
 /// No block is executed while this many versions, or signatures, are on their way.
@@ -50,6 +53,8 @@ pub struct Stages<E> {
 pub struct Pipeline<E> {
     stages: Stages<E>,
     ledger: Ledger,
+    /// Of a block that follows the ledger's last, with how many of its updates were reached.
+    rehearsal: Option<(Rehearsal, usize)>,
     signing: VecDeque<Signing>,
     /// The last version whose records are signed.
     signed: State,
@@ -75,6 +80,7 @@ impl<E: Runtime> Pipeline<E> {
         Self {
             ledger: Ledger::new(stages.shared.cluster.clone(), &state),
             stages,
+            rehearsal: None,
             signing: VecDeque::new(),
             signed: state.clone(),
             sealing: VecDeque::new(),
@@ -90,6 +96,10 @@ impl<E: Runtime> Pipeline<E> {
     ) -> anyhow::Result<()> {
         loop {
             let (has_room, is_signing) = (self.has_room(), !self.batches.is_empty());
+            let (shared, last) = (self.stages.shared.clone(), *self.ledger.progress());
+            let follows = |held: &mut Arc<Held>| {
+                (held.block.parent, held.block.epoch) == (last.digest, last.epoch)
+            };
             select! {
                 finished = only_if(is_signing, self.batches.next()) => {
                     self.note(finished.flatten());
@@ -102,6 +112,9 @@ impl<E: Runtime> Pipeline<E> {
                     Fetched::Steps(steps, verdict) => drop(verdict.send(self.follow(steps).await)),
                     Fetched::Whole(version) => self.install(version).await,
                 },
+                held = only_if(has_room, shared.notarized.wait(|held| held.take_if(follows))) => {
+                    self.rehearse(&held)?;
+                },
             }
             self.advance().await;
         }
@@ -110,6 +123,21 @@ impl<E: Runtime> Pipeline<E> {
     fn has_room(&self) -> bool {
         let signatures: usize = self.signing.iter().map(|s| s.executed.zone.messages().len()).sum();
         self.signing.len() + self.sealing.len() < MAX_VERSIONS && signatures < MAX_SIGNATURES
+    }
+
+    /// Runs round 1, which is safe for any input, beside the votes that finalize the block.
+    fn rehearse(&mut self, held: &Held) -> anyhow::Result<()> {
+        let Stages { shared, intake, keyring, signer, .. } = &self.stages;
+        let reached = Cell::new(0);
+        let rehearsal =
+            self.ledger.rehearse(&held.block, held.digest, checked(intake, held, &reached));
+        if let Some((messages, period, roster)) = rehearsal.to_sign() {
+            let signers =
+                Signers { share: keyring.share(shared.site, period)?, roster: roster.clone() };
+            signer.prepare((held.block.height, held.digest), messages, &signers);
+        }
+        self.rehearsal = Some((rehearsal, reached.get()));
+        Ok(())
     }
 
     fn execute(&mut self, finalized: &Finalized, held: &Held) -> anyhow::Result<()> {
@@ -123,11 +151,15 @@ impl<E: Runtime> Pipeline<E> {
         }
         let begun_at = shared.meter.now();
         shared.meter.blocks.inc();
-        let reached = std::cell::Cell::new(0);
-        let executed = self.ledger.execute(finalized, |k| {
-            reached.set(k + 1);
-            intake.checked(&held.fingerprints[k])
-        });
+        let reached = Cell::new(0);
+        let executed =
+            match self.rehearsal.take().filter(|(rehearsal, _)| rehearsal.is_of(finalized)) {
+                Some((rehearsal, updates)) => {
+                    reached.set(updates);
+                    self.ledger.adopt(rehearsal, finalized)
+                }
+                None => self.ledger.execute(finalized, checked(intake, held, &reached)),
+            };
         held.reached.get_or_init(|| reached.get());
         if let Some(executed) = &executed {
             freshness.fence(block.height, Some(executed.zone.touched().to_vec()));
@@ -249,6 +281,18 @@ impl<E: Runtime> Pipeline<E> {
         shared.sealed.set(Some(version.clone()));
         // The store's own task reports its failure.
         let _ = store.send(ToStore { version, step }).await;
+    }
+}
+
+/// Gives the updates of a block whose signatures are checked, and counts those that are asked for.
+fn checked(
+    intake: &Intake,
+    held: &Held,
+    reached: &Cell<usize>,
+) -> impl Fn(usize) -> Option<Verified> {
+    move |k| {
+        reached.set(k + 1);
+        intake.checked(&held.fingerprints[k])
     }
 }
 

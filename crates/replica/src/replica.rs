@@ -82,6 +82,7 @@ impl Replica {
             timing: Timing::new(&cluster.genesis.settings),
             conduct,
             head: Watched::new(Head { progress: Progress::default(), affairs, version_height: 0 }),
+            notarized: Watched::default(),
             sealed: Watched::default(),
             stored: Watched::default(),
             caught_up: Watched::default(),

@@ -15,6 +15,8 @@ pub struct Shared {
     pub identity: Identity,
     pub timing: Timing,
     pub conduct: Arc<dyn Conduct>,
+    /// The block that is likely to be finalized next, until the pipeline takes it.
+    pub notarized: Watched<Option<Arc<crate::order::Held>>>,
     /// After the last executed block.
     pub head: Watched<Head>,
     /// The newest version with a seal.

@@ -14,6 +14,7 @@ use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use septet_ledger::{Executed, Roster, Site, Unsealed};
 use septet_threshold::{Batch, Committed, Packet, Share};
+use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
@@ -21,6 +22,8 @@ use std::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
+const PARTS: usize = 4;
+const MIN_PART_MESSAGES: usize = 96;
 const MAX_BATCH_MESSAGES: usize = 1024;
 /// A batch up to this size takes well under a millisecond, and needs no thread of its own.
 const SMALL_BATCH_MESSAGES: usize = 8;
@@ -38,6 +41,8 @@ pub type Signature = [u8; 64];
 pub struct BatchId {
     /// Of its version.
     pub height: u64,
+    /// The digest of that version's block. Several may be notarized at one height.
+    pub block: Hash,
     /// Counts the version's batches. The seal's is the highest number.
     pub part: u32,
 }
@@ -81,7 +86,12 @@ type Queued = (Peer, Message, OwnedSemaphorePermit);
 struct Route {
     queue: mpsc::UnboundedSender<Queued>,
     places: BTreeMap<Site, Arc<Semaphore>>,
+    /// Opens round 2.
+    commit: Option<oneshot::Sender<Done>>,
 }
+
+/// Where a batch's signatures go.
+type Done = oneshot::Sender<Vec<Signature>>;
 
 impl Route {
     fn offer(&mut self, peer: Peer, message: Message) {
@@ -99,18 +109,23 @@ impl<E: Runtime> Signer<E> {
         Self { ctx, shared, outbox: Arc::new(outbox), routes: Mutex::default() }
     }
 
+    /// Starts round 1 for the records of a block that is not yet final.
+    pub fn prepare(&self, block: (u64, Hash), messages: &[Vec<u8>], signers: &Signers) {
+        for (id, messages) in parts(block, messages) {
+            self.start(id, messages, signers);
+        }
+    }
+
     /// Signs a version's records. Gives nothing if the version is retired first.
     pub fn sign_records(
         &self,
         executed: &Executed,
         signers: &Signers,
     ) -> impl Future<Output = Option<Vec<Signature>>> + use<E> {
-        let parts = executed.zone.messages().chunks(MAX_BATCH_MESSAGES).zip(0..);
-        let start = |(messages, part): (&[Vec<u8>], u32)| {
-            self.start(BatchId { height: executed.height(), part }, messages.to_vec(), signers)
-        };
-        let parts = futures::future::try_join_all(parts.map(start).collect::<Vec<_>>());
-        async move { Some(parts.await.ok()?.concat()) }
+        let parts = parts((executed.height(), executed.digest()), executed.zone.messages());
+        let parts: Vec<_> =
+            parts.map(|(id, messages)| self.commit(id, messages, signers)).collect();
+        async move { Some(futures::future::try_join_all(parts).await.ok()?.concat()) }
     }
 
     /// Signs a version's seal. Gives nothing if the version is retired first.
@@ -119,22 +134,38 @@ impl<E: Runtime> Signer<E> {
         unsealed: &Unsealed,
         signers: &Signers,
     ) -> impl Future<Output = Option<Signature>> + use<E> {
-        let id = BatchId { height: unsealed.state.height(), part: SEAL_PART };
-        let signatures = self.start(id, vec![unsealed.message(&self.shared.cluster)], signers);
+        let progress = &unsealed.state.progress;
+        let id = BatchId { height: progress.height, block: progress.digest, part: SEAL_PART };
+        let signatures = self.commit(id, &[unsealed.message(&self.shared.cluster)], signers);
         async move { signatures.await.ok()?.pop() }
     }
 
     /// Rule: round 2 only for messages that this replica derived from finalized blocks. The two
-    /// callers take theirs from types that only the execution of such a block can make.
-    fn start(
+    /// callers take theirs from types that only the execution of such a block can make, and a
+    /// batch that was prepared under the same name has the messages of the same block.
+    fn commit(
         &self,
         id: BatchId,
-        messages: Vec<Vec<u8>>,
+        messages: &[Vec<u8>],
         signers: &Signers,
     ) -> oneshot::Receiver<Vec<Signature>> {
+        self.start(id, messages, signers);
         let (done, signatures) = oneshot::channel();
+        if let Some(commit) =
+            self.routes.lock().running.get_mut(&id).and_then(|route| route.commit.take())
+        {
+            let _ = commit.send(done);
+        }
+        signatures
+    }
+
+    fn start(&self, id: BatchId, messages: &[Vec<u8>], signers: &Signers) {
+        if self.routes.lock().running.contains_key(&id) {
+            return;
+        }
+        let ((commit, committed), messages) = (oneshot::channel(), messages.to_vec());
         let (queue, packets) = mpsc::unbounded_channel();
-        let mut route = Route { queue, places: BTreeMap::new() };
+        let mut route = Route { queue, places: BTreeMap::new(), commit: Some(commit) };
         let mut routes = self.routes.lock();
         for early in routes.early.values_mut() {
             while let Some(at) = early.iter().position(|(_, message)| message.batch == id) {
@@ -152,12 +183,10 @@ impl<E: Runtime> Signer<E> {
         self.ctx.child("batch").shared(blocking).spawn(move |mut ctx| async move {
             let mut batch = Batch::start(share, messages, &mut ctx);
             batch.suspect(shared.lies.lock().keys().copied());
-            batch.commit(Committed::by_finalized_block());
             Rounds { id, batch, roster, shared, outbox, repeated_at: BTreeMap::new() }
-                .run(ctx, packets, done)
+                .run(ctx, packets, committed)
                 .await;
         });
-        signatures
     }
 
     /// Routes packets to their batches, and retires those that a stored seal covers.
@@ -173,6 +202,18 @@ impl<E: Runtime> Signer<E> {
             }
         }
     }
+}
+
+/// Cuts a version's messages into batches, alike at every site, so that several cores share them.
+fn parts(
+    (height, block): (u64, Hash),
+    messages: &[Vec<u8>],
+) -> impl Iterator<Item = (BatchId, &[Vec<u8>])> {
+    let size = messages.len().div_ceil(PARTS).clamp(MIN_PART_MESSAGES, MAX_BATCH_MESSAGES);
+    messages
+        .chunks(size)
+        .zip(0..)
+        .map(move |(messages, part)| (BatchId { height, block, part }, messages))
 }
 
 impl Routes {
@@ -211,11 +252,26 @@ impl Rounds {
         mut self,
         ctx: impl Runtime,
         mut packets: mpsc::UnboundedReceiver<Queued>,
-        done: oneshot::Sender<Vec<Signature>>,
+        mut committed: oneshot::Receiver<Done>,
     ) {
+        self.tell_all(1, false);
+        let done = loop {
+            select! {
+                done = &mut committed => match done {
+                    Ok(done) => break done,
+                    Err(_) => return,
+                },
+                packet = packets.recv() => match packet {
+                    Some(queued) => self.hear(queued, ctx.current()),
+                    None => return,
+                },
+            }
+        };
+        self.batch.commit(Committed::by_finalized_block());
+
         let mut patience = self.shared.timing.retry * 2;
         let mut retry_at = ctx.current() + patience;
-        let mut rounds_sent = 0;
+        let mut rounds_sent = 1;
         let signatures = loop {
             if self.batch.rounds_ready() > rounds_sent {
                 self.tell_all(rounds_sent + 1, false);

@@ -17,6 +17,8 @@ pub struct Timing {
     pub certification: Duration,
     /// How long an answer from a peer may take before the question is asked again.
     pub retry: Duration,
+    /// The signers are behind when a block that was proposed this long ago is not yet sealed.
+    pub backlog: Duration,
     /// How long a grant lasts: all that one hostile holder can cost.
     pub lease: Duration,
     /// How long after a quorum a holder may fence a version before it is late.
@@ -37,6 +39,7 @@ impl Timing {
             leader: of(150, 4),
             certification: of(200, 8),
             retry: of(50, 3),
+            backlog: of(50, 7),
             lease: of(200, 8),
             fence_slack: of(25, 1),
             query_wait: of(600, 24),

@@ -3,6 +3,7 @@
 use super::{Blocks, Held, Leaders, Order, Scheme, Stopwatch, patience::Patience, stopwatch::Turn};
 use crate::{
     Runtime,
+    fair::Room,
     intake::{Fingerprint, Intake},
     shared::Shared,
     timing::now_ms,
@@ -54,8 +55,8 @@ struct Backlog {
     /// Updates that execution did not come to. A hostile leader can put any behind a forgery, and
     /// so they are proposed again at once. No leader is blamed for not knowing of them yet.
     left_over: BTreeSet<Fingerprint>,
-    /// The heights of those with work for the signers.
-    busy: Vec<u64>,
+    /// The heights and times of those with work for the signers, newest first.
+    busy: Vec<(u64, u64)>,
 }
 
 impl<E> Clone for Voter<E> {
@@ -116,13 +117,13 @@ impl<E: Runtime> Inner<E> {
             let (executed, backlog) =
                 (self.shared.head.get().progress.height, self.backlog(parent));
             let sealed = self.shared.sealed.height();
-            let busy = backlog.busy.iter().filter(|height| **height > sealed).count();
+            let busy = &backlog.busy[..backlog.busy.partition_point(|block| block.0 > sealed)];
             let is_signing_first = self.shared.head.with(|head| {
                 head.affairs.zone_key(&self.shared.cluster).is_some()
                     && !head.progress.renewal.whole
             });
-            block.sign_more = is_signing_first && busy < MAX_FIRST_BATCHES;
-            let room = if busy < MAX_BUSY_BLOCKS { Block::MAX_UPDATES } else { 0 };
+            block.sign_more = is_signing_first && busy.len() < MAX_FIRST_BATCHES;
+            let room = self.room(busy, parent_time_ms);
             let arrivals = self.intake.fill(&self.shared, &mut block, &backlog.proposed, room);
             let said = block.notices.len() + block.hellos.len() + block.mandates.len();
             if block.sign_more || block.updates.len() + said > 0 {
@@ -142,6 +143,16 @@ impl<E: Runtime> Inner<E> {
         Digest(held.digest)
     }
 
+    /// `busy` are the ancestors that are still being signed.
+    fn room(&self, busy: &[(u64, u64)], parent_time_ms: u64) -> Room {
+        let backlog_ms = self.shared.timing.backlog.as_millis() as u64;
+        match busy.last() {
+            _ if busy.len() >= MAX_BUSY_BLOCKS => Room::NONE,
+            Some((_, oldest_ms)) if oldest_ms + backlog_ms < parent_time_ms => Room::LIGHT,
+            _ => Room::after(now_ms(&self.ctx).saturating_sub(parent_time_ms)),
+        }
+    }
+
     fn backlog(&self, parent: Hash) -> Backlog {
         let settled = self.intake.settled_height();
         let ancestors = std::iter::successors(self.blocks.get(&parent), |held| {
@@ -154,7 +165,7 @@ impl<E: Runtime> Inner<E> {
             backlog.proposed.extend(held.fingerprints[..reached].iter().chain(&held.notices));
             backlog.left_over.extend(&held.fingerprints[reached..]);
             if block.sign_more || !block.updates.is_empty() {
-                backlog.busy.push(block.height);
+                backlog.busy.push((block.height, block.time_ms));
             }
         }
         backlog
@@ -215,7 +226,9 @@ impl<E: Runtime> Inner<E> {
         let sealed = self.shared.sealed.get();
         if sealed.is_none_or(|version| version.state().progress.digest != digest) {
             self.wait_for_signers(round).await;
-            self.blocks.keep(&self.blocks.obtain(&self.ctx, digest, Duration::ZERO).await);
+            let held = self.blocks.obtain(&self.ctx, digest, Duration::ZERO).await;
+            self.blocks.keep(&held);
+            self.shared.notarized.set(Some(held));
             self.blocks.written(&digest).await;
         }
         true

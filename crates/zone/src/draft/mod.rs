@@ -54,6 +54,7 @@ pub enum Place {
 }
 
 /// The zone being edited.
+#[derive(Clone)]
 pub struct Draft {
     origin: Name,
     apex: Key,
