@@ -124,7 +124,10 @@ fn a_forged_copy_neither_applies_nor_blocks_the_real_update() {
     let copy = forged(&real);
     assert_eq!(request(&copy).id(), request(&real).id());
     assert!(!run(&mut log, &[&copy]));
+    // A block ends at its first forgery. What stood behind it has no outcome, and may come again.
     run(&mut log, &[&copy, &real]);
+    assert_eq!(outcome(&log, &real), None);
+    run(&mut log, &[&real, &copy]);
     assert!(exists(&log, "new"));
     assert_eq!(outcome(&log, &real), Some(Ok(())));
 }
