@@ -44,18 +44,28 @@ check's own mistake in the first two.
 | 36cfc70 | 4 | as before | 126 to 163 | **Failed:** 284 updates late, up to 7.6 s; 1,842 gaps; 665 marks when healthy |
 | 36cfc70 | 6 | as before | 126 to 182 | Passed |
 | 36cfc70 | 8 | as before | 182 to 190 | **Failed:** 1,058 gaps |
+| e3c3859 | 3 | as before, after a fix for silent links | 72 to 131 | **Failed:** 2,191 gaps |
+| e3c3859 | 4 | as before | 72 to 131 | Passed |
+| e3c3859 | 8 | as before | 72 to 104 | **Failed:** 3,568 gaps |
+
+The short run of the tests (seed 1, with a guard) passed at 088ca14, where it reported 5 gaps, and at
+e3c3859.
 
 ## What it found
 
-1. **Updates stopped with only two sites down** (seed 4, both times). Site 2 woke from a pause and
+1. **Updates stopped with only two sites down** (seed 4, twice). Site 2 woke from a pause and
    never again heard sites 1, 4 and 7, although site 1 heard it. It answered marked from then on. When 5
-   and 6 were killed, nothing was saved until they came back. To repeat it:
-   `septet-check run --dir DIR --seed 4 -- --refresh off --delay-ms 25`.
+   and 6 were killed, nothing was saved until they came back. Since a6ca67d a silent link is remade,
+   and `septet-check run --dir DIR --seed 4 -- --refresh off --delay-ms 25` has passed, once.
 2. **A replica that lost its quorum held queries for a whole second**, where the lease is 400 ms. That
-   figure is gone since 36cfc70. Waits of 1.2 s remain when one site wakes as two others die.
+   figure is gone since 36cfc70. *Open at e3c3859:* with two hostile sites and a third cut off,
+   replicas hold each query for 1.2 s as long as that lasts (seed 8).
 3. **After a partition heals or sites come back, even names that are not changing wait**, for up to
-   1.7 s, at replicas that had been answering marked at once.
-4. One serial can have several sealed roots. That is by design, but the glossary suggested otherwise.
+   1.7 s, at replicas that had been answering marked at once. *Open at e3c3859:* up to 1.4 s, in the
+   three seconds after an outage (seed 3).
+4. *Open at e3c3859:* under `--no-restart` a warden restarts a killed candidate. If that is then the only
+   process left, it holds each query for 1.2 s (seed 8).
+5. One serial can have several sealed roots. That is by design, but the glossary suggested otherwise.
 
 ## What the check got wrong
 
@@ -65,4 +75,6 @@ check's own mistake in the first two.
 2. It took an old receipt for a name that is not changing. But its NSEC3 changes when a new name lands
    next to it. Judging seven histories again removed 15 of 8,030 gaps, and changed no verdict.
 3. A kill missed the second process of a site in mid-recovery, which went on answering while the site
-   was listed as down. Kills and pauses now hit both.
+   was listed as down. Kills and pauses now hit both (but see finding 4).
+
+Nobody but their author has reviewed these three changes yet.
