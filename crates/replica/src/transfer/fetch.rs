@@ -168,10 +168,10 @@ impl Job {
         self.shared.allowance.give_way();
         let site = source.site;
         while let Some((place, hash)) = self.work.wait(|work| work.next_for(site)).await {
-            if let Err(error) = self.fetch_part(ctx, &mut source, place, hash).await {
-                if self.work.update(|work| work.drop_source(site)) {
-                    self.shared.pass_over(site, format_args!("{error:#}"));
-                }
+            if let Err(error) = self.fetch_part(ctx, &mut source, place, hash).await
+                && self.work.update(|work| work.drop_source(site))
+            {
+                self.shared.pass_over(site, format_args!("{error:#}"));
             }
         }
     }

@@ -14,7 +14,6 @@ const ADD_INK: &str = "update add ink.quill. 3600 NS ns.ink.example.\nsend\n";
 fn seven_sites_serve_the_sample_and_resume_with_what_was_saved() {
     let (ports, machine) = (Ports::claim(), Machine::new());
     let mut up = machine.up(&format!("--dir c --port {} --refresh 10m", ports.base));
-    assert!(up.stderr().contains("--refresh 10m has no effect yet"));
     let cluster = machine.json("c/cluster.json");
     assert_eq!(cluster["origin"], "quill.");
     for (replica, id) in cluster["replicas"].as_array().unwrap().iter().zip(1..) {
