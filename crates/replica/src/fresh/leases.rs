@@ -207,7 +207,9 @@ impl Leases {
         let Some(start_floor) = self.start_floor else { return };
         let holder = self.peers.get_mut(&to.identity).expect("it has just been heard");
         let is_me = to.identity == self.me.identity;
-        let length = match is_me || self.lateness.deserves_lease(&to.identity, holder.fenced) {
+        // Its earlier runs count too. Otherwise it could prolong what they hold up by asking anew.
+        let fenced = holder.limit(now).map_or(holder.fenced, |limit| limit.min(holder.fenced));
+        let length = match is_me || self.lateness.deserves_lease(&to.identity, fenced) {
             true => self.timing.lease,
             false => Duration::ZERO,
         };

@@ -1,5 +1,6 @@
 //! The replica's parts, through their public interfaces. Whole clusters are tested in the lab.
 
 mod freshness;
+mod lateness;
 mod secrets;
 mod vault;
