@@ -24,6 +24,8 @@ pub(crate) const DECISIONS: Key = key(0x70);
 /// Present while updates are frozen.
 pub(crate) const FROZEN: Key = key(0x78);
 pub(crate) const HISTORY: Key = key(0x80);
+pub(crate) const HISTORY_QUEUE: Key = key(0x88);
+pub(crate) const HISTORY_PAGES: Key = key(0x90);
 
 const fn key(tag: u8) -> Key {
     let mut key = [0; 20];

@@ -1,28 +1,30 @@
-//! Who changed which name, and when: the newest [`RETAINED`] changes, in the books.
+//! Who changed which name, and when: the last [`CHANGES`] changes of each of the last [`NAMES`]
+//! names to have changed.
 //!
-//! There it outlives every incarnation, and all replicas tell the same. Entries are numbered, and
-//! each new one pushes the oldest out, so its size is bounded whatever the rate of updates.
+//! It is in the books, where it outlives every incarnation and all replicas tell the same. Each
+//! name has a page, and a place in a queue that says which page goes when there are too many. So
+//! its size is bounded whatever the rate of updates, and a busy name pushes no other out.
 
 use crate::{State, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
     Name, Owner,
-    trie::{Hash, Key, Overlay},
+    trie::{Key, Overlay},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// How many changes are kept, of all names together.
-pub const RETAINED: u64 = 250_000;
-/// The most that are told of one name.
-const MAX_TOLD: usize = 1_000;
+/// How many names have a page.
+pub const NAMES: u32 = 250_000;
+/// How many changes a page holds.
+pub const CHANGES: usize = 16;
 
 /// Who made a change.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Author {
     Registrar(Owner),
-    /// By the proposal with this id.
-    Operators(Hash),
+    /// By the proposal whose id starts so.
+    Operators([u8; 8]),
 }
 
 /// What happened to a delegation, or to a name of the registry's own.
@@ -44,40 +46,85 @@ impl Change {
     }
 }
 
-/// A hash in place of the name gives all entries one size. It comes first, for a fast search.
-type Entry = (NameHash, u32, Author, Change);
-type NameHash = [u8; 16];
-
-fn hash(name: &Name) -> NameHash {
-    let hash = crate::digest("septet 1 history", &name.as_slice().to_ascii_lowercase());
-    *hash.first_chunk().expect("a hash has 32 bytes")
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Totals {
+    /// All changes ever, which numbers the places in the queue.
+    changes: u64,
+    /// The queue has no place before this one.
+    first_place: u64,
+    pages: u32,
+    /// No page that was dropped had a change at or after this Unix time.
+    since_s: u32,
 }
 
-fn key(number: u64) -> Key {
-    let mut key = books::HISTORY;
-    key[1..9].copy_from_slice(&number.to_be_bytes());
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Page {
+    place: u64,
+    /// How many changes have dropped off it.
+    dropped: u64,
+    /// It lacks no change at or after this Unix time.
+    since_s: u32,
+    entries: Vec<(u32, Author, Change)>,
+}
+
+impl Page {
+    fn blank(totals: &Totals) -> Self {
+        Self { place: 0, dropped: 0, since_s: totals.since_s, entries: Vec::new() }
+    }
+}
+
+fn page_key(name: &Name) -> Key {
+    let hash = crate::digest("septet 1 history", &name.as_slice().to_ascii_lowercase());
+    let mut key = books::HISTORY_PAGES;
+    key[1..].copy_from_slice(&hash[..19]);
     key
 }
 
-fn number(key: &Key) -> Option<u64> {
-    let number = key[1..].first_chunk().copied().map(u64::from_be_bytes);
-    number.filter(|_| key[0] == books::HISTORY[0])
+fn place_key(place: u64) -> Key {
+    let mut key = books::HISTORY_QUEUE;
+    key[1..9].copy_from_slice(&place.to_be_bytes());
+    key
 }
 
 pub(crate) fn note(books: &mut Overlay, time_ms: u64, by: Author, name: &Name, change: Change) {
-    let last = books.before(&key(u64::MAX)).and_then(|(key, _)| number(key));
-    let next = last.map_or(0, |last| last + 1);
-    let entry: Entry = (hash(name), (time_ms / 1000) as u32, by, change);
-    books.put(key(next), Some(books::encode(&entry)));
-    if let Some(oldest) = next.checked_sub(RETAINED) {
-        books.put(key(oldest), None);
+    let mut totals: Totals = books.get(&books::HISTORY).map(books::decode).unwrap_or_default();
+    let key = page_key(name);
+    let known: Option<Page> = books.get(&key).map(books::decode);
+    match &known {
+        Some(page) => books.put(place_key(page.place), None),
+        None => totals.pages += 1,
     }
+    let mut page = Page { place: totals.changes, ..known.unwrap_or(Page::blank(&totals)) };
+    page.entries.push(((time_ms / 1000) as u32, by, change));
+    if page.entries.len() > CHANGES {
+        page.since_s = page.entries.remove(0).0 + 1;
+        page.dropped += 1;
+    }
+    books.put(key, Some(books::encode(&page)));
+    books.put(place_key(page.place), Some(books::encode(&key)));
+    totals.changes += 1;
+    if totals.pages > NAMES {
+        drop_oldest_page(books, &mut totals);
+    }
+    books.put(books::HISTORY, Some(books::encode(&totals)));
+}
+
+fn drop_oldest_page(books: &mut Overlay, totals: &mut Totals) {
+    let first = books.iter_from(&place_key(totals.first_place)).next();
+    let (place, key): (Key, Key) =
+        first.map(|(place, key)| (*place, books::decode(key))).expect("each page has a place");
+    let page: Page = books::decode(books.get(&key).expect("each place has a page"));
+    totals.since_s = page.entries.last().expect("no page is kept blank").0 + 1;
+    totals.first_place = page.place + 1;
+    totals.pages -= 1;
+    books.put(place, None);
+    books.put(key, None);
 }
 
 /// One change, as it is told.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Event {
-    /// Counts the changes of all names.
+    /// Counts the changes of its name.
     pub number: u64,
     /// The Unix time of its block.
     pub time_s: u32,
@@ -97,25 +144,17 @@ pub struct History {
 }
 
 impl History {
-    /// Reads all that is retained.
+    /// All that is retained.
     pub fn of(state: &State, name: &Name) -> Self {
-        let entries = || {
-            let entries = state.books.iter_from(&books::HISTORY);
-            entries.map_while(|(key, value)| Some((number(key)?, value)))
-        };
-        let wanted = hash(name);
-        let mut found: Vec<_> = entries().filter(|(_, value)| value.starts_with(&wanted)).collect();
-        let untold = found.drain(..found.len().saturating_sub(MAX_TOLD)).next_back();
-        let edge = untold.or(entries().next().filter(|(number, _)| *number > 0));
-
+        let totals = state.books.get(&books::HISTORY).map(books::decode).unwrap_or_default();
+        let page = state.books.get(&page_key(name)).map_or(Page::blank(&totals), books::decode);
         let accounts = books::accounts(state.books.iter_from(&books::REGISTRARS));
         let names: BTreeMap<_, _> = accounts.map(|a| (a.owner.0, a.registrar.name)).collect();
         let name_of = |owner: Owner| names.get(&owner.0).map_or("the registry", String::as_str);
-        let tell = |(number, value)| {
-            let (_, time_s, author, change): Entry = books::decode(value);
+        let tell = |(number, (time_s, author, change))| {
             let by = match author {
                 Author::Registrar(owner) => name_of(owner).into(),
-                Author::Operators(id) => format!("the operators ({})", hex::encode(&id[..8])),
+                Author::Operators(id) => format!("the operators ({})", hex::encode(id)),
             };
             let what = match change {
                 Change::Created => "created".into(),
@@ -125,8 +164,10 @@ impl History {
             };
             Event { number, time_s, by, what }
         };
-        let since_s = edge.map_or(0, |(_, value)| books::decode::<Entry>(value).1 + 1);
-        Self { since_s, events: found.into_iter().map(tell).collect() }
+        Self {
+            since_s: page.since_s,
+            events: (page.dropped..).zip(page.entries).map(tell).collect(),
+        }
     }
 }
 
@@ -136,13 +177,19 @@ mod tests {
     use septet_zone::Trie;
 
     #[test]
-    fn each_change_past_the_retention_pushes_the_oldest_out() {
-        let (mut books, name) = (Overlay::new(Trie::default()), "a.quill.".parse().unwrap());
-        for _ in 0..RETAINED + 10 {
-            note(&mut books, 0, Author::Registrar(Owner(1)), &name, Change::Changed);
+    fn the_name_that_has_been_quiet_longest_goes_first_and_a_busy_one_does_not_grow() {
+        let name = |number: u32| format!("d{number}.quill.").parse::<Name>().unwrap();
+        let (mut books, by) = (Overlay::new(Trie::default()), Author::Registrar(Owner(1)));
+        for number in 1..NAMES + 10 {
+            for changed in [0, number] {
+                note(&mut books, u64::from(number) * 1000, by, &name(changed), Change::Changed);
+            }
         }
         let kept = Trie::default().apply(&books.commit(1));
-        assert_eq!(kept.len() as u64, RETAINED);
-        assert_eq!(number(kept.iter().next().unwrap().0), Some(10));
+        assert_eq!(kept.len() as u32, 1 + 2 * NAMES);
+        let page = |number| kept.get(&page_key(&name(number))).map(books::decode::<Page>);
+        assert!(page(10).is_none() && page(11).is_some());
+        assert_eq!(books::decode::<Totals>(kept.get(&books::HISTORY).unwrap()).since_s, 11);
+        assert_eq!(page(0).unwrap().entries.len(), CHANGES);
     }
 }

@@ -7,7 +7,6 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use septet_client::Cluster;
-use septet_ledger::history::RETAINED;
 use septet_zone::Name;
 use std::path::PathBuf;
 
@@ -34,7 +33,7 @@ pub fn run(Options { name, cluster }: Options) -> Result<()> {
     }
     let since = match history.since_s {
         0 => "the zone was imported".into(),
-        since_s => format!("{} (the zone's last {RETAINED} are kept)", date(since_s.into())),
+        since_s => format!("{} (earlier ones may be forgotten)", date(since_s.into())),
     };
     note(format_args!("changes of {name} since {since}: {}", history.events.len()));
     Ok(())

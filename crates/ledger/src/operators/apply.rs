@@ -132,7 +132,7 @@ impl Office<'_> {
     }
 
     fn note(&mut self, mandate: &Mandate, name: &Name, change: Change) {
-        let author = Author::Operators(mandate.proposal.id());
+        let author = Author::Operators(*mandate.proposal.id().first_chunk().expect("32 bytes"));
         history::note(self.books, self.time_ms, author, name, change);
     }
 }

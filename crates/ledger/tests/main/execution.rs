@@ -97,7 +97,7 @@ fn an_update_applies_once_and_is_forgotten_only_when_it_has_expired() {
         assert_eq!(outcome(&log, &first), is_live.then_some(Ok(())));
     }
     log.idle(70_000);
-    assert_eq!(log.state().books.len(), books + 2, "only the history of two changes stays");
+    assert_eq!(log.state().books.len(), books + 3, "only the history of one name stays");
 }
 
 #[test]

@@ -19,7 +19,6 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::sync::Semaphore;
 
 /// A stranger's mandate is checked at most this often, which takes about 1% of a core. An operator
 /// at an address in `export_to` is never kept waiting by that.
@@ -29,19 +28,17 @@ struct Desk {
     replica: Arc<Replica>,
     export_to: Vec<IpAddr>,
     next_stranger: Mutex<Instant>,
-    /// A search reads all of the history, so one runs at a time.
-    search: Arc<Semaphore>,
 }
 
 type Failure = (StatusCode, &'static str);
 const NOT_READY: Failure = (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n");
 
 pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>) -> Router {
-    let (next_stranger, search) = (Mutex::new(Instant::now()), Arc::new(Semaphore::new(1)));
+    let next_stranger = Mutex::new(Instant::now());
     Router::new()
         .route("/mandate", post(mandate).layer(DefaultBodyLimit::max(Mandate::MAX_BYTES)))
         .route("/history/{name}", get(history))
-        .with_state(Arc::new(Desk { replica, export_to, next_stranger, search }))
+        .with_state(Arc::new(Desk { replica, export_to, next_stranger }))
 }
 
 /// Never waits: the sender asks again until there is a decision.
@@ -84,8 +81,6 @@ async fn history(
     }
     let name = hex::decode(name).ok().and_then(|w| septet_zone::Name::from_octets(w.into()).ok());
     let name = name.ok_or((StatusCode::BAD_REQUEST, "that is no name\n"))?;
-    let turn = desk.search.clone().acquire_owned().await;
     let exposed = desk.replica.intake.exposed().ok_or(NOT_READY)?;
-    let search = move || (History::of(exposed.state(), &name), turn).0;
-    tokio::task::spawn_blocking(search).await.map(Json).map_err(|_| NOT_READY)
+    Ok(Json(History::of(exposed.state(), &name)))
 }
