@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use clap::Parser;
-use septet_lab::{bench, sim, up};
-use std::process::ExitCode;
+use septet_lab::{bench, sim, up, zone::Zone};
+use std::{io, process::ExitCode};
 
 /// Septet under load, faults and delay.
 #[derive(Parser)]
@@ -17,6 +17,20 @@ enum Command {
     /// An update that is not saved within 10 s counts as 1000000000 ms. The exit status is 1 if
     /// any answer was wrong, or any saved update is missing at the end.
     Bench(bench::Options),
+    /// A registry's full load for twenty minutes, with two hostile replicas, recoveries and a kill
+    ///
+    /// Writes a report with plots, prints its table, and ends with the line that `bench` would.
+    /// The exit status is 1 if any answer was wrong or stale.
+    Larkspur(bench::larkspur::Options),
+    /// Load any name server on loopback that serves the zone of `septet-lab zone`
+    ///
+    /// Every reply is checked for its code and name. Ends with one line of JSON.
+    Ask(bench::ask::Options),
+    /// Print the unsigned zone `quill.` that the benchmarks use
+    Zone {
+        /// Its delegations
+        size: u32,
+    },
     /// Simulate whole clusters under faults and attacks, and check every promise
     ///
     /// A seed decides all that happens, so it replays a failure exactly. The exit status is 1 if
@@ -30,6 +44,9 @@ enum Command {
     /// Run a replica. Only its warden does this
     #[command(hide = true)]
     Replica(up::ReplicaOptions),
+    /// Run some of a benchmark's clients. Only the benchmark does this
+    #[command(hide = true)]
+    Client,
 }
 
 fn main() -> ExitCode {
@@ -46,6 +63,16 @@ fn run(command: Command) -> Result<ExitCode> {
                 return Ok(ExitCode::FAILURE);
             }
         }
+        Command::Larkspur(options) => {
+            let report = bench::larkspur::run(options)?;
+            println!("{}", serde_json::to_string(&report)?);
+            if report.wrong_answers + report.stale_answers > 0 {
+                return Ok(ExitCode::FAILURE);
+            }
+        }
+        Command::Ask(options) => println!("{}", serde_json::to_string(&bench::ask::run(options)?)?),
+        Command::Zone { size } => Zone::new(size).write(io::stdout().lock())?,
+        Command::Client => bench::client::serve()?,
         Command::Sim(options) => {
             if !sim::run(options) {
                 return Ok(ExitCode::FAILURE);

@@ -1,6 +1,6 @@
 //! The checks in full: of a sample during the run, and of every saved update after it.
 
-use super::{Run, resolvers::Sample};
+use super::{Run, resolvers::Answer};
 use crate::{
     cluster, dns,
     dns::Reply,
@@ -16,9 +16,9 @@ use std::{
 const CATCH_UP: Duration = Duration::from_secs(30);
 
 /// Judges samples until their senders are gone.
-pub(super) fn judge_samples(run: &Run, mut checker: Checker, samples: Receiver<Sample>) {
-    for Sample { replica, exchange, reply } in samples {
-        let verdict = match Reply::parse(&reply) {
+pub(super) fn judge_samples(run: &Run, mut checker: Checker, samples: Receiver<Answer>) {
+    for Answer { replica, exchange, sample, .. } in samples {
+        let verdict = match Reply::parse(&sample) {
             Ok(reply) => checker.judge(&exchange, &reply),
             Err(problem) => Verdict::Wrong(format!("{problem:#}")),
         };
@@ -61,7 +61,7 @@ pub(super) fn missing_updates(run: &Run, mut checker: Checker, replica: usize) -
 
 fn look(run: &Run, checker: &mut Checker, replica: usize, change: &Change) -> Option<Verdict> {
     let question = Question::new(Subject::Name(change.index), Rtype::NS);
-    let (address, sent_ns) = (run.replicas[replica].address.into(), run.now_ns());
+    let (address, sent_ns) = (run.replicas[replica].address, run.now_ns());
     let name = question.name(run.model.zone());
     let reply = dns::ask(address, &name, question.rtype, Duration::from_secs(2)).ok();
     let mut reply =

@@ -2,12 +2,17 @@
 //!
 //! Both loads are open loops, and every latency counts from when the request was due. So a cluster
 //! that stalls cannot slow the load down, and hide the stall. [`Report`] defines each figure.
+//! [`larkspur`] is one such run at a registry's full size, and [`ask`] loads any name server.
 
+pub mod ask;
 mod audit;
+pub mod client;
+pub mod larkspur;
 mod options;
 mod registrars;
 mod report;
 mod resolvers;
+mod run;
 mod tally;
 mod usage;
 
@@ -16,125 +21,49 @@ pub use report::{Report, UNSAVED_MS};
 
 use crate::{
     cluster::{Cluster, Guard, PATIENCE},
-    model::{Checker, Exchange, Model, Verdict},
+    model::Checker,
 };
 use anyhow::Result;
-use nix::sys::{
-    resource::{Resource, getrlimit, setrlimit},
-    socket::SockaddrIn,
-};
-use registrars::Registrars;
-use resolvers::{Resolvers, Sample, Share};
-use septet_ledger::Site;
+use client::{Client, Orders};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use run::{Replica, Run};
 use std::{
     collections::BTreeSet,
     path::Path,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc::{self, SyncSender},
-    },
+    sync::{atomic::Ordering::Relaxed, mpsc},
     thread::{self, ScopedJoinHandle},
     time::{Duration, Instant},
 };
-use tally::{Findings, Tally};
 use tokio::{
     runtime::Runtime,
     signal::unix::{SignalKind, signal},
 };
 use usage::Usage;
 
-/// What one thread sends and checks with time to spare. On loopback it also pays for delivery.
-const QUERIES_PER_THREAD_S: u64 = 70_000;
 /// When the full check falls this far behind, samples are judged by their code alone.
 const WAITING_SAMPLES: usize = 10_000;
 const SECOND_NS: u64 = 1_000_000_000;
-
-/// What the threads of a run share.
-struct Run {
-    model: Model,
-    /// Those that are honest, and alive when the load starts.
-    replicas: Vec<Replica>,
-    findings: Findings,
-    span_ns: u64,
-    /// The first reading of the clock starts the run.
-    start: OnceLock<Instant>,
-}
-
-struct Replica {
-    site: Site,
-    address: SockaddrIn,
-    /// Where its share of the load goes: to itself, or to the guard.
-    front: SockaddrIn,
-    killed: AtomicBool,
-}
-
-impl Replica {
-    fn is_live(&self) -> bool {
-        !self.killed.load(Relaxed)
-    }
-}
-
-impl Run {
-    fn new(options: &Options, cluster: &Cluster, guard: Option<&Guard>) -> Self {
-        let span_ns = u64::from(options.seconds) * SECOND_NS;
-        let gang = options.plan().gang();
-        let replica = |site| {
-            let address = SockaddrIn::new(127, 0, 0, 1, cluster.dns_address(site).port());
-            let front =
-                guard.map_or(address, |g| SockaddrIn::new(127, 0, 0, 1, g.address().port()));
-            Replica { site, address, front, killed: AtomicBool::new(false) }
-        };
-        Self {
-            model: Model::new(options.zone(), options.updates * options.seconds, span_ns),
-            replicas: (1..=options.sites - options.dead)
-                .filter(|site| !gang.contains(site))
-                .map(replica)
-                .collect(),
-            findings: Findings::default(),
-            span_ns,
-            start: OnceLock::new(),
-        }
-    }
-
-    fn instant(&self, time_ns: u64) -> Instant {
-        *self.start.get_or_init(Instant::now) + Duration::from_nanos(time_ns)
-    }
-
-    fn now_ns(&self) -> u64 {
-        self.instant(0).elapsed().as_nanos() as u64
-    }
-
-    fn sleep_until(&self, time_ns: u64) {
-        thread::sleep(Duration::from_nanos(time_ns.saturating_sub(self.now_ns())));
-    }
-
-    fn note(&self, replica: usize, exchange: &Exchange, verdict: Verdict) {
-        match verdict {
-            Verdict::Right => {}
-            Verdict::Stale => drop(self.findings.stale.fetch_add(1, Relaxed)),
-            Verdict::Wrong(problem) => {
-                let (name, rtype) =
-                    (exchange.question.name(self.model.zone()), exchange.question.rtype);
-                self.findings
-                    .note_wrong(&self.replicas[replica], &format!("{name} {rtype}: {problem}"));
-            }
-        }
-    }
-}
+const MAX_SECONDS_BETWEEN_NOTES: u32 = 10;
 
 /// Runs the benchmark, with progress on standard error.
 pub fn run(options: Options) -> Result<Report> {
+    Ok(measure(options, false, |_, _| {})?.0)
+}
+
+/// With `restart`, wardens start their dead replicas again. `each_second` sees the load's seconds.
+fn measure(
+    options: Options,
+    restart: bool,
+    each_second: impl FnMut(&Cluster, u32),
+) -> Result<(Report, Run)> {
     options.check()?;
-    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
-    let threads = 2 + options.updates as usize / 2_000;
+    allow_many_files()?;
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
 
     eprintln!("starting {} sites on a zone of {} delegations", options.sites, options.size);
     let began = Instant::now();
-    let cluster = start_cluster(&options, &runtime)?;
+    let cluster = start_cluster(&options, restart, &runtime)?;
     let setup = began.elapsed();
     for site in cluster.sites().rev().take(options.dead.into()) {
         eprintln!("killing the replica of site {site}");
@@ -144,29 +73,34 @@ pub fn run(options: Options) -> Result<Report> {
     let away = Duration::from_millis(options.guard_delay_ms.unwrap_or(0).into());
     let guard = options.guard.as_ref().map(|m| Guard::start_away(&cluster, away, &["--mode", m]));
     let guard = guard.transpose()?;
-    let run = Arc::new(Run::new(&options, &cluster, guard.as_ref()));
-    let (tally, mut usage) = load(&options, &cluster, &run, &runtime)?;
+    let run = Run::on(&options, &cluster, guard.as_ref());
+    let mut usage = load(&options, &cluster, &run, each_second)?;
     usage.guard_cpu = guard.and_then(|guard| guard.process().cpu_time());
     eprintln!("looking for every saved update at every live replica");
     let missing = missing_updates(&cluster, &run)?;
     usage.read_disk(&cluster);
     usage.read_lies(&cluster);
-    let report = Report::new(options, &run, &tally, &usage, missing, setup);
+    let report = Report::new(options, &run, &usage, missing, setup);
     if report.wrong_answers + report.unsaved > 0 {
         eprint!("{}", cluster.log_tails());
     }
-    Ok(report)
+    Ok((report, run))
 }
 
-fn start_cluster(options: &Options, runtime: &Runtime) -> Result<Cluster> {
+fn allow_many_files() -> Result<()> {
+    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?)
+}
+
+fn start_cluster(options: &Options, restart: bool, runtime: &Runtime) -> Result<Cluster> {
     let dir = tempfile::Builder::new().prefix("septet-bench-").tempdir()?;
     remove_when_interrupted(dir.path(), runtime)?;
-    Cluster::builder()
+    let builder = Cluster::builder();
+    if restart { builder } else { builder.no_restart() }
         .lab()
         .zone(&options.zone())
         .sites(options.sites)
         .workers(options.workers)
-        .no_restart()
         .args(["--delay-ms", &options.delay_ms.to_string()])
         .args(options.refresh.iter().flat_map(|period| ["--refresh", period]))
         .args(options.hostile.iter().map(|role| format!("--hostile={role}")))
@@ -196,69 +130,62 @@ fn remove_when_interrupted(dir: &Path, runtime: &Runtime) -> Result<()> {
 fn load(
     options: &Options,
     cluster: &Cluster,
-    run: &Arc<Run>,
-    runtime: &Runtime,
-) -> Result<(Tally, Usage)> {
-    let (sampler, samples) = mpsc::sync_channel(WAITING_SAMPLES);
+    run: &Run,
+    mut each_second: impl FnMut(&Cluster, u32),
+) -> Result<Usage> {
     let checker = Checker::new(&run.model, &cluster.description().dnskey)?;
-    let registrars = Registrars::new(cluster, options.registrars, runtime)?;
-    let resolvers = resolvers(options, run, sampler)?;
-    eprintln!("loading it for {} s", options.seconds);
-    let mut usage = Usage::start(cluster, options.plan().gang());
+    let updates = registrars::orders(run, cluster, options.registrar_processes.unwrap_or(1));
+    let mut updating = spawn(updates.into_iter().map(Orders::Update))?;
+    let mut asking = spawn(options.demand().orders(run).map(Orders::Ask))?;
+    let pids: Vec<_> = updating.iter().chain(&asking).map(Client::pid).collect();
+    eprintln!("loading it for {} s, from {} processes", options.seconds, pids.len());
+    let mut usage = Usage::start(cluster, options.plan().gang(), &pids);
+    run.start(updating.iter_mut().chain(&mut asking))?;
     cluster.attack(&options.plan().to_string());
+
+    let (sampler, samples) = mpsc::sync_channel(WAITING_SAMPLES);
     thread::scope(|scope| {
         scope.spawn(|| audit::judge_samples(run, checker, samples));
-        let asking: Vec<_> =
-            resolvers.into_iter().map(|share| scope.spawn(|| share.run())).collect();
-        let updating = scope.spawn(|| registrars.run(run, runtime));
-        conduct(options, cluster, run, &mut usage);
-        join(updating)?;
-        let mut tally = Tally::new(run.replicas.len());
-        for thread in asking {
-            tally.add(join(thread)?);
+        let mut threads = Vec::new();
+        for client in updating {
+            threads.push(scope.spawn(|| client.listen(|news| registrars::hear(run, news))));
         }
-        Ok((tally, usage))
-    })
+        for (client, sampler) in asking.into_iter().zip(std::iter::repeat(sampler)) {
+            let listen = move || client.listen(|news| resolvers::hear(run, &sampler, news));
+            threads.push(scope.spawn(listen));
+        }
+        for second in 0..=options.seconds {
+            run.clock().sleep_until(u64::from(second) * SECOND_NS);
+            usage.read(cluster);
+            conduct(options, cluster, run, second);
+            each_second(cluster, second);
+        }
+        threads.into_iter().try_for_each(join)
+    })?;
+    Ok(usage)
 }
 
-fn resolvers<'a>(
-    options: &Options,
-    run: &'a Run,
-    sampler: SyncSender<Sample>,
-) -> Result<Vec<Resolvers<'a>>> {
-    let queries_per_s = u64::from(options.qps) * run.replicas.len() as u64;
-    let threads = queries_per_s.div_ceil(QUERIES_PER_THREAD_S) as u32;
-    let share = |thread| Share {
-        thread,
-        sockets: options.resolvers.div_ceil(threads) as usize,
-        queries_per_s: queries_per_s as f64 / f64::from(threads),
-        samples_per_s: f64::from(options.checks) / f64::from(threads),
-    };
-    (0..threads).map(|thread| Resolvers::new(run, share(thread), sampler.clone())).collect()
+fn spawn(orders: impl Iterator<Item = Orders>) -> Result<Vec<Client>> {
+    orders.map(|orders| Client::spawn(&orders)).collect()
 }
 
-/// Once a second for the length of the load: kills what is to be killed, and shows progress.
-fn conduct(options: &Options, cluster: &Cluster, run: &Run, usage: &mut Usage) {
-    let mut victims = run.replicas.iter().rev();
-    for second in 0..=options.seconds {
-        run.sleep_until(u64::from(second) * SECOND_NS);
-        usage.read(cluster);
-        let kills = options.kill_at.iter().filter(|&&at| at == second).count();
-        for victim in victims.by_ref().take(kills) {
-            eprintln!("killing the replica of site {}", victim.site);
-            victim.killed.store(true, Relaxed);
-            cluster.kill(victim.site);
-        }
-        if second > 0 && second % options.seconds.div_ceil(20) == 0 {
-            let Findings { saved, checked, stale, wrong, .. } = &run.findings;
-            let [saved, checked, stale, wrong] =
-                [saved, checked, stale, wrong].map(|n| n.load(Relaxed));
-            let due = run.model.changes().partition_point(|change| change.due_ns <= run.now_ns());
-            eprintln!(
-                "{second:4} s: {saved} of {due} updates saved; \
-                 {checked} answers checked in full; {stale} stale, {wrong} wrong"
-            );
-        }
+/// Kills what is to be killed in this second, and shows progress.
+fn conduct(options: &Options, cluster: &Cluster, run: &Run, second: u32) {
+    for victim in run.replicas.iter().filter(|replica| replica.kill_at_s == Some(second)) {
+        eprintln!("killing the replica of site {}", victim.site);
+        cluster.kill(victim.site);
+    }
+    let between_notes = options.seconds.div_ceil(20).min(MAX_SECONDS_BETWEEN_NOTES);
+    if second > 0 && second.is_multiple_of(between_notes) {
+        let tally::Findings { saved, checked, stale, wrong, .. } = &run.findings;
+        let [saved, checked, stale, wrong] =
+            [saved, checked, stale, wrong].map(|n| n.load(Relaxed));
+        let due = run.model.changes().partition_point(|change| change.due_ns <= run.now_ns());
+        eprintln!(
+            "{second:4} of {} s: {saved} of {due} updates saved; \
+             {checked} answers checked in full; {stale} stale, {wrong} wrong",
+            options.seconds
+        );
     }
 }
 
@@ -266,7 +193,7 @@ fn conduct(options: &Options, cluster: &Cluster, run: &Run, usage: &mut Usage) {
 fn missing_updates(cluster: &Cluster, run: &Run) -> Result<usize> {
     thread::scope(|scope| {
         let mut threads = Vec::new();
-        for replica in (0..run.replicas.len()).filter(|&replica| run.replicas[replica].is_live()) {
+        for replica in (0..run.replicas.len()).filter(|&replica| run.replicas[replica].is_owing()) {
             let checker = Checker::new(&run.model, &cluster.description().dnskey)?;
             threads.push(scope.spawn(move || audit::missing_updates(run, checker, replica)));
         }

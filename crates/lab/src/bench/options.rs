@@ -1,5 +1,6 @@
 //! The command line of `bench`. Versions are compared by these options: add, but never change.
 
+use super::resolvers::Demand;
 use crate::{
     hostile::{Plan, Role},
     zone::Zone,
@@ -58,13 +59,29 @@ pub struct Options {
     #[arg(long, value_name = "ID=BEHAVIOUR[,BEHAVIOUR]")]
     pub hostile: Vec<Role>,
     /// Send the queries of all replicas to one guard in this mode instead
-    #[arg(long, value_name = "MODE", value_parser = ["fresh", "nearest"])]
+    #[arg(long, value_name = "MODE", conflicts_with = "ask_hostile", value_parser = ["fresh", "nearest"])]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub guard: Option<String>,
     /// Delay between the guard and any site, one way
     #[arg(long, value_name = "ONE_WAY", requires = "guard")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub guard_delay_ms: Option<u32>,
+    /// Ask the hostile replicas as much as the others. Their replies are not judged
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub ask_hostile: bool,
+    /// Ask only the first N replicas, as a flood would
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub asked: Option<u8>,
+    /// Processes for the registrars, up to one each [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub registrar_processes: Option<u32>,
+    /// Processes for the resolvers, up to one each [default: one for 60,000 queries a second]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub resolver_processes: Option<u32>,
     /// More arguments for `septet-lab up`
     #[arg(last = true)]
     pub up_args: Vec<String>,
@@ -88,6 +105,15 @@ impl Options {
             Zone::NAMES
         );
         Ok(())
+    }
+
+    pub(super) fn demand(&self) -> Demand {
+        Demand {
+            queries_per_replica_s: self.qps,
+            sockets: self.resolvers,
+            samples_per_s: self.checks,
+            processes: self.resolver_processes,
+        }
     }
 
     pub(super) fn plan(&self) -> Plan {

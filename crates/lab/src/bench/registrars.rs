@@ -1,63 +1,128 @@
-//! The updates: each is sent when it is due, whatever became of those before it.
+//! The updates: each is sent when it is due, whatever became of those before it. Every registrar
+//! has its own key, and its own connection to every replica.
 
-use super::Run;
+use super::{
+    Run,
+    client::{self, Clock},
+};
 use crate::cluster::Cluster;
 use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
 use septet_client::{Client, DEFAULT_LIFETIME, Outcome, RegistrarKey, Update, script};
 use std::{
+    collections::BTreeMap,
+    io::{self, Write},
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
-use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
 
 /// An update that is not saved this long after it was due counts as unsaved.
-const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE_NS: u64 = 10_000_000_000;
+/// What one thread signs, sends and verifies with time to spare.
+const UPDATES_PER_THREAD_S: u64 = 1_000;
 
-/// Each has its own key, and its own connection to every replica.
-pub(super) struct Registrars {
-    registrars: Vec<Arc<(RegistrarKey, Client)>>,
-    origin: septet_zone::Name,
+/// The work of one process.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Orders {
+    cluster_file: String,
+    key_files: BTreeMap<u32, String>,
+    errands: Vec<Errand>,
 }
 
-impl Registrars {
-    pub fn new(cluster: &Cluster, count: u32, runtime: &Runtime) -> Result<Self> {
-        let _inside = runtime.enter();
-        let registrar = |number| {
-            let key = RegistrarKey::load(cluster.key_file(&format!("r{number}")))?;
-            Ok(Arc::new((key, Client::new(cluster.description()))))
-        };
-        let registrars = (1..=count).map(registrar).collect::<Result<_>>()?;
-        Ok(Self { registrars, origin: cluster.description().origin.clone() })
-    }
-
-    /// Returns when every update has an outcome. This thread keeps the time, since the runtime's
-    /// timers would start each update up to a millisecond late.
-    pub fn run(&self, run: &Arc<Run>, runtime: &Runtime) -> Result<()> {
-        let mut tasks = Vec::new();
-        for (place, change) in run.model.changes().iter().enumerate() {
-            let update = script::parse(&change.script(), &self.origin)?.pop();
-            let update = update.context("a planned update is empty")?;
-            let registrar = &self.registrars[run.model.zone().owner(change.index) as usize - 1];
-            run.sleep_until(change.due_ns);
-            tasks.push(runtime.spawn(submit(run.clone(), place, update, registrar.clone())));
-        }
-        Ok(tasks.into_iter().try_for_each(|task| runtime.block_on(task))?)
-    }
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Errand {
+    /// In the model's plan.
+    place: usize,
+    registrar: u32,
+    due_ns: u64,
+    script: String,
 }
 
-async fn submit(run: Arc<Run>, place: usize, update: Update, by: Arc<(RegistrarKey, Client)>) {
-    let (change, (key, client)) = (&run.model.changes()[place], &*by);
-    let signed = update.sign(key, SystemTime::now(), DEFAULT_LIFETIME);
-    change.note_sent(run.now_ns());
-    match client.submit(&signed, run.instant(change.due_ns) + PATIENCE).await {
-        Outcome::Saved { .. } => {
-            change.note_saved(run.now_ns());
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum News {
+    Saved { place: usize, at_ns: u64 },
+    Refused { place: usize, reason: String },
+}
+
+/// Deals the registrars out to at most this many processes.
+pub(super) fn orders(run: &Run, cluster: &Cluster, processes: u32) -> Vec<Orders> {
+    let registrars = run.model.zone().registrars;
+    let processes = processes.min(registrars);
+    let idle = Orders { cluster_file: cluster.file().display().to_string(), ..Orders::default() };
+    let mut all = vec![idle; processes as usize];
+    for number in 1..=registrars {
+        let file = cluster.key_file(&format!("r{number}")).display().to_string();
+        all[(number % processes) as usize].key_files.insert(number, file);
+    }
+    for (place, change) in run.model.changes().iter().enumerate() {
+        let (registrar, due_ns) = (run.model.zone().owner(change.index), change.due_ns);
+        // News of the true time could come after an answer that shows the update.
+        change.note_sent(due_ns);
+        let errand = Errand { place, registrar, due_ns, script: change.script() };
+        all[(registrar % processes) as usize].errands.push(errand);
+    }
+    all
+}
+
+pub(super) fn hear(run: &Run, news: News) {
+    match news {
+        News::Saved { place, at_ns } => {
+            run.model.changes()[place].note_saved(at_ns);
             run.findings.saved.fetch_add(1, Relaxed);
         }
+        News::Refused { place, reason } => {
+            run.findings.note_refused(&run.model.changes()[place].script(), &reason);
+        }
+    }
+}
+
+/// In the client's process. Returns when every update has an outcome. This thread keeps the time,
+/// since the runtime's timers would start each update up to a millisecond late.
+pub(super) fn run(orders: Orders) -> Result<()> {
+    let span = Duration::from_nanos(orders.errands.last().map_or(0, |last| last.due_ns));
+    let threads = 1 + orders.errands.len() as u64 / (span.as_secs() + 1) / UPDATES_PER_THREAD_S;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(threads as usize).enable_all().build()?;
+    let _inside = runtime.enter();
+    let cluster = septet_client::Cluster::load(&orders.cluster_file)?;
+    let mut registrars = BTreeMap::new();
+    for (number, file) in orders.key_files {
+        registrars.insert(number, Arc::new((RegistrarKey::load(file)?, Client::new(&cluster))));
+    }
+
+    let (clock, mut tasks) = (client::await_start()?, JoinSet::new());
+    for errand in orders.errands {
+        let update = script::parse(&errand.script, &cluster.origin)?.pop();
+        let update = update.context("a planned update is empty")?;
+        let by = registrars[&errand.registrar].clone();
+        clock.sleep_until(errand.due_ns);
+        tasks.spawn(submit(clock, errand, update, by));
+        while let Some(done) = tasks.try_join_next() {
+            done??;
+        }
+    }
+    Ok(runtime.block_on(tasks.join_all()).into_iter().collect::<io::Result<()>>()?)
+}
+
+async fn submit(
+    clock: Clock,
+    Errand { place, due_ns, .. }: Errand,
+    update: Update,
+    by: Arc<(RegistrarKey, Client)>,
+) -> io::Result<()> {
+    let (key, client) = &*by;
+    let signed = update.sign(key, SystemTime::now(), DEFAULT_LIFETIME);
+    let deadline = Instant::now() + clock.until(due_ns + PATIENCE_NS);
+    let news = match client.submit(&signed, deadline).await {
+        Outcome::Saved { .. } => News::Saved { place, at_ns: clock.now_ns() },
         Outcome::Refused { rcode, reason, .. } => {
             let reason = reason.map_or(rcode.to_string(), |reason| format!("{rcode} ({reason})"));
-            run.findings.note_refused(&change.script(), &reason);
+            News::Refused { place, reason }
         }
-        Outcome::Unknown { .. } => {}
-    }
+        Outcome::Unknown { .. } => return Ok(()),
+    };
+    let mut out = io::stdout().lock();
+    news.serialize(&mut out)?;
+    out.flush()
 }

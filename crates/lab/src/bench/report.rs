@@ -1,6 +1,8 @@
 //! The line that ends a run. Versions are compared by these fields: add, but never change.
 
 use super::{Options, Run, tally::Tally, usage::Usage};
+use crate::model::Change;
+use hdrhistogram::Histogram;
 use serde::Serialize;
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -34,6 +36,10 @@ pub struct Report {
     pub query_p50_ms: f64,
     /// Its 99th percentile.
     pub query_p99_ms: f64,
+    /// The same without the queries that may wait at a fence.
+    pub still_query_p99_ms: f64,
+    /// The same for those alone: for the SOA, or for a name in the midst of its update.
+    pub fenced_query_p99_ms: f64,
     /// How late queries were sent. If this is most of `query_p99_ms`, the load was short of CPU.
     pub send_lag_p99_ms: f64,
     /// Queries with no answer within two seconds, failed ones included.
@@ -52,7 +58,7 @@ pub struct Report {
     pub answers_per_cpu_s: f64,
     /// User and system time of all honest replicas together, during the load.
     pub replica_cpu_s: f64,
-    /// The same for the benchmark's own process.
+    /// The same for the benchmark and its clients.
     pub load_cpu_s: f64,
     /// The same for the guard, if there is one.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -75,7 +81,6 @@ impl Report {
     pub(super) fn new(
         options: Options,
         run: &Run,
-        tally: &Tally,
         usage: &Usage,
         missing_updates: usize,
         setup: Duration,
@@ -86,9 +91,8 @@ impl Report {
         let worst = by_registrar.values().map(|own| percentile(own, 99)).fold(0.0, f64::max);
         let saved = findings.saved.load(Relaxed);
         let saving_ns = changes.iter().filter_map(|c| c.saved_ns()).fold(run.span_ns, u64::max);
-        let due: u64 = tally.replicas.iter().map(|queries| queries.due).sum();
-        let answered: u64 = tally.replicas.iter().map(|queries| queries.answered).sum();
-        let query_ms = |quantile| ratio(tally.latency_ns.value_at_quantile(quantile), 1e6);
+        let tally = Tally::sum(&run.timeline());
+        let (answered, all_ns) = (tally.counts.answered, tally.all_ns());
         Self {
             saved_p50_ms: percentile(&all, 50),
             saved_p99_ms: percentile(&all, 99),
@@ -100,15 +104,17 @@ impl Report {
             missing_updates: missing_updates as u64,
             updates_per_s: ratio(saved, saving_ns as f64 / 1e9),
             queries_per_s: ratio(answered, options.seconds.into()),
-            query_p50_ms: query_ms(0.5),
-            query_p99_ms: query_ms(0.99),
-            send_lag_p99_ms: ratio(tally.lag_ns.value_at_quantile(0.99), 1e6),
-            query_loss_percent: ratio((due - answered) * 100, due as f64),
-            failed_queries: tally.replicas.iter().map(|queries| queries.failed).sum(),
+            query_p50_ms: quantile_ms(&all_ns, 0.5),
+            query_p99_ms: quantile_ms(&all_ns, 0.99),
+            still_query_p99_ms: quantile_ms(&tally.still_ns, 0.99),
+            fenced_query_p99_ms: quantile_ms(&tally.fenced_ns, 0.99),
+            send_lag_p99_ms: quantile_ms(&tally.lag_ns, 0.99),
+            query_loss_percent: loss_percent(&tally),
+            failed_queries: tally.counts.failed,
             checked_answers: findings.checked.load(Relaxed),
             wrong_answers: findings.wrong.load(Relaxed),
             stale_answers: findings.stale.load(Relaxed),
-            marked_answers: tally.marked,
+            marked_answers: tally.counts.marked,
             answers_per_cpu_s: ratio(answered, usage.replica_cpu().as_secs_f64()).round(),
             replica_cpu_s: seconds(usage.replica_cpu()),
             load_cpu_s: seconds(usage.own_cpu()),
@@ -126,21 +132,33 @@ impl Report {
 fn latencies_by_registrar(run: &Run) -> BTreeMap<u32, Vec<f64>> {
     let mut latencies_ms = BTreeMap::<_, Vec<_>>::new();
     for change in run.model.changes() {
-        let latency_ms = change.saved_ns().map_or(UNSAVED_MS, |ns| ratio(ns - change.due_ns, 1e6));
+        let latency_ms = saved_ms(change);
         latencies_ms.entry(run.model.zone().owner(change.index)).or_default().push(latency_ms);
     }
     latencies_ms
 }
 
+pub(super) fn saved_ms(change: &Change) -> f64 {
+    change.saved_ns().map_or(UNSAVED_MS, |ns| ratio(ns - change.due_ns, 1e6))
+}
+
+pub(super) fn quantile_ms(times_ns: &Histogram<u64>, quantile: f64) -> f64 {
+    ratio(times_ns.value_at_quantile(quantile), 1e6)
+}
+
+pub(super) fn loss_percent(tally: &Tally) -> f64 {
+    ratio((tally.counts.due - tally.counts.answered) * 100, tally.counts.due as f64)
+}
+
 /// By nearest rank, and zero for no values.
-fn percentile(values: &[f64], percent: usize) -> f64 {
+pub(super) fn percentile(values: &[f64], percent: usize) -> f64 {
     let mut sorted = values.to_vec();
     sorted.sort_by(f64::total_cmp);
     (sorted.len() * percent).div_ceil(100).checked_sub(1).map_or(0.0, |rank| sorted[rank])
 }
 
 /// To three decimals, and zero for a quotient that has no value.
-fn ratio(count: u64, whole: f64) -> f64 {
+pub(super) fn ratio(count: u64, whole: f64) -> f64 {
     if whole > 0.0 { (count as f64 / whole * 1e3).round() / 1e3 } else { 0.0 }
 }
 

@@ -1,57 +1,90 @@
-//! What the threads of a run count.
+//! What the clients of a run count.
 
 use super::Replica;
+use borsh::{BorshDeserialize, BorshSerialize};
 use hdrhistogram::Histogram;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// More would bury the first.
 const PROBLEMS_SHOWN: u64 = 10;
 
-/// What became of the queries of one thread, or of several.
+/// What became of some queries. Latencies are from when a query was due, to within 1%.
+#[derive(Clone)]
 pub(super) struct Tally {
-    pub replicas: Vec<Queries>,
-    pub marked: u64,
-    /// From when a query was due to its answer.
-    pub latency_ns: Histogram<u64>,
-    /// From when a query was due to when it was sent.
+    pub counts: Counts,
+    /// Until the answer, for queries that no fence concerns.
+    pub still_ns: Histogram<u64>,
+    /// The same for those that may wait at one.
+    pub fenced_ns: Histogram<u64>,
+    /// Until the query was sent.
     pub lag_ns: Histogram<u64>,
 }
 
-/// The queries for one replica.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Queries {
+/// All but `hostile` are of honest replicas.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Counts {
     pub due: u64,
     pub answered: u64,
     /// SERVFAIL, REFUSED or truncated.
     pub failed: u64,
+    pub marked: u64,
+    pub bytes: u64,
+    pub hostile: u64,
+}
+
+/// A tally on its way between processes: each histogram as values and their counts.
+pub(super) type Packed = (Counts, [Vec<(u64, u64)>; 3]);
+
+impl Default for Tally {
+    fn default() -> Self {
+        let empty = || Histogram::new_with_bounds(256, 1 << 33, 2).expect("the bounds are valid");
+        Self { counts: Counts::default(), still_ns: empty(), fenced_ns: empty(), lag_ns: empty() }
+    }
 }
 
 impl Tally {
-    pub fn new(replicas: usize) -> Self {
-        let latency_ns = Histogram::new_with_bounds(1, u64::MAX, 3).expect("the bounds are valid");
-        let lag_ns = latency_ns.clone();
-        Self { replicas: vec![Queries::default(); replicas], marked: 0, latency_ns, lag_ns }
+    pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Tally>) -> Tally {
+        let mut sum = Tally::default();
+        parts.into_iter().for_each(|part| sum.add(part));
+        sum
     }
 
-    pub fn note_answer(&mut self, replica: usize, latency_ns: u64, marked: bool) {
-        self.replicas[replica].answered += 1;
-        self.marked += u64::from(marked);
-        self.latency_ns.saturating_record(latency_ns);
+    pub fn all_ns(&self) -> Histogram<u64> {
+        self.still_ns.clone() + &self.fenced_ns
     }
 
-    pub fn awaits_replies(&self) -> bool {
-        self.replicas.iter().any(|queries| queries.answered + queries.failed < queries.due)
+    pub fn note_latency(&mut self, latency_ns: u64, may_wait: bool) {
+        let histogram = if may_wait { &mut self.fenced_ns } else { &mut self.still_ns };
+        histogram.saturating_record(latency_ns);
     }
 
-    pub fn add(&mut self, other: Self) {
-        for (sum, part) in self.replicas.iter_mut().zip(other.replicas) {
-            sum.due += part.due;
-            sum.answered += part.answered;
-            sum.failed += part.failed;
+    pub fn add(&mut self, other: &Self) {
+        let (sum, part) = (&mut self.counts, other.counts);
+        sum.due += part.due;
+        sum.answered += part.answered;
+        sum.failed += part.failed;
+        sum.marked += part.marked;
+        sum.bytes += part.bytes;
+        sum.hostile += part.hostile;
+        self.still_ns += &other.still_ns;
+        self.fenced_ns += &other.fenced_ns;
+        self.lag_ns += &other.lag_ns;
+    }
+
+    pub fn pack(&self) -> Packed {
+        let pairs = |histogram: &Histogram<u64>| {
+            histogram.iter_recorded().map(|v| (v.value_iterated_to(), v.count_at_value())).collect()
+        };
+        (self.counts, [&self.still_ns, &self.fenced_ns, &self.lag_ns].map(pairs))
+    }
+
+    pub fn unpack((counts, pairs): Packed) -> Self {
+        let mut tally = Self { counts, ..Self::default() };
+        let histograms = [&mut tally.still_ns, &mut tally.fenced_ns, &mut tally.lag_ns];
+        for (histogram, pairs) in histograms.into_iter().zip(pairs) {
+            pairs.into_iter().for_each(|(value, n)| histogram.saturating_record_n(value, n));
         }
-        self.marked += other.marked;
-        self.latency_ns += other.latency_ns;
-        self.lag_ns += other.lag_ns;
+        tally
     }
 }
 

@@ -13,9 +13,9 @@ use std::{
 /// Readings from `/proc`. A process that ends takes its figures with it, so read often.
 #[derive(Default)]
 pub(super) struct Usage {
-    /// The CPU time of each replica process when the load began, and when it was last seen.
+    /// The CPU time of each process when the load began, and when it was last seen.
     replicas: HashMap<Process, (Duration, Duration)>,
-    own: (Duration, Duration),
+    own: HashMap<Process, (Duration, Duration)>,
     honest: Vec<Site>,
     pub liars: BTreeSet<Site>,
     pub not_leading: Vec<Site>,
@@ -26,25 +26,29 @@ pub(super) struct Usage {
 
 impl Usage {
     /// Starts counting CPU time from now.
-    pub fn start(cluster: &Cluster, gang: BTreeSet<Site>) -> Self {
+    pub fn start(cluster: &Cluster, gang: BTreeSet<Site>, clients: &[u32]) -> Self {
         let honest = cluster.sites().filter(|site| !gang.contains(site)).collect();
-        let mut usage = Self { honest, ..Self::default() };
+        let own = clients.iter().copied().chain([std::process::id()]).filter_map(Process::find);
+        let own = own.map(|process| (process, Default::default())).collect();
+        let mut usage = Self { honest, own, ..Self::default() };
         usage.read(cluster);
-        for (first, last) in usage.replicas.values_mut().chain([&mut usage.own]) {
+        for (first, last) in usage.replicas.values_mut().chain(usage.own.values_mut()) {
             *first = *last;
         }
         usage
     }
 
     pub fn read(&mut self, cluster: &Cluster) {
-        for replica in self.honest.iter().filter_map(|site| cluster.replica(*site)) {
+        let processes = |site: &Site| [cluster.replica(*site), cluster.candidate(*site)];
+        for replica in self.honest.iter().flat_map(processes).flatten() {
             if let Some(time) = replica.cpu_time() {
                 self.replicas.entry(replica).or_default().1 = time;
             }
             self.peak_rss_bytes = self.peak_rss_bytes.max(replica.peak_rss_bytes().unwrap_or(0));
         }
-        self.own.1 =
-            Process::find(std::process::id()).and_then(Process::cpu_time).unwrap_or(self.own.1);
+        for (process, (_, last)) in &mut self.own {
+            *last = process.cpu_time().unwrap_or(*last);
+        }
     }
 
     pub fn read_disk(&mut self, cluster: &Cluster) {
@@ -65,7 +69,7 @@ impl Usage {
     }
 
     pub fn own_cpu(&self) -> Duration {
-        self.own.1 - self.own.0
+        self.own.values().map(|&(first, last)| last - first).sum()
     }
 }
 

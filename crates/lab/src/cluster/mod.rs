@@ -182,7 +182,16 @@ impl Cluster {
 
     /// The process that answers a site's queries, if one is running.
     pub fn replica(&self, site: Site) -> Option<Process> {
-        let pid = fs::read_to_string(self.site_dir(site).join("replica.pid")).ok()?;
+        self.process_in(site, "replica.pid")
+    }
+
+    /// The process that is to replace it, during a recovery.
+    pub fn candidate(&self, site: Site) -> Option<Process> {
+        self.process_in(site, "candidate.pid")
+    }
+
+    fn process_in(&self, site: Site, pid_file: &str) -> Option<Process> {
+        let pid = fs::read_to_string(self.site_dir(site).join(pid_file)).ok()?;
         Process::find(pid.trim().parse().ok()?).filter(|process| process.is_alive())
     }
 

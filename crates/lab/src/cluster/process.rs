@@ -80,9 +80,18 @@ impl Process {
 
     /// The most memory that it has had resident.
     pub fn peak_rss_bytes(self) -> Option<u64> {
+        self.memory_bytes("VmHWM:")
+    }
+
+    /// The memory that it has resident now.
+    pub fn rss_bytes(self) -> Option<u64> {
+        self.memory_bytes("VmRSS:")
+    }
+
+    fn memory_bytes(self, field: &str) -> Option<u64> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-        Some(peak.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
+        let size = status.lines().find_map(|line| line.strip_prefix(field))?;
+        Some(size.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
     }
 
     /// This process and all its descendants, each before its children.

@@ -15,8 +15,12 @@ pub use question::{Question, Subject};
 
 use crate::zone::{Delegation, Zone};
 use anyhow::{Result, ensure};
-use domain::base::iana::Rcode;
+use borsh::{BorshDeserialize, BorshSerialize};
+use domain::base::iana::{Rcode, Rtype};
 use std::collections::HashMap;
+
+/// The slower replicas keep a name fenced for a while after the faster ones have saved its update.
+const FENCED_AFTER_SAVED_NS: u64 = 100_000_000;
 
 /// A zone, the updates planned for it, and how far each has come.
 pub struct Model {
@@ -27,7 +31,7 @@ pub struct Model {
 }
 
 /// A question, and when it was out. Times count from the start of the run.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Exchange {
     /// What was asked.
     pub question: Question,
@@ -88,6 +92,21 @@ impl Model {
         })
     }
 
+    /// Whether a replica may have held the query at a fence: it asks for the SOA, or for a name in
+    /// the midst of its update. That a neighbour in the NSEC3 chain is changing is not foreseen.
+    pub fn may_wait(&self, exchange: &Exchange) -> bool {
+        let is_over = |saved_ns| saved_ns + FENCED_AFTER_SAVED_NS < exchange.sent_ns;
+        exchange.question.rtype == Rtype::SOA
+            || self.sent_change(exchange).is_some_and(|sent| !sent.saved_ns().is_some_and(is_over))
+    }
+
+    /// The update of the name that was asked for, if it was sent before the reply came.
+    fn sent_change(&self, exchange: &Exchange) -> Option<&Change> {
+        let Subject::Name(index) = exchange.question.subject else { return None };
+        let change = &self.changes[*self.changed.get(&index)?];
+        change.was_sent_by(exchange.received_ns).then_some(change)
+    }
+
     /// Tries each state that the name may have had, the newer first.
     fn judge(
         &self,
@@ -95,11 +114,7 @@ impl Model {
         marked: bool,
         fits: impl Fn(State) -> Result<()>,
     ) -> Verdict {
-        let change = match exchange.question.subject {
-            Subject::Name(index) => self.changed.get(&index).map(|&i| &self.changes[i]),
-            Subject::Apex | Subject::Absent(_) => None,
-        };
-        let sent = change.filter(|change| change.was_sent_by(exchange.received_ns));
+        let sent = self.sent_change(exchange);
         let newer = match sent.map(|change| fits(State::After(change))) {
             Some(Ok(())) => return Verdict::Right,
             Some(Err(problem)) => format!("; as updated, {problem:#}"),

@@ -86,3 +86,26 @@ fn data_that_the_load_never_sent_is_reported_and_an_interrupted_run_leaves_nothi
     assert!(family.len() > 8 && !family.iter().any(|process| process.is_alive()));
     assert!(!dir.exists());
 }
+
+#[test]
+fn a_tiny_larkspur_run_says_that_it_is_scaled_down_and_marks_its_kill() {
+    let out = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_septet-lab"));
+    command.args(["larkspur", "--scale", "0.01", "--size", "200", "--seconds", "20"]);
+    let output =
+        command.args(["--resolver-processes", "3", "--out"]).arg(out.path()).output().unwrap();
+    let progress = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{progress}");
+    assert!(
+        progress.contains("SCALED DOWN") && progress.contains("from 7 processes"),
+        "{progress}"
+    );
+
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    for field in ["saved", "checked_answers", "still_query_p99_ms", "fenced_query_p99_ms"] {
+        assert!(report[field].as_f64() > Some(0.0), "{field} in {report}");
+    }
+    let page = fs::read_to_string(out.path().join("report.html")).unwrap();
+    assert!(page.contains("SCALED DOWN") && !page.contains("NaN"), "{page}");
+    assert_eq!(page.matches("site 6 killed").count(), 5, "one in each plot");
+}
