@@ -21,6 +21,10 @@ use tracing_subscriber::{
 const LOG_VARIABLE: &str = "SEPTET_LOG";
 const DEFAULT_LOG_FILTER: &str = "warn,septet=info";
 
+/// It asks for huge pages, which speed up lookups in a large zone: see `journal/query-speed.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs `command` as the whole of this process, and reports its error.
 pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
     abort_on_panic();

@@ -132,6 +132,7 @@ pub fn serve_with(
         intake,
         seats: seats(),
         edge: edge.clone(),
+        linger: settings.linger(),
     };
     let workers = udp::Workers::start(sockets.udp, service)?;
 

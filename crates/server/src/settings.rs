@@ -1,12 +1,15 @@
 //! The `[dns]` tables of site.toml. `docs/serving.md` and `docs/secondaries.md` explain them.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
 use std::{fmt, io};
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::front::Front;
+
+const DEFAULT_LINGER_US: u16 = 250;
 
 /// How a site treats the public and its secondaries.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -16,6 +19,8 @@ pub struct Settings {
     pub nsid: Option<String>,
     /// 32 hex digits, shared by the sites behind one anycast address. Unless set, random.
     pub cookie_secret: Option<Secret>,
+    /// How long a busy thread waits for more UDP queries, to answer them together. 0 is never.
+    pub linger_us: Option<u16>,
     /// Against being used as an amplifier.
     pub rate_limit: RateLimit,
     /// AXFR, IXFR and NOTIFY.
@@ -26,6 +31,10 @@ impl Settings {
     /// Finds what would keep a server from starting.
     pub fn check(&self) -> io::Result<()> {
         Front::new(self).map(drop)
+    }
+
+    pub(crate) fn linger(&self) -> Duration {
+        Duration::from_micros(self.linger_us.unwrap_or(DEFAULT_LINGER_US).into())
     }
 
     /// Whether nothing was set.

@@ -93,7 +93,8 @@ impl Inbox {
     }
 
     /// Waits for one datagram, up to the socket's timeout, and takes those behind it too.
-    pub fn receive(&mut self, socket: &UdpSocket) -> io::Result<()> {
+    /// Returns how many there are.
+    pub fn receive(&mut self, socket: &UdpSocket) -> io::Result<usize> {
         self.count = 0;
         let (mut headers, mut vectors) = empty_batch();
         let places = self.peers.iter_mut().zip(self.slots.chunks_exact_mut(SLOT_BYTES));
@@ -120,10 +121,10 @@ impl Inbox {
             peer.control_bytes = size_of::<Control>().min(header.msg_hdr.msg_controllen as _);
             peer.turn_around();
         }
-        Ok(())
+        Ok(self.count)
     }
 
-    pub fn datagrams(&self) -> impl Iterator<Item = (&Peer, &[u8])> {
+    pub fn datagrams(&self) -> impl ExactSizeIterator<Item = (&Peer, &[u8])> {
         (0..self.count).map(|i| (&self.peers[i], &self.slots[i * SLOT_BYTES..][..self.lengths[i]]))
     }
 }

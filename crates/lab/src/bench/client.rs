@@ -45,7 +45,8 @@ pub(super) enum Orders {
 
 /// Runs `septet-lab client`.
 pub fn serve() -> Result<()> {
-    match Orders::deserialize_reader(&mut io::stdin().lock())? {
+    let orders = Orders::deserialize_reader(&mut io::stdin().lock())?;
+    match orders {
         Orders::Ask(orders) => resolvers::run(orders),
         Orders::Update(orders) => registrars::run(orders),
     }

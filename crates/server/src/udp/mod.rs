@@ -1,6 +1,7 @@
 //! UDP: one thread for each socket, which receives, answers and sends in batches, and one more for
 //! the queries that wait.
 
+mod linger;
 mod usher;
 
 use std::io;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use septet_zone::answer::{Transport, UDP_REPLY_BYTES};
 
+use self::linger::Linger;
 use self::usher::{Door, Usher};
 use crate::front::{Front, Incoming};
 use crate::intake::{self, Intake};
@@ -38,6 +40,7 @@ pub struct Service {
     pub intake: Intake<ReturnAddress>,
     pub seats: Seats,
     pub edge: Option<Arc<dyn Edge>>,
+    pub linger: Duration,
 }
 
 /// The threads. Dropping this stops them.
@@ -99,9 +102,13 @@ impl Worker {
     fn run(&self, stop: &AtomicBool) {
         let mut inbox = Inbox::new();
         let (mut replies, mut waiting) = (vec![[0; UDP_REPLY_BYTES]; BATCH], Vec::new());
+        let mut linger = Linger::new(self.service.linger);
         while !stop.load(Ordering::Relaxed) {
             match inbox.receive(&self.socket) {
-                Ok(()) => self.answer(&inbox, &mut replies, &mut waiting),
+                Ok(count) => {
+                    let read = self.answer(&inbox, &mut replies, &mut waiting);
+                    thread::sleep(linger.after(count, read));
+                }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(error) => {
@@ -112,14 +119,18 @@ impl Worker {
         }
     }
 
+    /// Returns the time by which the batch had been read.
     fn answer(
         &self,
         inbox: &Inbox,
         buffers: &mut [[u8; UDP_REPLY_BYTES]],
         waiting: &mut Vec<Waiting<ReturnAddress>>,
-    ) {
+    ) -> Duration {
         let view = self.service.exposed.load();
         let mut batch = Batch { view: &view, now: uptime(), waiting, wants_lease: false };
+        if let Some(exposed) = view.exposed.as_ref().filter(|_| inbox.datagrams().len() > 1) {
+            exposed.snapshot.prefetch(inbox.datagrams().map(|(_, message)| message));
+        }
         let replies = inbox.datagrams().zip(buffers).filter_map(|((peer, message), buffer)| {
             let length = self.take(message, peer, &mut batch, buffer)?;
             Some((peer, &buffer[..length]))
@@ -128,7 +139,8 @@ impl Worker {
         if batch.wants_lease {
             self.service.exposed.want_lease();
         }
-        self.door.pass(waiting);
+        self.door.pass(batch.waiting);
+        batch.now
     }
 
     /// The length of the reply, if there is one to send with this batch.

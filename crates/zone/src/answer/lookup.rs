@@ -105,7 +105,7 @@ impl<'a, L: Leaves> Lookup<'a, L> {
 }
 
 /// The ending of `name` that has one label more than its last `ending_bytes`.
-fn one_label_longer(mut name: &[u8], ending_bytes: usize) -> &[u8] {
+pub(super) fn one_label_longer(mut name: &[u8], ending_bytes: usize) -> &[u8] {
     loop {
         let parent = &name[1 + usize::from(name[0])..];
         if parent.len() <= ending_bytes {

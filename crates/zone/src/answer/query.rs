@@ -70,8 +70,23 @@ impl<'a> Query<'a> {
         Self::parse_any(message).filter(|reply| reply.flags & FLAG_QR != 0 && reply.well_formed)
     }
 
+    /// Reads no further than the first question, if there is one.
+    #[inline]
+    pub(super) fn parse_question(message: &'a [u8]) -> Option<Self> {
+        Self::parse_with(message, |query, mut body, _| query.read_question(&mut body))
+            .filter(|query| query.well_formed)
+    }
+
     #[inline]
     fn parse_any(message: &'a [u8]) -> Option<Self> {
+        Self::parse_with(message, Self::read_body)
+    }
+
+    #[inline]
+    fn parse_with(
+        message: &'a [u8],
+        read: impl FnOnce(&mut Self, Reader<'a>, [u16; 4]) -> Option<()>,
+    ) -> Option<Self> {
         let (header, body) = message.split_first_chunk::<HEADER_BYTES>()?;
         let word = |i: usize| u16::from_be_bytes([header[2 * i], header[2 * i + 1]]);
         let mut query = Query {
@@ -91,7 +106,7 @@ impl<'a> Query<'a> {
             ask: None,
             well_formed: false,
         };
-        query.well_formed = query.read_body(Reader(body), [2, 3, 4, 5].map(word)).is_some();
+        query.well_formed = read(&mut query, Reader(body), [2, 3, 4, 5].map(word)).is_some();
         Some(query)
     }
 

@@ -1,10 +1,11 @@
 //! One sealed version of the zone, as query threads see it.
 
-use super::{Answerer, Leaves, Reply};
-use crate::Name;
+use super::lookup::one_label_longer;
+use super::{Answerer, Leaves, Query, Reply};
 use crate::key::ZoneKey;
 use crate::seal::Seal;
-use crate::trie::{Key, Trie};
+use crate::trie::{Key, PREFETCH_KEYS, Trie};
+use crate::{Name, nsec3};
 
 /// An immutable version of the zone with its seal. Making one costs a few microseconds.
 pub struct Snapshot {
@@ -50,6 +51,22 @@ impl Snapshot {
     /// For answering through other [`Leaves`] that wrap this snapshot's.
     pub fn answerer(&self) -> &Answerer {
         &self.answerer
+    }
+
+    /// Makes the answers to a batch of messages faster, if they are given next. It fetches the
+    /// first leaf of each, which in a zone of delegations is the only one that is not at hand.
+    pub fn prefetch<'m>(&self, messages: impl Iterator<Item = &'m [u8]>) {
+        let origin_bytes = self.origin().as_slice().len();
+        let first_key = |message| {
+            let query = Query::parse_question(message)?;
+            let name = Some(query.name()).filter(|name| name.len() > origin_bytes)?;
+            Some(nsec3::hash(one_label_longer(name, origin_bytes)))
+        };
+        let (mut keys, mut count) = ([Key::default(); PREFETCH_KEYS], 0);
+        for (place, key) in keys.iter_mut().zip(messages.filter_map(first_key)) {
+            (*place, count) = (key, count + 1);
+        }
+        self.trie.prefetch(&keys[..count]);
     }
 
     /// Fills in the reply to a query of [`Kind::Question`](super::Kind::Question).

@@ -85,7 +85,7 @@ impl Bucket {
         (less, rows.get(less).is_some_and(|row| key_of(row) == key))
     }
 
-    fn rows(&self) -> &[Row] {
+    pub fn rows(&self) -> &[Row] {
         &self.bytes.as_chunks().0[..self.len()]
     }
 }

@@ -13,6 +13,8 @@ fn probe(trie: &Trie, model: &Model, source: &mut Source) {
         let proven = trie.prove(&key).map(|path| path.root(&key, &model[&key]));
         assert_eq!(proven, model.contains_key(&key).then(|| trie.root()));
     }
+    // It has no result, but must bear any shape of trie and any number of keys.
+    trie.prefetch(&Vec::from_iter((0..model.len() % 50).map(|i| [i as u8 * 5; 20])));
     for _ in 0..5 {
         let prefix = source.prefix(model);
         assert_eq!(trie.hash_of(prefix), reference_hash(model, prefix), "{prefix}");

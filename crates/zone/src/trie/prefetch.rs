@@ -1,0 +1,59 @@
+//! Bringing the entries of several lookups into the processor's cache together.
+//!
+//! One lookup is a chain of reads that each wait for memory. The reads of different lookups do not
+//! depend on each other, so if all take each step together, their waits overlap.
+
+use std::hint::black_box;
+
+use super::node::{Node, STRIDE_BITS, slot};
+use super::{KEY_BITS, Key, Trie};
+
+/// More than a processor has reads in flight.
+pub const PREFETCH_KEYS: usize = 32;
+const CACHE_LINE_BYTES: usize = 64;
+/// Of a large value, most is not needed for any one answer.
+const VALUE_BYTES_MAX: usize = 512;
+
+impl Trie {
+    /// Makes [`Trie::at_or_before`] faster for the first [`PREFETCH_KEYS`] of `keys`, if it is
+    /// called soon. It has no other effect.
+    pub fn prefetch(&self, keys: &[Key]) {
+        let mut nodes = [&self.0.node; PREFETCH_KEYS];
+        for depth in (0..KEY_BITS).step_by(STRIDE_BITS) {
+            let mut moved = false;
+            for (node, key) in nodes.iter_mut().zip(keys) {
+                if let Node::Branch(branch) = node {
+                    (*node, moved) = (&branch.children[slot(key, depth)], true);
+                }
+            }
+            if !moved {
+                break;
+            }
+        }
+        let buckets = || {
+            nodes.iter().zip(keys).filter_map(|(node, key)| match node {
+                Node::Bucket(bucket) => Some((bucket, key)),
+                _ => None,
+            })
+        };
+        touch(buckets().map(|(bucket, _)| bucket.rows().as_flattened()));
+        let mut values = [[].as_slice(); PREFETCH_KEYS];
+        for (value, (bucket, key)) in values.iter_mut().zip(buckets()) {
+            let (less, found) = bucket.search(key);
+            if let Some(index) = (less + usize::from(found)).checked_sub(1) {
+                *value = bucket.pair(index).1;
+            }
+        }
+        touch(values.into_iter().map(|value| &value[..value.len().min(VALUE_BYTES_MAX)]));
+    }
+}
+
+/// Reads a byte of each cache line. The instruction that is made for this would need `unsafe`.
+fn touch<'a>(slices: impl Iterator<Item = &'a [u8]>) {
+    let mut sum = 0;
+    for bytes in slices {
+        sum ^= bytes.last().unwrap_or(&0);
+        sum = bytes.iter().step_by(CACHE_LINE_BYTES).fold(sum, |sum, byte| sum ^ byte);
+    }
+    black_box(sum);
+}
