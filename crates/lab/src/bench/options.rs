@@ -78,7 +78,7 @@ pub struct Options {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub registrar_processes: Option<u32>,
-    /// Processes for the resolvers, up to one each [default: one for 60,000 queries a second]
+    /// Processes for the resolvers, up to one each [default: one for 50,000 queries a second]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resolver_processes: Option<u32>,

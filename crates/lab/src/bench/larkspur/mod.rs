@@ -49,7 +49,7 @@ pub struct Options {
     /// Processes for the registrars [default: one each]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     registrar_processes: Option<u32>,
-    /// Processes for the resolvers, up to one each [default: one for 60,000 queries a second]
+    /// Processes for the resolvers, up to one each [default: one for 50,000 queries a second]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     resolver_processes: Option<u32>,
     /// Delay between any two sites, one way. Clients have none

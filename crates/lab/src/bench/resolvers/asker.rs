@@ -174,12 +174,13 @@ impl Asker {
         self.touched[index as usize / 64] >> (index % 64) & 1 == 1
     }
 
-    /// Sends up to one batch of the queries that are due.
+    /// Sends queries that are due from the next socket, at most one to each replica. More would
+    /// hand a server batches that real resolvers do not.
     fn send(&mut self, now_ns: u64, buffers: &mut Buffers) -> Result<()> {
         self.follow_updates(now_ns);
         let was_idle = self.resolvers[self.turn].is_idle();
         let (mut addresses, mut count) = ([None; BATCH], 0);
-        while count < BATCH
+        while count < self.addresses.len().min(BATCH)
             && let Some(due_ns) = self.due_ns().filter(|&due_ns| due_ns <= now_ns)
         {
             let Some(replica) = self.next_replica(due_ns) else { continue };

@@ -19,7 +19,7 @@ use std::sync::mpsc::SyncSender;
 
 /// What one process sends and checks in under half of its time, so that it soon makes up for a
 /// pause. On loopback it also pays for delivery.
-const QUERIES_PER_PROCESS_S: u64 = 60_000;
+const QUERIES_PER_PROCESS_S: u64 = 50_000;
 
 /// A server to ask, on loopback.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -25,7 +25,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-/// Packets for each system call. Few, so that one socket brings no replica a long burst.
+/// The most packets for one system call.
 pub const BATCH: usize = 16;
 /// A query with no reply after this long is lost.
 pub const TIMEOUT_NS: u64 = 2_000_000_000;
