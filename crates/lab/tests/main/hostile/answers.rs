@@ -37,7 +37,7 @@ fn forged_referrals_and_replays_never_match_three_sites() {
         let is_replayed = reply.rcode == Rcode::NXDOMAIN && !reply.marked;
         assert_eq!([is_forged, is_replayed], [siege.gang.contains(&site); 2], "site {site}");
     }
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn two_false_acknowledgments_save_nothing() {
     assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
     (1..=3).for_each(|site| cluster.resume(site));
     assert!(matches!(submit(PATIENCE), Outcome::Saved { .. }));
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn sites_that_fence_late_lose_their_leases() {
             |sites: &[Site]| siege.statuses(sites).iter().filter(|s| s.has_lease).count();
         (has_lease(&siege.honest()), has_lease(&siege.gang)) == (5, 0)
     });
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn false_grants_do_not_make_a_cut_off_site_answer_unmarked() {
     }
     assert!(cluster.query(1, "quill.", Rtype::SOA).marked);
     cluster.heal();
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 /// The check above can fail: with no fences the site that is cut off denies a saved update.

@@ -29,7 +29,7 @@ fn a_flood_in_every_lane_and_at_every_transfer_port_is_borne() {
     // It ends each round of its flood with messages that are too long.
     siege.both_are_named();
     assert_memory_is_bounded(&siege.cluster, &siege.honest());
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]

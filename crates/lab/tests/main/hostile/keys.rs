@@ -7,21 +7,21 @@ use std::thread;
 fn bad_shares_are_named_and_spoil_no_signature() {
     let siege = Siege::by(NEIGHBOURS, "bad-shares");
     siege.has_done("lied in signing", 128).both_are_named();
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
 fn a_lie_in_one_position_of_a_batch_is_named() {
     let siege = Siege::by(APART, "one-position");
     siege.has_done("lied in signing", 64).both_are_named();
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
 fn torsion_in_nonce_points_spoils_no_signature() {
     let siege = Siege::by(APART, "torsion");
     siege.has_done("lied in signing", 256);
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 /// The signer's own tests show that such packets get no answer. Here they arrive first, and must
@@ -30,7 +30,7 @@ fn torsion_in_nonce_points_spoils_no_signature() {
 fn rounds_on_uncommitted_data_are_ignored() {
     let siege = Siege::by(NEIGHBOURS, "uncommitted");
     siege.has_done("asked for shares of uncommitted data", 64);
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
@@ -45,7 +45,7 @@ fn bad_dealings_leave_no_honest_site_without_its_share() {
     siege.has_done("dealt badly", 1);
     // Now every honest share is needed.
     siege.gang.iter().for_each(|site| siege.cluster.kill(*site));
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn forged_and_endless_tickets_put_off_no_recovery() {
     wait_until("the behaviour has stayed with the site", || {
         siege.cluster.log(3).lines().any(|l| l.starts_with("[4] ") && l.contains("forged tickets"))
     });
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
@@ -75,5 +75,5 @@ fn bad_chunks_and_steps_are_named_and_spoil_no_recovery() {
         siege.recover(1, &["--cold"]);
         siege.gang.iter().any(|site| siege.cluster.log(*site).contains("spoiled a chunk"))
     });
-    siege.is_withstood();
+    siege.assert_withstood();
 }

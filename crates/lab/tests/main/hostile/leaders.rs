@@ -14,7 +14,7 @@ fn silent_sites_are_not_waited_for() {
     let siege = Siege::by(NEIGHBOURS, "silent");
     siege.has_done("kept silent", 64);
     assert!(siege.cluster.ask(6, "quill.", Rtype::SOA).is_err());
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
@@ -27,21 +27,21 @@ fn slow_leaders_lose_their_turns_and_again_after_probation() {
     wait_until("their terms have ended", || !is_out(6) && !is_out(7));
     siege.cluster.attack("6=slow-leader 7=slow-leader");
     siege.both_lose_their_turns();
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
 fn leaders_that_withhold_blocks_lose_their_turns() {
     let siege = Siege::by(NEIGHBOURS, "withhold");
     siege.has_done("withheld a block", 8).both_lose_their_turns();
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
 fn censors_lose_their_turns() {
     let siege = Siege::by(APART, "censor");
     siege.has_done("left waiting updates out", 2).both_lose_their_turns();
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 /// The timeouts are long, so that a busy machine cannot make an honest leader really slow.
@@ -52,14 +52,14 @@ fn honest_leaders_cannot_be_framed() {
     siege.has_done("accused honest leaders", 32).has_done("kept a block from the next leader", 32);
     let out = siege.not_leading();
     assert!(out.iter().all(|site| siege.gang.contains(site)), "{out:?} have lost their turns");
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
 fn two_blocks_for_one_height_make_one_history() {
     let siege = Siege::by(NEIGHBOURS, "equivocate");
     siege.has_done("sent a second block", 2).has_done("voted for two blocks", 4);
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn forged_updates_take_no_effect_and_hide_no_real_one() {
         let reply = siege.cluster.query(site, &format!("{FORGED_LABEL}.quill."), Rtype::NS);
         assert_eq!(reply.rcode, Rcode::NXDOMAIN, "site {site}");
     }
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 #[test]
@@ -90,7 +90,7 @@ fn false_block_times_move_the_clock_by_seconds_at_most() {
     siege.has_done("proposed a false time", 2);
     siege.load.wait_for_rounds(2);
     wait_until("the clock has been read again", || ahead_s().is_some());
-    siege.is_withstood();
+    siege.assert_withstood();
 }
 
 /// Site 7 runs twice with one set of keys, each copy linked to some of its peers and unaware of
@@ -121,6 +121,6 @@ fn twins_of_one_site_are_one_voice() {
     });
     cluster.start(7);
     wait_until("the original votes too", || votes(&cluster.log(7)) > before);
-    siege.is_withstood();
+    siege.assert_withstood();
     warden.kill().and_then(|()| warden.wait()).unwrap();
 }

@@ -89,7 +89,7 @@ impl Siege {
 
     /// Checks the promises at every honest site, while the attack goes on.
     #[track_caller]
-    fn is_withstood(self) {
+    fn assert_withstood(self) {
         let (cluster, honest) = (&self.cluster, self.honest());
         // P5: updates are saved.
         self.load.wait_for_rounds(5);
