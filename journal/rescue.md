@@ -1,0 +1,54 @@
+# Three survivors: one estate, then FROST or a new genesis
+
+With f + 1 sites there is a key but no log. The survivors must keep the zone valid, and later hand the
+key to a full cluster, without losing a saved update and without any process holding the key.
+
+## What state to go on from
+
+| Option | |
+|---|---|
+| The newest seal that a survivor holds | Loses updates. The three that acknowledged one may all be lost, and the survivors' stores may trail. The test cuts their stores back to show this. |
+| That, and blocks with a finalization | Still loses some: a survivor that voted to finalize may never have seen the finalization. |
+| That, and the longest chain of blocks | May follow a fork that was abandoned. |
+| **That, and the chain of the highest certificate** | 2f + 1 stored the block and its notarization before it was final, so one of any f + 1 did, and all later notarized blocks descend from it. |
+
+The last may execute an update whose sender heard "unknown", which the promises allow. A notarized block
+that no survivor holds is passed over. The chain is cut where an epoch ends, and the next epoch's
+certificates are checked against the roster that execution has just produced.
+
+The argument needs honest survivors with sound disks: the one site in the overlap may be a liar that
+leaves the block out. Nothing can prevent that with f + 1 sites, so the runbook says it.
+
+A site withdraws for good before it testifies, even for a mere renewal. We considered renewing and then
+letting the old cluster resume. But it would go on from the estate's height and serial, which the renewal
+has by then given to other content. The cost is that operators must decide that the others are lost.
+
+The estate never changes afterwards. Each renewal or founding adds a rising step to its serial and height,
+so a survivor that sat one out still holds the same estate as the others.
+
+## Renewal
+
+Files for each FROST round would need nonces on disk between the rounds, and a restored disk would then use
+one twice and give the share away. So the signers talk over TCP, and nonces live in memory for one batch of
+2,048 leaves. Only finished signatures are stored. There is no coordinator: the seal covers the signatures,
+so each signer must see all of them before it signs the seal.
+
+Measured with 50,000 delegations, all three signers on one shared 32-core machine at a load average over 100:
+
+| | |
+|---|---|
+| Signatures | 50,009 in 46 s: 1,080 a second, on the two cores that each signer got |
+| CPU time for a signature, at each signer | 1.7 to 1.8 ms |
+
+Every step of a batch but listing its messages runs on all cores. By that figure, 8 million signatures would take 4 CPU-hours
+at each signer, against the week that a default cluster's signatures have left. We have not run that size.
+
+## Founding again
+
+The first resharing travels inside the new genesis file, so the new cluster starts with its key period and
+needs no protocol of its own. There is no log for acknowledgments, so each founder checks all dealings before
+it joins. The founders then witness the old key for a new charter, and sign the whole zone as any new cluster
+does. That takes the place of the signatures that the estate's last blocks never got.
+
+Heights go on from the estate's, but the store and the transfer take height 0 to mean "no version yet". So
+a state's height stays 0 until the first block, whatever its progress says.
