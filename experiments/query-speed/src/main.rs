@@ -1,7 +1,7 @@
 //! Times answers without sockets, and watches memory under churn.
 //!
 //! `septet-lab zone N | query-speed write IMAGE` makes a zone, whose signatures are only of the
-//! right size. `query-speed IMAGE` reads it, as a replica does when it starts, and measures.
+//! right size. `query-speed answer|churn IMAGE` reads it, as a replica does, and measures.
 
 use septet_zone::{
     Name, Owner, Snapshot, Trie, Validity,
@@ -38,15 +38,19 @@ fn main() -> io::Result<()> {
             let zone = Trie::from_sorted(zone.iter().map(|(key, leaf)| (*key, signed(leaf))));
             zone.write_to(BufWriter::new(File::create(image)?))
         }
-        [image] => {
+        [verb, image] if verb == "answer" || verb == "churn" => {
             let began = Instant::now();
             let zone = Trie::read_from(BufReader::new(File::open(image)?))?;
             print!("read in {:.1?}, {} MB; ", began.elapsed(), resident_mb());
-            time_answers(&origin, &zone);
-            churn(zone);
+            if verb == "answer" {
+                time_answers(&origin, &zone)
+            } else {
+                churn(zone)
+            }
+            println!();
             Ok(())
         }
-        _ => Err(io::Error::other("give IMAGE, or write IMAGE")),
+        _ => Err(io::Error::other("give write, answer or churn, and then IMAGE")),
     }
 }
 
@@ -121,7 +125,7 @@ fn churn(mut zone: Trie) {
             print!(" {}", resident_mb());
         }
     }
-    println!(" {}", resident_mb());
+    print!(" {}", resident_mb());
 }
 
 fn resident_mb() -> u64 {
