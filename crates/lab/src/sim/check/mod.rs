@@ -7,6 +7,7 @@ mod saved;
 mod secret;
 
 use super::{
+    planted::Bug,
     process::Process,
     tap::Sight,
     workload::{Count, Question, WRITERS},
@@ -174,7 +175,8 @@ impl Checkers {
 
     /// Judges how things stand.
     pub fn look_over(&mut self, world: &World) -> Result<(), Violation> {
-        for site in world.sites() {
+        // With this bug one liar more stands for a miscount, and has stolen nothing.
+        for site in world.sites().filter(|_| world.setup.bug != Some(Bug::SmallQuorum)) {
             Promise::Secret.at(site, self.secret.look_at(site, world))?;
         }
         let problem = |error| Violation { promise: Promise::Live, problem: format!("{error:#}") };
