@@ -26,7 +26,7 @@ impl Behaviour for Equivocate {
 
 /// It leads to another state, and so to other messages for the zone key to sign.
 fn rival(block: &Block) -> Block {
-    Block { time_ms: block.time_ms + 1, updates: Vec::new(), ..block.clone() }
+    Block { time_ms: block.time_ms.wrapping_add(1), updates: Vec::new(), ..block.clone() }
 }
 
 fn for_rival(scene: &Scene, vote: Vote) -> Option<Vote> {

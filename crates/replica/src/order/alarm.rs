@@ -40,7 +40,7 @@ impl Alarm {
         std::future::pending().await
     }
 
-    pub async fn raised(&self) -> anyhow::Error {
+    pub async fn raised(self) -> anyhow::Error {
         self.failure.wait(Option::take).await
     }
 }

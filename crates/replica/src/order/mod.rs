@@ -40,6 +40,7 @@ use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, buffer::paged::CacheRef};
 use commonware_utils::sync::Mutex;
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration, ordered::Set};
+use futures::{StreamExt, stream::FuturesUnordered};
 use leaders::Leaders;
 use patience::{Patience, Patient};
 use septet_ledger::{Affairs, Progress};
@@ -76,10 +77,9 @@ impl<E: Runtime> Order<E> {
         self.shared.caught_up.until(|caught_up| *caught_up).await;
 
         let patience = Arc::new(Patience::new(self.shared.cluster.genesis.sites.len()));
-        let alarm = Alarm::default();
         let stopwatch =
             Arc::new(Mutex::new(Stopwatch::new(self.shared.timing, self.shared.cluster.faults())));
-        let mut engines: BTreeMap<u64, Handle<()>> = BTreeMap::new();
+        let mut engines: BTreeMap<u64, (Handle<()>, Alarm)> = BTreeMap::new();
         let mut ahead: Option<(u64, EpochChannels<E>)> = None;
         let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
         loop {
@@ -94,12 +94,15 @@ impl<E: Runtime> Order<E> {
                 // The first votes of the next epoch come from peers that get there sooner.
                 ahead = Some((epoch + 1, open(&mut muxes, epoch + 1).await?));
                 if self.shared.is_in(&affairs.roster) {
+                    let alarm = Alarm::default();
                     let engine =
                         self.engine(&progress, &affairs, &patience, &stopwatch, &alarm, channels);
-                    engines.insert(epoch, engine);
+                    engines.insert(epoch, (engine, alarm));
                 }
             }
-            for (_, engine) in engines.extract_if(..stored_epoch, |_, _| true).collect::<Vec<_>>() {
+            // An engine takes a moment to end, and may yet find its journal gone. So its alarm
+            // is dropped with it.
+            for (_, (engine, _)) in engines.extract_if(..stored_epoch, |_, _| true) {
                 engine.abort();
             }
             // The epoch just before is left, since its engine may not have let go of it yet.
@@ -107,15 +110,23 @@ impl<E: Runtime> Order<E> {
                 let _absent = self.ctx.remove(&journal_of(cleaned_below), None).await;
                 cleaned_below += 1;
             }
+            let mut alarms: FuturesUnordered<_> =
+                engines.values().map(|(_, alarm)| alarm.clone().raised()).collect();
+            let raised = async {
+                match alarms.next().await {
+                    Some(error) => error,
+                    None => std::future::pending().await,
+                }
+            };
             let current = async {
                 match engines.get_mut(&epoch) {
-                    Some(engine) => drop(engine.await),
+                    Some((engine, _)) => drop(engine.await),
                     None => std::future::pending().await,
                 }
             };
             let is_later = |progress: &Progress| progress.epoch > stored_epoch;
             select! {
-                error = alarm.raised() => return Err(error),
+                error = raised => return Err(error),
                 _ = current => bail!("the ordering engine of epoch {epoch} stopped"),
                 _ = self.shared.head.until(|head| head.progress.epoch > epoch) => {},
                 _ = self.shared.stored.until(|v| v.as_ref().is_some_and(|v| is_later(&v.state().progress))) => {},

@@ -184,7 +184,7 @@ impl<E: Runtime> Storage for Patient<E> {
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.inner.remove(partition, name).await
+        self.alarm.guard(self.inner.remove(partition, name)).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
