@@ -21,10 +21,12 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 use septet_ledger::{MAX_CLOCK_SKEW_MS, Site};
-use std::{collections::BTreeSet, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, time::Duration};
 
 /// A run whose founding takes longer goes on, and fails at its end.
 const FOUNDING_LIMIT: Duration = Duration::from_secs(30);
+/// How long after putting back an old disk an operator asks for a recovery.
+const OPERATOR: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -249,7 +251,9 @@ impl Blow<'_> {
     fn may_ruin(&self, site: Site) -> bool {
         let is_ruined = |site: &Site| {
             let incarnation = &self.world.warden(*site).incarnation;
-            incarnation.is_compromised.get() || incarnation.is_tampered.get()
+            [&incarnation.is_compromised, &incarnation.is_tampered, &incarnation.has_lost_votes]
+                .into_iter()
+                .any(Cell::get)
         };
         let ruined = self.world.sites().filter(is_ruined).count();
         !is_ruined(&site) && ruined < self.world.setup.cluster.faults()
@@ -277,7 +281,12 @@ impl Blow<'_> {
         {
             tracing::info!(site, with_votes, ?until, "fault: an old disk is put back");
             incarnation.disk.restore(&old, |folder| with_votes || holds_versions(folder));
-            self.world.time.until(until).await;
+            incarnation.has_lost_votes.set(with_votes);
+            self.world.time.until(until + OPERATOR).await;
+            // A journal that goes back by less than the time between two marks is not found out.
+            if self.world.warden(site).incarnation.has_lost_votes.get() {
+                self.recover(site);
+            }
         }
     }
 
@@ -310,7 +319,11 @@ impl Blow<'_> {
         let affordable = Attack::value_variants().iter().filter(|attack| **attack != Attack::Flood);
         let count = self.dice.random_range(1..=3);
         let attacks = affordable.copied().sample(&mut self.dice, count);
+        let needs_victim = attacks.iter().any(|a| matches!(a, Attack::BadChunks | Attack::BadDealing));
         take_over(self.world, site, attacks.into_iter().collect());
+        if needs_victim && is_founded(self.world) {
+            self.world.warden(site % self.world.script.sites + 1).recover(true);
+        }
         if self.dice.random_ratio(2, 3) {
             self.world.time.until(until).await;
             self.recover(site);

@@ -35,6 +35,8 @@ pub struct Incarnation {
     pub is_compromised: Cell<bool>,
     /// The simulator has changed its disk since it last served.
     pub is_tampered: Cell<bool>,
+    /// It may vote twice, even if it does not find itself unfit.
+    pub has_lost_votes: Cell<bool>,
     /// The height of the newest version from which it has acknowledged or answered.
     pub exposed_height: Cell<u64>,
 }

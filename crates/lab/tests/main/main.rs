@@ -9,3 +9,4 @@ mod harness;
 mod hostile;
 mod interop;
 mod operators;
+mod simulation;

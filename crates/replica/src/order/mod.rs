@@ -76,7 +76,8 @@ impl<E: Runtime> Order<E> {
         // Rule: a replica catches up with the peers in reach before it votes.
         self.shared.caught_up.until(|caught_up| *caught_up).await;
 
-        let patience = Arc::new(Patience::new(self.shared.cluster.genesis.sites.len()));
+        let patience =
+            Arc::new(Patience::new(self.shared.cluster.genesis.sites.len(), self.shared.timing));
         let stopwatch =
             Arc::new(Mutex::new(Stopwatch::new(self.shared.timing, self.shared.cluster.faults())));
         let mut engines: BTreeMap<u64, (Handle<()>, Alarm)> = BTreeMap::new();
@@ -178,7 +179,7 @@ impl<E: Runtime> Order<E> {
             page_cache: CacheRef::new(NZU16!(4096), NZUsize!(64)),
             leader_timeout: timing.leader,
             certification_timeout: timing.certification,
-            timeout_retry: timing.leader,
+            timeout_retry: timing.retry,
             view_retention: ViewDelta::new(8),
             skip: simplex::SkipPolicy::Enabled {
                 timeout: timing.certification + timing.idle,

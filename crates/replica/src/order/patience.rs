@@ -2,10 +2,12 @@
 //!
 //! Simplex's timeouts are fixed, and a view whose votes take longer is never finalized. So the
 //! engine gets a clock of its own, which runs slower each time that every leader has failed in a
-//! row. Hostile leaders alone cannot bring that about, as the others' blocks are finalized.
+//! row. Hostile leaders alone cannot bring that about, as the others' blocks are finalized. It
+//! runs true again as soon as votes are seen to be swift, or one fault more would cost seconds.
 
 use super::alarm::{Alarm, Guarded};
-use crate::Runtime;
+use crate::{Runtime, Timing};
+use commonware_consensus::types::Round;
 use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
     signal::Signal,
@@ -14,6 +16,7 @@ use commonware_runtime::{
 use commonware_utils::sync::Mutex;
 use rand_core::{TryCryptoRng, TryRng};
 use std::{
+    collections::VecDeque,
     convert::Infallible,
     ops::RangeInclusive,
     sync::Arc,
@@ -23,9 +26,14 @@ use std::{
 const MAX_SLOWDOWN: u32 = 32;
 /// After this long with finalized blocks, the timeouts are halved again.
 const RECOVERY: Duration = Duration::from_secs(5);
+/// So many blocks in a row, each finalized well within the set timeouts, end a slowdown.
+const SWIFT_BLOCKS: usize = 2;
+/// Accepted blocks whose finalization is waited for.
+const MAX_TIMED: usize = 4;
 
 pub struct Patience {
     leaders: usize,
+    timing: Timing,
     dial: Mutex<Dial>,
 }
 
@@ -34,6 +42,10 @@ struct Dial {
     /// The true time and the engine's, when the slowdown was last set.
     since: (SystemTime, SystemTime),
     views_unfinalized: usize,
+    /// When the last of those ended.
+    counted_at: SystemTime,
+    accepted: VecDeque<(Round, SystemTime)>,
+    swift_blocks: usize,
 }
 
 impl Dial {
@@ -43,18 +55,39 @@ impl Dial {
 
     fn set(&mut self, slowdown: u32, now: SystemTime) {
         tracing::warn!(slowdown, "ordering timeouts are now this many times their setting");
-        *self = Self { slowdown, since: (now, self.engine_time(now)), views_unfinalized: 0 };
+        self.since = (now, self.engine_time(now));
+        (self.slowdown, self.views_unfinalized, self.swift_blocks) = (slowdown, 0, 0);
     }
 }
 
 impl Patience {
-    pub fn new(leaders: usize) -> Self {
-        let since = (SystemTime::UNIX_EPOCH, SystemTime::UNIX_EPOCH);
-        Self { leaders, dial: Mutex::new(Dial { slowdown: 1, since, views_unfinalized: 0 }) }
+    pub fn new(leaders: usize, timing: Timing) -> Self {
+        let never = SystemTime::UNIX_EPOCH;
+        let dial = Dial {
+            slowdown: 1,
+            since: (never, never),
+            views_unfinalized: 0,
+            counted_at: never,
+            accepted: VecDeque::new(),
+            swift_blocks: 0,
+        };
+        Self { leaders, timing, dial: Mutex::new(dial) }
+    }
+
+    pub fn block_accepted(&self, round: Round, now: SystemTime) {
+        let accepted = &mut self.dial.lock().accepted;
+        accepted.truncate(MAX_TIMED - 1);
+        accepted.push_front((round, now));
     }
 
     pub fn view_ended(&self, now: SystemTime) {
         let mut dial = self.dial.lock();
+        // Views that end faster than any timeout were skipped, or are heard of late, or are those
+        // of several epochs at once. They do not show that the timeouts are too short.
+        if (dial.counted_at..dial.counted_at + self.timing.leader).contains(&now) {
+            return;
+        }
+        dial.counted_at = now;
         dial.views_unfinalized += 1;
         if dial.views_unfinalized > self.leaders && dial.slowdown < MAX_SLOWDOWN {
             let doubled = dial.slowdown * 2;
@@ -62,10 +95,16 @@ impl Patience {
         }
     }
 
-    pub fn view_finalized(&self, now: SystemTime) {
+    pub fn view_finalized(&self, round: Round, now: SystemTime) {
         let mut dial = self.dial.lock();
         dial.views_unfinalized = 0;
-        if dial.slowdown > 1 && now >= dial.since.0 + RECOVERY * dial.slowdown / 2 {
+        if let Some((_, at)) = dial.accepted.iter().find(|accepted| accepted.0 == round) {
+            let is_swift = now <= *at + self.timing.certification / 4;
+            dial.swift_blocks = if is_swift { dial.swift_blocks + 1 } else { 0 };
+        }
+        if dial.slowdown > 1 && dial.swift_blocks >= SWIFT_BLOCKS {
+            dial.set(1, now);
+        } else if dial.slowdown > 1 && now >= dial.since.0 + RECOVERY * dial.slowdown / 2 {
             let halved = dial.slowdown / 2;
             dial.set(halved, now);
         }

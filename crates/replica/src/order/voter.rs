@@ -197,6 +197,7 @@ impl<E: Runtime> Inner<E> {
             self.leaders.of(Round::new(view.round.epoch(), view.round.view().next())),
         );
         let review = self.review(&held);
+        self.patience.block_accepted(view.round, self.ctx.current());
         self.stopwatch.lock().proposed(turn(view.round), review);
         true
     }
@@ -298,7 +299,7 @@ impl<E: Runtime> Reporter for Voter<E> {
             Activity::Finalization(finalization) => {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
-                patience.view_finalized(ctx.current());
+                patience.view_finalized(round, ctx.current());
             }
             Activity::Notarization(votes) => self.0.view_ended(votes.round(), true),
             Activity::Nullification(votes) => self.0.view_ended(votes.round(), false),

@@ -8,7 +8,10 @@
 use crate::sim::{machine::USUAL_FLUSH, process::Process, workload::WRITERS, world::World};
 use anyhow::{Result, ensure};
 use septet_ledger::{Cluster, Phase, Site};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 const UPDATE_LIMIT: Duration = Duration::from_secs(2);
 /// A replica refuses while it catches up, and its view may trail its status by a moment.
@@ -20,6 +23,8 @@ pub struct Live {
     quorums: Vec<(Vec<Site>, Standing)>,
     /// Since when a site has refused every query, without catching up.
     refusing_since: BTreeMap<Site, Duration>,
+    /// Only for the log: the sites that have ever lost their turns.
+    benched: BTreeSet<Site>,
 }
 
 #[derive(Clone, Copy)]
@@ -36,7 +41,8 @@ impl Live {
         let members = |set: u32| (1..=sites).filter(|site| set >> (site - 1) & 1 == 1).collect();
         let sets = (0..1_u32 << sites).filter(|set| set.count_ones() as usize == cluster.quorum());
         let quorums = sets.map(|set| (members(set), Standing::Apart)).collect();
-        Self { waiting_since: [None; WRITERS], quorums, refusing_since: BTreeMap::new() }
+        let (waiting_since, refusing_since, benched) = Default::default();
+        Self { waiting_since, quorums, refusing_since, benched }
     }
 
     /// These sites have lost touch with each other for a moment.
@@ -64,10 +70,21 @@ impl Live {
         Ok(())
     }
 
+    fn note_leaders(&mut self, world: &World) {
+        let stored = |site| world.warden(site).replica.as_ref()?.replica.stored();
+        let Some(newest) = world.sites().filter_map(stored).max_by_key(|v| v.height()) else {
+            return;
+        };
+        for site in newest.state().affairs.schedule.out().filter(|s| self.benched.insert(*s)) {
+            tracing::info!(site, "a leader has lost its turns");
+        }
+    }
+
     pub fn look_over(&mut self, world: &World) -> Result<()> {
         let now = world.time.now();
         let stored = |site| world.warden(site).replica.as_ref()?.replica.stored();
         let newest = world.sites().filter_map(stored).map(|version| version.height()).max();
+        self.note_leaders(world);
         let correct: BTreeMap<Site, u64> = world
             .sites()
             .filter_map(|site| Some((site, height_if_correct(site, world)?)))
@@ -120,6 +137,7 @@ fn height_if_correct(site: Site, world: &World) -> Option<u64> {
     let condition = warden.machine.condition.lock();
     let is_correct = process.is_honest()
         && process.has_served.get()
+        && !process.incarnation.has_lost_votes.get()
         && !warden.lacks_its_candidate()
         && is_awake
         && condition.flush == USUAL_FLUSH

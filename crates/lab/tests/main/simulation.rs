@@ -1,0 +1,99 @@
+//! The seeded simulation keeps every promise, replays exactly, and catches planted bugs.
+
+use septet_lab::sim::{Bug, Outcome, Promise, Tally, simulate, sweep};
+use std::process::Command;
+
+/// Each once showed a bug: see journal/simulation.md. A seed's faults stay the same as the code
+/// changes, though they come to fall on other instants of the protocol.
+const ONCE_FAILED: [u64; 9] = [8, 9, 33, 49, 224, 1358, 1365, 3051, 3501];
+const FIXED: std::ops::Range<u64> = 0..24;
+const NEW_SEEDS: usize = 8;
+
+/// The fixed seeds must reach each of these.
+const RARE: [&str; 16] = [
+    "a finalized block is passed over: its epoch has ended",
+    "a leader has lost its turns",
+    "a replica finds itself unfit",
+    "a replica stops for its clock",
+    "a share is stolen",
+    "a site is handed over",
+    "a write is torn",
+    "an answer is marked",
+    "an attacker is put out",
+    "an intruder's update is decided",
+    "fault: a partition",
+    "fault: an old disk is put back",
+    "fault: machines are paused",
+    "fault: power is lost everywhere",
+    "fetching has ended",
+    "no vote for a block whose time is far from ours",
+];
+
+fn expect_no_violation(seeds: impl Iterator<Item = u64> + Send) -> Tally {
+    let (mut failures, mut reached) = (Vec::new(), Tally::new());
+    sweep(seeds, None, |Outcome { seed, violation, tally, .. }| {
+        failures.extend(violation.map(|broken| format!("septet-lab sim --seed {seed}: {broken}")));
+        reached.extend(tally);
+        true
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+    reached
+}
+
+#[test]
+fn fixed_seeds_keep_every_promise_and_reach_the_rare_branches() {
+    let seeds: std::collections::BTreeSet<u64> = FIXED.chain(ONCE_FAILED).collect();
+    let reached = expect_no_violation(seeds.into_iter());
+    let missed: Vec<_> = RARE.iter().filter(|event| !reached.contains_key(**event)).collect();
+    assert!(missed.is_empty(), "no run reached {missed:#?}");
+}
+
+/// A failure here is a bug, whether or not the next run has it too. Add its seed to the fixed ones.
+#[test]
+fn new_seeds_keep_every_promise() {
+    expect_no_violation((0..NEW_SEEDS).map(|_| rand::random::<u32>().into()));
+}
+
+#[test]
+fn a_seed_replays_exactly_in_another_process_and_with_its_log_shown() {
+    let outcomes = [1, 2, 3].map(|seed| simulate(seed, None, None));
+    for Outcome { seed, fingerprint, .. } in &outcomes {
+        let mut replay = Command::new(env!("CARGO_BIN_EXE_septet-lab"));
+        let output = replay.args(["sim", "--seed", &seed.to_string()]).output().unwrap();
+        let report = String::from_utf8(output.stdout).unwrap();
+        assert!(report.contains(&format!("fingerprint {fingerprint}\n")), "seed {seed}: {report}");
+    }
+    assert_ne!(outcomes[0].fingerprint, outcomes[1].fingerprint);
+}
+
+fn expect_caught(bug: Bug, promises: &[Promise]) {
+    let mut caught = None;
+    sweep(0..200, Some(bug), |outcome| {
+        if outcome.violation.as_ref().is_some_and(|broken| promises.contains(&broken.promise)) {
+            caught = Some(outcome);
+        }
+        caught.is_none()
+    });
+    let outcome = caught.unwrap_or_else(|| panic!("no seed catches {bug:?}"));
+    assert_eq!(simulate(outcome.seed, Some(bug), None), outcome, "the failure does not replay");
+}
+
+#[test]
+fn an_acknowledgment_before_the_flush_is_caught() {
+    expect_caught(Bug::EarlyAck, &[Promise::Saved]);
+}
+
+#[test]
+fn a_quorum_of_one_too_few_is_caught() {
+    expect_caught(Bug::SmallQuorum, &[Promise::Saved, Promise::Rising]);
+}
+
+#[test]
+fn a_missing_fence_is_caught() {
+    expect_caught(Bug::NoFence, &[Promise::Saved, Promise::Rising]);
+}
+
+#[test]
+fn an_unchecked_chunk_is_caught() {
+    expect_caught(Bug::UncheckedChunk, &[Promise::Genuine]);
+}
