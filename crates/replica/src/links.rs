@@ -91,7 +91,9 @@ pub fn start<E: Runtime>(
         dial_timeout: Duration::from_secs(2) + shared.timing.retry,
         handshake_timeout: Duration::from_secs(5) + shared.timing.certification,
         peer_connection_cooldown: Duration::from_millis(200),
-        ping_frequency: Duration::from_secs(1),
+        // A reader takes one ping in half this time, and holds up all that is behind the next. So
+        // a stalled link must be dead before two can pile up. Leases keep a live one busy.
+        ping_frequency: Duration::from_secs(60),
         block_duration: Duration::from_secs(10),
         allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(128)),
         // A site's traffic may leave from another address than the one that it is reached at.

@@ -319,7 +319,8 @@ impl Blow<'_> {
         let affordable = Attack::value_variants().iter().filter(|attack| **attack != Attack::Flood);
         let count = self.dice.random_range(1..=3);
         let attacks = affordable.copied().sample(&mut self.dice, count);
-        let needs_victim = attacks.iter().any(|a| matches!(a, Attack::BadChunks | Attack::BadDealing));
+        let needs_victim =
+            attacks.iter().any(|a| matches!(a, Attack::BadChunks | Attack::BadDealing));
         take_over(self.world, site, attacks.into_iter().collect());
         if needs_victim && is_founded(self.world) {
             self.world.warden(site % self.world.script.sites + 1).recover(true);

@@ -5,7 +5,7 @@ use std::process::Command;
 
 /// Each once showed a bug: see journal/simulation.md. A seed's faults stay the same as the code
 /// changes, though they come to fall on other instants of the protocol.
-const ONCE_FAILED: [u64; 9] = [8, 9, 33, 49, 224, 1358, 1365, 3051, 3501];
+const ONCE_FAILED: [u64; 10] = [8, 9, 30, 33, 49, 224, 1358, 1365, 3051, 3501];
 const FIXED: std::ops::Range<u64> = 0..24;
 const NEW_SEEDS: usize = 8;
 

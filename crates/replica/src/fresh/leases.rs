@@ -174,6 +174,11 @@ impl Leases {
         }
     }
 
+    /// For one that does not ask yet: a link that carries nothing is taken for dead.
+    pub fn keep_alive(&mut self, now: Duration) {
+        self.broadcast(Body::Status, now);
+    }
+
     /// Takes a peer's message.
     pub fn receive(&mut self, from: Peer, message: Message, now: Duration) {
         let holder = self.peers.entry(from.identity).or_default();

@@ -148,6 +148,8 @@ impl Exposer {
                 // The first ask starts the count of those in vain.
                 leases.ask(now, is_routine && !asked_at.is_zero());
                 (asked_at, is_lease_wanted) = (now, false);
+            } else if is_routine {
+                leases.keep_alive(now);
             }
             if is_routine {
                 self.note_silence(&leases);

@@ -40,7 +40,7 @@ const SENDING_TIME: Duration = Duration::from_millis(10);
 
 /// A link that carries nothing for this long is made anew. After a partition TCP itself would
 /// wait for about as long again as the partition had lasted.
-const DEAD_CONNECTION: Duration = Duration::from_secs(5);
+pub const DEAD_CONNECTION: Duration = Duration::from_secs(5);
 
 /// What the warden gives its replica.
 pub struct Setup {

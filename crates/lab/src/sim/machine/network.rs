@@ -4,10 +4,12 @@
 use super::{Host, Time};
 use crate::{sim::check::Fingerprint, zone::Dice};
 use bytes::{Buf, Bytes, BytesMut};
+use commonware_macros::select;
 use commonware_runtime::{self as runtime, Error, IoBufs};
 use commonware_utils::sync::Mutex;
 use rand::RngExt;
 use septet_ledger::Site;
+use septet_replica::process::DEAD_CONNECTION;
 use std::{
     collections::{BTreeMap, VecDeque},
     net::{IpAddr, SocketAddr},
@@ -222,6 +224,20 @@ pub struct Stream {
 
 impl runtime::Stream for Stream {
     async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
+        let timeout = self.pipe.network.time.sleep(DEAD_CONNECTION);
+        select! {
+            bytes = self.read(len) => bytes,
+            _ = timeout => Err(Error::Timeout),
+        }
+    }
+
+    fn peek(&self, max_len: usize) -> &[u8] {
+        &self.arrived[..max_len.min(self.arrived.len())]
+    }
+}
+
+impl Stream {
+    async fn read(&mut self, len: usize) -> Result<IoBufs, Error> {
         let (pipe, time) = (&self.pipe, &self.pipe.network.time);
         while self.arrived.len() < len {
             let next = match &*pipe.flow.lock() {
@@ -242,10 +258,6 @@ impl runtime::Stream for Stream {
             }
         }
         Ok(self.arrived.split_to(len).into())
-    }
-
-    fn peek(&self, max_len: usize) -> &[u8] {
-        &self.arrived[..max_len.min(self.arrived.len())]
     }
 }
 
