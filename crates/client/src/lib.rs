@@ -38,6 +38,8 @@ pub mod operators;
 mod receipt;
 pub mod script;
 mod tally;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod trust;
 mod update;
 

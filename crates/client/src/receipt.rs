@@ -114,12 +114,16 @@ impl Receipt {
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let path = path.as_ref();
         let text = fs::read(path).map_err(|error| FileError::new(path, error))?;
-        let form: Form = serde_json::from_slice(&text)
-            .map_err(|error| FileError::new(path, format!("not a receipt: {error}")))?;
+        Self::from_json(&text).map_err(|problem| FileError::new(path, problem))
+    }
+
+    pub(crate) fn from_json(text: &[u8]) -> Result<Self, String> {
+        let form: Form =
+            serde_json::from_slice(text).map_err(|error| format!("not a receipt: {error}"))?;
         if form.septet_receipt != FORMAT {
-            return Err(FileError::new(path, "a receipt of another format: use a newer release"));
+            return Err("a receipt of another format: use a newer release".into());
         }
-        form.decode().ok_or_else(|| FileError::new(path, "not a receipt: a field is malformed"))
+        form.decode().ok_or_else(|| "not a receipt: a field is malformed".into())
     }
 
     /// Writes it durably into `dir`, under a name made from the update, and gives the path.

@@ -56,8 +56,8 @@ pub(crate) struct Reply {
     pub message_id: u16,
     rcode: Rcode,
     extended_error: u16,
-    reason: Option<String>,
-    signed: Option<Acknowledgment>,
+    pub reason: Option<String>,
+    pub signed: Option<Acknowledgment>,
     /// The key that the signature was last checked with, and the result.
     checked: Option<(VerifyingKey, bool)>,
 }

@@ -19,6 +19,8 @@ mod sockets;
 mod stop;
 mod sys;
 mod tcp;
+#[cfg(feature = "testing")]
+pub mod testing;
 pub mod tls;
 mod udp;
 mod view;

@@ -94,7 +94,12 @@ impl Primary {
         let Ok(mut request) = Message::from_octets(incoming.message.to_vec()) else {
             return Decision::Respond(Response::Silence);
         };
-        let reply = match ServerSequence::request(&self.keys, &mut request, Time48::now()) {
+        // The check puts back the ID that was signed. A forwarder that changed it waits for its
+        // own (RFC 8945 §5.5).
+        let id = request.header().id();
+        let checked = ServerSequence::request(&self.keys, &mut request, Time48::now());
+        request.header_mut().set_id(id);
+        let reply = match checked {
             Err(error) => {
                 let reply = error.build_message(&request, MessageBuilder::new_vec());
                 reply.ok().map(|reply| reply.finish())

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use domain::base::iana::{Rcode, Rtype};
-use domain::base::{Message, ParsedName};
-use domain::rdata::AllRecordData;
+use domain::base::{Message, MessageBuilder, ParsedName};
+use domain::rdata::{AllRecordData, tsig::Time48};
+use domain::tsig::{Algorithm, ClientTransaction, Key};
 use septet_server::settings::{Allow, Secondaries, Secret, TsigKey};
 use septet_server::{Served, Settings, View};
 use septet_zone::testing::LocalSigner;
@@ -116,4 +117,21 @@ fn each_refusal_gives_its_reason() {
     assert_eq!(refusal(&Udp::to(fixture.address)), (Rcode::NOTIMP, 21));
     fixture.exposed.publish(View { cut_off: true, ..version(1, 1) });
     assert_eq!(refusal(&Tcp::to(fixture.address)), (Rcode::SERVFAIL, 14));
+}
+
+#[test]
+fn a_signed_query_whose_id_a_forwarder_changed_is_answered_under_the_new_id() {
+    let secret = Secret("AAAAAAAAAAAAAAAAAAAAAA==".into());
+    let keys = vec![TsigKey { name: "k".into(), algorithm: "hmac-sha256".into(), secret }];
+    let fixture = serving(Secondaries { keys, ..Secondaries::default() });
+    let key = Key::new(Algorithm::Sha256, &[0; 16], "k".parse().unwrap(), None, None).unwrap();
+    let mut query = MessageBuilder::new_vec().question();
+    query.push(("quill.".parse::<Name>().unwrap(), Rtype::SOA)).unwrap();
+    let mut query = query.additional();
+    let signed = ClientTransaction::request(key, &mut query, Time48::now()).unwrap();
+    query.header_mut().set_id(7);
+
+    let reply = Tcp::to(fixture.address).ask(&query.finish());
+    assert_eq!(id_and_rcode(&reply), (7, Rcode::NOERROR));
+    signed.answer(&mut Message::from_octets(reply).unwrap(), Time48::now()).unwrap();
 }

@@ -1,0 +1,115 @@
+//! Five honest holders of leases on a network that the input steers, and two that lie to them.
+
+use std::time::Duration;
+
+use septet_ledger::Settings;
+use septet_replica::leases::{Body, Leases, Message};
+use septet_replica::{Peer, Timing};
+
+use crate::{encode, take};
+
+const HONEST: u8 = 5;
+const MAX_STEPS: usize = 200;
+
+struct World {
+    sites: Vec<Leases>,
+    fenced: [u64; HONEST as usize],
+    /// From, to and what.
+    in_flight: Vec<(u8, u8, Message)>,
+    now: Duration,
+}
+
+fn peer(index: u8) -> Peer {
+    Peer { site: index + 1, identity: [index; 32] }
+}
+
+/// No site holds a lease unless it has fenced all that any site may expose.
+pub fn run(mut input: &[u8]) -> bool {
+    let timing = Timing::new(&Settings::default());
+    let start = |index| {
+        let mut leases = Leases::new(peer(index), [index; 16], 5, timing, 0);
+        leases.start(Duration::ZERO);
+        leases.greet();
+        leases
+    };
+    let (sites, now) = ((0..HONEST).map(start).collect(), timing.lease * 2);
+    let mut world = World { sites, fenced: Default::default(), in_flight: Vec::new(), now };
+    let mut was_tested = false;
+    for _ in 0..MAX_STEPS {
+        if world.step(&mut input).is_none() {
+            break;
+        }
+        world.settle();
+        let agreed = world.sites.iter().map(Leases::agreed).max().unwrap();
+        for (leases, fenced) in world.sites.iter().zip(world.fenced) {
+            let is_covered = leases.lease_until() >= world.now;
+            assert!(!is_covered || fenced >= agreed, "a stale answer: {fenced} < {agreed}");
+            was_tested |= is_covered && agreed > 0;
+        }
+    }
+    was_tested
+}
+
+impl World {
+    fn step(&mut self, input: &mut &[u8]) -> Option<()> {
+        // The choice is a set of honest sites, or a time.
+        let [event, choice] = take::<[u8; 2]>(input)?;
+        self.now += Duration::from_micros(1);
+        let (now, is_chosen) = (self.now, |index: u8| choice >> index & 1 == 1);
+        let chosen = (0..HONEST).filter(|index| is_chosen(*index));
+        let liars = (HONEST..7).map(peer);
+        match event % 8 {
+            0 => self.now += Duration::from_millis(2 * u64::from(choice)),
+            1 => chosen.map(usize::from).for_each(|index| {
+                self.fenced[index] += 1;
+                self.sites[index].fence(self.fenced[index]);
+            }),
+            2 => chosen.for_each(|index| self.sites[usize::from(index)].ask(now, true)),
+            3 => {
+                let is_due = |(from, to, _): &mut (u8, u8, _)| is_chosen(*from) && is_chosen(*to);
+                for (from, to, message) in self.in_flight.extract_if(.., is_due) {
+                    self.sites[usize::from(to)].receive(peer(from), message, now);
+                }
+            }
+            4 => self.in_flight.retain(|(_, to, _)| !is_chosen(*to)),
+            5 => self.in_flight.reverse(),
+            event => {
+                let said = if event == 6 { Some(take(input)?) } else { None };
+                for (index, liar) in chosen.flat_map(|i| liars.clone().map(move |it| (i, it))) {
+                    let message = said.unwrap_or(Self::all_is_well(index));
+                    self.sites[usize::from(index)].receive(liar, message, now);
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// The most useful lie: all is fenced and released, and here is a lease for ever.
+    fn all_is_well(to: u8) -> Message {
+        let most = u64::MAX;
+        let body = Body::Grant { to: [to; 16], asked_at_us: most, length_us: most, floor: 0 };
+        Message { run: [9; 16], fenced: most, released: most, body }
+    }
+
+    fn settle(&mut self) {
+        for (leases, from) in self.sites.iter_mut().zip(0..) {
+            leases.settle(self.now);
+            for (addressee, message) in leases.take_messages() {
+                let is_for = |to: &u8| addressee.map_or(*to != from, |it| it == peer(*to).identity);
+                self.in_flight.extend((0..HONEST).filter(is_for).map(|to| (from, to, message)));
+            }
+        }
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let round = |sites| {
+        [[2, sites], [3, sites], [3, sites], [7, sites], [1, sites], [3, sites], [3, sites]]
+    };
+    let ask = Message { body: Body::Ask { at_us: 1 }, ..World::all_is_well(0) };
+    vec![
+        [round(31), round(31)].concat().concat(),
+        [&round(7)[..], &[[0, 100]], &round(28), &[[0, 150]], &round(28)].concat().concat(),
+        [encode(&([6u8, 31], ask)), encode(&([6u8, 1], World::all_is_well(0)))].concat(),
+    ]
+}

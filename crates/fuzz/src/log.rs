@@ -1,0 +1,208 @@
+//! Blocks, and the notices, updates and mandates in them, through execution.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use septet_ledger::operators::{Action, Mandate};
+use septet_ledger::testing::{Log, operator_key, site_key};
+use septet_ledger::{Affairs, Block, Finalized, Ledger, Notice, Registrar, State, Statement};
+use septet_zone::Validity;
+
+use crate::{SEPARATOR, audit, decode, encode, parts, update};
+
+const MAX_BLOCKS: usize = 16;
+/// Voters keep a block's time near their clocks, so it only passes. This is two days.
+const MAX_PAUSE_MS: u64 = 172_800_000;
+
+/// An honest log: key generation, first signing, and a refresh of site 3.
+pub struct History {
+    pub log: Log,
+    /// Where inputs start: the state, and how many of the log's blocks lead to it.
+    stages: Vec<(State, usize)>,
+}
+
+pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
+    let mut log = Log::serving(1, 4);
+    let stage = |log: &Log| {
+        // Stamps take the place of the signatures, as in all that follows.
+        let mut state = log.state().clone();
+        let mut draft = septet_zone::Draft::new(crate::origin(), state.zone.clone());
+        draft.renew(&[0; 20], None, usize::MAX);
+        let key = state.affairs.zone_key(&log.cluster).unwrap();
+        state.zone = audit::finish(&mut draft, &state.zone, &key, 0);
+        (state, log.blocks.len())
+    };
+    let mut stages = vec![(log.genesis.clone(), 0), stage(&log)];
+    let keys = [1, 2].map(|site| (site, log.keys.one_time_key()));
+    log.post(keys.map(|(site, key)| log.next_key(site, key)));
+    log.open_refresh(3);
+    stages.push(stage(&log));
+    log.finish_resharing();
+    History { log, stages }
+});
+
+/// Two replicas, of which one is restarted after each version.
+struct Replicas {
+    steady: Ledger,
+    restarted: Ledger,
+    state: State,
+}
+
+impl Replicas {
+    fn at(state: &State) -> Self {
+        let ledger = || Ledger::new(HISTORY.log.cluster.clone(), state);
+        Self { steady: ledger(), restarted: ledger(), state: state.clone() }
+    }
+
+    /// Gives the block a place and a time that voters would accept, and the signatures of those
+    /// whom it quotes. Only what has a signature of zeros stays forged.
+    fn prepare(&self, mut block: Block) -> Finalized {
+        let (last, log) = (self.steady.progress(), &HISTORY.log);
+        (block.epoch, block.height, block.parent) = (last.epoch, last.height + 1, last.digest);
+        block.time_ms = last.time_ms.max(1 << 40) + (block.time_ms % MAX_PAUSE_MS).max(1);
+        block.leader = block.leader % 7 + 1;
+        for notice in block.notices.iter_mut().filter(|notice| notice.signature != [0; 64]) {
+            sign_notice(notice, self.steady.affairs());
+        }
+        let now_s = (block.time_ms / 1000) as u32;
+        let validity = Validity { inception: now_s, expiration: now_s + 60 };
+        block.updates.iter_mut().for_each(|it| *it = update::signed(it, validity));
+        for mandate in block.mandates.iter_mut().filter(|it| it.approvals.is_empty()) {
+            mandate.proposal.cluster = log.cluster.id;
+            mandate.proposal.expires_s = now_s + mandate.proposal.expires_s % 1_000_000;
+            mandate.approve("o1", &operator_key(1));
+            mandate.approve("o2", &operator_key(2));
+        }
+        let digest = block.digest();
+        Finalized::by_consensus(block.into(), digest)
+    }
+
+    /// True if the block made a version.
+    fn execute(&mut self, block: Block) -> bool {
+        let (block, cluster) = (self.prepare(block), &HISTORY.log.cluster);
+        let key = self.steady.affairs().zone_key(cluster);
+        let [steady, restarted] = [&mut self.steady, &mut self.restarted].map(|ledger| {
+            let executed = ledger.execute(&block, |_| None)?;
+            Some(self.state.assemble(&executed, &audit::stamps(&executed.zone)).state)
+        });
+        let roots = |state: &State| (state.zone.root(), state.books.root());
+        assert_eq!(steady.as_ref().map(roots), restarted.as_ref().map(roots), "replicas differ");
+        assert!(key.is_none() || key == self.steady.affairs().zone_key(cluster), "another key");
+        audit_affairs(self.steady.affairs());
+        let Some(state) = steady else { return false };
+        self.restarted = Ledger::new(cluster.clone(), &state);
+        self.state = state;
+        true
+    }
+
+    fn run(mut self, blocks: impl Iterator<Item = Block>) -> bool {
+        let first_root = self.state.zone.root();
+        let blocks = blocks.filter(Block::is_within_limits).take(MAX_BLOCKS);
+        let versions = blocks.map(|block| self.execute(block)).filter(|made| *made).count();
+        let State { zone, progress, affairs, .. } = &self.state;
+        if progress.renewal.whole && zone.root() != first_root {
+            audit::zone(zone, &affairs.zone_key(&HISTORY.log.cluster).unwrap());
+        }
+        versions > 0
+    }
+}
+
+fn sign_notice(notice: &mut Notice, affairs: &Affairs) {
+    let (log, site) = (&HISTORY.log, notice.site);
+    let Some(signer) = affairs.expects(&log.cluster, site, &notice.statement) else { return };
+    if let Statement::Ticket(candidacy) = &mut notice.statement {
+        *candidacy = log.candidacy(site, candidacy.member);
+    }
+    let key = log.keys.identities.get(&signer).cloned().unwrap_or_else(|| site_key(site));
+    *notice = Notice::sign(&log.cluster.id, site, notice.statement.clone(), &key);
+}
+
+fn audit_affairs(affairs: &Affairs) {
+    let mut sites = BTreeMap::new();
+    for (site, member) in affairs.incarnations() {
+        assert_eq!(*sites.entry(member.identity).or_insert(site), site, "a key of two sites");
+    }
+    assert!(affairs.schedule.out().count() <= HISTORY.log.cluster.faults());
+    if let (Some(period), Some(charter)) = (&affairs.period, &affairs.charter) {
+        assert_eq!(period.sharing.public_key(), charter.key.0);
+    }
+}
+
+/// A stage, then blocks. Replicas agree, the zone key stays, the roster and the zone stay sound.
+pub fn blocks(input: &[u8]) -> bool {
+    let Some((stage, blocks)) = input.split_first() else { return false };
+    let (state, _) = &HISTORY.stages[usize::from(*stage) % HISTORY.stages.len()];
+    Replicas::at(state).run(parts(blocks).filter_map(decode))
+}
+
+/// Actions in JSON, each approved and put in a block.
+pub fn mandates(input: &[u8]) -> bool {
+    let approve = |action| Mandate { approvals: Vec::new(), ..HISTORY.log.mandate(action) };
+    let actions = parts(input).filter_map(|text| serde_json::from_slice(text).ok());
+    let blocks =
+        actions.map(|action| Block { mandates: vec![approve(action)], ..Block::default() });
+    Replicas::at(&HISTORY.stages[1].0).run(blocks)
+}
+
+fn actions() -> Vec<Action> {
+    let set = |name: &str, rtype: &str, data: &[&str]| Action::SetRecords {
+        name: format!("{name}quill."),
+        rtype: rtype.into(),
+        ttl: 60,
+        data: data.iter().map(|data| data.to_string()).collect(),
+    };
+    let public_key = site_key(9).verifying_key().to_bytes();
+    let registrar =
+        |name: &str| Registrar { name: name.into(), sig0_name: format!("{name}."), public_key };
+    let card = HISTORY.log.cluster.genesis.sites[2].clone();
+    vec![
+        Action::AddRegistrar(registrar("r2")),
+        Action::Move { delegation: "d1.quill.".into(), to: Some("r2".into()) },
+        Action::Move { delegation: "d2.quill.".into(), to: None },
+        set("ns.d2.", "A", &["192.0.2.1"]),
+        set("d2.", "NS", &[]),
+        set("a.b.", "TXT", &["one", "\"t w o\""]),
+        set("c.b.", "NS", &["ns.example."]),
+        set("a.b.", "TXT", &[]),
+        set("", "SOA", &["ns.example. b.example. 9 2 2 2 1"]),
+        set("", "MX", &["1 a.b", "\\# 3 000200"]),
+        Action::Suspend { registrar: "r1".into() },
+        Action::Reinstate { registrar: "r1".into() },
+        Action::ChangeKey(registrar("r1")),
+        Action::Freeze,
+        Action::Thaw,
+        Action::ReplaceSite(septet_ledger::SiteCard { site_key: public_key, ..card }),
+    ]
+}
+
+pub fn mandate_seeds() -> Vec<Vec<u8>> {
+    let texts: Vec<_> = actions().iter().map(|it| serde_json::to_vec(it).unwrap()).collect();
+    texts.windows(3).map(|run| run.join(SEPARATOR)).chain(texts.clone()).collect()
+}
+
+pub fn block_seeds() -> Vec<Vec<u8>> {
+    let History { log, stages } = &*HISTORY;
+    let seed = |stage: usize, blocks: &[Block]| {
+        let blocks: Vec<_> = blocks.iter().map(encode).collect();
+        [vec![stage as u8], blocks.join(SEPARATOR)].concat()
+    };
+    let mut last_ms = 1 << 40;
+    let relative = |block: &Finalized| {
+        let block = block.block().clone();
+        Block { time_ms: block.time_ms - std::mem::replace(&mut last_ms, block.time_ms), ..block }
+    };
+    let honest: Vec<_> = log.blocks.iter().map(relative).collect();
+    let mut seeds = Vec::new();
+    for (stage, (_, start)) in stages.iter().enumerate() {
+        seeds.extend([2, 3, 10].map(|n| seed(stage, &honest[*start..honest.len().min(start + n)])));
+    }
+    let accuse =
+        |leader| Block { leader, accusations: [(6, 9), (7, 8)].into(), ..Block::default() };
+    seeds.push(seed(1, &[0, 1, 2, 3].map(accuse)));
+    for (action, message) in actions().into_iter().zip(update::messages().into_iter().cycle()) {
+        let mandates = vec![Mandate { approvals: Vec::new(), ..log.mandate(action) }];
+        let block = Block { mandates, updates: vec![message.into()], ..Block::default() };
+        seeds.push(seed(2, &[block.clone(), Block { time_ms: 400_000, ..block }]));
+    }
+    seeds
+}
