@@ -64,6 +64,11 @@ impl Cluster {
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let path = path.as_ref();
         let text = std::fs::read(path).map_err(|error| FileError::new(path, error))?;
+        let json: serde_json::Value = serde_json::from_slice(&text).unwrap_or_default();
+        if let Some(format) = json.get("format").filter(|format| **format != 1) {
+            let problem = format!("it is in format {format}: use the release that wrote it");
+            return Err(FileError::new(path, problem));
+        }
         let mut cluster: Self = serde_json::from_slice(&text)
             .map_err(|error| FileError::new(path, format!("not a cluster file: {error}")))?;
 

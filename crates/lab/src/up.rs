@@ -157,7 +157,8 @@ pub struct ReplicaOptions {
 
 /// Runs a replica until its warden is gone.
 pub fn run_replica(options: ReplicaOptions) -> Result<()> {
-    let ReplicaOptions { replica, site, detour, attack, no_fences } = options;
+    let ReplicaOptions { mut replica, site, detour, attack, no_fences } = options;
+    replica.unconfined = attack.is_some();
     let inner = attack.map_or(Arc::new(Honest) as _, |file| hostile_on_cue(site, &file));
     let detour = detour.then_some(site);
     septet::replica::run(replica, Arc::new(LabConduct { inner, detour, no_fences }))

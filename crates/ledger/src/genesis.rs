@@ -16,6 +16,7 @@ use std::{
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// Always [`Genesis::FORMAT`].
+    #[serde(default = "first_format")]
     pub format: u32,
     /// The zone's name, in lower case, with its final dot.
     pub origin: String,
@@ -91,6 +92,10 @@ impl Default for Settings {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct InvalidGenesis(pub(crate) String);
+
+fn first_format() -> u32 {
+    1
+}
 
 impl Genesis {
     /// The version of this file, and of the protocols that follow from it.

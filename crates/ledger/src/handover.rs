@@ -14,6 +14,8 @@ pub enum Order {
     Serve,
     /// No earlier run or incarnation of this site is running any more.
     Alone,
+    /// How far its successor has come, if it has one: for its status.
+    Recovery(Option<String>),
     /// Stop answering, give the leases back and end.
     Retire,
 }

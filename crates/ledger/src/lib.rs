@@ -36,7 +36,7 @@ pub use notice::{Candidacy, Notice, Statement};
 pub use renewal::Renewal;
 pub use roster::{Member, Roster, Site};
 pub use schedule::{Gravity, Schedule};
-pub use status::{Phase, Status};
+pub use status::{Phase, Status, Traffic};
 pub use version::{State, Step, Summary, Unsealed, Unsound, Version};
 
 /// How far a block's time may lie from the clock of a replica that votes for it.

@@ -31,8 +31,12 @@ pub struct Status {
     pub not_leading: Vec<Site>,
     /// The sites that it does not hear.
     pub silent: Vec<Site>,
+    /// The incarnation in force at each site, in order.
+    pub roster: Vec<u64>,
     /// The sites whose next incarnation has its ticket on the log, and awaits a resharing.
     pub waiting: Vec<Site>,
+    /// How long an RRSIG is valid.
+    pub signature_lifetime_s: u32,
     /// Whether operators have frozen updates.
     pub frozen: bool,
     /// The Unix time at which this incarnation made its keys.
@@ -43,6 +47,22 @@ pub struct Status {
     pub lies: std::collections::BTreeMap<Site, u64>,
     /// How often a transfer of its own has gone on without each site.
     pub passed_over: std::collections::BTreeMap<Site, u64>,
+    /// For the plots of the status page.
+    pub traffic: Traffic,
+}
+
+/// Totals since a replica's process started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Traffic {
+    /// Queries that it has taken.
+    pub queries: u64,
+    /// Updates in the blocks that it has executed.
+    pub updates: u64,
+    /// Updates that clients handed to it, and that it has timed.
+    pub timed: u64,
+    /// The time that those have spent in each stage.
+    pub stage_seconds: [f64; 9],
 }
 
 /// What a replica is doing.

@@ -9,6 +9,7 @@ use prometheus_client::metrics::{
     counter::Counter,
     histogram::{Histogram, exponential_buckets},
 };
+use septet_ledger::Traffic;
 use std::{collections::BTreeMap, time::Duration};
 
 /// Versions that are timed at once. A replica without a quorum exposes none, and forgets the rest.
@@ -50,9 +51,11 @@ pub const STAGES: [&str; 9] = [
 pub struct Meter {
     clock: Uptime,
     journeys: Mutex<BTreeMap<u64, Journey>>,
+    traffic: Mutex<Traffic>,
     pub stages: [Histogram; STAGES.len()],
     pub total: Histogram,
     pub blocks: Counter,
+    pub updates: Counter,
     pub versions: Counter,
     pub signatures: Counter,
 }
@@ -69,13 +72,19 @@ impl Meter {
     pub fn new(clock: Uptime) -> Self {
         // From a quarter of a millisecond to eight seconds.
         let histogram = || Histogram::new(exponential_buckets(0.000_25, 2.0, 16));
-        let [blocks, versions, signatures] = Default::default();
+        let [blocks, updates, versions, signatures] = Default::default();
+        let (journeys, traffic) = Default::default();
         let (stages, total) = (STAGES.map(|_| histogram()), histogram());
-        Self { clock, journeys: Mutex::default(), stages, total, blocks, versions, signatures }
+        Self { clock, journeys, traffic, stages, total, blocks, updates, versions, signatures }
     }
 
     pub fn now(&self) -> Duration {
         (self.clock)()
+    }
+
+    /// All but the queries, which the server counts.
+    pub fn traffic(&self) -> Traffic {
+        Traffic { updates: self.updates.get(), ..self.traffic.lock().clone() }
     }
 
     /// A version has been executed. `before` are the ends of the three stages before that.
@@ -104,14 +113,18 @@ impl Meter {
         let later = journeys.split_off(&(height + 1));
         let done = std::mem::replace(&mut *journeys, later);
         drop(journeys);
+        let mut traffic = self.traffic.lock();
         for Journey { arrivals, mut ends } in done.into_values() {
             ends[Stage::Releasing as usize] = self.now();
             for arrival in arrivals {
                 let mut start = arrival;
-                for (end, histogram) in ends.iter().zip(&self.stages) {
-                    histogram.observe(end.saturating_sub(start).as_secs_f64());
+                for (stage, end) in ends.iter().enumerate() {
+                    let seconds = end.saturating_sub(start).as_secs_f64();
+                    self.stages[stage].observe(seconds);
+                    traffic.stage_seconds[stage] += seconds;
                     start = start.max(*end);
                 }
+                traffic.timed += 1;
                 self.total.observe((start - arrival).as_secs_f64());
             }
         }

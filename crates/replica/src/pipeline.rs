@@ -161,6 +161,7 @@ impl<E: Runtime> Pipeline<E> {
                 None => self.ledger.execute(finalized, checked(intake, held, &reached)),
             };
         held.reached.get_or_init(|| reached.get());
+        shared.meter.updates.inc_by(reached.get() as u64);
         if let Some(executed) = &executed {
             freshness.fence(block.height, Some(executed.zone.touched().to_vec()));
         }

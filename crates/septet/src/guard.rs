@@ -90,6 +90,7 @@ async fn serve(config: Config, metrics: Option<SocketAddr>) -> Result<()> {
     let (origin, address, in_reach) =
         (origin.fmt_with_dot(), guard.address(), guard.in_reach().len());
     say(format_args!("ready: guarding {origin} on {address} with {in_reach} of {sites} sites"));
+    septet_warden::systemd::ready(&format!("guarding {origin} on {address}"));
     tokio::select! {
         _ = interrupted.recv() => Ok(()),
         _ = terminated.recv() => Ok(()),

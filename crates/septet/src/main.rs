@@ -24,7 +24,7 @@ enum Command {
     Guard(guard::Options),
     /// Print the signed zone, checked against its seal
     Export(export::Options),
-    /// Show what each replica is doing
+    /// Show the whole cluster, and what to do next. Exit status: 0 ok, 1 warning, 2 critical, 3 unknown
     Status(status::Options),
     /// Set up, run, start or stop one site
     #[command(subcommand)]
@@ -67,7 +67,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Receipt(command) => receipt::run(command)?,
         Command::Guard(options) => guard::run(options)?,
         Command::Export(options) => export::run(options)?,
-        Command::Status(options) => status::run(options)?,
+        Command::Status(options) => return status::run(options),
         Command::Site(command) => site::run(command)?,
         Command::Registrar(command) => registrar::run(command)?,
         Command::Operator(command) => return operator::run(command),

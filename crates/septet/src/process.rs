@@ -1,7 +1,7 @@
 //! What every process of Septet does first and last, and how it speaks to people.
 
 use anyhow::Result;
-use septet_warden::{Log, tether};
+use septet_warden::{Log, LogFormat, tether};
 use std::{
     backtrace::{Backtrace, BacktraceStatus},
     fmt::Display,
@@ -30,7 +30,7 @@ pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
     abort_on_panic();
     // With a handler, a write past `ulimit -f` fails with an error and does not kill silently.
     let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
-    tether::fasten().and_then(|()| command()).unwrap_or_else(|error| {
+    tether::fasten().and(LogFormat::chosen()).and_then(|_| command()).unwrap_or_else(|error| {
         note(format_args!("error: {error:#}"));
         ExitCode::FAILURE
     })
@@ -65,12 +65,12 @@ pub(crate) fn log_to_file(log: Arc<Log>, shown: Level) {
 
 fn log_to(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) {
     let filter = EnvFilter::try_from_env(LOG_VARIABLE).unwrap_or(DEFAULT_LOG_FILTER.into());
-    tracing_subscriber::fmt()
+    let log = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(writer)
         .with_ansi(false)
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    if matches!(LogFormat::chosen(), Ok(LogFormat::Json)) { log.json().init() } else { log.init() }
 }
 
 /// Prints a result. Unlike `println!`, it does not panic when the reader has gone.

@@ -22,6 +22,9 @@ pub struct Options {
     /// It has no ticket yet, and may make its keys
     #[arg(long)]
     pub new: bool,
+    /// For the lab's hostile sites, which take their cues from a file.
+    #[arg(skip)]
+    pub unconfined: bool,
 }
 
 /// Runs a replica until its warden is gone, or until it fails.
@@ -32,8 +35,15 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     let folder = Folder::open(options.dir)?;
     let config = Config::load(&folder)?;
     let genesis = folder.genesis()?;
+    let replaced = folder.replaced(&genesis)?;
+    // Rule: no thread has been started yet, so this binds them all.
+    if !options.unconfined
+        && let Some(warning) = septet_warden::confine(&folder, options.incarnation)?.warning()
+    {
+        tracing::warn!("{warning}");
+    }
     septet_replica::process::run(Setup {
-        replaced: folder.replaced(&genesis)?,
+        replaced,
         genesis,
         site: config.id,
         incarnation: options.incarnation,

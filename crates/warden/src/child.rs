@@ -5,7 +5,10 @@
 
 use crate::Log;
 use anyhow::{Context, Result};
-use nix::sys::signal::Signal;
+use nix::{
+    fcntl::{FcntlArg, OFlag, fcntl},
+    sys::signal::Signal,
+};
 use septet_ledger::handover::{Order, Report};
 use std::{
     fmt, fs,
@@ -32,6 +35,8 @@ const REPORT_PAUSE: Duration = Duration::from_millis(1);
 pub(crate) struct Child {
     process: process::Child,
     started: Instant,
+    /// What it was last told of its successor.
+    successor: Option<String>,
     last_words: mpsc::Receiver<Option<String>>,
     history: mpsc::Receiver<History>,
 }
@@ -52,20 +57,28 @@ impl Child {
     ) -> Result<Self> {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut process = command.spawn().context("cannot start a replica")?;
+        let stdin = process.stdin.as_ref().expect("piped above");
+        fcntl(stdin, FcntlArg::F_SETFL(OFlag::O_NONBLOCK)).expect("the pipe is open");
         let (stdout, pid) = (process.stdout.take().expect("piped above"), process.id());
         let (stderr, log) = (process.stderr.take().expect("piped above"), log.clone());
         let (sender, history) = mpsc::sync_channel(1);
         thread::spawn(move || sender.send(listen(stdout, |report| on_report(pid, report))));
         let (sender, last_words) = mpsc::sync_channel(1);
         thread::spawn(move || sender.send(relay(stderr, incarnation, &log)));
-        Ok(Self { process, started: Instant::now(), last_words, history })
+        Ok(Self { process, successor: None, started: Instant::now(), last_words, history })
     }
 
-    /// Never waits: all the orders of one run fit into a pipe, read or not.
+    /// Never waits. A replica that lets its pipe fill up loses orders, and is killed in its turn.
     pub fn order(&mut self, order: &Order) {
         let line = serde_json::to_string(order).expect("an order has no map") + "\n";
         // If the child has died, that is dealt with when it is reaped.
         let _ = self.process.stdin.as_ref().map(|mut stdin| stdin.write_all(line.as_bytes()));
+    }
+
+    pub fn tell_of_successor(&mut self, progress: Option<String>) {
+        if std::mem::replace(&mut self.successor, progress.clone()) != progress {
+            self.order(&Order::Recovery(progress));
+        }
     }
 
     /// Returns when it has ended. Rule: it cannot put that off.
@@ -156,8 +169,7 @@ fn relay(pipe: impl Read, incarnation: u64, mut log: &Log) -> Option<String> {
         // Control characters would reach an operator's terminal.
         let line = String::from_utf8_lossy(&bytes).trim_end().replace(char::is_control, " ");
         // On a full disk the line is lost to the log, but still shown when the replica ends.
-        // The number tells two replicas apart, and keeps either from passing for the warden.
-        let _ = log.write_all(format!("[{incarnation}] {line}\n").as_bytes());
+        let _ = log.write_all(log.format.relayed(incarnation, &line).as_bytes());
         match line.strip_prefix("error: ") {
             Some(error) => last_error = Some(error.to_owned()),
             None => last_line = Some(line),

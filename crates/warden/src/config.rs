@@ -11,17 +11,16 @@ use std::{
     path::PathBuf,
 };
 
-const PREAMBLE: &str = "\
-# The settings of this machine alone. Restart the warden after a change.
-# Others reach the site at the host and ports of its card. These are the addresses that it
-# listens on, which may differ: behind address translation, or to add an anycast address.
-
-";
+/// Every setting, commented out, with what it is for.
+const TEMPLATE: &str = include_str!("site.toml");
 
 /// The content of site.toml.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// Checked before the rest is read.
+    #[serde(skip_serializing)]
+    pub format: Option<u32>,
     /// The site's number.
     pub id: Site,
     /// Where it takes queries and updates, over UDP and TCP.
@@ -68,8 +67,11 @@ impl Config {
     /// Reads the settings of the site in `folder`.
     pub fn load(folder: &Folder) -> Result<Self> {
         let path = folder.config_file();
-        let config: Self = toml::from_str(&files::read(&path)?)
-            .with_context(|| format!("{} is malformed", path.display()))?;
+        let (text, malformed) =
+            (files::read(&path)?, || format!("{} is malformed", path.display()));
+        let table: toml::Table = text.parse().with_context(malformed)?;
+        files::check_format(&path, table.get("format"))?;
+        let config: Self = toml::from_str(&text).with_context(malformed)?;
         ensure!(!config.dns_listen.is_empty(), "{}: dns_listen is empty", path.display());
         config.dns.check().with_context(|| path.display().to_string())?;
         Ok(config)
@@ -77,10 +79,45 @@ impl Config {
 
     /// Replaces the settings of the site in `folder`.
     pub fn save(&self, folder: &Folder) -> Result<()> {
-        let (path, text) = (folder.config_file(), format!("{PREAMBLE}{}", toml::to_string(self)?));
-        if self.dns.cookie_secret.is_some() || !self.dns.secondaries.keys.is_empty() {
+        let (path, text) = (folder.config_file(), self.text()?);
+        if self.holds_secrets() {
             return files::write_secret(&path, text.as_bytes());
         }
         files::write(&path, text)
+    }
+
+    pub(crate) fn holds_secrets(&self) -> bool {
+        self.dns.cookie_secret.is_some() || !self.dns.secondaries.keys.is_empty()
+    }
+
+    /// The template, with plain settings in their places and tables at the end.
+    fn text(&self) -> Result<String> {
+        let mut settings = toml::Table::try_from(self)?;
+        let mut text = String::new();
+        for line in TEMPLATE.lines() {
+            let key = line.strip_prefix('#').and_then(|line| Some(line.split_once(" = ")?.0));
+            text += &match key.and_then(|key| Some((key, settings.remove(key)?))) {
+                Some((key, value)) => format!("{key} = {value}\n"),
+                None => format!("{line}\n"),
+            };
+        }
+        Ok(text + &toml::to_string(&settings)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_example_in_the_template_is_valid_and_survives_saving() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(dir.path());
+        let uncommented = TEMPLATE.replace("\n# ", "\n## ").replace("\n#", "\n");
+        files::write(&folder.config_file(), uncommented).unwrap();
+        let config = Config::load(&folder).unwrap();
+        assert!(config.binary.is_some() && config.workers.is_some() && config.holds_secrets());
+        config.save(&folder).unwrap();
+        assert_eq!(Config::load(&folder).unwrap(), config);
     }
 }

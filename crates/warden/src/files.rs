@@ -1,7 +1,8 @@
 //! Small files that must be whole after a crash, and locks that end with their process.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Serialize, de::DeserializeOwned};
+use serde_json::Value;
 use std::{
     fs::{self, DirBuilder, File, OpenOptions, TryLockError},
     io::{self, Write},
@@ -10,6 +11,9 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
+
+/// Of site.toml and of every JSON file. One that names no format is of the first.
+pub(crate) const FORMAT: u32 = 1;
 
 /// Replaces `path` durably. A reader finds the old content or the new, never a mixture.
 pub fn write(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
@@ -45,14 +49,32 @@ pub fn read(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Reads a JSON file.
-pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    serde_json::from_str(&read(path)?).with_context(|| format!("{} is malformed", path.display()))
+/// To be called before the rest is parsed, as a later format would merely look malformed.
+pub(crate) fn check_format(path: &Path, found: Option<impl ToString>) -> Result<()> {
+    let found = found.map_or(FORMAT.to_string(), |found| found.to_string());
+    ensure!(
+        found == FORMAT.to_string(),
+        "{} is in format {found}, and this release reads {FORMAT}: use the release that wrote it",
+        path.display()
+    );
+    Ok(())
 }
 
-/// As [`write`], in JSON that people can read.
+/// Reads a JSON file.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let malformed = || format!("{} is malformed", path.display());
+    let mut json: Value = serde_json::from_str(&read(path)?).with_context(malformed)?;
+    check_format(path, json.as_object_mut().and_then(|fields| fields.remove("format")))?;
+    serde_json::from_value(json).with_context(malformed)
+}
+
+/// As [`write`], in JSON that people can read. An object begins with its format.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    write(path, serde_json::to_string_pretty(value)? + "\n")
+    let mut text = serde_json::to_string_pretty(value)? + "\n";
+    if text.starts_with("{\n") && serde_json::to_value(value)?.get("format").is_none() {
+        text.insert_str(2, &format!("  \"format\": {FORMAT},\n"));
+    }
+    write(path, text)
 }
 
 /// Makes a folder that only its owner can enter.

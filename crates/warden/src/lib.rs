@@ -5,8 +5,10 @@
 //! Once a refresh period it replaces the replica with a clean one.
 
 mod binary;
+mod check;
 mod child;
 mod config;
+mod confine;
 pub mod control;
 pub mod files;
 mod folder;
@@ -17,11 +19,14 @@ mod record;
 mod schedule;
 mod site_key;
 mod supervisor;
+pub mod systemd;
 pub mod tether;
 
+pub use check::check;
 pub use config::{Config, Pin};
+pub use confine::{Confinement, confine};
 pub use folder::{Folder, replacement};
 pub use listeners::{Listeners, retry_while_replica_dies};
-pub use log::Log;
+pub use log::{Log, LogFormat};
 pub use site_key::SiteKey;
 pub use supervisor::{Options, run};

@@ -1,8 +1,10 @@
 //! The site's log file, which the warden writes for itself and for its replicas.
 
 use crate::Folder;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use serde_json::{Map, Value, json};
 use std::{
+    env,
     fs::{self, File, OpenOptions},
     io::{self, Write},
     path::{Path, PathBuf},
@@ -12,11 +14,44 @@ use std::{
 /// At this size the file becomes site.log.old, so that logs never fill the disk.
 const MAX_BYTES: u64 = 8 << 20;
 
+/// How the lines of a log look.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LogFormat {
+    /// For people.
+    Text,
+    /// One object a line.
+    Json,
+}
+
+impl LogFormat {
+    /// As `SEPTET_LOG_FORMAT` says. Replicas inherit that from their warden.
+    pub fn chosen() -> Result<Self> {
+        match env::var("SEPTET_LOG_FORMAT").unwrap_or_default().as_str() {
+            "" | "text" => Ok(Self::Text),
+            "json" => Ok(Self::Json),
+            other => bail!("SEPTET_LOG_FORMAT is {other}: set it to text or json"),
+        }
+    }
+
+    /// A replica's line, for its site's log. The number tells two replicas apart, and keeps either
+    /// from passing for the warden.
+    pub(crate) fn relayed(self, incarnation: u64, line: &str) -> String {
+        if self == Self::Text {
+            return format!("[{incarnation}] {line}\n");
+        }
+        let plain = |_| Map::from_iter([("fields".into(), json!({ "message": line }))]);
+        let mut event: Map<String, Value> = serde_json::from_str(line).unwrap_or_else(plain);
+        event.insert("replica".into(), incarnation.into());
+        format!("{}\n", Value::Object(event))
+    }
+}
+
 /// A log of bounded size. Each write to a `&Log` lands in one piece.
 #[derive(Debug)]
 pub struct Log {
     path: PathBuf,
     file: Mutex<File>,
+    pub(crate) format: LogFormat,
 }
 
 impl Log {
@@ -24,7 +59,7 @@ impl Log {
     pub fn open(folder: &Folder) -> Result<Self> {
         let path = folder.log_file();
         let file = append_to(&path).with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Self { path, file: Mutex::new(file) })
+        Ok(Self { path, file: Mutex::new(file), format: LogFormat::chosen()? })
     }
 }
 
@@ -51,6 +86,13 @@ fn append_to(path: &Path) -> io::Result<File> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn in_json_too_a_replica_cannot_pass_for_another() {
+        let relayed = |line| LogFormat::Json.relayed(4, line);
+        assert_eq!(relayed(r#"{"replica":null}"#), "{\"replica\":4}\n");
+        assert_eq!(relayed("}{"), "{\"fields\":{\"message\":\"}{\"},\"replica\":4}\n");
+    }
 
     #[test]
     fn the_log_keeps_its_newest_lines_within_two_files() {

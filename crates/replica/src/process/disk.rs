@@ -40,6 +40,12 @@ pub fn open_secrets(
     Ok(vault)
 }
 
+/// The Unix time of the incarnation's first run.
+pub fn born_s(data: &Path) -> Option<u64> {
+    let written = fs::metadata(data.join(STAMP)).and_then(|stamp| stamp.modified()).ok()?;
+    Some(written.duration_since(std::time::UNIX_EPOCH).ok()?.as_secs())
+}
+
 /// Only before its first run may an incarnation's folder lack the stamp.
 fn is_stamped(data: &Path, stamp: &str, has_run: bool) -> anyhow::Result<bool> {
     let name = data.display();

@@ -1,4 +1,4 @@
-//! The HTTP port: status for anyone, and the whole zone for those who may have it.
+//! The HTTP port: status and metrics for anyone, and the whole zone for those who may have it.
 
 use crate::{Replica, encode};
 use axum::{
@@ -11,6 +11,7 @@ use axum::{
     serve::ListenerExt,
 };
 use bytes::Bytes;
+use commonware_utils::sync::Mutex;
 use septet_ledger::{Phase, Status, Version};
 use std::{
     io::{self, BufWriter, Write},
@@ -29,27 +30,49 @@ const EXPORT_STALL: Duration = Duration::from_secs(30);
 pub const NOT_FOR_STRANGERS: (StatusCode, &str) =
     (StatusCode::FORBIDDEN, "add this address to export_to in site.toml\n");
 
+/// What a status holds that only the process knows.
+#[derive(Default)]
+pub struct Circumstances {
+    pub born_s: Option<u64>,
+    pub recovery: Mutex<Option<String>>,
+}
+
 struct Port {
+    circumstances: Arc<Circumstances>,
     replica: Arc<Replica>,
     export_to: Vec<IpAddr>,
     exports: Arc<Semaphore>,
+}
+
+impl Port {
+    fn status(&self) -> Status {
+        let Circumstances { born_s, recovery } = &*self.circumstances;
+        let recovery = recovery.lock().clone();
+        let mut status = Status { born_s: *born_s, recovery, ..self.replica.status() };
+        status.traffic.queries = septet_server::counts().by_code.iter().map(|(.., n)| n).sum();
+        status
+    }
 }
 
 pub async fn serve(
     listener: TcpListener,
     replica: Arc<Replica>,
     export_to: Vec<IpAddr>,
+    circumstances: Arc<Circumstances>,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let operators = super::operators::routes(replica.clone(), export_to.clone());
-    let port = Port { replica, export_to, exports: Arc::new(Semaphore::new(MAX_EXPORTS)) };
+    let page = super::page::routes(replica.clone());
+    let port =
+        Port { circumstances, replica, export_to, exports: Arc::new(Semaphore::new(MAX_EXPORTS)) };
     let routes = Router::new()
         .route("/status", get(status))
         .route("/healthz", get(health))
         .route("/metrics", get(metrics))
         .route("/zone", get(zone))
         .with_state(Arc::new(port))
-        .merge(operators);
+        .merge(operators)
+        .merge(page);
     let service = routes.into_make_service_with_connect_info::<SocketAddr>();
     let door = super::door::Door::new(tokio::net::TcpListener::from_std(listener)?);
     // Of listeners that are not its own, axum tells the client's address only if they are tapped.
@@ -63,12 +86,13 @@ pub fn is_trusted(replica: &Replica, export_to: &[IpAddr], from: SocketAddr) -> 
     from.is_loopback() || export_to.contains(&from) || roster.sites.iter().any(|c| c.host == from)
 }
 
-async fn status(State(port): State<Arc<Port>>) -> Json<Status> {
-    Json(port.replica.status())
+/// The status pages of the other sites read this too.
+async fn status(State(port): State<Arc<Port>>) -> impl IntoResponse {
+    ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], Json(port.status()))
 }
 
 async fn metrics(State(port): State<Arc<Port>>) -> impl IntoResponse {
-    let page = super::metrics::render(port.replica.clone(), port.replica.status());
+    let page = super::metrics::render(port.replica.clone(), port.status());
     ([(header::CONTENT_TYPE, super::metrics::CONTENT_TYPE)], page)
 }
 

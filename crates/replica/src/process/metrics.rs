@@ -51,7 +51,7 @@ impl Scrape {
         page.family("build", "The zone, and the version of Septet.", [(info, gauge(true))])?;
         let states = Phase::ALL.map(|s| (vec![("state", s.to_string())], gauge(s == status.state)));
         page.family("state", "1 for what this replica is doing.", states)?;
-        let lifetime_s = cluster.genesis.settings.signature_lifetime_s;
+        let lifetime_s = status.signature_lifetime_s;
         let gauges = [
             ("site", "This site's number.", Some(status.id.into())),
             ("quorum", "Sites needed for an update.", Some(cluster.quorum() as u64)),
@@ -88,6 +88,9 @@ impl Scrape {
             let count = |site| ConstCounter::new(counts.get(&site).copied().unwrap_or(0));
             page.family(name, help, sites().map(|(label, site)| (label, count(site))))?;
         }
+        let roster =
+            sites().zip(&status.roster).map(|((label, _), n)| (label, ConstGauge::new(*n)));
+        page.family("site_incarnation", "A site's incarnation in force, by the log.", roster)?;
         let flags = [
             ("site_silent", "1 if this replica does not hear a site.", &status.silent),
             ("site_not_leading", "1 if a site has lost its turns as leader.", &status.not_leading),
@@ -107,6 +110,7 @@ impl Scrape {
         let pending = ConstGauge::new(self.replica.intake.pending() as u64);
         page.one("updates_pending", "Updates whose outcome is not yet exposed.", &pending)?;
         page.one("blocks", "Blocks executed.", &meter.blocks)?;
+        page.one("updates", "Updates in those blocks, saved or refused.", &meter.updates)?;
         page.one("versions", "Versions sealed or fetched.", &meter.versions)?;
         page.one("signatures", "RRSIGs made, without the seals.", &meter.signatures)
     }

@@ -6,6 +6,7 @@ mod door;
 mod http;
 mod metrics;
 mod operators;
+mod page;
 mod warden;
 
 use crate::{Conduct, Config, Policy, Replica, Unfit, store::image};
@@ -134,6 +135,8 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
 
     let mut settings = setup.dns_settings;
     settings.nsid.get_or_insert_with(|| format!("site-{site}"));
+    let born_s = disk::born_s(&folder);
+    let about = Arc::new(http::Circumstances { born_s, ..Default::default() });
     let doors = Doors { dns: setup.dns, settings, http: setup.http, export_to: setup.export_to };
     runner(&folder).start(|ctx| async move {
         let (running, reporting) = (replica.clone(), replica.clone());
@@ -145,7 +148,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
             .spawn(move |ctx| async move { reporting.report_to(ctx, warden::report).await });
         select! {
             failure = failure => Err(failure?.context(format!("in {}", folder.display()))),
-            ended = obey(&ctx, &replica, doors) => ended,
+            ended = obey(&ctx, &replica, doors, about) => ended,
         }
     })
 }
@@ -158,7 +161,12 @@ struct Doors {
     export_to: Vec<IpAddr>,
 }
 
-async fn obey(ctx: &runtime::Context, replica: &Arc<Replica>, doors: Doors) -> anyhow::Result<()> {
+async fn obey(
+    ctx: &runtime::Context,
+    replica: &Arc<Replica>,
+    doors: Doors,
+    about: Arc<http::Circumstances>,
+) -> anyhow::Result<()> {
     let (mut orders, mut doors) = (warden::orders(), Some(doors));
     let (mut server, mut web) = (None, futures::future::pending().boxed());
     loop {
@@ -182,8 +190,9 @@ async fn obey(ctx: &runtime::Context, replica: &Arc<Replica>, doors: Doors) -> a
                     replica.exposed().clone(),
                     updates,
                 )?);
-                web = http::serve(http, replica.clone(), export_to).boxed();
+                web = http::serve(http, replica.clone(), export_to, about.clone()).boxed();
             }
+            Some(Order::Recovery(progress)) => *about.recovery.lock() = progress,
             Some(Order::Alone) => replica.alone(),
             Some(Order::Retire) => {
                 drop(web);

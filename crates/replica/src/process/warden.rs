@@ -4,7 +4,7 @@ use septet_ledger::handover::{Order, Report};
 use std::io::{self, Write};
 use tokio::sync::mpsc;
 
-/// A warden gives each order once in a run.
+/// More wait in the pipe.
 const MAX_ORDERS: usize = 4;
 
 /// The warden's orders. They end when it is gone.

@@ -52,6 +52,7 @@ pub(super) fn run(options: Options) -> Result<()> {
 
     let listen = listen.unwrap_or(host);
     let config = Config {
+        format: None,
         id,
         dns_listen: vec![SocketAddr::new(listen, dns_port)],
         http_listen: SocketAddr::new(listen, http_port),

@@ -31,6 +31,12 @@ pub enum Command {
     Join(join::Options),
     /// Note that the operators have replaced a site. On its new machine, this takes the place of `join`
     Replace(replace::Options),
+    /// Check a site's settings, keys and machine. It may be running
+    Check {
+        /// The site's folder
+        #[arg(long)]
+        dir: PathBuf,
+    },
     /// Run a site in the foreground: its warden, which runs its replica
     Run(RunOptions),
     /// Start a site's replica
@@ -87,11 +93,20 @@ pub fn run(command: Command) -> Result<()> {
         Command::Init(options) => init::run(options),
         Command::Join(options) => join::run(options),
         Command::Replace(options) => replace::run(options),
+        Command::Check { dir } => check(&Folder::open(dir)?),
         Command::Run(options) => run_warden(options),
         Command::Start(target) => ask(&target, Request::Start),
         Command::Stop(target) => ask(&target, Request::Stop),
         Command::Recover { target, cold } => ask(&target, Request::Recover { cold }),
     }
+}
+
+fn check(folder: &Folder) -> Result<()> {
+    for warning in septet_warden::check(folder)? {
+        process::note(format_args!("warning: {warning}"));
+    }
+    say(format_args!("{} is valid, and the site can run", folder.config_file().display()));
+    Ok(())
 }
 
 fn run_warden(options: RunOptions) -> Result<()> {

@@ -46,7 +46,7 @@ fn seven_sites_serve_the_sample_and_resume_with_what_was_saved() {
     assert_eq!(family.len(), 14);
     assert!(up.stop(Signal::SIGINT).success());
     assert!(family.iter().all(|pid| parent(*pid).is_none()));
-    machine.fail("status --cluster c/cluster.json", "no replica answers");
+    machine.fail("status --cluster c/cluster.json --json", "no replica answers");
     machine.fail("up --dir c --sites 4", "holds a cluster with another");
 
     let _up = machine.up("--dir c");

@@ -73,6 +73,8 @@ pub fn run(folder: Folder, config: Config, options: Options, log: Arc<Log>) -> R
     subscribe(&warden.folder, sender)?;
     let report = if warden.options.stopped { warden.stop() } else { warden.start()? };
     info!("the warden has started: {report}");
+    // Not when it serves: that takes a quorum, which may be waiting for this very site.
+    crate::systemd::ready(&format!("site {} has started", warden.config.id));
     loop {
         match events.recv_timeout(warden.time_to_wait()).unwrap_or(Event::Wake) {
             Event::Shutdown => break,
@@ -88,7 +90,11 @@ pub fn run(folder: Folder, config: Config, options: Options, log: Arc<Log>) -> R
     Ok(())
 }
 
-fn load_site_key(folder: &Folder, config: &Config, genesis: &Genesis) -> Result<SiteKey> {
+pub(crate) fn load_site_key(
+    folder: &Folder,
+    config: &Config,
+    genesis: &Genesis,
+) -> Result<SiteKey> {
     let key = SiteKey::load(folder)?;
     let replaced = folder.replaced(genesis)?;
     let card = replaced.iter().chain(&genesis.sites).find(|card| card.id == config.id);

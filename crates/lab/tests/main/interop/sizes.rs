@@ -63,7 +63,8 @@ fn status_tells_the_truth(cluster: &Cluster, faults: Site) {
             cluster.septet().args(["status", "--cluster"]).arg(cluster.file()).args(options),
             "",
         );
-        assert_eq!(finished.code, Some(0), "{finished:?}");
+        // Without --json it is a monitor's warning.
+        assert_eq!(finished.code, Some(options.is_empty().into()), "{finished:?}");
         finished.text
     };
     let json: Value = serde_json::from_str(&status(&["--json"])).unwrap();

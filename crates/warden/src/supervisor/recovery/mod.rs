@@ -83,11 +83,15 @@ impl Recovery {
         }
     }
 
-    fn show_progress(&mut self) {
-        let (text, done) = self.attempt.as_ref().map_or_else(
+    fn progress(&self) -> (String, Option<f64>) {
+        self.attempt.as_ref().map_or_else(
             || ("a candidate has failed, and another will be tried: see site.log".into(), None),
             Attempt::progress,
-        );
+        )
+    }
+
+    fn show_progress(&mut self) {
+        let (text, done) = self.progress();
         self.calls.iter_mut().for_each(|calls| calls.retain_mut(|call| call.show(&text, done)));
     }
 }
@@ -161,6 +165,12 @@ impl Warden {
         if let Some(recovery) = self.recovery.as_mut().filter(|r| r.shown_at < now) {
             recovery.shown_at = now + PROGRESS_INTERVAL;
             recovery.show_progress();
+        }
+        if let Some(replica) = &mut self.replica {
+            replica.tell_of_successor(self.recovery.as_ref().map(|recovery| {
+                let (text, done) = recovery.progress();
+                text + &done.map(|done| format!(", {:.0}%", 100.0 * done)).unwrap_or_default()
+            }));
         }
     }
 

@@ -21,8 +21,8 @@ fn an_old_replica_that_withholds_the_deciding_vote_is_restarted() {
 fn candidates_that_fail_are_given_up_until_one_does_not() {
     let cluster = small_cluster().sites(4).start();
     let load = Load::start(&cluster, Weight::Light);
-    let card = fs::read(cluster.site_dir(1).join("card.json")).unwrap();
-    let card: septet_ledger::SiteCard = serde_json::from_slice(&card).unwrap();
+    let card = cluster.site_dir(1).join("card.json");
+    let card: septet_ledger::SiteCard = septet_warden::files::read_json(&card).unwrap();
     let squatter = TcpListener::bind(card.transfer_address(2)).unwrap();
     let request = Request::new(&cluster, 1, &[]);
     wait_until("the old one is suspected", || cluster.log(1).contains("is restarted"));

@@ -1,0 +1,214 @@
+// Asks every site for /status once a second, and draws what can be believed of it.
+//
+// Rule: a report may be a hostile site's. `clean` turns it into bounded numbers and short text,
+// which reach the page only as text nodes. About the zone or another site it takes f + 1.
+
+const POLL_MS = 1000;
+const SAMPLES = 60;
+const MAX_REPORT_BYTES = 65536;
+const STATES = ["starting", "making-key", "signing", "catching-up", "serving", "cut-off"];
+const STAGES = ["waiting", "ordering", "queued", "executing", "signing", "assembling", "sealing",
+  "storing", "releasing"];
+const PLOT = { left: 36, right: 398, top: 12, bottom: 180 };
+
+const cluster = await (await fetch("sites")).json();
+const ids = cluster.http.map((_, index) => index + 1);
+const faults = Math.floor((ids.length - 1) / 3);
+const history = [];
+
+const $ = (selector) => document.querySelector(selector);
+const sum = (values) => values.reduce((total, value) => total + (value ?? 0), 0);
+const figure = (value) => value?.toLocaleString("en", { maximumFractionDigits: 0 }) ?? "–";
+
+/** The highest value that f + 1 sites have reached. */
+const reached = (values) => values.filter((value) => value != null).sort((a, b) => b - a)[faults];
+
+function element(tag, className, ...children) {
+  const made = Object.assign(document.createElement(tag), { className });
+  made.append(...children);
+  return made;
+}
+
+function shape(tag, attributes, text = "") {
+  const made = document.createElementNS($("svg").namespaceURI, tag);
+  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
+  made.textContent = text;
+  return made;
+}
+
+function span(seconds) {
+  if (!Number.isFinite(seconds)) return "–";
+  const [unit, name] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([s]) => seconds >= 2 * s) ?? [1, "s"];
+  return `${Math.max(0, Math.round(seconds / unit))} ${name}`;
+}
+
+function clean(said) {
+  const number = (value) => (Number.isFinite(value) && value >= 0 && value < 2 ** 53 ? value : undefined);
+  const sites = (list) => ids.filter((id) => Array.isArray(list) && list.includes(id));
+  return {
+    at: performance.now() / 1000,
+    state: STATES.includes(said.state) ? said.state : "unknown",
+    serial: number(said.serial),
+    height: number(said.height),
+    period: number(said.key_period),
+    incarnation: number(said.incarnation),
+    born: number(said.born_s),
+    expiry: number(said.earliest_expiry_s),
+    progress: said.progress <= 1 ? number(said.progress) : undefined,
+    hasLease: said.has_lease === true,
+    frozen: said.frozen === true,
+    recovery: typeof said.recovery === "string" ? said.recovery.replace(/[^ -~]/g, "").slice(0, 100) : "",
+    silent: sites(said.silent),
+    notLeading: sites(said.not_leading),
+    liars: ids.filter((id) => number(said.lies?.[id]) > 0),
+    queries: number(said.traffic?.queries),
+    updates: number(said.traffic?.updates),
+    timed: number(said.traffic?.timed),
+    stages: STAGES.map((_, index) => number(said.traffic?.stage_seconds?.[index])),
+  };
+}
+
+/** A site's report, or nothing if it is late, endless or malformed. */
+async function ask(id) {
+  const url = id === cluster.me ? "status" : `http://${cluster.http[id - 1]}/status`;
+  try {
+    const reply = await fetch(url, { signal: AbortSignal.timeout(2 * POLL_MS), redirect: "error" });
+    const reader = reply.body.pipeThrough(new TextDecoderStream()).getReader();
+    let text = "";
+    for (let piece; !(piece = await reader.read()).done; ) {
+      text += piece.value;
+      if (text.length > MAX_REPORT_BYTES) return void reader.cancel();
+    }
+    return clean(JSON.parse(text));
+  } catch {
+    return undefined;
+  }
+}
+
+function judge(id, reports) {
+  const who = (list) => ids.filter((by) => by !== id && reports[by - 1]?.[list].includes(id));
+  const [own, caughtBy, unheardBy] = [reports[id - 1], who("liars"), who("silent")];
+  let state = own?.state ?? "down";
+  if (state === "serving" && unheardBy.length > faults) state = "unheard";
+  if (caughtBy.length > faults) state = "lying";
+  return { id, own, state, caughtBy, unheardBy, leads: who("notLeading").length <= faults };
+}
+
+function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
+  const isOnItsWay = STATES.slice(0, 4).includes(state);
+  const tone = state === "serving" ? "ok" : isOnItsWay ? "warning" : "critical";
+  const percent = own?.progress == null ? "" : ` ${Math.round(100 * own.progress)}%`;
+  const facts = {
+    "Serial": own?.serial ?? "–",
+    "Lease": own ? (own.hasLease ? "held" : "none") : "–",
+    "Incarnation": own?.incarnation ?? "–",
+    "Age": span(Date.now() / 1000 - own?.born),
+    "Queries/s": figure(queries),
+  };
+  const notes = [
+    caughtBy.length && `Caught lying by ${caughtBy.join(", ")}`,
+    unheardBy.length && `Not heard by ${unheardBy.join(", ")}`,
+    !leads && "May not lead",
+  ];
+  return element("article", tone,
+    element("h2", "", `Site ${id}`, element("span", "", state + percent)),
+    element("small", "", cluster.http[id - 1]),
+    element("dl", "", ...Object.entries(facts).flatMap(([name, value]) =>
+      [element("dt", "", name), element("dd", "", value)])),
+    ...notes.filter(Boolean).map((note) => element("p", tone === "ok" ? "warning" : tone, note)),
+    ...(own?.recovery ? [element("p", "", `Recovery: ${own.recovery}`)] : []));
+}
+
+function showZone(sites, reports) {
+  const believed = (name) => reached(reports.map((report) => report && report[name]));
+  const sound = sites.filter((site) => site.state === "serving").length;
+  const spare = faults - (ids.length - sound);
+  const frozen = reports.filter((report) => report?.frozen).length > faults;
+  const margin = spare < 0 ? "too many faults" : `can take ${spare || "no"} more fault${spare === 1 ? "" : "s"}`;
+  $("#verdict").textContent = `${sound} of ${ids.length} sites sound · ${margin}${frozen ? " · updates frozen" : ""}`;
+  $("#verdict").className = spare < 0 ? "critical" : spare < faults || frozen ? "warning" : "ok";
+  // Serials wrap around, so they are ranked by height.
+  const versions = reports.filter((report) => report?.serial != null && report.height != null);
+  versions.sort((a, b) => b.height - a.height || b.serial - a.serial);
+  $("#serial").textContent = versions[faults]?.serial ?? "–";
+  $("#period").textContent = believed("period") ?? "–";
+  $("#expiry").textContent = span(believed("expiry") - Date.now() / 1000);
+}
+
+/** What happened between two rounds of reports. A counter that went back is a new process's. */
+function sample(reports, before) {
+  const ratios = (top, bottom) => reports.map((now, index) => {
+    const then = before[index];
+    const [rise, run] = now && then ? [top(now) - top(then), bottom(now) - bottom(then)] : [];
+    return rise >= 0 && run > 0 ? rise / run : undefined;
+  });
+  const median = (values) => {
+    const known = values.filter((value) => value != null).sort((a, b) => a - b);
+    return known[Math.floor(known.length / 2)];
+  };
+  return {
+    queries: ratios((r) => r.queries, (r) => r.at),
+    updates: [reached(ratios((r) => r.updates, (r) => r.at))],
+    stages: STAGES.map((_, stage) => median(ratios((r) => 1000 * r.stages[stage], (r) => r.timed))),
+  };
+}
+
+/** Draws the history of `name`, as lines or piled up. What is above the scale is clipped. */
+function plot(name, labels, { piled, peak }) {
+  const rows = history.map((entry) => entry[name]);
+  const highest = Math.max(1, ...rows.map((row) => peak(row) ?? 0)) * 1.1;
+  const power = 10 ** Math.floor(Math.log10(highest));
+  const top = power * [2, 4, 6, 8, 10].find((step) => step * power >= highest);
+  const x = (index) => PLOT.right - ((rows.length - 1 - index) * (PLOT.right - PLOT.left)) / (SAMPLES - 1);
+  const y = (value) => PLOT.bottom - Math.min(1, (value ?? 0) / top) * (PLOT.bottom - PLOT.top);
+  const points = (height) => rows.map((row, index) => `${x(index)},${y(height(row))}`);
+  const grid = [0, top / 2, top].flatMap((value) => [
+    shape("line", { x1: PLOT.left, x2: PLOT.right, y1: y(value), y2: y(value) }),
+    shape("text", { x: PLOT.left - 5, y: y(value) + 3, "text-anchor": "end" },
+      value.toLocaleString("en", { notation: "compact" })),
+  ]);
+  const series = labels.map((_, k) => {
+    const floor = (count) => points((row) => sum(row.slice(0, count)));
+    const outline = piled ? [...floor(k + 1), ...floor(k).reverse()] : points((row) => row[k]);
+    return shape(piled ? "polygon" : "polyline", { class: `s${k}`, points: outline.join(" ") });
+  });
+  $(`#${name} svg`).replaceChildren(...grid, ...series,
+    shape("text", { x: PLOT.left, y: 194 }, "a minute ago"),
+    shape("text", { x: PLOT.right, y: 194, "text-anchor": "end" }, "now"));
+  $(`#${name} ul`).replaceChildren(...labels.map((label, k) => element("li", `s${k}`, label)));
+  return rows.at(-1);
+}
+
+function show(reports, before) {
+  const sites = ids.map((id) => judge(id, reports));
+  history.push(sample(reports, before));
+  history.splice(0, history.length - SAMPLES);
+  // No f sites can stretch the scale.
+  const queries = plot("queries", ids.map((id) => `site ${id}`), { peak: (row) => 1.3 * reached(row) || 0 });
+  const [updates] = plot("updates", ["executed from the log"], { piled: true, peak: sum });
+  const stages = plot("stages", STAGES, { piled: true, peak: sum });
+  $("#queries b").textContent = figure(reached(queries));
+  $("#updates b").textContent = figure(updates);
+  $("#stages b").textContent = figure(sum(stages) || undefined);
+  $("#sites").replaceChildren(...sites.map((site) => card(site, queries[site.id - 1])));
+  showZone(sites, reports);
+}
+
+// Each site is asked at its own pace, so that a slow one holds up no other.
+const pause = () => new Promise((done) => setTimeout(done, POLL_MS));
+const latest = await Promise.all(ids.map(ask));
+const earlier = [];
+for (const id of ids) {
+  (async () => {
+    for (;;) {
+      const [report] = await Promise.all([ask(id), pause()]);
+      [earlier[id - 1], latest[id - 1]] = [latest[id - 1], report];
+    }
+  })();
+}
+$("#origin").textContent = cluster.origin;
+document.title = `${cluster.origin} · Septet`;
+for (;;) {
+  show(latest, earlier);
+  await pause();
+}

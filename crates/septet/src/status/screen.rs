@@ -1,0 +1,81 @@
+//! The summary as text. Its first line stands alone, since that is all that some monitors keep.
+
+use super::summary::{Row, Summary};
+use septet_ledger::Site;
+use std::fmt::{self, Display};
+
+const HEADING: [&str; 8] =
+    ["site", "address", "state", "serial", "lease", "incarnation", "age", "its peers say"];
+
+impl Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let serving = self.replicas.iter().filter(|row| row.state == "serving").count();
+        let margin = match self.faults_to_spare {
+            ..0 => "too many faults".into(),
+            0 => "can take no more faults".into(),
+            1 => "can take 1 more fault".into(),
+            spare => format!("can take {spare} more faults"),
+        };
+        let (health, sites) = (format!("{:?}", self.health).to_uppercase(), self.replicas.len());
+        writeln!(f, "{health}: {} has {serving} of {sites} sites serving; {margin}", self.origin)?;
+        let expiry = self.earliest_expiry_s.map(|at_s| span(at_s.saturating_sub(self.now_s)));
+        let [serial, period] = [or_dash(self.serial), or_dash(self.key_period)];
+        writeln!(
+            f,
+            "serial {serial}, key period {period}, signatures good for {}",
+            or_dash(expiry)
+        )?;
+
+        let mut rows = vec![HEADING.map(String::from)];
+        rows.extend(self.replicas.iter().map(cells));
+        let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+        for row in &rows {
+            let cells = row.iter().enumerate().map(|(i, cell)| format!("{cell:0$}  ", width(i)));
+            write!(f, "\n{}", cells.collect::<String>().trim_end())?;
+        }
+        let recovery = |row: &Row| Some(format!("Site {}: {}.", row.id, row.recovery.as_ref()?));
+        let recoveries: Vec<_> = self.replicas.iter().filter_map(recovery).collect();
+        for (title, lines) in [("Recoveries", &recoveries), ("What to do next", &self.advice)] {
+            if !lines.is_empty() {
+                write!(f, "\n\n{title}:\n  {}", lines.join("\n  "))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn cells(row: &Row) -> [String; HEADING.len()] {
+    let percent = row.progress.map(|done| format!(" {:.0}%", 100.0 * done));
+    let by = |what: &str, sites: &[Site]| {
+        let sites: Vec<_> = sites.iter().map(Site::to_string).collect();
+        (!sites.is_empty()).then(|| format!("{what} ({})", sites.join(",")))
+    };
+    let hearsay = [
+        by("lied", &row.caught_lying_by),
+        by("silent", &row.unheard_by),
+        (!row.leads).then(|| "may not lead".into()),
+    ];
+    [
+        row.id.to_string(),
+        row.address.to_string(),
+        format!("{}{}", row.state, percent.unwrap_or_default()),
+        or_dash(row.serial),
+        or_dash(row.has_lease.then_some("held")),
+        or_dash(row.incarnation),
+        or_dash(row.age_s.map(span)),
+        hearsay.into_iter().flatten().collect::<Vec<_>>().join(", "),
+    ]
+}
+
+fn span(seconds: u64) -> String {
+    match seconds {
+        0..120 => format!("{seconds}s"),
+        120..7_200 => format!("{}m", seconds / 60),
+        7_200..172_800 => format!("{}h", seconds / 3_600),
+        _ => format!("{}d {}h", seconds / 86_400, seconds / 3_600 % 24),
+    }
+}
+
+fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or_else(|| "-".into(), |value| value.to_string())
+}

@@ -1,0 +1,213 @@
+//! What can be believed of the replicas' reports, and what to do about it.
+//!
+//! Rule: a site is believed about its own troubles. About the zone or another site it takes f + 1,
+//! so that liars alone can neither hide a fault nor frame an honest site.
+
+use septet_client::{Cluster, ReplicaEntry};
+use septet_ledger::{Phase, Site, Status};
+use serde::Serialize;
+use std::{collections::BTreeMap, net::SocketAddr};
+
+const MAX_TEXT_CHARS: usize = 100;
+
+/// The verdict. The numbers are the exit statuses of a monitoring plugin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// Nothing needs doing.
+    Ok = 0,
+    /// The promises hold, and something needs doing.
+    Warning = 1,
+    /// There are more than f faults, or the signatures are about to expire.
+    Critical = 2,
+}
+
+/// The whole cluster. docs/monitoring.md describes the fields.
+#[derive(Serialize)]
+#[allow(missing_docs)]
+pub struct Summary {
+    pub origin: String,
+    pub health: Health,
+    pub serial: Option<u32>,
+    pub key_period: Option<u64>,
+    pub earliest_expiry_s: Option<u64>,
+    pub frozen: bool,
+    /// Negative if there are too many already.
+    pub faults_to_spare: i64,
+    pub replicas: Vec<Row>,
+    pub advice: Vec<String>,
+    #[serde(skip)]
+    pub now_s: u64,
+}
+
+/// One site: first its own account, then that of its peers.
+#[derive(Serialize)]
+#[allow(missing_docs)]
+pub struct Row {
+    pub id: Site,
+    pub address: SocketAddr,
+    pub state: String,
+    pub serial: Option<u32>,
+    pub has_lease: bool,
+    pub incarnation: Option<u64>,
+    pub age_s: Option<u64>,
+    pub height: Option<u64>,
+    pub key_period: Option<u64>,
+    pub progress: Option<f64>,
+    pub recovery: Option<String>,
+    pub earliest_expiry_s: Option<u64>,
+    pub lies: BTreeMap<Site, u64>,
+    pub caught_lying_by: Vec<Site>,
+    pub unheard_by: Vec<Site>,
+    pub leads: bool,
+    pub is_faulty: bool,
+}
+
+/// The sites that answered, each under the number that the cluster file gives it.
+struct Witnesses<'a> {
+    reports: Vec<(Site, &'a Status)>,
+    threshold: usize,
+}
+
+impl Witnesses<'_> {
+    /// The highest value that f + 1 sites have reached. Liars alone cannot raise it, nor lower it
+    /// while f + 1 others answer.
+    fn reached<T: Ord>(&self, value: impl Fn(&Status) -> Option<T>) -> Option<T> {
+        let mut values: Vec<_> = self.reports.iter().filter_map(|(_, r)| value(r)).collect();
+        values.sort();
+        values.into_iter().rev().nth(self.threshold - 1)
+    }
+
+    fn who_say(&self, of: Site, holds: impl Fn(&Status) -> bool) -> Vec<Site> {
+        let others = self.reports.iter().filter(|(site, report)| *site != of && holds(report));
+        others.map(|(site, _)| *site).collect()
+    }
+}
+
+impl Summary {
+    /// Weighs `reports`, which are in the order of the cluster's replicas.
+    pub fn new(cluster: &Cluster, reports: &[Option<Status>], now_s: u64) -> Self {
+        let sites = || cluster.replicas.iter().zip(reports.iter().map(Option::as_ref));
+        let witnesses = Witnesses {
+            reports: sites().filter_map(|(entry, report)| Some((entry.id, report?))).collect(),
+            threshold: cluster.threshold(),
+        };
+        let replicas: Vec<_> =
+            sites().map(|(entry, report)| Row::new(entry, report, &witnesses, now_s)).collect();
+        let faults = replicas.iter().filter(|row| row.is_faulty).count();
+        // Serials wrap around, so they are ranked by height.
+        let version = witnesses.reached(|report| Some((report.height, report.serial?)));
+        let mut summary = Self {
+            origin: cluster.origin.fmt_with_dot().to_string(),
+            health: Health::Ok,
+            serial: version.map(|(_, serial)| serial),
+            key_period: witnesses.reached(|report| Some(report.key_period)),
+            earliest_expiry_s: witnesses.reached(|report| report.earliest_expiry_s),
+            frozen: witnesses.reached(|report| Some(report.frozen)) == Some(true),
+            faults_to_spare: cluster.threshold() as i64 - 1 - faults as i64,
+            replicas,
+            advice: Vec::new(),
+            now_s,
+        };
+        let findings = summary.findings(&witnesses);
+        summary.health = findings.iter().map(|(health, _)| *health).max().unwrap_or(Health::Ok);
+        summary.advice = findings.into_iter().map(|(_, advice)| advice).collect();
+        summary
+    }
+
+    fn findings(&self, witnesses: &Witnesses) -> Vec<(Health, String)> {
+        if witnesses.reports.is_empty() {
+            let advice = "No replica answers: check that the sites run, and that their HTTP ports \
+                          are open to this machine.";
+            return vec![(Health::Critical, advice.into())];
+        }
+        let too_many = "There are too many faults, and updates may have stopped: bring back the \
+                        sites below. If they are lost for good, see docs/runbooks/refound.md.";
+        let frozen = "Operators have frozen updates: `septet operator propose thaw` ends that.";
+        let of_zone = [
+            (self.faults_to_spare < 0).then(|| (Health::Critical, too_many.into())),
+            self.expiry(witnesses),
+            self.frozen.then(|| (Health::Warning, frozen.into())),
+        ];
+        let of_sites = self.replicas.iter().map(|row| row.finding(witnesses.threshold, self));
+        of_zone.into_iter().chain(of_sites).flatten().collect()
+    }
+
+    /// Renewal keeps about half of the lifetime in hand.
+    fn expiry(&self, witnesses: &Witnesses) -> Option<(Health, String)> {
+        let left_s = self.earliest_expiry_s?.saturating_sub(self.now_s);
+        let lifetime_s = witnesses.reached(|report| Some(report.signature_lifetime_s))?;
+        let health = match u64::from(lifetime_s) / left_s.max(1) {
+            0..3 => return None,
+            3..8 => Health::Warning,
+            _ => Health::Critical,
+        };
+        let advice = "Signatures are not being renewed: restore a quorum, or else follow \
+                      docs/runbooks/renew-signatures.md before they expire.";
+        Some((health, advice.into()))
+    }
+}
+
+impl Row {
+    fn new(entry: &ReplicaEntry, own: Option<&Status>, witnesses: &Witnesses, now_s: u64) -> Self {
+        let id = entry.id;
+        let caught_lying_by = witnesses.who_say(id, |report| report.lies.contains_key(&id));
+        let unheard_by = witnesses.who_say(id, |report| report.silent.contains(&id));
+        let is_accused = caught_lying_by.len().max(unheard_by.len()) >= witnesses.threshold;
+        // Control characters would reach the operator's terminal.
+        let printable = |text: &String| {
+            text.chars().filter(|c| matches!(c, ' '..='~')).take(MAX_TEXT_CHARS).collect()
+        };
+        Self {
+            id,
+            address: entry.dns_address(),
+            state: own.map_or("down".into(), |own| own.state.to_string()),
+            serial: own.and_then(|own| own.serial),
+            has_lease: own.is_some_and(|own| own.has_lease),
+            incarnation: own.map(|own| own.incarnation),
+            age_s: own.and_then(|own| Some(now_s.saturating_sub(own.born_s?))),
+            height: own.map(|own| own.height),
+            key_period: own.map(|own| own.key_period),
+            progress: own.and_then(|own| Some(own.progress?.clamp(0.0, 1.0))),
+            recovery: own.and_then(|own| own.recovery.as_ref().map(printable)),
+            earliest_expiry_s: own.and_then(|own| own.earliest_expiry_s),
+            lies: own.map(|own| own.lies.clone()).unwrap_or_default(),
+            leads: witnesses.reached(|report| Some(report.not_leading.contains(&id))) != Some(true),
+            is_faulty: is_accused || own.is_none_or(|own| own.state != Phase::Serving),
+            caught_lying_by,
+            unheard_by,
+        }
+    }
+
+    fn finding(&self, threshold: usize, summary: &Summary) -> Option<(Health, String)> {
+        let id = self.id;
+        // A site that is itself at fault hears nobody, and that says nothing of the others.
+        let is_sound = |by: &Site| summary.replicas.iter().any(|r| r.id == *by && !r.is_faulty);
+        let advice = match self.state.as_str() {
+            _ if self.caught_lying_by.len() >= threshold => format!(
+                "was caught lying: keep its site.log, then run `septet site recover {id} --cold` \
+                 there. If it lies again, see docs/runbooks/replace-a-site.md"
+            ),
+            "down" if self.unheard_by.is_empty() && summary.faults_to_spare >= 0 => {
+                "does not answer, though no peer misses it: check its HTTP port".into()
+            }
+            "down" => format!(
+                "is down: read its site.log, then start its warden or run `septet site start {id}`"
+            ),
+            "cut-off" => "has no quorum: check its peer ports, its clock and the others".into(),
+            state if state != "serving" => {
+                format!("is not serving yet ({state}): wait, and read its site.log if this lasts")
+            }
+            _ if self.is_faulty => "is not heard by its peers: check its peer ports".into(),
+            _ if !self.caught_lying_by.is_empty() => {
+                "is accused of lying by too few to be sure: read the accusers' site.log".into()
+            }
+            _ if self.unheard_by.iter().any(is_sound) => {
+                "is not heard by some: if this lasts, check the links to them".into()
+            }
+            _ => return None,
+        };
+        let health = if self.is_faulty { Health::Warning } else { Health::Ok };
+        Some((health, format!("Site {id} {advice}.")))
+    }
+}

@@ -1,0 +1,119 @@
+//! Keeps a replica away from its warden, and from the incarnations that come after it.
+//!
+//! Rule: a replica that is broken into must not reach the site key, or it could sign a ticket for
+//! a successor of the attacker's own. The two run as one user, so the replica gives up its rights
+//! before it reads anything that a stranger or its predecessor wrote. That cannot be undone.
+
+use crate::{Folder, files};
+use anyhow::{Context, Result};
+use landlock::{
+    ABI, Access, AccessFs, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus, Scope,
+    path_beneath_rules,
+};
+use nix::libc;
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+    SeccompRule,
+};
+
+/// Linux 6.12. An older kernel enforces the part that it knows.
+const LANDLOCK: ABI = ABI::V6;
+
+/// Too new for `libc`, and the same on all architectures.
+const SYS_FCHMODAT2: i64 = 452;
+const SYS_SETXATTRAT: i64 = 463;
+
+const DENIED: &[i64] = &[
+    // A second process would outlive the recovery, with the site's sockets.
+    libc::SYS_clone3,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_fork,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_vfork,
+    // Landlock does not guard a file's mode, with which the warden could be locked out.
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_chmod,
+    libc::SYS_fchmod,
+    libc::SYS_fchmodat,
+    SYS_FCHMODAT2,
+    libc::SYS_setxattr,
+    libc::SYS_lsetxattr,
+    libc::SYS_fsetxattr,
+    SYS_SETXATTRAT,
+    // Its operations pass no filter.
+    libc::SYS_io_uring_setup,
+];
+
+/// How much of the confinement this kernel enforces.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Confinement {
+    /// All.
+    Full,
+    /// The site key is out of reach, but the warden can be sent signals.
+    Partial,
+    /// No file is out of reach.
+    None,
+}
+
+impl Confinement {
+    /// What an operator should know, unless all is well.
+    pub fn warning(self) -> Option<&'static str> {
+        match self {
+            Self::Full => None,
+            Self::Partial => Some("a replica could stop its warden: use Linux 6.12 or later"),
+            Self::None => Some("a replica can read the site key: enable Landlock in the kernel"),
+        }
+    }
+}
+
+/// Confines this thread, and all that it starts, to the two folders of `incarnation`.
+pub fn confine(folder: &Folder, incarnation: u64) -> Result<Confinement> {
+    files::create_private_dir(&folder.secrets_of(incarnation))?;
+    let confinement = limit_files(folder, incarnation).context("cannot apply Landlock")?;
+    limit_calls().context("cannot filter system calls")?;
+    Ok(confinement)
+}
+
+/// Landlock also denies the memory and the descriptors of other processes, in /proc too.
+fn limit_files(folder: &Folder, incarnation: u64) -> Result<Confinement> {
+    let own = [folder.data_of(incarnation), folder.secrets_of(incarnation)];
+    let (all, read) = (AccessFs::from_all(LANDLOCK), AccessFs::ReadFile | AccessFs::ReadDir);
+    let status = Ruleset::default()
+        .handle_access(all)?
+        .scope(Scope::from_all(LANDLOCK))?
+        .create()?
+        .add_rules(path_beneath_rules(own, all & !AccessFs::Execute))?
+        // To flush the entries of its own two.
+        .add_rules(path_beneath_rules(
+            [folder.data_dir(), folder.secrets_dir()],
+            AccessFs::ReadDir,
+        ))?
+        // To count its cores.
+        .add_rules(path_beneath_rules(["/proc", "/sys"], read))?
+        .restrict_self()?;
+    Ok(match status.ruleset {
+        RulesetStatus::FullyEnforced => Confinement::Full,
+        RulesetStatus::PartiallyEnforced => Confinement::Partial,
+        RulesetStatus::NotEnforced => Confinement::None,
+    })
+}
+
+fn limit_calls() -> Result<()> {
+    let if_first = |test, value: i32| {
+        let condition = SeccompCondition::new(0, SeccompCmpArgLen::Dword, test, value as u64)?;
+        SeccompRule::new(vec![condition]).map(|rule| vec![rule])
+    };
+    let on_condition = [
+        (libc::SYS_clone, if_first(SeccompCmpOp::MaskedEq(libc::CLONE_THREAD as u64), 0)?),
+        // The warden's control socket.
+        (libc::SYS_socket, if_first(SeccompCmpOp::Eq, libc::AF_UNIX)?),
+        // Another process's limits.
+        (libc::SYS_prlimit64, if_first(SeccompCmpOp::Ne, 0)?),
+    ];
+    let rules = DENIED.iter().map(|call| (*call, Vec::new())).chain(on_condition).collect();
+    // On this error the C library falls back from clone3, whose flags no filter can see, to clone.
+    let refusal = SeccompAction::Errno(libc::ENOSYS as u32);
+    let machine = std::env::consts::ARCH.try_into()?;
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, refusal, machine)?;
+    Ok(seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?)
+}
