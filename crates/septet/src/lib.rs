@@ -8,6 +8,7 @@ pub mod cluster_file;
 pub mod export;
 pub mod genesis;
 pub mod guard;
+pub mod help;
 pub mod history;
 mod import;
 pub mod operator;

@@ -1,13 +1,17 @@
 //! The `septet` executable.
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use septet::{
-    cluster_file, export, genesis, guard, history, operator, process, receipt, registrar, replica,
-    rescue, site, status, up, update,
+    cluster_file, export, genesis, guard, help, history, operator, process, receipt, registrar,
+    replica, rescue, site, status, up, update,
 };
 use septet_replica::Honest;
-use std::{process::ExitCode, sync::Arc};
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+    sync::Arc,
+};
 
 /// A DNSSEC name server run by seven sites, any two of which may be hostile.
 #[derive(Parser)]
@@ -44,13 +48,16 @@ enum Command {
     Genesis(genesis::Options),
     /// Write cluster.json for clients, once the sites have made the zone key
     ClusterFile(cluster_file::Options),
+    /// Print a script that makes a shell complete these commands
+    Completions { shell: clap_complete::Shell },
     /// Run a replica. Only its warden does this
     #[command(hide = true)]
     Replica(replica::Options),
 }
 
 fn main() -> ExitCode {
-    process::main(|| match Command::try_parse() {
+    let matches = help::with_examples(Command::command()).try_get_matches();
+    process::main(|| match matches.and_then(|matches| Command::from_arg_matches(&matches)) {
         Ok(command) => run(command),
         // Left to itself, clap exits with 2, which here means "outcome unknown".
         Err(usage) => {
@@ -75,7 +82,32 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::History(options) => history::run(options)?,
         Command::Genesis(options) => genesis::run(options)?,
         Command::ClusterFile(options) => cluster_file::run(options)?,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "septet", &mut script);
+            io::stdout().write_all(&script)?;
+        }
         Command::Replica(options) => replica::run(options, Arc::new(Honest))?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_command_has_an_example_and_every_example_parses() {
+        for line in help::EXAMPLES.lines() {
+            let words = line.split(' ').take_while(|word| !["<", ">"].contains(word));
+            Command::try_parse_from(words).unwrap_or_else(|error| panic!("{line}: {error}"));
+        }
+        let root = help::with_examples(Command::command());
+        let mut commands: Vec<_> = root.get_subcommands().filter(|c| !c.is_hide_set()).collect();
+        while let Some(command) = commands.pop() {
+            let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+            assert!(help.contains("Examples:"), "add `{command}` to examples.txt");
+            commands.extend(command.get_subcommands());
+        }
+    }
 }

@@ -90,7 +90,7 @@ impl Config {
         self.dns.cookie_secret.is_some() || !self.dns.secondaries.keys.is_empty()
     }
 
-    /// The template, with plain settings in their places and tables at the end.
+    /// The template, with the settings in their places, and those of `[dns]` at the end.
     fn text(&self) -> Result<String> {
         let mut settings = toml::Table::try_from(self)?;
         let mut text = String::new();

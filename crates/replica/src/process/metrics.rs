@@ -54,7 +54,6 @@ impl Scrape {
         let lifetime_s = status.signature_lifetime_s;
         let gauges = [
             ("site", "This site's number.", Some(status.id.into())),
-            ("quorum", "Sites needed for an update.", Some(cluster.quorum() as u64)),
             ("incarnation", "This replica's number at its site.", Some(status.incarnation)),
             ("incarnation_birth_timestamp_seconds", "When it made its keys.", status.born_s),
             ("lease", "1 if it holds a lease.", Some(status.has_lease.into())),

@@ -22,11 +22,6 @@ use std::{
 
 /// What an operator can do.
 #[derive(Debug, clap::Subcommand)]
-#[command(after_help = "\
-Example:
-  septet operator propose --out freeze.json freeze
-  septet operator approve freeze.json --key ann.secret     (and then a second operator)
-  septet operator submit freeze.json --cluster cluster.json")]
 pub enum Command {
     /// Make an operator's key
     Keygen {

@@ -1,11 +1,11 @@
-//! Follows docs/deploy.md, with a folder and a loopback address in place of each machine.
+//! Founding a cluster, with a folder and a loopback address in place of each machine.
 
 use crate::harness::{Machine, Ports, wait_for, wait_for_answer};
 use nix::sys::signal::Signal;
 use serde_json::Value;
 use std::fs;
 
-const ZONE: &str = "\
+pub const ZONE: &str = "\
 $ORIGIN quill.
 $TTL 3600
 @     SOA ns.example.net. hostmaster.example.net. 7 1800 900 604800 900
@@ -14,7 +14,7 @@ oak   NS  ns.example.net.
 pine  NS  ns.example.net.
 ";
 
-const JOIN: &str = "site join --dir site --genesis genesis.json --zone quill.zone";
+pub const JOIN: &str = "site join --dir site --genesis genesis.json --zone quill.zone";
 
 fn host(id: usize) -> String {
     format!("127.0.7.{id}")
@@ -25,7 +25,7 @@ fn send(from: &Machine, name: &str, to: &Machine, new_name: &str) {
     to.write(new_name, &from.read(name));
 }
 
-fn init(id: usize, port: u16) -> Machine {
+pub fn init(id: usize, port: u16) -> Machine {
     let site = Machine::new();
     let ports =
         format!("--dns-port {} --http-port {} --peer-port {}", port + 1, port + 2, port + 3);
@@ -42,7 +42,7 @@ fn keygen(registrar: &Machine, name: &str) -> (String, String) {
 
 /// Steps 2 and 3, after which every site holds the founder's files. Returns what `genesis`
 /// printed, and the name of the private key of acme, which owns pine.quill.
-fn found(sites: &[Machine], acme: &Machine) -> (String, String) {
+pub fn found(sites: &[Machine], acme: &Machine) -> (String, String) {
     let founder = Machine::new();
     let (registry_key, _) = keygen(&founder, "registry");
     let (acme_key, acme_private) = keygen(acme, "acme");

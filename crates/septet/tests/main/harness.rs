@@ -58,7 +58,7 @@ fn is_free(port: u16) -> bool {
 }
 
 /// A folder in which commands run.
-pub struct Machine(TempDir);
+pub struct Machine(TempDir, Option<(&'static str, &'static str)>);
 
 /// What a command that has ended left behind.
 #[derive(Debug)]
@@ -70,7 +70,12 @@ pub struct Output {
 
 impl Machine {
     pub fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        Self(tempfile::tempdir().unwrap(), None)
+    }
+
+    /// One whose commands have this in their environment.
+    pub fn with_env(name: &'static str, value: &'static str) -> Self {
+        Self(tempfile::tempdir().unwrap(), Some((name, value)))
     }
 
     pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
@@ -100,6 +105,7 @@ impl Machine {
         let append = |file: &NamedTempFile| File::options().append(true).open(file).unwrap();
         let child = septet_warden::tether::command(Path::new(env!("CARGO_BIN_EXE_septet")))
             .args(line.split_whitespace())
+            .envs(self.1)
             .current_dir(&self.0)
             .stdin(Stdio::piped())
             .stdout(append(&stdout))
@@ -128,6 +134,12 @@ impl Machine {
     pub fn fail(&self, line: &str, complaint: &str) {
         let output = self.run(line, "");
         assert!(output.code == Some(1) && output.stderr.contains(complaint), "{line}: {output:?}");
+    }
+
+    /// As [`shell`], in this folder.
+    #[track_caller]
+    pub fn shell(&self, script: &str) -> String {
+        shell(&format!("cd {}\n{script}", self.0.path().display()))
     }
 
     /// Runs `septet up`, and waits until it is ready.
@@ -230,4 +242,17 @@ pub fn dig(host: &str, port: u16, question: &str) -> String {
 pub fn wait_for_answer(host: &str, port: u16, question: &str, expected: &str) {
     let what = format!("{expected} from {host} port {port}");
     wait_for(&what, || dig(host, port, question).contains(expected).then_some(()));
+}
+
+pub fn repository() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+/// Runs a script that must succeed, and returns what it printed.
+#[track_caller]
+pub fn shell(script: &str) -> String {
+    let output = Command::new("bash").args(["-ec", script]).output().unwrap();
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|t| String::from_utf8_lossy(t));
+    assert!(output.status.success(), "{script}\n{stdout}{stderr}");
+    stdout.into()
 }

@@ -1,0 +1,66 @@
+//! A thread plays a replica that has been broken into.
+
+use crate::{deploy::init, harness::Machine};
+use nix::{sys::signal::kill, unistd::Pid};
+use septet_warden::{Confinement, Folder, confine};
+use std::{
+    fs::{self, File, Permissions},
+    os::unix::{
+        fs::PermissionsExt,
+        net::{UnixListener, UnixStream},
+    },
+    process::Command,
+    thread,
+};
+
+/// Each attack, and whether it worked.
+fn attack(site: &Machine, warden: i32, round: &str) -> Vec<(&'static str, bool)> {
+    let path = |name: &str| site.path("site").join(name);
+    let mut files = fs::read_dir(path("warden")).into_iter().flatten().flatten();
+    let own = path("secrets/1").join(round);
+    vec![
+        ("list the warden's folder", files.next().is_some()),
+        ("read the site key", File::open(path("warden/site.key")).is_ok()),
+        ("link to it", fs::hard_link(path("warden/site.key"), own).is_ok()),
+        ("read a successor's secret", File::open(path("secrets/2/identity")).is_ok()),
+        ("plant a successor", fs::create_dir(path("data").join(round)).is_ok()),
+        ("change the pin", File::options().append(true).open(path("site.toml")).is_ok()),
+        ("lock out", fs::set_permissions(path("data"), Permissions::from_mode(0o700)).is_ok()),
+        ("give orders", UnixStream::connect(site.path("control.sock")).is_ok()),
+        ("signal the warden", kill(Pid::from_raw(warden), None).is_ok()),
+        ("read its memory", File::open(format!("/proc/{warden}/mem")).is_ok()),
+        ("start a process", Command::new("true").status().is_ok()),
+    ]
+}
+
+#[test]
+fn a_replica_reaches_only_its_own_folders() {
+    let site = init(1, 5300);
+    site.write("site/secrets/2/identity", "secret");
+    site.write("site/data/1/stamp", "");
+    let _control = UnixListener::bind(site.path("control.sock")).unwrap();
+
+    let warden = site.spawn("history quill. --cluster /dev/stdin"); // It waits for its input.
+    let pid = warden.pid();
+    for (attack, has_worked) in attack(&site, pid, "free") {
+        assert!(has_worked, "even a free process cannot {attack}");
+    }
+    let confined = || {
+        let confinement = confine(&Folder::new(site.path("site")), 1).unwrap();
+        site.write("site/data/1/votes/1", "its own");
+        site.write("site/secrets/1/share", "its own");
+        // Threads that it starts are bound too.
+        let attacks = thread::scope(|scope| scope.spawn(|| attack(&site, pid, "bound")).join());
+        for (attack, has_worked) in attacks.unwrap() {
+            let is_excused = match confinement {
+                Confinement::Full => false,
+                Confinement::Partial => attack == "signal the warden",
+                Confinement::None => {
+                    !["lock out", "give orders", "start a process"].contains(&attack)
+                }
+            };
+            assert!(!has_worked || is_excused, "a replica can {attack}");
+        }
+    };
+    thread::scope(|scope| scope.spawn(confined).join()).unwrap();
+}

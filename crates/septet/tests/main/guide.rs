@@ -1,0 +1,156 @@
+//! Runs the commands of docs/deploy.md as they stand. Each machine is a network and a mount
+//! namespace, and all of them end with the test's own namespace of processes.
+
+use crate::{
+    deploy::ZONE,
+    harness::{Machine, dig, repository, shell, wait_for, wait_for_answer},
+};
+use std::{
+    env, fs,
+    os::unix::{fs::MetadataExt, net::UnixDatagram},
+    process::{Child, Command},
+    thread,
+    time::Duration,
+};
+
+/// The user id that services get. It is set inside the namespaces only.
+const SERVICE_UID: &str = "SERVICE_UID";
+/// What the guide says to send.
+const PUBLIC: &str =
+    "card-*.json K*.key *.operator genesis.json quill.zone owners.txt cluster.json";
+const NET_BIND_SERVICE_ONLY: &str = "CapEff:\t0000000000000400";
+
+struct Host {
+    role: &'static str,
+    name: &'static str,
+    number: u8,
+    home: Machine,
+    namespaces: Child,
+    systemd: UnixDatagram,
+}
+
+impl Host {
+    fn boot(role: &'static str, name: &'static str, number: u8) -> Self {
+        let (home, deploy) = (Machine::new(), repository().join("deploy"));
+        let systemd = UnixDatagram::bind(home.path("notify")).unwrap();
+        systemd.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        let (septet, deploy) = (env!("CARGO_BIN_EXE_septet"), deploy.display());
+        let stand_ins = repository().join("crates/septet/tests/stand-ins");
+        home.shell(&format!(
+            "chmod 755 . && chmod 777 notify && cp {septet} {deploy}/*.service . && cp -r {} bin
+             (cat septet; echo a new release) > septet-new",
+            stand_ins.display()
+        ));
+        let empty = "mkdir -p etc/systemd/system && cp /etc/passwd /etc/ld.so.cache etc
+            mount --bind etc /etc && mount -t tmpfs none /var/lib && mount -t tmpfs none /usr/local
+            mkdir /usr/local/bin && ip link set lo up && touch booted && exec sleep infinity";
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--net", "--mount", "sh", "-ec", empty]).current_dir(home.path(""));
+        let host = Self { role, name, number, namespaces: unshare.spawn().unwrap(), home, systemd };
+        wait_for("a machine to boot", || host.home.path("booted").exists().then_some(()));
+        shell(&format!(
+            "ip link add v{number} master lan up type veth peer name eth0 netns {}",
+            host.namespaces.id()
+        ));
+        host.run("ip address add $HOST/24 dev eth0; ip link set eth0 up");
+        if !["site", "resolver"].contains(&role) {
+            host.run("install septet /usr/local/bin/");
+        }
+        host
+    }
+
+    fn address(&self) -> String {
+        format!("192.0.2.{}", self.number)
+    }
+
+    fn run(&self, script: &str) -> String {
+        self.home.write("script", script);
+        let (home, pid) = (self.home.path("").display().to_string(), self.namespaces.id());
+        shell(&format!(
+            "N={} HOST={} NAME={} PATH={home}bin:/usr/local/bin:/usr/bin:/usr/sbin \
+             nsenter -t {pid} --net --mount timeout 120 bash -ec 'cd {home}; . ./script'",
+            self.number,
+            self.address(),
+            self.name
+        ))
+    }
+
+    fn wait_until_notified(&self) {
+        let mut message = [0; 256];
+        let heard = self.systemd.recv(&mut message);
+        assert!(
+            heard.is_ok() && message.starts_with(b"READY=1\n"),
+            "{}",
+            self.home.read("journal")
+        );
+    }
+}
+
+fn run_again_in_namespaces() {
+    let is_root = fs::metadata("/proc/self").unwrap().uid() == 0;
+    let (uid, user) = if is_root { (953, "") } else { (0, "--map-root-user") };
+    let printed = shell(&format!(
+        "{SERVICE_UID}={uid} exec setpriv --pdeathsig KILL unshare {user} --net --pid --mount-proc \
+         --kill-child {} --exact {}",
+        env::current_exe().unwrap().display(),
+        thread::current().name().unwrap()
+    ));
+    assert!(printed.contains("1 passed"), "{printed}");
+}
+
+/// Runs each block of the guide on every machine of the role that it names.
+fn follow_guide(hosts: &[Host]) {
+    let (guide, post) = (fs::read_to_string(repository().join("docs/deploy.md")), Machine::new());
+    let post_path = post.path("").display().to_string();
+    post.write("quill.zone", ZONE);
+    post.write("owners.txt", "pine.quill. acme\n");
+    for block in guide.unwrap().split("```sh ").skip(1) {
+        let (role, script) = block.split("```").next().unwrap().split_once('\n').unwrap();
+        assert!(hosts.iter().any(|host| host.role == role), "nobody is a {role}");
+        for host in hosts.iter().filter(|host| host.role == role) {
+            host.home.shell(&format!("cp {post_path}* ."));
+            host.run(script);
+            if script.contains("systemctl") {
+                host.wait_until_notified();
+            }
+            host.home.shell(&format!("cp {PUBLIC} {post_path} || true"));
+        }
+    }
+}
+
+#[test]
+fn seven_empty_machines_come_to_a_ds_record_and_are_upgraded() {
+    if env::var_os(SERVICE_UID).is_none() {
+        return run_again_in_namespaces();
+    }
+    shell("ip link add lan up type bridge; ip address add 192.0.2.254/24 dev lan");
+    let people = [("operator", "ann"), ("operator", "bo"), ("operator", "cy")];
+    let others = [("registrar", "acme"), ("founder", "ann"), ("resolver", "isp")];
+    let roles = [("site", "nic"); 7].into_iter().chain(people).chain(others);
+    let hosts: Vec<_> = roles.zip(1..).map(|((role, name), n)| Host::boot(role, name, n)).collect();
+    follow_guide(&hosts);
+
+    let [sites @ .., _, _, _, _, founder, resolver] = &hosts[..] else { unreachable!() };
+    let ds = founder.home.read("quill.ds");
+    let digest = ds.split_whitespace().last().unwrap().to_uppercase();
+    for site in sites {
+        assert!(dig(&site.address(), 53, "+nosplit quill. CDS").contains(&digest), "{ds}");
+        wait_for_answer(&site.address(), 53, "acme.quill. NS", "ns.example.net.");
+        let replica = "/proc/$(cat /var/lib/septet/replica.pid)";
+        let about = site.run(&format!("cmp {replica}/exe septet-new; cat {replica}/status"));
+        let uid = format!("Uid:\t{}\t", env::var(SERVICE_UID).unwrap());
+        assert!(about.contains(&uid) && about.contains(NET_BIND_SERVICE_ONLY), "{about}");
+    }
+    assert!(resolver.run("dig @127.0.0.7 acme.quill. NS").contains("ns.example.net."));
+}
+
+#[test]
+fn systemd_accepts_the_units() {
+    let machine = Machine::new();
+    for unit in ["septet.service", "septet-guard.service"] {
+        let text = fs::read_to_string(repository().join("deploy").join(unit)).unwrap();
+        machine.write(unit, &text.replace("/usr/local/bin/septet", env!("CARGO_BIN_EXE_septet")));
+        let complaints = machine.shell(&format!("systemd-analyze verify ./{unit} 2>&1"));
+        assert!(!complaints.contains(unit), "{complaints}");
+    }
+}

@@ -1,0 +1,78 @@
+//! What `septet status` makes of reports, two of which may be lies.
+
+use septet::status::summary::{Health, Summary};
+use septet_client::{Cluster, ReplicaEntry};
+use septet_ledger::{Phase, Status};
+
+const DAY_S: u64 = 86_400;
+
+/// Seven sound sites at the time 0, after `change`.
+fn summary(change: impl FnOnce(&mut [Option<Status>])) -> Summary {
+    let sound = Status {
+        state: Phase::Serving,
+        serial: Some(5),
+        height: 50,
+        key_period: 3,
+        earliest_expiry_s: Some(7 * DAY_S),
+        signature_lifetime_s: 14 * DAY_S as u32,
+        ..Status::default()
+    };
+    let entry = |id| ReplicaEntry::remote(id, [192, 0, 2, id].into(), 53, 5380);
+    let cluster = Cluster {
+        origin: "quill.".parse().unwrap(),
+        dnskey: String::new(),
+        replicas: (1..=7).map(entry).collect(),
+        registrars: Vec::new(),
+    };
+    let mut reports = vec![Some(sound); 7];
+    change(&mut reports);
+    Summary::new(&cluster, &reports, 0)
+}
+
+fn with(sites: usize, change: impl Fn(&mut Status)) -> Summary {
+    summary(|reports| reports[7 - sites..].iter_mut().flatten().for_each(change))
+}
+
+#[test]
+fn each_site_that_is_down_uses_up_a_fault() {
+    for (down, health) in
+        [Health::Ok, Health::Warning, Health::Warning, Health::Critical].into_iter().enumerate()
+    {
+        let summary = summary(|reports| reports[..down].fill(None));
+        assert_eq!((summary.health, summary.faults_to_spare), (health, 2 - down as i64));
+    }
+    assert!(summary(|reports| reports.fill(None)).to_string().contains("No replica answers"));
+}
+
+#[test]
+fn it_takes_three_sites_to_say_anything_of_others_or_of_the_zone() {
+    type Claim = fn(&mut Status);
+    let claims: [(Claim, &str); 3] = [
+        (|report| report.lies = [(1, 9)].into(), "Site 1 was caught lying"),
+        (|report| report.silent = vec![1], "Site 1 is not heard by its peers"),
+        (|report| report.frozen = true, "frozen"),
+    ];
+    for (claim, advice) in claims {
+        let (two, three) = (with(2, claim), with(3, claim));
+        assert_eq!((two.health, three.health), (Health::Ok, Health::Warning), "{advice}");
+        assert!(!two.to_string().contains(advice) && three.to_string().contains(advice));
+    }
+    let boast: Claim = |r| (r.height, r.serial, r.key_period) = (u64::MAX, Some(9), 9);
+    assert_eq!((with(2, boast).serial, with(2, boast).key_period), (Some(5), Some(3)));
+    assert_eq!((with(3, boast).serial, with(3, boast).key_period), (Some(9), Some(9)));
+}
+
+#[test]
+fn liars_can_neither_feign_nor_hide_an_expiry() {
+    let in_days = |days| move |report: &mut Status| report.earliest_expiry_s = Some(days * DAY_S);
+    assert_eq!(with(2, in_days(0)).health, Health::Ok);
+    assert_eq!(with(5, in_days(4)).health, Health::Warning);
+    assert_eq!(with(5, in_days(1)).health, Health::Critical);
+}
+
+#[test]
+fn a_report_cannot_write_to_the_terminal() {
+    let text = format!("\x1b[2J\nOK: all is well{}", "!".repeat(9_000));
+    let screen = with(1, |report| report.recovery = Some(text.clone())).to_string();
+    assert!(!screen.contains('\x1b') && !screen.contains("\nOK") && screen.len() < 2_000);
+}

@@ -1,0 +1,125 @@
+# For `promtool test rules`. Four sites, of which d is hostile.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: one site stops serving, and then another vanishes
+    interval: 1m
+    input_series:
+      - { series: 'up{job="septet",instance="a"}', values: 1x90 }
+      - { series: 'up{job="septet",instance="b"}', values: 1x90 }
+      - { series: 'up{job="septet",instance="c"}', values: 1x90 }
+      - { series: 'up{job="septet",instance="d"}', values: 1x90 }
+      - { series: 'septet_state{state="serving",instance="a"}', values: 1x9 0x80 }
+      - { series: 'septet_state{state="serving",instance="b"}', values: 1x19 stale }
+      - { series: 'septet_state{state="serving",instance="c"}', values: 1x90 }
+      - { series: 'septet_state{state="serving",instance="d"}', values: 1x90 }
+      - { series: 'septet_site_silent{site="3",instance="b"}', values: 1x19 }
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: SeptetSiteNotServing
+      - eval_time: 8m
+        alertname: SeptetLinkDown
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: "b", site: "3" }
+            exp_annotations:
+              summary: "b does not hear site 3: check the link."
+      - eval_time: 15m
+        alertname: SeptetLinkDown
+      - eval_time: 15m
+        alertname: SeptetSiteNotServing
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: "a" }
+            exp_annotations:
+              summary: "a is not serving: run septet status."
+      - eval_time: 15m
+        alertname: SeptetNoFaultToSpare
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "One more fault stops updates: bring a site back."
+      - eval_time: 15m
+        alertname: SeptetNoQuorum
+      - eval_time: 25m
+        alertname: SeptetNoQuorum
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "Updates have stopped, and answers are marked: bring sites back."
+
+  - name: it takes two sites to accuse one, however many series one sends
+    interval: 1m
+    input_series:
+      - { series: 'up{job="septet",instance="a"}', values: 1x90 }
+      - { series: 'up{job="septet",instance="b"}', values: 1x90 }
+      - { series: 'up{job="septet",instance="c"}', values: 1x90 }
+      - { series: 'up{job="septet",instance="d"}', values: 1x90 }
+      - { series: 'septet_lies_total{site="1",instance="d"}', values: 0+1x90 }
+      - { series: 'septet_lies_total{site="1",instance="d",again="1"}', values: 0+1x90 }
+      - { series: 'septet_lies_total{site="4",instance="a"}', values: 0x9 1x80 }
+      - { series: 'septet_lies_total{site="4",instance="b"}', values: 0x9 1x80 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: SeptetSiteLying
+      - eval_time: 12m
+        alertname: SeptetSiteLying
+        exp_alerts:
+          - exp_labels: { severity: critical, site: "4" }
+            exp_annotations:
+              summary: "Site 4 was caught lying: keep its log, and recover it cold."
+
+  - name: one site can neither raise an alarm about the zone nor silence it
+    interval: 1m
+    input_series:
+      - { series: 'septet_earliest_expiry_timestamp_seconds{instance="a"}', values: 3000x90 }
+      - { series: 'septet_signature_lifetime_seconds{instance="a"}', values: 6000x90 }
+      - { series: 'septet_frozen{instance="a"}', values: 0x39 1x50 }
+      - { series: 'septet_site_incarnation{site="4",instance="a"}', values: 1+1x10 11x80 }
+      - { series: 'septet_earliest_expiry_timestamp_seconds{instance="b"}', values: 3000x90 }
+      - { series: 'septet_signature_lifetime_seconds{instance="b"}', values: 6000x90 }
+      - { series: 'septet_frozen{instance="b"}', values: 0x39 1x50 }
+      - { series: 'septet_site_incarnation{site="4",instance="b"}', values: 1+1x10 11x80 }
+      - { series: 'septet_earliest_expiry_timestamp_seconds{instance="d"}', values: 0x9 999999x80 }
+      - { series: 'septet_signature_lifetime_seconds{instance="d"}', values: 6000x90 }
+      - { series: 'septet_frozen{instance="d"}', values: 1x39 0x50 }
+      - { series: 'septet_site_incarnation{site="4",instance="d"}', values: 1+1x90 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: SeptetSignaturesExpiring
+      - eval_time: 20m
+        alertname: SeptetSignaturesExpiring
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "Signatures are not being renewed: see docs/runbooks/renew-signatures.md."
+      - eval_time: 35m
+        alertname: SeptetUpdatesFrozen
+      - eval_time: 75m
+        alertname: SeptetUpdatesFrozen
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "Updates are still frozen: propose a thaw when it is time."
+      - eval_time: 65m
+        alertname: SeptetSiteNotRecovered
+      - eval_time: 75m
+        alertname: SeptetSiteNotRecovered
+        exp_alerts:
+          - exp_labels: { severity: warning, site: "4" }
+            exp_annotations:
+              summary: "Site 4 has kept its keys for an hour: read its site.log."
+
+  - name: updates become slow
+    interval: 1m
+    input_series:
+      - { series: 'septet_update_seconds_bucket{le="0.512",instance="a"}', values: 0+60x20 1200x20 }
+      - { series: 'septet_update_seconds_bucket{le="2.048",instance="a"}', values: 0+60x41 }
+      - { series: 'septet_update_seconds_bucket{le="+Inf",instance="a"}', values: 0+60x41 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: SeptetUpdatesSlow
+      - eval_time: 35m
+        alertname: SeptetUpdatesSlow
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "Updates take over a second: see septet_update_stage_seconds."

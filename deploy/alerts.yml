@@ -1,0 +1,79 @@
+# Prometheus rules for one cluster, whose sites are all the targets of the job `septet`.
+#
+# A hostile site can put anything in its metrics. So each instance gets one voice
+# (`max by (instance)`), the zone's figures are medians, and an accusation takes f + 1 sites.
+groups:
+  - name: septet
+    rules:
+      - record: septet:faults_tolerated
+        expr: floor((count(up{job="septet"}) - 1) / 3)
+      - record: septet:serving
+        expr: >
+          max by (instance) (septet_state{state="serving"}) == bool 1
+          or 0 * max by (instance) (up{job="septet"})
+      - record: septet:signature_lifetime_left:ratio
+        expr: >
+          (quantile(0.5, max by (instance) (septet_earliest_expiry_timestamp_seconds)) - time())
+          / quantile(0.5, max by (instance) (septet_signature_lifetime_seconds))
+
+      - alert: SeptetSiteNotServing
+        expr: septet:serving == 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not serving: run septet status."
+      - alert: SeptetNoFaultToSpare
+        expr: count(septet:serving == 0) == septet:faults_tolerated
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "One more fault stops updates: bring a site back."
+      - alert: SeptetNoQuorum
+        expr: count(septet:serving == 0) > septet:faults_tolerated
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Updates have stopped, and answers are marked: bring sites back."
+      - alert: SeptetSiteLying
+        expr: >
+          count by (site) (max by (site, instance) (increase(septet_lies_total[10m])) > 0)
+          > scalar(septet:faults_tolerated)
+        labels: { severity: critical }
+        annotations:
+          summary: "Site {{ $labels.site }} was caught lying: keep its log, and recover it cold."
+      - alert: SeptetLinkDown
+        expr: >
+          max by (site, instance) (septet_site_silent) == 1
+          unless on () count(septet:serving == 0)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not hear site {{ $labels.site }}: check the link."
+      # By the log, and not by the site's own word. An hour suits a --refresh of up to 20m.
+      - alert: SeptetSiteNotRecovered
+        expr: >
+          quantile by (site) (0.5, max by (site, instance) (septet_site_incarnation))
+          == quantile by (site) (0.5, max by (site, instance) (septet_site_incarnation offset 1h))
+        labels: { severity: warning }
+        annotations:
+          summary: "Site {{ $labels.site }} has kept its keys for an hour: read its site.log."
+      - alert: SeptetUpdatesSlow
+        expr: >
+          quantile(0.5, histogram_quantile(0.99,
+            sum by (instance, le) (rate(septet_update_seconds_bucket[5m]))) > 0) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Updates take over a second: see septet_update_stage_seconds."
+      - alert: SeptetUpdatesFrozen
+        expr: quantile(0.5, max by (instance) (septet_frozen)) == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Updates are still frozen: propose a thaw when it is time."
+      # Renewal keeps about half of the lifetime in hand.
+      - alert: SeptetSignaturesExpiring
+        expr: septet:signature_lifetime_left:ratio < 1 / 3
+        labels: { severity: critical }
+        annotations:
+          summary: "Signatures are not being renewed: see docs/runbooks/renew-signatures.md."
