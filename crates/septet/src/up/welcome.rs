@@ -8,6 +8,7 @@ pub(super) fn text(dir: &Dir, cluster: &Cluster) -> String {
     let (first, sites) = (&cluster.replicas[0], cluster.replicas.len());
     let (host, port, last_port) =
         (first.host, first.dns_port, cluster.replicas[sites - 1].dns_port);
+    let page = cluster.replicas[sites - 1].http_address();
     let origin = cluster.origin.fmt_with_dot();
     let name = format!("example.{}", origin.to_string().trim_start_matches('.'));
     let (septet, folder, file) = (septet(), quoted(dir.path()), quoted(&dir.cluster_file()));
@@ -22,11 +23,12 @@ In another terminal, try:
   printf 'update add {name} 3600 NS ns.example.net.\\nsend\\n' |
     {septet} update --cluster {file} --key {key}
   dig @{host} -p {last_port} +dnssec {name} NS
-  {septet} site stop 1 --dir {folder}
   {septet} status --cluster {file}
+  {septet} site stop 1 --dir {folder}
   {septet} export --cluster {file}
 
-Each site logs to {folder}/site-N/site.log. Ctrl-C stops the cluster."
+Watch it at http://{page}/. Each site logs to {folder}/site-N/site.log.
+Ctrl-C stops the cluster."
     )
 }
 

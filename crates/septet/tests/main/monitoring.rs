@@ -127,7 +127,7 @@ fn the_page_shows_the_sites_and_a_hostile_report_only_as_text() {
         "5 of 7 sites sound · can take no more faults</p>",
         "<dd id=\"period\">1</dd>",
         "Site 1<span class=\"\">serving",
-        "Caught lying by 7",
+        "Caught lying by 7<",
         "Site 6<span class=\"\">down",
         "Site 7<span class=\"\">unheard",
         "Recovery: &lt;img",

@@ -106,8 +106,8 @@ function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
     "Queries/s": figure(queries),
   };
   const notes = [
-    caughtBy.length && `Caught lying by ${caughtBy.join(", ")}`,
-    unheardBy.length && `Not heard by ${unheardBy.join(", ")}`,
+    caughtBy.length && `Caught lying by ${caughtBy.join(" ")}`,
+    unheardBy.length && `Not heard by ${unheardBy.join(" ")}`,
     !leads && "May not lead",
   ];
   return element("article", tone,
@@ -116,7 +116,7 @@ function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
     element("dl", "", ...Object.entries(facts).flatMap(([name, value]) =>
       [element("dt", "", name), element("dd", "", value)])),
     ...notes.filter(Boolean).map((note) => element("p", tone === "ok" ? "warning" : tone, note)),
-    ...(own?.recovery ? [element("p", "", `Recovery: ${own.recovery}`)] : []));
+    ...(own?.recovery ? [element("p", "quiet", `Recovery: ${own.recovery}`)] : []));
 }
 
 function showZone(sites, reports) {
