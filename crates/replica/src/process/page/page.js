@@ -105,9 +105,10 @@ function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
     "Age": span(Date.now() / 1000 - own?.born),
     "Queries/s": figure(queries),
   };
+  const few = (sites) => (sites.length > 3 ? `${sites.length} sites` : sites.join(", "));
   const notes = [
-    caughtBy.length && `Caught lying by ${caughtBy.join(" ")}`,
-    unheardBy.length && `Not heard by ${unheardBy.join(" ")}`,
+    caughtBy.length && `Caught lying by ${few(caughtBy)}`,
+    unheardBy.length && `Not heard by ${few(unheardBy)}`,
     !leads && "May not lead",
   ];
   return element("article", tone,
@@ -147,7 +148,9 @@ function sample(reports, before) {
     return known[Math.floor(known.length / 2)];
   };
   return {
-    queries: ratios((r) => r.queries, (r) => r.at),
+    // A handover is no gap in the service, and must not look like one.
+    queries: ratios((r) => r.queries, (r) => r.at)
+      .map((rate, index) => rate ?? (reports[index] && history.at(-1)?.queries[index])),
     updates: [reached(ratios((r) => r.updates, (r) => r.at))],
     stages: STAGES.map((_, stage) => median(ratios((r) => 1000 * r.stages[stage], (r) => r.timed))),
   };
@@ -158,14 +161,14 @@ function plot(name, labels, { piled, peak }) {
   const rows = history.map((entry) => entry[name]);
   const highest = Math.max(1, ...rows.map((row) => peak(row) ?? 0)) * 1.1;
   const power = 10 ** Math.floor(Math.log10(highest));
-  const top = power * [2, 4, 6, 8, 10].find((step) => step * power >= highest);
+  const top = power * [1.2, 1.6, 2, 3, 4, 5, 6, 8, 10].find((step) => step * power >= highest);
   const x = (index) => PLOT.right - ((rows.length - 1 - index) * (PLOT.right - PLOT.left)) / (SAMPLES - 1);
   const y = (value) => PLOT.bottom - Math.min(1, (value ?? 0) / top) * (PLOT.bottom - PLOT.top);
   const points = (height) => rows.map((row, index) => `${x(index)},${y(height(row))}`);
   const grid = [0, top / 2, top].flatMap((value) => [
     shape("line", { x1: PLOT.left, x2: PLOT.right, y1: y(value), y2: y(value) }),
     shape("text", { x: PLOT.left - 5, y: y(value) + 3, "text-anchor": "end" },
-      value.toLocaleString("en", { notation: "compact" })),
+      value.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 })),
   ]);
   const series = labels.map((_, k) => {
     const floor = (count) => points((row) => sum(row.slice(0, count)));
