@@ -12,6 +12,7 @@ use std::{
     fmt,
     io::{self, BufWriter, Write},
     net::IpAddr,
+    ops::Range,
 };
 
 /// Fast, and the same on every machine and in every release.
@@ -163,6 +164,21 @@ impl Zone {
             }
         }
         out.flush()
+    }
+
+    /// Appends more delegations to both files, for the registrar that follows the zone's own.
+    pub fn write_annex(
+        &self,
+        indexes: Range<u32>,
+        zone: impl Write,
+        owners: impl Write,
+    ) -> io::Result<()> {
+        let (mut zone, mut owners) = (BufWriter::new(zone), BufWriter::new(owners));
+        for delegation in indexes.map(|index| self.delegation(index)) {
+            delegation.entries().try_for_each(|entry| writeln!(zone, "{entry}"))?;
+            writeln!(owners, "{} r{}", delegation.name, self.registrars + 1)?;
+        }
+        zone.flush().and(owners.flush())
     }
 
     /// Writes the file for `septet up --owners`.

@@ -12,6 +12,7 @@ mod options;
 mod registrars;
 mod report;
 mod resolvers;
+pub mod rivals;
 mod run;
 mod tally;
 mod usage;
@@ -79,7 +80,7 @@ fn measure(
     eprintln!("looking for every saved update at every live replica");
     let missing = missing_updates(&cluster, &run)?;
     usage.read_disk(&cluster);
-    usage.read_lies(&cluster);
+    usage.read_status(&cluster);
     let report = Report::new(options, &run, &usage, missing, setup);
     if report.wrong_answers + report.unsaved > 0 {
         eprint!("{}", cluster.log_tails());
@@ -99,6 +100,7 @@ fn start_cluster(options: &Options, restart: bool, runtime: &Runtime) -> Result<
     if restart { builder } else { builder.no_restart() }
         .lab()
         .zone(&options.zone())
+        .annex(options.rivals.names(), options.rivals.registrars())
         .sites(options.sites)
         .workers(options.workers)
         .args(["--delay-ms", &options.delay_ms.to_string()])
@@ -137,10 +139,11 @@ fn load(
     let updates = registrars::orders(run, cluster, options.registrar_processes.unwrap_or(1));
     let mut updating = spawn(updates.into_iter().map(Orders::Update))?;
     let mut asking = spawn(options.demand().orders(run).map(Orders::Ask))?;
-    let pids: Vec<_> = updating.iter().chain(&asking).map(Client::pid).collect();
+    let mut vying = spawn(options.rivals.orders(run, cluster).into_iter().map(Orders::Vie))?;
+    let pids: Vec<_> = updating.iter().chain(&asking).chain(&vying).map(Client::pid).collect();
     eprintln!("loading it for {} s, from {} processes", options.seconds, pids.len());
     let mut usage = Usage::start(cluster, options.plan().gang(), &pids);
-    run.start(updating.iter_mut().chain(&mut asking))?;
+    run.start(updating.iter_mut().chain(&mut asking).chain(&mut vying))?;
     cluster.attack(&options.plan().to_string());
 
     let (sampler, samples) = mpsc::sync_channel(WAITING_SAMPLES);
@@ -149,6 +152,9 @@ fn load(
         let mut threads = Vec::new();
         for client in updating {
             threads.push(scope.spawn(|| client.listen(|news| registrars::hear(run, news))));
+        }
+        for client in vying {
+            threads.push(scope.spawn(|| client.listen(|news| rivals::hear(run, news))));
         }
         for (client, sampler) in asking.into_iter().zip(std::iter::repeat(sampler)) {
             let listen = move || client.listen(|news| resolvers::hear(run, &sampler, news));

@@ -1,6 +1,6 @@
 //! The command line of `bench`. Versions are compared by these options: add, but never change.
 
-use super::resolvers::Demand;
+use super::{resolvers::Demand, rivals};
 use crate::{
     hostile::{Plan, Role},
     zone::Zone,
@@ -82,6 +82,10 @@ pub struct Options {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resolver_processes: Option<u32>,
+    /// Who competes with the registrars that are measured
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub rivals: rivals::Options,
     /// More arguments for `septet-lab up`
     #[arg(last = true)]
     pub up_args: Vec<String>,
@@ -100,9 +104,9 @@ impl Options {
         );
         let names = u64::from(self.size) + u64::from(self.updates) * u64::from(self.seconds);
         ensure!(
-            names <= u64::from(Zone::NAMES),
+            names <= u64::from(rivals::FIRST_NAME),
             "--size and all updates need over {} names",
-            Zone::NAMES
+            rivals::FIRST_NAME
         );
         Ok(())
     }

@@ -43,6 +43,7 @@ struct Errand {
 pub(super) enum News {
     Saved { place: usize, at_ns: u64 },
     Refused { place: usize, reason: String },
+    GivenUp { reason: String },
 }
 
 /// Deals the registrars out to at most this many processes.
@@ -70,6 +71,10 @@ pub(super) fn hear(run: &Run, news: News) {
         News::Saved { place, at_ns } => {
             run.model.changes()[place].note_saved(at_ns);
             run.findings.saved.fetch_add(1, Relaxed);
+        }
+        News::GivenUp { reason } => {
+            let mut given_up = run.findings.given_up.lock().expect("a panic ends the process");
+            *given_up.entry(reason).or_default() += 1;
         }
         News::Refused { place, reason } => {
             run.findings.note_refused(&run.model.changes()[place].script(), &reason);
@@ -120,7 +125,9 @@ async fn submit(
             let reason = reason.map_or(rcode.to_string(), |reason| format!("{rcode} ({reason})"));
             News::Refused { place, reason }
         }
-        Outcome::Unknown { .. } => return Ok(()),
+        Outcome::Unknown { reason, .. } => {
+            News::GivenUp { reason: reason.unwrap_or("no reply".into()) }
+        }
     };
     let mut out = io::stdout().lock();
     news.serialize(&mut out)?;

@@ -1,13 +1,17 @@
 //! The line that ends a run. Versions are compared by these fields: add, but never change.
 
-use super::{Options, Run, tally::Tally, usage::Usage};
+use super::{Options, Run, SECOND_NS, rivals::Deeds, tally::Tally, usage::Usage};
 use crate::model::Change;
 use hdrhistogram::Histogram;
+use septet_ledger::Traffic;
 use serde::Serialize;
-use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering::Relaxed, time::Duration};
 
 /// The latency of an update that was not saved. JSON has no infinity.
 pub const UNSAVED_MS: f64 = 1e9;
+
+/// The time that defences get, before `late_p99_ms` begins to count.
+const SETTLING_NS: u64 = 30 * SECOND_NS;
 
 /// The results of one run. Every latency counts from when the request was due.
 #[derive(Debug, Serialize)]
@@ -73,6 +77,20 @@ pub struct Report {
     pub named_liars: Vec<u8>,
     /// The sites that are without their turns as leader at the end.
     pub not_leading: Vec<u8>,
+    /// The 99th percentile of the updates that were due after the first 30 s, if any were.
+    pub late_p99_ms: f64,
+    /// Updates saved a second in the second half of the load, whenever they were due.
+    pub late_updates_per_s: f64,
+    /// What the sites said of the updates that were given up, and of how many.
+    pub given_up: BTreeMap<String, u64>,
+    /// An update's mean time in each stage at one replica, in the order of `/metrics`.
+    pub stages_ms: [f64; 9],
+    /// What rivals got done.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rivals: Option<Deeds>,
+    /// The 99th percentile of the updates that were due while they were at work.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rivalled_p99_ms: Option<f64>,
     /// What was asked for.
     pub options: Options,
 }
@@ -93,6 +111,11 @@ impl Report {
         let saving_ns = changes.iter().filter_map(|c| c.saved_ns()).fold(run.span_ns, u64::max);
         let tally = Tally::sum(&run.timeline());
         let (answered, all_ns) = (tally.counts.answered, tally.all_ns());
+        let rivals = *findings.rivals.lock().expect("a panic ends the process");
+        let second_half = run.span_ns / 2..run.span_ns;
+        let late =
+            changes.iter().filter_map(|c| c.saved_ns().filter(|ns| second_half.contains(ns)));
+        let Traffic { timed, stage_seconds, .. } = usage.traffic;
         Self {
             saved_p50_ms: percentile(&all, 50),
             saved_p99_ms: percentile(&all, 99),
@@ -124,9 +147,20 @@ impl Report {
             setup_s: seconds(setup),
             named_liars: usage.liars.iter().copied().collect(),
             not_leading: usage.not_leading.clone(),
+            late_p99_ms: p99_ms(changes, SETTLING_NS..run.span_ns),
+            late_updates_per_s: ratio(2 * late.count() as u64, options.seconds.into()),
+            given_up: findings.given_up.lock().expect("a panic ends the process").clone(),
+            stages_ms: stage_seconds.map(|seconds| ratio((seconds * 1e3) as u64, timed as f64)),
+            rivals,
+            rivalled_p99_ms: rivals.map(|deeds| p99_ms(changes, 0..deeds.ended_ms * 1_000_000)),
             options,
         }
     }
+}
+
+fn p99_ms(changes: &[Change], due_ns: Range<u64>) -> f64 {
+    let due = changes.iter().filter(|change| due_ns.contains(&change.due_ns));
+    percentile(&Vec::from_iter(due.map(saved_ms)), 99)
 }
 
 fn latencies_by_registrar(run: &Run) -> BTreeMap<u32, Vec<f64>> {

@@ -1,9 +1,15 @@
 //! What the clients of a run count.
 
-use super::Replica;
+use super::{Replica, rivals::Deeds};
 use borsh::{BorshDeserialize, BorshSerialize};
 use hdrhistogram::Histogram;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 /// More would bury the first.
 const PROBLEMS_SHOWN: u64 = 10;
@@ -96,6 +102,9 @@ pub(super) struct Findings {
     pub wrong: AtomicU64,
     pub saved: AtomicU64,
     pub refused: AtomicU64,
+    /// Updates that were given up, by what the sites said of them.
+    pub given_up: Mutex<BTreeMap<String, u64>>,
+    pub rivals: Mutex<Option<Deeds>>,
 }
 
 impl Findings {

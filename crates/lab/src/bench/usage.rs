@@ -1,7 +1,7 @@
 //! What the honest replicas cost during a run, and whom they caught.
 
 use crate::cluster::{Cluster, Process};
-use septet_ledger::Site;
+use septet_ledger::{Site, Traffic};
 use std::{
     collections::{BTreeSet, HashMap},
     fs,
@@ -19,6 +19,8 @@ pub(super) struct Usage {
     honest: Vec<Site>,
     pub liars: BTreeSet<Site>,
     pub not_leading: Vec<Site>,
+    /// Of the first of them.
+    pub traffic: Traffic,
     pub peak_rss_bytes: u64,
     pub disk_bytes: u64,
     pub guard_cpu: Option<Duration>,
@@ -56,11 +58,12 @@ impl Usage {
         self.disk_bytes = sizes.max().unwrap_or(0);
     }
 
-    pub fn read_lies(&mut self, cluster: &Cluster) {
+    pub fn read_status(&mut self, cluster: &Cluster) {
         let honest = cluster.status().into_iter().flatten().filter(|s| self.honest.contains(&s.id));
-        for status in honest.collect::<Vec<_>>() {
+        for status in honest.rev() {
             self.liars.extend(status.lies.into_keys());
             self.not_leading = status.not_leading;
+            self.traffic = status.traffic;
         }
     }
 

@@ -3,7 +3,7 @@
 use super::{Cluster, PATIENCE, Ports};
 use crate::zone::Zone;
 use anyhow::{Context, Result};
-use std::{ffi::OsString, fs, path::PathBuf, time::Duration};
+use std::{ffi::OsString, fs, ops::Range, path::PathBuf, time::Duration};
 
 /// Starts a [`Cluster`]. Left alone, it runs `septet up` with the sample zone.
 #[derive(Clone)]
@@ -11,6 +11,8 @@ pub struct Builder {
     program: &'static str,
     args: Vec<OsString>,
     zone: Option<Zone>,
+    annex: Range<u32>,
+    registrars: Option<u32>,
     files: Vec<(&'static str, String)>,
     workers: u32,
     port: Option<u16>,
@@ -25,6 +27,8 @@ impl Builder {
             program: "septet",
             args,
             zone: None,
+            annex: 0..0,
+            registrars: None,
             files,
             workers: 1,
             port: None,
@@ -51,6 +55,14 @@ impl Builder {
         self.args(["--origin", &zone.origin]).registrars(zone.registrars)
     }
 
+    /// After [`Builder::zone`]: more registrars, of which the first owns the names with these
+    /// further indexes.
+    pub(crate) fn annex(mut self, names: Range<u32>, registrars: u32) -> Self {
+        self.annex = names;
+        self.registrars = self.registrars.map(|count| count + registrars);
+        self
+    }
+
     /// A zone from the text of its file.
     pub fn zone_text(mut self, origin: &str, text: &str) -> Self {
         self.files.push(("zone", text.into()));
@@ -64,8 +76,9 @@ impl Builder {
     }
 
     /// Makes `r1` to this one. Not with [`Builder::zone`].
-    pub fn registrars(self, count: u32) -> Self {
-        self.args(["--registrars", &count.to_string()])
+    pub fn registrars(mut self, count: u32) -> Self {
+        self.registrars = Some(count);
+        self
     }
 
     /// 4, 7 or 10.
@@ -129,14 +142,20 @@ impl Builder {
         option("dir", dir.path().into());
         option("port", self.port.unwrap_or(ports.first()).to_string().into());
         option("workers", self.workers.to_string().into());
+        if let Some(count) = self.registrars {
+            option("registrars", count.to_string().into());
+        }
         let mut file = |name| {
             let path = dir.path().join(format!("{name}.txt"));
             option(name, path.clone().into());
             path
         };
         if let Some(zone) = &self.zone {
-            zone.write(fs::File::create(file("zone"))?).context("writing the zone")?;
-            zone.write_owners(fs::File::create(file("owners"))?).context("writing the owners")?;
+            let (records, owners) =
+                (fs::File::create(file("zone"))?, fs::File::create(file("owners"))?);
+            zone.write(&records).context("writing the zone")?;
+            zone.write_owners(&owners).context("writing the owners")?;
+            zone.write_annex(self.annex, records, owners).context("writing the zone")?;
         }
         for (name, text) in &self.files {
             fs::write(file(name), text)?;

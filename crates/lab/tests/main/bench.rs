@@ -109,3 +109,18 @@ fn a_tiny_larkspur_run_says_that_it_is_scaled_down_and_marks_its_kill() {
     assert!(page.contains("SCALED DOWN") && !page.contains("NaN"), "{page}");
     assert_eq!(page.matches("site 6 killed").count(), 5, "one in each plot");
 }
+
+#[test]
+fn rivals_get_their_work_done_and_break_nothing() {
+    let beside = |rival: &str| {
+        let report = report(&format!("--seconds 2 --updates 10 {rival}"));
+        for field in ["wrong_answers", "refused", "unsaved"] {
+            assert_eq!(report[field], 0, "{field} in {report}");
+        }
+        ["sent", "saved", "refused"].map(|field| report["rivals"][field].as_u64().unwrap())
+    };
+    assert_eq!(beside("--bulk 50 --bulk-per-update 10"), [5, 5, 0]);
+    assert_eq!(beside("--storm 100 --storm-registrars 10"), [200, 2, 198]);
+    assert_eq!(beside("--forgeries 100"), [4 * 200, 0, 0]);
+    assert!(beside("--idlers 100")[0] > 0);
+}

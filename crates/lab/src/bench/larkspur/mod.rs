@@ -147,6 +147,7 @@ impl Options {
             asked: None,
             registrar_processes: self.registrar_processes.or(Some(registrars)),
             resolver_processes: self.resolver_processes,
+            rivals: Default::default(),
             up_args: Vec::new(),
         }
     }

@@ -1,0 +1,98 @@
+//! Rivals who hold a registrar's key, and use the real client.
+
+use super::{Deeds, FIRST_NAME, Orders};
+use crate::bench::client::{self, Clock};
+use anyhow::{Context, Result};
+use septet_client::{Client, Cluster, DEFAULT_LIFETIME, Outcome, RegistrarKey, script};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+use tokio::task::JoinSet;
+
+/// Names that the mover has in flight.
+const WINDOW_NAMES: usize = 8_000;
+const ATTEMPTS_PER_NAME: u32 = 100;
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub(super) async fn move_names(orders: &Orders, cluster: &Cluster) -> Result<Deeds> {
+    let (zone, mut attempts) = (orders.zone(), Attempts::new(orders, cluster)?);
+    let per_update = orders.options.bulk_per_update.unwrap_or(1) as usize;
+    let lines = |&index: &u32| {
+        let old = zone.delegation(index);
+        let entries = old.entries().filter(|entry| entry.record().rtype != domain::base::Rtype::DS);
+        let mut lines: String = entries.map(|entry| format!("update delete {entry}\n")).collect();
+        for host in ["ns1", "ns2"] {
+            lines += &format!("update add {} 86400 NS {host}.moved.example.\n", old.name);
+        }
+        lines
+    };
+    let (names, clock) = (Vec::from_iter(orders.options.names()), client::await_start()?);
+    for some in names.chunks(per_update).take_while(|_| clock.now_ns() < orders.span_ns) {
+        attempts.send(&some.iter().map(lines).collect::<String>())?;
+        attempts.settle(WINDOW_NAMES / per_update).await?;
+    }
+    attempts.end(clock).await
+}
+
+pub(super) async fn storm(orders: &Orders, cluster: &Cluster, per_s: u32) -> Result<Deeds> {
+    let (zone, mut attempts) = (orders.zone(), Attempts::new(orders, cluster)?);
+    let clock = client::await_start()?;
+    for (k, due_ns) in (0..).zip(orders.times_ns(f64::from(per_s) / f64::from(orders.processes))) {
+        let name = zone.name(FIRST_NAME + k * orders.processes / ATTEMPTS_PER_NAME);
+        clock.sleep_until(due_ns);
+        attempts.send(&format!(
+            "prereq nxdomain {name}\nupdate add {name} 86400 NS ns.won.example.\n"
+        ))?;
+        attempts.settle(usize::MAX).await?;
+    }
+    attempts.end(clock).await
+}
+
+/// Updates on their way, from each registrar in turn.
+struct Attempts<'a> {
+    cluster: &'a Cluster,
+    registrars: Vec<Arc<(RegistrarKey, Client)>>,
+    tasks: JoinSet<Outcome>,
+    deeds: Deeds,
+}
+
+impl<'a> Attempts<'a> {
+    fn new(orders: &Orders, cluster: &'a Cluster) -> Result<Self> {
+        let registrar = |file| Ok(Arc::new((RegistrarKey::load(file)?, Client::new(cluster))));
+        let registrars = orders.key_files.iter().map(registrar).collect::<Result<_>>()?;
+        Ok(Self { cluster, registrars, tasks: JoinSet::new(), deeds: Deeds::default() })
+    }
+
+    fn send(&mut self, lines: &str) -> Result<()> {
+        let update = script::parse(&format!("{lines}send\n"), &self.cluster.origin)?.pop();
+        let update = update.context("a rival's update is empty")?;
+        let by = self.registrars[self.deeds.sent as usize % self.registrars.len()].clone();
+        self.deeds.sent += 1;
+        self.tasks.spawn(async move {
+            let signed = update.sign(&by.0, SystemTime::now(), DEFAULT_LIFETIME);
+            by.1.submit(&signed, Instant::now() + PATIENCE).await
+        });
+        Ok(())
+    }
+
+    /// Counts the outcomes that are in, and waits until at most so many are not.
+    async fn settle(&mut self, in_flight: usize) -> Result<()> {
+        while let Some(outcome) = match self.tasks.len() > in_flight {
+            true => self.tasks.join_next().await,
+            false => self.tasks.try_join_next(),
+        } {
+            match outcome? {
+                Outcome::Saved { .. } => self.deeds.saved += 1,
+                Outcome::Refused { .. } => self.deeds.refused += 1,
+                Outcome::Unknown { .. } => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn end(mut self, clock: Clock) -> Result<Deeds> {
+        self.settle(0).await?;
+        Ok(Deeds { ended_ms: clock.now_ns() / 1_000_000, ..self.deeds })
+    }
+}
