@@ -22,6 +22,10 @@ enum Command {
     /// Writes a report with plots, prints its table, and ends with the line that `bench` would.
     /// The exit status is 1 if any answer was wrong or stale.
     Larkspur(bench::larkspur::Options),
+    /// Time cold and warm recoveries under the load of `bench`, and what they cost the clients
+    ///
+    /// Ends with one line of JSON. The exit status is 1 if any answer was wrong or stale.
+    Recovery(bench::recovery::Options),
     /// Load any name server on loopback that serves the zone of `septet-lab zone`
     ///
     /// Every reply is checked for its code and name. Ends with one line of JSON.
@@ -67,6 +71,13 @@ fn run(command: Command) -> Result<ExitCode> {
             let report = bench::larkspur::run(options)?;
             println!("{}", serde_json::to_string(&report)?);
             if report.wrong_answers + report.stale_answers > 0 {
+                return Ok(ExitCode::FAILURE);
+            }
+        }
+        Command::Recovery(options) => {
+            let report = bench::recovery::run(options)?;
+            println!("{}", serde_json::to_string(&report)?);
+            if report.bench.wrong_answers + report.bench.stale_answers > 0 {
                 return Ok(ExitCode::FAILURE);
             }
         }

@@ -43,6 +43,10 @@ pub struct Status {
     pub born_s: Option<u64>,
     /// How far its warden has come with its successor, if there is one.
     pub recovery: Option<String>,
+    /// The size of its newest stored version, both zone and books.
+    pub state_bytes: u64,
+    /// All that it has received from its peers' transfer ports since it started.
+    pub transferred_bytes: u64,
     /// How often it has caught each site lying.
     pub lies: std::collections::BTreeMap<Site, u64>,
     /// How often a transfer of its own has gone on without each site.

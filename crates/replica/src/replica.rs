@@ -92,6 +92,7 @@ impl Replica {
             fetched: Default::default(),
             silent: Default::default(),
             meter: Meter::new(uptime.clone()),
+            transferred_bytes: Default::default(),
             lies: Default::default(),
             passed_over: Default::default(),
             cluster,
@@ -183,6 +184,10 @@ impl Replica {
                 .renewal
                 .whole
                 .then(|| progress.renewal.earliest_expiry_s(settings)),
+            state_bytes: self.stored().map_or(0, |version| {
+                version.state().zone.size_bytes() + version.state().books.size_bytes()
+            }),
+            transferred_bytes: *shared.transferred_bytes.lock(),
             lies: shared.lies.lock().clone(),
             passed_over: shared.passed_over.lock().clone(),
             ..Status::default()

@@ -36,6 +36,7 @@ pub struct Shared {
     /// The sites that it does not hear.
     pub silent: Mutex<Vec<Site>>,
     pub meter: Meter,
+    pub transferred_bytes: Mutex<u64>,
     pub lies: Mutex<BTreeMap<Site, u64>>,
     pub passed_over: Mutex<BTreeMap<Site, u64>>,
 }

@@ -9,6 +9,7 @@ mod audit;
 pub mod client;
 pub mod larkspur;
 mod options;
+pub mod recovery;
 mod registrars;
 mod report;
 mod resolvers;

@@ -14,6 +14,15 @@ impl Secondary {
 
     /// Knot, following `primary`.
     pub fn knot(origin: &str, primary: SocketAddr) -> Self {
+        Self::start_knot(origin, primary, &format!("key: {}", Self::KEY))
+    }
+
+    /// Knot, following a `primary` that lets loopback transfer.
+    pub fn knot_without_key(origin: &str, primary: SocketAddr) -> Self {
+        Self::start_knot(origin, primary, "")
+    }
+
+    fn start_knot(origin: &str, primary: SocketAddr, remote_key: &str) -> Self {
         let (key, secret, primary) = (Self::KEY, Self::SECRET, at(primary));
         Self(Daemon::start("knotd", &[], |dir, port| {
             let dir = dir.display();
@@ -24,6 +33,7 @@ impl Secondary {
   udp-workers: 1
   tcp-workers: 1
   background-workers: 1
+  tcp-io-timeout: 0
 log:
   - target: stderr
     any: info
@@ -36,7 +46,7 @@ key:
 remote:
   - id: septet
     address: {primary}
-    key: {key}
+    {remote_key}
 acl:
   - id: notify
     key: {key}

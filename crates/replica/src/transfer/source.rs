@@ -54,7 +54,8 @@ impl<E: Runtime> Source<E> {
             }
         };
         super::send(&mut sink, &(self.shared.cluster.id, request)).await?;
-        let reply = super::receive(&mut stream, MAX_REPLY_BYTES).await?;
+        let reply: Reply = super::receive(&mut stream, MAX_REPLY_BYTES).await?;
+        *self.shared.transferred_bytes.lock() += borsh::object_length(&reply)? as u64;
         self.connection = Some((sink, stream));
         Ok(reply)
     }
