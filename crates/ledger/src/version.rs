@@ -5,7 +5,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
-    Claim, Name, Owner, Seal, ZoneKey, seal,
+    Claim, Draft, Name, Owner, Seal, ZoneKey, seal,
     trie::{Changes, Hash, Prefix, Trie},
 };
 
@@ -76,6 +76,9 @@ pub enum Unsound {
     /// Its contents are forged or damaged.
     #[error("its contents are not those that were sealed")]
     Root,
+    /// It is several steps made into one.
+    #[error("it leaps over a version of the zone")]
+    Leap,
 }
 
 impl State {
@@ -171,6 +174,9 @@ impl State {
     }
 
     /// The version to which a peer's `step` leads from here.
+    ///
+    /// Rule: a step shows every leaf that changed on the way, since a follower fences no others.
+    /// Several made into one would hide a change that was undone. The serial counts the changes.
     pub fn follow(&self, cluster: &Cluster, step: &Step) -> Result<Version, Unsound> {
         let books = self.books.apply(&step.books);
         let key = match self.affairs.zone_key(cluster) {
@@ -179,6 +185,10 @@ impl State {
         };
         let zone = self.zone.apply(&step.zone);
         check_seal(cluster, &key, &step.seal, [zone.root(), books.root()])?;
+        let serial = Draft::new(cluster.origin.clone(), self.zone.clone()).serial();
+        if step.seal.claim.serial.wrapping_sub(serial) > 1 {
+            return Err(Unsound::Leap);
+        }
         let affairs = Affairs::read(&books, Some((&self.affairs, &step.books)));
         Ok(Version { state: State::read(zone, books, affairs), seal: step.seal.clone(), key })
     }

@@ -42,7 +42,7 @@ pub fn add(log: &Log, label: &str) -> Bytes {
     signed(message(label, true, log.blocks.len() as u16), validity(log, -10, 60))
 }
 
-fn delete(log: &Log, label: &str) -> Bytes {
+pub fn delete(log: &Log, label: &str) -> Bytes {
     signed(message(label, false, log.blocks.len() as u16), validity(log, -10, 60))
 }
 

@@ -1,6 +1,6 @@
 //! Nothing from a disk or a peer is believed unless this cluster sealed it.
 
-use crate::execution::{add, run};
+use crate::execution::{add, delete, run};
 use bytes::Bytes;
 use septet_ledger::{Notice, State, Statement, Step, Unsound, Version, testing::Log};
 use septet_zone::{
@@ -69,6 +69,28 @@ fn a_step_that_was_tampered_with_is_refused() {
     }
     let [.., (first, _), _, (_, third)] = &log.versions[..] else { panic!() };
     assert_eq!(first.state().follow(&log.cluster, third).err(), Some(Unsound::Root));
+}
+
+/// A follower fences what a step changes. It would go on denying this name, unmarked, and tell
+/// its peers that it had fenced the version in which the name was saved.
+#[test]
+fn a_step_cannot_hide_a_change_that_was_undone() {
+    let mut log = log(1);
+    for change in [add, delete] {
+        let update = change(&log, "brief");
+        run(&mut log, &[&update]);
+    }
+    let [.., (before, _), (_, added), (_, deleted)] = &log.versions[..] else { panic!() };
+    let both = |one: &Changes, other: &Changes| one.clone().into_iter().chain(other.clone());
+    let merged = Step {
+        after: added.after,
+        zone: both(&added.zone, &deleted.zone).collect(),
+        books: both(&added.books, &deleted.books).collect(),
+        seal: deleted.seal.clone(),
+    };
+    let touched = |step: &Step| septet_zone::touched(&before.state().zone, &step.zone).len();
+    assert_eq!((touched(added), touched(&merged)), (2, 0));
+    assert_eq!(before.state().follow(&log.cluster, &merged).err(), Some(Unsound::Leap));
 }
 
 #[test]
