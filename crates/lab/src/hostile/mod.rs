@@ -18,6 +18,7 @@ mod forge_notices;
 mod forge_referral;
 mod forge_updates;
 mod frame;
+mod garble;
 mod letter;
 mod plan;
 mod replay;

@@ -46,6 +46,8 @@ pub enum Attack {
     FalseAck,
     /// Hands out wrong chunks and steps, or stalls
     BadChunks,
+    /// Sends a damaged copy of each message, and damages its blocks and transfers
+    Garble,
     /// Sends all that it can in every lane, and to every transfer port
     Flood,
     /// Says nothing to anyone, and keeps its connections open
@@ -69,6 +71,7 @@ impl Attack {
             Self::ForgeReferral => Box::new(forge_referral::ForgeReferral),
             Self::ForgeUpdates => Box::<forge_updates::ForgeUpdates>::default(),
             Self::Frame => Box::new(frame::Frame),
+            Self::Garble => Box::<garble::Garble>::default(),
             Self::OnePosition => Box::new(BadShares::telling(&[Lie::OneNonce, Lie::OneShare])),
             Self::Replay => Box::new(replay::Replay::of(view)),
             Self::Silent => Box::new(silent::Silent),

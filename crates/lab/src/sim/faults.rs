@@ -316,7 +316,9 @@ impl Blow<'_> {
             return;
         }
         // A flood costs CPU time, which takes no simulated time and much real time.
-        let affordable = Attack::value_variants().iter().filter(|attack| **attack != Attack::Flood);
+        // Garbling is a kind of fuzzing, and has its own runs (`journal/fuzzing.md`).
+        let is_affordable = |attack: &&Attack| !matches!(attack, Attack::Flood | Attack::Garble);
+        let affordable = Attack::value_variants().iter().filter(is_affordable);
         let count = self.dice.random_range(1..=3);
         let attacks = affordable.copied().sample(&mut self.dice, count);
         let needs_victim =

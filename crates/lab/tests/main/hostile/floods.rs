@@ -33,6 +33,14 @@ fn a_flood_in_every_lane_and_at_every_transfer_port_is_borne() {
 }
 
 #[test]
+fn garbled_messages_blocks_and_requests_are_borne() {
+    let siege = Siege::by(APART, "garble");
+    siege.has_done("garbled a message", 4096).has_done("proposed a garbled block", 8);
+    siege.has_done("garbled a request", 64).both_are_named();
+    siege.assert_withstood();
+}
+
+#[test]
 fn badly_signed_updates_crowd_out_no_real_one() {
     const CONNECTIONS_PER_SITE: usize = 8;
     let cluster = Cluster::builder().zone(&Zone::new(200)).sites(4).no_restart().start();
