@@ -58,5 +58,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let options =
         [option(15, b"\0\x12not yours"), option(acknowledgment::OPTION, &encode(&signed))];
     let start = [0, 1, 0xa8, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 41, 4, 208, 0, 0, 0, 0];
-    vec![receipt.to_json().into(), [start.into(), framed(&options.concat())].concat()]
+    let mut too_few = receipt.clone();
+    too_few.signatures.pop_first();
+    vec![
+        receipt.to_json().into(),
+        too_few.to_json().into(),
+        [start.into(), framed(&options.concat())].concat(),
+    ]
 }

@@ -86,6 +86,10 @@ pub fn messages() -> Vec<Vec<u8>> {
         "delete ns.d2.quill. A 192.0.2.1\nadd ns.d2.quill. 60 A 192.0.2.2",
         "delete pen.co.quill.\nadd co.quill. 60 NS ns.example.",
         "add a.b.c.quill. 60 NS ns.example.\ndelete d2.quill.\ndelete ns.d2.quill.",
+        "add ink.co.quill. 60 NS ns.example.\nadd a.ink2.co.quill. 60 NS ns.example.",
+        "delete pen.co.quill.\ndelete a.b.c.quill.",
+        "add b.www.quill. 60 NS ns.example.\nadd b.under.www.quill. 60 NS ns.example.",
+        "delete b.www.quill.\ndelete b.under.www.quill. NS",
         "delete d3.quill. NS\nadd www.quill. 60 NS ns.example.",
     ];
     let stranger = RegistrarKey::generate(name("r1."));
