@@ -39,7 +39,7 @@ enum Command {
     ///
     /// A seed decides all that happens, so it replays a failure exactly. The exit status is 1 if
     /// any run broke a promise.
-    Sim(sim::Options),
+    Sim(Box<sim::Options>),
     /// Show two hostile replicas mislead a stock Unbound, and a guard stop them. Needs `unbound`
     Demo,
     /// As `septet site`. `up` runs its wardens through this
@@ -85,7 +85,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Zone { size } => Zone::new(size).write(io::stdout().lock())?,
         Command::Client => bench::client::serve()?,
         Command::Sim(options) => {
-            if !sim::run(options) {
+            if !sim::run(*options) {
                 return Ok(ExitCode::FAILURE);
             }
         }
