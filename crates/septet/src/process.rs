@@ -1,6 +1,7 @@
 //! What every process of Septet does first and last, and how it speaks to people.
 
 use anyhow::Result;
+use nix::sys::resource::{Resource, setrlimit};
 use septet_warden::{Log, LogFormat, tether};
 use std::{
     backtrace::{Backtrace, BacktraceStatus},
@@ -28,12 +29,20 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Runs `command` as the whole of this process, and reports its error.
 pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
     abort_on_panic();
+    leave_no_core_dump();
     // With a handler, a write past `ulimit -f` fails with an error and does not kill silently.
     let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
     tether::fasten().and(LogFormat::chosen()).and_then(|_| command()).unwrap_or_else(|error| {
         note(format_args!("error: {error:#}"));
         ExitCode::FAILURE
     })
+}
+
+/// A dump would keep a share of the key, or an operator's key, where nothing ever erases it.
+fn leave_no_core_dump() {
+    setrlimit(Resource::RLIMIT_CORE, 0, 0).expect("a limit can always be lowered");
+    // The limit does not bind a dump that the kernel pipes to a program: see core(5).
+    let _ = std::fs::write("/proc/self/coredump_filter", "0");
 }
 
 /// A process that has lost one thread may break a promise with the others. A dead one cannot.
