@@ -127,6 +127,12 @@ pub fn keyring(secrets_dir: &Path, site: Site, roster: &Roster) -> anyhow::Resul
     Ok(keyring)
 }
 
+/// The identity of each incarnation that still has one. No other secret is read.
+pub fn identities(secrets_dir: &Path) -> Vec<ed25519_dalek::SigningKey> {
+    let read = |number| secrets::identity_in(&Folder::open(secrets_dir, number).ok()?).ok();
+    incarnations(secrets_dir).into_iter().flatten().filter_map(read).collect()
+}
+
 /// Erases the secrets of every incarnation.
 pub fn erase(secrets_dir: &Path) -> anyhow::Result<()> {
     for incarnation in incarnations(secrets_dir)? {

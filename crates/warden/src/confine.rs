@@ -7,14 +7,15 @@
 use crate::{Folder, files};
 use anyhow::{Context, Result};
 use landlock::{
-    ABI, Access, AccessFs, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus, Scope,
-    path_beneath_rules,
+    ABI, Access, AccessFs, BitFlags, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus,
+    Scope, path_beneath_rules,
 };
 use nix::libc;
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule,
 };
+use std::path::PathBuf;
 
 /// Linux 6.12. An older kernel enforces the part that it knows.
 const LANDLOCK: ABI = ABI::V6;
@@ -69,25 +70,37 @@ impl Confinement {
 /// Confines this thread, and all that it starts, to the two folders of `incarnation`.
 pub fn confine(folder: &Folder, incarnation: u64) -> Result<Confinement> {
     files::create_private_dir(&folder.secrets_of(incarnation))?;
-    let confinement = limit_files(folder, incarnation).context("cannot apply Landlock")?;
+    let own = [folder.data_of(incarnation), folder.secrets_of(incarnation)];
+    // To flush the entries of its own two.
+    let parents = [folder.data_dir(), folder.secrets_dir()];
+    limit(&[
+        (&own, AccessFs::from_all(LANDLOCK) & !AccessFs::Execute),
+        (&parents, AccessFs::ReadDir.into()),
+    ])
+}
+
+/// As [`confine`], for a process that only reads what lies under `public`.
+pub fn confine_to_reading(public: PathBuf) -> Result<Confinement> {
+    limit(&[(&[public], AccessFs::ReadFile.into())])
+}
+
+/// Some folders, and what may be done under them.
+type Grant<'a> = (&'a [PathBuf], BitFlags<AccessFs>);
+
+fn limit(grants: &[Grant]) -> Result<Confinement> {
+    let confinement = limit_files(grants).context("cannot apply Landlock")?;
     limit_calls().context("cannot filter system calls")?;
     Ok(confinement)
 }
 
 /// Landlock also denies the memory and the descriptors of other processes, in /proc too.
-fn limit_files(folder: &Folder, incarnation: u64) -> Result<Confinement> {
-    let own = [folder.data_of(incarnation), folder.secrets_of(incarnation)];
+fn limit_files(grants: &[Grant]) -> Result<Confinement> {
     let (all, read) = (AccessFs::from_all(LANDLOCK), AccessFs::ReadFile | AccessFs::ReadDir);
     let status = Ruleset::default()
         .handle_access(all)?
         .scope(Scope::from_all(LANDLOCK))?
         .create()?
-        .add_rules(path_beneath_rules(own, all & !AccessFs::Execute))?
-        // To flush the entries of its own two.
-        .add_rules(path_beneath_rules(
-            [folder.data_dir(), folder.secrets_dir()],
-            AccessFs::ReadDir,
-        ))?
+        .add_rules(grants.iter().flat_map(|(paths, access)| path_beneath_rules(*paths, *access)))?
         // To count its cores.
         .add_rules(path_beneath_rules(["/proc", "/sys"], read))?
         .restrict_self()?;

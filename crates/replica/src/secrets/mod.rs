@@ -47,6 +47,15 @@ pub fn exist_in(vault: &dyn Vault) -> anyhow::Result<bool> {
     Ok(vault.list()?.iter().any(|name| name == IDENTITY))
 }
 
+pub(crate) fn identity_in(vault: &dyn Vault) -> anyhow::Result<SigningKey> {
+    Ok(SigningKey::from_bytes(&*key_in(vault, IDENTITY)?))
+}
+
+fn key_in(vault: &dyn Vault, name: &str) -> anyhow::Result<Zeroizing<[u8; 32]>> {
+    let bytes = <[u8; 32]>::try_from(&vault.read(name)?[..]).map(Zeroizing::new);
+    bytes.with_context(|| format!("the secret {name} is no key"))
+}
+
 /// All that an incarnation must keep to itself.
 pub struct Keyring {
     identity: SigningKey,
@@ -65,16 +74,13 @@ struct Held {
 impl Keyring {
     /// Reads what [`create_in`] and earlier runs left in `vault`.
     pub fn open(vault: Arc<dyn Vault>) -> anyhow::Result<Self> {
-        let key = |name: &str| {
-            let bytes = <[u8; 32]>::try_from(&vault.read(name)?[..]).map(Zeroizing::new);
-            bytes.with_context(|| format!("the secret {name} is no key"))
-        };
-        let identity = SigningKey::from_bytes(&*key(IDENTITY)?);
+        let identity = identity_in(&*vault)?;
         let (mut one_time, mut periods) = (BTreeMap::new(), BTreeMap::new());
         for name in vault.list()? {
             let number = |kind| name.strip_prefix(kind)?.parse::<u64>().ok();
             if let Some(count) = number(ONE_TIME) {
-                one_time.insert(count, Arc::new(OneTimeSecret::from_bytes(&*key(&name)?)));
+                one_time
+                    .insert(count, Arc::new(OneTimeSecret::from_bytes(&*key_in(&*vault, &name)?)));
             } else if let Some(period) = number(SUMMANDS) {
                 periods.insert(period, None);
             }

@@ -6,6 +6,7 @@ use super::survivor::Survivor;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use domain::base::iana::Rcode;
+use ed25519_dalek::SigningKey;
 use septet_ledger::Version;
 use septet_replica::remains;
 use septet_server::{Exposed, Options, Served, Updates, Verdict, View};
@@ -36,11 +37,17 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         "a site that has withdrawn has only marked answers, and site.toml says refuse_stale"
     );
     let _lock = folder.lock()?;
+    let identities = remains::identities(&folder.secrets_dir());
+    // Rule: this process faces strangers, beside a share that no refresh will ever make worthless.
+    // No thread has been started yet, so this binds them all.
+    if let Some(warning) = septet_warden::confine_to_reading(survivor.path(""))?.warning() {
+        warn!("{warning}");
+    }
     let written = || fs::metadata(survivor.version_file()).and_then(|file| file.modified()).ok();
     let (mut seen, version, exposed) = (written(), survivor.version()?, Exposed::default());
-    let keyring =
-        remains::keyring(&folder.secrets_dir(), config.id, &version.state().affairs.roster);
-    let identity = keyring.ok().map(|keyring| keyring.identity().clone());
+    let roster = &version.state().affairs.roster;
+    let is_named = |key: &SigningKey| roster.site_of(key.verifying_key().as_bytes()).is_some();
+    let identity = identities.into_iter().find(is_named);
     publish(&survivor, &exposed, version);
 
     let runtime = tokio::runtime::Runtime::new()?;

@@ -2,7 +2,7 @@
 
 use crate::{deploy::init, harness::Machine};
 use nix::{sys::signal::kill, unistd::Pid};
-use septet_warden::{Confinement, Folder, confine};
+use septet_warden::{Confinement, Folder, confine, confine_to_reading};
 use std::{
     fs::{self, File, Permissions},
     os::unix::{
@@ -61,6 +61,22 @@ fn a_replica_reaches_only_its_own_folders() {
             };
             assert!(!has_worked || is_excused, "a replica can {attack}");
         }
+    };
+    thread::scope(|scope| scope.spawn(confined).join()).unwrap();
+}
+
+#[test]
+fn a_withdrawn_sites_server_cannot_read_its_share() {
+    let site = init(1, 5300);
+    site.write("site/rescue/version", "public");
+    let confined = || {
+        let is_free = confine_to_reading(site.path("site/rescue")).unwrap() == Confinement::None;
+        assert_eq!(site.read("site/rescue/version"), "public");
+        for secret in ["site/secrets/1/one-time-key-0", "site/warden/site.key"] {
+            assert!(site.path(secret).exists());
+            assert_eq!(File::open(site.path(secret)).is_ok(), is_free, "{secret}");
+        }
+        assert_eq!(fs::write(site.path("site/rescue/used.json"), "").is_ok(), is_free);
     };
     thread::scope(|scope| scope.spawn(confined).join()).unwrap();
 }
