@@ -2,7 +2,8 @@
 //!
 //! The key is made after that file is written. A replica that slept through key generation, or
 //! that starts clean years later, needs some reason to trust the key on a seal that it is shown.
-//! The charter is that reason, and needs no trust in a disk or in any one peer.
+//! The charter is that reason, and needs no trust in a disk or in any one peer. It is only as
+//! good as the founding keys, so whoever has learned the key once [pins](Cluster::pin) it.
 
 use crate::{Cluster, Notice, Site, Statement};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,6 +33,7 @@ impl Charter {
             let founder = cluster.genesis.sites.iter().find(|card| card.id == site);
             founder.is_some_and(|card| notice.is_signed_by(cluster, &card.member.identity))
         };
-        (self.is_complete(cluster) && self.witnesses.iter().all(genuine)).then_some(self.key)
+        let is_signed = self.is_complete(cluster) && self.witnesses.iter().all(genuine);
+        (is_signed && cluster.may_have(&self.key)).then_some(self.key)
     }
 }

@@ -2,8 +2,8 @@
 
 use crate::{Genesis, InvalidGenesis, Period};
 use septet_threshold::Group;
-use septet_zone::{Name, trie::Hash};
-use std::sync::Arc;
+use septet_zone::{Name, ZoneKey, trie::Hash};
+use std::sync::{Arc, OnceLock};
 
 /// A checked genesis file, and what follows from it.
 #[derive(Debug)]
@@ -18,6 +18,8 @@ pub struct Cluster {
     pub group: Group,
     /// The key period with which a re-founded cluster starts.
     pub(crate) first_period: Option<Arc<Period>>,
+    /// The zone key, once it is known.
+    pinned: OnceLock<ZoneKey>,
 }
 
 impl Cluster {
@@ -28,7 +30,18 @@ impl Cluster {
             .ok_or_else(|| InvalidGenesis(format!("{} is no domain name", genesis.origin)))?;
         let group = Group::new(genesis.sites.len() as u8).expect("checked above");
         let first_period = genesis.first_period()?.map(Arc::new);
-        Ok(Self { id: genesis.digest(), origin, group, first_period, genesis })
+        let pinned = genesis.heritage.as_ref().map_or_else(OnceLock::new, |it| it.key().into());
+        Ok(Self { id: genesis.digest(), origin, group, first_period, pinned, genesis })
+    }
+
+    /// Rule: from the first call on, no charter for another key is believed. An attacker who
+    /// breaks into each founding member just before it is replaced can forge one in the end.
+    pub fn pin(&self, key: ZoneKey) {
+        self.pinned.get_or_init(|| key);
+    }
+
+    pub(crate) fn may_have(&self, key: &ZoneKey) -> bool {
+        self.pinned.get().is_none_or(|pinned| pinned == key)
     }
 
     /// The number of sites that may be hostile: f.

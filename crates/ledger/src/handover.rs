@@ -28,6 +28,8 @@ pub enum Report {
     TooEarly,
     /// It has this fraction of a version.
     Fetching(f64),
+    /// The encoding of the [`crate::Charter`] of its stored version.
+    Chartered(#[serde(with = "hex")] Vec<u8>),
     /// It has stored a sealed version of the whole zone.
     Sealed,
     /// It follows its peers closely, and wants a ticket for these keys.

@@ -38,6 +38,9 @@ impl Replica {
 
     async fn watch_roster(&self, ctx: &impl Runtime, report: &impl Fn(Report)) {
         let shared = &self.shared;
+        let charter = shared.stored.after(0).await.summary().charter;
+        shared.cluster.pin(charter.key);
+        report(Report::Chartered(crate::encode(&charter).into()));
         shared.stored.until(|stored| stored.as_ref().is_some_and(|v| v.seal().claim.whole)).await;
         report(Report::Sealed);
         shared.caught_up.until(|caught_up| *caught_up).await;

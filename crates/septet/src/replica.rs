@@ -34,8 +34,8 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     raise_open_files_limit().context("cannot raise the limit on open files")?;
     let folder = Folder::open(options.dir)?;
     let config = Config::load(&folder)?;
-    let genesis = folder.genesis()?;
-    let replaced = folder.replaced(&genesis)?;
+    let cluster = folder.cluster()?;
+    let replaced = folder.replaced(&cluster.genesis)?;
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined
         && let Some(warning) = septet_warden::confine(&folder, options.incarnation)?.warning()
@@ -44,7 +44,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     }
     septet_replica::process::run(Setup {
         replaced,
-        genesis,
+        cluster,
         site: config.id,
         incarnation: options.incarnation,
         is_new: options.new,

@@ -3,9 +3,10 @@
 use crate::files::{self, Lock};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
-    Cluster, Genesis, SiteCard,
+    Charter, Cluster, Genesis, SiteCard,
     operators::{Action, Mandate},
 };
+use septet_zone::ZoneKey;
 use std::path::{Path, PathBuf};
 
 /// The folder of one site.
@@ -108,6 +109,33 @@ impl Folder {
         let genesis: Genesis = files::read_json(&path)?;
         genesis.check().with_context(|| format!("{} is not valid", path.display()))?;
         Ok(genesis)
+    }
+
+    /// Holds the zone's DNSKEY record, from when the site first learned it.
+    pub fn zone_key_file(&self) -> PathBuf {
+        self.0.join("zone.key")
+    }
+
+    /// The cluster that this site has joined, with the zone key pinned if the site knows it.
+    pub fn cluster(&self) -> Result<Cluster> {
+        let (cluster, path) = (Cluster::new(self.genesis()?)?, self.zone_key_file());
+        if path.exists() {
+            let key = ZoneKey::from_dnskey_text(&files::read(&path)?);
+            cluster.pin(key.with_context(|| {
+                format!("{} holds no DNSKEY record: copy it from another site", path.display())
+            })?);
+        }
+        Ok(cluster)
+    }
+
+    /// Keeps the key of the first sound `charter` that a replica shows, for all later ones.
+    pub(crate) fn pin_zone_key(&self, cluster: &Cluster, charter: &[u8]) -> Result<()> {
+        if self.zone_key_file().exists() {
+            return Ok(());
+        }
+        let charter: Charter = borsh::from_slice(charter).context("a malformed charter")?;
+        let key = charter.verify(cluster).context("a replica has shown a forged charter")?;
+        files::write(&self.zone_key_file(), key.dnskey_text(&cluster.origin) + "\n")
     }
 
     /// Whether the site has left its cluster for good. No replica may run here again.

@@ -138,6 +138,26 @@ fn another_clusters_versions_are_refused() {
     assert_eq!(version.summary().verify(&ours.cluster), Err(Unsound::Charter));
 }
 
+/// The attacker never holds two sites at once: it leaves each founder as that is replaced.
+#[test]
+fn all_founding_keys_together_cannot_change_a_key_that_is_known() {
+    let (ours, theirs) = (log(1), log(2));
+    let genuine = ours.versions[0].0.summary();
+    let mut forged = theirs.versions.last().unwrap().0.summary();
+    let statement = Statement::Witness(forged.charter.key);
+    let witness = |card: &septet_ledger::SiteCard| {
+        let key = &ours.keys.identities[&card.member.identity];
+        (card.id, Notice::sign(&ours.cluster.id, card.id, statement.clone(), key).signature)
+    };
+    forged.charter.witnesses = ours.cluster.genesis.sites.iter().map(witness).collect();
+    assert_eq!(forged.verify(&ours.cluster), Ok(()));
+
+    ours.cluster.pin(genuine.charter.key);
+    ours.cluster.pin(forged.charter.key);
+    assert_eq!(forged.verify(&ours.cluster), Err(Unsound::Charter));
+    assert_eq!(genuine.verify(&ours.cluster), Ok(()));
+}
+
 #[test]
 fn four_stolen_founding_keys_cannot_forge_a_charter() {
     let (ours, theirs) = (log(1), log(2));

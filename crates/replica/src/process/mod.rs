@@ -16,7 +16,7 @@ use commonware_macros::select;
 use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor, tokio as runtime};
 use futures::{FutureExt, future::BoxFuture};
 use septet_ledger::{
-    Cluster, Genesis, Site, SiteCard,
+    Cluster, Site, SiteCard,
     handover::{Order, Report},
 };
 use septet_server::{Options, Settings, Sockets, Updates, Verdict};
@@ -45,8 +45,8 @@ pub const DEAD_CONNECTION: Duration = Duration::from_secs(5);
 
 /// What the warden gives its replica.
 pub struct Setup {
-    /// The cluster's founding document.
-    pub genesis: Genesis,
+    /// The cluster, with the zone key pinned if the site knows it.
+    pub cluster: Cluster,
     /// The cards that operators have put in place of those in it.
     pub replaced: Vec<SiteCard>,
     /// The replica's site.
@@ -106,9 +106,9 @@ pub fn run(setup: Setup) -> anyhow::Result<()> {
 }
 
 fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
-    let Setup { genesis, site, incarnation, data_dir, secrets_dir, listen, .. } = setup;
+    let Setup { cluster, site, incarnation, data_dir, secrets_dir, listen, .. } = setup;
     let folder = data_dir.join(incarnation.to_string());
-    let cluster = Arc::new(Cluster::new(genesis).context("the genesis file is invalid")?);
+    let cluster = Arc::new(cluster);
     let vault =
         disk::open_secrets(&secrets_dir, &folder, (&cluster, site, incarnation), setup.is_new)?;
     let config = Config {

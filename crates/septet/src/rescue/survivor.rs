@@ -33,7 +33,7 @@ impl Survivor {
     /// Any site that has joined a cluster.
     pub fn about_to_be(dir: &Path) -> Result<Self> {
         let folder = Folder::open(dir)?;
-        let (config, cluster) = (Config::load(&folder)?, Cluster::new(folder.genesis()?)?.into());
+        let (config, cluster) = (Config::load(&folder)?, folder.cluster()?.into());
         Ok(Self { folder, config, cluster })
     }
 

@@ -30,7 +30,7 @@ pub struct Piece {
 }
 
 impl Dealing {
-    /// What an acknowledgment names.
+    /// A hash of all of it.
     pub fn digest(&self) -> [u8; 32] {
         hash::public(hash::DEALING, self)
     }

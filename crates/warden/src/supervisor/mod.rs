@@ -15,7 +15,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use recovery::Recovery;
 use septet_ledger::{
-    Genesis,
+    Cluster, Genesis,
     handover::{Order, Report},
 };
 use signal_hook::{
@@ -146,8 +146,7 @@ struct Warden {
     options: Options,
     log: Arc<Log>,
     events: mpsc::SyncSender<Event>,
-    /// The digest of the genesis file.
-    cluster: [u8; 32],
+    cluster: Cluster,
     site_key: SiteKey,
     binary: Binary,
     /// Open across a restart, so that queries wait for the next replica. Closed while none is
@@ -175,15 +174,15 @@ impl Warden {
         log: Arc<Log>,
         events: mpsc::SyncSender<Event>,
     ) -> Result<Self> {
-        let (genesis, incarnation) = (folder.genesis()?, folder.incarnation()?);
-        let site_key = load_site_key(&folder, &config, &genesis)?;
+        let (cluster, incarnation) = (folder.cluster()?, folder.incarnation()?);
+        let site_key = load_site_key(&folder, &config, &cluster.genesis)?;
         // A handover may have been cut short after it was committed.
         inheritance::erase_before(&folder, incarnation).unwrap_or_else(|e| warn!("{e:#}"));
         let record = Record::load(&folder);
-        let mut schedule = Schedule::new(options.refresh, config.id, genesis.sites.len());
+        let mut schedule = Schedule::new(options.refresh, config.id, cluster.genesis.sites.len());
         schedule.plan(record.first_seal_ms);
         Ok(Self {
-            cluster: genesis.digest(),
+            cluster,
             binary: Binary::load(config.binary.as_ref())?,
             listeners: None,
             replica: None,
@@ -255,6 +254,10 @@ impl Warden {
         let from_replica = is_sender(self.replica.as_ref());
         let from_candidate = is_sender(self.recovery.as_ref().and_then(Recovery::child));
         match report {
+            Report::Chartered(charter) => {
+                let pinned = self.folder.pin_zone_key(&self.cluster, &charter);
+                pinned.unwrap_or_else(|error| warn!("{error:#}"));
+            }
             Report::Sealed if self.record.first_seal_ms.is_none() => {
                 self.schedule.bring_forward(*self.record.first_seal_ms.insert(unix_ms()));
                 self.record.save(&self.folder).unwrap_or_else(|error| warn!("{error:#}"));

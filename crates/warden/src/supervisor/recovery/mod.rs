@@ -301,7 +301,7 @@ impl Warden {
         }
         ensure!(
             keys.member.incarnation == candidate.number
-                && keys.is_valid(&self.cluster, self.config.id),
+                && keys.is_valid(&self.cluster.id, self.config.id),
             "its keys are invalid"
         );
         let candidate = Candidate { keys: Some(keys), ..candidate };
@@ -317,7 +317,7 @@ impl Warden {
     }
 
     fn ticket(&self, keys: Candidacy) -> Order {
-        Order::Ticket(self.site_key.sign_ticket(&self.cluster, self.config.id, keys))
+        Order::Ticket(self.site_key.sign_ticket(&self.cluster.id, self.config.id, keys))
     }
 
     /// The new one answers before the old one stops, and grants leases only once that has ended.

@@ -108,3 +108,24 @@ fn an_upgrade_is_a_new_pin_and_a_file_that_fails_its_check_is_never_run() {
     }
     assert!(cluster.log(1).contains("not the one pinned"));
 }
+
+/// Seen from a site that knows another key, the real cluster is the forger with all founding keys.
+#[test]
+fn a_site_keeps_the_zone_key_and_believes_no_charter_for_another() {
+    let cluster = small_cluster().sites(4).start();
+    let file = |site| cluster.site_dir(site).join("zone.key");
+    wait_until("all wardens have the key", || (1..=4).all(|site| file(site).exists()));
+    let known = fs::read_to_string(file(1)).unwrap();
+    assert_eq!(known.trim(), cluster.description().dnskey);
+
+    let other = septet_zone::ZoneKey([9; 32]).dnskey_text(&cluster.description().origin);
+    fs::write(file(1), &other).unwrap();
+    let request = Request::new(&cluster, 1, &["--cold"]);
+    wait_until("the candidate refuses", || cluster.log(1).contains("is not this cluster's"));
+    assert!(!cluster.log(1).contains("ticket signed") && incarnation(&cluster, 1) == 1);
+    assert_eq!(fs::read_to_string(file(1)).unwrap(), other);
+
+    fs::write(file(1), known).unwrap();
+    candidate(&cluster, 1).unwrap().signal(Signal::SIGKILL).unwrap();
+    request.succeed();
+}
