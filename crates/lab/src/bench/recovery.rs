@@ -154,7 +154,7 @@ pub fn run(Options { slots, knot, setting, mut bench }: Options) -> Result<Repor
     })?;
     let missing = super::missing_updates(&cluster, &run)?;
     usage.read_disk(&cluster);
-    usage.read_lies(&cluster);
+    usage.read_status(&cluster);
 
     let mut alike = BTreeMap::<_, Vec<_>>::new();
     schedule.into_iter().for_each(|(slot, seconds)| alike.entry(slot).or_default().push(seconds));
