@@ -79,6 +79,8 @@ pub struct Rehearsal {
     executed: Option<Executed>,
 }
 
+type Messages = [Vec<u8>];
+
 impl Rehearsal {
     /// Whether it was made of this block.
     pub fn is_of(&self, finalized: &Finalized) -> bool {
@@ -86,7 +88,7 @@ impl Rehearsal {
     }
 
     /// What would have to be signed, in which key period, and by whom.
-    pub fn to_sign(&self) -> Option<(&[Vec<u8>], &Period, &Arc<Roster>)> {
+    pub fn to_sign(&self) -> Option<(&Messages, &Period, &Arc<Roster>)> {
         self.executed.as_ref().map(|next| (next.zone.messages(), &*next.period, &next.signers))
     }
 }

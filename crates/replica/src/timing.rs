@@ -23,6 +23,9 @@ pub struct Timing {
     pub lease: Duration,
     /// How long after a quorum a holder may fence a version before it is late.
     pub fence_slack: Duration,
+    /// How long a version may stay fenced before queries stop waiting for it. A hostile holder
+    /// can keep it for `fence_slack`, a lease and two delays.
+    pub stall: Duration,
     /// How long a query may wait. It exceeds all that hostile sites can make it wait.
     pub query_wait: Duration,
 }
@@ -42,6 +45,7 @@ impl Timing {
             backlog: of(50, 7),
             lease: of(200, 8),
             fence_slack: of(25, 1),
+            stall: of(260, 12),
             query_wait: of(600, 24),
         }
     }

@@ -50,7 +50,7 @@ pub struct View {
     pub fenced: u64,
     /// The lease covers queries that arrived at or before this time, which may be in the past.
     pub lease_until: Duration,
-    /// No query waits: one that would gets the fallback.
+    /// Out of reach of a quorum, or stalled. No query waits: one that would gets the fallback.
     pub cut_off: bool,
     /// A query that has waited this long gets the fallback.
     pub wait_limit: Duration,

@@ -81,10 +81,21 @@ pub struct Leases {
     /// This replica is among them.
     peers: BTreeMap<Identity, Holder>,
     grants: BTreeMap<Site, Grants>,
+    /// How far a quorum's grants reach.
+    lease_until: Duration,
+    /// Routine asks since that last moved.
     asks_in_vain: u32,
-    cut_off: bool,
+    reach: Reach,
     lateness: Lateness,
     outbox: Vec<(Option<Identity>, Message)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Quorum,
+    CutOff,
+    /// Grants have been coming again since this time, but only for asks made long before.
+    Returning(Duration),
 }
 
 #[derive(Default)]
@@ -118,8 +129,6 @@ struct Grants {
     until: Duration,
     /// Each with its floor.
     unreached: VecDeque<(Duration, u64)>,
-    /// Since this replica last counted.
-    answered: bool,
 }
 
 impl Leases {
@@ -140,7 +149,8 @@ impl Leases {
             peers: BTreeMap::new(),
             grants: BTreeMap::new(),
             asks_in_vain: 0,
-            cut_off: false,
+            lease_until: Duration::ZERO,
+            reach: Reach::Quorum,
             lateness: Lateness::new(timing),
             outbox: Vec::new(),
         }
@@ -200,7 +210,6 @@ impl Leases {
                 let length = Duration::from_micros(length_us).min(self.timing.lease);
                 let until = Duration::from_micros(asked_at_us).min(now) + length;
                 let grants = self.grants.entry(from.site).or_default();
-                grants.answered = true;
                 grants.unreached.truncate(MAX_UNREACHED_GRANTS - 1);
                 grants.unreached.push_front((until, floor));
             }
@@ -254,18 +263,27 @@ impl Leases {
             grants.until = reached.map(|(until, _)| *until).fold(grants.until, Duration::max);
             grants.unreached.retain(|(_, floor)| *floor > self.fenced);
         }
-        if self.grants.values().filter(|grants| grants.answered).count() >= self.quorum {
-            self.asks_in_vain = 0;
-            self.grants.values_mut().for_each(|grants| grants.answered = false);
-        }
-        // When a partition heals, grants come before they can be used. Going back to holding
-        // queries then would open a second gap.
-        let is_lease_old = self.lease_until() + self.timing.lease < now;
-        self.cut_off = self.asks_in_vain >= ASKS_PER_LEASE || (self.cut_off && is_lease_old);
+        self.extend_lease(now);
         let Message { fenced, released, .. } = self.message(Body::Status);
         if self.told != (fenced, released) {
             self.broadcast(Body::Status, now);
         }
+    }
+
+    fn extend_lease(&mut self, now: Duration) {
+        let until = kth_greatest(self.grants.values().map(|grants| grants.until), self.quorum);
+        if until > self.lease_until {
+            (self.lease_until, self.asks_in_vain) = (until, 0);
+            if self.reach == Reach::CutOff {
+                self.reach = Reach::Returning(now);
+            }
+        }
+        self.reach = match self.reach {
+            _ if self.asks_in_vain >= ASKS_PER_LEASE => Reach::CutOff,
+            // Holding queries again any sooner would open a second gap when a partition heals.
+            Reach::Returning(since) if until >= since => Reach::Quorum,
+            reach => reach,
+        };
     }
 
     /// The most that a quorum has reached. Rule: it counts sites, never incarnations.
@@ -280,8 +298,7 @@ impl Leases {
 
     /// Queries that arrived by then may be answered unmarked.
     pub fn lease_until(&self) -> Duration {
-        let grants = self.grants.values().filter(|_| !self.surrendered);
-        kth_greatest(grants.map(|grants| grants.until), self.quorum)
+        if self.surrendered { Duration::ZERO } else { self.lease_until }
     }
 
     /// Versions up to this may be exposed, once they are sealed and stored.
@@ -289,10 +306,10 @@ impl Leases {
         self.agreed.min(self.fenced)
     }
 
-    /// No quorum has answered for a whole lease time. Asks are counted and not timed, so one that
+    /// No quorum has given it grants that it can use for a whole lease time. Asks are counted and not timed, so one that
     /// wakes from a pause asks first.
     pub fn is_cut_off(&self) -> bool {
-        self.surrendered || self.cut_off
+        self.surrendered || self.reach != Reach::Quorum
     }
 
     /// Whether `site` has spoken within the last two lease times.

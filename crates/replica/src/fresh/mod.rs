@@ -6,6 +6,7 @@
 
 mod lateness;
 pub mod leases;
+mod stall;
 
 use crate::{
     Runtime,
@@ -21,6 +22,7 @@ use leases::{ASKS_PER_LEASE, Leases, Message, Run};
 use septet_ledger::{Block, Version};
 use septet_server::{Exposed, Fences, Served, View};
 use septet_zone::{Snapshot, trie::Key};
+use stall::Stall;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// Versions that may be fenced, or stored, and not yet exposed. More are merged.
@@ -110,11 +112,12 @@ pub struct Exposer {
 }
 
 /// The versions between the exposed one and the newest.
-#[derive(Default)]
 struct Unexposed {
     fenced: VecDeque<(u64, Touched)>,
     stored: VecDeque<(Arc<Version>, Option<Arc<Served>>)>,
     stored_height: u64,
+    exposed_height: u64,
+    stall: Stall,
 }
 
 impl Exposer {
@@ -129,7 +132,13 @@ impl Exposer {
         let me = Peer { site: shared.site, identity: shared.identity };
         let mut leases =
             Leases::new(me, random(&mut ctx), shared.cluster.quorum(), timing, on_disk);
-        let mut unexposed = Unexposed::default();
+        let mut unexposed = Unexposed {
+            fenced: VecDeque::new(),
+            stored: VecDeque::new(),
+            stored_height: 0,
+            exposed_height: 0,
+            stall: Stall::new(timing.stall),
+        };
         let mut view = View {
             fenced: on_disk,
             wait_limit: timing.query_wait,
@@ -137,14 +146,14 @@ impl Exposer {
             ..View::default()
         };
         let (mut routine_ask_at, mut asked_at) = (Duration::ZERO, Duration::ZERO);
-        let (mut has_been_in_force, mut is_lease_wanted) = (false, false);
+        let (mut needs_lease, mut is_lease_wanted) = (false, false);
         loop {
             let now = (self.uptime)();
             let (is_surrendering, hello) =
                 self.read_news(&mut ctx, &mut leases, &mut unexposed, &mut view);
-            has_been_in_force |= shared.is_in_force();
+            needs_lease |= is_lease_wanted || shared.is_in_force();
             let is_routine = now >= routine_ask_at;
-            if has_been_in_force && (is_routine || (is_lease_wanted && now >= asked_at + ASK_GAP)) {
+            if needs_lease && (is_routine || (is_lease_wanted && now >= asked_at + ASK_GAP)) {
                 // The first ask starts the count of those in vain.
                 leases.ask(now, is_routine && !asked_at.is_zero());
                 (asked_at, is_lease_wanted) = (now, false);
@@ -261,13 +270,16 @@ impl Exposer {
             unexposed.fenced.retain(|(height, _)| *height > version.height());
             view.fences = unexposed.fences();
             view.exposed = served.clone();
+            unexposed.exposed_height = version.height();
         }
         let newest = unexposed.stored.back().map_or(&view.exposed, |(_, served)| served).clone();
         let is_roster_old =
             shared.head.with(|head| head.progress.time_ms) + MAX_ROSTER_AGE_MS < now_ms(ctx);
         let published = gist(view);
         view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
-        view.cut_off = leases.is_cut_off() || newest.is_none();
+        let is_stalled =
+            unexposed.stall.observe(view.fenced, unexposed.exposed_height, (self.uptime)());
+        view.cut_off = leases.is_cut_off() || is_stalled || is_roster_old || newest.is_none();
         // One that knows of a newer version than its own catches up before it answers.
         let is_behind =
             shared.fetched.lock().is_some() || !(shared.caught_up.get() || view.cut_off);
