@@ -1,0 +1,54 @@
+# Leases, as built
+
+## The problem
+
+Replicas learn of a commit at different moments. The baseline had no leases, and its benchmark counted 7 to 178
+stale answers in each run with seven replicas up. The design's rule was modelled and we kept it, clause for
+clause (`replica/src/fresh/leases.rs`). What follows is what the design left open, or had wrong.
+
+## "A block proposed since I started"
+
+A restarted replica may grant only after it has fenced such a block, and cannot tell one by its time, which is
+another site's clock. Waiting for its own block would take a lap of the leaders, and for ever if it has lost its
+turns. So it gossips a random number, the next leader includes it, and seeing it executed is the proof.
+
+## Who fences late
+
+A holder of a grant can delay every update by a lease time. The design gives a late one grants of zero length,
+and does not say who is late. A fixed limit is either too wide to protect the p99 or trips at every hiccup, and
+each trip puts a round trip on 120,000 queries a second. So a holder is late 50 ms after a quorum has fenced, and
+then gets no new lease until it has caught up. The time for which it held others up is a debt, forgiven at one
+part in 200. At one and a half lease times it goes without leases for a minute. One crash stays below that.
+
+## Handing a lease back
+
+A grant is honoured even after its holder has left the roster, so as designed every handover would stall all
+updates for a lease time. An incarnation that retires now stops answering and says so, and its links stay up for
+one lease time so that it can. One that does not say so is waited out.
+
+## When to stop waiting
+
+We got this wrong three times, and the independent check found each:
+
+| Seen | Cause | Now |
+|---|---|---|
+| Queries for changing names waited 1 s when a quorum was lost | Being cut off ended only the waits for a lease | It ends every wait |
+| All queries waited up to 1.7 s when a partition healed | Grants for old asks, of no use, ended the cut-off | It ends with a grant for an ask made since |
+| Every query waited 1.2 s, with two hostile sites and a third cut off | Hostile sites granted, and did not sign | Only usable grants count, and a version that stays fenced for 560 ms ends the waits too |
+
+The last limit is more than a lease time, because a hostile holder alone can keep a version fenced for about
+510 ms. So where leases last and signing does not, the gap is 560 ms and not 400.
+
+Healing was also slow for a reason that had nothing to do with leases. A link that is over its rate limit is
+read at that rate, and gossip was limited to twice its usual rate. What had piled up in 6 s took 3 s to read.
+
+## Answers that cannot be marked
+
+A query without EDNS has no place for an Extended DNS Error. It gets SERVFAIL where another would get a marked
+answer. Serving it unmarked would break P2 without a word.
+
+## Old rosters
+
+A replica that has been cut off for an hour would take grants from keys that have all been replaced, and perhaps
+stolen one by one. It now trusts no grant while its newest block is over a minute old by its own clock. A wrong
+clock can only make answers marked.
