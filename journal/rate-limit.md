@@ -15,7 +15,7 @@ The choices were made by reasoning, and no alternative was built.
 
 ## What it costs
 
-`crates/server/examples/costs.rs` served a million delegations to `dnsperf`, with DO and a fifth of
+`crates/server/examples/query-costs.rs` served a million delegations to `dnsperf`, with DO and a fifth of
 the names denied. Three servers ran at once, for five rounds of 5 s. For this the limiter counted
 loopback, with a limit that was never reached. The 32-core machine was shared, with a load average
 above 120. These are microseconds of processor time for a query, the median and the range:

@@ -4,7 +4,7 @@ Freshness puts a check on every query, and makes a few wait. The check may cost 
 The room must hold a lease time of queries, and keep up when grants of zero length send every query
 through it.
 
-All numbers are from `crates/server/examples/costs.rs`: a million delegations, queries with DO of
+All numbers are from `crates/server/examples/query-costs.rs`: a million delegations, queries with DO of
 which a fifth are denied, and 5,000 fenced leaves. The 32-core machine was shared and very busy, with
 a load average between 60 and 140.
 

@@ -1,6 +1,6 @@
 //! What freshness and proofs cost: the numbers of `journal/waiting-room.md`.
 //!
-//! `cargo run --release -p septet-server --example costs` times single steps in memory. With
+//! `cargo run --release -p septet-server --example query-costs` times single steps in memory. With
 //! `-- level|fenced|zero PORT` it serves `d0.quill.` to `d999999.quill.` on loopback instead, for a
 //! load generator: with no fences, with fences that no query meets, or with grants of zero length.
 
