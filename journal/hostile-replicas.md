@@ -23,7 +23,7 @@ Found by reading, and then closed: a leader could hide waiting updates behind a 
 notice behind a decoy with its signature, so that honest leaders took them for proposed. A hostile
 warden could copy a candidate's identity into its own ticket, and the honest site would have retired
 its replica. Links were limited in messages but not in bytes, and one site could fill the queue of a
-batch. `docs/attacks.md` has the defences.
+batch. `SECURITY.md` has the defences.
 
 Found by running, on a shared 32-core machine with a load average near 100, with `septet-lab bench`
 at 25 ms between sites, 2,000 names and 300 updates a second, sites 6 and 7 hostile, one run each:
