@@ -139,6 +139,8 @@ impl Warden {
         let candidate = self.candidate.as_ref().and_then(|new| new.process.clone());
         for heard in candidate.iter().flat_map(|process| process.hear()) {
             match heard {
+                // It has just been handed the site.
+                heard if self.candidate.is_none() => self.hear_replica(heard, now)?,
                 Err(error) if error.is::<ClockSetBack>() => self.kill_candidate(now + SENDING_TIME),
                 heard => self.hear_candidate(heard.context("a candidate has failed")?, world),
             }
