@@ -20,7 +20,6 @@
 
 mod clock;
 mod conduct;
-mod fair;
 mod fitness;
 mod fresh;
 mod inside;

@@ -3,8 +3,7 @@
 use super::{Blocks, Held, Leaders, Order, Scheme, Stopwatch, patience::Patience, stopwatch::Turn};
 use crate::{
     Runtime,
-    fair::Room,
-    intake::{Fingerprint, Intake},
+    intake::{Fingerprint, Intake, Room},
     shared::Shared,
     timing::now_ms,
 };

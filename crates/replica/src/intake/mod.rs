@@ -1,9 +1,14 @@
 //! Takes updates and notices in, holds them until a leader proposes them, and answers each
 //! update's sender once its outcome is exposed.
 
+mod fair;
+mod pool;
+mod verdict;
+
+pub use fair::Room;
+
 use crate::{
     Runtime,
-    fair::{self, Crowd, Room},
     fresh::leases::Run,
     links::{Inbox, Outbox},
     notary::Notary,
@@ -14,31 +19,23 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use domain::base::iana::Rcode;
+use pool::{Pending, Pool};
 use septet_ledger::{
-    Block, MAX_CLOCK_SKEW_MS, MAX_UPDATE_LIFETIME_S, Notice, Outcome, Site, Version,
+    Block, Notice, Site, Version,
     operators::Mandate,
     update::{Refusal, Request, Verified, acknowledgment},
 };
 use septet_server::Verdict;
 use septet_zone::trie::Hash;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
+use verdict::{Answer, Unknown, has_lost_key, judge, judge_unsigned, verdict};
 
-const MAX_PENDING: usize = 32_768;
-const MAX_PENDING_BYTES: usize = 32 << 20;
 const MAX_MANDATES: usize = 64;
-/// Senders waiting for one update: a client's resends, at most.
-const MAX_WAITERS: usize = 8;
 /// After this a sender is told that the outcome is unknown. The update stays pending.
 const WAIT_MS: u64 = 4_000;
 /// Updates are passed on to peers in batches, this often.
 const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
-const GOSSIP_AGAIN_MS: u64 = 500;
 const MAX_GOSSIP_BYTES: usize = 256 << 10;
 /// More than fit in so many bytes, as each has a signature.
 const MAX_GOSSIP_UPDATES: usize = MAX_GOSSIP_BYTES / 64;
@@ -68,50 +65,8 @@ pub enum Gossip {
     Hello(Run),
 }
 
-/// Why a replica cannot say what became of an update.
-#[derive(Clone, Copy)]
-enum Unknown {
-    NotReady,
-    Busy,
-    TooLongLived,
-    KeyMayCome,
-    NoQuorum,
-}
-
-type Answer = Result<Outcome, Unknown>;
-
 #[derive(Default)]
 pub struct Intake(Watched<Pool>);
-
-#[derive(Default)]
-struct Pool {
-    /// The version whose outcomes may be told.
-    exposed: Option<Arc<Version>>,
-    /// In order of arrival.
-    pending: BTreeMap<u64, Pending>,
-    arrival_of: BTreeMap<Fingerprint, u64>,
-    /// Counts all that has come in, so that a waiting leader can tell that something has.
-    arrivals: u64,
-    pending_bytes: usize,
-    crowd: Crowd,
-    notices: BTreeMap<(Site, (u8, Site)), Notice>,
-    hellos: BTreeMap<Site, Run>,
-    mandates: Vec<Mandate>,
-}
-
-struct Pending {
-    update: Verified,
-    fingerprint: Fingerprint,
-    owner: u32,
-    /// With the time at which each gives up.
-    waiters: Vec<(u64, oneshot::Sender<Answer>)>,
-    gossip_at_ms: u64,
-    /// When this replica first saw it waiting, and first told its peers.
-    seen_ms: Option<u64>,
-    told_ms: Option<u64>,
-    /// When a client first handed it in here.
-    asked_at: Option<Duration>,
-}
 
 impl Intake {
     /// Takes an update from a client.
@@ -377,98 +332,6 @@ impl Intake {
     }
 }
 
-impl Pool {
-    fn find(&self, fingerprint: &Fingerprint) -> Option<Verified> {
-        Some(self.pending[self.arrival_of.get(fingerprint)?].update.clone())
-    }
-
-    fn add(&mut self, new: Pending) -> Result<(), Answer> {
-        let request = new.update.request();
-        if let Some(answer) = self.exposed.as_ref().and_then(|exposed| judge(exposed, request)) {
-            return Err(answer);
-        }
-        if self.exposed.as_ref().is_some_and(|exposed| has_lost_key(exposed, &new.update)) {
-            return Err(Err(Unknown::NoQuorum));
-        }
-        if let Some(known) =
-            self.arrival_of.get(&new.fingerprint).and_then(|k| self.pending.get_mut(k))
-        {
-            known.asked_at = known.asked_at.or(new.asked_at);
-            known.waiters.extend(new.waiters);
-            let excess = known.waiters.len().saturating_sub(MAX_WAITERS);
-            known.waiters.drain(..excess);
-            return Ok(());
-        }
-        if self.pending.len() >= MAX_PENDING || self.pending_bytes >= MAX_PENDING_BYTES {
-            return Err(Err(Unknown::Busy));
-        }
-        self.crowd.enter(new.owner);
-        self.pending_bytes += request.bytes().len();
-        self.arrivals += 1;
-        self.arrival_of.insert(new.fingerprint, self.arrivals);
-        self.pending.insert(self.arrivals, new);
-        Ok(())
-    }
-
-    fn remove(&mut self, arrival: u64) -> Pending {
-        let pending = self.pending.remove(&arrival).expect("the caller has just seen it");
-        self.arrival_of.remove(&pending.fingerprint);
-        self.pending_bytes -= pending.update.request().bytes().len();
-        self.crowd.leave(pending.owner);
-        pending
-    }
-
-    /// Returns the updates to pass on now.
-    fn tick(&mut self, now_ms: u64) -> Vec<Bytes> {
-        let (mut due, mut due_bytes) = (Vec::new(), 0);
-        for pending in self.pending.values_mut() {
-            for (_, waiter) in pending.waiters.extract_if(.., |waiter| waiter.0 <= now_ms) {
-                let _ = waiter.send(Err(Unknown::NoQuorum));
-            }
-            pending.seen_ms.get_or_insert(now_ms);
-            let awaited = !pending.waiters.is_empty();
-            if awaited && pending.gossip_at_ms <= now_ms && due_bytes < MAX_GOSSIP_BYTES {
-                pending.told_ms.get_or_insert(now_ms);
-                pending.gossip_at_ms = now_ms + GOSSIP_AGAIN_MS;
-                let bytes = pending.update.request().bytes();
-                due_bytes += bytes.len();
-                due.push(bytes.clone());
-            }
-        }
-        due
-    }
-}
-
-/// The answer to a genuine update, unless it must wait for the log.
-fn judge(exposed: &Version, request: &Request) -> Option<Answer> {
-    let now_s = exposed.state().progress.time_ms / 1000;
-    match (exposed.state().outcome(request), u64::from(request.validity().expiration)) {
-        (Some(outcome), _) => Some(Ok(outcome)),
-        // Block times only rise, so this is final.
-        (None, expiration) if expiration < now_s => Some(Ok(Err(Refusal::Expired))),
-        (None, expiration) if expiration > now_s + MAX_UPDATE_LIFETIME_S => {
-            Some(Err(Unknown::TooLongLived))
-        }
-        (None, _) => None,
-    }
-}
-
-/// The answer to an update that no registrar's present key has signed. Operators may yet admit
-/// the key that did, but only for updates that become valid after that.
-fn judge_unsigned(exposed: &Version, request: &Request, refusal: Refusal) -> Answer {
-    let latest_s = (exposed.state().progress.time_ms + MAX_CLOCK_SKEW_MS) / 1000;
-    match u64::from(request.validity().inception) <= latest_s {
-        true => Ok(Err(refusal)),
-        false => Err(Unknown::KeyMayCome),
-    }
-}
-
-fn has_lost_key(exposed: &Version, update: &Verified) -> bool {
-    exposed.state().account(update.request().signer()).is_none_or(|account| {
-        account.registrar.public_key != *update.public_key() || account.postdates(update.request())
-    })
-}
-
 /// The first of `items` that fit both limits.
 fn up_to<T: BorshSerialize>(
     items: impl Iterator<Item = T>,
@@ -480,21 +343,4 @@ fn up_to<T: BorshSerialize>(
         left.inspect(|left| bytes = *left).is_some()
     };
     items.take(count).take_while(fits).collect()
-}
-
-fn verdict(answer: Answer) -> Verdict {
-    // Extended DNS Errors: 0 is Other, 14 is Not Ready (RFC 8914).
-    let unknown = |code, why: &str| (Rcode::SERVFAIL, Some((code, why.to_owned())));
-    let (rcode, reason) = match answer {
-        Ok(Ok(())) => (Rcode::NOERROR, None),
-        Ok(Err(refusal)) => {
-            (refusal.rcode(), Some((refusal.extended_error(), refusal.to_string())))
-        }
-        Err(Unknown::NotReady) => unknown(14, "this replica is not ready: ask another"),
-        Err(Unknown::Busy) => unknown(0, "too many updates are waiting: send it again later"),
-        Err(Unknown::TooLongLived) => unknown(0, "its signature must expire within a day"),
-        Err(Unknown::KeyMayCome) => unknown(0, "no known key signed it, and it is not valid yet"),
-        Err(Unknown::NoQuorum) => unknown(0, "not decided in time: send the same bytes again"),
-    };
-    Verdict { rcode, reason, option: None }
 }
