@@ -267,6 +267,45 @@ async fn every_site_is_replaced_in_turn_with_no_gap() {
 }
 
 #[tokio::test]
+async fn stolen_identities_count_until_they_are_replaced_and_no_longer() {
+    let mut stage = Stage::new(&ALL);
+    let guard = stage.guard(Mode::Fresh, &ALL).await;
+    assert_eq!(ink(&guard).await, Fresh(10));
+    let handovers = |guard: &Guard| ALL.map(|site| guard.excuses(site, Excuse::Handover));
+    for site in ALL {
+        stage.show(site, leased(version_with(11, 11, &[2; 7], |_| {})));
+    }
+    until("the old keys are dropped", async || guard.in_reach().is_empty()).await;
+    ALL.into_iter().for_each(|site| stage.run(site, (site, 2)));
+    until("the new keys are in force", async || guard.in_reach() == ALL).await;
+    assert_eq!(ink(&guard).await, Fresh(11));
+
+    // A thief has every old key and every address, and would freeze the zone as it is, or was.
+    for (height, roster) in [(11, [2; 7]), (10, FIRST)] {
+        ALL.into_iter().for_each(|site| stage.stop(site));
+        until("all connections are gone", async || guard.in_reach().is_empty()).await;
+        let before = handovers(&guard);
+        for site in ALL {
+            stage.show(site, leased(version_with(height, height, &roster, |_| {})));
+            stage.run(site, (site, 1));
+        }
+        until("the guard has met each old key", async || {
+            assert!(!matches!(ink(&guard).await, Fresh(_)));
+            handovers(&guard).iter().zip(before).all(|(now, before)| *now > before)
+        })
+        .await;
+        assert!(guard.in_reach().is_empty());
+    }
+
+    // A guard that starts now knows no later roster, but goes by the age of the seal.
+    for site in ALL {
+        stage.show(site, leased(version_with(10, 10, &FIRST, |claim| claim.time_ms -= 3_600_000)));
+    }
+    let guard = stage.guard(Mode::Fresh, &ALL).await;
+    assert_eq!(ink(&guard).await, Marked(10));
+}
+
+#[tokio::test]
 async fn unsigned_acknowledgments_from_all_sites_are_not_success() {
     let stage = Stage::new(&ALL);
     let guard = stage.guard(Mode::Fresh, &ALL).await;

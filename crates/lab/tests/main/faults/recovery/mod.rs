@@ -3,6 +3,7 @@
 mod attacker;
 mod disks;
 mod rolling;
+mod sources;
 mod steps;
 mod transfer;
 mod warden;
