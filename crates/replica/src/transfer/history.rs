@@ -3,7 +3,11 @@
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use septet_ledger::Version;
-use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+    sync::{Arc, Weak},
+};
 
 /// Steps are kept up to a part of the state's size, since beyond that a transfer is as cheap.
 const MIN_STEP_BYTES: usize = 2 << 20;
@@ -27,6 +31,8 @@ struct Recent {
     steps: VecDeque<(u64, Bytes)>,
     step_bytes: usize,
     versions: VecDeque<Arc<Version>>,
+    /// Those that were handed out. Each lasts only while some connection pins it.
+    lent: BTreeMap<u64, Weak<Version>>,
     /// In block time.
     held_until_ms: u64,
 }
@@ -88,8 +94,15 @@ impl History {
         *self.0.lock() = Recent::default();
     }
 
+    /// A recent version, or one that another connection still pins. A busy peer may begin its
+    /// first connection in time, and the others only when the version is no longer recent.
     pub fn version(&self, height: u64) -> Option<Arc<Version>> {
-        self.0.lock().versions.iter().find(|version| version.height() == height).cloned()
+        let mut recent = self.0.lock();
+        let version = recent.versions.iter().find(|version| version.height() == height).cloned();
+        let version = version.or_else(|| recent.lent.get(&height)?.upgrade())?;
+        recent.lent.retain(|_, lent| lent.strong_count() > 0);
+        recent.lent.insert(height, Arc::downgrade(&version));
+        Some(version)
     }
 
     /// One reply's worth of the steps after `height`, and whether there are more.
@@ -105,5 +118,27 @@ impl History {
             steps.push(step.clone());
         }
         Some((steps, false))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::testing::Log;
+
+    #[test]
+    fn an_old_version_is_found_for_as_long_as_it_is_pinned() {
+        let (mut log, history) = (Log::serving(1, 5), History::default());
+        let newest = |log: &Log| Arc::new(log.versions.last().unwrap().0.clone());
+        let height = newest(&log).height();
+        history.push_version(&newest(&log));
+        let pinned = history.version(height).unwrap();
+        for _ in 0..MIN_VERSIONS {
+            log.idle(100_000);
+            history.push_version(&newest(&log));
+        }
+        assert!(history.version(height).is_some());
+        drop(pinned);
+        assert!(history.version(height).is_none());
     }
 }
