@@ -62,6 +62,55 @@ A packet is 37 bytes and 32 for each message. Resharing, in milliseconds and byt
 There is one summand and one seed for each set of f sites: 4, 21, 120, and at n = 13 it would be
 715. That is why groups stop at 10.
 
+## Against FROST with ROAST, on the same traffic
+
+The spike timed FROST alone. `experiments/frost-roast` builds what a cluster would need around it:
+ROAST's coordinator over `frost-ed25519`, nonces made in advance, and agreement on the result. It
+runs that and `crates/threshold` through the same versions: one every 15 ms, or every 50 ms at
+25 ms between sites, with 3 signatures an update and then a seal.
+
+The cryptography is real and the clock is simulated. A step lasts as long as the CPU time that it
+used, each batch is one task, and each site has 8 cores. The CPU times are those of rented AMD EPYC
+machines of 8 virtual cores, six runs at a time. At 300 updates a second each figure is the median
+of three runs (1,000 or 300 versions), and at 5,000 it is from one (300 or 100). All are in
+`results.txt`. Latency runs from a block's finalization to the third honest site with its seal.
+
+Each cell is CPU µs a signature at an honest site, then p50 / p99 in ms. "One session" is FROST at
+its cheapest, which tries other signers only after a bad share, and so needs a timeout for silence.
+
+| Updates/s | One-way delay | Liars | Deterministic | ROAST | FROST, one session |
+|---|---|---|---|---|---|
+| 300 | 0 | 0 | 79: 1.2 / 2.4 | 691: 13 / 30 | 285: 9.6 / 21 |
+| 300 | 0 | 2 | 103: 1.6 / 2.8 | 1,215: 29 / 71 | 746: 26 / 58 |
+| 300 | 25 ms | 0 | 70: 103 / 105 | 666: 237 / 267 | 261: 227 / 245 |
+| 300 | 25 ms | 2 | 76: 103 / 105 | 1,151: 377 / 538 | 747: 476 / 535 |
+| 5,000 | 0 | 0 | 51: 11 / 17 | 598: needs 9 cores | 242: 127 / 179 |
+| 5,000 | 0 | 2 | 53: 12 / 18 | 1,141: needs 17 cores | 643: needs 10 cores |
+| 5,000 | 25 ms | 0 | 56: 138 / 158 | 567: needs 8.4 cores | 219: 563 / 691 |
+| 5,000 | 25 ms | 2 | 62: 146 / 155 | 1,195: needs 18 cores | 611: needs 9 cores |
+
+Where a site needs more than its 8 cores, latency only measures the length of the run. The
+deterministic signer needs less than one.
+
+- **CPU.** ROAST costs 9 to 12 times as much clean, and 12 to 22 times with liars. It needs no
+  timeout because it starts a session whenever three signers are idle, and among seven it so runs
+  several where one would do. Against one session the clean factor is only 4 to 5, since four
+  sites then merely verify.
+- **The extra agreement.** A coordinator can get several valid sets of signatures, and three sites
+  can seal, so two liars and one honest site each could seal two roots at one height. The
+  signatures must be sent to all, verified, and agreed in two rounds of votes. So a version takes
+  8 one-way delays: a session (2), the signatures (1), votes (2), and the seal's session and
+  signature (3). The deterministic signer takes 4, and the replica overlaps the first of those with
+  the finalizing votes, which is not modelled here. Each failed session adds 2 more.
+- **In FROST's favour, the model leaves out** a coordinator that lies or stalls, which would need
+  a timeout and a change of view; keeping nonces safe across a crash; and signed votes.
+- **Against FROST,** it is the library's, one message at a time, checking each point for torsion,
+  while our signer folds a batch's checks into one. A FROST written for batches would be cheaper,
+  though no shorter in delays. And neither scheme remembers liars from one batch to the next. A
+  coordinator that did would soon be back near its clean figures.
+
+The choice stands.
+
 ## Where the code departs from the spike
 
 - **Round 2 verifies the signatures, not each share.** Every version has a seal, which is a batch
