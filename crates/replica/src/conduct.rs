@@ -37,6 +37,9 @@ pub trait Conduct: Send + Sync + 'static {
     /// Learns what a batch signs, and with which share, before its first packet is sent.
     fn sign(&self, _batch: BatchId, _share: &Arc<Share>, _messages: &[Vec<u8>]) {}
 
+    /// Learns that round 2 of a batch is about to open.
+    fn commit(&self, _batch: BatchId) {}
+
     /// May change a reply on the transfer port. With none, the connection is left to idle.
     fn transfer(&self, reply: Reply) -> Option<Reply> {
         Some(reply)

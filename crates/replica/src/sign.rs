@@ -267,6 +267,7 @@ impl Rounds {
                 },
             }
         };
+        self.shared.conduct.commit(self.id);
         self.batch.commit(Committed::by_finalized_block());
 
         let mut patience = self.shared.timing.retry * 2;

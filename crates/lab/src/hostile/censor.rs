@@ -3,7 +3,10 @@
 use super::{letter::Vote, *};
 use septet_replica::wire::Gossip;
 
-pub struct Censor;
+pub struct Censor {
+    /// One that does not idle delays no update by more than its own short turn.
+    pub idles: bool,
+}
 
 impl Behaviour for Censor {
     fn propose(&self, scene: &Scene, block: &mut Block) {
@@ -14,7 +17,8 @@ impl Behaviour for Censor {
     }
 
     fn send(&self, scene: &Scene, mut letter: Letter) -> Vec<Letter> {
-        if let Some(Vote::Notarize(vote)) = letter.vote()
+        if self.idles
+            && let Some(Vote::Notarize(vote)) = letter.vote()
             && scene.block(&vote.proposal.payload.0).is_some_and(|b| b.leader == scene.me().site)
         {
             letter.delay += scene.timing().idle;

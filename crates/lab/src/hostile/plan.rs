@@ -10,6 +10,8 @@ use std::{collections::BTreeSet, fmt, str::FromStr};
 pub enum Attack {
     /// As leader, leaves out every update and notice. Passes on no update
     Censor,
+    /// As `censor`, but proposes at once
+    HastyCensor,
     /// Answers from the version that it had when the attack began, and proposes old updates again
     Replay,
     /// As leader, fills its blocks with updates that no registrar signed
@@ -61,7 +63,7 @@ impl Attack {
             Self::BadChunks => Box::<bad_chunks::BadChunks>::default(),
             Self::BadDealing => Box::new(bad_dealing::BadDealing),
             Self::BadShares => Box::new(BadShares::telling(&Lie::ALL)),
-            Self::Censor => Box::new(censor::Censor),
+            Self::Censor => Box::new(censor::Censor { idles: true }),
             Self::Equivocate => Box::new(equivocate::Equivocate),
             Self::FalseAck => Box::new(false_ack::FalseAck),
             Self::FalseLease => Box::new(false_lease::FalseLease),
@@ -72,6 +74,7 @@ impl Attack {
             Self::ForgeUpdates => Box::<forge_updates::ForgeUpdates>::default(),
             Self::Frame => Box::new(frame::Frame),
             Self::Garble => Box::<garble::Garble>::default(),
+            Self::HastyCensor => Box::new(censor::Censor { idles: false }),
             Self::OnePosition => Box::new(BadShares::telling(&[Lie::OneNonce, Lie::OneShare])),
             Self::Replay => Box::new(replay::Replay::of(view)),
             Self::Silent => Box::new(silent::Silent),

@@ -319,6 +319,8 @@ impl Blow<'_> {
         // Garbling is a kind of fuzzing, and has its own runs (`journal/fuzzing.md`).
         let is_affordable = |attack: &&Attack| !matches!(attack, Attack::Flood | Attack::Garble);
         let affordable = Attack::value_variants().iter().filter(is_affordable);
+        // One more to draw from would give every seed other faults.
+        let affordable = affordable.filter(|attack| **attack != Attack::HastyCensor);
         let count = self.dice.random_range(1..=3);
         let attacks = affordable.copied().sample(&mut self.dice, count);
         let needs_victim =

@@ -21,6 +21,8 @@ pub enum Sight {
     Loaded(u64),
     /// It signs, in a key period, messages with this digest.
     Signs(BatchId, u64, blake3::Hash),
+    /// It opens round 2 of that batch.
+    Commits(BatchId),
     /// Queries may get this version: unmarked if `true`.
     Serves(Arc<Served>, bool),
 }
@@ -72,6 +74,10 @@ impl Conduct for Tap {
         let digest = blake3::hash(&borsh::to_vec(messages).expect("a vector takes any input"));
         self.seen.lock().sights.push(Sight::Signs(batch, share.sharing().number(), digest));
         self.hostile.sign(batch, share, messages);
+    }
+
+    fn commit(&self, batch: BatchId) {
+        self.seen.lock().sights.push(Sight::Commits(batch));
     }
 
     fn transfer(&self, reply: Reply) -> Option<Reply> {

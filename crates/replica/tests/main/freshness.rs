@@ -287,3 +287,21 @@ fn every_clause_is_needed() {
     println!("caught at these seeds: {caught:?}");
     assert!(caught.iter().all(|(_, seed)| seed.is_some()), "{caught:?}");
 }
+
+#[test]
+fn two_incarnations_of_one_site_are_one_voice() {
+    let now = Duration::from_secs(100);
+    let peer = |site, incarnation| Peer { site, identity: [10 * site + incarnation; 32] };
+    let mut leases = Leases::new(peer(1, 1), [1; 16], 5, Timing::new(&Default::default()), 9);
+    let mut hear = |from| {
+        let asked_at_us = now.as_micros() as u64;
+        let body = Body::Grant { to: [1; 16], asked_at_us, length_us: u64::MAX, floor: 0 };
+        leases.receive(from, Message { run: [0; 16], fenced: 9, released: 9, body }, now);
+        leases.settle(now);
+        (leases.lease_until() >= now, leases.agreed())
+    };
+    for from in [peer(2, 1), peer(3, 1), peer(6, 1), peer(6, 2), peer(7, 1), peer(7, 2)] {
+        assert_eq!(hear(from), (false, 0), "{from:?}");
+    }
+    assert_eq!(hear(peer(4, 1)), (true, 9));
+}

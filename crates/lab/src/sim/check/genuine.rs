@@ -15,7 +15,7 @@ use domain::base::iana::Rtype;
 use septet_ledger::Cluster;
 use septet_replica::wire::BatchId;
 use septet_server::{Response, Served, View, Wait};
-use septet_zone::{Claim, ZoneKey, answer::Transport, seal};
+use septet_zone::{Claim, ZoneKey, answer::Transport, seal, trie::Hash};
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 pub struct Genuine {
@@ -23,6 +23,8 @@ pub struct Genuine {
     imported_leaves: usize,
     /// The key period and the digest of each batch, as the first replica to sign it had them.
     batches: BTreeMap<BatchId, (u64, blake3::Hash)>,
+    /// By height: the one block for which round 2 was opened. Round 1 may run for several.
+    committed: BTreeMap<u64, Hash>,
     /// By height: every version that was served, and how many of each writer's updates it holds.
     history: BTreeMap<u64, (Claim, [Count; WRITERS])>,
     key: Option<(ZoneKey, Validator)>,
@@ -30,8 +32,8 @@ pub struct Genuine {
 
 impl Genuine {
     pub fn new(cluster: Arc<Cluster>, imported_leaves: usize) -> Self {
-        let (batches, history, key) = Default::default();
-        Self { cluster, imported_leaves, batches, history, key }
+        let (batches, committed, history, key) = Default::default();
+        Self { cluster, imported_leaves, batches, committed, history, key }
     }
 
     pub fn has_seen_a_version(&self) -> bool {
@@ -41,6 +43,12 @@ impl Genuine {
     pub fn signs(&mut self, batch: BatchId, period: u64, digest: blake3::Hash) -> Result<()> {
         let first = self.batches.entry(batch).or_insert((period, digest));
         ensure!(*first == (period, digest), "it signs other data at height {}", batch.height);
+        Ok(())
+    }
+
+    pub fn commits(&mut self, BatchId { height, block, .. }: BatchId) -> Result<()> {
+        let first = self.committed.entry(height).or_insert(block);
+        ensure!(*first == block, "it opens round 2 for a second block at height {height}");
         Ok(())
     }
 

@@ -162,6 +162,7 @@ impl Checkers {
                 Sight::Signs(batch, period, digest) => {
                     Promise::Genuine.at(site, self.genuine.signs(batch, period, digest))?;
                 }
+                Sight::Commits(batch) => Promise::Genuine.at(site, self.genuine.commits(batch))?,
                 Sight::Serves(version, is_exposed) => {
                     Promise::Genuine.at(site, self.genuine.serves(&version, world))?;
                     if is_exposed {

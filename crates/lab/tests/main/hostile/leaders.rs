@@ -44,6 +44,14 @@ fn censors_lose_their_turns() {
     siege.assert_withstood();
 }
 
+/// Its turn is too short for anyone to be sure that it had an update, so it may keep its turns.
+#[test]
+fn hasty_censors_keep_no_update_out() {
+    let siege = Siege::by(NEIGHBOURS, "hasty-censor");
+    siege.has_done("left waiting updates out", 2);
+    siege.assert_withstood();
+}
+
 /// The timeouts are long, so that a busy machine cannot make an honest leader really slow.
 #[test]
 fn honest_leaders_cannot_be_framed() {

@@ -194,4 +194,8 @@ fn a_stolen_identity_counts_with_the_peers_until_it_is_replaced_and_no_longer() 
     cluster.stop(1);
     let outcome = cluster.update("r1", "update add after.quill. 3600 NS ns.example.");
     assert_eq!((outcome.status.code(), impostor.is_marked()), (Some(2), Some(true)));
+    // It is also too far behind to be of use, so only this shows that the peers keep it out.
+    for site in [2, 3] {
+        wait_until("a peer hears nobody for site 1", || status(&cluster, site).silent.contains(&1));
+    }
 }
