@@ -25,7 +25,7 @@ use crate::{
     cluster::{Cluster, Guard, PATIENCE},
     model::Checker,
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use client::{Client, Orders};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use run::{Replica, Run};
@@ -44,6 +44,7 @@ use usage::Usage;
 
 /// When the full check falls this far behind, samples are judged by their code alone.
 const WAITING_SAMPLES: usize = 10_000;
+const FAVOURED_NICENESS: i32 = -10;
 const SECOND_NS: u64 = 1_000_000_000;
 const MAX_SECONDS_BETWEEN_NOTES: u32 = 10;
 
@@ -143,6 +144,9 @@ fn load(
     let mut vying = spawn(options.rivals.orders(run, cluster).into_iter().map(Orders::Vie))?;
     let pids: Vec<_> = updating.iter().chain(&asking).chain(&vying).map(Client::pid).collect();
     eprintln!("loading it for {} s, from {} processes", options.seconds, pids.len());
+    for client in asking.iter().filter(|_| options.favour_queries) {
+        favour(client.pid()).context("--favour-queries cannot raise a priority: run it as root")?;
+    }
     let mut usage = Usage::start(cluster, options.plan().gang(), &pids);
     run.start(updating.iter_mut().chain(&mut asking).chain(&mut vying))?;
     cluster.attack(&options.plan().to_string());
@@ -176,11 +180,21 @@ fn spawn(orders: impl Iterator<Item = Orders>) -> Result<Vec<Client>> {
     orders.map(|orders| Client::spawn(&orders)).collect()
 }
 
+fn favour(thread: u32) -> rustix::io::Result<()> {
+    let thread = rustix::process::Pid::from_raw(thread as i32);
+    rustix::process::setpriority_process(thread, FAVOURED_NICENESS)
+}
+
 /// Kills what is to be killed in this second, and shows progress.
 fn conduct(options: &Options, cluster: &Cluster, run: &Run, second: u32) {
     for victim in run.replicas.iter().filter(|replica| replica.kill_at_s == Some(second)) {
         eprintln!("killing the replica of site {}", victim.site);
         cluster.kill(victim.site);
+    }
+    // Each second, since replicas come and go. So a thread may be gone by now.
+    let sites = cluster.sites().filter(|_| options.favour_queries);
+    for replica in sites.filter_map(|site| cluster.replica(site)) {
+        replica.threads_named("udp-").for_each(|thread| _ = favour(thread));
     }
     let between_notes = options.seconds.div_ceil(20).min(MAX_SECONDS_BETWEEN_NOTES);
     if second > 0 && second.is_multiple_of(between_notes) {

@@ -86,6 +86,11 @@ pub struct Options {
     #[command(flatten)]
     #[serde(flatten)]
     pub rivals: rivals::Options,
+    /// Give query threads, and the resolvers, priority over the rest of this machine, as cores of
+    /// their own would. Needs root
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub favour_queries: bool,
     /// More arguments for `septet-lab up`
     #[arg(last = true)]
     pub up_args: Vec<String>,

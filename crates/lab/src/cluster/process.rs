@@ -94,6 +94,15 @@ impl Process {
         Some(size.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
     }
 
+    /// The ids of its threads whose names start so.
+    pub fn threads_named(self, start: &str) -> impl Iterator<Item = u32> {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten();
+        threads.flatten().filter_map(move |thread| {
+            fs::read_to_string(thread.path().join("comm")).ok()?.strip_prefix(start)?;
+            thread.file_name().to_str()?.parse().ok()
+        })
+    }
+
     /// This process and all its descendants, each before its children.
     pub fn family(self) -> Vec<Self> {
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();

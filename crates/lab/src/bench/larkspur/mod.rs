@@ -55,6 +55,12 @@ pub struct Options {
     /// Delay between any two sites, one way. Clients have none
     #[arg(long, value_name = "ONE_WAY", default_value_t = 0)]
     delay_ms: u32,
+    /// As for `bench`
+    #[arg(long)]
+    favour_queries: bool,
+    /// Query threads for each replica [default: 2 at full scale]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    workers: Option<u32>,
     /// Decides the zone, the updates and the queries
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
@@ -134,7 +140,7 @@ impl Options {
             sites: SITES,
             registrars,
             resolvers: part(FULL_RESOLVERS),
-            workers: part(2),
+            workers: self.workers.unwrap_or(part(2)),
             delay_ms: self.delay_ms,
             refresh: Some(format!("{}s", self.seconds / 2)),
             dead: 0,
@@ -148,6 +154,7 @@ impl Options {
             registrar_processes: self.registrar_processes.or(Some(registrars)),
             resolver_processes: self.resolver_processes,
             rivals: Default::default(),
+            favour_queries: self.favour_queries,
             up_args: Vec::new(),
         }
     }

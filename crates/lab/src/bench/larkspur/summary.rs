@@ -20,9 +20,10 @@ pub fn load(options: &Options) -> String {
     format!(
         "{size} delegations at {sites} sites, {delay_ms} ms apart, for {seconds} s. Each site gets \
          {qps} queries a second, from {resolvers} resolvers in all. {registrars} registrars send \
-         {updates} updates a second. Each replica is replaced every {}. Hostile: {}.",
+         {updates} updates a second. Each replica is replaced every {}. Hostile: {}.{}",
         options.refresh.as_deref().unwrap_or_default(),
         options.plan(),
+        if options.favour_queries { " Query threads and resolvers have priority." } else { "" },
     )
 }
 
