@@ -168,9 +168,13 @@ fn configure(cluster: &mut Cluster, settings: &[String]) -> Result<()> {
     if settings.is_empty() {
         return Ok(());
     }
+    let key = |line: &str| line.split('=').next().map(|key| key.trim().to_owned());
     for site in cluster.sites() {
         let file = cluster.site_dir(site).join("site.toml");
-        fs::write(&file, format!("{}\n{}", settings.join("\n"), fs::read_to_string(&file)?))?;
+        let text = fs::read_to_string(&file)?;
+        let others = text.lines().filter(|line| settings.iter().all(|new| key(new) != key(line)));
+        let lines: Vec<_> = settings.iter().map(String::as_str).chain(others).collect();
+        fs::write(&file, lines.join("\n"))?;
     }
     cluster.terminate();
     cluster.up_again();
