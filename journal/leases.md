@@ -18,7 +18,12 @@ A holder of a grant can delay every update by a lease time. The design gives a l
 and does not say who is late. A fixed limit is either too wide to protect the p99 or trips at every hiccup, and
 each trip puts a round trip on 120,000 queries a second. So a holder is late 50 ms after a quorum has fenced, and
 then gets no new lease until it has caught up. The time for which it held others up is a debt, forgiven at one
-part in 200. At one and a half lease times it goes without leases for a minute. One crash stays below that.
+part in 200. At one and a half lease times it gets leases of 80 ms for a minute, and asks every 20 ms. One crash
+stays below that.
+
+At first that minute had no leases at all. Then, on a machine with too few cores for its load, two honest replicas
+ran up the debt and sent every query through the waiting room, with a p99 of 1.1 s. A short lease keeps them on the
+fast path, and costs the others little more than the 50 ms that any holder may take.
 
 ## Handing a lease back
 

@@ -21,6 +21,8 @@ pub struct Timing {
     pub backlog: Duration,
     /// How long a grant lasts: all that one hostile holder can cost.
     pub lease: Duration,
+    /// A grant to a holder that has often been late: just enough to last from one ask to the next.
+    pub short_lease: Duration,
     /// How long after a quorum a holder may fence a version before it is late.
     pub fence_slack: Duration,
     /// How long a version may stay fenced before queries stop waiting for it. A hostile holder
@@ -37,13 +39,14 @@ impl Timing {
             Duration::from_millis(fixed_ms + delays * u64::from(settings.site_delay_ms))
         };
         Self {
-            pace: of(15, 0),
+            pace: of(25, 0),
             idle: of(100, 0),
             leader: of(150, 4),
             certification: of(200, 8),
             retry: of(50, 3),
             backlog: of(50, 7),
             lease: of(200, 8),
+            short_lease: of(30, 2),
             fence_slack: of(25, 1),
             stall: of(260, 12),
             query_wait: of(600, 24),

@@ -1,8 +1,9 @@
-//! Decides who gets grants of zero length.
+//! Decides how long a grant each holder gets.
 //!
 //! Every holder of a grant can delay every update, by fencing late. So a holder runs up a debt
-//! for the time that it holds others up, which is forgiven slowly. One that is late now, or deep
-//! in debt, gets no lease: it pays a round trip for each of its own answers, and delays nobody.
+//! for the time that it holds others up, which is forgiven slowly. One that is late now gets no
+//! lease: it pays a round trip for each of its own answers, and delays nobody. One that is deep in
+//! debt, as an honest but overloaded one may be, gets short leases and must ask often.
 //! None of this bears on what is safe.
 
 use crate::{shared::Identity, timing::Timing};
@@ -37,8 +38,12 @@ impl Lateness {
         Self { timing, recent, overdue: 0, debts, observed_at }
     }
 
-    pub fn deserves_lease(&self, peer: &Identity, fenced: u64) -> bool {
-        fenced >= self.overdue && self.debts.get(peer).is_none_or(|debt| !debt.on_probation)
+    pub fn lease_for(&self, peer: &Identity, fenced: u64) -> Duration {
+        match self.debts.get(peer) {
+            _ if fenced < self.overdue => Duration::ZERO,
+            Some(debt) if debt.on_probation => self.timing.short_lease,
+            _ => self.timing.lease,
+        }
     }
 
     /// `holders` are those with a grant, and what each has fenced.

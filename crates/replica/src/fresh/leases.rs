@@ -223,10 +223,8 @@ impl Leases {
         let is_me = to.identity == self.me.identity;
         // Its earlier runs count too. Otherwise it could prolong what they hold up by asking anew.
         let fenced = holder.limit(now).map_or(holder.fenced, |limit| limit.min(holder.fenced));
-        let length = match is_me || self.lateness.deserves_lease(&to.identity, fenced) {
-            true => self.timing.lease,
-            false => Duration::ZERO,
-        };
+        let length =
+            if is_me { self.timing.lease } else { self.lateness.lease_for(&to.identity, fenced) };
         holder.promised_until = holder.promised_until.max(now + promise(length));
         let floor = self.released.max(start_floor);
         let grant = self.message(Body::Grant {
@@ -299,6 +297,11 @@ impl Leases {
     /// Queries that arrived by then may be answered unmarked.
     pub fn lease_until(&self) -> Duration {
         if self.surrendered { Duration::ZERO } else { self.lease_until }
+    }
+
+    /// Its grants are too short to last until the next routine ask.
+    pub fn is_running_low(&self, now: Duration) -> bool {
+        !self.is_cut_off() && self.lease_until < now + self.timing.lease / 2
     }
 
     /// Versions up to this may be exposed, once they are sealed and stored.

@@ -152,6 +152,7 @@ impl Exposer {
             let (is_surrendering, hello) =
                 self.read_news(&mut ctx, &mut leases, &mut unexposed, &mut view);
             needs_lease |= is_lease_wanted || shared.is_in_force();
+            is_lease_wanted |= needs_lease && leases.is_running_low(now) && now >= asked_at + TICK;
             let is_routine = now >= routine_ask_at;
             if needs_lease && (is_routine || (is_lease_wanted && now >= asked_at + ASK_GAP)) {
                 // The first ask starts the count of those in vain.
