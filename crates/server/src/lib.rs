@@ -42,6 +42,7 @@ use crate::intake::Intake;
 pub use crate::intake::{Updates, Verdict};
 pub use crate::respond::{Response, Wait};
 use crate::room::Seats;
+pub use crate::secondaries::TRANSFER_PROHIBITED;
 pub use crate::settings::Settings;
 pub use crate::sockets::Sockets;
 pub use crate::stop::Server;

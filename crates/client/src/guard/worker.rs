@@ -7,6 +7,7 @@ use super::{
 };
 use domain::base::iana::{ExtendedErrorCode, OptRcode, Rtype};
 use septet_ledger::Site;
+use septet_server::TRANSFER_PROHIBITED;
 use septet_zone::{
     answer::{Kind, Query, Reply, TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES},
     seal::SEAL_LABEL,
@@ -88,6 +89,11 @@ impl Worker {
             None => None,
         };
         let reply = match query.kind() {
+            // Passed on, it would be taken for the guard's own wish for a transfer.
+            Kind::Question if matches!(query.qtype(), Rtype::AXFR | Rtype::IXFR) => {
+                let reason = (ExtendedErrorCode::PROHIBITED, TRANSFER_PROHIBITED);
+                failure(query, OptRcode::REFUSED, Some(reason))
+            }
             Kind::Question => self.answer(query, transport, self.inquire(query).await),
             Kind::Error(rcode) => failure(query, rcode, None),
             Kind::Update => {

@@ -40,11 +40,11 @@ pub enum Decision {
 
 struct Refusal(Rcode, ExtendedErrorCode, &'static str);
 
-const PROHIBITED: Refusal = Refusal(
-    Rcode::REFUSED,
-    ExtendedErrorCode::PROHIBITED,
-    "this address and key may not transfer the zone",
-);
+/// What a client that is no secondary is told when it asks for the zone.
+pub const TRANSFER_PROHIBITED: &str = "this address and key may not transfer the zone";
+
+const PROHIBITED: Refusal =
+    Refusal(Rcode::REFUSED, ExtendedErrorCode::PROHIBITED, TRANSFER_PROHIBITED);
 const NOT_READY: Refusal =
     Refusal(Rcode::SERVFAIL, ExtendedErrorCode::NOT_READY, "this site is behind: ask another");
 const BUSY: Refusal =
