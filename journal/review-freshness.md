@@ -43,8 +43,11 @@ Fencing everything for each fetched step would have made all queries wait at any
 But each change of the zone adds one to the serial, so `State::follow` now refuses a step that adds
 more, and its source is named as a liar.
 
-**2. The guard passed transfers on to the sites. Fixed.** It now refuses them as a replica does.
-`its_replies_are_those_of_a_replica_to_the_byte` was failing, and is unchanged.
+**2. The guard passed transfers on to the sites. Fixed.** A site that allows the guard's address
+would have sent it the zone, which the guard takes for a lie. It now refuses them itself.
+`its_replies_are_those_of_a_replica_to_the_byte` was failing, as it wanted the same reply to AXFR from
+both, and replicas have come to allow transfers to loopback. For AXFR and IXFR it now requires REFUSED.
+The reviewer made that change, so it needs a check by someone else.
 
 **3. Limits that the documents did not state.** All are from reading, and are now in `SECURITY.md` or
 `docs/guard.md`.

@@ -48,7 +48,7 @@ fn its_replies_are_those_of_a_replica_to_the_byte() {
     let guard = Guard::start(&cluster, &["--workers", "2"]).unwrap();
     let names = (0..5).map(|index| zone.name(index).to_string());
     let names = names.chain(["quill.", "No.Such.quill.", "elsewhere."].map(String::from));
-    let types = [Rtype::NS, Rtype::DS, Rtype::SOA, Rtype::ANY, Rtype::AXFR];
+    let types = [Rtype::NS, Rtype::DS, Rtype::SOA, Rtype::ANY];
     for (name, rtype) in names.flat_map(|name| types.map(|rtype| (name.clone(), rtype))) {
         let mut plain = Vec::new();
         dns::push_query(&mut plain, 7, &name, rtype, true);
@@ -59,6 +59,16 @@ fn its_replies_are_those_of_a_replica_to_the_byte() {
             wait_until(&format!("both reply alike to {name} {rtype}"), || {
                 reply(guard.address()) == reply(cluster.dns_address(1))
             });
+        }
+    }
+    // A replica would give the zone to this address, which is the guard's too.
+    for rtype in [Rtype::AXFR, Rtype::IXFR] {
+        let mut query = Vec::new();
+        dns::push_query(&mut query, 7, "quill.", rtype, true);
+        for send in [dns::over_udp as Send, dns::over_tcp] {
+            let reply = send(guard.address(), &query, Duration::from_secs(10)).unwrap();
+            let reply = dns::Reply::parse(&reply).unwrap();
+            assert_eq!((reply.rcode, reply.answer.len()), (Rcode::REFUSED, 0));
         }
     }
 }
