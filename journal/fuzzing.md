@@ -51,7 +51,7 @@ each target but `query`, and ran for a minute.
 | `proof` | The nearest leaf in hand counts as a denial | yes |
 | `zonefile` | The export leaves a backslash unescaped, in strings of three bytes | yes |
 | `block` | A ticket may name another site's identity | yes |
-| `mandate` | The negative TTL may change | a seed failed first, on the bug meant for `update` |
+| `mandate` | The negative TTL may change | yes, in a build of its own: a seed first met the bug meant for `update` |
 | `peer` | A step's root is not checked | yes |
 | `chunk` | A key may repeat | yes |
 | `signing` | A packet's tag is not checked | yes |
@@ -62,7 +62,8 @@ each target but `query`, and ran for a minute.
 
 Both misses needed a large step that no coverage rewards: two siblings under one empty name, and a
 whole entry cut from JSON. Each now has such seeds, and then fails within 30 s. Those seeds came
-after the run above.
+after the run above, so both targets ran again, for 18 minutes on one core of a shared machine:
+1.2 and 49 million executions, and no failure.
 
 ## Running replicas
 
