@@ -28,18 +28,45 @@ and check only one of them, so the intervals are now random.
 As a trial, the benchmark ran against seven stand-in servers that acknowledged 200 updates and
 applied none. It reported 273 stale answers and 200 missing updates.
 
-## Threads for the queries
+## The clients
 
-Queries come from 2,000 sockets. Each sends at most 16 at once, spread over all replicas, so that no
-replica gets long bursts from one address, which real resolvers would not give it.
+Clients are processes of their own: one for each 50,000 queries a second, and from one for all
+registrars up to one each. A resolver process judges the replies about untouched names itself. It
+passes the rest, and the samples, through a pipe to the one process that holds the model. A copy of
+the model in every client would have taken some hundred megabytes each.
 
-840,000 queries a second for 3 s, against seven stand-in servers (the real query path, two workers
-each, 20,000 names), on a shared and busy 32-core machine:
+**The first load generator was wrong twice.** It gave a thread 70,000 queries a second, after a trial
+against stand-in servers, and waited on its sockets with epoll. In [the baseline](baseline.md) it fell
+behind, and its lag was most of the query p99. It also sent several queries at once from one socket.
+To a single server those arrive as a batch on one thread, which real resolvers do not give it.
 
-| Queries a second for each thread | Threads | Cores used | Median | p99 | Lost |
-|---|---|---|---|---|---|
-| 120,000 (two runs) | 7 | 6.7, 6.9 | 50 ms, 94 ms | 262 ms, 428 ms | 0 |
-| 70,000 (one run) | 12 | 8.1 | 0.3 ms | 4.4 ms | 0 |
+Now a socket sends at most one query to each replica at a time, and nothing waits on it. The kernel
+stamps each reply as it arrives, and the socket is read 4 ms later. So a reply's time does not depend
+on when it is read, and no server pays for waking a client.
 
-With seven threads the load itself was saturated, and its lag looked like the servers' latency. So
-it uses 70,000, and reports its own lag as `send_lag_p99_ms`.
+840,000 queries a second, on a 32-core AMD EPYC virtual machine that ran nothing else:
+
+| | Cores for the load | Its lag, p99 | Query p99 | Lost |
+|---|--:|--:|--:|--:|
+| The first generator, 300 updates a second (the baseline's C) | 8.9 to 9.0 | 95 to 124 ms | 145 to 174 ms | 0.02 to 0.7% |
+| This one, 300 updates a second (three runs) | 8.8 to 9.2 | 5 to 89 ms | 74 to 186 ms | 0 to 2.7% |
+| This one, no updates (one run) | 8.5 | 1.1 ms | 1.9 ms | 0 |
+
+It was meant to be cheaper, and is not: it takes 10 µs a query, and a bare echo takes 7 on that
+machine. But each process is now busy half of the time, and keeps up for as long as it gets a core.
+With updates it often does not: see [query-speed.md](query-speed.md).
+
+`bench` cannot drive the baseline's binaries, since a client now counts only signed acknowledgments.
+Compare with the baseline by running each commit's own `bench` with the same options, and mind that
+their query times come from different generators.
+
+## The Larkspur run
+
+Two hostile replicas and a killed honest one are three faults, and nothing is promised then. So the
+replica that is killed is a hostile one. `--kill honest` kills the other kind, and reports the seconds
+until it is back apart. The clients' load is steady, so the "peak" at which the kill comes is while
+another site is being replaced.
+
+A client cannot see whether a query waited at a fence. Those that may have are reported apart: for
+the SOA, or for a name from when its update is due until 100 ms after it is saved. They are 2% of all.
+A query that waits for a lease, or for a neighbour in the NSEC3 chain, stays in the main figure.

@@ -35,7 +35,8 @@ Without sockets an answer takes 1.2 µs, and 0.5 µs when its leaves are in the 
 
 **What fell short.** That is 1.7 times Knot, not 2. The kernel takes 70% of the time. In a profile
 the trie's descent and the first read of the leaf take another 18%, more than half of our own share;
-the timings above suggest cache misses. Overlapping the lookups of a batch is the next thing to try.
+the timings above suggest cache misses. Overlapping the lookups of a batch came next: see
+[query-speed.md](query-speed.md).
 A leaf was meant to take about 250 bytes, and takes 292 on average, of which signatures are 117.
 
 **Against Knot's answers.** Of 4,410 questions to a zone with many types, 4,400 got the same flags

@@ -87,4 +87,4 @@ other. At 5,000 updates a second that is 1.5% of a core.
 - Huge pages took `get` to 830 and 1,081 ns in two runs, against 1,325 and 1,480 just after. The first
   attempt showed nothing, because glibc 2.36 gave them only to its main arena (94 MB of 1.4 GB). With a
   single arena they work, but reading an image takes 8 s in place of 1. An allocator that asks for huge
-  pages on all threads is the thing to try next; the trie need not change for it.
+  pages on all threads came next: see [query-speed.md](query-speed.md).
