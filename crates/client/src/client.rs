@@ -13,7 +13,10 @@ use septet_ledger::{
     update::{Refusal, limits::MAX_MESSAGE_BYTES},
 };
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 use tokio::time::{Instant, sleep, timeout_at};
@@ -80,9 +83,10 @@ impl Client {
         };
         let deadline = deadline.into().min(last_safe_moment(update));
         let mut tally = Tally::new(trust, update);
+        let decided = AtomicBool::new(false);
         let mut streams = Vec::with_capacity(self.links.len());
         for (site, link) in self.links.iter() {
-            streams.push(Box::pin(replies(*site, link, update)));
+            streams.push(Box::pin(replies(*site, link, update, &decided)));
         }
         let mut replies = stream::select_all(streams);
         while Instant::now() < deadline
@@ -101,19 +105,31 @@ fn last_safe_moment(update: &SignedUpdate) -> Instant {
     Instant::now() + left.saturating_sub(EXPIRY_MARGIN.min(update.lifetime / 4))
 }
 
-/// One site's replies to the same bytes, sent again and again.
-fn replies(site: Site, link: &Link, update: &SignedUpdate) -> impl Stream<Item = (Site, Reply)> {
-    stream::unfold((Backoff::default(), None), move |(mut backoff, mut was_signed)| async move {
+/// One site's replies to the same bytes, sent again and again. Once any site has `decided`, the
+/// others need no room to say the same.
+fn replies(
+    site: Site,
+    link: &Link,
+    update: &SignedUpdate,
+    decided: &AtomicBool,
+) -> impl Stream<Item = (Site, Reply)> {
+    stream::unfold((Backoff::default(), None, false), move |state| async move {
+        let (mut backoff, mut was_signed, mut was_busy) = state;
         loop {
             match was_signed {
                 Some(true) => sleep(SIGN_AGAIN).await,
                 Some(false) => backoff.wait().await,
                 None => {}
             }
+            if was_busy && !decided.load(Relaxed) && !link.may_insist() {
+                continue;
+            }
             let reply = link.exchange(update).await;
             was_signed = Some(reply.as_ref().is_some_and(Reply::is_signed));
+            was_busy = reply.as_ref().is_some_and(Reply::is_busy);
             if let Some(reply) = reply {
-                return Some(((site, reply), (backoff, was_signed)));
+                decided.fetch_or(reply.is_signed(), Relaxed);
+                return Some(((site, reply), (backoff, was_signed, was_busy)));
             }
         }
     })

@@ -28,12 +28,15 @@ const MAX_QUEUED: usize = 1024;
 /// Updates sent on one connection and not yet answered.
 const MAX_IN_FLIGHT: usize = 16 * 1024;
 const MAX_PER_WRITE: usize = 64;
+/// Between two updates that are offered again to a replica that had no room for them.
+const INSISTING_GAP: Duration = Duration::from_millis(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The handle of the task that keeps the connection.
 pub(crate) struct Link {
     queue: mpsc::Sender<Job>,
     task: AbortHandle,
+    may_insist_at: Mutex<Instant>,
 }
 
 /// Dropping a job tells its sender that no reply will come.
@@ -47,7 +50,19 @@ impl Link {
     /// A connection is given up when a reply is missing for as long as `patience`.
     pub fn spawn(address: SocketAddr, patience: Duration) -> Self {
         let (queue, jobs) = mpsc::channel(MAX_QUEUED);
-        Self { queue, task: tokio::spawn(run(address, patience, jobs)).abort_handle() }
+        let task = tokio::spawn(run(address, patience, jobs)).abort_handle();
+        Self { queue, task, may_insist_at: Mutex::new(Instant::now()) }
+    }
+
+    /// Whether one more update that the replica had no room for may be sent again now. Without
+    /// such a limit, an overloaded replica would do little but send the same updates away.
+    pub fn may_insist(&self) -> bool {
+        let mut at = self.may_insist_at.lock().unwrap_or_else(PoisonError::into_inner);
+        let may = *at <= Instant::now();
+        if may {
+            *at = Instant::now() + INSISTING_GAP;
+        }
+        may
     }
 
     /// Sends the update once. `None` if it could not be sent just now, or the connection ended.

@@ -92,6 +92,12 @@ impl Reply {
         self.signed.is_some()
     }
 
+    /// Whether the site sent the update away for lack of room.
+    pub fn is_busy(&self) -> bool {
+        let says_so = |reason: &String| reason.starts_with("too many updates are waiting");
+        self.rcode == Rcode::SERVFAIL && self.reason.as_ref().is_some_and(says_so)
+    }
+
     fn says(&self, finding: &Finding) -> bool {
         (self.rcode.to_int(), self.extended_error) == (finding.rcode, finding.extended_error)
     }

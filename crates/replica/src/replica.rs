@@ -29,6 +29,8 @@ use septet_server::{Exposed, Verdict};
 use std::{net::IpAddr, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
+const MAX_REGISTRAR_CONNECTIONS: usize = 3_000;
+
 /// Finalized blocks, or replies from peers, that may wait for the pipeline.
 const PIPELINE_QUEUE: usize = 16;
 const FETCH_AGAIN: Duration = Duration::from_millis(500);
@@ -110,7 +112,11 @@ impl Replica {
     /// How its server is to run: under its identity key, and behind its conduct's edge.
     pub fn server_options(&self) -> septet_server::Options {
         let (identity, edge) = (Some(self.keyring.identity().clone()), self.shared.conduct.edge());
-        septet_server::Options { identity, edge, ..Default::default() }
+        let mut options = septet_server::Options { identity, edge, ..Default::default() };
+        // Each registrar keeps a connection, and they must not take turns to be shut out.
+        let registrars = self.shared.cluster.genesis.registrars.len();
+        options.limits.tcp_connections += registrars.min(MAX_REGISTRAR_CONNECTIONS);
+        options
     }
 
     /// Its newest version on disk.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 
 /// What one registrar may have in a block, for each millisecond since the block before.
-const SHARE_PER_MS: usize = 6;
+const SHARE_PER_MS: usize = 4;
 /// What a block carries while the signers are behind. No honest leader holds anything back from
 /// a lighter block.
 pub const LIGHT_BLOCK: usize = 64;
@@ -67,8 +67,18 @@ pub struct Crowd {
 
 impl Crowd {
     pub fn admits(&self, owner: u32) -> bool {
-        let is_modest = |waiting: &usize| *waiting < CROWDED / self.by_owner.len();
-        self.all < CROWDED || self.by_owner.get(&owner).is_none_or(is_modest)
+        self.admits_below(CROWDED, owner)
+    }
+
+    /// For an update that a peer has admitted. Were it turned away, each replica would come to
+    /// hold a crowd of its own, which only its own turns as leader drain.
+    pub fn admits_from_peer(&self, owner: u32) -> bool {
+        self.admits_below(CROWDED * 3 / 2, owner)
+    }
+
+    fn admits_below(&self, limit: usize, owner: u32) -> bool {
+        let is_modest = |waiting: &usize| *waiting < limit / self.by_owner.len();
+        self.all < limit || self.by_owner.get(&owner).is_none_or(is_modest)
     }
 
     pub fn enter(&mut self, owner: u32) {
@@ -94,7 +104,7 @@ mod tests {
     fn a_latecomer_is_not_behind_another_registrars_backlog() {
         let updates: Vec<Bytes> = (0..1001u16).map(|k| k.to_be_bytes().to_vec().into()).collect();
         let waiting = || updates.iter().enumerate().map(|(k, update)| (k as u32 / 1000, update));
-        for (room, count) in [(Room::after(15), 91), (Room::LIGHT, 64)] {
+        for (room, count) in [(Room::after(25), 101), (Room::LIGHT, 64)] {
             let block = room.deal(waiting());
             assert_eq!(block.len(), count);
             assert_eq!(block[..3], [&updates[0], &updates[1000], &updates[1]]);
@@ -110,6 +120,7 @@ mod tests {
         }
         crowd.enter(2);
         assert!(crowd.admits(2) && crowd.admits(3) && !crowd.admits(1));
+        assert!(crowd.admits_from_peer(1));
         crowd.leave(1);
         crowd.leave(2);
         assert!(crowd.admits(1));

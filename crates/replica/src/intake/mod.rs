@@ -122,8 +122,10 @@ impl Intake {
             return Err(judge(&exposed, &request).unwrap_or(refused(Refusal::BeforeKey)));
         }
         // Turning an update away must cost less than taking it.
+        let admits =
+            if waiter.is_some() { fair::Crowd::admits } else { fair::Crowd::admits_from_peer };
         let is_crowded_out =
-            known.is_none() && !self.0.with(|pool| pool.crowd.admits(account.owner.0));
+            known.is_none() && !self.0.with(|pool| admits(&pool.crowd, account.owner.0));
         if is_crowded_out && judge(&exposed, &request).is_none() {
             return Err(Err(Unknown::Busy));
         }

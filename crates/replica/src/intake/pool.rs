@@ -15,6 +15,8 @@ const MAX_PENDING: usize = 32_768;
 const MAX_PENDING_BYTES: usize = 32 << 20;
 /// Senders waiting for one update: a client's resends, at most.
 const MAX_WAITERS: usize = 8;
+/// Only the oldest updates are passed on again. The rest wait for room, not for lack of news.
+const MAX_GOSSIP_AGAIN: usize = 1_024;
 const GOSSIP_AGAIN_MS: u64 = 500;
 
 #[derive(Default)]
@@ -91,13 +93,15 @@ impl Pool {
     /// Returns the updates to pass on now.
     pub fn tick(&mut self, now_ms: u64) -> Vec<Bytes> {
         let (mut due, mut due_bytes) = (Vec::new(), 0);
-        for pending in self.pending.values_mut() {
+        for (place, pending) in self.pending.values_mut().enumerate() {
             for (_, waiter) in pending.waiters.extract_if(.., |waiter| waiter.0 <= now_ms) {
                 let _ = waiter.send(Err(Unknown::NoQuorum));
             }
             pending.seen_ms.get_or_insert(now_ms);
             let awaited = !pending.waiters.is_empty();
-            if awaited && pending.gossip_at_ms <= now_ms && due_bytes < MAX_GOSSIP_BYTES {
+            let is_due = pending.told_ms.is_none()
+                || (place < MAX_GOSSIP_AGAIN && pending.gossip_at_ms <= now_ms);
+            if awaited && is_due && due_bytes < MAX_GOSSIP_BYTES {
                 pending.told_ms.get_or_insert(now_ms);
                 pending.gossip_at_ms = now_ms + GOSSIP_AGAIN_MS;
                 let bytes = pending.update.request().bytes();

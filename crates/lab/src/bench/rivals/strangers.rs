@@ -22,9 +22,8 @@ const MAX_IDLE: usize = 10_000;
 /// Each forgery names a real registrar, so that only checking its signature shows it up.
 pub(super) async fn forge(orders: &Orders, cluster: &Cluster, per_s: u32) -> Result<Deeds> {
     let address = cluster.replicas[orders.number as usize].dns_address();
-    let file = cluster.registrars.first().and_then(|r| r.sig0_private_key_file.clone());
-    let victim = RegistrarKey::load(file.context("the cluster file names no key")?)?;
-    let (key, zone) = (RegistrarKey::generate(victim.name().clone()), orders.zone());
+    let victim = cluster.registrars.first().context("the cluster has no registrar")?;
+    let (key, zone) = (RegistrarKey::generate(victim.sig0_name.parse()?), orders.zone());
     let lifetime = DEFAULT_LIFETIME + Duration::from_nanos(orders.span_ns);
     let (mut forgeries, mut frames) = (Vec::new(), Vec::new());
     for name in (0..FORGERIES).map(|k| zone.name(FIRST_NAME + k)) {
