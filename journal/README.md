@@ -1,0 +1,52 @@
+# The journal
+
+One file for each decision: the problem and how we knew, the options with their numbers, the choice, and what we
+got wrong. Each was written when the decision was made, and its figures are of the code as it was then.
+
+**Ordering**
+
+- [ordering-engine](ordering-engine.md): Simplex, without marshal, and with a clock that slows down.
+- [overlapping-rounds](overlapping-rounds.md): each delay and flush of an update, and the one that could go.
+- [slow-leaders](slow-leaders.md): who loses its turns, and what each attack costs.
+- [fairness](fairness.md): sharing blocks among registrars, and shedding load.
+
+**The key**
+
+- [signature-scheme](signature-scheme.md): deterministic two-round Schnorr against FROST, ROAST and RSA.
+- [charter](charter.md): why a replica trusts the zone key.
+- [handover](handover.md): replacing a replica without a gap.
+- [confining-the-replica](confining-the-replica.md): keeping it away from its warden's key.
+- [rescue](rescue.md): what three survivors can do.
+
+**The zone**
+
+- [zone-structure](zone-structure.md): the shape of the trie.
+- [store](store.md): a journal and an image, against two databases.
+- [draft-ignores-signatures](draft-ignores-signatures.md): executing ahead of signing.
+- [zone-file-reader](zone-file-reader.md): why the tokenizer is ours.
+- [update-limits](update-limits.md): what one update may cost.
+- [operator-actions](operator-actions.md): refusals that stay final, and where history lives.
+
+**Answers**
+
+- [query-path](query-path.md): building each answer from a compact leaf.
+- [leases](leases.md): what the design's freshness rule left open.
+- [waiting-room](waiting-room.md): where queries wait, and what the check costs.
+- [guard-modes](guard-modes.md): `fresh` against `nearest`.
+- [acknowledgments](acknowledgments.md): signed verdicts, and whose signature counts.
+- [rate-limit](rate-limit.md): its table.
+- [secondaries](secondaries.md): which versions an IXFR can start from.
+- [ending-processes](ending-processes.md): how nothing is left running.
+
+**Measurements**
+
+- [benchmark](benchmark.md): what it measures, and how it knows that an answer is right.
+- [baseline](baseline.md): the first whole version.
+- [update-speed](update-speed.md), [query-speed](query-speed.md), [recovery-speed](recovery-speed.md).
+- [larkspur](larkspur.md): the full load, for twenty minutes.
+
+**Checks**
+
+- [independent-check](independent-check.md) and [separate-machines](separate-machines.md): every run, failures too.
+- [hostile-replicas](hostile-replicas.md), [simulation](simulation.md) and [fuzzing](fuzzing.md): what each found.
+- [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.
