@@ -2,7 +2,7 @@
 
 Every replica is replaced each ten minutes, also while two other sites are hostile. All figures are
 from one 32-core virtual machine that was shared and very busy (load 90 to 230), a few runs each.
-Trust their ratios, not their digits.
+Trust their ratios, not their digits. [recovery-speed.md](recovery-speed.md) has the figures at full size.
 
 ## Make before break, or stop and fetch
 

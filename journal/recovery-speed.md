@@ -1,0 +1,91 @@
+# How fast a recovery is
+
+[handover.md](handover.md) made its choices on 400,000 delegations. This is the same design at full size.
+`septet-lab recovery` loads a cluster as `bench` does, and cuts the time into slots. Each slot begins
+with a cold recovery, a warm one or none, of the next honest site.
+
+| Target | Measured | |
+|---|---|---|
+| 4 million, two of six sources lying: cold in under half of Knot's time | 11.3 s against 53.9 s | met |
+| A warm one transfers under 1% of the state | 0.61 to 0.64% | met |
+| 6 GB within 85 s, under load | not measured | |
+| Updates' p99 within 1.25 times, at one handover in 85 s | 1.04 times, from one pair of slots | met |
+| The same at one in 12 s, which is seven times the default | 1.68 times | |
+
+## Four million delegations
+
+One run of commit `7ffdd40`, on a quiet 32-core virtual machine (AMD EPYC, 125 GiB, ext4 on a virtual
+disk). All seven sites and the load share it and talk over loopback, so no network limits anything: at
+1 Gbit/s the 1.27 GB of state alone would take 10 s. The load is 300 updates a second, and 10,000 queries
+a second at each of the five honest sites. No update was unsaved, and no answer lost, wrong, stale or marked.
+
+```sh
+septet-lab recovery --size 4000000 --qps 10000 --knot --hostile 6=bad-chunks --hostile 7=bad-chunks \
+    --slots cold:15,warm:12,cold:15,warm:12,none:85,warm:85,cold:15
+```
+
+| Seconds | Cold | Warm |
+|---|---|---|
+| The warden copies the disk | | 1.6, 1.3, 1.8 |
+| The candidate reads and checks the copy | | 1.8, 1.6, 2.1 |
+| It fetches a version | 7.2, 7.1, 7.0 | |
+| It writes that version | 2.7, 2.8, 2.8 | |
+| The steps since, the ticket and the resharing | 1.0, 1.0, 0.9 | 0.9, 0.8, 0.9 |
+| The old one ends, and is erased | 0.4, 0.4, 0.4 | 0.4, 0.4, 0.5 |
+| **All of `septet site recover`** | **11.3, 11.5, 11.2** | **4.8, 4.1, 5.3** |
+| Received, lies included | 2,872, 2,875, 2,929 MB | 7.9, 7.7, 8.2 MB |
+
+In every cold transfer both liars were named and dropped within 30 ms. What a warm one receives depends
+on the updates that it misses and not on the zone's size, so in a small or busier zone it is over 1%.
+
+An empty Knot 3.2.6 secondary first answered after 53.9 s with another Knot as its primary, and after
+68.4 s with a Septet site. We compare with the lower. Knot ran before the load, with the machine to itself.
+
+| Slots | Updates' p50 | p99 | Slowest |
+|---|--:|--:|--:|
+| No recovery, 85 s | 33 ms | 51 ms | 88 ms |
+| One warm in 85 s | 32 ms | 53 ms | 181 ms |
+| One warm in 12 s, twice | 34 ms | 85 ms | 147 ms |
+| One cold in 15 s, three times | 36 ms | 133 ms (354, 95 and 80) | 492 ms |
+
+The target is met because a handover delays fewer than one in a hundred of the updates of 85 s. Those
+that it does delay take up to twice as long as the slowest otherwise.
+
+This run says nothing of queries' latency. Its one resolver process fell behind by up to a second, with
+and without a recovery (`send_lag_p99_ms` was 1,002). Give `--resolver-processes 4`.
+
+## What it found
+
+**A large cold transfer fetched 2.3 times the state.** An outline has at most 4,096 parts, so above 1 GiB
+its parts need outlines of their own, on which f + 1 sources must agree. A part that waited for that
+counted as being worked on. So free sources were given the chunks that others were already sending, as
+they should be only at the very end. Smaller zones have one outline, and no test or earlier run had more.
+
+**A busy candidate lost honest sources.** Each connection pinned the version for itself, and a source
+keeps a version for 2 s. With 2 million delegations on an overloaded machine, some connections first asked
+after 3 s, two of three sources were dropped, and the transfer began again. Now a version that one
+connection pins is there for all.
+
+## Make before break, or stop first
+
+1 million delegations, four sites, none faulty, 300 updates and 4,000 queries a second. One run each, on
+a 32-core machine that was shared and very busy (load 60 to 130), so the latencies are rough.
+
+```sh
+septet-lab recovery --size 1000000 --sites 4 --slots none:10,cold:15,warm:15,cold:15,warm:15 \
+    [--setting 'stop_first = true']
+```
+
+| | Make before break | Stop first |
+|---|---|---|
+| Cold | 4.6, 3.0 s | 2.8, 2.5 s |
+| Warm | 3.0, 1.7 s | 2.3, 2.9 s |
+| Updates' p99 with no recovery | 104 ms | 101 ms |
+| In the cold slots | 524, 96 ms | 187, 296 ms |
+| In the warm slots | 115, 158 ms | 287, 283 ms |
+| Queries lost or failed, of all 300,000 | none | 2.4% |
+| Marked answers | none | 506 |
+
+Even with no other fault, stopping first takes the site away for most of the recovery, and is no faster
+beyond the noise. With as many other faults as the cluster bears, it stops all updates: see
+[handover.md](handover.md), which also has the chunk sizes. Those were not measured again at this size.
