@@ -52,9 +52,11 @@ impl Work {
         if !self.sources.contains_key(&site) {
             return Some(None);
         }
-        let unasked = self.parts.iter().find(|(_, part)| part.asked.is_empty());
-        let others = || self.parts.iter().filter(|(_, part)| !part.asked.contains(&site));
-        let place = *unasked.or_else(|| others().min_by_key(|(_, part)| part.asked.len()))?.0;
+        let open = || self.parts.iter().filter(|(_, part)| !part.asked.contains(&site));
+        // A part is idle also while its outline awaits agreement. Only when none is idle is a
+        // source given what another is working on.
+        let idle = open().find(|(_, part)| part.asked.len() <= part.outlines.len());
+        let place = *idle.or_else(|| open().min_by_key(|(_, part)| part.asked.len()))?.0;
         let part = self.parts.get_mut(&place)?;
         part.asked.insert(site);
         Some(Some((place, part.hash)))
