@@ -33,6 +33,8 @@ use tracing::{info, warn};
 /// The first restart is immediate. The pause before each further one doubles between these.
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(10);
+/// While its replica is down the site is one of the f faults, so a restart never waits for long.
+const MAX_RESTART_PAUSE: Duration = Duration::from_secs(1);
 
 /// A replica that ran for this long did not die of what killed the one before.
 const STEADY_AFTER: Duration = Duration::from_secs(10);
@@ -376,7 +378,7 @@ impl Warden {
     fn on_failure(&mut self, what: &str) {
         let id = self.config.id;
         if self.options.restart {
-            let pause = self.backoff.next();
+            let pause = self.backoff.next().min(MAX_RESTART_PAUSE);
             warn!("site {id}: {what}; it restarts in {pause:?}");
             self.restart_at = Some(Instant::now() + pause);
         } else {
