@@ -58,16 +58,32 @@ At 50,400 queries a second (`--qps 7200`), with no delays:
 In the last run the machine gave the load no CPU for half a second at a time, and 12% of the queries
 were lost.
 
+### Again, on quiet cores
+
+    experiments/update-speed/run guard results.jsonl --more "--seconds 6"
+
+At commit `3cb9fa5`, with no delays. One run each, two at a time, each on 16 cores of a quiet 32-core
+virtual machine. Every query was answered, and none wrong, stale or marked.
+
+| Queries a second | Through | Median, ms | p99, ms | Load's own p99 lag, ms | The guard's cores |
+|---|---|---|---|---|---|
+| 7,000 | no guard | 0.21 | 0.86 | 0.56 | |
+| 7,000 | `fresh` | 0.65 | 2.4 | 0.54 | 0.87 |
+| 7,000 | `nearest` | 0.53 | 2.1 | 0.64 | 0.62 |
+| 50,400 | no guard | 0.24 | 1.2 | 0.69 | |
+| 50,400 | `fresh` | 0.97 | 3.6 | 0.77 | 2.6 |
+| 50,400 | `nearest` | 0.87 | 4.9 | 1.3 | 2.1 |
+
 ## What follows
 
-- 50,000 verified answers a second take under two cores in `fresh`.
-- In the runs that were least disturbed, `fresh` added 0.8 ms at the median and `nearest` 0.4 to
-  0.5 ms. In the others both added more than the 1 ms that was aimed for. It wants a quiet machine.
+- 50,000 verified answers a second take 2.6 cores in `fresh`, of the four that were allowed. On the
+  overloaded machine they took under two.
+- On quiet cores `fresh` adds 0.4 ms at the median, and 0.7 ms at 50,000 a second. The aim was 1 ms.
 - With all sites equally far, both modes take one round trip, because the three questions travel
   together. With sites at different distances `fresh` waits for the third nearest. That was not
   measured, and is the one reason to choose `nearest`.
 
-`fresh` is the default: it costs half as much CPU again, and keeps every promise.
+`fresh` is the default: it costs up to half as much CPU again, and keeps every promise.
 
 ## What was wrong at first
 

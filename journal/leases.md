@@ -57,3 +57,39 @@ answer. Serving it unmarked would break P2 without a word.
 A replica that has been cut off for an hour would take grants from keys that have all been replaced, and perhaps
 stolen one by one. It now trusts no grant while its newest block is over a minute old by its own clock. A wrong
 clock can only make answers marked.
+
+## Measured
+
+At commit `3cb9fa5`, with seven sites, 20,000 delegations, 300 updates a second and 1,000 queries a second for each
+replica, some for names that are changing. One short run each, four at a time, each on 8 cores of a quiet 32-core
+virtual machine. No answer was wrong, stale or marked.
+
+### Holding negative answers
+
+    experiments/update-speed/run negative results.jsonl --more "--size 20000 --seconds 10"
+
+| Between sites | Denials | Update p50, ms | Update p99, ms | Query p50, ms | Query p99, ms |
+|---|---|--:|--:|--:|--:|
+| 0 | not held | 35 | 63 | 0.22 | 1.6 |
+| 0 | held | 34 | 64 | 0.23 | 5.0 |
+| 25 ms | not held | 213 | 247 | 0.22 | 36 |
+| 25 ms | held | 213 | 248 | 0.33 | 82 |
+
+`--hold-negative` costs updates nothing, and doubles or triples the queries' p99.
+
+### The lease length
+
+    experiments/update-speed/run leases results.jsonl --more "--size 20000 --seconds 8 --kill-at 4"
+
+One replica is killed in the middle, so that its lease must be waited out. The length is 200 ms plus eight times
+`--site-delay`, here 5, 25, 50 and 100 ms. The ordering timeouts follow that setting too, and are not told apart.
+
+| Lease | No delay: update p50, ms | Max, ms | Query p99, ms | 25 ms: update p50, ms | Max, ms | Query p99, ms |
+|--:|--:|--:|--:|--:|--:|--:|
+| 240 ms | 34 | 232 | 1.6 | 217 | 516 | 28 |
+| 400 ms, the default | 35 | 380 | 1.5 | 220 | 666 | 28 |
+| 600 ms | 36 | 534 | 1.5 | 220 | 789 | 34 |
+| 1,000 ms | 39 | 984 | 1.9 | 225 | 998 | 35 |
+
+A death holds updates up for about one lease, and a longer lease bought nothing here. What it is for, a network that
+stalls now and then, these runs do not have.

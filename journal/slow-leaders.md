@@ -68,3 +68,49 @@ run: rows of harmless attacks beat it by up to 16%, so take the ratios as good t
 - `flood` is the one attack that never stops costing: half as much CPU again, on cores that the flooders share.
 - With `bad-dealing` the p99 of the last 10 s was twice the clean one. Only site 6 was named, and against
   `equivocate` only site 6 was put out. Neither was looked into.
+
+### 3,000 updates a second
+
+    experiments/update-speed/run attacks-3000 results.jsonl --more "--size 20000 --seconds 12"
+
+One run each, two at a time, each on 16 cores of a quiet 32-core virtual machine, at commit `3cb9fa5`. The runs are
+short, so their p99 is that of the time before anyone is put out, and the last update's latency takes 2.6% off even
+the clean throughput.
+
+| | p50, ms | p99, ms | Max, ms | Throughput | CPU, to clean | Named | Not leading |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| clean | 305 | 452 | 529 | 97.4% | 1.00 | - | - |
+| clean, with recovery | 312 | 651 | 761 | 97.4% | 1.01 | - | - |
+| `silent` | 312 | 446 | 486 | 96.9% | 0.99 | - | 6 7 |
+| `slow-leader` | 328 | 1,715 | 1,945 | 97.0% | 1.00 | - | 6 7 |
+| `withhold` | 403 | 1,718 | 1,909 | 96.7% | 0.97 | - | 6 7 |
+| `censor` | 322 | 955 | 1,148 | 97.6% | 0.98 | - | 6 7 |
+| `equivocate` | 354 | 805 | 1,006 | 95.7% | 0.98 | - | - |
+| `bad-shares` | 312 | 512 | 630 | 96.7% | 1.00 | 6 7 | - |
+| `bad-dealing`, with recovery | 300 | 450 | 594 | 97.6% | 1.01 | 6 | - |
+| `slow-fence` | 336 | 634 | 725 | 97.2% | 1.01 | - | - |
+| `forge-referral` | 276 | 375 | 433 | 97.6% | 1.00 | - | - |
+| `replay` | 279 | 394 | 459 | 97.9% | 1.01 | - | - |
+| `false-ack` | 281 | 405 | 534 | 97.8% | 1.00 | - | - |
+| `bad-chunks`, with recovery | 276 | 427 | 527 | 98.1% | 1.02 | 6 7 | - |
+| `flood` | 652 | 1,251 | 1,469 | 95.8% | 1.05 | - | - |
+| `withhold,flood` | 428 | 2,370 | **2,617** | 96.5% | 1.05 | - | 6 7 |
+| `withhold,slow-fence` | 297 | 1,319 | 1,450 | 97.7% | 0.94 | - | 6 7 |
+
+- All 36,000 updates of every run were saved, and no answer was wrong or stale. Throughput was at least 98% of the
+  clean run's. As a share of the rate offered, six rows are below the target of 97%.
+- **`withhold,flood` broke the 2 s**, and `slow-leader` and `withhold` came within 5% of it. The flooders share those
+  16 cores with their victims. An earlier run of `withhold,flood` alone on all 32 cores, at `63ed33a`, had a
+  maximum of 1,497 ms, against a clean one of 400.
+
+### Strangers
+
+    experiments/update-speed/run strangers results.jsonl --more "--size 20000 --seconds 10"
+
+As the last, at 300 updates a second. Every replica is attacked.
+
+| At each replica | p50, ms | p99, ms | Max, ms | Cores a replica | Peak MiB |
+|---|--:|--:|--:|--:|--:|
+| nothing | 203 | 234 | 260 | 0.44 | 296 |
+| 20,000 badly signed updates a second by UDP, and 200 connections full of them | 219 | 269 | 340 | 1.51 | 382 |
+| 1,000 new idle connections a second | 202 | 245 | 293 | 0.56 | 300 |
