@@ -60,6 +60,7 @@ and without a recovery (`send_lag_p99_ms` was 1,002). Give `--resolver-processes
 its parts need outlines of their own, on which f + 1 sources must agree. A part that waited for that
 counted as being worked on. So free sources were given the chunks that others were already sending, as
 they should be only at the very end. Smaller zones have one outline, and no test or earlier run had more.
+Now such a part counts as idle. The figures above are from before that fix.
 
 **A busy candidate lost honest sources.** Each connection pinned the version for itself, and a source
 keeps a version for 2 s. With 2 million delegations on an overloaded machine, some connections first asked
