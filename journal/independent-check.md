@@ -4,6 +4,9 @@ The developers' tests share the developers' reading of the promises. `crates/che
 the promises and the documents, without reading the implementation. [docs/promises.md](../docs/promises.md)
 says what it checks. This page has its choices, its runs, and what it got wrong.
 
+**On [the final code](#the-final-code) no run broke P1, P2 or P3. Two of five runs failed** for proofs
+that took 0.60 to 0.76 s, where 0.6 s is allowed.
+
 ## Choices
 
 **Values that name their writer, and a receipt in every update.** A general search for a linear order
@@ -18,7 +21,7 @@ corrected judge. That costs about 0.3 MB a second.
 **Fixed before the first run:** the promises of time fail a run, but not the tests of `./test`; a site is
 correct 5 s after its fault ends; a gap is one lease time and 200 ms; SERVFAIL is due in 15 s.
 
-## Runs
+## Runs during development
 
 Seven sites and 50 updates a second unless stated, on one 32-core machine that was shared and heavily
 overloaded: the load average is given. A seed fixes the faults and the clients' choices, not the timing.
@@ -47,16 +50,70 @@ check's own mistake in the first two.
 | e3c3859 | 3 | as before, after a fix for silent links | 72 to 131 | **Failed:** 2,191 gaps |
 | e3c3859 | 4 | as before | 72 to 131 | Passed |
 | e3c3859 | 8 | as before | 72 to 104 | **Failed:** 3,568 gaps |
+| not noted | 4 | as before, later | 200 | **Failed:** 321 gaps, of 0.6 to 1.4 s |
+| not noted | 8 | as before, later still | 110 | **Failed:** 92 gaps; those shown were proofs, 0.63 to 0.71 s |
 
 The short run of the tests (seed 1, with a guard) passed at 088ca14, where it reported 5 gaps, and at
 e3c3859.
+
+## The final code
+
+The check was repeated after the last fixes, again without reading the implementation. Each run was made
+once, and no limit was changed. The four seeds ran side by side, with nothing heavy beside them. So they met
+a far lower load than those above, and that may explain some of the improvement.
+
+| | Beside Larkspur | Seed 3 | Seed 4 | Seed 8 | Seed 13, new |
+|---|---|---|---|---|---|
+| Commit | 3cb9fa5 | a66d8a3 | a66d8a3 | a66d8a3 | a66d8a3 |
+| Load average | 20 to 65 | 12 to 35 | 12 to 35 | 12 to 26 | 12 to 35 |
+| Updates sent, each with an outcome | 10,500 | 8,774 | 8,623 | 3,317 | 8,895 |
+| Saved; the rest were refused | 8,906 | 6,475 | 5,469 | 1,810 | 5,567 |
+| Slowest outcome with at most f faulty | 0.48 s | 0.58 s | 0.76 s | 0.75 s | 0.80 s |
+| Honest answers validated (P1) | 267,985 | 287,709 | 267,016 | 82,643 | 312,186 |
+| Tests of freshness (P2) | 319,090 | 316,757 | 298,216 | 83,768 | 348,141 |
+| Receipts read back in the audit (P2) | 44,530 | 45,325 | 38,283 | 10,860 | 44,536 |
+| Matching serials (P3) | 23,350 | 17,292 | 15,623 | 4,471 | 15,884 |
+| A guard's serials (P3) | | | | 3,749 | 13,053 |
+| Questions timed (P5) | 215,425 | 174,565 | 159,878 | 34,653 | 186,046 |
+| Gaps | 0 | 0 | 0 | **28** | **3** |
+| Any other violation | 0 | 0 | 0 | 0 | 0 |
+| Result | Passed | Passed | Passed | **Failed** | **Failed** |
+
+    septet-check run --dir DIR --seed 3 -- --refresh 40s
+    septet-check run --dir DIR --seed 4 -- --refresh off --delay-ms 25
+    septet-check run --dir DIR --seed 8 --guard --kinds recover,kill-all,flicker,isolate,outage \
+        --hostile 1=equivocate,bad-shares,slow-fence,replay \
+        --hostile 2=equivocate,bad-dealing,bad-chunks,false-lease,forge-referral -- --refresh 40s --delay-ms 25
+    septet-check run --dir DIR --seed 13 --guard -- --refresh 40s --delay-ms 25
+
+**The failures are open.** All 31 gaps are requests for a proof, and all were answered. Each came while three
+sites counted as faulty, when the limit is 0.6 s even for a name that is changing.
+
+- Seed 8: 0.60 to 0.76 s, at all five honest replicas. With sites 1 and 2 hostile, 23 came during or just
+  after the short pauses of site 3, and 5 as the isolation of site 5 began or just after it.
+- Seed 13: 0.600 to 0.603 s, at replicas 4, 5 and 7, as site 1 woke from a pause and 2 and 6 were killed.
+
+These proofs were too long for UDP, so each was asked twice, and may have waited twice. That is a guess. In
+seed 8 the guard also took up to 1.0 s during the pauses. A guard is timed only with at most f faulty.
+
+**Beside [the Larkspur run](larkspur.md)** the recorder sent 10 updates and 20 questions a second, with the
+keys of five of its registrars, from about its 8th second for 1,050 s. That covers two replacements of each
+replica, and the kill. It was judged with `--hostile 6,7` and no list of faults. No honest answer was marked,
+missing or slower than 0.40 s. Site 6 acknowledged 1,589 updates that were refused. This pass has two limits:
+
+- **The record misses the first seconds, in which Larkspur's own clients saw an update take 2.4 s.**
+  That breaks P5.
+- a66d8a3 came later, with two small fixes: a warden restarts a replica within a second, and a large
+  transfer fetches each chunk once. This record was not made again with them.
+
+The runs on seven machines are in [separate-machines.md](separate-machines.md).
 
 ## What it found
 
 1. **Updates stopped with only two sites down** (seed 4, twice). Site 2 woke from a pause and
    never again heard sites 1, 4 and 7, although site 1 heard it. It answered marked from then on. When 5
    and 6 were killed, nothing was saved until they came back. Since a6ca67d a silent link is remade,
-   and `septet-check run --dir DIR --seed 4 -- --refresh off --delay-ms 25` has passed, once.
+   and `septet-check run --dir DIR --seed 4 -- --refresh off --delay-ms 25` has not shown it again.
 2. **A replica that lost its quorum held queries for a whole second**, where the lease is 400 ms. That
    figure is gone since 36cfc70. *Open at e3c3859:* with two hostile sites and a third cut off,
    replicas hold each query for 1.2 s as long as that lasts (seed 8).
@@ -66,6 +123,8 @@ e3c3859.
 4. *Open at e3c3859:* under `--no-restart` a warden restarts a killed candidate. If that is then the only
    process left, it holds each query for 1.2 s (seed 8).
 5. One serial can have several sealed roots. That is by design, but the glossary suggested otherwise.
+
+At a66d8a3 the same seeds showed none of 2, 3 and 4.
 
 ## What the check got wrong
 
@@ -77,4 +136,7 @@ e3c3859.
 3. A kill missed the second process of a site in mid-recovery, which went on answering while the site
    was listed as down. Kills and pauses now hit both (but see finding 4).
 
-Nobody but their author has reviewed these three changes yet.
+The three changes were reviewed independently for the final runs. The first still allows one content for
+each serial, and the third is stricter. The second is looser than it need be: it knows only the recording's own
+names, so in a large zone it excuses a name whose true neighbour has not changed. That did not matter in the final
+runs. A separate count by the old rule found no further gap in any of the five.
