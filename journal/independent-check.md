@@ -59,7 +59,7 @@ e3c3859.
 ## The final code
 
 The check was repeated after the last fixes, again without reading the implementation. Each run was made
-once, and no limit was changed. The four seeds ran side by side, with nothing heavy beside them. So they met
+once, and no limit was changed. The four seeds ran side by side, after the Larkspur run. They met
 a far lower load than those above, and that may explain some of the improvement.
 
 | | Beside Larkspur | Seed 3 | Seed 4 | Seed 8 | Seed 13, new |
