@@ -121,7 +121,9 @@ fn moves_and_the_registrys_own_records_validate_and_are_in_the_history() {
     shell.succeed("site recover 1 --dir . --cold");
     cluster.stop(3);
 
-    let unbound = Unbound::of(&cluster);
+    // Unbound drops a query after 1.9 s, and its timeouts for a stopped site can add up to that.
+    let running = [1, 2, 4].map(|site| cluster.dns_address(site));
+    let unbound = Unbound::start(&cluster.description().dnskey, &running, "");
     assert_validates(&unbound, &["moved"]);
     for (name, rtype, count) in [
         ("quill.", Rtype::SOA, 1),
