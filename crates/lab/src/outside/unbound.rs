@@ -15,7 +15,8 @@ use std::net::{SocketAddr, TcpStream};
 pub struct Unbound(Daemon);
 
 impl Unbound {
-    /// Asks all sites of a cluster, and trusts the key in its `cluster.json`.
+    /// Asks all sites of a cluster, and trusts the key in its `cluster.json`. All must be running:
+    /// Unbound may give a query up while it waits for one that is not.
     pub fn of(cluster: &Cluster) -> Self {
         let servers: Vec<_> = cluster.sites().map(|site| cluster.dns_address(site)).collect();
         Self::start(&cluster.description().dnskey, &servers, "")
