@@ -39,9 +39,15 @@ releasing 0.9, and 0.2 for the rest. The replicas used 6.5 cores for the five ho
 ## What was missed
 
 **The slowest update took 2.4 s, which breaks P5.** It was in the first seconds, where the plots also show the marked
-answers. After them no update took over 0.6 s. Three things begin at that moment: the attack, 400 clients' first
-connections, and each site's first image, 1.3 GB, all seven on the one disk. The run kept no logs, and the cause is not
-established.
+answers. After them no update took over 0.6 s.
+
+The run kept no logs, so we repeated its start at `a66d8a3`, with `septet-lab bench` and the same load and attackers. On
+100,000 delegations the slowest update took 0.30 and 0.31 s, so the attack and the clients' first connections are not the
+cause. On 4 million it took 1.7 s, with 9,273 marked answers, and the disk showed why. Each site had just written its first
+image, and deleted the imported zone and the journal of the first signing. The one disk discarded 14 GB in the load's first
+three seconds and wrote almost nothing else, and the mean time to store a version was 59 ms in place of 1.5. We had paced
+the writing of an image and not thought of deleting one. **This is not fixed.** Shrinking such files a piece at a time is
+the thing to try. It is probably also the tail of the short runs in [update-speed.md](update-speed.md).
 
 **Memory** peaked at 2.38 GB, 45% of Knot's where 40% was the aim. A replica that has just restarted takes 1.88 GB. The
 rest comes with the load, and was not profiled.
