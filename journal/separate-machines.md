@@ -94,7 +94,9 @@ hostile here.
    its replica came back after the full disk. It counted none anywhere else, and none in round 3. The recorder
    saw no wrong answer there. They may be late replies to queries that had waited in the warden's socket,
    under an id that was by then in use again. *That is not confirmed:* the lines that give their kind were
-   not kept, and three tries with a paused replica gave none.
+   not kept, and three tries with a paused replica gave none. One socket does not reuse an id so soon, but a
+   new run of `ask` starts its ids again, and about 2% of its 500 ports were the last run's. Of some 15,000
+   queries in a full socket buffer, that would be about the number seen. A pause within one run would not show it.
 
 To tell the causes apart, A was judged a second time with the small step listed as `impaired` and, in rounds
 1 and 2, the full disk's window 9 s longer. No gap was left, and no mark but those of finding 4. The table has the first verdicts.
