@@ -8,7 +8,7 @@ with a cold recovery, a warm one or none, of the next honest site.
 |---|---|---|
 | 4 million, two of six sources lying: cold in under half of Knot's time | 11.3 s against 53.9 s | met |
 | A warm one transfers under 1% of the state | 0.61 to 0.64% | met |
-| 6 GB within 85 s, under load | not measured | |
+| 6 GB within 85 s, under load | 25.3 s, with four sites and no liar | met, but updates stalled for 4.2 s |
 | Updates' p99 within 1.25 times, at one handover in 85 s | 1.04 times, from one pair of slots | met |
 | The same at one in 12 s, which is seven times the default | 1.68 times | |
 
@@ -54,13 +54,43 @@ that it does delay take up to twice as long as the slowest otherwise.
 This run says nothing of queries' latency. Its one resolver process fell behind by up to a second, with
 and without a recovery (`send_lag_p99_ms` was 1,002). Give `--resolver-processes 4`.
 
+## Six gigabytes
+
+One run of commit `a66d8a3` on a machine of the same kind, with 19.2 million delegations and 6.08 GB of
+state. It had four sites, since the disk would not hold seven, and none lied. Setting up took 434 s, and
+a replica's memory peaked at 8.1 GiB.
+
+```sh
+septet-lab recovery --size 19200000 --sites 4 --qps 10000 --resolver-processes 4 \
+    --slots none:25,cold:60,warm:35
+```
+
+| | No recovery, 25 s | Cold, in 60 s | Warm, in 35 s |
+|---|--:|--:|--:|
+| `septet site recover` took | | 25.3 s | 13.4 s |
+| Of which | | 5.0 s fetching, 18.1 s writing | 5.3 s copying, 6.3 s reading |
+| Received | | 6,098 MB | 3.8 MB |
+| Updates' p50 | 40 ms | 32 ms | 29 ms |
+| Their p99 | 76 ms | **3,550 ms** | 238 ms |
+| The slowest | 100 ms | **4,213 ms** | 472 ms |
+| Queries' p99 | 8.0 ms | 1.5 ms | 2.1 ms |
+
+No update was unsaved, and no answer lost, wrong or stale. **But in the cold slot updates took up to
+4.2 s, where 2 s is promised, and the run had 1,789 marked answers.** We have not found the cause, and
+have not run it again. All four sites flush to one disk here, and writing took 18 s where the rate at
+4 million would give 13 s, so that disk is the first suspect. Separate machines would tell.
+
+On loopback it is the writing, on one thread and after the fetch, that takes most of the time. At 1 Gbit/s
+the fetch would take 49 s, and the whole about 70 s.
+
 ## What it found
 
 **A large cold transfer fetched 2.3 times the state.** An outline has at most 4,096 parts, so above 1 GiB
 its parts need outlines of their own, on which f + 1 sources must agree. A part that waited for that
 counted as being worked on. So free sources were given the chunks that others were already sending, as
 they should be only at the very end. Smaller zones have one outline, and no test or earlier run had more.
-Now such a part counts as idle. The figures above are from before that fix.
+Now such a part counts as idle. The run at 4 million is from before that fix, and the one at 6 GB from
+after it. No test has a zone large enough to cover it.
 
 **A busy candidate lost honest sources.** Each connection pinned the version for itself, and a source
 keeps a version for 2 s. With 2 million delegations on an overloaded machine, some connections first asked
