@@ -1,34 +1,189 @@
-//! Stops a replica whose wall clock has been set back.
+//! Keeps the date out of every timer.
 //!
-//! The links' rate limits and Simplex's deadlines are on that clock. Set back by an hour, it would
-//! leave the replica running, and silent for an hour. A restart costs far less. Leases are on
-//! another clock, so nothing here bears on what is safe.
+//! A runtime has one clock, the wall clock, and commonware puts its rate limits and deadlines on
+//! it. Set back, that clock would silence a replica for as long. So all tasks run on a [`Clocked`]
+//! runtime that reads the uptime instead. The date is read only where it is meant: for a block's
+//! time, the age of a roster, and a link's handshake.
 
-use crate::{Runtime, Uptime, timing::now_ms};
-use std::time::Duration;
+use crate::Uptime;
+use commonware_runtime::{
+    BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
+    StreamOf, Supervisor,
+    signal::Signal,
+    telemetry::metrics::{Metric, Registered},
+};
+use rand_core::{TryCryptoRng, TryRng};
+use std::{
+    net::{IpAddr, SocketAddr},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
-/// A clock that jumps ahead and back between two looks does the same harm, and goes unseen.
-const INTERVAL: Duration = Duration::from_millis(25);
+/// Where the timers' clock stands at boot. Its zero means "long ago", also to commonware.
+const BOOT: Duration = Duration::from_secs(365 * 86_400);
 
-/// The error of a replica that only needs to be started again.
-#[derive(Debug, thiserror::Error)]
-#[error("the clock was set back by {0:?}, and only a restart mends the timers")]
-pub struct ClockSetBack(Duration);
+/// The wall clock. It may be wrong, and may be set at any moment.
+pub type Date = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 
-impl ClockSetBack {
-    /// Less is waited out, so that a leap second does not restart all sites at once.
-    pub const LIMIT: Duration = Duration::from_millis(1_500);
+/// The timers' clock. It only has the type of a date.
+pub fn steady(uptime: &Uptime) -> SystemTime {
+    UNIX_EPOCH + BOOT + uptime()
 }
 
-/// Ends only with an error.
-pub async fn watch(ctx: impl Runtime, uptime: Uptime) -> anyhow::Result<()> {
-    let mut earliest_boot = Duration::ZERO;
-    loop {
-        // The process may be paused between any two of these.
-        let (before, now, after) = (uptime(), Duration::from_millis(now_ms(&ctx)), uptime());
-        let step = earliest_boot.saturating_sub(now.saturating_sub(before));
-        anyhow::ensure!(step < ClockSetBack::LIMIT, ClockSetBack(step));
-        earliest_boot = now.saturating_sub(after);
-        ctx.sleep(INTERVAL).await;
+/// A runtime with another clock. All else is passed through, and a sleep is monotonic anyway.
+pub struct Clocked<E> {
+    inner: E,
+    read: Date,
+}
+
+impl<E> Clocked<E> {
+    pub fn steady(inner: E, uptime: Uptime) -> Self {
+        Self { inner, read: Arc::new(move || steady(&uptime)) }
+    }
+
+    pub fn dated(inner: E, date: Date) -> Self {
+        Self { inner, read: date }
+    }
+
+    fn map(self, f: impl FnOnce(E) -> E) -> Self {
+        Self { inner: f(self.inner), read: self.read }
     }
 }
+
+impl<E: Clock> Clock for Clocked<E> {
+    fn current(&self) -> SystemTime {
+        (self.read)()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E> {
+        self.inner.sleep(duration)
+    }
+
+    fn sleep_until(&self, at: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E> {
+        self.sleep(at.duration_since(self.current()).unwrap_or_default())
+    }
+}
+
+impl<E: Clock> governor::clock::Clock for Clocked<E> {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl<E: Clock> governor::clock::ReasonablyRealtime for Clocked<E> {}
+
+impl<E: Supervisor> Supervisor for Clocked<E> {
+    fn name(&self) -> Name {
+        self.inner.name()
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        Self { inner: self.inner.child(label), read: self.read.clone() }
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
+        self.map(|inner| inner.with_attribute(key, value))
+    }
+}
+
+impl<E: Spawner> Spawner for Clocked<E> {
+    fn shared(self, blocking: bool) -> Self {
+        self.map(|inner| inner.shared(blocking))
+    }
+
+    fn dedicated(self) -> Self {
+        self.map(E::dedicated)
+    }
+
+    fn spawn<F, Fut, T>(self, f: F) -> Handle<T>
+    where
+        F: FnOnce(Self) -> Fut + Send + 'static,
+        Fut: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        self.inner.spawn(move |inner| f(Self { inner, read: self.read }))
+    }
+
+    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
+        self.inner.stop(value, timeout).await
+    }
+
+    fn stopped(&self) -> Signal {
+        self.inner.stopped()
+    }
+}
+
+impl<E: Metrics> Metrics for Clocked<E> {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(
+        &self,
+        name: N,
+        help: H,
+        metric: M,
+    ) -> Registered<M> {
+        self.inner.register(name, help, metric)
+    }
+
+    fn encode(&self) -> String {
+        self.inner.encode()
+    }
+}
+
+impl<E: Network> Network for Clocked<E> {
+    type Listener = E::Listener;
+
+    async fn bind(&self, socket: SocketAddr) -> Result<E::Listener, Error> {
+        self.inner.bind(socket).await
+    }
+
+    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
+        self.inner.dial(socket).await
+    }
+}
+
+impl<E: Resolver> Resolver for Clocked<E> {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        self.inner.resolve(host).await
+    }
+}
+
+impl<E: Storage> Storage for Clocked<E> {
+    type Blob = E::Blob;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(E::Blob, u64, BlobVersion), Error> {
+        self.inner.open_versioned(partition, name, versions).await
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.inner.remove(partition, name).await
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.inner.scan(partition).await
+    }
+}
+
+impl<E: TryRng> TryRng for Clocked<E> {
+    type Error = E::Error;
+
+    fn try_next_u32(&mut self) -> Result<u32, E::Error> {
+        self.inner.try_next_u32()
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, E::Error> {
+        self.inner.try_next_u64()
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), E::Error> {
+        self.inner.try_fill_bytes(bytes)
+    }
+}
+
+impl<E: TryCryptoRng> TryCryptoRng for Clocked<E> {}

@@ -32,22 +32,17 @@ pub struct Inside {
 
 /// The part of a [`Runtime`] that is offered, without its type.
 pub(crate) trait World: Send + Sync {
-    fn now(&self) -> SystemTime;
     fn pause(&self, length: Duration) -> BoxFuture<'static, ()>;
     fn ask(&self, of: (Arc<Shared>, Site), all: Vec<Request>) -> BoxFuture<'static, Option<Reply>>;
 }
 
 impl<E: Runtime> World for E {
-    fn now(&self) -> SystemTime {
-        self.current()
-    }
-
     fn pause(&self, length: Duration) -> BoxFuture<'static, ()> {
         self.sleep(length).boxed()
     }
 
     fn ask(&self, of: (Arc<Shared>, Site), all: Vec<Request>) -> BoxFuture<'static, Option<Reply>> {
-        let limit = of.0.timing.query_wait;
+        let limit = of.0.timing.lease * 3;
         let mut source = Source::new(self.child("source"), of.0, of.1);
         Box::pin(async move {
             let mut last = None;
@@ -105,9 +100,9 @@ impl Inside {
         self.world.ask((self.shared.clone(), site), requests)
     }
 
-    /// On its runtime's clock.
+    /// The date.
     pub fn now(&self) -> SystemTime {
-        self.world.now()
+        (self.shared.date)()
     }
 
     /// On its runtime's clock.

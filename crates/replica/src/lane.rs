@@ -71,21 +71,16 @@ pub struct Ration {
     per_s: u64,
     /// When each site will have paid for all that it has had.
     paid_at: BTreeMap<u8, SystemTime>,
-    taken_at: SystemTime,
 }
 
 impl Ration {
     pub fn new(per_s: u64) -> Self {
-        Self { per_s, paid_at: BTreeMap::new(), taken_at: SystemTime::UNIX_EPOCH }
+        Self { per_s, paid_at: BTreeMap::new() }
     }
 
     /// False, and nothing is taken, if `site` has had its ration.
     pub fn take(&mut self, site: u8, amount: usize, now: SystemTime) -> bool {
         const BURST: Duration = Duration::from_secs(1);
-        // A clock that is set back must not leave a site in debt.
-        if now < std::mem::replace(&mut self.taken_at, now) {
-            self.paid_at.clear();
-        }
         let paid_at = self.paid_at.entry(site).or_insert(now);
         *paid_at = (*paid_at).clamp(now, now + BURST * 2);
         let allowed = *paid_at <= now + BURST;

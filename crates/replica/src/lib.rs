@@ -22,6 +22,7 @@ mod clock;
 mod conduct;
 mod fitness;
 mod fresh;
+mod handshake;
 mod inside;
 mod intake;
 mod lane;
@@ -43,7 +44,7 @@ mod timing;
 mod transfer;
 mod watched;
 
-pub use clock::ClockSetBack;
+pub use clock::Date;
 pub use conduct::{Conduct, Honest};
 pub use fitness::Unfit;
 pub use fresh::{Policy, Uptime, leases};

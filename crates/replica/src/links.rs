@@ -4,6 +4,7 @@
 
 use crate::{
     Runtime, encode,
+    handshake::Handshake,
     lane::{Ends, Lane, Receiving, Sending},
     shared::{Identity, Shared},
 };
@@ -21,13 +22,13 @@ use commonware_p2p::{
     authenticated::lookup,
 };
 use commonware_runtime::{Handle, Quota};
-use commonware_stream::{cups, sake};
+use commonware_stream::cups;
 use commonware_utils::{
     NZU32, NZUsize,
     ordered::Map,
     sync::{Mutex, RwLock},
 };
-use septet_ledger::{MAX_CLOCK_SKEW_MS, Site};
+use septet_ledger::Site;
 use std::{collections::BTreeMap, marker::PhantomData, net::SocketAddr, sync::Arc, time::Duration};
 
 const MAX_MESSAGE_BYTES: usize = Lane::Blocks.max_bytes();
@@ -74,16 +75,8 @@ pub fn start<E: Runtime>(
     key: PrivateKey,
     listen: SocketAddr,
 ) -> (Links<E>, Handle<anyhow::Result<()>>) {
-    let skew = Duration::from_millis(MAX_CLOCK_SKEW_MS);
-    let handshake = cups::Cups::<_, ChaCha20Poly1305>::new(
-        sake::Sake {
-            signer: key,
-            synchrony_bound: skew,
-            max_handshake_age: 2 * skew,
-            version: sake::Version::V1,
-        },
-        cups::Version::V1,
-    );
+    let handshake = Handshake::new(key, shared.date.clone());
+    let handshake = cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
     let max_peers = shared.cluster.genesis.sites.len() * MAX_INCARNATIONS_PER_SITE + 1;
     let config = lookup::Config {
         // A restarted peer may be the fifth vote, so it must be found again at once.

@@ -1,7 +1,8 @@
 //! Puts the stages together.
 
 use crate::{
-    Conduct, Runtime,
+    Conduct, Date, Runtime,
+    clock::{self, Clocked},
     fresh::{Exposer, Freshness, Policy, Uptime},
     intake::Intake,
     links,
@@ -14,7 +15,7 @@ use crate::{
     shared::{Head, Shared},
     sign::Signer,
     store::{self, Found, Store},
-    timing::Timing,
+    timing::{Timing, as_ms},
     transfer::{History, fetch, follow::Follower, serve},
     watched::Watched,
 };
@@ -51,8 +52,10 @@ pub struct Config {
     pub conduct: Arc<dyn Conduct>,
     /// The operator's choices about stale answers.
     pub policy: Policy,
-    /// The clock of its leases.
+    /// The clock of its leases and timers.
     pub uptime: Uptime,
+    /// The clock of its blocks.
+    pub date: Date,
 }
 
 /// One run of one incarnation.
@@ -64,7 +67,7 @@ pub struct Replica {
     freshness: Arc<Freshness>,
     exposed: Exposed,
     policy: Policy,
-    uptime: Uptime,
+    pub(crate) uptime: Uptime,
     listen: IpAddr,
 }
 
@@ -73,7 +76,8 @@ type Task = Handle<anyhow::Result<()>>;
 impl Replica {
     /// Reads its secrets. It can then be asked, but has nothing to say until it [runs](Self::run).
     pub fn new(config: Config) -> anyhow::Result<Self> {
-        let Config { cluster, site, incarnation, vault, listen, conduct, policy, uptime } = config;
+        let Config { cluster, site, incarnation, vault, listen, conduct, policy, uptime, date } =
+            config;
         anyhow::ensure!(cluster.group.contains(site), "the genesis file has no site {site}");
         let keyring = Arc::new(Keyring::open(vault)?);
         let affairs = Affairs::at_genesis(&cluster);
@@ -82,6 +86,7 @@ impl Replica {
             incarnation,
             identity: keyring.identity().verifying_key().to_bytes(),
             timing: Timing::new(&cluster.genesis.settings),
+            date,
             conduct,
             head: Watched::new(Head { progress: Progress::default(), affairs, version_height: 0 }),
             notarized: Watched::default(),
@@ -125,7 +130,8 @@ impl Replica {
     }
 
     /// Takes an update from a client. NOERROR is this replica's acknowledgment.
-    pub fn submit(&self, update: Bytes, now_ms: u64) -> impl Future<Output = Verdict> + use<> {
+    pub fn submit(&self, update: Bytes) -> impl Future<Output = Verdict> + use<> {
+        let now_ms = as_ms(clock::steady(&self.uptime));
         self.intake.submit(&self.shared, &self.notary, update, now_ms)
     }
 
@@ -202,6 +208,7 @@ impl Replica {
 
     /// Runs until something fails that a replica must not survive, such as a write.
     pub async fn run<E: Runtime>(&self, ctx: E) -> anyhow::Error {
+        let ctx = Clocked::steady(ctx, self.uptime.clone());
         let tasks = match self.start(&ctx).await {
             Ok(tasks) => tasks,
             Err(error) => return error,
@@ -330,12 +337,11 @@ impl Replica {
             task!(heavy("pipeline"), [], |_| Pipeline::new(stages, state).run(finalized, fetched)),
             task!(light("sign"), [], |_| signer.listen(links.signing.1)),
             task!(light("storing"), [shared], |_| store.run(&shared, sealed)),
-            task!(light("fresh"), [], |ctx| exposer.run(ctx, links.leases, on_disk)),
+            task!(heavy("fresh"), [], |ctx| exposer.run(ctx, links.leases, on_disk)),
             task!(heavy("resharing"), [], |_| resharer.run()),
             task!(heavy("fitness"), [shared, keyring], |ctx| crate::fitness::run(
                 ctx, shared, keyring
             )),
-            task!(light("clock"), [uptime], |ctx| crate::clock::watch(ctx, uptime)),
             task!(light("follow"), [], |ctx| follower.run(ctx)),
             task!(light("serve"), [], |ctx| server.run(ctx, transfer_address)),
         ])

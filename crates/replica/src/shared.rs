@@ -1,6 +1,11 @@
 //! What every stage may know: who this replica is, and how far each stage has come.
 
-use crate::{Conduct, meter::Meter, timing::Timing, watched::Watched};
+use crate::{
+    Conduct, Date,
+    meter::Meter,
+    timing::{Timing, as_ms},
+    watched::Watched,
+};
 use commonware_utils::sync::Mutex;
 use septet_ledger::{Affairs, Cluster, Progress, Roster, Site, State, Version};
 use std::{collections::BTreeMap, sync::Arc};
@@ -14,6 +19,8 @@ pub struct Shared {
     pub incarnation: u64,
     pub identity: Identity,
     pub timing: Timing,
+    /// Rule: no timer and no duration is on this clock.
+    pub date: Date,
     pub conduct: Arc<dyn Conduct>,
     /// The block that is likely to be finalized next, until the pipeline takes it.
     pub notarized: Watched<Option<Arc<crate::order::Held>>>,
@@ -75,6 +82,10 @@ impl Milestone {
 }
 
 impl Shared {
+    pub fn date_ms(&self) -> u64 {
+        as_ms((self.date)())
+    }
+
     pub fn is_in(&self, roster: &Roster) -> bool {
         roster.site_of(&self.identity).is_some()
     }

@@ -3,9 +3,11 @@
 
 use crate::{
     Replica, Runtime,
+    clock::Clocked,
     shared::Shared,
     transfer::{self, fetch},
 };
+use commonware_runtime::Clock;
 use futures::future::join4;
 use septet_ledger::{Affairs, Candidacy, Notice, handover::Report};
 use std::{sync::Arc, time::Duration};
@@ -15,7 +17,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 impl Replica {
     /// Tells `report` of every change in its standing, for as long as it runs.
     pub async fn report_to(&self, ctx: impl Runtime, report: impl Fn(Report)) {
-        let shared = &self.shared;
+        let (shared, ctx) = (&self.shared, Clocked::steady(ctx, self.uptime.clone()));
         let founded = async {
             let offers = fetch::survey(&ctx, shared, fetch::part_limit(shared)).await;
             if !offers.iter().any(|(_, summary)| summary.seal.claim.whole) {
@@ -65,7 +67,7 @@ impl Replica {
 
     /// Hands `ticket` to every peer, again and again until a stored version shows it on the log.
     pub async fn present(&self, ctx: impl Runtime, ticket: Notice) {
-        let shared = &self.shared;
+        let (shared, ctx) = (&self.shared, Clocked::steady(ctx, self.uptime.clone()));
         let is_logged = |affairs: &Affairs| is_known(shared, affairs);
         let logged =
             shared.stored.until(|v| v.as_ref().is_some_and(|v| is_logged(&v.state().affairs)));

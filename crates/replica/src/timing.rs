@@ -2,11 +2,13 @@
 
 use commonware_runtime::Clock;
 use septet_ledger::Settings;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// The timeouts of one cluster.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
+    /// The setting itself.
+    pub delay: Duration,
     /// The least time from one block to the next. Simplex has no pace of its own.
     pub pace: Duration,
     /// How long a leader with nothing to propose waits for something.
@@ -25,10 +27,10 @@ pub struct Timing {
     pub short_lease: Duration,
     /// How long after a quorum a holder may fence a version before it is late.
     pub fence_slack: Duration,
-    /// How long a version may stay fenced before queries stop waiting for it. A hostile holder
-    /// can keep it for `fence_slack`, a lease and two delays.
+    /// How long a version may stay fenced before queries stop waiting for it.
     pub stall: Duration,
-    /// How long a query may wait. It exceeds all that hostile sites can make it wait.
+    /// How long a query may wait in all. A hostile holder can keep a version fenced for a lease
+    /// and two delays, and P5 allows a lease and 200 ms.
     pub query_wait: Duration,
 }
 
@@ -39,6 +41,7 @@ impl Timing {
             Duration::from_millis(fixed_ms + delays * u64::from(settings.site_delay_ms))
         };
         Self {
+            delay: of(0, 1),
             pace: of(25, 0),
             idle: of(100, 0),
             leader: of(150, 4),
@@ -54,6 +57,11 @@ impl Timing {
     }
 }
 
+/// On the timers' clock, which is not the date: see [`crate::clock`].
 pub fn now_ms(clock: &impl Clock) -> u64 {
-    clock.current().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    as_ms(clock.current())
+}
+
+pub fn as_ms(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

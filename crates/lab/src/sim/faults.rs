@@ -5,6 +5,7 @@
 
 use super::{
     check::Checkers,
+    machine::HARMLESS_SKEW_MS,
     machine::{Disk, USUAL_FLUSH},
     planted::Bug,
     warden::holds_versions,
@@ -82,7 +83,25 @@ pub async fn strike(world: &World) {
         blows.push(time.sleep(after).then(move |()| blow.deal(fault)).boxed_local());
         after += dice.random_range(Duration::ZERO..2 * script.mean_gap);
     }
+    blows.push(step_clocks(world).boxed_local());
     blows.count().await;
+}
+
+/// In every third run the clocks keep jumping, beside the faults. That excuses nothing.
+async fn step_clocks(world: &World) {
+    let (dice, end) = (&mut dice(world.seed, b'k', 0), world.time.now() + world.script.length);
+    let is_restless = dice.random_ratio(1, 3);
+    while is_restless && world.time.now() < end {
+        for machine in world.sites().map(|site| world.warden(site).machine.clone()) {
+            let is_wrong = machine.condition.lock().skew_ms.abs() > HARMLESS_SKEW_MS;
+            let skew_ms = dice.random_range(-HARMLESS_SKEW_MS..=HARMLESS_SKEW_MS);
+            if dice.random() && !is_wrong {
+                tracing::info!(site = machine.site, skew_ms, "a clock is stepped");
+                machine.set_clock(skew_ms);
+            }
+        }
+        world.time.sleep(dice.random_range(Duration::ZERO..world.script.length / 3)).await;
+    }
 }
 
 fn is_founded(world: &World) -> bool {
@@ -237,7 +256,7 @@ impl Blow<'_> {
     async fn set_clock(&mut self, site: Site, until: Duration) {
         let (machine, limit_ms) =
             (self.world.warden(site).machine.clone(), MAX_CLOCK_SKEW_MS as i64);
-        if machine.condition.lock().skew_ms.abs() > self.world.script.skew_ms {
+        if machine.condition.lock().skew_ms.abs() > HARMLESS_SKEW_MS {
             return;
         }
         let skew_ms = self.dice.random_range(-2 * limit_ms..2 * limit_ms);

@@ -19,7 +19,7 @@ use std::{
     cell::{Cell, RefCell},
     rc::Rc,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 /// How often the server calls for a lease while a query waits.
@@ -68,6 +68,7 @@ impl Process {
         incarnation: Rc<Incarnation>,
     ) -> Result<Self> {
         let (site, disk, clock) = (machine.site, incarnation.disk.clone(), machine.clone());
+        let calendar = machine.clone();
         let tap = Arc::new(Tap::new(site, setup.bug));
         let replica = Arc::new(Replica::new(Config {
             cluster: setup.cluster.clone(),
@@ -78,6 +79,7 @@ impl Process {
             conduct: tap.clone(),
             policy: setup.policy,
             uptime: Arc::new(move || clock.uptime()),
+            date: Arc::new(move || calendar.wall_clock()),
         })?);
         disk.flush();
         let life = Life { machine, disk, incarnation: incarnation.number, has_ended: false.into() };
@@ -168,8 +170,7 @@ impl Process {
         if let Some(reply) = self.tap.hostile.intercept(&update, Transport::Tcp, &view) {
             return reply.get(3).map(|flags| Rcode::masked_from_int(*flags));
         }
-        let now = life.machine.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let mut verdict = std::pin::pin!(self.replica.submit(update, now.as_millis() as u64));
+        let mut verdict = std::pin::pin!(self.replica.submit(update));
         loop {
             select! {
                 verdict = &mut verdict => return life.awake().await.map(|()| verdict.rcode),

@@ -12,7 +12,7 @@ use anyhow::{Context as _, Result, ensure};
 use ed25519_dalek::SigningKey;
 use rand::RngExt;
 use septet_ledger::{Notice, Statement, handover::Report};
-use septet_replica::{ClockSetBack, Unfit, secrets};
+use septet_replica::{Unfit, secrets};
 use std::{rc::Rc, sync::Arc, time::Duration};
 
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(20);
@@ -141,7 +141,6 @@ impl Warden {
             match heard {
                 // It has just been handed the site.
                 heard if self.candidate.is_none() => self.hear_replica(heard, now)?,
-                Err(error) if error.is::<ClockSetBack>() => self.kill_candidate(now + SENDING_TIME),
                 heard => self.hear_candidate(heard.context("a candidate has failed")?, world),
             }
         }
@@ -169,11 +168,6 @@ impl Warden {
 
     fn hear_replica(&mut self, heard: Result<Report>, now: Duration) -> Result<()> {
         let Err(error) = heard else { return Ok(()) };
-        if error.is::<ClockSetBack>() {
-            tracing::info!(site = self.machine.site, "a replica stops for its clock");
-            self.kill_replica(now + SENDING_TIME);
-            return Ok(());
-        }
         let is_explained = error.is::<Unfit>() && self.incarnation.is_tampered.get();
         ensure!(is_explained, "a replica has stopped: {error:#}");
         tracing::info!(site = self.machine.site, "a replica finds itself unfit");

@@ -11,10 +11,10 @@ const NEW_SEEDS: usize = 8;
 
 /// The fixed seeds must reach each of these.
 const RARE: [&str; 16] = [
+    "a clock is stepped",
     "a finalized block is passed over: its epoch has ended",
     "a leader has lost its turns",
     "a replica finds itself unfit",
-    "a replica stops for its clock",
     "a share is stolen",
     "a site is handed over",
     "a write is torn",

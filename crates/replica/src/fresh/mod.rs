@@ -13,7 +13,6 @@ use crate::{
     intake::{Gossip, Intake},
     links::{Channel, Outbox, Peer},
     shared::Shared,
-    timing::now_ms,
     watched::Watched,
 };
 use commonware_macros::select;
@@ -170,7 +169,7 @@ impl Exposer {
                 }
             }
             leases.settle(now);
-            self.publish(&ctx, &leases, &mut unexposed, &mut view);
+            self.publish(&leases, &mut unexposed, &mut view);
             // Only now that queries see the fences may peers hear of them.
             for (to, message) in leases.take_messages() {
                 match to {
@@ -254,13 +253,7 @@ impl Exposer {
         seal.claim.whole.then(served).map(Arc::new)
     }
 
-    fn publish(
-        &self,
-        ctx: &impl Runtime,
-        leases: &Leases,
-        unexposed: &mut Unexposed,
-        view: &mut View,
-    ) {
+    fn publish(&self, leases: &Leases, unexposed: &mut Unexposed, view: &mut View) {
         let shared = &self.shared;
         let mut newly_exposed = None;
         while let Some(next) = unexposed.stored.pop_front_if(|(v, _)| v.height() <= leases.agreed())
@@ -275,7 +268,7 @@ impl Exposer {
         }
         let newest = unexposed.stored.back().map_or(&view.exposed, |(_, served)| served).clone();
         let is_roster_old =
-            shared.head.with(|head| head.progress.time_ms) + MAX_ROSTER_AGE_MS < now_ms(ctx);
+            shared.head.with(|head| head.progress.time_ms) + MAX_ROSTER_AGE_MS < shared.date_ms();
         let published = gist(view);
         view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
         let is_stalled =

@@ -54,8 +54,8 @@ struct Backlog {
     /// Updates that execution did not come to. A hostile leader can put any behind a forgery, and
     /// so they are proposed again at once. No leader is blamed for not knowing of them yet.
     left_over: BTreeSet<Fingerprint>,
-    /// The heights and times of those with work for the signers, newest first.
-    busy: Vec<(u64, u64)>,
+    /// Those with work for the signers, newest first: their heights, and when they were proposed.
+    busy: Vec<(u64, Duration)>,
 }
 
 impl<E> Clone for Voter<E> {
@@ -101,7 +101,8 @@ impl<E: Runtime> Inner<E> {
         let give_up = self.ctx.current() + timing.idle;
         self.wait_for_signers(view.round).await;
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
-        let since_parent = Duration::from_millis(now_ms(&self.ctx).saturating_sub(parent_time_ms));
+        let parent_at = self.proposed_at(self.blocks.get(&parent).as_deref(), parent_time_ms);
+        let since_parent = self.shared.meter.now().saturating_sub(parent_at);
         self.ctx.sleep(timing.pace.saturating_sub(since_parent)).await;
 
         let mut block = Block {
@@ -122,7 +123,7 @@ impl<E: Runtime> Inner<E> {
                     && !head.progress.renewal.whole
             });
             block.sign_more = is_signing_first && busy.len() < MAX_FIRST_BATCHES;
-            let room = self.room(busy, parent_time_ms);
+            let room = self.room(busy, parent_at);
             let arrivals = self.intake.fill(&self.shared, &mut block, &backlog.proposed, room);
             let said = block.notices.len() + block.hellos.len() + block.mandates.len();
             if block.sign_more || block.updates.len() + said > 0 {
@@ -135,20 +136,31 @@ impl<E: Runtime> Inner<E> {
                 _ = self.shared.head.until(|head| head.progress.height > executed) => {},
             }
         }
-        block.time_ms = now_ms(&self.ctx).max(parent_time_ms + 1);
+        block.time_ms = self.shared.date_ms().max(parent_time_ms + 1);
         self.shared.conduct.propose(&mut block);
         let held = Held::new(Arc::new(block));
         self.blocks.keep(&held);
         Digest(held.digest)
     }
 
+    /// When a block of this date was proposed, on this replica's uptime. The date is of another
+    /// site's clock, so it only places that within one delay before the block came here.
+    fn proposed_at(&self, held: Option<&Held>, date_ms: u64) -> Duration {
+        let (now, age_ms) =
+            (self.shared.meter.now(), self.shared.date_ms().saturating_sub(date_ms));
+        let came_at = held.and_then(|held| held.kept_at.get().copied()).unwrap_or(now);
+        let by_date = now.saturating_sub(Duration::from_millis(age_ms));
+        by_date.clamp(came_at.saturating_sub(self.shared.timing.delay), came_at)
+    }
+
     /// `busy` are the ancestors that are still being signed.
-    fn room(&self, busy: &[(u64, u64)], parent_time_ms: u64) -> Room {
-        let backlog_ms = self.shared.timing.backlog.as_millis() as u64;
+    fn room(&self, busy: &[(u64, Duration)], parent_at: Duration) -> Room {
         match busy.last() {
             _ if busy.len() >= MAX_BUSY_BLOCKS => Room::NONE,
-            Some((_, oldest_ms)) if oldest_ms + backlog_ms < parent_time_ms => Room::LIGHT,
-            _ => Room::after(now_ms(&self.ctx).saturating_sub(parent_time_ms)),
+            Some((_, oldest_at)) if *oldest_at + self.shared.timing.backlog < parent_at => {
+                Room::LIGHT
+            }
+            _ => Room::after(self.shared.meter.now().saturating_sub(parent_at).as_millis() as u64),
         }
     }
 
@@ -164,7 +176,7 @@ impl<E: Runtime> Inner<E> {
             backlog.proposed.extend(held.fingerprints[..reached].iter().chain(&held.notices));
             backlog.left_over.extend(&held.fingerprints[reached..]);
             if block.sign_more || !block.updates.is_empty() {
-                backlog.busy.push((block.height, block.time_ms));
+                backlog.busy.push((block.height, self.proposed_at(Some(&held), block.time_ms)));
             }
         }
         backlog
@@ -184,8 +196,11 @@ impl<E: Runtime> Inner<E> {
             return false;
         }
         // Rule: voters bound a block's time from both sides. Clocks differ, so one that disagrees
-        // abstains, and does not call the block invalid.
-        if block.time_ms.abs_diff(now_ms(&self.ctx)) > MAX_CLOCK_SKEW_MS {
+        // abstains, and does not call the block invalid. The least step from the parent is never
+        // too far ahead: a quorum accepted the parent, and no leader can do better.
+        let date_ms = self.shared.date_ms();
+        let latest_ms = (date_ms + MAX_CLOCK_SKEW_MS).max(parent_time_ms + 1);
+        if !(date_ms.saturating_sub(MAX_CLOCK_SKEW_MS)..=latest_ms).contains(&block.time_ms) {
             tracing::debug!(site = block.leader, "no vote for a block whose time is far from ours");
             return std::future::pending().await;
         }

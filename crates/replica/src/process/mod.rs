@@ -27,7 +27,7 @@ use std::{
     num::NonZeroU64,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime},
 };
 
 /// Threads for votes, links and TCP clients. Signing and UDP have their own.
@@ -120,6 +120,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
         conduct: setup.conduct,
         policy: setup.policy,
         uptime: Arc::new(septet_server::uptime),
+        date: Arc::new(SystemTime::now),
     };
     let replica = Arc::new(Replica::new(config)?);
     // Until it has a version, these are the only addresses at which it can look for one.
@@ -183,7 +184,7 @@ async fn obey(
             }
             Some(Order::Serve) => {
                 let Some(Doors { dns, settings, http, export_to }) = doors.take() else { continue };
-                let updates = Arc::new(OnTheClock(replica.clone()));
+                let updates = replica.clone();
                 server = Some(septet_server::serve_with(
                     Options { settings, ..replica.server_options() },
                     dns,
@@ -223,11 +224,8 @@ pub(crate) fn runner(folder: &Path) -> runtime::Runner {
     runtime::Runner::new(config)
 }
 
-struct OnTheClock(Arc<Replica>);
-
-impl Updates for OnTheClock {
+impl Updates for Replica {
     fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        self.0.submit(message, now.as_millis() as u64).boxed()
+        Replica::submit(self, message).boxed()
     }
 }

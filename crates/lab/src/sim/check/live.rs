@@ -5,7 +5,12 @@
 //! all are correct, their links are well, and each has stored what any replica had stored when
 //! that came to be so. A handover does not stop it.
 
-use crate::sim::{machine::USUAL_FLUSH, process::Process, workload::WRITERS, world::World};
+use crate::sim::{
+    machine::{HARMLESS_SKEW_MS, USUAL_FLUSH},
+    process::Process,
+    workload::WRITERS,
+    world::World,
+};
 use anyhow::{Result, ensure};
 use septet_ledger::{Cluster, Phase, Site};
 use std::{
@@ -141,7 +146,6 @@ fn height_if_correct(site: Site, world: &World) -> Option<u64> {
         && !warden.lacks_its_candidate()
         && is_awake
         && condition.flush == USUAL_FLUSH
-        && condition.set_back_until <= world.time.now()
-        && condition.skew_ms.abs() <= world.script.skew_ms;
+        && condition.skew_ms.abs() <= HARMLESS_SKEW_MS;
     process.replica.stored().filter(|_| is_correct).map(|version| version.height())
 }

@@ -15,7 +15,6 @@ use commonware_runtime::{Clock, deterministic::Context};
 use commonware_utils::sync::Mutex;
 use rand::RngExt;
 use septet_ledger::Site;
-use septet_replica::ClockSetBack;
 use std::{
     ops::Range,
     sync::Arc,
@@ -26,6 +25,8 @@ use std::{
 pub const BEGINNING: Duration = Duration::from_secs(1_800_000_000);
 /// What the design allows a lease's clock to gain or lose.
 const MAX_DRIFT: f64 = 0.01;
+/// A site whose wall clock is within this of true time is correct, however often it is stepped.
+pub const HARMLESS_SKEW_MS: i64 = 4_000;
 /// How long a flush takes on a disk that is well.
 pub const USUAL_FLUSH: Range<Duration> = Duration::from_micros(200)..Duration::from_millis(4);
 
@@ -64,8 +65,6 @@ pub struct Machine {
 pub struct Condition {
     /// How far its wall clock is ahead.
     pub skew_ms: i64,
-    /// Until then its timers suffer from a clock that was set back.
-    pub set_back_until: Duration,
     pub booted_at: Duration,
     pub paused_until: Duration,
     pub flush: Range<Duration>,
@@ -80,7 +79,6 @@ impl Machine {
         let uptime_rate = 1.0 + MAX_DRIFT * f64::from(dice.random_range(-1..=1));
         let condition = Condition {
             skew_ms: 0,
-            set_back_until: Duration::ZERO,
             booted_at: Duration::ZERO,
             paused_until: Duration::ZERO,
             flush: USUAL_FLUSH,
@@ -98,11 +96,7 @@ impl Machine {
     }
 
     pub fn set_clock(&self, skew_ms: i64) {
-        let mut condition = self.condition.lock();
-        let back = Duration::from_millis((condition.skew_ms - skew_ms).max(0) as u64);
-        let until = self.time.now() + back.min(ClockSetBack::LIMIT);
-        (condition.skew_ms, condition.set_back_until) =
-            (skew_ms, until.max(condition.set_back_until));
+        self.condition.lock().skew_ms = skew_ms;
     }
 
     /// The clock of leases. It begins anew after a loss of power.
