@@ -4,7 +4,7 @@ use std::path::Path;
 use std::{env, fs};
 
 const SOURCE: &str = "../../crates/zone/src/trie";
-const CONSTANTS: [&str; 3] = ["STRIDE_BITS", "BUCKET_ENTRIES_MAX", "BUCKET_BYTES_MAX"];
+const CONSTANTS: [&str; 3] = ["STRIDE_BITS", "MAX_BUCKET_ENTRIES", "MAX_BUCKET_BYTES"];
 
 fn main() -> std::io::Result<()> {
     println!("cargo::rerun-if-changed={SOURCE}");

@@ -5,7 +5,8 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use borsh::{BorshDeserialize, BorshSerialize};
-use domain::base::Rtype;
+use domain::base::iana::{Rtype, SecurityAlgorithm};
+use domain::rdata::Dnskey;
 use ed25519_dalek::{Signature, VerifyingKey};
 use sha2::{Digest, Sha256};
 
@@ -14,12 +15,15 @@ use crate::Name;
 /// Ed25519's DNSSEC algorithm number.
 pub const ALGORITHM: u8 = 15;
 /// The TTL of the apex DNSKEY, and of the DS that is offered to the parent.
-pub const DNSKEY_TTL_S: u32 = 3600;
+pub(crate) const DNSKEY_TTL_S: u32 = 3600;
 /// The length of an RRSIG's rdata before the signer's name.
-pub const RRSIG_HEADER_BYTES: usize = 18;
+const RRSIG_HEADER_BYTES: usize = 18;
 
-/// Flags 257 (zone key, secure entry point), protocol 3, algorithm (RFC 4034 §2.1).
-const DNSKEY_HEADER: [u8; 4] = [1, 1, 3, ALGORITHM];
+/// Zone key and secure entry point (RFC 4034 §2.1.1).
+const DNSKEY_FLAGS: u16 = 257;
+
+/// The only value there is (RFC 4034 §2.1.2).
+const PROTOCOL: u8 = 3;
 
 /// The zone's public key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,16 +37,14 @@ pub struct DnskeyError;
 impl ZoneKey {
     /// The key tag (RFC 4034 appendix B).
     pub fn tag(&self) -> u16 {
-        let rdata = self.dnskey_rdata();
-        let (words, _) = rdata.as_chunks();
-        let sum: u32 = words.iter().map(|word| u32::from(u16::from_be_bytes(*word))).sum();
-        (sum + (sum >> 16)) as u16
+        tag(DNSKEY_FLAGS, &self.0)
     }
 
     /// The rdata of the apex DNSKEY.
     pub fn dnskey_rdata(&self) -> [u8; 36] {
         let mut rdata = [0; 36];
-        rdata[..4].copy_from_slice(&DNSKEY_HEADER);
+        rdata[..2].copy_from_slice(&DNSKEY_FLAGS.to_be_bytes());
+        rdata[2..4].copy_from_slice(&[PROTOCOL, ALGORITHM]);
         rdata[4..].copy_from_slice(&self.0);
         rdata
     }
@@ -71,7 +73,7 @@ impl ZoneKey {
     }
 
     /// The data of that record, and of the CDS.
-    pub fn ds_rdata(&self, origin: &Name) -> Vec<u8> {
+    pub(crate) fn ds_rdata(&self, origin: &Name) -> Vec<u8> {
         let owner = origin.as_slice().to_ascii_lowercase();
         let digest = Sha256::new().chain_update(owner).chain_update(self.dnskey_rdata());
         [&self.tag().to_be_bytes(), &[ALGORITHM, 2], &digest.finalize()[..]].concat()
@@ -82,6 +84,23 @@ impl ZoneKey {
         VerifyingKey::from_bytes(&self.0)
             .and_then(|key| key.verify_strict(message, &Signature::from_bytes(signature)))
             .is_ok()
+    }
+}
+
+/// The tag (RFC 4034 appendix B) of a DNSKEY or KEY record with these flags and this Ed25519 key.
+pub fn tag(flags: u16, public_key: &[u8; 32]) -> u16 {
+    let record = Dnskey::new(flags, PROTOCOL, SecurityAlgorithm::ED25519, public_key);
+    record.expect("32 bytes fit in a record").key_tag()
+}
+
+/// The length of a DS digest, if its type is a known one. One digest of the wrong length would make
+/// other servers reject the whole exported zone.
+pub fn ds_digest_bytes(digest_type: u8) -> Option<usize> {
+    match digest_type {
+        1 => Some(20),             // SHA-1
+        2 | 3 | 5 | 6 => Some(32), // SHA-256, the two GOST hashes, SM3
+        4 => Some(48),             // SHA-384
+        _ => None,
     }
 }
 
@@ -96,7 +115,7 @@ pub struct Validity {
 
 impl Validity {
     /// An RRSIG's rdata before the signer's name. `labels` counts the owner's, without the root.
-    pub fn rrsig_header(
+    pub(crate) fn rrsig_header(
         &self,
         covered: Rtype,
         labels: u8,
@@ -116,7 +135,7 @@ impl Validity {
 
     /// An RRSIG's rdata before the signature. Followed by the RRset in canonical form, it is
     /// the data that the signature covers (RFC 4034 §3.1.8.1).
-    pub fn rrsig_prefix(
+    pub(crate) fn rrsig_prefix(
         &self,
         covered: Rtype,
         labels: u8,

@@ -1,4 +1,11 @@
-//! Leaves, the trie, answers and proofs.
+//! A signed zone: how it is kept, changed, answered from and proved. No I/O, and no clock.
+//!
+//! The zone is a [`trie`] with a [`leaf`] for each name, under its [`nsec3`] hash.
+//!
+//! 1. [`import()`] makes the first version from a zone file.
+//! 2. A [`Draft`] edits it, and lists what the zone [`key`] must sign.
+//! 3. A [`seal`] vouches for the result, and with it makes a [`Snapshot`].
+//! 4. From that come each [`answer`], its [`proof`], and the [`Records`] of an [`export()`].
 
 pub mod answer;
 pub mod draft;

@@ -1,11 +1,12 @@
 //! NSEC3 with the parameters of RFC 9276: SHA-1, no salt, no extra iterations, and no opt-out.
 
+use domain::{base::Rtype, rdata::dnssec::RtypeBitmap};
 use sha1::{Digest, Sha1};
 
 use crate::trie::Key;
 
 /// The rdata of the apex's NSEC3PARAM, which is also how every NSEC3 rdata starts.
-pub const PARAM_RDATA: [u8; 5] = [1, 0, 0, 0, 0];
+pub(crate) const PARAM_RDATA: [u8; 5] = [1, 0, 0, 0, 0];
 
 /// The hash of a name, which is the key of its leaf. The name is in wire form and lower case.
 pub fn hash(name: &[u8]) -> Key {
@@ -31,19 +32,10 @@ pub fn negative_ttl(soa_ttl: u32, soa_rdata: &[u8]) -> u32 {
 }
 
 /// The type bitmap of RFC 5155 §3.2.1.
-pub(crate) fn bitmap(mut types: Vec<u16>) -> Vec<u8> {
-    types.sort_unstable();
-    let mut bitmap = Vec::new();
-    for window in types.chunk_by(|a, b| a >> 8 == b >> 8) {
-        let mut bits = [0; 32];
-        let mut used = 0;
-        for rtype in window {
-            let low = usize::from(rtype & 0xff);
-            bits[low / 8] |= 0x80 >> (low % 8);
-            used = low / 8 + 1;
-        }
-        bitmap.extend([(window[0] >> 8) as u8, used as u8]);
-        bitmap.extend(&bits[..used]);
+pub(crate) fn bitmap(types: impl IntoIterator<Item = Rtype>) -> Vec<u8> {
+    let mut bitmap = RtypeBitmap::<Vec<u8>>::builder();
+    for rtype in types {
+        let Ok(()) = bitmap.add(rtype);
     }
-    bitmap
+    bitmap.finalize().as_slice().to_vec()
 }

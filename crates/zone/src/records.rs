@@ -6,7 +6,7 @@ use bytes::Bytes;
 use domain::base::iana::Rtype;
 
 use crate::leaf::{Rrset, Signer};
-use crate::seal::SEAL_TTL_S;
+use crate::seal::{SEAL_LABEL, SEAL_TTL_S};
 use crate::trie::Key;
 use crate::{Name, Node, Record, Snapshot, nsec3};
 
@@ -43,7 +43,7 @@ impl<'a> Records<'a> {
     /// The records that `other`, a version of the same zone, does not have. The SOA is left out.
     pub fn missing_from(&self, other: &Self) -> impl Iterator<Item = Record> {
         // The seal's records are not in its leaf, so they differ where the leaves do not.
-        let seal = nsec3::hash(&[b"\x05_seal", self.snapshot.origin().as_slice()].concat());
+        let seal = nsec3::hash(&[SEAL_LABEL, self.snapshot.origin().as_slice()].concat());
         let changed = self.snapshot.trie().diff(other.snapshot.trie()).map(|(key, _)| *key);
         let keys = changed.filter(move |key| *key != seal).chain([seal]);
         keys.flat_map(|key| &self.at(&key) - &other.at(&key))

@@ -19,7 +19,7 @@ use crate::trie::Hash;
 /// The first label of the seal's owner, in wire form.
 pub const SEAL_LABEL: &[u8] = b"\x05_seal";
 /// A cached seal would be an old seal.
-pub const SEAL_TTL_S: u32 = 0;
+pub(crate) const SEAL_TTL_S: u32 = 0;
 
 /// A version's root, from those of the zone's trie and of the books.
 pub fn root(zone: &Hash, books: &Hash) -> Hash {

@@ -134,7 +134,7 @@ impl Draft {
     /// make no delegation of it, and that the apex keeps its SOA and its negative TTL.
     pub fn set_records(&mut self, name: &Name, records: Vec<Record>) {
         let (name, serial) = (lower_case(name), self.serial());
-        let (key, mut node) = (key_of(&name), node_with(name.clone(), Owner(0), records));
+        let (key, mut node) = (key_of(&name), node_with(name.clone(), Owner::REGISTRY, records));
         change_serial(&mut node, |_| serial);
         let old = self.node(&key);
         if let Some(old) = &old {

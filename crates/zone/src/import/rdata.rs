@@ -11,6 +11,7 @@ use domain::rdata::{Soa, ZoneRecordData};
 
 use super::Reason;
 use super::scan::{FileName, Tokens};
+use crate::key::ds_digest_bytes;
 
 /// Fits in an entry even when an export writes every byte as an escape.
 const MAX_RDATA_BYTES: usize = 12_000;
@@ -70,10 +71,10 @@ fn canonicalise(rtype: Rtype, generic: &[u8], rdata: &mut Vec<u8>) -> Result<(),
 
 fn check_digest(ds_rdata: &[u8]) -> Result<(), Reason> {
     let fits = match ds_rdata {
-        [_, _, _, 1, digest @ ..] => digest.len() == 20,
-        [_, _, _, 2 | 3 | 5 | 6, digest @ ..] => digest.len() == 32,
-        [_, _, _, 4, digest @ ..] => digest.len() == 48,
-        _ => ds_rdata.len() > 4,
+        [_, _, _, digest_type, digest @ ..] if !digest.is_empty() => {
+            ds_digest_bytes(*digest_type).is_none_or(|bytes| bytes == digest.len())
+        }
+        _ => false,
     };
     if fits {
         Ok(())

@@ -160,7 +160,7 @@ impl Node {
         if types.iter().any(|&rtype| self.signs(rtype)) {
             types.push(Rtype::RRSIG);
         }
-        [&self.next[..], &nsec3::bitmap(types.into_iter().map(Rtype::to_int).collect())].concat()
+        [&self.next[..], &nsec3::bitmap(types)].concat()
     }
 }
 

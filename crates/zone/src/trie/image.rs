@@ -7,7 +7,7 @@
 //! the chunks, in that order
 //! ```
 //!
-//! Numbers are little-endian. The table comes first so that a damaged chunk costs only itself. An
+//! Numbers are little-endian. The table comes first so that chunks can be checked side by side. An
 //! image can show damage but not forgery: compare the root with a seal.
 
 use std::io::{self, Read, Write};
@@ -21,7 +21,7 @@ const MAGIC: [u8; 8] = *b"septtrie";
 const FORMAT: u32 = 1;
 const CHUNK_BYTES: usize = 256 << 10;
 /// Room for more than 100 GB.
-const ROWS_MAX: usize = 1 << 20;
+const MAX_ROWS: usize = 1 << 20;
 /// How much is read ahead of the threads that decode it.
 const READ_AHEAD_BYTES: u64 = 32 << 20;
 
@@ -32,19 +32,10 @@ struct Row {
     length_bytes: u64,
 }
 
-/// What could be saved of an image.
-#[derive(Debug)]
-pub struct Salvaged {
-    /// The entries of all sound chunks.
-    pub trie: Trie,
-    /// The chunks that were damaged, unreadable or missing.
-    pub lost: Vec<Prefix>,
-}
-
 impl Trie {
     /// Writes an image, in large pieces: `writer` needs no buffer.
     pub fn write_to(&self, mut writer: impl Write) -> io::Result<()> {
-        let parts = self.cut(Prefix::ALL, CHUNK_BYTES, ROWS_MAX).into_iter();
+        let parts = self.cut(Prefix::ALL, CHUNK_BYTES, MAX_ROWS).into_iter();
         let rows: Vec<Row> = parts
             .map(|(prefix, span)| (prefix, span.hash(), span.size().bytes as u64))
             .map(|(prefix, hash, length_bytes)| Row { prefix, hash, length_bytes })
@@ -60,37 +51,12 @@ impl Trie {
     pub fn read_from(mut reader: impl Read) -> io::Result<Trie> {
         let mut trie = Trie::default();
         for wave in waves(&read_table(&mut reader)?) {
-            let (subtrees, outcome) = read_chunks(&mut reader, wave);
-            outcome?;
-            for (row, subtree) in wave.iter().zip(subtrees) {
+            for (row, subtree) in wave.iter().zip(read_chunks(&mut reader, wave)?) {
                 let damaged = || invalid(format!("the image's chunk {} is damaged", row.prefix));
                 trie = trie.graft(subtree.ok_or_else(damaged)?);
             }
         }
         Ok(trie)
-    }
-
-    /// Reads the sound chunks of an image that may be damaged or cut short. It fails only if the
-    /// table at the start is.
-    pub fn salvage(mut reader: impl Read) -> io::Result<Salvaged> {
-        let mut salvaged = Salvaged { trie: Trie::default(), lost: Vec::new() };
-        let mut readable = true;
-        for wave in waves(&read_table(&mut reader)?) {
-            let mut subtrees = vec![None; wave.len()];
-            // After a failed read, there is no knowing where in the stream we are.
-            if readable {
-                let outcome;
-                (subtrees, outcome) = read_chunks(&mut reader, wave);
-                readable = outcome.is_ok();
-            }
-            for (row, subtree) in wave.iter().zip(subtrees) {
-                match subtree {
-                    Some(subtree) => salvaged.trie = salvaged.trie.graft(subtree),
-                    None => salvaged.lost.push(row.prefix),
-                }
-            }
-        }
-        Ok(salvaged)
     }
 }
 
@@ -108,7 +74,7 @@ fn read_table(reader: &mut impl Read) -> io::Result<Vec<Row>> {
             "the image has format {format}, and this program reads {FORMAT}: use the release that wrote it"
         )));
     }
-    let rows = read_at_most::<ROWS_MAX, Row>(reader)?;
+    let rows = read_at_most::<MAX_ROWS, Row>(reader)?;
     if blake3::hash(&encode_table(&rows)?) != Hash::deserialize_reader(reader)? {
         return Err(invalid("the image's table of chunks is damaged".into()));
     }
@@ -124,10 +90,10 @@ fn waves(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
     })
 }
 
-/// Reads on this thread while others decode. A chunk that is unsound or was not reached is `None`.
-fn read_chunks(reader: &mut impl Read, rows: &[Row]) -> (Vec<Option<Subtree>>, io::Result<()>) {
+/// Reads on this thread while others decode. A chunk that is unsound is `None`.
+fn read_chunks(reader: &mut impl Read, rows: &[Row]) -> io::Result<Vec<Option<Subtree>>> {
     let mut subtrees = vec![None; rows.len()];
-    let outcome = rayon::in_place_scope(|scope| {
+    rayon::in_place_scope(|scope| {
         for (row, subtree) in rows.iter().zip(&mut subtrees) {
             let chunk = read_chunk(reader, row)?;
             scope.spawn(move |_| {
@@ -135,9 +101,9 @@ fn read_chunks(reader: &mut impl Read, rows: &[Row]) -> (Vec<Option<Subtree>>, i
                 *subtree = decoded.filter(|subtree| subtree.hash() == row.hash);
             });
         }
-        Ok(())
-    });
-    (subtrees, outcome)
+        io::Result::Ok(())
+    })?;
+    Ok(subtrees)
 }
 
 fn read_chunk(reader: &mut impl Read, row: &Row) -> io::Result<Vec<u8>> {

@@ -40,7 +40,6 @@ use bytes::Bytes;
 
 pub(crate) use hash::read_at_most;
 pub use hash::{EMPTY_HASH, Path};
-pub use image::Salvaged;
 pub use iter::Iter;
 use node::{Change, Tree};
 pub use overlay::Overlay;
@@ -58,7 +57,7 @@ pub type Changes = BTreeMap<Key, Option<Bytes>>;
 
 const KEY_BITS: usize = 8 * size_of::<Key>();
 /// What an entry takes in a chunk besides its value: the key and a length.
-pub const ENTRY_OVERHEAD_BYTES: usize = size_of::<Key>() + size_of::<u32>();
+const ENTRY_OVERHEAD_BYTES: usize = size_of::<Key>() + size_of::<u32>();
 /// How many entries [`Trie::from_sorted`] holds twice at a time.
 const BUILD_BATCH_ENTRIES: usize = 1 << 16;
 

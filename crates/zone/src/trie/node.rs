@@ -16,11 +16,11 @@ use super::{EMPTY_HASH, ENTRY_OVERHEAD_BYTES, Hash, Key, Prefix, hash};
 /// The bits that one branch decides. It divides 8.
 pub(super) const STRIDE_BITS: usize = 4;
 pub(super) const FAN_OUT: usize = 1 << STRIDE_BITS;
-const BUCKET_ENTRIES_MAX: usize = 32;
+const MAX_BUCKET_ENTRIES: usize = 32;
 /// Bounds what a change copies of its neighbours. A larger value gets a bucket to itself.
-const BUCKET_BYTES_MAX: usize = 16 << 10;
+const MAX_BUCKET_BYTES: usize = 16 << 10;
 /// Less work than this is not worth waking other threads for.
-const PARALLEL_ENTRIES_MIN: usize = 1024;
+const MIN_PARALLEL_ENTRIES: usize = 1024;
 
 /// A key and its new value, if any. Lists of them are sorted, and name no key twice.
 pub(super) type Change<'a> = (&'a Key, Option<&'a [u8]>);
@@ -39,7 +39,7 @@ impl Size {
     }
 
     fn fits_bucket(self) -> bool {
-        self.entries <= 1 || (self.entries <= BUCKET_ENTRIES_MAX && self.bytes <= BUCKET_BYTES_MAX)
+        self.entries <= 1 || (self.entries <= MAX_BUCKET_ENTRIES && self.bytes <= MAX_BUCKET_BYTES)
     }
 }
 
@@ -170,7 +170,7 @@ impl Tree {
         if entries.is_empty() {
             return Tree::default();
         }
-        let few = entries.len() <= BUCKET_ENTRIES_MAX;
+        let few = entries.len() <= MAX_BUCKET_ENTRIES;
         if few && entries.iter().map(Size::of_entry).sum::<Size>().fits_bucket() {
             let node = Node::Bucket(Bucket::new(entries));
             return Tree { hash: Span::of(&node, depth).hash(), node };
@@ -268,7 +268,7 @@ fn per_slot<T: Sync>(
     slot_of: impl Fn(&T) -> usize,
     make: impl Fn(usize, &[T]) -> Tree + Sync,
 ) -> Vec<(usize, Tree)> {
-    let parallel = items.len() >= PARALLEL_ENTRIES_MIN;
+    let parallel = items.len() >= MIN_PARALLEL_ENTRIES;
     let groups = std::iter::from_fn(|| {
         let slot = slot_of(items.first()?);
         let count = items.partition_point(|item| slot_of(item) == slot);
@@ -284,7 +284,7 @@ fn per_slot<T: Sync>(
 
 fn merge<'a>(old: impl Iterator<Item = Entry<'a>>, changes: &[Change<'a>]) -> Vec<Entry<'a>> {
     let mut old = old.peekable();
-    let mut merged = Vec::with_capacity(BUCKET_ENTRIES_MAX + changes.len());
+    let mut merged = Vec::with_capacity(MAX_BUCKET_ENTRIES + changes.len());
     for &(key, value) in changes {
         merged.extend(std::iter::from_fn(|| old.next_if(|entry| entry.key < key)));
         old.next_if(|entry| entry.key == key);

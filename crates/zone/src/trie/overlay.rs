@@ -96,11 +96,6 @@ impl Overlay {
         }
     }
 
-    /// Whether anything was put since the last commit.
-    pub fn has_uncommitted(&self) -> bool {
-        !self.uncommitted.is_empty()
-    }
-
     /// The puts since the last commit, also those that changed nothing. They stay visible.
     pub fn commit(&mut self, height: u64) -> Changes {
         let changes = self.uncommitted.drain(..).filter_map(|key| {

@@ -12,7 +12,7 @@ use super::{KEY_BITS, Key, Trie};
 pub const PREFETCH_KEYS: usize = 32;
 const CACHE_LINE_BYTES: usize = 64;
 /// Of a large value, most is not needed for any one answer.
-const VALUE_BYTES_MAX: usize = 512;
+const MAX_VALUE_BYTES: usize = 512;
 
 impl Trie {
     /// Makes [`Trie::at_or_before`] faster for the first [`PREFETCH_KEYS`] of `keys`, if it is
@@ -44,7 +44,7 @@ impl Trie {
                 *value = bucket.pair(index).1;
             }
         }
-        touch(values.into_iter().map(|value| &value[..value.len().min(VALUE_BYTES_MAX)]));
+        touch(values.into_iter().map(|value| &value[..value.len().min(MAX_VALUE_BYTES)]));
     }
 }
 

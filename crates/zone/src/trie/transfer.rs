@@ -19,7 +19,7 @@ use super::{Hash, Key, Prefix, Trie};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Outline {
     within: Prefix,
-    #[borsh(deserialize_with = "read_at_most::<{ Outline::PARTS_MAX }, _>")]
+    #[borsh(deserialize_with = "read_at_most::<{ Outline::MAX_PARTS }, _>")]
     parts: Vec<Part>,
 }
 
@@ -32,7 +32,7 @@ struct Part {
 
 impl Outline {
     /// The most parts in one outline. Each takes 54 bytes.
-    pub const PARTS_MAX: usize = 4096;
+    pub const MAX_PARTS: usize = 4096;
 
     /// Whether this is an outline of `within`, in a trie where that prefix has `hash`. If so, the
     /// hash of every part is true.
@@ -138,9 +138,9 @@ fn take_entry<'a>(chunk: &mut &'a [u8]) -> Option<Entry<'a>> {
 
 impl Trie {
     /// Cuts `within` into parts whose chunks have at most `chunk_bytes` or a single entry, as far
-    /// as [`Outline::PARTS_MAX`] allows.
+    /// as [`Outline::MAX_PARTS`] allows.
     pub fn outline(&self, within: Prefix, chunk_bytes: usize) -> Outline {
-        let spans = self.cut(within, chunk_bytes, Outline::PARTS_MAX);
+        let spans = self.cut(within, chunk_bytes, Outline::MAX_PARTS);
         let parts = spans.into_iter().map(|(prefix, span)| Part {
             prefix,
             hash: span.hash(),
@@ -149,18 +149,18 @@ impl Trie {
         Outline { within, parts: parts.collect() }
     }
 
-    /// Halves the largest part until all are small enough or there are `parts_max`.
+    /// Halves the largest part until all are small enough or there are `max_parts`.
     pub(super) fn cut(
         &self,
         within: Prefix,
         chunk_bytes: usize,
-        parts_max: usize,
+        max_parts: usize,
     ) -> Vec<(Prefix, Span<'_>)> {
         let mut parts = vec![(within, self.span(within))];
         let mut largest = BinaryHeap::from([(parts[0].1.size().bytes, 0)]);
         while let Some((bytes, index)) = largest.pop()
             && bytes > chunk_bytes
-            && parts.len() < parts_max
+            && parts.len() < max_parts
         {
             let (prefix, span) = parts[index];
             let Some(prefixes) = prefix.halves().filter(|_| span.has_several()) else { continue };

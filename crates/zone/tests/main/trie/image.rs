@@ -54,19 +54,9 @@ fn any_damage_is_noticed() {
 }
 
 #[test]
-fn salvage_loses_only_the_damaged_chunks() {
-    let model = large_model();
-    let image = image_of(&model);
-    let mut damaged = image.clone();
-    damaged[image.len() / 2] ^= 1;
-    damaged[image.len() - 1] ^= 1;
-    let cases =
-        [(&image[..], 100..=100), (&damaged, 98..=99), (&image[..image.len() / 2], 48..=50)];
-    for (bytes, kept_percent) in cases {
-        let salvaged = Trie::salvage(bytes).unwrap();
-        let mut kept = model.clone();
-        kept.retain(|key, _| !salvaged.lost.iter().any(|lost| lost.contains(key)));
-        assert_holds(&salvaged.trie, &kept);
-        assert!(kept_percent.contains(&(100 * kept.len() / model.len())));
-    }
+fn damage_is_noticed_beyond_what_is_read_ahead_at_once() {
+    let mut image = image_of(&large_model());
+    assert!(Trie::read_from(&image[..image.len() - 1]).is_err());
+    *image.last_mut().unwrap() ^= 1;
+    assert!(Trie::read_from(image.as_slice()).is_err());
 }

@@ -38,7 +38,7 @@ fn an_overlay_follows_the_model_however_far_its_base_trails() {
                 base = base.apply(&changes);
                 overlay.rebase(base.clone(), height);
             }
-            assert_eq!(overlay.has_uncommitted(), !uncommitted.is_empty());
+
             probe(&overlay, &model, changes.into_keys().chain([source.key_near(&model)]));
         }
     }

@@ -65,7 +65,7 @@ fn a_transfer_fetches_only_what_the_old_trie_lacks() {
 fn a_trie_too_large_for_one_outline_is_descended() {
     let model = Source::new(Keys::Queue).model(10_000);
     let wanted = Trie::from_sorted(model.clone());
-    assert_eq!(wanted.outline(Prefix::ALL, 0).parts().len(), Outline::PARTS_MAX);
+    assert_eq!(wanted.outline(Prefix::ALL, 0).parts().len(), Outline::MAX_PARTS);
     let mut transfer = Transfer::default();
     transfer.fetch(&wanted, Prefix::ALL, wanted.root(), 0);
     assert_holds(&transfer.new, &model);
@@ -128,7 +128,7 @@ fn a_false_outline_is_refused() {
 
 #[test]
 fn encodings_have_their_limits() {
-    let parts = vec![(Prefix::ALL, EMPTY_HASH, false); Outline::PARTS_MAX + 1];
+    let parts = vec![(Prefix::ALL, EMPTY_HASH, false); Outline::MAX_PARTS + 1];
     assert!(borsh::from_slice::<Outline>(&borsh::to_vec(&(Prefix::ALL, parts)).unwrap()).is_err());
     let prefix = |key: Key, bits: u8| borsh::from_slice::<Prefix>(&[&key[..], &[bits]].concat());
     assert_eq!(prefix([0xff; 20], 160).unwrap(), Prefix::new(&[0xff; 20], 160));
