@@ -21,7 +21,7 @@ pub struct Block {
     pub leader: Site,
     /// The leader has room for another batch of the zone's first signing.
     pub sign_more: bool,
-    /// The leaders that its own has seen waste time.
+    /// The other leaders that its leader has seen waste time.
     pub accusations: BTreeMap<Site, Gravity>,
     /// Random numbers from replicas that have just started. One that finds its own here knows
     /// that the block was proposed since.

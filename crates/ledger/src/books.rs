@@ -36,11 +36,11 @@ const fn key(tag: u8) -> Key {
 /// Where the log stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
-    /// Of the last block.
+    /// The height of the last block.
     pub height: u64,
-    /// Of the last block.
+    /// Its digest.
     pub digest: Hash,
-    /// Of the last block.
+    /// Its time, since 1970.
     pub time_ms: u64,
     /// The consensus epoch of the next block.
     pub epoch: u64,
@@ -85,8 +85,13 @@ pub(crate) fn parse_name(text: &str) -> Option<Name> {
 }
 
 pub(crate) fn account_key(signer: &Name) -> Key {
-    let hash = crate::digest("septet 1 signer", &signer.as_slice().to_ascii_lowercase());
-    let mut key = REGISTRARS;
+    name_key(REGISTRARS, "septet 1 signer", signer)
+}
+
+/// The place of `name` among the entries of one `kind`.
+pub(crate) fn name_key(kind: Key, purpose: &str, name: &Name) -> Key {
+    let hash = crate::digest(purpose, &name.as_slice().to_ascii_lowercase());
+    let mut key = kind;
     key[1..].copy_from_slice(&hash[..19]);
     key
 }

@@ -46,11 +46,11 @@ impl Cluster {
 
     /// The number of sites that may be hostile: f.
     pub fn faults(&self) -> usize {
-        self.genesis.sites.len() / 3
+        self.group.faults().into()
     }
 
     /// The number of sites that must agree: 2f + 1.
     pub fn quorum(&self) -> usize {
-        2 * self.faults() + 1
+        self.group.quorum().into()
     }
 }

@@ -74,10 +74,7 @@ impl Page {
 }
 
 fn page_key(name: &Name) -> Key {
-    let hash = crate::digest("septet 1 history", &name.as_slice().to_ascii_lowercase());
-    let mut key = books::HISTORY_PAGES;
-    key[1..].copy_from_slice(&hash[..19]);
-    key
+    books::name_key(books::HISTORY_PAGES, "septet 1 history", name)
 }
 
 fn place_key(place: u64) -> Key {

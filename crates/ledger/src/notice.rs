@@ -2,7 +2,7 @@
 
 use crate::{Cluster, Member, Site};
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::{Signer, SigningKey};
 use septet_threshold::Dealing;
 use septet_zone::{ZoneKey, trie::Hash};
 use serde::{Deserialize, Serialize};
@@ -74,7 +74,7 @@ impl Candidacy {
     /// Whether the keys are sound, and their holder means them for `site`.
     pub fn is_valid(&self, cluster: &Hash, site: Site) -> bool {
         let message = Self::signed_bytes(cluster, site, &self.member);
-        self.member.is_valid() && verifies(&self.member.identity, &message, &self.consent)
+        self.member.is_valid() && crate::verifies(&self.member.identity, &message, &self.consent)
     }
 
     fn signed_bytes(cluster: &Hash, site: Site, member: &Member) -> Hash {
@@ -109,11 +109,6 @@ impl Notice {
     /// Whether `key` signed it for this cluster.
     pub fn is_signed_by(&self, cluster: &Cluster, key: &[u8; 32]) -> bool {
         let message = self.statement.signed_bytes(&cluster.id, self.site);
-        verifies(key, &message, &self.signature)
+        crate::verifies(key, &message, &self.signature)
     }
-}
-
-fn verifies(key: &[u8; 32], message: &Hash, signature: &[u8; 64]) -> bool {
-    let signature = Signature::from_bytes(signature);
-    VerifyingKey::from_bytes(key).is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
 }

@@ -43,7 +43,8 @@ impl Office<'_> {
                 self.write(Account { suspended: false, ..self.account(registrar)? });
             }
             Action::Move { delegation, to } => {
-                let owner = to.as_ref().map_or(Ok(Owner(0)), |to| Ok(self.account(to)?.owner))?;
+                let owner =
+                    to.as_ref().map_or(Ok(Owner::REGISTRY), |to| Ok(self.account(to)?.owner))?;
                 let cut = self.move_delegation(delegation, owner)?;
                 self.note(mandate, &cut, Change::MovedTo(owner));
             }

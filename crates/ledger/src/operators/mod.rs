@@ -11,7 +11,7 @@ pub(crate) use apply::{Office, is_key};
 
 use crate::{Cluster, Registrar, Site, SiteCard, books};
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::{Signer, SigningKey};
 use septet_zone::{
     Name, Seal, ZoneKey, seal,
     trie::{Hash, Path},
@@ -198,20 +198,20 @@ impl Mandate {
 
     /// Whether enough operators approved it. At most three signatures are checked.
     pub fn check_approvals(&self, cluster: &Cluster) -> Result<(), Void> {
-        let ensure = |holds: bool, void| holds.then_some(()).ok_or(void);
-        ensure(self.proposal.cluster == cluster.id, Void::OtherCluster)?;
-        ensure(self.is_within_limits(), Void::TooLarge)?;
+        Void::OtherCluster.unless(self.proposal.cluster == cluster.id)?;
+        Void::TooLarge.unless(self.is_within_limits())?;
         let (id, mut approved) = (self.proposal.id(), 0);
         for operator in &cluster.genesis.operators {
             if let Some(approval) = self.approvals.iter().find(|a| a.operator == operator.name) {
-                let key = VerifyingKey::from_bytes(&operator.public_key);
-                let signature = Signature::from(approval.signature);
-                let holds = key.is_ok_and(|key| key.verify_strict(&id, &signature).is_ok());
-                ensure(holds, Void::BadApproval)?;
+                Void::BadApproval.unless(crate::verifies(
+                    &operator.public_key,
+                    &id,
+                    &approval.signature,
+                ))?;
                 approved += 1;
             }
         }
-        ensure(approved >= APPROVALS, Void::TooFewApprovals)
+        Void::TooFewApprovals.unless(approved >= APPROVALS)
     }
 
     pub(crate) fn is_within_limits(&self) -> bool {
@@ -245,6 +245,12 @@ impl SealedDecision {
         let books = self.path.root(&books::decision_key(proposal), &books::encode(&self.decision));
         let is_covered = self.seal.claim.root == seal::root(&self.zone_root, &books);
         (is_covered && self.seal.verify(origin, key)).then_some(self.decision)
+    }
+}
+
+impl Void {
+    fn unless(self, holds: bool) -> Result<(), Self> {
+        if holds { Ok(()) } else { Err(self) }
     }
 }
 

@@ -7,7 +7,6 @@ use septet_zone::{Delegation, Draft, Name, Owner, Place, Record, import, nsec3};
 
 /// Keeps every answer within one message.
 const MAX_BYTES_AT_NAME: usize = 32 << 10;
-const REGISTRY: Owner = Owner(0);
 
 /// Replaces one RRset. Gives the name, or the delegation, that has changed.
 pub(super) fn set(
@@ -20,15 +19,15 @@ pub(super) fn set(
     let origin = zone.origin().clone();
     let name = books::parse_name(name).filter(|name| name.ends_with(&origin));
     let (name, rtype) = name.zip(rtype.parse::<Rtype>().ok()).ok_or(Objection::Invalid)?;
-    let is_signers = [Rtype::DNSKEY, Rtype::NSEC3PARAM, Rtype::CDS, Rtype::CDNSKEY];
-    Objection::Invalid.unless(!is_signers.contains(&rtype))?;
+    let kept_by_signing = [Rtype::DNSKEY, Rtype::NSEC3PARAM, Rtype::CDS, Rtype::CDNSKEY];
+    Objection::Invalid.unless(!kept_by_signing.contains(&rtype))?;
     let read = |data: &String| import::record(&origin, &name, ttl, rtype, data).ok();
     let new: Vec<Record> =
         data.iter().map(read).collect::<Option<_>>().ok_or(Objection::Invalid)?;
 
     let (leaf, is_cut, old) = match zone.find(&name) {
         Place::Delegation { cut, delegation } => {
-            Objection::NotTheRegistrys.unless(delegation.owner == REGISTRY)?;
+            Objection::NotTheRegistrys.unless(delegation.owner == Owner::REGISTRY)?;
             (cut, true, delegation.records)
         }
         Place::Registry(records) => (name.clone(), false, records),
@@ -43,7 +42,8 @@ pub(super) fn set(
     let change = Change::between(!old.is_empty(), !records.is_empty());
     if is_cut {
         check_delegation(&leaf, &records)?;
-        let delegation = (!records.is_empty()).then_some(Delegation { owner: REGISTRY, records });
+        let delegation =
+            (!records.is_empty()).then_some(Delegation { owner: Owner::REGISTRY, records });
         zone.set_delegation(&leaf, delegation);
     } else {
         match leaf == origin {

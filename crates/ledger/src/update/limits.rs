@@ -22,14 +22,3 @@ pub const MAX_GLUE: usize = 4 * MAX_NS;
 
 /// The longest TTL: a week, where resolvers cap it anyway (RFC 8767 section 4). The shortest is 0.
 pub const MAX_TTL_S: u32 = 7 * 86_400;
-
-/// The length of a DS digest, for each digest type that a registrar may use. One digest of the
-/// wrong length would make other servers reject the whole exported zone.
-pub fn ds_digest_bytes(digest_type: u8) -> Option<usize> {
-    match digest_type {
-        1 => Some(20),             // SHA-1
-        2 | 3 | 5 | 6 => Some(32), // SHA-256, the two GOST hashes, SM3
-        4 => Some(48),             // SHA-384
-        _ => None,
-    }
-}

@@ -6,13 +6,13 @@
 use super::{
     Refusal,
     changes::Edit,
-    limits::{self, MAX_DS, MAX_GLUE, MAX_NAMES, MAX_NS, MAX_TTL_S},
+    limits::{MAX_DS, MAX_GLUE, MAX_NAMES, MAX_NS, MAX_TTL_S},
     records::{Records, Rrset},
     view::{View, path},
 };
 use bytes::Bytes;
 use domain::base::iana::Rtype;
-use septet_zone::Name;
+use septet_zone::{Name, key::ds_digest_bytes};
 use std::collections::BTreeSet;
 
 pub(super) fn check(edits: &[Edit], zone: &mut View) -> Result<(), Refusal> {
@@ -97,5 +97,5 @@ fn is_host_name(name: &Name, origin: &Name) -> bool {
 /// RFC 4034 section 5.1. Algorithm 0 is a child's request for deletion (RFC 8078), never a DS.
 fn is_sound_ds(rdata: &[u8]) -> bool {
     let [_, _, algorithm, digest_type, digest @ ..] = rdata else { return false };
-    *algorithm != 0 && limits::ds_digest_bytes(*digest_type) == Some(digest.len())
+    *algorithm != 0 && ds_digest_bytes(*digest_type) == Some(digest.len())
 }

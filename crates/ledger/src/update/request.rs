@@ -17,7 +17,6 @@ use domain::base::{
     HeaderCounts, HeaderSection, ParsedName,
     iana::{Class, Opcode, Rtype},
 };
-use ed25519_dalek::{Signature, VerifyingKey};
 use septet_zone::{Delegation, Draft, Name, Owner, Validity};
 use std::{fmt, sync::Arc};
 
@@ -98,15 +97,14 @@ impl Request {
     }
 
     /// Checks the signature, but not its times.
-    ///
-    /// Rule: all replicas agree on borderline signatures. So this is always the strict,
-    /// one-at-a-time check, never a batch, whose verdict on such a signature is a matter of luck.
     pub fn verify(self, public_key: &[u8; 32]) -> Result<Verified, Refusal> {
         let (body, record) = self.0.bytes.split_at(self.0.body_bytes);
-        let signature = Signature::from_bytes(record.last_chunk().ok_or(Refusal::Malformed)?);
-        VerifyingKey::from_bytes(public_key)
-            .and_then(|key| key.verify_strict(&sig0::covered(body, record), &signature))
-            .map_err(|_| Refusal::BadSignature)?;
+        let signature = record.last_chunk().ok_or(Refusal::Malformed)?;
+        Refusal::BadSignature.unless(crate::verifies(
+            public_key,
+            &sig0::covered(body, record),
+            signature,
+        ))?;
         Ok(Verified { request: self, public_key: *public_key })
     }
 }

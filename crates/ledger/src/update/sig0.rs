@@ -81,9 +81,7 @@ pub fn sign(mut message: Vec<u8>, signer: &Name, key: &SigningKey, validity: Val
 /// The tag (RFC 4034 appendix B) of `KEY 512 3 15 <public_key>`, the record that
 /// `dnssec-keygen -T KEY -n HOST` makes.
 pub fn key_tag(public_key: &[u8; 32]) -> u16 {
-    let rdata = [&[2, 0, 3, ED25519][..], public_key].concat();
-    let sum: u32 = rdata.chunks(2).map(|pair| u32::from(pair[0]) << 8 | u32::from(pair[1])).sum();
-    (sum + (sum >> 16)) as u16
+    septet_zone::key::tag(512, public_key)
 }
 
 fn add_to_arcount(message: &mut [u8], change: i16) {
