@@ -5,6 +5,7 @@ use crate::{
     operators::{self, OPERATORS, Operator},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use septet_threshold::Group;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeSet,
@@ -108,13 +109,19 @@ impl Genesis {
 
     /// Checks what no type can.
     pub fn check(&self) -> Result<(), InvalidGenesis> {
-        let ensure = |holds: bool, problem: &str| match holds {
-            true => Ok(()),
-            false => Err(InvalidGenesis(problem.into())),
-        };
-        let (n, settings) = (self.sites.len(), self.settings);
         ensure(self.format == Self::FORMAT, "its format is not 1: use the release that wrote it")?;
-        ensure([4, 7, 10].contains(&n), "a cluster has 4, 7 or 10 sites")?;
+        self.check_sites()?;
+        self.check_registrars()?;
+        self.check_operators()?;
+        self.settings.check()
+    }
+
+    fn check_sites(&self) -> Result<(), InvalidGenesis> {
+        let n = self.sites.len();
+        ensure(
+            u8::try_from(n).ok().and_then(Group::new).is_some(),
+            "a cluster has 4, 7 or 10 sites",
+        )?;
         ensure(
             self.sites.iter().zip(1..).all(|(site, id)| site.id == id),
             "the sites must be numbered from 1, in order",
@@ -125,30 +132,44 @@ impl Genesis {
         )?;
         let keys = self.sites.iter().flat_map(|site| [site.site_key, site.member.identity]);
         ensure(keys.collect::<BTreeSet<_>>().len() == 2 * n, "two sites have the same key")?;
-        ensure(self.sites.iter().all(|site| site.member.is_valid()), "a site has an invalid key")?;
-        ensure(
-            self.registrars.iter().all(|r| crate::books::parse_name(&r.sig0_name).is_some()),
-            "a registrar's sig0_name is no domain name",
-        )?;
+        ensure(self.sites.iter().all(|site| site.member.is_valid()), "a site has an invalid key")
+    }
+
+    fn check_registrars(&self) -> Result<(), InvalidGenesis> {
+        // An account is kept under its signer's name as parsed, however the file spells that.
+        let signers = self.registrars.iter().map(|r| crate::books::parse_name(&r.sig0_name));
+        let signers: BTreeSet<_> = signers.collect();
+        ensure(!signers.contains(&None), "a registrar's sig0_name is no domain name")?;
         let names: BTreeSet<_> = self.registrars.iter().map(|r| &r.name).collect();
-        let signers: BTreeSet<_> = self.registrars.iter().map(|r| &r.sig0_name).collect();
         ensure(
             names.len().min(signers.len()) == self.registrars.len(),
             "two registrars have the same name",
-        )?;
+        )
+    }
+
+    fn check_operators(&self) -> Result<(), InvalidGenesis> {
         let names: BTreeSet<_> = self.operators.iter().map(|o| &o.name).collect();
         let keys = self.operators.iter().map(|o| &o.public_key).filter(|k| operators::is_key(k));
         ensure(
             [self.operators.len(), names.len(), keys.collect::<BTreeSet<_>>().len()]
                 == [OPERATORS; 3],
             "a cluster has three operators, each with a name and a valid key of their own",
-        )?;
+        )
+    }
+}
+
+impl Settings {
+    fn check(&self) -> Result<(), InvalidGenesis> {
         ensure(
-            (30..=365 * 86_400).contains(&settings.signature_lifetime_s),
+            (30..=365 * 86_400).contains(&self.signature_lifetime_s),
             "the signature lifetime must lie between 30 seconds and a year",
         )?;
-        ensure(settings.site_delay_ms <= 2_000, "the delay between sites must be at most 2 s")
+        ensure(self.site_delay_ms <= 2_000, "the delay between sites must be at most 2 s")
     }
+}
+
+fn ensure(holds: bool, problem: &str) -> Result<(), InvalidGenesis> {
+    if holds { Ok(()) } else { Err(InvalidGenesis(problem.into())) }
 }
 
 impl SiteCard {

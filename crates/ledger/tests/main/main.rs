@@ -2,6 +2,7 @@
 
 mod encodings;
 mod execution;
+mod genesis;
 mod operators;
 mod renewal;
 mod rescue;
