@@ -75,6 +75,9 @@ pub struct Update {
     pub registrar: usize,
     /// What it does to a hot name.
     pub change: Change,
+    /// Whether it went over TCP.
+    #[serde(default)]
+    pub tcp: bool,
     /// Just before it first left.
     pub sent_us: Micros,
     /// In no order.

@@ -4,6 +4,7 @@
 //! when the promises of time apply, and where evidence is required.
 
 mod answers;
+mod chain;
 mod fates;
 mod hot_names;
 mod report;

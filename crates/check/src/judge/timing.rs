@@ -1,18 +1,19 @@
 //! P5, and the other promises of time.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
 use super::answers::Answer;
-use super::fates::{Fate, Fates};
+use super::chain::Chain;
+use super::fates::Fates;
 use super::windows::Windows;
 use super::{Check, NEVER, Report, seconds};
-use crate::dns::dnssec::{Hash, hash};
-use crate::dns::workload::Names;
-use crate::history::{History, Micros, Question, Round, SECOND, Server};
+use crate::history::{Attempt, History, Micros, Round, SECOND, Server, Update};
 
 const OUTCOME_WITHIN: Micros = 2 * SECOND;
 /// The documents say "bounded". This is as long as Septet's own client waits for a reply.
 const SERVFAIL_WITHIN: Micros = 15 * SECOND;
+/// The recorder pauses for half of this before it tries again.
+const RETRY_WITHIN: Micros = SECOND;
 /// Added to the lease time, for the way to the server and back.
 const ROUND_TRIP: Micros = SECOND / 5;
 
@@ -28,15 +29,18 @@ pub fn check(
     check_marks(answers, windows, report);
     let mut rounds: Vec<_> = history.rounds.iter().filter(|round| !round.audit).collect();
     rounds.sort_by_key(|round| round.sent_us);
-    let chain = Chain::new(history, fates);
+    let nsec3s = answers.iter().flat_map(|answer| &answer.content.nsec3s);
+    let chain = Chain::new(&history.header, fates, nsec3s.flat_map(|it| [it.owner, it.next]));
     let (still, changing): (Vec<_>, Vec<_>) = rounds.iter().partition(|it| chain.is_still(it));
+    let mut unanswered = 0;
     for &server in &history.header.servers {
         let given = answers.iter().filter(|answer| answer.server == server);
         let received = given.map(|it| (std::ptr::from_ref(it.round), it.received_us)).collect();
         let service = Service { server, received, windows };
-        service.check_gaps(&still, true, report);
-        service.check_gaps(&changing, false, report);
+        unanswered += service.check_gaps(&still, true, report);
+        unanswered += service.check_gaps(&changing, false, report);
     }
+    report.note(format!("at servers that were up, {unanswered} questions got SERVFAIL or nothing"));
 }
 
 /// An update sent while too few sites are correct has its 2 s once enough of them are.
@@ -64,24 +68,32 @@ fn check_latency(fates: &Fates, windows: &Windows, report: &mut Report) {
 fn check_servfail(history: &History, windows: &Windows, report: &mut Report) {
     for update in &history.updates {
         for attempt in &update.attempts {
+            let last = end_of_silence(update, attempt);
             let (server, due_us) =
                 (Server::Replica(attempt.site), attempt.sent_us + SERVFAIL_WITHIN);
-            let (from_us, to_us) = (attempt.sent_us, attempt.ended_us.min(due_us));
-            let overdue = attempt.ended_us > due_us;
+            let (from_us, to_us) = (attempt.sent_us, last.ended_us.min(due_us));
+            let overdue = last.ended_us > due_us;
             if (overdue || attempt.rcode.is_some())
                 && windows.is_stranded(server, from_us, to_us)
                 && windows.is_up(server, from_us, to_us)
             {
                 report.expect(Check::Servfail, !overdue, || {
-                    format!(
-                        "{server} kept silent on update {} from {}",
-                        update.id,
-                        seconds(from_us)
-                    )
+                    let (id, from) = (update.id, seconds(from_us));
+                    format!("{server} kept silent on update {id} from {from}")
                 });
             }
         }
     }
+}
+
+/// A connection that ends without a reply is no reply: the silence goes on through the retries.
+fn end_of_silence<'a>(update: &'a Update, first: &'a Attempt) -> &'a Attempt {
+    let retry = |&before: &&'a Attempt| {
+        let soon = before.ended_us + 1..=before.ended_us + RETRY_WITHIN;
+        let follows = |it: &&Attempt| it.site == before.site && soon.contains(&it.sent_us);
+        before.rcode.is_none().then(|| update.attempts.iter().find(follows))?
+    };
+    std::iter::successors(Some(first), retry).last().unwrap_or(first)
 }
 
 fn check_marks(answers: &[Answer], windows: &Windows, report: &mut Report) {
@@ -96,37 +108,6 @@ fn check_marks(answers: &[Answer], windows: &Windows, report: &mut Report) {
     }
 }
 
-/// The recording's names in the order of their NSEC3 records, each with its update. Hot names
-/// have none.
-struct Chain<'a> {
-    names: Names,
-    links: BTreeMap<Hash, Option<&'a Fate<'a>>>,
-}
-
-impl<'a> Chain<'a> {
-    fn new(history: &History, fates: &'a Fates) -> Self {
-        let (names, mut links) = (Names::of(&history.header), BTreeMap::new());
-        for fate in fates.values().filter(|fate| fate.refused_us == NEVER) {
-            links.insert(hash(&names.receipt(fate.update.id)), Some(fate));
-            links.extend(fate.update.change.hot().map(|hot| (hash(&names.hot(hot)), None)));
-        }
-        Self { names, links }
-    }
-
-    /// Whether it asks for a name that has long been as it is. Its NSEC3 is part of the answer,
-    /// and changes when the next name does.
-    fn is_still(&self, round: &Round) -> bool {
-        let Question::Receipt(id, _) = round.question else { return false };
-        let own = hash(&self.names.receipt(id));
-        let is_old =
-            |link: &Option<&Fate>| link.is_some_and(|it| it.saved_us < round.sent_us - SECOND);
-        let onward = self.links.range(own..).chain(self.links.range(..own)).map(|(_, link)| link);
-        let next =
-            onward.skip(1).find(|link| link.is_none_or(|it| it.update.sent_us < round.sent_us));
-        !round.zone_version && self.links.get(&own).is_some_and(is_old) && next.is_none_or(is_old)
-    }
-}
-
 struct Service<'a> {
     server: Server,
     received: HashMap<*const Round, Micros>,
@@ -136,10 +117,11 @@ struct Service<'a> {
 impl Service<'_> {
     /// A gap is the wait for one answer, or a run of questions that all got none. An answer about
     /// a changing name may wait as long as the update does, unless updates have stopped.
-    fn check_gaps(&self, rounds: &[&Round], still: bool, report: &mut Report) {
+    /// Returns how many got none.
+    fn check_gaps(&self, rounds: &[&Round], still: bool, report: &mut Report) -> u64 {
         let Self { server, windows, .. } = *self;
         let one_lease = Micros::from(windows.terms.lease_ms) * 1000 + ROUND_TRIP;
-        let mut unanswered_since = None;
+        let (mut unanswered_since, mut unanswered) = (None, 0);
         for &round in rounds.iter().filter(|round| round.question.is_for(server)) {
             let received_us = self.received.get(&std::ptr::from_ref(round)).copied();
             let (from_us, to_us) = match received_us {
@@ -150,6 +132,7 @@ impl Service<'_> {
             let limit = if patient { OUTCOME_WITHIN } else { one_lease };
             let up = windows.is_up(server, from_us, to_us.max(round.sent_us + limit));
             unanswered_since = (up && received_us.is_none()).then_some(from_us);
+            unanswered += u64::from(unanswered_since.is_some());
             if up {
                 report.expect(Check::Served, to_us - from_us <= limit, || {
                     let (from, to) = (seconds(from_us), seconds(to_us));
@@ -158,5 +141,6 @@ impl Service<'_> {
                 });
             }
         }
+        unanswered
     }
 }

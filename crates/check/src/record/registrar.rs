@@ -39,8 +39,8 @@ pub async fn update(
     let (registrar, change) = choose(&clients, &mut rng);
     let now_s = (unix_us() / 1_000_000) as u32;
     let message = clients.keys[registrar].sign(clients.names.update(id, change), now_s);
-    let update = Update { id, registrar, change, sent_us: clients.now_us(), attempts: Vec::new() };
-    let (tcp, log) = (rng.random_ratio(1, 5), watch::Sender::new(update));
+    let (tcp, sent_us) = (rng.random_ratio(1, 5), clients.now_us());
+    let log = watch::Sender::new(Update { id, registrar, change, tcp, sent_us, attempts: vec![] });
     let submission = Submission { clients: &clients, message, tcp, log };
 
     let read_back = async {
