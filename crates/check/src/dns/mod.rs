@@ -22,6 +22,9 @@ pub const ANY: u16 = 255;
 pub const NOERROR: u8 = 0;
 pub const SERVFAIL: u8 = 2;
 pub const NXDOMAIN: u8 = 3;
+pub const REFUSED: u8 = 5;
+pub const YXDOMAIN: u8 = 6;
+pub const NXRRSET: u8 = 8;
 
 const EXTENDED_ERROR: u16 = 15;
 const ZONE_VERSION: u16 = 19;

@@ -22,8 +22,8 @@ pub enum Fact {
     /// Whether this update's receipt exists.
     Receipt(u64, bool),
     Soa,
-    /// A seal's height and root.
-    Seal(u64, String),
+    /// A seal's height, time in Unix milliseconds, and root.
+    Seal(u64, i64, String),
     /// The hash of the whole zone.
     Zone(String),
     /// Whether it is the known key, alone.
@@ -160,7 +160,8 @@ impl Resolver {
                 let seal = data_of(&message, &origin.child("_seal"), TXT);
                 let [seal] = seal[..] else { bail!("not one seal") };
                 signed_serial = Some(field(seal, "serial=")?.parse()?);
-                Fact::Seal(field(seal, "height=")?.parse()?, field(seal, "root=")?)
+                let (height, time_ms) = (field(seal, "height=")?, field(seal, "time_ms=")?);
+                Fact::Seal(height.parse()?, time_ms.parse()?, field(seal, "root=")?)
             }
             Question::Proof => {
                 let body = message.options(proof::OPTION).next().context("no proof")?;

@@ -72,9 +72,17 @@ mod tests {
             Update { id, registrar: 0, change, tcp: false, sent_us, attempts }
         });
         let fates = updates.iter().map(|update| {
-            let (saved_us, refused_us) = (update.sent_us + SECOND, NEVER);
-            let (committed_us, absent_at, present_at) = (saved_us, 0, 1);
-            (update.id, Fate { update, saved_us, refused_us, committed_us, absent_at, present_at })
+            let saved_us = update.sent_us + SECOND;
+            let fate = Fate {
+                update,
+                saved_us,
+                refused_us: NEVER,
+                refusal: None,
+                committed_us: saved_us,
+                absent_at: 0,
+                present_at: 1,
+            };
+            (update.id, fate)
         });
         let fates: Fates = fates.collect();
         let (question, sent_us) = (Question::Receipt(0, Form::Ds), 10 * SECOND);

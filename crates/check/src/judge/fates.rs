@@ -14,6 +14,8 @@ pub struct Fate<'a> {
     pub update: &'a Update,
     pub saved_us: Micros,
     pub refused_us: Micros,
+    /// The code that it was refused with.
+    pub refusal: Option<u8>,
     /// By then it was committed: it was saved, or an answer showed it.
     pub committed_us: Micros,
     /// The highest serial known to be without it.
@@ -56,10 +58,12 @@ pub fn establish<'a>(
     let mut fates = Fates::new();
     for update in &history.updates {
         let saved_us = update.agreed_us(NOERROR, quorum).unwrap_or(NEVER);
+        let refused = update.refused_us(quorum);
         let fate = Fate {
             update,
             saved_us,
-            refused_us: update.refused_us(quorum).map_or(NEVER, |(time, _)| time),
+            refused_us: refused.map_or(NEVER, |(time, _)| time),
+            refusal: refused.map(|(_, code)| code),
             committed_us: saved_us,
             absent_at: highest_serial.before(update.sent_us).map_or(0, |(_, serial)| serial),
             present_at: u32::MAX,
@@ -76,13 +80,14 @@ pub fn establish<'a>(
     fates
 }
 
-/// Once there is an outcome, no honest replica may give the other, then or on any resend.
+/// Once there is an outcome, no honest replica may give another, then or on any resend.
 fn check_verdicts(fate: &Fate, terms: &Terms, report: &mut Report) {
     let honest = fate.update.attempts.iter().filter(|it| !terms.hostile.contains(&it.site));
     for attempt in honest.filter(|_| fate.decided_us() != NEVER) {
         let Some(rcode) = attempt.rcode.filter(|&rcode| rcode != SERVFAIL) else { continue };
         let contradicted_us = if rcode == NOERROR { fate.refused_us } else { fate.saved_us };
-        report.expect(Check::Final, contradicted_us == NEVER, || {
+        let same_code = fate.refusal.is_none_or(|code| code == rcode);
+        report.expect(Check::Final, contradicted_us == NEVER && same_code, || {
             let time = seconds(attempt.ended_us);
             format!("replica {} gave code {rcode} at {time} for {fate}", attempt.site)
         });

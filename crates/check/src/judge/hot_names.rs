@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, HashMap};
 use super::answers::{Answer, Fact};
 use super::fates::{Fate, Fates};
 use super::{Check, NEVER, Report};
-use crate::history::{Change, Micros, Prerequisite};
+use crate::dns::{NXRRSET, REFUSED, YXDOMAIN};
+use crate::history::{Change, Micros, Prerequisite, Update};
 
 /// An update that may have taken effect.
 struct Step<'a> {
@@ -66,7 +67,11 @@ pub fn check(fates: &Fates, answers: &[Answer], report: &mut Report) {
             }
         }
         name.check_prerequisites(report);
+        name.check_owners(report);
         name.check_order(report);
+        for fate in fates.values().filter(|fate| fate.update.change.hot() == Some(hot)) {
+            name.check_refusal(fate, report);
+        }
     }
 }
 
@@ -121,6 +126,43 @@ impl<'a> HotName<'a> {
     fn may_be_free(&self, from_us: Micros, to_us: Micros) -> bool {
         let explains = |it: &Step| it.fate.update.sent_us < to_us && from_us <= it.overwritten_us();
         from_us <= self.created.0 || self.deletions().any(explains)
+    }
+
+    /// The writes whose value this update may have found there.
+    fn may_have_met(&self, fate: &Fate) -> impl Iterator<Item = &Update> {
+        let (id, from_us) = (fate.update.id, fate.update.sent_us);
+        let to_us = fate.committed_us.min(fate.refused_us);
+        let current = self.steps.values().filter(move |it| {
+            it.fate.update.id != id
+                && it.fate.update.sent_us < to_us
+                && from_us <= it.overwritten_us()
+        });
+        current.filter(|it| prerequisite(it.fate).is_some()).map(|it| it.fate.update)
+    }
+
+    /// Whoever changed the name found it free, or its own.
+    fn check_owners(&self, report: &mut Report) {
+        for &Step { fate, .. } in self.effective() {
+            let allowed = self.may_have_met(fate).any(|it| it.registrar == fate.update.registrar)
+                || self.may_be_free(fate.update.sent_us, fate.committed_us);
+            let how = || format!("{fate} changed another registrar's name");
+            report.expect(Check::Prerequisites, allowed, how);
+        }
+    }
+
+    /// The codes are those of `docs/updates.md`.
+    fn check_refusal(&self, fate: &Fate, report: &mut Report) {
+        let Some(code) = fate.refusal else { return };
+        let mut met = self.may_have_met(fate);
+        let deserved = match (code, prerequisite(fate)) {
+            (REFUSED, _) => met.any(|it| it.registrar != fate.update.registrar),
+            (YXDOMAIN, Some(Prerequisite::Free)) => met.next().is_some(),
+            (NXRRSET, Some(Prerequisite::Value(old))) => {
+                met.any(|it| it.id != old) || self.may_be_free(fate.update.sent_us, fate.refused_us)
+            }
+            _ => false,
+        };
+        report.expect(Check::Refusals, deserved, || format!("no ground for code {code} to {fate}"));
     }
 
     fn check_absence(&self, answer: &Answer, report: &mut Report) {

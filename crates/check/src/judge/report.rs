@@ -12,11 +12,14 @@ pub enum Check {
     OneContent,
     OneHistory,
     Prerequisites,
+    Refusals,
+    SealTimes,
     Fresh,
     Survives,
     Final,
     MatchingSerials,
     GuardSerials,
+    Linear,
     SameKey,
     Latency,
     Served,
@@ -26,17 +29,20 @@ pub enum Check {
     Evidence,
 }
 
-const CHECKS: [(Check, &str); 17] = [
+const CHECKS: [(Check, &str); 20] = [
     (Check::Valid, "P1 honest answers validate"),
     (Check::Committed, "P1 only what was sent, and not refused, shows"),
     (Check::OneContent, "P1 one content for each serial"),
     (Check::OneHistory, "P1 one order, each update in it once"),
     (Check::Prerequisites, "P1 prerequisites and ownership held"),
+    (Check::Refusals, "P1 each refusal had the ground that it gave"),
+    (Check::SealTimes, "P1 seals' times rise, and are not far ahead"),
     (Check::Fresh, "P2 unmarked answers hold every saved update"),
     (Check::Survives, "P2 saved updates are there at the end"),
     (Check::Final, "P2 a verdict is final"),
     (Check::MatchingSerials, "P3 matching serials never fall"),
     (Check::GuardSerials, "P3 a guard's serials never fall"),
+    (Check::Linear, "P3 what one showed unmarked, all show"),
     (Check::SameKey, "P4 the key never changes"),
     (Check::Latency, "P5 an outcome within 2 s (time)"),
     (Check::Served, "P5 signed data without a gap (time)"),
@@ -58,7 +64,12 @@ impl Check {
     fn is_conditional(self) -> bool {
         matches!(
             self,
-            Self::GuardSerials | Self::Marked | Self::Unmarked | Self::Servfail | Self::Evidence
+            Self::GuardSerials
+                | Self::Refusals
+                | Self::Marked
+                | Self::Unmarked
+                | Self::Servfail
+                | Self::Evidence
         )
     }
 }

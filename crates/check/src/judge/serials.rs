@@ -5,11 +5,15 @@ use std::collections::HashMap;
 use super::answers::{Answer, Fact};
 use super::fates::Fates;
 use super::{Check, Highest, Report, seconds};
-use crate::history::{History, Micros, Server};
+use crate::history::{History, Micros, SECOND, Server};
+
+/// A block's time may be 10 s ahead of a voter's clock, and that 10 s ahead of the recorder's.
+const SEAL_AHEAD_MAX: Micros = 20 * SECOND;
 
 pub fn check(history: &History, fates: &Fates, answers: &[Answer], report: &mut Report) {
     check_contents(answers, report);
-    check_seals(answers, report);
+    check_seals(history, answers, report);
+    check_linear(answers, report);
     check_prefixes(fates, report);
     check_freshness(fates, answers, report);
     check_rising(Check::MatchingSerials, &matching(answers, history.header.quorum()), report);
@@ -43,10 +47,10 @@ fn check_contents(answers: &[Answer], report: &mut Report) {
     }
 }
 
-/// One root and one serial at each height, and no lower serial at a greater height.
-fn check_seals(answers: &[Answer], report: &mut Report) {
+/// One root and one serial at each height, and no lower serial or time at a greater height.
+fn check_seals(history: &History, answers: &[Answer], report: &mut Report) {
     let seals = answers.iter().filter_map(|answer| match &answer.content.fact {
-        Fact::Seal(height, root) => Some(((*height, answer.serial(), root), answer)),
+        Fact::Seal(height, ms, root) => Some(((*height, answer.serial(), *ms, root), answer)),
         _ => None,
     });
     let mut seals: Vec<_> = seals.collect();
@@ -54,6 +58,37 @@ fn check_seals(answers: &[Answer], report: &mut Report) {
     for ((low, first), (high, second)) in seals.iter().zip(seals.iter().skip(1)) {
         let agree = if low.0 == high.0 { low == high } else { low.1 <= high.1 };
         report.expect(Check::OneContent, agree, || format!("{first}; but {second}"));
+        report.expect(Check::SealTimes, low.2 <= high.2, || format!("{first}; but {second}"));
+    }
+    for ((_, _, time_ms, _), answer) in seals {
+        let latest_ms = (history.header.unix_us + answer.received_us + SEAL_AHEAD_MAX) / 1000;
+        report.expect(Check::SealTimes, time_ms <= latest_ms, || answer.to_string());
+    }
+}
+
+/// Two hostile sites could match any one honest answer, so P3 must hold for each of those alone.
+/// And an update that one has shown, saved or not, no other may deny afterwards.
+fn check_linear(answers: &[Answer], report: &mut Report) {
+    let fresh =
+        answers.iter().filter(|it| it.is_fresh() && matches!(it.server, Server::Replica(_)));
+    let timed = |it: &Answer| Some((it.round.sent_us, it.received_us, it.serial()?));
+    check_rising(Check::Linear, &fresh.clone().filter_map(timed).collect::<Vec<_>>(), report);
+
+    let mut first_shown = HashMap::<u64, &Answer>::new();
+    for answer in fresh {
+        match answer.content.fact {
+            Fact::Receipt(id, true) | Fact::Hot(_, Some(id)) => {
+                let first = first_shown.entry(id).or_insert(answer);
+                *first = std::cmp::min_by_key(*first, answer, |it| it.received_us);
+            }
+            Fact::Receipt(id, false) => {
+                let shown = first_shown.get(&id).filter(|it| it.received_us < answer.round.sent_us);
+                report.expect(Check::Linear, shown.is_none(), || {
+                    format!("{}; but {answer}", shown.expect("it was shown"))
+                });
+            }
+            _ => {}
+        }
     }
 }
 

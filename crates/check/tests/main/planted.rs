@@ -12,6 +12,7 @@ use septet_check::judge::{Check, Report, Terms, judge};
 const NOERROR: u8 = 0;
 const NXDOMAIN: u8 = 3;
 const REFUSED: u8 = 5;
+const NOTAUTH: u8 = 9;
 
 #[derive(Clone)]
 struct Case {
@@ -60,6 +61,10 @@ impl Case {
     fn saved(&mut self, wanted: impl Fn(&Update) -> bool) -> &mut Update {
         let mut updates = self.history.updates.iter_mut();
         updates.find(|it| it.agreed_us(NOERROR, 3).is_some() && wanted(it)).unwrap()
+    }
+
+    fn refused(&mut self, rcode: u8) -> &mut Update {
+        self.history.updates.iter_mut().find(|it| it.agreed_us(rcode, 3).is_some()).unwrap()
     }
 
     fn add_fault(&mut self, sites: &[u8], from_us: Micros, to_us: Micros) {
@@ -178,6 +183,70 @@ fn a_stranger_who_takes_a_name() {
 }
 
 #[test]
+fn a_stranger_who_overwrites_a_name() {
+    caught_by(Check::Prerequisites, |case| {
+        let blind = |it: &&mut Update| matches!(it.change, Change::Write(_, Prerequisite::None));
+        let strangers = case.history.updates.iter_mut().filter(blind);
+        strangers.for_each(|update| update.registrar = 100 + update.id as usize);
+        // The compare-and-swaps would give it away.
+        for update in &mut case.history.updates {
+            if let Change::Write(hot, Prerequisite::Value(_)) = update.change {
+                update.change = Change::Write(hot, Prerequisite::None);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_registrar_that_is_refused_its_own_name() {
+    caught_by(Check::Refusals, |case| {
+        case.history.updates.iter_mut().for_each(|update| update.registrar = 0);
+    });
+}
+
+#[test]
+fn a_refusal_with_the_wrong_code() {
+    caught_by(Check::Refusals, |case| answer_all(case.refused(REFUSED), NOTAUTH));
+}
+
+#[test]
+fn a_refusal_whose_code_changes_on_a_resend() {
+    caught_by(Check::Final, |case| {
+        let time = case.end_us();
+        let resend = Attempt { site: 1, sent_us: time, ended_us: time + 1, rcode: Some(NOTAUTH) };
+        case.refused(REFUSED).attempts.push(resend);
+    });
+}
+
+#[test]
+fn a_seal_from_the_future() {
+    caught_by(Check::SealTimes, |case| case.history.header.unix_us -= 60 * SECOND);
+}
+
+#[test]
+fn one_replica_that_goes_back() {
+    let soa = |it: &Round, _: &[u8]| it.question == Question::Soa;
+    caught_by(Check::Linear, |case| {
+        let mut round = case.round(soa);
+        round.replies[0].from.truncate(1);
+        case.replay(round);
+    });
+}
+
+#[test]
+fn an_update_that_is_shown_and_then_denied() {
+    caught_by(Check::Linear, |case| {
+        let is_saved = |id| {
+            case.history.updates.iter().any(|it| it.id == id && it.agreed_us(NOERROR, 3).is_some())
+        };
+        case.replay(case.round(|it, message| {
+            let of_saved = matches!(it.question, Question::Receipt(id, _) if is_saved(id));
+            of_saved && rcode(message) == NXDOMAIN && !it.zone_version
+        }));
+    });
+}
+
+#[test]
 fn a_stale_referral() {
     caught_by(Check::Fresh, |case| {
         case.replay(case.round(|it, message| is_hot_referral(it, message) && !it.zone_version));
@@ -272,6 +341,20 @@ fn no_mark_and_no_servfail_with_three_sites_gone() {
             case.saved(|_| true).attempts.push(silence);
         });
     }
+}
+
+#[test]
+fn a_replica_that_hangs_up_in_place_of_servfail() {
+    caught_by(Check::Servfail, |case| {
+        case.faults.clear();
+        case.add_fault(&[1, 2, 3], -2 * SECOND, 60 * SECOND);
+        let times = (0..20).map(|second| (second * SECOND, second * SECOND + SECOND / 2));
+        let tries =
+            times.map(|(sent_us, ended_us)| Attempt { site: 7, sent_us, ended_us, rcode: None });
+        let attempts = &mut case.saved(|_| true).attempts;
+        attempts.retain(|attempt| attempt.site != 7);
+        attempts.extend(tries);
+    });
 }
 
 #[test]
