@@ -14,5 +14,15 @@ memory, and two are compared by hash, in time that follows the difference. A sit
 pays nothing. What a kept version costs depends on how much has changed since, not on its age, so
 that is the bound.
 
-The price is one AXFR after each recovery of the primary. If that hurts a large zone, the second
-option is the way out: an IXFR could then start from the stored versions of any replica.
+## What we got wrong
+
+That cost one AXFR after each recovery of the primary: for a registry, gigabytes every ten minutes. And the
+objection to the second option was mistaken. A replica may never *expose* the version that began a serial,
+but it seals or follows it, or replays it from its journal, and the zone in it is that of the exposed one.
+
+So a site that notifies secondaries now also keeps the first version of each serial of the last 30 s
+(`server/src/secondaries/serials.rs`), and that one stands for the serial. A successor makes them again from the
+steps on its disk, and checks each against its seal, so it need not trust its predecessor about what was sent.
+We rejected a note left by the predecessor for that reason, and a candidate that waits 30 s before it takes over
+because that would put off a recovery. The 30 s are six times what Knot takes to change a zone of 4 million. The
+memory that they cost at that size was not measured; `ixfr_leaves` bounds it.

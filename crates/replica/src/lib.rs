@@ -36,6 +36,7 @@ pub mod remains;
 mod replica;
 mod reshare;
 pub mod secrets;
+mod served;
 mod shared;
 mod sign;
 mod store;

@@ -11,6 +11,7 @@ use crate::{
     meter::Stage,
     order::Held,
     secrets::Keyring,
+    served::served,
     shared::{Head, Shared},
     sign::{Signature, Signer, Signers},
     store::ToStore,
@@ -276,6 +277,14 @@ impl<E: Runtime> Pipeline<E> {
         let Stages { shared, history, store, .. } = &self.stages;
         shared.meter.passed(Stage::Sealing, version.height());
         shared.meter.versions.inc();
+        let serial = |version: &Version| version.seal().claim.serial;
+        if let Some(step) = step
+            && shared.serials.is_on()
+            && shared.sealed.get().is_none_or(|before| serial(&before) != serial(&version))
+            && let Some(first) = served(&shared.cluster, &version)
+        {
+            shared.serials.push(first, step.zone.len());
+        }
         let step = step.map(encode);
         history.push(self.sealed.height(), &version, step.clone());
         self.sealed = version.state().clone();

@@ -56,7 +56,9 @@ impl Remains {
         cluster: &Cluster,
         epochs: Vec<u64>,
     ) -> anyhow::Result<()> {
-        let (_, found) = Store::open(ctx.child("store"), cluster, &History::default()).await?;
+        let (_, found) =
+            Store::open(ctx.child("store"), cluster, &History::default(), (&Default::default(), 0))
+                .await?;
         if let Found::Sealed(version) = found {
             let both = self.version.take().into_iter().chain([version]);
             self.version = both.max_by_key(|version| version.height());

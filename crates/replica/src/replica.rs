@@ -26,7 +26,7 @@ use commonware_cryptography::ed25519::PrivateKey;
 use commonware_runtime::Handle;
 use futures::future::select_all;
 use septet_ledger::{Affairs, Cluster, Phase, Progress, Site, State, Status, Version};
-use septet_server::{Exposed, Verdict};
+use septet_server::{Exposed, Serials, Verdict};
 use std::{net::IpAddr, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
@@ -52,6 +52,8 @@ pub struct Config {
     pub conduct: Arc<dyn Conduct>,
     /// The operator's choices about stale answers.
     pub policy: Policy,
+    /// Where it keeps recent versions for the secondaries.
+    pub serials: Arc<Serials>,
     /// The clock of its leases and timers.
     pub uptime: Uptime,
     /// The clock of its blocks.
@@ -76,8 +78,18 @@ type Task = Handle<anyhow::Result<()>>;
 impl Replica {
     /// Reads its secrets. It can then be asked, but has nothing to say until it [runs](Self::run).
     pub fn new(config: Config) -> anyhow::Result<Self> {
-        let Config { cluster, site, incarnation, vault, listen, conduct, policy, uptime, date } =
-            config;
+        let Config {
+            cluster,
+            site,
+            incarnation,
+            vault,
+            listen,
+            conduct,
+            policy,
+            serials,
+            uptime,
+            date,
+        } = config;
         anyhow::ensure!(cluster.group.contains(site), "the genesis file has no site {site}");
         let keyring = Arc::new(Keyring::open(vault)?);
         let affairs = Affairs::at_genesis(&cluster);
@@ -92,6 +104,7 @@ impl Replica {
             notarized: Watched::default(),
             sealed: Watched::default(),
             stored: Watched::default(),
+            serials,
             caught_up: Watched::default(),
             disk_is_sound: Watched::default(),
             has_voted: Watched::default(),
@@ -117,7 +130,8 @@ impl Replica {
     /// How its server is to run: under its identity key, and behind its conduct's edge.
     pub fn server_options(&self) -> septet_server::Options {
         let (identity, edge) = (Some(self.keyring.identity().clone()), self.shared.conduct.edge());
-        let mut options = septet_server::Options { identity, edge, ..Default::default() };
+        let serials = self.shared.serials.clone();
+        let mut options = septet_server::Options { identity, edge, serials, ..Default::default() };
         // Each registrar keeps a connection, and they must not take turns to be shut out.
         let registrars = self.shared.cluster.genesis.registrars.len();
         options.limits.tcp_connections += registrars.min(MAX_REGISTRAR_CONNECTIONS);
@@ -226,7 +240,13 @@ impl Replica {
         history: &History,
     ) -> anyhow::Result<(Store<E>, State)> {
         let shared = &self.shared;
-        let (mut store, found) = Store::open(ctx.child("store"), &shared.cluster, history).await?;
+        let (mut store, found) = Store::open(
+            ctx.child("store"),
+            &shared.cluster,
+            history,
+            (&shared.serials, shared.date_ms()),
+        )
+        .await?;
         let version = match found {
             Found::Genesis(state) => return Ok((store, state)),
             Found::Sealed(version) => version,

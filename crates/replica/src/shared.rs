@@ -30,6 +30,8 @@ pub struct Shared {
     pub sealed: Milestone,
     /// The newest version on this replica's disk.
     pub stored: Milestone,
+    /// Recent sealed versions, for the secondaries.
+    pub serials: Arc<septet_server::Serials>,
     /// It has what its peers had when it started, and so may vote.
     pub caught_up: Watched<bool>,
     /// Its vote journal holds every vote that it is known to have cast.

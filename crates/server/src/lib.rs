@@ -42,7 +42,7 @@ use crate::intake::Intake;
 pub use crate::intake::{Updates, Verdict};
 pub use crate::respond::{Response, Wait};
 use crate::room::Seats;
-pub use crate::secondaries::TRANSFER_PROHIBITED;
+pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};
 pub use crate::settings::Settings;
 pub use crate::sockets::Sockets;
 pub use crate::stop::Server;
@@ -94,6 +94,8 @@ pub struct Options {
     pub limits: Limits,
     /// The operator's choices.
     pub settings: Settings,
+    /// Where an IXFR can start, besides the versions that this server has sent.
+    pub serials: Arc<Serials>,
     /// With the replica's identity key, the TCP ports speak [`tls`] too.
     pub identity: Option<SigningKey>,
     /// None, except in the lab.
@@ -107,7 +109,7 @@ pub fn serve(sockets: Sockets, exposed: Exposed, updates: Arc<dyn Updates>) -> i
 
 /// As [`serve`], with other options.
 pub fn serve_with(
-    Options { limits, settings, identity, edge }: Options,
+    Options { limits, settings, serials, identity, edge }: Options,
     sockets: Sockets,
     exposed: Exposed,
     updates: Arc<dyn Updates>,
@@ -117,7 +119,7 @@ pub fn serve_with(
     let budget = || intake::budget(limits.waiting_update_bytes);
     let seats = || Seats::new(limits.waiting_query_bytes);
 
-    let front = Arc::new(Front::new(&settings)?);
+    let front = Arc::new(Front::new(&settings, serials)?);
     let (chores, mut phases) =
         (secondaries::notify::run(front.primary.clone(), exposed.clone()), phase.subscribe());
     tasks.spawn(async move {

@@ -30,7 +30,7 @@ pub struct Settings {
 impl Settings {
     /// Finds what would keep a server from starting.
     pub fn check(&self) -> io::Result<()> {
-        Front::new(self).map(drop)
+        Front::new(self, Default::default()).map(drop)
     }
 
     pub(crate) fn linger(&self) -> Duration {

@@ -15,7 +15,7 @@ pub struct Socketless(Front);
 impl Socketless {
     /// Fails as [`Settings::check`] does.
     pub fn new(settings: &Settings) -> io::Result<Socketless> {
-        Front::new(settings).map(Socketless)
+        Front::new(settings, Default::default()).map(Socketless)
     }
 
     /// The replies to `message`: none to an update, and the fallback if it would have to wait.

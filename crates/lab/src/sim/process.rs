@@ -78,6 +78,7 @@ impl Process {
             listen: Network::host_of(site),
             conduct: tap.clone(),
             policy: setup.policy,
+            serials: Default::default(),
             uptime: Arc::new(move || clock.uptime()),
             date: Arc::new(move || calendar.wall_clock()),
         })?);

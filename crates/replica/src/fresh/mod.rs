@@ -12,6 +12,7 @@ use crate::{
     Runtime,
     intake::{Gossip, Intake},
     links::{Channel, Outbox, Peer},
+    served::served,
     shared::Shared,
     watched::Watched,
 };
@@ -20,7 +21,7 @@ use futures::FutureExt;
 use leases::{ASKS_PER_LEASE, Leases, Message, Run};
 use septet_ledger::{Block, Version};
 use septet_server::{Exposed, Fences, Served, View};
-use septet_zone::{Snapshot, trie::Key};
+use septet_zone::trie::Key;
 use stall::Stall;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -209,7 +210,7 @@ impl Exposer {
         if let Some(version) = stored {
             unexposed.stored_height = version.height();
             unexposed.stored.truncate(MAX_UNEXPOSED - 1);
-            unexposed.stored.push_back((version.clone(), self.served(&version)));
+            unexposed.stored.push_back((version.clone(), served(&self.shared.cluster, &version)));
         }
         self.freshness.0.with(|news| {
             news.unread = false;
@@ -239,18 +240,6 @@ impl Exposer {
         if std::mem::replace(&mut *self.shared.silent.lock(), silent.clone()) != silent {
             tracing::info!(?silent, "the sites in reach have changed");
         }
-    }
-
-    /// A zone that is not yet whole is never served.
-    fn served(&self, version: &Version) -> Option<Arc<Served>> {
-        let (state, seal) = (version.state(), version.seal());
-        let origin = self.shared.cluster.origin.clone();
-        let served = || Served {
-            snapshot: Snapshot::new(origin, version.key(), state.zone.clone(), seal.clone()),
-            roster: state.affairs.roster.identities(),
-            books_root: state.books.root(),
-        };
-        seal.claim.whole.then(served).map(Arc::new)
     }
 
     fn publish(&self, leases: &Leases, unexposed: &mut Unexposed, view: &mut View) {

@@ -19,7 +19,7 @@ use septet_ledger::{
     Cluster, Site, SiteCard,
     handover::{Order, Report},
 };
-use septet_server::{Options, Settings, Sockets, Updates, Verdict};
+use septet_server::{Options, Serials, Settings, Sockets, Updates, Verdict};
 use septet_zone::trie::Trie;
 use std::{
     fs::File,
@@ -119,6 +119,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
         listen,
         conduct: setup.conduct,
         policy: setup.policy,
+        serials: Arc::new(Serials::new(&setup.dns_settings.secondaries)),
         uptime: Arc::new(septet_server::uptime),
         date: Arc::new(SystemTime::now),
     };

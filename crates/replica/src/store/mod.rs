@@ -11,12 +11,13 @@ mod tests;
 
 pub use journal::Journal;
 
-use crate::{Runtime, meter::Stage, shared::Shared, transfer::History};
+use crate::{Runtime, meter::Stage, served::served, shared::Shared, transfer::History};
 use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Handle, Storage};
 use septet_ledger::{Cluster, State, Step, Version};
+use septet_server::{Serials, Served};
 use septet_zone::{
     Seal,
     trie::{Changes, Trie},
@@ -59,11 +60,12 @@ pub async fn store_imported(storage: &impl Storage, zone: &Trie) -> anyhow::Resu
 }
 
 impl<E: Runtime> Store<E> {
-    /// Reads the disk, and shows the latest steps to `history`.
+    /// Reads the disk, and shows the latest steps to `history` and `serials`.
     pub async fn open(
         ctx: E,
         cluster: &Cluster,
         history: &History,
+        (serials, date_ms): (&Serials, u64),
     ) -> anyhow::Result<(Self, Found)> {
         let image::Image { height, tries, seal, .. } = image::read_newest(&ctx).await?;
         let mut replay = Replay { height, tries, seal, changes: Default::default() };
@@ -77,7 +79,13 @@ impl<E: Runtime> Store<E> {
             if step.after == replay.height {
                 // A copy, or the history would keep the whole of the reader's buffer alive.
                 history.push_step(step.after, Bytes::copy_from_slice(&record));
+                let (claim, leaves) = (&step.seal.claim, step.zone.len());
+                let is_wanted = serials.wants(claim.time_ms, date_ms)
+                    && replay.seal.as_ref().is_none_or(|seal| seal.claim.serial != claim.serial);
                 replay.take(step);
+                if let Some(first) = is_wanted.then(|| replay.served(cluster)).flatten() {
+                    serials.push(first, leaves);
+                }
             }
             Some(height)
         };
@@ -198,6 +206,12 @@ impl Replay {
         for (trie, changes) in self.tries.iter_mut().zip(&mut self.changes) {
             *trie = trie.apply(&std::mem::take(changes));
         }
+    }
+
+    /// The version so far. The disk is no more believed about this one than about the last.
+    fn served(&mut self, cluster: &Cluster) -> Option<Arc<Served>> {
+        self.apply();
+        served(cluster, &Version::verify(cluster, self.tries.clone(), self.seal.clone()?).ok()?)
     }
 
     fn finish(mut self, cluster: &Cluster) -> Found {

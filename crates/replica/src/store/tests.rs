@@ -113,7 +113,14 @@ fn log() -> Log {
 }
 
 async fn reopen(ctx: &Context, log: &Log) -> (Store<Context>, Option<u64>) {
-    let opened = Store::open(ctx.child("store"), &log.cluster, &History::default()).await.unwrap();
+    let opened = Store::open(
+        ctx.child("store"),
+        &log.cluster,
+        &History::default(),
+        (&Default::default(), 0),
+    )
+    .await
+    .unwrap();
     match opened {
         (store, Found::Sealed(version)) => (store, Some(version.height())),
         (store, Found::Genesis(_)) => (store, Some(0)),

@@ -16,7 +16,7 @@ use self::cookie::{CLIENT_BYTES, Cookie, Cookies};
 use self::limit::{Fate, Limiter};
 use crate::counts::{self, Event};
 use crate::respond::Out;
-use crate::secondaries::{Decision, Primary, Transfer};
+use crate::secondaries::{Decision, Primary, Serials, Transfer};
 use crate::settings::{Settings, invalid};
 use crate::{Response, View, Wait};
 
@@ -40,7 +40,7 @@ pub struct Front {
 }
 
 impl Front {
-    pub fn new(settings: &Settings) -> io::Result<Front> {
+    pub fn new(settings: &Settings, serials: Arc<Serials>) -> io::Result<Front> {
         let nsid = settings.nsid.clone().unwrap_or_default().into_bytes();
         if nsid.len() > MAX_NSID_BYTES {
             return Err(invalid(format!("nsid is longer than {MAX_NSID_BYTES} bytes")));
@@ -51,7 +51,7 @@ impl Front {
                 .map_err(|_| invalid("cookie_secret must be 32 hex digits"))?;
         }
         let limiter = Limiter::new(settings.rate_limit.clone());
-        let primary = Arc::new(Primary::new(&settings.secondaries)?);
+        let primary = Arc::new(Primary::new(&settings.secondaries, serials)?);
         Ok(Front { nsid, cookies: Cookies(secret), limiter, primary })
     }
 

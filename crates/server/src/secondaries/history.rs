@@ -1,11 +1,13 @@
 //! The versions that secondaries were given, from which an IXFR can start.
 //!
 //! Many versions have the same serial and differ in their seals, and an IXFR must delete exactly
-//! the seal that the secondary has. So the first one given out stands for its serial.
+//! the seal that the secondary has. So one stands for its serial: the first to have had it, or
+//! failing that the first given out.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use super::Serials;
 use crate::Served;
 
 const MAX_VERSIONS: usize = 64;
@@ -14,15 +16,17 @@ pub struct History {
     /// The oldest first.
     versions: Mutex<VecDeque<Arc<Served>>>,
     max_leaves: usize,
+    serials: Arc<Serials>,
 }
 
 impl History {
-    pub fn new(max_leaves: usize) -> History {
-        History { versions: Mutex::default(), max_leaves }
+    pub fn new(max_leaves: usize, serials: Arc<Serials>) -> History {
+        History { versions: Mutex::default(), max_leaves, serials }
     }
 
     pub fn find(&self, serial: u32) -> Option<Arc<Served>> {
-        self.versions().iter().find(|kept| kept.serial() == serial).cloned()
+        let given = self.versions().iter().find(|kept| kept.serial() == serial).cloned();
+        given.or_else(|| self.serials.find(serial))
     }
 
     /// The version to give out for the serial of `exposed`.
@@ -34,8 +38,9 @@ impl History {
         if versions.len() == MAX_VERSIONS {
             versions.pop_front();
         }
-        versions.push_back(exposed.clone());
-        exposed.clone()
+        let first = self.serials.find(exposed.serial()).unwrap_or_else(|| exposed.clone());
+        versions.push_back(first.clone());
+        first
     }
 
     /// A kept version costs the memory of all that has changed since. This forgets those that

@@ -6,6 +6,7 @@
 mod history;
 mod messages;
 pub mod notify;
+mod serials;
 mod transfer;
 
 use std::collections::HashMap;
@@ -27,6 +28,7 @@ use tokio::sync::Semaphore;
 use self::history::History;
 use self::messages::Messages;
 use self::notify::Target;
+pub use self::serials::Serials;
 pub use self::transfer::Transfer;
 use crate::front::Incoming;
 use crate::respond::Out;
@@ -67,7 +69,7 @@ pub struct Primary {
 }
 
 impl Primary {
-    pub fn new(settings: &Secondaries) -> io::Result<Primary> {
+    pub fn new(settings: &Secondaries, serials: Arc<Serials>) -> io::Result<Primary> {
         let keys = settings.keys.iter().map(load_key).collect::<io::Result<Vec<_>>>()?;
         let named = |name: &Option<String>| {
             let Some(name) = name else { return Ok(None) };
@@ -83,7 +85,7 @@ impl Primary {
             allow: allow.collect::<io::Result<_>>()?,
             targets: targets.collect::<io::Result<_>>()?,
             keys: keys.into_iter().map(|k| ((k.name().clone(), k.algorithm()), k)).collect(),
-            history: History::new(settings.ixfr_leaves),
+            history: History::new(settings.ixfr_leaves, serials),
             running: Arc::new(Semaphore::new(settings.max_transfers.into())),
         })
     }

@@ -58,6 +58,39 @@ fn knot_and_nsd_follow_a_site_under_load_and_their_zones_verify() {
     assert!(transfer(primary, &[&signed.replace("YSBz", "AAAA")]).is_empty(), "a wrong key is");
 }
 
+#[test]
+fn a_primary_that_was_replaced_or_killed_goes_on_by_ixfr() {
+    let builder = Cluster::builder().sites(4).args(["--refresh", "off"]).no_restart();
+    let cluster = builder.zone_text(ORIGIN, ZONE).start();
+    let primary = cluster.dns_address(1);
+    let secondaries = [Secondary::knot(ORIGIN, primary), Secondary::nsd(ORIGIN, primary)];
+    configure(&cluster, &secondaries);
+    let change = |label: &str| {
+        cluster.save("r1", &format!("update add {label}.quill. 60 NS ns.example.\n"));
+        // A refusal makes another seal under the same serial.
+        cluster.update(
+            "r1",
+            &format!("prereq nxdomain {label}.quill.\nupdate delete {label}.quill. NS\n"),
+        );
+        settle(&cluster);
+        for secondary in &secondaries {
+            wait_until("it has caught up", || serial(secondary.address()) == serial(primary));
+        }
+        cluster.log(1).matches("AXFR sent").count()
+    };
+    change("first");
+    let whole_transfers = change("second");
+    cluster.recover(1);
+    assert_eq!(change("after-recovery"), whole_transfers);
+    cluster.kill(1);
+    cluster.start(1);
+    assert_eq!(change("after-kill"), whole_transfers);
+    for secondary in &secondaries {
+        let copy = transfer(secondary.address(), &[]);
+        assert_eq!(complaints(&cluster, &copy), Vec::<String>::new());
+    }
+}
+
 /// Restarts site 1 as the primary of these alone.
 fn configure(cluster: &Cluster, secondaries: &[Secondary]) {
     let (key, secret, file) =

@@ -1,0 +1,68 @@
+//! The first version of each recent serial, which is the same at every replica.
+//!
+//! A secondary is given that version, so a replica that has just taken over can send it an IXFR
+//! without having been told what its predecessor sent.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use crate::Served;
+use crate::settings::Secondaries;
+
+/// How far a secondary that is notified may trail. Knot takes 5 s to change a large zone.
+const KEPT_MS: u64 = 30_000;
+
+/// Filled by the replica, from before it serves. The default keeps nothing.
+#[derive(Default)]
+pub struct Serials {
+    max_leaves: usize,
+    recent: Mutex<Recent>,
+}
+
+#[derive(Default)]
+struct Recent {
+    /// The oldest first, each with the number of leaves that it changed.
+    firsts: VecDeque<(Arc<Served>, usize)>,
+    leaves: usize,
+}
+
+impl Serials {
+    /// Keeps nothing unless some secondary is notified: no other follows closely enough.
+    pub fn new(settings: &Secondaries) -> Serials {
+        let max_leaves = if settings.notify.is_empty() { 0 } else { settings.ixfr_leaves };
+        Serials { max_leaves, ..Serials::default() }
+    }
+
+    /// Whether it keeps any.
+    pub fn is_on(&self) -> bool {
+        self.max_leaves > 0
+    }
+
+    /// Whether a version of that time is worth keeping now.
+    pub fn wants(&self, time_ms: u64, now_ms: u64) -> bool {
+        self.is_on() && now_ms.saturating_sub(time_ms) <= KEPT_MS
+    }
+
+    /// Takes a version whose seal is verified, and which changed the serial and so many leaves.
+    pub fn push(&self, first: Arc<Served>, leaves: usize) {
+        let time_ms = |served: &Served| served.snapshot.seal().claim.time_ms;
+        let (now_ms, mut recent) = (time_ms(&first), self.recent());
+        recent.firsts.push_back((first, leaves));
+        recent.leaves += leaves;
+        // A serial ages from when the next one began.
+        while let Some((second, _)) = recent.firsts.get(1)
+            && (recent.leaves > self.max_leaves || !self.wants(time_ms(second), now_ms))
+        {
+            recent.leaves -= recent.firsts.pop_front().map_or(0, |(_, leaves)| leaves);
+        }
+    }
+
+    pub(crate) fn find(&self, serial: u32) -> Option<Arc<Served>> {
+        let recent = self.recent();
+        recent.firsts.iter().map(|(first, _)| first).rfind(|it| it.serial() == serial).cloned()
+    }
+
+    fn recent(&self) -> MutexGuard<'_, Recent> {
+        self.recent.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
