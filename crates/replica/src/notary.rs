@@ -48,7 +48,6 @@ impl Notary {
             signature: finding.sign(self.shared.site, self.keyring.identity()),
             roster: SealedRoster { seal: version.seal().clone(), identities },
         };
-        let data = borsh::to_vec(&signed).expect("memory takes any input");
-        verdict.option = Some((acknowledgment::OPTION, data));
+        verdict.option = Some((acknowledgment::OPTION, crate::encode(&signed).into()));
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! Simplex orders digests. [`blocks`] moves and keeps the blocks behind them, and [`voter`] makes
 //! and judges proposals. One engine runs for each consensus epoch, and the ledger ends an epoch
-//! whenever the roster changes, or a leader that the [`stopwatch`] accuses loses its turns. An engine runs on until the block that ended its epoch is sealed
-//! and stored, because peers may still need its help to learn of that block.
+//! whenever the roster changes, or a leader that the [`stopwatch`] accuses loses its turns. An
+//! engine runs on until the block that ended its epoch is sealed and stored, because peers may
+//! still need its help to learn of that block.
 
 mod alarm;
 mod blocks;

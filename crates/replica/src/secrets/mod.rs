@@ -11,7 +11,11 @@ use ed25519_dalek::SigningKey;
 use rand_core::CryptoRng;
 use septet_ledger::{Affairs, Member, Period, Site};
 use septet_threshold::{OneTimeKey, OneTimeSecret, Share, Summands};
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    path::Path,
+    sync::Arc,
+};
 use zeroize::Zeroizing;
 
 const IDENTITY: &str = "identity";
@@ -64,7 +68,6 @@ pub struct Keyring {
 }
 
 struct Held {
-    vault: Arc<dyn Vault>,
     /// In the order in which they were made.
     one_time: BTreeMap<u64, Arc<OneTimeSecret>>,
     /// The periods whose summands are in the vault, with the share once it has been loaded.
@@ -85,11 +88,7 @@ impl Keyring {
                 periods.insert(period, None);
             }
         }
-        Ok(Self {
-            identity,
-            vault: vault.clone(),
-            held: Mutex::new(Held { vault, one_time, periods }),
-        })
+        Ok(Self { identity, vault, held: Mutex::new(Held { one_time, periods }) })
     }
 
     /// The key of its votes, links and notices.
@@ -138,10 +137,10 @@ impl Keyring {
     ) -> anyhow::Result<OneTimeKey> {
         let mut held = self.held.lock();
         let next = held.one_time(used)?.0 + 1;
-        if !held.one_time.contains_key(&next) {
+        if let Entry::Vacant(place) = held.one_time.entry(next) {
             let secret = OneTimeSecret::generate(rng);
-            held.vault.write(&format!("{ONE_TIME}{next}"), &*secret.to_bytes())?;
-            held.one_time.insert(next, Arc::new(secret));
+            self.vault.write(&format!("{ONE_TIME}{next}"), &*secret.to_bytes())?;
+            place.insert(Arc::new(secret));
         }
         Ok(held.one_time[&next].public())
     }
@@ -154,13 +153,13 @@ impl Keyring {
         let summands = match held.periods.get(&period.number) {
             Some(Some(share)) => return Ok(share.clone()),
             Some(None) => {
-                Summands::from_bytes(&held.vault.read(&name).context(Unfit)?).context(Unfit)?
+                Summands::from_bytes(&self.vault.read(&name).context(Unfit)?).context(Unfit)?
             }
             None => {
                 let (_, secret) =
                     held.one_time(&period.resharing.recipients[usize::from(site) - 1])?;
                 let summands = period.resharing.receive(&period.dealings, site, &secret)?;
-                held.vault.write(&name, &summands.to_bytes())?;
+                self.vault.write(&name, &summands.to_bytes())?;
                 summands
             }
         };
@@ -180,7 +179,7 @@ impl Keyring {
         while let Some((&old, _)) =
             held.periods.first_key_value().filter(|old| *old.0 < period.number)
         {
-            held.vault.erase(&format!("{SUMMANDS}{old}"))?;
+            self.vault.erase(&format!("{SUMMANDS}{old}"))?;
             held.periods.remove(&old);
         }
         // Rule: a one-time key goes once its successor is on the log, no open resharing names
@@ -194,7 +193,7 @@ impl Keyring {
         let superseded = held.one_time.range(..logged_count);
         let needless = superseded.filter(|(_, secret)| !needed.contains(&secret.public()));
         for count in needless.map(|(count, _)| *count).collect::<Vec<_>>() {
-            held.vault.erase(&format!("{ONE_TIME}{count}"))?;
+            self.vault.erase(&format!("{ONE_TIME}{count}"))?;
             held.one_time.remove(&count);
         }
         Ok(())
