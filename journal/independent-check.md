@@ -140,3 +140,19 @@ The three changes were reviewed independently for the final runs. The first stil
 each serial, and the third is stricter. The second is looser than it need be: it knows only the recording's own
 names, so in a large zone it excuses a name whose true neighbour has not changed. That did not matter in the final
 runs. A separate count by the old rule found no further gap in any of the five.
+
+Since 1cf70a2 the chain also holds both ends of every signed NSEC3 in the record. The audit reads the NSEC3 of
+each receipt, so the true neighbour is always among them. A name that the recording did not make never counts
+as changing, so the rule excuses nothing that the last one did not.
+
+4. **The recorder waited 20 s on TCP connections that had died without a reset**
+   ([separate-machines.md](separate-machines.md), finding 3). No server can mend that. Sending again after a
+   second, as over UDP, would have been simplest, but would hide a server that drops an update on a live
+   connection. So since 1cf70a2 the kernel probes the connection, and the recorder sends again only when it
+   is dead. No limit of the judge changed.
+5. A replica that closed each connection without a reply escaped the 15 s for SERVFAIL, since each try was
+   timed alone. A silence is now timed across the tries.
+
+84a550e added checks of each refusal's ground and code, of the owner in updates without a prerequisite, of the
+seals' times, and that no honest replica's unmarked answer is behind another's earlier one. They use the same
+load, so an old history can be judged by them.
