@@ -16,7 +16,7 @@ pub struct Exposed(Arc<Shared>);
 struct Shared {
     view: ArcSwap<View>,
     lease_wanted: Notify,
-    /// Who has waiting queries: tasks for TCP, and a thread of each server for UDP.
+    /// Who has waiting queries: tasks for TCP, and threads for UDP.
     tasks: watch::Sender<()>,
     threads: Mutex<Vec<Thread>>,
 }
@@ -26,8 +26,8 @@ impl Exposed {
     pub fn publish(&self, view: View) {
         self.0.view.store(Arc::new(view));
         self.0.tasks.send_replace(());
-        let threads = self.0.threads.lock().unwrap_or_else(PoisonError::into_inner);
-        threads.iter().for_each(Thread::unpark);
+        let mut threads = self.0.threads.lock().unwrap_or_else(PoisonError::into_inner);
+        threads.drain(..).for_each(|thread| thread.unpark());
     }
 
     /// The view published last.
@@ -57,9 +57,13 @@ impl Exposed {
         self.0.tasks.subscribe()
     }
 
-    /// Has `thread` unparked by each view that is published.
-    pub(crate) fn subscribe_thread(&self, thread: Thread) {
-        self.0.threads.lock().unwrap_or_else(PoisonError::into_inner).push(thread);
+    /// Has the calling thread unparked by the next view that is published.
+    pub(crate) fn unpark_at_next_view(&self) {
+        let caller = std::thread::current();
+        let mut threads = self.0.threads.lock().unwrap_or_else(PoisonError::into_inner);
+        if threads.iter().all(|thread| thread.id() != caller.id()) {
+            threads.push(caller);
+        }
     }
 
     /// The view, without touching a counter that other threads share. Load it after a batch of

@@ -1,5 +1,5 @@
-//! UDP: one thread for each socket, which receives, answers and sends in batches, and one more for
-//! the queries that wait.
+//! UDP: one thread for each socket, which receives, answers and sends in batches, and beside each
+//! one for the queries that wait.
 
 mod linger;
 mod usher;
@@ -47,17 +47,18 @@ pub struct Service {
 pub struct Workers {
     stop: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
-    usher: Usher,
+    ushers: Vec<Usher>,
 }
 
 impl Workers {
     pub fn start(sockets: Vec<UdpSocket>, service: Service) -> io::Result<Workers> {
-        let usher = Usher::start(service.exposed.clone(), service.front.clone())?;
-        let mut workers = Workers { stop: Arc::default(), threads: Vec::new(), usher };
+        let mut workers = Workers { stop: Arc::default(), threads: Vec::new(), ushers: Vec::new() };
         for (i, socket) in sockets.into_iter().enumerate() {
             socket.set_nonblocking(false)?;
             socket.set_read_timeout(Some(STOP_CHECK))?;
-            let (socket, door) = (Arc::new(socket), workers.usher.door());
+            let usher = Usher::start(service.exposed.clone(), service.front.clone())?;
+            let (socket, door) = (Arc::new(socket), usher.door());
+            workers.ushers.push(usher);
             let worker = Worker { socket, service: service.clone(), door };
             let stop = workers.stop.clone();
             let thread = thread::Builder::new().name(format!("udp-{i}"));
@@ -74,7 +75,7 @@ impl Workers {
             // A panic was reported when it happened.
             let _ = thread.join();
         }
-        self.usher.finish(deadline);
+        self.ushers.iter_mut().for_each(|usher| usher.finish(deadline));
     }
 }
 

@@ -1,4 +1,5 @@
-//! The thread that keeps UDP's waiting room.
+//! The thread that keeps the waiting room of one UDP worker. Without a lease every query passes
+//! through a room, so one for all workers would be the limit of the whole server.
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle, Thread};
@@ -29,7 +30,7 @@ impl Shared {
     }
 }
 
-/// The way into the room, from any thread.
+/// The way into the room.
 #[derive(Clone)]
 pub struct Door {
     shared: Arc<Shared>,
@@ -74,13 +75,15 @@ impl Usher {
 }
 
 fn run(exposed: &Exposed, front: &Front, shared: &Shared) {
-    exposed.subscribe_thread(thread::current());
     let (mut room, mut published) = (Room::new(Transport::Udp), exposed.subscribe());
     let (mut newcomers, mut buffers) = (Vec::new(), vec![[0; UDP_REPLY_BYTES]; BATCH]);
     loop {
         // In this order: the view must be loaded after the queries that it judges have arrived.
         let deadline = shared.deadline.get();
         mem::swap(&mut newcomers, &mut shared.newcomers());
+        if room.has_waiting() || !newcomers.is_empty() {
+            exposed.unpark_at_next_view();
+        }
         let is_new_view = published.borrow_and_update().has_changed();
         let (view, now) = (exposed.view(), uptime());
 
