@@ -51,8 +51,8 @@ impl Timing {
             lease: of(200, 8),
             short_lease: of(30, 2),
             fence_slack: of(25, 1),
-            stall: of(260, 12),
-            query_wait: of(600, 24),
+            stall: of(600, 16),
+            query_wait: of(250, 10).min(of(370, 8)),
         }
     }
 }

@@ -6,10 +6,13 @@
 //! 1. It waits for a view whose lease covers its arrival. That view has fenced all such versions.
 //! 2. If the answer reads nothing that they change, it is given at once.
 //! 3. If it does, the query waits until they are exposed, and not for any fenced later.
+//!
+//! A query that would only be sent to TCP is sent there at once, or it would wait twice.
 
 use std::cell::Cell;
 use std::time::Duration;
 
+use domain::base::Header;
 use domain::base::iana::{ExtendedErrorCode, OptRcode};
 use septet_zone::Snapshot;
 use septet_zone::answer::{Kind, Leaves, Query, Reply, Shows, TCP_REPLY_BYTES, Transport};
@@ -78,6 +81,7 @@ impl View {
 
     #[inline]
     pub(crate) fn decide(&self, out: &mut Out, wait: &mut Wait, now: Duration) -> Response {
+        let is_new = now == wait.arrived;
         match out.query.kind() {
             Kind::Update => Response::Update,
             Kind::Error(rcode) => {
@@ -87,6 +91,7 @@ impl View {
             Kind::Question => match self.fresh(out, wait) {
                 Some(length) => Response::Reply(length),
                 None if self.gives_up(wait, now) => Response::Reply(self.marked(out)),
+                None if is_new && self.overflows(out) => Response::Reply(out.truncated()),
                 None => Response::Wait,
             },
         }
@@ -106,6 +111,15 @@ impl View {
     pub fn fall_back(&self, message: &[u8], transport: Transport, buffer: &mut [u8]) -> usize {
         let query = &Query::parse(message).expect("it was parsed when it came");
         self.marked(&mut Out::new(query, transport, buffer))
+    }
+
+    /// Whether the exposed version's answer is too long for UDP. That tells nothing of the zone.
+    fn overflows(&self, out: &mut Out) -> bool {
+        let exposed = self.exposed.as_deref().filter(|_| out.transport == Transport::Udp);
+        exposed.is_some_and(|exposed| {
+            out.answer(exposed, None, false);
+            Header::for_message_slice(out.buffer).tc()
+        })
     }
 
     fn gives_up(&self, wait: &Wait, now: Duration) -> bool {

@@ -38,11 +38,15 @@ impl Lateness {
         Self { timing, recent, overdue: 0, debts, observed_at }
     }
 
-    pub fn lease_for(&self, peer: &Identity, fenced: u64) -> Duration {
+    /// It counts from when a quorum had fenced what `peer` has not. So no holder can keep a
+    /// version for more than one lease, by asking just before it is late.
+    pub fn lease_for(&self, peer: &Identity, fenced: u64, now: Duration) -> Duration {
+        let lacks = self.recent.iter().find(|(height, _)| *height > fenced);
+        let behind_for = lacks.map_or(Duration::ZERO, |(_, since)| now.saturating_sub(*since));
         match self.debts.get(peer) {
             _ if fenced < self.overdue => Duration::ZERO,
             Some(debt) if debt.on_probation => self.timing.short_lease,
-            _ => self.timing.lease,
+            _ => self.timing.lease.saturating_sub(behind_for),
         }
     }
 

@@ -223,8 +223,11 @@ impl Leases {
         let is_me = to.identity == self.me.identity;
         // Its earlier runs count too. Otherwise it could prolong what they hold up by asking anew.
         let fenced = holder.limit(now).map_or(holder.fenced, |limit| limit.min(holder.fenced));
-        let length =
-            if is_me { self.timing.lease } else { self.lateness.lease_for(&to.identity, fenced) };
+        let length = if is_me {
+            self.timing.lease
+        } else {
+            self.lateness.lease_for(&to.identity, fenced, now)
+        };
         holder.promised_until = holder.promised_until.max(now + promise(length));
         let floor = self.released.max(start_floor);
         let grant = self.message(Body::Grant {

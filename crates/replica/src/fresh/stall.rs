@@ -2,6 +2,7 @@
 //!
 //! Leases can outlast signing: hostile sites may grant and not sign, and after an outage there is a
 //! backlog. Each query for a fenced leaf would then wait its full time for a marked answer.
+//! This only spares it that: the waiting room has its own limit.
 
 use std::{collections::VecDeque, time::Duration};
 

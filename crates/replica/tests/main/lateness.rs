@@ -37,3 +37,34 @@ fn a_holder_that_keeps_changing_its_run_delays_a_release_by_one_lease() {
     assert!(longest > timing.lease, "the attack did not work: {longest:?}");
     assert!(longest < timing.lease + timing.fence_slack * 2, "{longest:?}");
 }
+
+/// It asks just before it is late, and then says no more.
+#[test]
+fn no_holder_keeps_a_version_for_as_long_as_a_query_may_wait() {
+    let timing = Timing::new(&Default::default());
+    let peer = |site| Peer { site, identity: [site; 32] };
+    let say = |fenced, body| Message { run: [1; 16], fenced, released: 0, body };
+    let mut grantor = Leases::new(peer(1), [0; 16], 5, timing, 0);
+    grantor.start(Duration::ZERO);
+    grantor.greet();
+
+    let fenced_at = timing.lease * 2;
+    grantor.receive(peer(7), say(0, Body::Ask { at_us: 0 }), fenced_at);
+    grantor.fence(1);
+    let quorum_at = fenced_at + timing.delay;
+    (2..=5).for_each(|site| grantor.receive(peer(site), say(1, Body::Status), quorum_at));
+    grantor.settle(quorum_at);
+    let asked_at = quorum_at + timing.fence_slack - Duration::from_millis(1);
+    grantor.receive(peer(7), say(0, Body::Ask { at_us: 0 }), asked_at);
+    grantor.settle(fenced_at + timing.query_wait - timing.delay - STEP * 2);
+    assert!(grantor.take_messages().iter().any(|(_, message)| message.released == 1));
+}
+
+/// P5 allows a lease time and 200 ms, which includes the way to the server and back.
+#[test]
+fn no_query_waits_for_as_long_as_is_promised() {
+    for site_delay_ms in [0, 5, 25, 75, 150] {
+        let timing = Timing::new(&septet_ledger::Settings { site_delay_ms, ..Default::default() });
+        assert!(timing.query_wait < timing.lease + Duration::from_millis(200));
+    }
+}

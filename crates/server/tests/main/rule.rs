@@ -16,8 +16,18 @@ const INSTANT: Duration = Duration::from_nanos(1);
 
 /// None if it waits. Checks on the way that [`View::ends`] overlooks nothing.
 fn step(view: &View, query: &[u8], wait: &mut Wait, now: Duration) -> Option<Vec<u8>> {
-    let (mut buffer, before) = ([0; 1232], *wait);
-    let reply = match view.respond(query, Transport::Udp, wait, now, &mut buffer) {
+    step_over(Transport::Udp, view, query, wait, now)
+}
+
+fn step_over(
+    by: Transport,
+    view: &View,
+    query: &[u8],
+    wait: &mut Wait,
+    now: Duration,
+) -> Option<Vec<u8>> {
+    let (mut buffer, before) = (vec![0; 1 << 16], *wait);
+    let reply = match view.respond(query, by, wait, now, &mut buffer) {
         Response::Reply(length) => Some(buffer[..length].to_vec()),
         _ => None,
     };
@@ -28,6 +38,12 @@ fn step(view: &View, query: &[u8], wait: &mut Wait, now: Duration) -> Option<Vec
 
 fn at_once(view: &View, query: &[u8]) -> Option<Vec<u8>> {
     step(view, query, &mut Wait::new(ARRIVED), ARRIVED)
+}
+
+/// As a client that follows a truncated reply to TCP.
+fn whole(view: &View, query: &[u8]) -> Option<Vec<u8>> {
+    let over_tcp = || step_over(Transport::Tcp, view, query, &mut Wait::new(ARRIVED), ARRIVED);
+    at_once(view, query).and_then(|reply| if reply[2] & 2 == 0 { Some(reply) } else { over_tcp() })
 }
 
 #[test]
@@ -54,10 +70,10 @@ fn only_what_a_fenced_version_changes_waits() {
     for (i, (plain, waits)) in cases.into_iter().enumerate() {
         for query in [asking(Wants::Proof, 0, &plain), asking(Wants::Digest, 0, &plain), plain] {
             for hold_negative in [false, true] {
-                let reply = at_once(&View { hold_negative, ..behind.clone() }, &query);
+                let reply = whole(&View { hold_negative, ..behind.clone() }, &query);
                 assert_eq!(reply.is_none(), waits[usize::from(hold_negative)], "case {i}");
                 assert!(!reply.is_some_and(|reply| is_marked(&reply)));
-                assert!(at_once(&View { hold_negative, ..level.clone() }, &query).is_some());
+                assert!(whole(&View { hold_negative, ..level.clone() }, &query).is_some());
             }
         }
     }
@@ -74,6 +90,21 @@ fn a_query_waits_for_what_the_covering_view_had_fenced_and_no_more() {
     assert_eq!(next(between(2, 4)), None);
     let lapsed = View { lease_until: Duration::ZERO, cut_off: true, ..between(3, 5) };
     assert_eq!(next(lapsed), Some((1, 3, false)));
+}
+
+#[test]
+fn what_only_tcp_can_carry_does_not_wait_over_udp_too() {
+    let large = query(1, "large.quill.", Rtype::TXT);
+    for view in [without_lease(), View { fences: Fences::everything(), ..between(1, 2) }] {
+        for query in [asking(Wants::Proof, 0, &large), large.clone()] {
+            let (mut buffer, wait) = (vec![0; 1 << 16], &mut Wait::new(ARRIVED));
+            let mut over = |transport| view.respond(&query, transport, wait, ARRIVED, &mut buffer);
+            assert_eq!(over(Transport::Tcp), Response::Wait);
+            assert!(matches!(over(Transport::Udp), Response::Reply(_)));
+            // TC and no other flag, no code, the question, and no record but OPT.
+            assert_eq!(buffer[2..12], [0x82, 0, 0, 1, 0, 0, 0, 0, 0, 1]);
+        }
+    }
 }
 
 #[test]
