@@ -84,7 +84,7 @@ impl Cluster {
 
     /// f+1: the fewest sites among which one must be honest.
     pub fn threshold(&self) -> usize {
-        self.replicas.len().saturating_sub(1) / 3 + 1
+        threshold(self.replicas.len())
     }
 
     /// The key in [`Cluster::dnskey`].
@@ -108,6 +108,11 @@ impl ReplicaEntry {
     pub fn http_address(&self) -> SocketAddr {
         (self.host, self.http_port).into()
     }
+}
+
+/// f+1, of 3f+1 sites.
+pub(crate) fn threshold(sites: usize) -> usize {
+    sites.saturating_sub(1) / 3 + 1
 }
 
 pub(crate) mod name_with_dot {

@@ -2,28 +2,38 @@
 
 use crate::{Cluster, ReplicaEntry};
 use septet_ledger::Status;
+use serde::de::DeserializeOwned;
 use std::{io::Read, thread, time::Duration};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest silence in the middle of a reply.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// For all of a small request and its reply.
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STATUS_BYTES: u64 = 64 * 1024;
 
 /// What each replica says of itself, in the order of [`Cluster::replicas`]: `None` for one that
 /// does not answer. Asks all at once, and blocks for three seconds at most.
 pub fn status(cluster: &Cluster) -> Vec<Option<Status>> {
-    thread::scope(|scope| {
-        let threads: Vec<_> =
-            cluster.replicas.iter().map(|replica| scope.spawn(|| status_of(replica))).collect();
-        threads.into_iter().map(|thread| thread.join().ok().flatten()).collect()
-    })
+    ask_all(cluster, "/status", MAX_STATUS_BYTES)
 }
 
-fn status_of(replica: &ReplicaEntry) -> Option<Status> {
-    let mut json = Vec::new();
-    get(replica, "/status", STATUS_TIMEOUT, MAX_STATUS_BYTES).ok()?.read_to_end(&mut json).ok()?;
-    serde_json::from_slice(&json).ok()
+/// The JSON at `path` of each replica, as [`status`] gives it.
+pub(crate) fn ask_all<T: DeserializeOwned + Send>(
+    cluster: &Cluster,
+    path: &str,
+    max_bytes: u64,
+) -> Vec<Option<T>> {
+    let ask = |replica| {
+        let mut json = Vec::new();
+        get(replica, path, REQUEST_TIMEOUT, max_bytes).ok()?.read_to_end(&mut json).ok()?;
+        serde_json::from_slice(&json).ok()
+    };
+    thread::scope(|scope| {
+        let threads: Vec<_> =
+            cluster.replicas.iter().map(|replica| scope.spawn(|| ask(replica))).collect();
+        threads.into_iter().map(|thread| thread.join().ok().flatten()).collect()
+    })
 }
 
 /// The body at `path`. Reading it fails after `timeout` in all, or past `max_bytes`.

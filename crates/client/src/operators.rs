@@ -9,13 +9,11 @@ use septet_ledger::{
 use septet_zone::{Name, ZoneKey};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io::Read,
     sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 const MAX_DECISION_BYTES: u64 = 16 << 10;
 const MAX_HISTORY_BYTES: u64 = 1 << 20;
@@ -56,7 +54,7 @@ pub fn submit(
 }
 
 fn post(replica: &ReplicaEntry, mandate: &Mandate) -> Option<SealedDecision> {
-    let request = http::agent(REQUEST_TIMEOUT).post(http::url(replica, "/mandate"));
+    let request = http::agent(http::REQUEST_TIMEOUT).post(http::url(replica, "/mandate"));
     let body = request.send(borsh::to_vec(mandate).ok()?).ok()?.into_body();
     borsh::from_slice(&body.into_with_config().limit(MAX_DECISION_BYTES).read_to_vec().ok()?).ok()
 }
@@ -64,16 +62,8 @@ fn post(replica: &ReplicaEntry, mandate: &Mandate) -> Option<SealedDecision> {
 /// The changes of `name` that f + 1 sites tell alike. `None` if fewer answer at all.
 pub fn history(cluster: &Cluster, name: &Name) -> Option<History> {
     let path = format!("/history/{}", hex::encode(name.as_slice()));
-    let ask = |replica| {
-        let mut json = Vec::new();
-        let mut body = http::get(replica, &path, REQUEST_TIMEOUT, MAX_HISTORY_BYTES).ok()?;
-        body.read_to_end(&mut json).ok()?;
-        serde_json::from_slice::<History>(&json).ok()
-    };
-    let told: Vec<History> = thread::scope(|scope| {
-        let threads: Vec<_> = cluster.replicas.iter().map(|r| scope.spawn(|| ask(r))).collect();
-        threads.into_iter().filter_map(|thread| thread.join().ok()?).collect()
-    });
+    let told = http::ask_all::<History>(cluster, &path, MAX_HISTORY_BYTES);
+    let told: Vec<_> = told.into_iter().flatten().collect();
     let mut starts: Vec<u32> = told.iter().map(|history| history.since_s).collect();
     starts.sort_unstable();
     let since_s = starts.into_iter().nth_back(cluster.threshold() - 1)?;

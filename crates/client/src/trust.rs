@@ -42,7 +42,7 @@ impl Vouched {
 
     /// f+1, by the roster and not by the cluster file.
     pub fn threshold(&self) -> usize {
-        self.keys.len().saturating_sub(1) / 3 + 1
+        crate::cluster::threshold(self.keys.len())
     }
 
     pub fn is_recent(&self, now: SystemTime) -> bool {
@@ -82,17 +82,16 @@ impl Trust {
         })
     }
 
-    /// Takes a roster from anyone. False if it was found to be forged.
-    pub fn offer(&self, sealed: &SealedRoster) -> bool {
+    /// Takes a roster from anyone. One that is forged, or no news, is ignored.
+    pub fn offer(&self, sealed: &SealedRoster) {
         if !self.wants(&sealed.seal) {
-            return true;
+            return;
         }
-        let Some(new) = Vouched::new(sealed.clone(), &self.origin, &self.key) else { return false };
+        let Some(new) = Vouched::new(sealed.clone(), &self.origin, &self.key) else { return };
         let (new, height) = (Arc::new(new), sealed.seal.claim.height);
         self.newest.rcu(|held| {
             let newer = held.clone().filter(|held| held.sealed.seal.claim.height >= height);
             Some(newer.unwrap_or_else(|| new.clone()))
         });
-        true
     }
 }

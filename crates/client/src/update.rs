@@ -4,7 +4,7 @@ use crate::RegistrarKey;
 use bytes::{BufMut, Bytes};
 use domain::base::iana::{Class, Opcode, Rtype};
 use septet_ledger::update::{Refusal, Request, acknowledgment};
-use septet_zone::{Name, Record, Validity};
+use septet_zone::{Name, Record, Validity, answer::UDP_REPLY_BYTES};
 use std::{
     collections::HashMap,
     sync::{
@@ -23,7 +23,7 @@ const BACKDATING: Duration = Duration::from_secs(60);
 
 /// Carries the nonce. From the range for local use (RFC 6891 section 9); replicas ignore it.
 const NONCE_OPTION: u16 = 65_301;
-const UDP_PAYLOAD_BYTES: u16 = 1232;
+
 const MAX_POINTER: usize = 0x3fff;
 
 /// Message IDs count up, because two updates with one ID cannot share a connection.
@@ -134,7 +134,7 @@ impl Update {
             options.put_slice(data);
         }
         message.put_u8(0);
-        put_fields(&mut message, Rtype::OPT, UDP_PAYLOAD_BYTES, 0, &options);
+        put_fields(&mut message, Rtype::OPT, UDP_REPLY_BYTES as u16, 0, &options);
         message
     }
 }

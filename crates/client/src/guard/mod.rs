@@ -9,6 +9,7 @@ mod gateway;
 mod hearing;
 mod inquiry;
 mod line;
+mod metrics;
 mod sites;
 mod tsig;
 mod worker;
@@ -148,21 +149,5 @@ impl Guard {
     /// How often a reply of `site` was of no use through no proven fault.
     pub fn excuses(&self, site: Site, excuse: Excuse) -> u64 {
         self.core.sites.excuses(site, excuse)
-    }
-
-    /// All counts, in the text format of Prometheus.
-    pub fn metrics(&self) -> String {
-        let mut text = String::from("# TYPE septet_guard_answers_total counter\n");
-        for (index, kind) in worker::ANSWER_KINDS.iter().enumerate() {
-            let count: u64 = self.workers.iter().map(|worker| worker.answers(index)).sum();
-            text += &format!("septet_guard_answers_total{{kind=\"{kind}\"}} {count}\n");
-        }
-        text += "# TYPE septet_guard_site_in_reach gauge\n";
-        let in_reach = self.in_reach();
-        for site in self.core.sites.numbers() {
-            let value = u8::from(in_reach.contains(&site));
-            text += &format!("septet_guard_site_in_reach{{site=\"{site}\"}} {value}\n");
-        }
-        text + &self.core.sites.metrics()
     }
 }

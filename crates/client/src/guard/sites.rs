@@ -45,22 +45,34 @@ pub enum Excuse {
     Handover,
 }
 
-const LIES: [&str; 7] = [
-    "malformed",
-    "bad_seal",
-    "bad_proof",
-    "old_seal",
-    "false_digest",
-    "impersonation",
-    "wrong_key",
-];
-const EXCUSES: [&str; 4] = ["declined", "stale", "slow", "handover"];
+impl Lie {
+    /// Every one, with its name in logs and metrics.
+    pub(super) const ALL: [(Self, &str); 7] = [
+        (Self::Malformed, "malformed"),
+        (Self::BadSeal, "bad_seal"),
+        (Self::BadProof, "bad_proof"),
+        (Self::OldSeal, "old_seal"),
+        (Self::FalseDigest, "false_digest"),
+        (Self::Impersonation, "impersonation"),
+        (Self::WrongKey, "wrong_key"),
+    ];
+}
+
+impl Excuse {
+    /// Every one, with its name in metrics.
+    pub(super) const ALL: [(Self, &str); 4] = [
+        (Self::Declined, "declined"),
+        (Self::Stale, "stale"),
+        (Self::Slow, "slow"),
+        (Self::Handover, "handover"),
+    ];
+}
 
 struct Record {
     address: SocketAddr,
     height: AtomicU64,
-    lies: [AtomicU64; LIES.len()],
-    excuses: [AtomicU64; EXCUSES.len()],
+    lies: [AtomicU64; Lie::ALL.len()],
+    excuses: [AtomicU64; Excuse::ALL.len()],
     /// On the clock of [`uptime`], as is the next.
     shunned_until_s: AtomicU64,
     quiet_until_s: AtomicU64,
@@ -111,7 +123,7 @@ impl Sites {
         record.shunned_until_s.store(now_s + SHUN_S, Relaxed);
         let next_line = |until_s| (until_s <= now_s).then_some(now_s + LOG_GAP_S);
         if record.quiet_until_s.fetch_update(Relaxed, Relaxed, next_line).is_ok() {
-            let (address, lie) = (record.address, LIES[lie as usize]);
+            let (address, lie) = (record.address, Lie::ALL[lie as usize].1);
             tracing::warn!(site, %address, %lie, count, "discarded a lie: tell the zone's operators");
         }
     }
@@ -131,21 +143,5 @@ impl Sites {
 
     pub fn excuses(&self, site: Site, excuse: Excuse) -> u64 {
         self.record(site).excuses[excuse as usize].load(Relaxed)
-    }
-
-    pub fn metrics(&self) -> String {
-        self.family("septet_guard_lies_total", &LIES, |record| &record.lies)
-            + &self.family("septet_guard_excuses_total", &EXCUSES, |record| &record.excuses)
-    }
-
-    fn family(&self, name: &str, kinds: &[&str], counts: fn(&Record) -> &[AtomicU64]) -> String {
-        let mut text = format!("# TYPE {name} counter\n");
-        for site in self.numbers() {
-            for (kind, count) in kinds.iter().zip(counts(self.record(site))) {
-                let count = count.load(Relaxed);
-                text += &format!("{name}{{site=\"{site}\",kind=\"{kind}\"}} {count}\n");
-            }
-        }
-        text
     }
 }

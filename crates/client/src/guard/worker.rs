@@ -32,13 +32,25 @@ const DEADLINE: Duration = Duration::from_millis(1_500);
 const HEDGE_SLACK: Duration = Duration::from_millis(5);
 const MAX_HEDGE_GAP: Duration = Duration::from_millis(250);
 
-pub(super) const ANSWER_KINDS: [&str; 3] = ["unmarked", "marked", "failed"];
+/// How a query was answered.
+#[derive(Clone, Copy)]
+pub(super) enum Answered {
+    Unmarked,
+    Marked,
+    Failed,
+}
+
+impl Answered {
+    /// Every one, with its name in metrics.
+    pub const ALL: [(Self, &str); 3] =
+        [(Self::Unmarked, "unmarked"), (Self::Marked, "marked"), (Self::Failed, "failed")];
+}
 
 pub(super) struct Worker {
     core: Arc<Core>,
     /// Those of sites 1 to n.
     lines: Vec<Line>,
-    answers: [AtomicU64; ANSWER_KINDS.len()],
+    answers: [AtomicU64; Answered::ALL.len()],
 }
 
 impl Worker {
@@ -71,8 +83,8 @@ impl Worker {
         rank.is_some_and(|rank| !rank.is_silent)
     }
 
-    pub fn answers(&self, kind: usize) -> u64 {
-        self.answers[kind].load(Ordering::Relaxed)
+    pub fn answers(&self, kind: Answered) -> u64 {
+        self.answers[kind as usize].load(Ordering::Relaxed)
     }
 
     /// None if the right reply is silence.
@@ -112,8 +124,12 @@ impl Worker {
     fn answer(&self, query: &Query, transport: Transport, finding: Option<Finding>) -> Vec<u8> {
         // Without EDNS there is no way to mark an answer.
         let finding = finding.filter(|finding| !finding.marked || query.edns().is_some());
-        let kind = finding.as_ref().map_or(2, |finding| usize::from(finding.marked));
-        self.answers[kind].fetch_add(1, Ordering::Relaxed);
+        let kind = match finding {
+            Some(Finding { marked: false, .. }) => Answered::Unmarked,
+            Some(_) => Answered::Marked,
+            None => Answered::Failed,
+        };
+        self.answers[kind as usize].fetch_add(1, Ordering::Relaxed);
         let Some(Finding { proof, marked, height }) = finding else {
             let reason = (ExtendedErrorCode::NO_REACHABLE_AUTHORITY, "too few sites in reach");
             return failure(query, OptRcode::SERVFAIL, Some(reason));

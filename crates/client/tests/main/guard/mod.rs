@@ -23,8 +23,8 @@ const NEAREST: Mode = Mode::Nearest(Duration::from_secs(20));
 
 fn assert_nobody_accused(guard: &Guard) {
     let metrics = guard.metrics();
-    let mut lies = metrics.lines().filter(|line| line.starts_with("septet_guard_lies_total"));
-    assert!(lies.all(|line| line.ends_with(" 0")), "{metrics}");
+    let lies = metrics.lines().filter(|line| line.starts_with("septet_guard_lies_total"));
+    assert_eq!(lies.filter(|line| line.ends_with(" 0")).count(), 7 * 7, "{metrics}");
 }
 
 /// Answers unmarked from `version`, whatever height is asked for, and then edits the evidence.
