@@ -77,7 +77,7 @@ fn entry(card: &SiteCard) -> ReplicaEntry {
 /// What the genesis alone tells clients.
 pub(crate) fn without_key(genesis: &Genesis) -> Result<Cluster> {
     Ok(Cluster {
-        origin: import::parse_origin(&genesis.origin)?,
+        origin: import::parse_name(&genesis.origin)?,
         dnskey: String::new(),
         replicas: genesis.sites.iter().map(entry).collect(),
         registrars: Vec::new(),

@@ -3,10 +3,11 @@
 use crate::{
     import,
     owners::{Owners, Strangers},
+    paths,
     process::say,
     registrar,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use septet_ledger::{Genesis, Registrar, Settings, SiteCard, operators::Operator};
 use septet_warden::files;
 use septet_zone::Name;
@@ -19,7 +20,7 @@ use std::{
 #[derive(Debug, clap::Args)]
 pub struct Options {
     /// The zone's name
-    #[arg(long, value_name = "NAME", value_parser = import::parse_origin)]
+    #[arg(long, value_name = "NAME", value_parser = import::parse_name)]
     origin: Name,
     /// The zone file
     #[arg(long, value_name = "FILE")]
@@ -70,12 +71,11 @@ impl Timing {
 /// Runs the command.
 pub fn run(options: Options) -> Result<()> {
     let Options { origin, out, .. } = &options;
-    ensure!(!out.exists(), "{} exists: move it away, or choose another --out", out.display());
-    let cards = options.cards.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
+    paths::ensure_free(out)?;
+    let (cards, operators) =
+        (paths::read_all(&options.cards)?, paths::read_all(&options.operators)?);
     let registrars = options.registrars.iter().map(|path| registrar::load_public(path));
     let registrars = registrars.collect::<Result<_>>()?;
-    let operators = options.operators.iter().map(|path| files::read_json(path));
-    let operators = operators.collect::<Result<_>>()?;
     let mut genesis = assemble(origin, cards, registrars, operators, &options.timing)?;
 
     let owners = owners_in(&genesis, options.owners.as_deref())?;
@@ -131,7 +131,7 @@ pub(crate) fn load_cluster(path: &Path) -> Result<septet_ledger::Cluster> {
 /// Reads an owners file that may name only the registrars of `genesis`.
 pub(crate) fn owners_in(genesis: &Genesis, file: Option<&Path>) -> Result<Owners> {
     let names = genesis.registrars.iter().map(|registrar| registrar.name.clone()).collect();
-    Owners::load(file, &import::parse_origin(&genesis.origin)?, names, Strangers::Refuse)
+    Owners::load(file, &import::parse_name(&genesis.origin)?, names, Strangers::Refuse)
 }
 
 /// The line that operators compare, to know that they all hold the same genesis.

@@ -2,7 +2,7 @@
 
 use crate::process::{log_to_stderr, say};
 use anyhow::{Context, Result, ensure};
-use axum::{Router, routing::get};
+use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use septet_client::{
     Cluster, RECENT, RegistrarKey,
     guard::{self, Config, Guard, TsigKey},
@@ -83,7 +83,8 @@ async fn serve(config: Config, metrics: Option<SocketAddr>) -> Result<()> {
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot serve metrics on {address}"))?;
         let guard = guard.clone();
-        let routes = Router::new().route("/metrics", get(async move || guard.metrics()));
+        let page = async move || ([(CONTENT_TYPE, Guard::METRICS_TYPE)], guard.metrics());
+        let routes = Router::new().route("/metrics", get(page));
         tokio::spawn(axum::serve(listener, routes).into_future());
     }
     guard.ready().await;

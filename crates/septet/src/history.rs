@@ -2,8 +2,8 @@
 
 use crate::{
     import,
-    operator::date,
     process::{note, say},
+    text::date,
 };
 use anyhow::{Context, Result};
 use septet_client::Cluster;
@@ -14,7 +14,7 @@ use std::path::PathBuf;
 #[derive(Debug, clap::Args)]
 pub struct Options {
     /// A delegation, or a name of the registry's own. Glue counts as its delegation
-    #[arg(value_parser = import::parse_origin)]
+    #[arg(value_parser = import::parse_name)]
     name: Name,
     /// The cluster's cluster.json
     #[arg(long, value_name = "FILE")]

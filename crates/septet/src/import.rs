@@ -14,8 +14,8 @@ use std::{
 
 const BUFFER_BYTES: usize = 1 << 20;
 
-/// Parses a zone's name, with or without its final dot.
-pub(crate) fn parse_origin(text: &str) -> Result<Name> {
+/// Parses a domain name, with or without its final dot.
+pub(crate) fn parse_name(text: &str) -> Result<Name> {
     Name::from_str(&text.to_ascii_lowercase()).with_context(|| format!("{text} is not a name"))
 }
 

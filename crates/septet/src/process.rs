@@ -11,6 +11,7 @@ use std::{
     process::{self, ExitCode},
     sync::Arc,
     thread,
+    time::{SystemTime, UNIX_EPOCH},
 };
 use tracing::Level;
 use tracing_subscriber::{
@@ -80,6 +81,11 @@ fn log_to(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) {
         .with_ansi(false)
         .log_internal_errors(false);
     if matches!(LogFormat::chosen(), Ok(LogFormat::Json)) { log.json().init() } else { log.init() }
+}
+
+/// The Unix time.
+pub(crate) fn now_s() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
 /// Prints a result. Unlike `println!`, it does not panic when the reader has gone.

@@ -1,6 +1,6 @@
 //! `septet receipt verify`: checks what `septet update --receipts` kept, with no network.
 
-use crate::{process::say, update::list};
+use crate::{process::say, text::list};
 use anyhow::{Context, Result};
 use domain::{
     base::{

@@ -1,14 +1,11 @@
 //! `septet registrar`: a registrar makes its own key, and hands in the public half.
 
-use crate::process::say;
-use anyhow::{Context, Result, ensure};
+use crate::{paths, process::say};
+use anyhow::{Result, ensure};
 use septet_client::RegistrarKey;
 use septet_ledger::Registrar;
 use septet_zone::Name;
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 /// What a registrar can do.
 #[derive(Debug, clap::Subcommand)]
@@ -26,7 +23,7 @@ pub enum Command {
 
 /// Runs the command.
 pub fn run(Command::Keygen { name, dir }: Command) -> Result<()> {
-    fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    paths::create_dir(&dir)?;
     let (_, private_file) = create(&name, &dir)?;
     say(format_args!("keep secret:            {}", private_file.display()));
     say(format_args!("hand to the registry:   {}", private_file.with_extension("key").display()));

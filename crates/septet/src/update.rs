@@ -1,22 +1,25 @@
 //! `septet update`: sends an nsupdate script, and waits for f+1 sites to agree on each outcome.
 
-use crate::process::{note, say};
+use crate::{
+    paths,
+    process::{note, say},
+    text::{list, printable},
+};
 use anyhow::{Context, Result, ensure};
 use septet_client::{
     Client, Cluster, DEFAULT_LIFETIME, Outcome, Receipt, RegistrarKey, Update, script,
 };
-use septet_ledger::Site;
 use std::{
-    fs,
     io::{self, IsTerminal},
     path::{Path, PathBuf},
     process::ExitCode,
     time::{Duration, Instant, SystemTime},
 };
 
-const SAVED: u8 = 0;
-const REFUSED: u8 = 1;
-const UNKNOWN: u8 = 2;
+// Exit statuses, which `operator submit` shares.
+pub(crate) const SAVED: u8 = 0;
+pub(crate) const REFUSED: u8 = 1;
+pub(crate) const UNKNOWN: u8 = 2;
 
 /// Well within the day that replicas allow a signature to last.
 const MAX_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
@@ -49,7 +52,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
     let cluster = Cluster::load(&options.cluster)?;
     cluster.zone_key().with_context(|| format!("{}: bad dnskey", options.cluster.display()))?;
     if let Some(dir) = &options.receipts {
-        fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        paths::create_dir(dir)?;
     }
     let key = RegistrarKey::load(&options.key)?;
     if io::stdin().is_terminal() {
@@ -124,12 +127,6 @@ fn describe(outcome: &Outcome) -> String {
     }
 }
 
-/// A hostile site may have written the reason, and must not steer the terminal.
 fn aside(reason: &Option<String>) -> String {
-    let printable = reason.as_ref().map(|reason| reason.replace(char::is_control, " "));
-    printable.map(|reason| format!(" ({reason})")).unwrap_or_default()
-}
-
-pub(crate) fn list(sites: &[Site]) -> String {
-    sites.iter().map(Site::to_string).collect::<Vec<_>>().join(", ")
+    reason.as_ref().map(|reason| format!(" ({})", printable(reason))).unwrap_or_default()
 }

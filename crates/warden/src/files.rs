@@ -17,25 +17,30 @@ pub(crate) const FORMAT: u32 = 1;
 
 /// Replaces `path` durably. A reader finds the old content or the new, never a mixture.
 pub fn write(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
-    write_with_mode(path, content.as_ref(), 0o644)
+    write_with(path, |file| file.write_all(content.as_ref()))
 }
 
-/// As [`write`], for the owner's eyes only.
+/// As [`write()`], with whatever `fill` writes.
+pub fn write_with(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<()> {
+    replace(path, 0o644, fill)
+}
+
+/// As [`write()`], for the owner's eyes only.
 pub fn write_secret(path: &Path, content: &[u8]) -> Result<()> {
-    write_with_mode(path, content, 0o600)
+    replace(path, 0o600, |file| file.write_all(content))
 }
 
-fn write_with_mode(path: &Path, content: &[u8], mode: u32) -> Result<()> {
+fn replace(path: &Path, mode: u32, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<()> {
     let draft = path.with_added_extension("new");
-    let replace = || -> io::Result<()> {
+    let attempt = || -> io::Result<()> {
         let mut file =
             OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
-        file.write_all(content)?;
+        fill(&mut file)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
         sync_entry(path)
     };
-    replace().with_context(|| format!("cannot write {}", path.display()))
+    attempt().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Makes the creation or renaming of `path` survive a power loss.
@@ -68,7 +73,7 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_value(json).with_context(malformed)
 }
 
-/// As [`write`], in JSON that people can read. An object begins with its format.
+/// As [`write()`], in JSON that people can read. An object begins with its format.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let mut text = serde_json::to_string_pretty(value)? + "\n";
     if text.starts_with("{\n") && serde_json::to_value(value)?.get("format").is_none() {

@@ -1,6 +1,7 @@
 //! From a command line to an action, and from an action to words.
 
-use super::date;
+use crate::text::{date, printable};
+
 use crate::{import, registrar};
 use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
@@ -37,7 +38,7 @@ pub enum Wish {
     },
     /// Give a delegation to another registrar
     Move {
-        #[arg(value_parser = import::parse_origin)]
+        #[arg(value_parser = import::parse_name)]
         delegation: Name,
         /// The registrar
         #[arg(value_parser = registrar::parse_name, required_unless_present = "to_registry")]
@@ -48,7 +49,7 @@ pub enum Wish {
     },
     /// Replace one of the registry's own RRsets. With no DATA, delete it
     SetRecords {
-        #[arg(value_parser = import::parse_origin)]
+        #[arg(value_parser = import::parse_name)]
         name: Name,
         #[arg(value_name = "TYPE")]
         rtype: String,
@@ -136,8 +137,4 @@ pub(super) fn describe(action: &Action) -> String {
 /// An approver checks the card's digest with whoever runs that site.
 fn site(card: &SiteCard) -> String {
     format!("site {}: card {}, at {}", card.id, crate::site::card_digest(card), card.host)
-}
-
-fn printable(text: &str) -> String {
-    text.replace(|c: char| !(c.is_ascii_graphic() || c == ' '), "?")
 }

@@ -5,7 +5,13 @@ mod key;
 
 pub(crate) use key::create;
 
-use crate::{genesis, process::say, registrar, update};
+use crate::{
+    genesis, paths,
+    process::{now_s, say},
+    registrar,
+    text::{date, list},
+    update::{REFUSED, SAVED, UNKNOWN},
+};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
     Cluster,
@@ -13,11 +19,10 @@ use septet_ledger::{
 };
 use septet_warden::files;
 use std::{
-    fs,
     io::{self, IsTerminal},
     path::{Path, PathBuf},
     process::ExitCode,
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
 /// What an operator can do.
@@ -89,7 +94,7 @@ pub struct Terms {
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Keygen { name, dir } => {
-            fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+            paths::create_dir(&dir)?;
             create(&name, &dir)?;
             say(format_args!("keep secret:           {}.secret", dir.join(&name).display()));
             say(format_args!("hand to the founder:   {}.operator", dir.join(&name).display()));
@@ -112,7 +117,7 @@ impl Terms {
     /// Writes a proposal of `action`.
     pub(crate) fn propose(&self, cluster: &Cluster, action: Action) -> Result<()> {
         let (out, lifetime_s) = (self.out.display(), self.valid_for.as_secs());
-        ensure!(!self.out.exists(), "{out} exists: move it away, or choose another --out");
+        paths::ensure_free(&self.out)?;
         ensure!(lifetime_s <= Mandate::MAX_LIFETIME_S, "--valid-for can be a week at most");
         let expires_s = (now_s() + lifetime_s).try_into()?;
         let proposal = Proposal { action, cluster: cluster.id, expires_s, nonce: rand::random() };
@@ -168,25 +173,14 @@ fn submit(cluster: &Cluster, sites: &Path, file: &Path, timeout: Duration) -> Re
     let (mandate, sites) = (load_approved(cluster, file)?, septet_client::Cluster::load(sites)?);
     show(cluster, &mandate.proposal);
     let deadline = Instant::now().checked_add(timeout).context("--timeout is too long")?;
-    let (status, words) =
-        match septet_client::operators::submit(&sites, sites.zone_key()?, &mandate, deadline) {
-            Some((Ok(()), by)) => {
-                (0, format!("done: sealed, and saved at sites {}", update::list(&by)))
-            }
-            Some((Err(objection), _)) => (1, format!("refused: {objection}")),
-            None => {
-                (2, "unknown: too few sites show a decision; submitting it again is safe".into())
-            }
-        };
+    let outcome = septet_client::operators::submit(&sites, sites.zone_key()?, &mandate, deadline);
+    let (status, words) = match outcome {
+        Some((Ok(()), by)) => (SAVED, format!("done: sealed, and saved at sites {}", list(&by))),
+        Some((Err(objection), _)) => (REFUSED, format!("refused: {objection}")),
+        None => {
+            (UNKNOWN, "unknown: too few sites show a decision; submitting it again is safe".into())
+        }
+    };
     say(words);
     Ok(status.into())
-}
-
-pub(crate) fn now_s() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
-}
-
-pub(crate) fn date(unix_s: u64) -> String {
-    let time = UNIX_EPOCH + Duration::from_secs(unix_s.min(u32::MAX.into()));
-    humantime::format_rfc3339_seconds(time).to_string()
 }

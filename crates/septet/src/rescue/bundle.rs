@@ -6,8 +6,8 @@ use septet_ledger::State;
 use septet_warden::files;
 use septet_zone::Trie;
 use std::{
-    fs::{self, File},
-    io::{self, BufReader, BufWriter, Read, Write},
+    fs::File,
+    io::{BufReader, BufWriter, Read, Write},
     path::{Path, PathBuf},
 };
 
@@ -17,18 +17,14 @@ fn first_line(kind: &str) -> String {
 
 /// Replaces `path` durably.
 pub fn write(path: &Path, kind: &str, head: &impl BorshSerialize, state: &State) -> Result<()> {
-    let draft = path.with_added_extension("new");
-    let replace = || -> io::Result<()> {
-        let mut out = BufWriter::new(File::create(&draft)?);
+    files::write_with(path, |file| {
+        let mut out = BufWriter::new(file);
         out.write_all(first_line(kind).as_bytes())?;
         head.serialize(&mut out)?;
         state.zone.write_to(&mut out)?;
         state.books.write_to(&mut out)?;
-        out.into_inner()?.sync_all()?;
-        fs::rename(&draft, path)?;
-        files::sync_entry(path)
-    };
-    replace().with_context(|| format!("cannot write {}", path.display()))
+        out.flush()
+    })
 }
 
 /// The part of a file that has not been read yet.

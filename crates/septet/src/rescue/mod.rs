@@ -14,7 +14,7 @@ mod testimony;
 pub(crate) use serve::serve;
 
 use crate::{operator::Terms, process::say};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use septet_ledger::Site;
 use std::path::PathBuf;
 use survivor::Survivor;
@@ -144,10 +144,5 @@ pub fn run(command: Command) -> Result<()> {
 fn erase(survivor: &Survivor) -> Result<()> {
     septet_replica::remains::erase(&survivor.folder.secrets_dir())?;
     say(format_args!("site {} holds no part of the zone key any more", survivor.config.id));
-    Ok(())
-}
-
-fn ensure_free(out: &std::path::Path) -> Result<()> {
-    ensure!(!out.exists(), "{} exists: move it away, or choose another --out", out.display());
     Ok(())
 }

@@ -10,6 +10,7 @@ use super::{
 use crate::{
     genesis,
     operator::{self, Terms},
+    paths::{self, read_all},
     process::say,
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -18,10 +19,6 @@ use septet_replica::remains;
 use septet_threshold::OneTimeKey;
 use septet_warden::{Folder, files};
 use std::path::{Path, PathBuf};
-
-fn read_all<T: serde::de::DeserializeOwned>(paths: &[PathBuf]) -> Result<Vec<T>> {
-    paths.iter().map(|path| files::read_json(path)).collect()
-}
 
 fn heritage(genesis: &mut Genesis) -> Result<&mut Heritage> {
     genesis.heritage.as_mut().context("that file is not of a re-founded cluster")
@@ -48,7 +45,7 @@ pub fn propose(
 }
 
 pub fn deal(survivor: &Survivor, file: &Path, out: &Path) -> Result<()> {
-    super::ensure_free(out)?;
+    paths::ensure_free(out)?;
     let proposal = operator::load_approved(&survivor.cluster, file)?.proposal;
     let Action::Refound { estate, step, sites, operators } = proposal.action.clone() else {
         bail!("{} orders no founding", file.display())
@@ -65,7 +62,7 @@ pub fn deal(survivor: &Survivor, file: &Path, out: &Path) -> Result<()> {
 }
 
 pub fn found(dealings: &[PathBuf], out: &Path) -> Result<()> {
-    super::ensure_free(out)?;
+    paths::ensure_free(out)?;
     let drafts: Vec<Genesis> = read_all(dealings)?;
     let mut whole = drafts.first().context("there is no dealing")?.undealt();
     for (mut draft, path) in drafts.into_iter().zip(dealings) {

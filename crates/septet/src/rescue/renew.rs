@@ -5,9 +5,10 @@
 
 use super::{mesh::Mesh, survivor::Survivor};
 use crate::{
-    operator::{self, Terms, date, now_s},
-    process::{note, say},
+    operator::{self, Terms},
+    process::{note, now_s, say},
     progress::Progress,
+    text::date,
 };
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;

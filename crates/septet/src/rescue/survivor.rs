@@ -30,15 +30,15 @@ struct Used {
 }
 
 impl Survivor {
-    /// Any site that has joined a cluster.
-    pub fn about_to_be(dir: &Path) -> Result<Self> {
+    /// Any site that has joined a cluster, whether or not it has left it.
+    pub fn before_withdrawal(dir: &Path) -> Result<Self> {
         let folder = Folder::open(dir)?;
         let (config, cluster) = (Config::load(&folder)?, folder.cluster()?.into());
         Ok(Self { folder, config, cluster })
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
-        let survivor = Self::about_to_be(dir)?;
+        let survivor = Self::before_withdrawal(dir)?;
         ensure!(survivor.folder.has_withdrawn(), "first run `septet rescue withdraw` here");
         Ok(survivor)
     }

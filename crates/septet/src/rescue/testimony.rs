@@ -8,8 +8,9 @@ use super::{
     survivor::Survivor,
 };
 use crate::{
+    paths,
     process::{note, say},
-    update,
+    text::list,
 };
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -51,8 +52,8 @@ impl Testimony {
 }
 
 pub fn withdraw(dir: &Path, out: &Path) -> Result<()> {
-    super::ensure_free(out)?;
-    let survivor = Survivor::about_to_be(dir)?;
+    paths::ensure_free(out)?;
+    let survivor = Survivor::before_withdrawal(dir)?;
     let Survivor { folder, config, cluster } = &survivor;
     let _lock = (!folder.has_withdrawn()).then(|| folder.lock()).transpose()?;
     let key = SiteKey::load(folder)?;
@@ -107,7 +108,7 @@ pub fn settle(survivor: &Survivor, paths: &[PathBuf]) -> Result<()> {
     survivor.set_estate(&estate)?;
     say(format_args!(
         "sites {} hold a seal at height {}, and blocks up to height {}: serial {}, key period {}",
-        update::list(&sites),
+        list(&sites),
         base.height(),
         estate.state().height(),
         estate.serial(),

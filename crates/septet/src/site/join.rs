@@ -41,7 +41,7 @@ pub(super) fn run(options: Options) -> Result<()> {
     );
 
     let owners = genesis::owners_in(&genesis, options.owners.as_deref())?;
-    let zone = import::from_file(&options.zone, &import::parse_origin(&genesis.origin)?, &owners)?;
+    let zone = import::from_file(&options.zone, &import::parse_name(&genesis.origin)?, &owners)?;
     ensure!(
         zone.trie.root() == genesis.zone_digest,
         "the zone or its owners differ from those that {genesis_file} names: \

@@ -3,14 +3,10 @@
 mod screen;
 pub mod summary;
 
-use crate::process::{note, say};
+use crate::process::{note, now_s, say};
 use anyhow::{Result, ensure};
 use septet_client::Cluster;
-use std::{
-    path::PathBuf,
-    process::ExitCode,
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::{path::PathBuf, process::ExitCode};
 use summary::Summary;
 
 /// What monitoring plugins exit with when they could not check.
@@ -37,8 +33,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
         }
     };
     let reports = septet_client::status(&cluster);
-    let now_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
-    let summary = Summary::new(&cluster, &reports, now_s);
+    let summary = Summary::new(&cluster, &reports, now_s());
     if !options.json {
         say(&summary);
         return Ok((summary.health as u8).into());

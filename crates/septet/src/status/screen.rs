@@ -1,7 +1,7 @@
 //! The summary as text. Its first line stands alone, since that is all that some monitors keep.
 
-use super::summary::{Row, Summary};
-use septet_ledger::Site;
+use super::summary::{Row, State, Summary};
+use septet_ledger::{Phase, Site};
 use std::fmt::{self, Display};
 
 const HEADING: [&str; 8] =
@@ -9,7 +9,8 @@ const HEADING: [&str; 8] =
 
 impl Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let serving = self.replicas.iter().filter(|row| row.state == "serving").count();
+        let serving =
+            self.replicas.iter().filter(|row| row.state == State::Up(Phase::Serving)).count();
         let margin = match self.faults_to_spare {
             ..0 => "too many faults".into(),
             0 => "can take no more faults".into(),

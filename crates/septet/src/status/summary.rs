@@ -3,10 +3,11 @@
 //! Rule: a site is believed about its own troubles. About the zone or another site it takes f + 1,
 //! so that liars alone can neither hide a fault nor frame an honest site.
 
+use crate::text::printable;
 use septet_client::{Cluster, ReplicaEntry};
 use septet_ledger::{Phase, Site, Status};
 use serde::Serialize;
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{collections::BTreeMap, fmt, net::SocketAddr};
 
 const MAX_TEXT_CHARS: usize = 100;
 
@@ -46,7 +47,7 @@ pub struct Summary {
 pub struct Row {
     pub id: Site,
     pub address: SocketAddr,
-    pub state: String,
+    pub state: State,
     pub serial: Option<u32>,
     pub has_lease: bool,
     pub incarnation: Option<u64>,
@@ -61,6 +62,24 @@ pub struct Row {
     pub unheard_by: Vec<Site>,
     pub leads: bool,
     pub is_faulty: bool,
+}
+
+/// What a site says that it is doing, if it answers at all.
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    /// It does not answer.
+    Down,
+    /// It does.
+    #[serde(untagged)]
+    Up(Phase),
+}
+
+/// As in JSON.
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(f)
+    }
 }
 
 /// The sites that answered, each under the number that the cluster file gives it.
@@ -154,14 +173,11 @@ impl Row {
         let caught_lying_by = witnesses.who_say(id, |report| report.lies.contains_key(&id));
         let unheard_by = witnesses.who_say(id, |report| report.silent.contains(&id));
         let is_accused = caught_lying_by.len().max(unheard_by.len()) >= witnesses.threshold;
-        // Control characters would reach the operator's terminal.
-        let printable = |text: &String| {
-            text.chars().filter(|c| matches!(c, ' '..='~')).take(MAX_TEXT_CHARS).collect()
-        };
+        let brief = |text: &String| printable(text).chars().take(MAX_TEXT_CHARS).collect();
         Self {
             id,
             address: entry.dns_address(),
-            state: own.map_or("down".into(), |own| own.state.to_string()),
+            state: own.map_or(State::Down, |own| State::Up(own.state)),
             serial: own.and_then(|own| own.serial),
             has_lease: own.is_some_and(|own| own.has_lease),
             incarnation: own.map(|own| own.incarnation),
@@ -169,7 +185,7 @@ impl Row {
             height: own.map(|own| own.height),
             key_period: own.map(|own| own.key_period),
             progress: own.and_then(|own| Some(own.progress?.clamp(0.0, 1.0))),
-            recovery: own.and_then(|own| own.recovery.as_ref().map(printable)),
+            recovery: own.and_then(|own| own.recovery.as_ref().map(brief)),
             earliest_expiry_s: own.and_then(|own| own.earliest_expiry_s),
             lies: own.map(|own| own.lies.clone()).unwrap_or_default(),
             leads: witnesses.reached(|report| Some(report.not_leading.contains(&id))) != Some(true),
@@ -183,19 +199,21 @@ impl Row {
         let id = self.id;
         // A site that is itself at fault hears nobody, and that says nothing of the others.
         let is_sound = |by: &Site| summary.replicas.iter().any(|r| r.id == *by && !r.is_faulty);
-        let advice = match self.state.as_str() {
+        let advice = match self.state {
             _ if self.caught_lying_by.len() >= threshold => format!(
                 "was caught lying: keep its site.log, then run `septet site recover {id} --cold` \
                  there. If it lies again, see docs/runbooks/replace-a-site.md"
             ),
-            "down" if self.unheard_by.is_empty() && summary.faults_to_spare >= 0 => {
+            State::Down if self.unheard_by.is_empty() && summary.faults_to_spare >= 0 => {
                 "does not answer, though no peer misses it: check its HTTP port".into()
             }
-            "down" => format!(
+            State::Down => format!(
                 "is down: read its site.log, then start its warden or run `septet site start {id}`"
             ),
-            "cut-off" => "has no quorum: check its peer ports, its clock and the others".into(),
-            state if state != "serving" => {
+            State::Up(Phase::CutOff) => {
+                "has no quorum: check its peer ports, its clock and the others".into()
+            }
+            State::Up(state) if state != Phase::Serving => {
                 format!("is not serving yet ({state}): wait, and read its site.log if this lasts")
             }
             _ if self.is_faulty => "is not heard by its peers: check its peer ports".into(),

@@ -4,6 +4,7 @@
 //! `up.unfinished`, and last renames that to `up.json`. So whatever has such a name beside
 //! `up.unfinished` was made by a set-up that never ran a replica, and is safe to delete.
 
+use crate::paths;
 use anyhow::{Context, Result, ensure};
 use septet_ledger::Site;
 use septet_warden::{
@@ -41,7 +42,7 @@ pub(super) struct Dir {
 impl Dir {
     pub fn open(path: &Path) -> Result<Self> {
         let name = path.display();
-        fs::create_dir_all(path).with_context(|| format!("cannot create {name}"))?;
+        paths::create_dir(path)?;
         let if_taken = format!("{name} is in use: stop what runs there, or choose another --dir");
         Ok(Self { path: path.into(), _lock: Lock::take(path, &if_taken)? })
     }

@@ -56,7 +56,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     zone: Option<PathBuf>,
     /// The zone's name [default: quill.]
-    #[arg(long, value_name = "NAME", value_parser = import::parse_origin)]
+    #[arg(long, value_name = "NAME", value_parser = import::parse_name)]
     origin: Option<Name>,
     /// Lines of `name registrar`. Names that are not listed belong to r1
     #[arg(long, value_name = "FILE")]

@@ -32,7 +32,7 @@ pub(super) fn run(dir: &Dir, options: &Options, program: &Path) -> Result<(Genes
     dir.make_room()?;
     ids.clone().try_for_each(|id| Ports::of(id, port).check_free())?;
 
-    let origin = options.origin.clone().map_or_else(|| import::parse_origin(DEFAULT_ORIGIN), Ok)?;
+    let origin = options.origin.clone().map_or_else(|| import::parse_name(DEFAULT_ORIGIN), Ok)?;
     let numbered = (1..=options.registrars.unwrap_or(DEFAULT_REGISTRARS)).map(|k| format!("r{k}"));
     let owners = options.owners.as_deref();
     let owners = Owners::load(owners, &origin, numbered.collect(), Strangers::Admit)?;

@@ -9,7 +9,7 @@ use nix::{
 use septet_ledger::Site;
 use septet_warden::{Folder, tether};
 use std::{
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::{Child, Stdio},
     thread,
     time::{Duration, Instant},
@@ -23,11 +23,15 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// All of them. Dropping this ends them, and so their replicas.
 pub(super) struct Wardens {
-    program: PathBuf,
-    /// The option, as every warden gets it.
-    refresh: String,
-    no_restart: bool,
+    launcher: Launcher,
     all: Vec<Warden>,
+}
+
+/// What all wardens are started with.
+struct Launcher {
+    program: PathBuf,
+    refresh: Refresh,
+    no_restart: bool,
 }
 
 struct Warden {
@@ -40,13 +44,11 @@ struct Warden {
 
 impl Wardens {
     pub fn new(program: PathBuf, refresh: Refresh, no_restart: bool) -> Self {
-        Self { program, refresh: format!("--refresh={refresh}"), no_restart, all: Vec::new() }
+        Self { launcher: Launcher { program, refresh, no_restart }, all: Vec::new() }
     }
 
     pub fn start(&mut self, id: Site, folder: Folder, replica_args: Vec<String>) -> Result<()> {
-        let flags =
-            if self.no_restart { &[&self.refresh, "--no-restart"][..] } else { &[&*self.refresh] };
-        let process = spawn(&self.program, &folder, flags, &replica_args)?;
+        let process = self.launcher.spawn(&folder, &replica_args, None)?;
         self.all.push(Warden { id, folder, replica_args, process, started: Instant::now() });
         Ok(())
     }
@@ -63,11 +65,7 @@ impl Wardens {
 
     /// Replaces any that has ended. Its replica died with it, so `--no-restart` applies.
     pub fn revive(&mut self) -> Result<()> {
-        let flags = if self.no_restart {
-            &[&self.refresh, "--no-restart", "--stopped"][..]
-        } else {
-            &[&*self.refresh]
-        };
+        let stopped = self.launcher.no_restart.then_some("--stopped");
         for Warden { id, folder, replica_args, process, started } in &mut self.all {
             let Some(status) = process.try_wait()? else { continue };
             if started.elapsed() < START_INTERVAL {
@@ -75,7 +73,7 @@ impl Wardens {
             }
             note(format_args!("site {id}: the warden ended with {status}; starting another"));
             *started = Instant::now();
-            match spawn(&self.program, folder, flags, replica_args) {
+            match self.launcher.spawn(folder, replica_args, stopped) {
                 Ok(successor) => *process = successor,
                 Err(error) => note(format_args!("site {id}: {error:#}")),
             }
@@ -84,11 +82,15 @@ impl Wardens {
     }
 }
 
-fn spawn(program: &Path, site: &Folder, flags: &[&str], replica_args: &[String]) -> Result<Child> {
-    let mut command = tether::command(program);
-    command.args(["site", "run", "--quiet", "--dir"]).arg(site.path()).args(flags);
-    command.arg("--").args(replica_args).stdin(Stdio::null()).stdout(Stdio::null());
-    command.spawn().with_context(|| format!("cannot run {}", program.display()))
+impl Launcher {
+    fn spawn(&self, site: &Folder, replica_args: &[String], flag: Option<&str>) -> Result<Child> {
+        let mut command = tether::command(&self.program);
+        command.args(["site", "run", "--quiet", "--dir"]).arg(site.path());
+        command.arg(format!("--refresh={}", self.refresh));
+        command.args(self.no_restart.then_some("--no-restart")).args(flag);
+        command.arg("--").args(replica_args).stdin(Stdio::null()).stdout(Stdio::null());
+        command.spawn().with_context(|| format!("cannot run {}", self.program.display()))
+    }
 }
 
 impl Drop for Wardens {
