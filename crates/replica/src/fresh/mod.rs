@@ -146,7 +146,7 @@ impl Exposer {
             ..View::default()
         };
         let (mut routine_ask_at, mut asked_at) = (Duration::ZERO, Duration::ZERO);
-        let (mut needs_lease, mut is_lease_wanted) = (false, false);
+        let (mut needs_lease, mut is_lease_wanted, mut has_said_hello) = (false, false, false);
         loop {
             let now = (self.uptime)();
             let (is_surrendering, hello) =
@@ -164,10 +164,12 @@ impl Exposer {
             if is_routine {
                 self.note_silence(&leases);
                 routine_ask_at = now + timing.lease / ASKS_PER_LEASE;
-                if let Some(hello) = hello {
-                    self.intake.hello(shared.site, hello);
-                    self.gossip.broadcast(&Gossip::Hello(hello));
-                }
+            }
+            // The first goes out at once: with f sites down, all leases hang on its return.
+            if let Some(hello) = hello.filter(|_| is_routine || !has_said_hello) {
+                has_said_hello = true;
+                self.intake.hello(shared.site, hello);
+                self.gossip.broadcast(&Gossip::Hello(hello));
             }
             leases.settle(now);
             self.publish(&leases, &mut unexposed, &mut view);
