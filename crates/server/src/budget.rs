@@ -8,6 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 #[derive(Clone)]
 pub struct Budget {
     bytes: Arc<Semaphore>,
+    all_bytes: usize,
     overhead_bytes: usize,
 }
 
@@ -17,8 +18,12 @@ pub type Portion = OwnedSemaphorePermit;
 impl Budget {
     /// Each message costs `overhead_bytes` besides its own, which bounds their number too.
     pub fn new(bytes: usize, overhead_bytes: usize) -> Budget {
-        let bytes = Arc::new(Semaphore::new(bytes.min(Semaphore::MAX_PERMITS)));
-        Budget { bytes, overhead_bytes }
+        let all_bytes = bytes.min(Semaphore::MAX_PERMITS);
+        Budget { bytes: Arc::new(Semaphore::new(all_bytes)), all_bytes, overhead_bytes }
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.bytes.available_permits() < self.all_bytes
     }
 
     pub fn take(&self, message: &[u8]) -> Option<Portion> {

@@ -45,7 +45,7 @@ use crate::room::Seats;
 pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};
 pub use crate::settings::Settings;
 pub use crate::sockets::Sockets;
-pub use crate::stop::Server;
+pub use crate::stop::{Grace, Server};
 use crate::stop::{Phase, UntilClosing};
 pub use crate::view::{Served, View, uptime};
 
@@ -117,7 +117,7 @@ pub fn serve_with(
     let (mut tasks, phase) = (JoinSet::new(), watch::Sender::new(Phase::Serving));
     let updates = Arc::new(UntilClosing { updates, phase: phase.subscribe() });
     let budget = || intake::budget(limits.waiting_update_bytes);
-    let seats = || Seats::new(limits.waiting_query_bytes);
+    let seats = [(); 2].map(|()| Seats::new(limits.waiting_query_bytes));
 
     let front = Arc::new(Front::new(&settings, serials)?);
     let (chores, mut phases) =
@@ -135,7 +135,7 @@ pub fn serve_with(
         exposed: exposed.clone(),
         front: front.clone(),
         intake,
-        seats: seats(),
+        seats: seats[0].clone(),
         edge: edge.clone(),
         linger: settings.linger(),
     };
@@ -146,12 +146,12 @@ pub fn serve_with(
         front,
         updates,
         budget: budget(),
-        seats: seats(),
+        seats: seats[1].clone(),
         edge,
         tls: identity.map(tls::acceptor),
         phase: phase.subscribe(),
         limits,
     };
     tasks.spawn(tcp::Acceptor::new(sockets.tcp, service)?.run());
-    Ok(Server { tasks, workers, phase })
+    Ok(Server { tasks, workers, seats, phase })
 }

@@ -42,6 +42,11 @@ impl Seats {
         Seats { usual: budget(bytes), ahead: budget(bytes / 4) }
     }
 
+    /// Whether any query waits, but for those that have asked to.
+    pub fn are_taken(&self) -> bool {
+        self.usual.is_in_use()
+    }
+
     /// None if the room is full: the caller then [falls back](View::fall_back).
     pub fn take<To>(
         &self,

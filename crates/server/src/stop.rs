@@ -8,12 +8,24 @@ use domain::base::iana::{ExtendedErrorCode, Rcode};
 use futures::future::BoxFuture;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use crate::room::Seats;
 use crate::{Updates, Verdict, udp, uptime};
 
 /// How long the replies to what could not finish have to get out.
 const CLOSING_LIMIT: Duration = Duration::from_millis(200);
+
+const LOOK_AGAIN: Duration = Duration::from_millis(2);
+
+/// How long what a stopping server has read may take to finish as usual.
+#[derive(Clone, Copy)]
+pub struct Grace {
+    /// An update that is cut short loses nothing: its sender has other sites, and can ask again.
+    pub updates: Duration,
+    /// A query that is cut short is answered marked. While one waits, updates may too.
+    pub queries: Duration,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
@@ -33,19 +45,23 @@ pub enum Phase {
 pub struct Server {
     pub(crate) tasks: JoinSet<()>,
     pub(crate) workers: udp::Workers,
+    pub(crate) seats: [Seats; 2],
     pub(crate) phase: watch::Sender<Phase>,
 }
 
 impl Server {
     /// Hands the sockets over to whoever else holds them. Reading and accepting end within about
-    /// 20 ms. What was read has `limit` to finish as usual, so go on publishing views and giving
+    /// 20 ms. What was read has its `grace` to finish as usual, so go on publishing views and giving
     /// verdicts. Once this returns, at most 0.2 s later, the server has sent its last reply.
-    pub async fn stop(self, limit: Duration) {
-        let Server { mut tasks, mut workers, phase } = self;
+    pub async fn stop(self, grace: Grace) {
+        let Server { mut tasks, mut workers, seats, phase } = self;
         phase.send_replace(Phase::Draining);
-        let deadline = uptime().saturating_add(limit);
+        let deadline = uptime().saturating_add(grace.queries);
         let threads = spawn_blocking(move || workers.finish(deadline));
-        join_within(limit, &mut tasks).await;
+        join_within(grace.updates, &mut tasks).await;
+        while seats.iter().any(Seats::are_taken) && uptime() < deadline {
+            sleep(LOOK_AGAIN).await;
+        }
         phase.send_replace(Phase::Closing);
         join_within(CLOSING_LIMIT, &mut tasks).await;
         phase.send_replace(Phase::Closed);

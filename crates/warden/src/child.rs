@@ -26,7 +26,7 @@ const MAX_LINE_BYTES: u64 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A replica that is told to retire has this long to answer what it has taken in.
-const RETIRE_TIMEOUT: Duration = Duration::from_millis(150);
+const RETIRE_TIMEOUT: Duration = Duration::from_millis(600);
 
 /// After each report. An honest replica makes a few in a second.
 const REPORT_PAUSE: Duration = Duration::from_millis(1);

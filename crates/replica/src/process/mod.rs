@@ -19,7 +19,7 @@ use septet_ledger::{
     Cluster, Site, SiteCard,
     handover::{Order, Report},
 };
-use septet_server::{Options, Serials, Settings, Sockets, Updates, Verdict};
+use septet_server::{Grace, Options, Serials, Settings, Sockets, Updates, Verdict};
 use septet_zone::trie::Trie;
 use std::{
     fs::File,
@@ -35,7 +35,9 @@ const MAX_WORKER_THREADS: usize = 4;
 /// A transfer's thread gets a tenth of the time of one that votes or answers.
 const TRANSFER_NICENESS: i32 = 10;
 /// How long a retiring replica goes on with what it has taken in. Its warden waits little longer.
-const STOP_LIMIT: Duration = Duration::from_millis(80);
+/// Its successor grants no lease meanwhile, so only a query that still waits keeps it for long.
+const GRACE: Grace =
+    Grace { updates: Duration::from_millis(80), queries: Duration::from_millis(500) };
 /// For its last message to leave the process.
 const SENDING_TIME: Duration = Duration::from_millis(10);
 
@@ -199,7 +201,7 @@ async fn obey(
             Some(Order::Retire) => {
                 drop(web);
                 if let Some(server) = server {
-                    server.stop(STOP_LIMIT).await;
+                    server.stop(GRACE).await;
                 }
                 replica.surrender().await;
                 ctx.sleep(SENDING_TIME).await;

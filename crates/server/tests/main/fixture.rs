@@ -84,7 +84,11 @@ impl Fixture {
     }
 
     pub fn stop(&mut self, limit: Duration) -> JoinHandle<()> {
-        self.runtime.spawn(self.server.take().unwrap().stop(limit))
+        self.stop_with(septet_server::Grace { updates: limit, queries: limit })
+    }
+
+    pub fn stop_with(&mut self, grace: septet_server::Grace) -> JoinHandle<()> {
+        self.runtime.spawn(self.server.take().unwrap().stop(grace))
     }
 
     pub fn next_update(&self) -> Submitted {

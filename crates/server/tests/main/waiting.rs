@@ -179,6 +179,25 @@ fn what_does_not_finish_before_the_server_stops_still_gets_a_reply() {
 }
 
 #[test]
+fn a_stopping_server_outstays_its_grace_for_updates_only_while_a_query_waits() {
+    let (mut server, clients) = serving(between(1, 2), patient());
+    let _undecided = clients.each_ref().map(|client| {
+        leave_waiting(&**client, &moving(1));
+        client.send(&update(2));
+        server.next_update()
+    });
+    let (updates, began) = (Duration::from_millis(1), uptime());
+    let stopping = server.stop_with(septet_server::Grace { updates, queries: 10 * PATIENCE });
+    wait_until("the grace for updates is long over", || uptime() > began + 100 * updates);
+    server.exposed.publish(between(2, 2));
+    for client in &clients {
+        assert_eq!(moved(&client.receive()), (1, 2, false));
+        assert_eq!(id_and_rcode(&client.receive()), (2, Rcode::SERVFAIL));
+    }
+    wait_until("the server has stopped", || stopping.is_finished());
+}
+
+#[test]
 fn no_datagram_is_lost_while_servers_take_turns() {
     let sockets = bind("127.0.0.1:0");
     let start = || {
