@@ -5,7 +5,7 @@
 //! and secrets are overwritten. The old one may be hostile, and may have put anything in its
 //! folders: so no link is followed, only plain files are opened, and all work is bounded.
 
-use crate::{Folder, files};
+use crate::{Folder, files, litter::Litter};
 use anyhow::{Context, Result};
 use nix::{
     dir::Dir,
@@ -47,11 +47,13 @@ pub(crate) struct Preparation {
 }
 
 impl Preparation {
-    pub fn begin(folder: &Folder, from: Option<u64>, number: u64) -> Self {
+    /// It first waits for the room that `litter` takes.
+    pub fn begin(folder: &Folder, from: Option<u64>, number: u64, litter: Litter) -> Self {
         let cancelled = Arc::new(AtomicBool::new(false));
         let (from, to) = (from.map(|old| folder.data_of(old)), folder.data_of(number));
         let (deadline, stop) = (Instant::now() + MAX_COPY_TIME, cancelled.clone());
         let thread = thread::spawn(move || {
+            drop(litter);
             prepare(from.as_deref(), &to, &|| !stop.load(Relaxed) && Instant::now() < deadline)
                 .with_context(|| format!("cannot make {}", to.display()))
         });
@@ -73,10 +75,11 @@ impl Drop for Preparation {
 
 fn prepare(from: Option<&Path>, to: &Path, goes_on: &dyn Fn() -> bool) -> Result<u64> {
     let draft = to.with_extension("new");
-    remove(&draft)?;
+    remove_data(&draft, &mut Litter::default())?;
     files::create_private_dir(&draft)?;
-    // The old one keeps pruning. What is open stays readable.
-    let sources: Vec<_> = from.into_iter().flat_map(open_versions).collect();
+    let mut sources = from.map(|data| open_versions(data, OFlag::O_RDONLY)).unwrap_or_default();
+    // The old one keeps pruning, but shrinks an image only when the next one is whole.
+    sources.sort_by(|a, b| a.0.cmp(&b.0));
     let disk = statvfs(&draft)?;
     let room_bytes = disk.blocks_available() * disk.fragment_size() / 4 * 3;
     let mut copied_bytes = 0;
@@ -93,11 +96,11 @@ fn prepare(from: Option<&Path>, to: &Path, goes_on: &dyn Fn() -> bool) -> Result
     Ok(copied_bytes)
 }
 
-fn open_versions(data: &Path) -> Vec<(PathBuf, File)> {
+fn open_versions(data: &Path, access: OFlag) -> Vec<(PathBuf, File)> {
     let Ok(data) = open_folder(data) else { return Vec::new() };
     let files_of = |folder: &'static str| {
         let opened = openat(&data, folder, UNFOLLOWED | OFlag::O_DIRECTORY, Mode::empty());
-        let files = opened.map(|dir| plain_files(&dir, OFlag::O_RDONLY)).unwrap_or_default();
+        let files = opened.map(|dir| plain_files(&dir, access)).unwrap_or_default();
         files.into_iter().map(move |(name, file)| (Path::new(folder).join(name), file))
     };
     VERSIONS.into_iter().flat_map(files_of).collect()
@@ -135,7 +138,7 @@ fn copy(mut source: impl Read, target: &Path, goes_on: &dyn Fn() -> bool) -> io:
 }
 
 /// Erases all incarnations before `number`, secrets first.
-pub(crate) fn erase_before(folder: &Folder, number: u64) -> Result<()> {
+pub(crate) fn erase_before(folder: &Folder, number: u64, litter: &mut Litter) -> Result<()> {
     let is_older = |path: &PathBuf| {
         let of = path.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok());
         of.is_some_and(|of| of < number)
@@ -144,24 +147,38 @@ pub(crate) fn erase_before(folder: &Folder, number: u64) -> Result<()> {
         |dir| fs::read_dir(dir).into_iter().flatten().flatten().map(|e| e.path()).filter(is_older);
     let secrets = older(folder.secrets_dir()).map(|secrets| erase_secrets(&secrets));
     let outcomes: Vec<_> =
-        secrets.chain(older(folder.data_dir()).map(|data| remove(&data))).collect();
+        secrets.chain(older(folder.data_dir()).map(|data| remove_data(&data, litter))).collect();
     outcomes.into_iter().collect()
 }
 
 /// Erases an incarnation that no roster can ever name.
-pub(crate) fn erase(folder: &Folder, number: u64) -> Result<()> {
+pub(crate) fn erase(folder: &Folder, number: u64, litter: &mut Litter) -> Result<()> {
     erase_secrets(&folder.secrets_of(number))?;
-    remove(&folder.data_of(number).with_extension("new"))?;
-    remove(&folder.data_of(number))
+    remove_data(&folder.data_of(number).with_extension("new"), litter)?;
+    remove_data(&folder.data_of(number), litter)
 }
 
 /// Frees the room of an incarnation that may yet have to run again. It can fetch its versions.
-pub(crate) fn shelve(folder: &Folder, number: u64) -> Result<()> {
+pub(crate) fn shelve(folder: &Folder, number: u64, litter: &mut Litter) -> Result<()> {
     let data = folder.data_of(number);
     match open_folder(&data) {
-        Ok(_) => VERSIONS.iter().try_for_each(|versions| remove(&data.join(versions))),
+        Ok(_) => free_versions(&data, litter, || {
+            VERSIONS.iter().try_for_each(|versions| remove(&data.join(versions)))
+        }),
         Err(_) => Ok(()),
     }
+}
+
+fn remove_data(data: &Path, litter: &mut Litter) -> Result<()> {
+    free_versions(data, litter, || remove(data))
+}
+
+/// The stored versions in `data` are kept open while `unlink` runs, so that it frees none of them.
+fn free_versions(data: &Path, litter: &mut Litter, unlink: impl Fn() -> Result<()>) -> Result<()> {
+    let versions = open_versions(data, OFlag::O_WRONLY);
+    let unlinked = unlink();
+    litter.free(versions.into_iter().map(|(_, file)| file).collect());
+    unlinked
 }
 
 fn erase_secrets(path: &Path) -> Result<()> {
@@ -215,13 +232,28 @@ mod tests {
     }
 
     #[test]
+    fn stored_versions_are_shrunk_and_nothing_else_is() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, bait) = (Folder::new(dir.path()), dir.path().join("key"));
+        fs::write(&bait, "the site key").unwrap();
+        trap(&folder.data_of(1).join("images"), &bait);
+        fs::write(folder.data_of(1).join("images/large"), [1; 1 << 16]).unwrap();
+        let still_open = File::open(folder.data_of(1).join("images/large")).unwrap();
+        still_open.sync_all().unwrap();
+        erase_before(&folder, 2, &mut Litter::default()).unwrap();
+        assert_eq!(still_open.metadata().unwrap().len(), 0);
+        assert_eq!(fs::read(&bait).unwrap(), b"the site key");
+        assert!(!folder.data_of(1).exists());
+    }
+
+    #[test]
     fn secrets_are_overwritten_and_nothing_else_is() {
         let dir = tempfile::tempdir().unwrap();
         let (folder, bait) = (Folder::new(dir.path()), dir.path().join("key"));
         fs::write(&bait, "the site key").unwrap();
         [1, 2].iter().for_each(|number| trap(&folder.secrets_of(*number), &bait));
         let still_open = File::open(folder.secrets_of(1).join("plain")).unwrap();
-        erase_before(&folder, 2).unwrap();
+        erase_before(&folder, 2, &mut Litter::default()).unwrap();
         assert_eq!(io::read_to_string(still_open).unwrap(), "\0".repeat(7));
         assert_eq!(fs::read(&bait).unwrap(), b"the site key");
         assert!(!folder.secrets_of(1).exists() && folder.secrets_of(2).join("plain").exists());

@@ -14,6 +14,7 @@ pub mod files;
 mod folder;
 mod inheritance;
 mod listeners;
+mod litter;
 mod log;
 mod record;
 mod schedule;

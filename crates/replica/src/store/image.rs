@@ -1,10 +1,13 @@
 //! A whole state in one file, named by its height: the chunks of both tries, and then its seal.
 
-use super::records::{self, Records};
+use super::{
+    pace::Pace,
+    records::{self, Records},
+};
 use crate::{encode, transfer::Table};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use commonware_runtime::Storage;
+use commonware_runtime::{Clock, Storage};
 use rayon::prelude::*;
 use septet_zone::{
     Seal,
@@ -34,14 +37,26 @@ pub struct Image {
     finished: bool,
 }
 
+/// Replaces all other images, without rests.
 pub async fn write(
-    storage: &impl Storage,
+    storage: &(impl Storage + Clock),
     tries: [&Trie; 2],
     seal: Option<&Seal>,
 ) -> anyhow::Result<()> {
+    let height = write_beside(storage, tries, seal, &Pace::hurried()).await?;
+    keep_only(storage, height, &Pace::hurried()).await
+}
+
+/// Leaves the images of other heights, and gives this one's.
+pub async fn write_beside(
+    storage: &(impl Storage + Clock),
+    tries: [&Trie; 2],
+    seal: Option<&Seal>,
+    pace: &Pace,
+) -> anyhow::Result<u64> {
     let height = seal.map_or(0, |seal| seal.claim.height);
     if records::list(storage, FOLDER).await?.contains(&height) {
-        records::remove(storage, FOLDER, height).await?;
+        records::wear_away(storage, FOLDER, height, pace).await?;
     }
     let mut file = Records::open(storage, FOLDER, height).await?;
     let (mut batch, mut batch_bytes) = (Vec::new(), 0);
@@ -56,7 +71,7 @@ pub async fn write(
             batch_bytes += record.len();
             batch.push(record);
             if batch_bytes >= FLUSH_BYTES {
-                file.append(&std::mem::take(&mut batch)).await?;
+                pace.step(storage, file.append(&std::mem::take(&mut batch))).await?;
                 batch_bytes = 0;
             }
         }
@@ -64,18 +79,22 @@ pub async fn write(
     // The end is written apart, so that it cannot reach the disk before the rest.
     file.append(&batch).await?;
     file.append([&encode(&Record::End(seal.cloned()))]).await?;
-    keep_only(storage, height).await
+    Ok(height)
 }
 
-async fn keep_only(storage: &impl Storage, height: u64) -> anyhow::Result<()> {
+pub async fn keep_only(
+    storage: &(impl Storage + Clock),
+    height: u64,
+    pace: &Pace,
+) -> anyhow::Result<()> {
     for other in records::list(storage, FOLDER).await?.into_iter().filter(|h| *h != height) {
-        records::remove(storage, FOLDER, other).await?;
+        records::wear_away(storage, FOLDER, other, pace).await?;
     }
     Ok(())
 }
 
 /// The newest finished image, or else what is left of the oldest.
-pub async fn read_newest(storage: &impl Storage) -> anyhow::Result<Image> {
+pub async fn read_newest(storage: &(impl Storage + Clock)) -> anyhow::Result<Image> {
     let mut image = Image::default();
     for height in records::list(storage, FOLDER).await?.into_iter().rev() {
         if !image.finished {
@@ -84,7 +103,7 @@ pub async fn read_newest(storage: &impl Storage) -> anyhow::Result<Image> {
         }
     }
     // Or each crash while writing one would leave less room for the next attempt.
-    keep_only(storage, image.height).await?;
+    keep_only(storage, image.height, &Pace::hurried()).await?;
     Ok(image)
 }
 

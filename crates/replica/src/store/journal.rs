@@ -59,12 +59,16 @@ impl<E: Storage> Journal<E> {
 
     /// Drops the closed segments that hold nothing above `height`.
     pub async fn forget(&mut self, height: u64) -> anyhow::Result<()> {
-        let open = *self.segments.last_key_value().expect("one is open").0;
-        let needless: Vec<_> = self.segments.extract_if(..open, |_, s| s.0 <= height).collect();
-        for (number, _) in needless {
+        for number in self.disown(height) {
             records::remove(&self.storage, self.folder, number).await?;
         }
         Ok(())
+    }
+
+    /// As [`Self::forget`], but gives the numbers of their files, for the caller to remove.
+    pub fn disown(&mut self, height: u64) -> Vec<u64> {
+        let open = *self.segments.last_key_value().expect("one is open").0;
+        self.segments.extract_if(..open, |_, s| s.0 <= height).map(|(number, _)| number).collect()
     }
 
     pub fn size_bytes(&self) -> u64 {

@@ -1,10 +1,12 @@
 //! Keeps sealed versions on disk: an image of one, and a journal of the steps since.
 //!
 //! Storing a version is one append and one flush. When the journal has grown to a fixed part of
-//! the state, a new image is written beside the traffic, and all before it is dropped.
+//! the state, a new image is written beside the traffic, and all before it is dropped, both at
+//! a [`Pace`] that leaves the disk to the traffic.
 
 pub mod image;
 mod journal;
+mod pace;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -15,7 +17,8 @@ use crate::{Runtime, meter::Stage, served::served, shared::Shared, transfer::His
 use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_macros::select;
-use commonware_runtime::{Handle, Storage};
+use commonware_runtime::{Clock, Handle, Storage};
+use pace::Pace;
 use septet_ledger::{Cluster, State, Step, Version};
 use septet_server::{Serials, Served};
 use septet_zone::{
@@ -27,6 +30,7 @@ use tokio::sync::mpsc;
 
 /// Versions that may wait for the disk before the pipeline does.
 pub const MAX_QUEUED_VERSIONS: usize = 1024;
+const STEPS: &str = "steps";
 const SEGMENT_BYTES: u64 = 64 << 20;
 /// The journal may grow to this, or to a quarter of the state if that is more.
 const MIN_JOURNAL_BYTES: u64 = 4 << 20;
@@ -50,12 +54,12 @@ pub enum Found {
 pub struct Store<E: Runtime> {
     ctx: E,
     journal: Journal<E>,
-    /// Writes an image, and gives its height.
-    imaging: Option<Handle<anyhow::Result<u64>>>,
+    /// Writes an image, and removes what that makes needless.
+    imaging: Option<(Handle<anyhow::Result<()>>, Pace)>,
 }
 
 /// Writes the zone from which a founding incarnation starts.
-pub async fn store_imported(storage: &impl Storage, zone: &Trie) -> anyhow::Result<()> {
+pub async fn store_imported(storage: &(impl Storage + Clock), zone: &Trie) -> anyhow::Result<()> {
     image::write(storage, [zone, &Trie::default()], None).await
 }
 
@@ -89,7 +93,7 @@ impl<E: Runtime> Store<E> {
             }
             Some(height)
         };
-        let journal = Journal::open(ctx.child("journal"), "steps", SEGMENT_BYTES, read).await?;
+        let journal = Journal::open(ctx.child("journal"), STEPS, SEGMENT_BYTES, read).await?;
         let found = replay.finish(cluster);
         match &found {
             Found::Sealed(version) => history.push_version(version),
@@ -108,12 +112,13 @@ impl<E: Runtime> Store<E> {
 
     /// Replaces all that is on disk with `version`.
     pub async fn replace(&mut self, version: &Arc<Version>) -> anyhow::Result<()> {
-        if let Some(imaging) = self.imaging.take() {
+        if let Some((imaging, pace)) = self.imaging.take() {
+            pace.hurry();
             imaging.await??;
         }
-        self.write_image(version.clone()).await??;
         self.journal.begin_segment().await?;
-        self.journal.forget(u64::MAX).await
+        let needless = self.journal.disown(u64::MAX);
+        self.write_image(version.clone(), needless, Pace::hurried()).await?
     }
 
     /// Stores versions in order. Those that came during one flush share the next.
@@ -125,15 +130,15 @@ impl<E: Runtime> Store<E> {
         loop {
             let imaged = async {
                 match &mut self.imaging {
-                    Some(imaging) => imaging.await,
+                    Some((imaging, _)) => imaging.await,
                     None => std::future::pending().await,
                 }
             };
             let mut batch = Vec::new();
             select! {
-                height = imaged => {
+                outcome = imaged => {
                     self.imaging = None;
-                    self.journal.forget(height??).await?;
+                    outcome??;
                 },
                 _ = queue.recv_many(&mut batch, MAX_QUEUED_VERSIONS) => {
                     let newest = batch.last().context("the pipeline has stopped")?.version.clone();
@@ -165,20 +170,40 @@ impl<E: Runtime> Store<E> {
         let state = version.state();
         let limit = MIN_JOURNAL_BYTES.max((state.zone.size_bytes() + state.books.size_bytes()) / 4);
         // The first signing rewrites every leaf once, so one image at its end is enough.
-        if self.imaging.is_none() && version.seal().claim.whole && self.journal.size_bytes() > limit
-        {
-            self.journal.begin_segment().await?;
-            self.imaging = Some(self.write_image(version));
+        if !version.seal().claim.whole || self.journal.size_bytes() <= limit {
+            return Ok(());
+        }
+        match &self.imaging {
+            // The next one is due already, and rests would let the journal grow without bound.
+            Some((_, pace)) => pace.hurry(),
+            None => {
+                self.journal.begin_segment().await?;
+                let (needless, pace) = (self.journal.disown(version.height()), Pace::restful());
+                self.imaging = Some((self.write_image(version, needless, pace.clone()), pace));
+            }
         }
         Ok(())
     }
 
-    fn write_image(&self, version: Arc<Version>) -> Handle<anyhow::Result<u64>> {
+    /// Once it is on disk, the other images and the `needless` segments of the journal go.
+    fn write_image(
+        &self,
+        version: Arc<Version>,
+        needless: Vec<u64>,
+        pace: Pace,
+    ) -> Handle<anyhow::Result<()>> {
         self.ctx.child("image").dedicated().spawn(move |ctx| async move {
-            let state = version.state();
-            image::write(&ctx, [&state.zone, &state.books], Some(version.seal())).await?;
-            tracing::debug!(height = version.height(), "wrote an image");
-            Ok(version.height())
+            let tries = [&version.state().zone, &version.state().books];
+            let height = image::write_beside(&ctx, tries, Some(version.seal()), &pace).await?;
+            tracing::debug!(height, "wrote an image");
+            // It keeps in memory all that has changed since.
+            drop(version);
+            image::keep_only(&ctx, height, &pace).await?;
+            for segment in needless {
+                records::wear_away(&ctx, STEPS, segment, &pace).await?;
+            }
+            tracing::debug!(height, "removed all before the image");
+            Ok(())
         })
     }
 }

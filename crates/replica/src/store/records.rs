@@ -3,15 +3,18 @@
 //! A crash can tear the last records, and a disk can damage any. Either way the reader skips what
 //! it cannot check. Nothing is believed for being on disk: seals and digests decide that.
 
+use super::pace::Pace;
 use anyhow::{Context as _, bail};
 use bytes::{Buf, BufMut, Bytes};
-use commonware_runtime::{Blob, BlobVersion, Error, ReadOptions, Storage, WriteOptions};
+use commonware_runtime::{Blob, BlobVersion, Clock, Error, ReadOptions, Storage, WriteOptions};
 
 /// The format of all files of records, and of what is in them.
 const FORMAT: BlobVersion = BlobVersion::new(1);
 const CHECKSUM_BYTES: usize = 12;
 const HEADER_BYTES: usize = 4 + CHECKSUM_BYTES;
 const READ_BYTES: u64 = 16 << 20;
+/// The most that is freed at once. A disk that discards a gigabyte does nothing else meanwhile.
+pub const FREE_BYTES: u64 = 4 << 20;
 
 /// Files are numbered within their folder.
 pub struct Records<B> {
@@ -36,6 +39,22 @@ pub async fn list(storage: &impl Storage, folder: &str) -> anyhow::Result<Vec<u6
 pub async fn remove(storage: &impl Storage, folder: &str, number: u64) -> anyhow::Result<()> {
     let removed = storage.remove(folder, Some(&number.to_be_bytes())).await;
     removed.with_context(|| format!("cannot remove {folder}/{number:016x}"))
+}
+
+/// Removes a file that may be large, from its end. A crash leaves it as if it had been torn.
+pub async fn wear_away(
+    ctx: &(impl Storage + Clock),
+    folder: &str,
+    number: u64,
+    pace: &Pace,
+) -> anyhow::Result<()> {
+    // One that cannot be read, say of another format, goes whole.
+    if let Ok(mut file) = Records::open(ctx, folder, number).await {
+        while file.size > FREE_BYTES {
+            pace.step(ctx, file.shrink()).await?;
+        }
+    }
+    pace.step(ctx, remove(ctx, folder, number)).await
 }
 
 impl<B: Blob> Records<B> {
@@ -81,6 +100,15 @@ impl<B: Blob> Records<B> {
         let written = self.blob.write_at(self.size, buffer, WriteOptions::default()).await;
         written.with_context(|| format!("cannot write to {}: is the disk full?", self.name))?;
         self.size = end;
+        self.sync().await
+    }
+
+    async fn shrink(&mut self) -> anyhow::Result<()> {
+        self.size -= FREE_BYTES;
+        self.blob
+            .resize(self.size)
+            .await
+            .with_context(|| format!("cannot shrink {}", self.name))?;
         self.sync().await
     }
 

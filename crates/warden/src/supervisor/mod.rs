@@ -9,6 +9,7 @@ use crate::{
     control::{self, Call, Request},
     inheritance,
     listeners::{Listeners, retry_while_replica_dies},
+    litter::Litter,
     record::Record,
     schedule::{Schedule, unix_ms},
 };
@@ -166,6 +167,7 @@ struct Warden {
     record: Record,
     schedule: Schedule,
     recovery: Option<Recovery>,
+    litter: Litter,
 }
 
 impl Warden {
@@ -178,8 +180,10 @@ impl Warden {
     ) -> Result<Self> {
         let (cluster, incarnation) = (folder.cluster()?, folder.incarnation()?);
         let site_key = load_site_key(&folder, &config, &cluster.genesis)?;
+        let mut litter = Litter::default();
         // A handover may have been cut short after it was committed.
-        inheritance::erase_before(&folder, incarnation).unwrap_or_else(|e| warn!("{e:#}"));
+        inheritance::erase_before(&folder, incarnation, &mut litter)
+            .unwrap_or_else(|e| warn!("{e:#}"));
         let record = Record::load(&folder);
         let mut schedule = Schedule::new(options.refresh, config.id, cluster.genesis.sites.len());
         schedule.plan(record.first_seal_ms);
@@ -201,6 +205,7 @@ impl Warden {
             incarnation,
             record,
             schedule,
+            litter,
         })
     }
 

@@ -239,11 +239,13 @@ impl Warden {
         }
         let is_bare = keys.is_none() && !self.folder.data_of(number).exists();
         let from = Some(self.incarnation).filter(|_| !cold);
+        let prepare =
+            || Preparation::begin(&self.folder, from, number, std::mem::take(&mut self.litter));
         let recovery = self.recovery.as_mut().expect("a recovery is under way");
         recovery.attempt = Some(Attempt {
             candidate,
             is_own,
-            preparation: is_bare.then(|| Preparation::begin(&self.folder, from, number)),
+            preparation: is_bare.then(prepare),
             child: None,
             stands_in: false,
             give_up_at: Instant::now() + recovery.patience,
@@ -355,6 +357,6 @@ impl Warden {
     fn commit(&mut self, number: u64) -> Result<()> {
         self.incarnation = number;
         self.folder.set_incarnation(number)?;
-        inheritance::erase_before(&self.folder, number)
+        inheritance::erase_before(&self.folder, number, &mut self.litter)
     }
 }

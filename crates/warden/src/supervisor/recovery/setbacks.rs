@@ -75,8 +75,8 @@ impl Warden {
         self.remove_candidate_pid_file();
         drop(attempt);
         let cleared = match is_own && keys.is_none() {
-            true => inheritance::erase(&self.folder, number),
-            false => inheritance::shelve(&self.folder, number),
+            true => inheritance::erase(&self.folder, number, &mut self.litter),
+            false => inheritance::shelve(&self.folder, number, &mut self.litter),
         };
         cleared.unwrap_or_else(|error| warn!("{error:#}"));
     }
