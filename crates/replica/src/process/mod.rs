@@ -32,6 +32,8 @@ use std::{
 
 /// Threads for votes, links and TCP clients. Signing and UDP have their own.
 const MAX_WORKER_THREADS: usize = 4;
+/// More would hardly read an image faster, and each keeps some megabytes to itself.
+const MAX_BULK_THREADS: usize = 8;
 /// A transfer's thread gets a tenth of the time of one that votes or answers.
 const TRANSFER_NICENESS: i32 = 10;
 /// How long a retiring replica goes on with what it has taken in. Its warden waits little longer.
@@ -134,8 +136,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
         }
     });
     replica.shared.allowance.limit(setup.transfer_bytes_per_s, lower_priority);
-    // Threads inherit their priority, so these must not be started by a transfer's.
-    rayon::current_num_threads();
+    start_bulk_threads(setup.is_new)?;
 
     let mut settings = setup.dns_settings;
     settings.nsid.get_or_insert_with(|| format!("site-{site}"));
@@ -210,6 +211,16 @@ async fn obey(
             }
         }
     }
+}
+
+/// They read images and write exports. A candidate's give way to the replica that it will replace.
+fn start_bulk_threads(is_candidate: bool) -> anyhow::Result<()> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(cores.min(MAX_BULK_THREADS))
+        .thread_name(|number| format!("bulk-{number}"));
+    let pool = if is_candidate { pool.start_handler(|_| lower_priority()) } else { pool };
+    pool.build_global().context("cannot start threads")
 }
 
 /// On Linux this concerns the calling thread alone.

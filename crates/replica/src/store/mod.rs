@@ -34,8 +34,9 @@ const STEPS: &str = "steps";
 const SEGMENT_BYTES: u64 = 64 << 20;
 /// The journal may grow to this, or to a quarter of the state if that is more.
 const MIN_JOURNAL_BYTES: u64 = 4 << 20;
-/// At start, steps are merged up to this many changes and applied at once, on all cores.
-const REPLAY_CHANGES: usize = 200_000;
+/// At start, steps are merged up to this many changes and applied at once, on several cores.
+/// Each change holds some 3 kB twice meanwhile, and the allocator gives little of that back.
+const REPLAY_CHANGES: usize = 8192;
 
 pub struct ToStore {
     pub version: Arc<Version>,
@@ -81,8 +82,7 @@ impl<E: Runtime> Store<E> {
             let step: Step = borsh::from_slice(&record).ok()?;
             let height = step.seal.claim.height;
             if step.after == replay.height {
-                // A copy, or the history would keep the whole of the reader's buffer alive.
-                history.push_step(step.after, Bytes::copy_from_slice(&record));
+                history.push_step(step.after, &record);
                 let (claim, leaves) = (&step.seal.claim, step.zone.len());
                 let is_wanted = serials.wants(claim.time_ms, date_ms)
                     && replay.seal.as_ref().is_none_or(|seal| seal.claim.serial != claim.serial);

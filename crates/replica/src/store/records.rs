@@ -12,7 +12,7 @@ use commonware_runtime::{Blob, BlobVersion, Clock, Error, ReadOptions, Storage, 
 const FORMAT: BlobVersion = BlobVersion::new(1);
 const CHECKSUM_BYTES: usize = 12;
 const HEADER_BYTES: usize = 4 + CHECKSUM_BYTES;
-const READ_BYTES: u64 = 16 << 20;
+const READ_BYTES: u64 = 4 << 20;
 /// The most that is freed at once. A disk that discards a gigabyte does nothing else meanwhile.
 pub const FREE_BYTES: u64 = 4 << 20;
 

@@ -11,9 +11,9 @@ use std::{
 
 /// Steps are kept up to a part of the state's size, since beyond that a transfer is as cheap.
 const MIN_STEP_BYTES: usize = 2 << 20;
-const MAX_STEP_BYTES: usize = 64 << 20;
+const MAX_STEP_BYTES: usize = 32 << 20;
 /// While a peer is catching up they are kept up to the state's whole size, within these bounds.
-const HELD_STEP_BYTES: RangeInclusive<usize> = MAX_STEP_BYTES..=1 << 30;
+const HELD_STEP_BYTES: RangeInclusive<usize> = 64 << 20..=1 << 30;
 /// How long after its last request a peer counts as catching up.
 pub const HOLD_MS: u64 = 8_000;
 const REPLY_BYTES: usize = 1 << 20;
@@ -49,13 +49,15 @@ impl History {
     /// `step` leads to `version` from the one at height `after`.
     pub fn push(&self, after: u64, version: &Arc<Version>, step: Option<Bytes>) {
         match step {
-            Some(step) => self.push_step(after, step),
+            Some(step) => self.push_step(after, &step),
             None => self.clear(),
         }
         self.push_version(version);
     }
 
-    pub fn push_step(&self, after: u64, step: Bytes) {
+    /// It keeps a copy, since `step` may lie in a far larger buffer.
+    pub fn push_step(&self, after: u64, step: &[u8]) {
+        let step = Bytes::copy_from_slice(step);
         let mut recent = self.0.lock();
         recent.step_bytes += step.len();
         recent.steps.push_back((after, step));
@@ -70,7 +72,7 @@ impl History {
             recent.trim_steps(zone_bytes.clamp(*HELD_STEP_BYTES.start(), *HELD_STEP_BYTES.end()));
         } else {
             recent.held_until_ms = 0;
-            recent.trim_steps(MIN_STEP_BYTES.max(zone_bytes / 4));
+            recent.trim_steps((zone_bytes / 4).clamp(MIN_STEP_BYTES, MAX_STEP_BYTES));
         }
         recent.versions.push_back(version.clone());
         let is_old = |old: &Version| {

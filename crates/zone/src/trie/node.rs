@@ -19,8 +19,9 @@ pub(super) const FAN_OUT: usize = 1 << STRIDE_BITS;
 const MAX_BUCKET_ENTRIES: usize = 32;
 /// Bounds what a change copies of its neighbours. A larger value gets a bucket to itself.
 const MAX_BUCKET_BYTES: usize = 16 << 10;
-/// Less work than this is not worth waking other threads for.
-const MIN_PARALLEL_ENTRIES: usize = 1024;
+/// Less work than this, such as a batch of the first signing, stays on its thread. The allocator
+/// reuses memory best where the thread that took it also frees it.
+const MIN_PARALLEL_ENTRIES: usize = 4096;
 
 /// A key and its new value, if any. Lists of them are sorted, and name no key twice.
 pub(super) type Change<'a> = (&'a Key, Option<&'a [u8]>);
