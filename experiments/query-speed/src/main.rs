@@ -24,6 +24,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const VALIDITY: Validity = Validity { inception: 1, expiration: 2 };
 const QUERIES_PER_ROUND: usize = 400_000;
+const PROOFS_PER_ROUND: usize = 200_000;
 const ROUNDS: usize = 5;
 /// What a thread reads at once at 60,000 queries a second.
 const BATCH: usize = 16;
@@ -43,6 +44,7 @@ fn main() -> io::Result<()> {
             let zone = Trie::read_from(BufReader::new(File::open(image)?))?;
             print!("read in {:.1?}, {} MB; ", began.elapsed(), resident_mb());
             if verb == "answer" {
+                time_proofs(&zone);
                 time_answers(&origin, &zone)
             } else {
                 churn(zone)
@@ -81,6 +83,19 @@ fn query(zone: &Trie) -> Vec<u8> {
     };
     let header = [0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 1];
     [&header, &name[..], &[0, 1, 0, 1], &[0, 0, 41, 4, 208, 0, 0, 128, 0, 0, 0]].concat()
+}
+
+fn time_proofs(zone: &Trie) {
+    let round = |_| {
+        let keys: Vec<_> =
+            (0..PROOFS_PER_ROUND).map(|_| *some_key(zone, fastrand::u64(..))).collect();
+        let began = Instant::now();
+        keys.iter().for_each(|key| drop(black_box(zone.prove(key))));
+        began.elapsed().as_nanos() / PROOFS_PER_ROUND as u128
+    };
+    let mut times: Vec<_> = (0..ROUNDS).map(round).collect();
+    times.sort();
+    print!("a proof {} ns ({}-{}); ", times[ROUNDS / 2], times[0], times[ROUNDS - 1]);
 }
 
 /// The two ways take turns, each time on new queries.

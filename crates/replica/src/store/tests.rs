@@ -3,7 +3,7 @@
 use super::{records::Records, *};
 use crate::encode;
 use commonware_runtime::{
-    Blob, BlobVersion, ReadOptions, Runner as _, Storage, Supervisor, WriteOptions,
+    Blob, BlobVersion, Metrics, ReadOptions, Runner as _, Storage, Supervisor, WriteOptions,
     deterministic::{Context, Runner},
 };
 use septet_ledger::testing::Log;
@@ -167,6 +167,52 @@ fn an_unfinished_image_is_passed_over_and_removed() {
 
         assert_eq!(reopen(&ctx, &log).await.1, Some(last));
         assert_eq!(records::list(&ctx, image::FOLDER).await.unwrap(), [first.height()]);
+    });
+}
+
+fn shrinkings(ctx: &Context) -> u64 {
+    let metrics = ctx.encode();
+    let line = metrics.lines().find(|line| line.starts_with("runtime_storage_resizes_total"));
+    line.unwrap().split(' ').next_back().unwrap().parse().unwrap()
+}
+
+#[test]
+fn old_images_and_segments_are_freed_in_steps() {
+    let log = log();
+    Runner::default().start(|ctx| async move {
+        let large = Bytes::from(vec![1; 3 * records::FREE_BYTES as usize]);
+        let (mut store, _) = reopen(&ctx, &log).await;
+        Records::open(&ctx, image::FOLDER, 0).await.unwrap().append([&large]).await.unwrap();
+        store.journal.append(&[(1, large)]).await.unwrap();
+        let (version, before) = (Arc::new(log.versions[0].0.clone()), shrinkings(&ctx));
+
+        store.image_if_due(version.clone()).await.unwrap();
+        store.imaging.take().unwrap().0.await.unwrap().unwrap();
+        assert_eq!(shrinkings(&ctx) - before, 2 * 3);
+        assert_eq!(records::list(&ctx, image::FOLDER).await.unwrap(), [version.height()]);
+        assert_eq!(records::list(&ctx, STEPS).await.unwrap(), [1]);
+    });
+}
+
+#[test]
+fn what_a_crash_leaves_half_freed_does_no_harm() {
+    let log = log();
+    Runner::default().start(|ctx| async move {
+        let [first, second, third] = &log.versions[..] else { panic!("three versions") };
+        let (mut store, _) = reopen(&ctx, &log).await;
+        store.replace(&first.0.clone().into()).await.unwrap();
+        store.store(vec![to_store(second)]).await.unwrap();
+        store.journal.begin_segment().await.unwrap();
+        store.store(vec![to_store(third)]).await.unwrap();
+        let tries = [&second.0.state().zone, &second.0.state().books];
+        image::write_beside(&ctx, tries, Some(second.0.seal()), &Pace::hurried()).await.unwrap();
+        drop(store);
+        for (folder, number) in [(image::FOLDER, first.0.height()), (STEPS, 1)] {
+            let bytes = contents(&ctx, folder, number).await;
+            overwrite(&ctx, folder, number, &bytes[..bytes.len() / 2]).await;
+        }
+        assert_eq!(reopen(&ctx, &log).await.1, Some(third.0.height()));
+        assert_eq!(records::list(&ctx, image::FOLDER).await.unwrap(), [second.0.height()]);
     });
 }
 

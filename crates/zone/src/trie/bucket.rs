@@ -5,31 +5,44 @@ use std::sync::Arc;
 
 use super::{ENTRY_OVERHEAD_BYTES, Hash, Key, hash};
 
+/// A bucket no larger than this hashes its leaves when they are wanted, for a proof or a change.
+/// That takes a microsecond or two, and their hashes would be a twelfth of a zone's memory.
+const MAX_REHASHED_BYTES: usize = 3 << 10;
+
 /// An entry on its way into a bucket.
 #[derive(Clone, Copy)]
 pub(super) struct Entry<'a> {
     pub key: &'a Key,
     pub value: &'a [u8],
-    /// Known if the entry comes from another bucket.
+    /// Known if the entry comes from a bucket that keeps it.
     pub hash: Option<&'a Hash>,
+}
+
+impl Entry<'_> {
+    pub fn leaf_hash(&self) -> Hash {
+        self.hash.copied().unwrap_or_else(|| hash::leaf(self.key, self.value))
+    }
 }
 
 /// A key, and the offset in the bucket at which its value ends.
 type Row = [u8; ENTRY_OVERHEAD_BYTES];
 
-/// At least one entry, in order: all rows, then all values, then all leaf hashes.
+/// At least one entry, in order: all rows, then all values, then perhaps all leaf hashes.
 #[derive(Clone)]
 pub(super) struct Bucket {
     bytes: Arc<[u8]>,
     /// Kept beside the pointer, so that the rows can be fetched without waiting for it.
     len: u8,
+    keeps_hashes: bool,
 }
 
 impl Bucket {
     pub fn new(entries: &[Entry]) -> Bucket {
         let value_bytes: usize = entries.iter().map(|entry| entry.value.len()).sum();
         let mut end = entries.len() * size_of::<Row>();
-        let mut bytes = Vec::with_capacity(end + value_bytes + entries.len() * size_of::<Hash>());
+        let keeps_hashes = end + value_bytes > MAX_REHASHED_BYTES;
+        let hashed = if keeps_hashes { entries } else { &[] };
+        let mut bytes = Vec::with_capacity(end + value_bytes + hashed.len() * size_of::<Hash>());
         for entry in entries {
             end += entry.value.len();
             bytes.extend(entry.key);
@@ -38,10 +51,10 @@ impl Bucket {
         for entry in entries {
             bytes.extend(entry.value);
         }
-        for entry in entries {
-            bytes.extend(entry.hash.copied().unwrap_or_else(|| hash::leaf(entry.key, entry.value)));
+        for entry in hashed {
+            bytes.extend(entry.leaf_hash());
         }
-        Bucket { bytes: bytes.into(), len: entries.len() as u8 }
+        Bucket { bytes: bytes.into(), len: entries.len() as u8, keeps_hashes }
     }
 
     pub fn len(&self) -> usize {
@@ -50,7 +63,7 @@ impl Bucket {
 
     /// The length of the entries as a chunk. It reads nothing behind the pointer.
     pub fn size_bytes(&self) -> usize {
-        self.bytes.len() - self.len() * size_of::<Hash>()
+        self.bytes.len() - usize::from(self.keeps_hashes) * self.len() * size_of::<Hash>()
     }
 
     pub fn key(&self, index: usize) -> &Key {
@@ -63,15 +76,13 @@ impl Bucket {
         (key_of(&rows[index]), &self.bytes[start..end_of(&rows[index])])
     }
 
-    pub fn leaf_hash(&self, index: usize) -> &Hash {
-        &self.bytes[self.size_bytes()..].as_chunks().0[index]
+    pub fn entry(&self, index: usize) -> Entry<'_> {
+        let (key, value) = self.pair(index);
+        Entry { key, value, hash: self.bytes[self.size_bytes()..].as_chunks().0.get(index) }
     }
 
     pub fn entries(&self, range: Range<usize>) -> impl Iterator<Item = Entry<'_>> {
-        range.map(|index| {
-            let (key, value) = self.pair(index);
-            Entry { key, value, hash: Some(self.leaf_hash(index)) }
-        })
+        range.map(|index| self.entry(index))
     }
 
     /// How many keys are less than `key`, and whether the next one is `key`.
@@ -103,4 +114,21 @@ fn as_numbers(key: &Key) -> (u64, u128) {
     let head = key.first_chunk().expect("a key has 20 bytes");
     let tail = key.last_chunk().expect("a key has 20 bytes");
     (u64::from_be_bytes(*head), u128::from_be_bytes(*tail))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_bucket_keeps_its_leaves_hashes() {
+        for (value_bytes, kept_bytes) in [(300, 0), (MAX_REHASHED_BYTES / 2, 64)] {
+            let (keys, value) = ([[1; 20], [2; 20]], vec![7; value_bytes]);
+            let entries = keys.each_ref().map(|key| Entry { key, value: &value, hash: None });
+            let bucket = Bucket::new(&entries);
+            assert_eq!(bucket.size_bytes(), 2 * (ENTRY_OVERHEAD_BYTES + value_bytes));
+            assert_eq!(bucket.bytes.len(), bucket.size_bytes() + kept_bytes);
+            assert_eq!(bucket.entry(1).leaf_hash(), hash::leaf(&keys[1], &value));
+        }
+    }
 }

@@ -77,7 +77,9 @@ impl<'a> Span<'a> {
     pub fn hash(self) -> Hash {
         match self {
             Span::Empty => EMPTY_HASH,
-            Span::Entries { bucket, start, .. } if !self.has_several() => *bucket.leaf_hash(start),
+            Span::Entries { bucket, start, .. } if !self.has_several() => {
+                bucket.entry(start).leaf_hash()
+            }
             Span::Entries { .. } => {
                 let [left, right] = self.halves();
                 hash::inner(&left.hash(), &right.hash())
