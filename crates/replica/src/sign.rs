@@ -27,6 +27,8 @@ const MIN_PART_MESSAGES: usize = 96;
 const MAX_BATCH_MESSAGES: usize = 1024;
 /// A batch up to this size takes well under a millisecond, and needs no thread of its own.
 const SMALL_BATCH_MESSAGES: usize = 8;
+/// From this size a batch's thread ends with it. One of the pool would live on, and keep megabytes.
+const LARGE_BATCH_MESSAGES: usize = 256;
 /// Packets held from each site for batches that this replica has not yet begun.
 const MAX_EARLY_PACKETS: usize = 256;
 /// Packets from each site that wait for one batch's task. No site can crowd out another's.
@@ -179,8 +181,12 @@ impl<E: Runtime> Signer<E> {
         let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
         let Signers { share, roster } = signers.clone();
         shared.conduct.sign(id, &share, &messages);
-        let blocking = messages.len() > SMALL_BATCH_MESSAGES;
-        self.ctx.child("batch").shared(blocking).spawn(move |mut ctx| async move {
+        let ctx = self.ctx.child("batch");
+        let ctx = match messages.len() {
+            LARGE_BATCH_MESSAGES.. => ctx.dedicated(),
+            count => ctx.shared(count > SMALL_BATCH_MESSAGES),
+        };
+        ctx.spawn(move |mut ctx| async move {
             let mut batch = Batch::start(share, messages, &mut ctx);
             batch.suspect(shared.lies.lock().keys().copied());
             Rounds { id, batch, roster, shared, outbox, repeated_at: BTreeMap::new() }
