@@ -55,6 +55,8 @@ pub enum Found {
 pub struct Store<E: Runtime> {
     ctx: E,
     journal: Journal<E>,
+    /// What earlier runs had left in the journal, until the first image is begun.
+    inherited_bytes: u64,
     /// Writes an image, and removes what that makes needless.
     imaging: Option<(Handle<anyhow::Result<()>>, Pace)>,
 }
@@ -99,7 +101,7 @@ impl<E: Runtime> Store<E> {
             Found::Sealed(version) => history.push_version(version),
             Found::Genesis(_) | Found::Remains(_) => history.clear(),
         }
-        Ok((Self { ctx, journal, imaging: None }, found))
+        Ok((Self { ctx, inherited_bytes: journal.size_bytes(), journal, imaging: None }, found))
     }
 
     /// Replaces an image that was not to be believed with what a transfer has made of it so far.
@@ -178,7 +180,10 @@ impl<E: Runtime> Store<E> {
             Some((_, pace)) => pace.hurry(),
             None => {
                 self.journal.begin_segment().await?;
-                let (needless, pace) = (self.journal.disown(version.height()), Pace::restful());
+                // If the last run did not get through with rests, this one may not either.
+                let is_overdue = std::mem::take(&mut self.inherited_bytes) > limit;
+                let pace = if is_overdue { Pace::hurried() } else { Pace::restful() };
+                let needless = self.journal.disown(version.height());
                 self.imaging = Some((self.write_image(version, needless, pace.clone()), pace));
             }
         }
