@@ -94,8 +94,7 @@ impl Reply {
 
     /// Whether the site sent the update away for lack of room.
     pub fn is_busy(&self) -> bool {
-        let says_so = |reason: &String| reason.starts_with("too many updates are waiting");
-        self.rcode == Rcode::SERVFAIL && self.reason.as_ref().is_some_and(says_so)
+        self.rcode == Rcode::SERVFAIL && self.reason.as_deref() == Some(septet_server::BUSY)
     }
 
     fn says(&self, finding: &Finding) -> bool {

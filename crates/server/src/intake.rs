@@ -40,10 +40,13 @@ pub struct Verdict {
     pub option: Option<(u16, Vec<u8>)>,
 }
 
+/// The reason given with SERVFAIL to an update for which there is no room. Clients know it by this
+/// text, and send the update again.
+pub const BUSY: &str = "too many updates are waiting: send the same bytes again later";
+
 /// The reply to an update for which there is no room.
 pub fn busy_reply(message: &[u8]) -> Vec<u8> {
-    let text = "too many updates are waiting: send the same bytes again later";
-    let reason = Some((ExtendedErrorCode::OTHER.to_int(), text.to_owned()));
+    let reason = Some((ExtendedErrorCode::OTHER.to_int(), BUSY.to_owned()));
     respond::to_update(message, &Verdict { rcode: Rcode::SERVFAIL, reason, option: None })
 }
 

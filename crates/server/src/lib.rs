@@ -39,7 +39,7 @@ pub use crate::exposed::Exposed;
 pub use crate::fences::Fences;
 use crate::front::Front;
 use crate::intake::Intake;
-pub use crate::intake::{Updates, Verdict};
+pub use crate::intake::{BUSY, Updates, Verdict};
 pub use crate::respond::{Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};

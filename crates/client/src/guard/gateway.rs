@@ -182,7 +182,7 @@ impl Memory {
 }
 
 fn busy() -> Verdict {
-    (Rcode::SERVFAIL, Some("too many updates are waiting: send it again later".into()))
+    (Rcode::SERVFAIL, Some(septet_server::BUSY.into()))
 }
 
 fn refused(reason: &str) -> Verdict {

@@ -5,7 +5,7 @@ use septet_ledger::{
     MAX_CLOCK_SKEW_MS, MAX_UPDATE_LIFETIME_S, Outcome, Version,
     update::{Refusal, Request, Verified},
 };
-use septet_server::Verdict;
+use septet_server::{BUSY, Verdict};
 
 /// Why a replica cannot say what became of an update.
 #[derive(Clone, Copy)]
@@ -58,7 +58,7 @@ pub fn verdict(answer: Answer) -> Verdict {
             (refusal.rcode(), Some((refusal.extended_error(), refusal.to_string())))
         }
         Err(Unknown::NotReady) => unknown(14, "this replica is not ready: ask another"),
-        Err(Unknown::Busy) => unknown(0, "too many updates are waiting: send it again later"),
+        Err(Unknown::Busy) => unknown(0, BUSY),
         Err(Unknown::TooLongLived) => unknown(0, "its signature must expire within a day"),
         Err(Unknown::KeyMayCome) => unknown(0, "no known key signed it, and it is not valid yet"),
         Err(Unknown::NoQuorum) => unknown(0, "not decided in time: send the same bytes again"),
