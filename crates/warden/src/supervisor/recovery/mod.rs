@@ -43,8 +43,10 @@ pub(super) struct Recovery {
     failures: u32,
     patience: Duration,
     has_restarted_old: bool,
-    /// Operators who wait for it, and those who asked too late and wait for the next.
-    calls: [Vec<Call>; 2],
+    /// Operators who wait for it.
+    calls: Vec<Call>,
+    /// Operators who asked too late, and wait for the next.
+    late_calls: Vec<Call>,
     shown_at: Instant,
 }
 
@@ -78,7 +80,7 @@ impl Recovery {
 
     /// Ends its processes. The record stays, so a later start goes on from here.
     pub fn suspend(self) {
-        for call in self.calls.into_iter().flatten() {
+        for call in self.calls.into_iter().chain(self.late_calls) {
             call.reply(Err(anyhow::anyhow!("the site was stopped before the recovery had ended")));
         }
     }
@@ -92,7 +94,9 @@ impl Recovery {
 
     fn show_progress(&mut self) {
         let (text, done) = self.progress();
-        self.calls.iter_mut().for_each(|calls| calls.retain_mut(|call| call.show(&text, done)));
+        for calls in [&mut self.calls, &mut self.late_calls] {
+            calls.retain_mut(|call| call.show(&text, done));
+        }
     }
 }
 
@@ -129,7 +133,8 @@ impl Warden {
                 failures: 0,
                 patience: period.clamp(MIN_PATIENCE, MAX_PATIENCE),
                 has_restarted_old: false,
-                calls: Default::default(),
+                calls: Vec::new(),
+                late_calls: Vec::new(),
                 shown_at: Instant::now(),
             }
         });
@@ -153,7 +158,8 @@ impl Warden {
         let candidate = recovery.attempt.as_ref().map(|attempt| attempt.candidate);
         let is_late = candidate.is_some_and(|new| new.keys.is_some() || (cold && !new.cold));
         recovery.cold |= cold && !is_late;
-        recovery.calls[usize::from(is_late)].push(call);
+        let calls = if is_late { &mut recovery.late_calls } else { &mut recovery.calls };
+        calls.push(call);
     }
 
     /// Does whatever is due.
@@ -324,7 +330,7 @@ impl Warden {
 
     /// The new one answers before the old one stops, and grants leases only once that has ended.
     fn hand_over(&mut self) {
-        let Recovery { attempt, calls: [calls, late_calls], .. } =
+        let Recovery { attempt, calls, late_calls, .. } =
             self.recovery.take().expect("its candidate has reported");
         let Attempt { candidate: Candidate { number, .. }, child, .. } = attempt.expect("as above");
         let mut child = child.expect("as above");
