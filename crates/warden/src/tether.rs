@@ -16,15 +16,20 @@ use std::{
 /// Holds the process id of the parent that a child is to die with.
 const PARENT: &str = "SEPTET_PARENT";
 
-/// A command for a `program` that calls [`fasten`]. Linux ties the child to the *thread* that
-/// spawns it, so that thread must live as long as the child should.
+/// Ties the child of a `command`, whose program calls [`fasten`], to this process. Linux ties it to
+/// the *thread* that spawns it, so that thread must live as long as the child should.
+pub fn tie(command: &mut Command) -> &mut Command {
+    command.env(PARENT, process::id().to_string())
+}
+
+/// A command for a `program`, already [tied](tie).
 pub fn command(program: &Path) -> Command {
     let mut command = Command::new(program);
-    command.env(PARENT, process::id().to_string());
+    tie(&mut command);
     command
 }
 
-/// Has the kernel kill this process when its parent ends, if it was started by [`command`].
+/// Has the kernel kill this process when its parent ends, if the parent has [tied](tie) it.
 pub fn fasten() -> Result<()> {
     let Ok(parent) = env::var(PARENT) else { return Ok(()) };
     prctl::set_pdeathsig(Signal::SIGKILL).context("cannot tie this process to its parent")?;

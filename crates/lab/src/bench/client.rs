@@ -5,9 +5,10 @@ use super::{registrars, resolvers, rivals};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_server::uptime;
+use septet_warden::tether;
 use std::{
     io::{self, BufRead, BufReader, Read, Write},
-    process::{self, Child, ChildStdout, Command, Stdio},
+    process::{Child, ChildStdout, Stdio},
     thread,
     time::Duration,
 };
@@ -71,9 +72,8 @@ pub(super) struct Client {
 impl Client {
     /// Returns when it is ready.
     pub fn spawn(orders: &Orders) -> Result<Self> {
-        let mut command = Command::new(crate::cluster::executable("septet-lab")?);
-        command.arg("client").env("SEPTET_PARENT", process::id().to_string());
-        command.stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut command = tether::command(&crate::cluster::executable("septet-lab")?);
+        command.arg("client").stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child =
             command.spawn().context("cannot start a client: ask for fewer processes")?;
         let news = BufReader::new(child.stdout.take().expect("it is piped"));

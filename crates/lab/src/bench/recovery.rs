@@ -199,8 +199,7 @@ fn time_knot(cluster: &Cluster) -> Result<[f64; 2]> {
 
 fn recover(cluster: &Cluster, site: Site, kind: Kind) -> Result<Recovery> {
     let (logged_bytes, began) = (cluster.log(site).len(), Instant::now());
-    let mut command = cluster.septet();
-    command.args(["site", "recover", &site.to_string(), "--dir"]).arg(cluster.dir());
+    let mut command = cluster.site_command("recover", site);
     let output = command.args((kind == Kind::Cold).then_some("--cold")).output()?;
     let took_s = seconds_since(began);
     eprint!("{}", cluster.log(site).get(logged_bytes..).unwrap_or_default());

@@ -30,7 +30,7 @@ use crate::dns::{self, Reply};
 use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
 use nix::sys::signal::Signal;
-use septet_ledger::{Site, Status};
+use septet_ledger::{Genesis, Site, Status};
 use std::{
     ffi::OsString,
     fs::{self, File},
@@ -224,23 +224,28 @@ impl Cluster {
 
     /// Runs `septet site stop`.
     pub fn stop(&self, site: Site) {
-        self.site_command("stop", site);
+        self.run_site_command("stop", site);
     }
 
     /// Runs `septet site start`. The replica may still be catching up when this returns.
     pub fn start(&self, site: Site) {
-        self.site_command("start", site);
+        self.run_site_command("start", site);
     }
 
     /// Runs `septet site recover`, which returns when a new incarnation has taken over.
     pub fn recover(&self, site: Site) {
-        self.site_command("recover", site);
+        self.run_site_command("recover", site);
     }
 
-    fn site_command(&self, verb: &str, site: Site) {
+    /// `septet site VERB SITE` for this cluster, not yet run.
+    pub fn site_command(&self, verb: &str, site: Site) -> Command {
         let mut command = self.septet();
         command.args(["site", verb, &site.to_string(), "--dir"]).arg(self.dir());
-        let output = command.output().expect("septet runs");
+        command
+    }
+
+    fn run_site_command(&self, verb: &str, site: Site) {
+        let output = self.site_command(verb, site).output().expect("septet runs");
         assert!(output.status.success(), "`septet site {verb} {site}` failed: {output:?}");
     }
 
@@ -258,6 +263,12 @@ impl Cluster {
     pub fn up_again(&mut self) {
         assert!(self.up.is_none(), "the cluster is still running");
         self.up = Some(self.launch.run().unwrap_or_else(|error| panic!("{error:#}")));
+    }
+
+    /// What the cluster was founded on.
+    pub fn genesis(&self) -> Genesis {
+        let text = fs::read(self.dir().join("genesis.json")).expect("`up` has written a genesis");
+        serde_json::from_slice(&text).expect("`up` writes a well-formed genesis")
     }
 
     /// The `septet` command, with no arguments yet.

@@ -3,6 +3,7 @@
 use super::Process;
 use anyhow::{Context, Result, bail};
 use nix::sys::signal::Signal;
+use septet_warden::tether;
 use std::{
     io::{BufRead, BufReader},
     process::{Command, ExitStatus, Stdio},
@@ -19,7 +20,7 @@ pub(super) struct Up {
 impl Up {
     /// Runs `command`, and waits for its line `ready` if there is any `patience`.
     pub fn start(mut command: Command, patience: Option<Duration>) -> Result<Self> {
-        command.env("SEPTET_PARENT", std::process::id().to_string());
+        tether::tie(&mut command);
         command.stdin(Stdio::null()).stdout(Stdio::piped());
         let (tell_started, started) = mpsc::channel();
         let (tell_ready, ready) = mpsc::channel();

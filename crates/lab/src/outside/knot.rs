@@ -2,7 +2,7 @@
 
 use super::daemon::Daemon;
 use crate::{Rtype, dns};
-use std::{fs, net::SocketAddr, time::Duration};
+use std::{fs, net::SocketAddr, path::Path, time::Duration};
 
 /// Knot serving one zone as it is, with no signing of its own. It ends when this is dropped.
 pub struct Knot(Daemon);
@@ -12,19 +12,9 @@ impl Knot {
     pub fn serve(origin: &str, zone: &str) -> Self {
         let daemon = Daemon::start("knotd", &[], |dir, port| {
             fs::write(dir.join("zone"), zone).expect("room for the zone");
-            let dir = dir.display();
+            let (head, dir) = (config_head(dir, port), dir.display());
             format!(
-                "server:
-  rundir: {dir}
-  listen: 127.0.0.1@{port}
-  udp-workers: 1
-  tcp-workers: 1
-  background-workers: 1
-log:
-  - target: stderr
-    any: info
-database:
-  storage: {dir}
+                "{head}
 zone:
   - domain: {origin}
     file: {dir}/zone
@@ -42,4 +32,22 @@ zone:
     pub fn address(&self) -> SocketAddr {
         self.0.address()
     }
+}
+
+/// What every configuration of Knot here starts with. It ends inside the section `server`.
+pub(super) fn config_head(dir: &Path, port: u16) -> String {
+    let dir = dir.display();
+    format!(
+        "log:
+  - target: stderr
+    any: info
+database:
+  storage: {dir}
+server:
+  rundir: {dir}
+  listen: 127.0.0.1@{port}
+  udp-workers: 1
+  tcp-workers: 1
+  background-workers: 1"
+    )
 }

@@ -1,6 +1,6 @@
 //! Knot DNS and NSD as stock secondaries, which take transfers and NOTIFY under a TSIG key.
 
-use super::daemon::Daemon;
+use super::{daemon::Daemon, knot};
 use std::net::SocketAddr;
 
 /// It starts empty, lets loopback transfer its copy, and ends when this is dropped.
@@ -25,20 +25,10 @@ impl Secondary {
     fn start_knot(origin: &str, primary: SocketAddr, remote_key: &str) -> Self {
         let (key, secret, primary) = (Self::KEY, Self::SECRET, at(primary));
         Self(Daemon::start("knotd", &[], |dir, port| {
-            let dir = dir.display();
+            let (head, dir) = (knot::config_head(dir, port), dir.display());
             format!(
-                "server:
-  rundir: {dir}
-  listen: 127.0.0.1@{port}
-  udp-workers: 1
-  tcp-workers: 1
-  background-workers: 1
+                "{head}
   tcp-io-timeout: 0
-log:
-  - target: stderr
-    any: info
-database:
-  storage: {dir}
 key:
   - id: {key}
     algorithm: hmac-sha256

@@ -6,6 +6,7 @@ use septet_lab::{
     cluster::{Process, wait_until},
     zone::Zone,
 };
+use septet_warden::tether;
 use serde_json::Value;
 use std::{
     fs::{self, File},
@@ -62,7 +63,7 @@ fn an_unsaved_update_is_infinitely_slow() {
 fn data_that_the_load_never_sent_is_reported_and_an_interrupted_run_leaves_nothing() {
     let (scratch, log) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
     let mut command = bench("--seconds 600 --updates 0");
-    command.env("TMPDIR", scratch.path()).env("SEPTET_PARENT", std::process::id().to_string());
+    tether::tie(&mut command).env("TMPDIR", scratch.path());
     let mut running = command.stderr(log.reopen().unwrap()).spawn().unwrap();
     let logged = |text| fs::read_to_string(log.path()).unwrap().contains(text);
     wait_until("the load has started", || logged("loading"));

@@ -165,8 +165,7 @@ fn it_follows_the_roster_while_sites_are_replaced() {
     let cluster = cluster();
     let guard = keyed_guard(&cluster, &[]);
     for site in cluster.sites() {
-        let mut recover = cluster.septet();
-        recover.args(["site", "recover", &site.to_string(), "--dir"]).arg(cluster.dir());
+        let mut recover = cluster.site_command("recover", site);
         thread::scope(|scope| {
             let recovery = scope.spawn(|| outside::run(&mut recover, ""));
             for round in (0..).take_while(|&round| round == 0 || !recovery.is_finished()) {

@@ -44,9 +44,8 @@ fn garbled_messages_blocks_and_requests_are_borne() {
 fn badly_signed_updates_crowd_out_no_real_one() {
     const CONNECTIONS_PER_SITE: usize = 8;
     let cluster = Cluster::builder().zone(&Zone::new(200)).sites(4).no_restart().start();
-    let genesis = serde_json::from_slice(&fs::read(cluster.dir().join("genesis.json")).unwrap());
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
-    let forgery = forged_update(&septet_ledger::Cluster::new(genesis.unwrap()).unwrap(), now);
+    let forgery = forged_update(&septet_ledger::Cluster::new(cluster.genesis()).unwrap(), now);
     let (stop, [refused, turned_away]) = (AtomicBool::new(false), [0, 0].map(AtomicU64::new));
     let load = Load::start(&cluster, Weight::Light);
 

@@ -81,8 +81,7 @@ impl Siege {
 
     #[track_caller]
     fn recover(&self, site: Site, args: &[&str]) {
-        let mut command = self.cluster.septet();
-        command.args(["site", "recover", &site.to_string(), "--dir"]).arg(self.cluster.dir());
+        let mut command = self.cluster.site_command("recover", site);
         let output = command.args(args).output().unwrap();
         assert!(output.status.success(), "site {site} was not recovered: {output:?}");
     }

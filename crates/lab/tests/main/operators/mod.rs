@@ -10,6 +10,7 @@ use septet_lab::{
     outside::{Security, Unbound},
 };
 use septet_ledger::{Phase, Site};
+use septet_warden::tether;
 use std::{
     fs,
     net::SocketAddr,
@@ -66,7 +67,7 @@ impl Shell {
             .arg(format!("exec \"$0\" {arguments}"))
             .arg(executable("septet").unwrap());
         command.current_dir(&self.folder).envs(self.variables.clone()).stdin(Stdio::null());
-        command.env("SEPTET_PARENT", std::process::id().to_string());
+        tether::tie(&mut command);
         command
     }
 

@@ -2,7 +2,7 @@
 
 use super::*;
 use septet_lab::{cluster::executable, delay, dns};
-use septet_ledger::{Genesis, Period, Step};
+use septet_ledger::{Period, Step};
 use septet_replica::wire::{Reply, Request as Question};
 use septet_server::Sockets;
 use septet_threshold::{OneTimeSecret, Share, Summands, frost};
@@ -13,10 +13,6 @@ use std::{
 };
 
 const FORGERY: &[u8] = b"what the zone never said";
-
-fn genesis(cluster: &Cluster) -> Genesis {
-    serde_json::from_slice(&fs::read(cluster.dir().join("genesis.json")).unwrap()).unwrap()
-}
 
 /// The contents of all files under `folder`, as a burglar finds them while its owner works.
 fn steal(folder: &Path) -> Vec<Vec<u8>> {
@@ -33,7 +29,7 @@ fn steal_from(cluster: &Cluster, sites: &[Site]) -> Vec<Vec<u8>> {
 
 /// Every key period on the log, with its dealings, from a site that has never been replaced.
 fn whole_log(cluster: &Cluster, site: Site) -> Vec<Period> {
-    let genesis = genesis(cluster);
+    let genesis = cluster.genesis();
     let mut source =
         TcpStream::connect(genesis.sites[usize::from(site) - 1].transfer_address(1)).unwrap();
     let (mut periods, mut after, mut more) = (Vec::new(), 0, true);
@@ -165,7 +161,7 @@ impl Drop for Impostor {
 #[test]
 fn a_stolen_identity_counts_with_the_peers_until_it_is_replaced_and_no_longer() {
     let cluster = small_cluster().sites(4).start();
-    for card in &genesis(&cluster).sites {
+    for card in &cluster.genesis().sites {
         let ports = [card.link_address(1), card.transfer_address(1), card.link_address(1)];
         for (way, to) in [ALL_PORTS, ALL_PORTS, LINKS_ONLY].into_iter().zip(ports) {
             let path = delay::Path {

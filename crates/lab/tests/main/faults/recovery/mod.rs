@@ -46,8 +46,7 @@ struct Request(Child);
 
 impl Request {
     fn new(cluster: &Cluster, site: Site, options: &[&str]) -> Self {
-        let mut command = cluster.septet();
-        command.args(["site", "recover", &site.to_string(), "--dir"]).arg(cluster.dir());
+        let mut command = cluster.site_command("recover", site);
         Self(command.args(options).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
     }
 

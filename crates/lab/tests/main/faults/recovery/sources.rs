@@ -2,7 +2,6 @@
 //! transfer ports of stopped sites, with replies that it gets from an honest one.
 
 use super::*;
-use septet_ledger::Genesis;
 use septet_replica::wire::{Reply, Request as Question};
 use std::{
     io::{self, Read, Write},
@@ -72,8 +71,7 @@ fn drip(_: Question, reply: Vec<u8>, asker: &mut TcpStream) -> io::Result<()> {
 #[test]
 fn sources_that_drip_or_offer_an_old_seal_are_named_and_passed_over() {
     let cluster = Cluster::builder().zone(&Zone::new(60_000)).args(["--refresh", "off"]).start();
-    let genesis: Genesis =
-        serde_json::from_slice(&fs::read(cluster.dir().join("genesis.json")).unwrap()).unwrap();
+    let genesis = cluster.genesis();
     let address = |site: Site| genesis.sites[usize::from(site) - 1].transfer_address(1);
     let (honest, question) = (address(5), borsh::to_vec(&(genesis.digest(), Question::Newest)));
     let question = question.unwrap();
