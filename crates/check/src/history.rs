@@ -150,11 +150,21 @@ pub struct Reply {
     pub from: Vec<(Server, Micros)>,
 }
 
+/// A time when the recorder itself was held up, and so may have seen replies late.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Lag {
+    /// When it should have run.
+    pub due_us: Micros,
+    /// How much later it did.
+    pub late_us: Micros,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Line {
     Header(Header),
     Update(Update),
     Round(Round),
+    Lag(Lag),
     End { load_ended_us: Micros },
 }
 
@@ -167,6 +177,8 @@ pub struct History {
     pub updates: Vec<Update>,
     /// In no order.
     pub rounds: Vec<Round>,
+    /// In the order of time.
+    pub lags: Vec<Lag>,
     /// When the steady load ended.
     pub load_ended_us: Micros,
 }
@@ -176,15 +188,16 @@ impl History {
     pub fn read(file: &Path) -> Result<Self> {
         let name = file.display();
         let reader = BufReader::new(File::open(file).with_context(|| format!("reading {name}"))?);
-        let (mut header, mut updates, mut rounds) = (None, Vec::new(), Vec::new());
+        let (mut header, mut updates, mut rounds, mut lags) = (None, vec![], vec![], vec![]);
         for (number, line) in (1..).zip(reader.lines()) {
             match serde_json::from_str(&line?).with_context(|| format!("{name}:{number}"))? {
                 Line::Header(first) => header = Some(first),
                 Line::Update(update) => updates.push(update),
                 Line::Round(round) => rounds.push(round),
+                Line::Lag(lag) => lags.push(lag),
                 Line::End { load_ended_us } => {
                     let header = header.with_context(|| format!("{name} has no header"))?;
-                    return Ok(Self { header, updates, rounds, load_ended_us });
+                    return Ok(Self { header, updates, rounds, lags, load_ended_us });
                 }
             }
         }

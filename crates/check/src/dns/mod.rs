@@ -85,6 +85,8 @@ impl Message {
         let opt = self.additional.iter().find(|record| record.rtype == OPT);
         let mut reader = Reader::new(opt.map_or(&[], |record| &record.data));
         let all = std::iter::from_fn(move || {
+            // Not by way of an error, which may cost a backtrace for every reply.
+            reader.rest().first()?;
             let (code, length) = (reader.u16().ok()?, reader.u16().ok()?);
             Some((code, reader.take(length.into()).ok()?))
         });

@@ -24,6 +24,7 @@ pub fn check(
     windows: &Windows,
     report: &mut Report,
 ) {
+    note_lags(history, report);
     check_latency(fates, windows, report);
     check_servfail(history, windows, report);
     check_marks(answers, windows, report);
@@ -41,6 +42,16 @@ pub fn check(
         unanswered += service.check_gaps(&changing, false, report);
     }
     report.note(format!("at servers that were up, {unanswered} questions got SERVFAIL or nothing"));
+}
+
+/// They excuse nothing, but say where to look first.
+fn note_lags(history: &History, report: &mut Report) {
+    if let Some(worst) = history.lags.iter().max_by_key(|lag| lag.late_us) {
+        let (times, late, at) = (history.lags.len(), seconds(worst.late_us), seconds(worst.due_us));
+        report.note(format!(
+            "the recorder itself was held up {times} times, most for {late} at {at}"
+        ));
+    }
 }
 
 /// An update sent while too few sites are correct has its 2 s once enough of them are.

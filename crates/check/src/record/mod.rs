@@ -26,11 +26,13 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::cluster::Cluster;
 use crate::dns::workload::{Names, RegistrarKey};
-use crate::history::{Header, Line, Micros, Server, unix_us};
+use crate::history::{Header, Lag, Line, Micros, Server, unix_us};
 
 /// Beyond this many updates without an outcome, the registrars wait.
 const UNDECIDED_MAX: usize = 400;
 const LINES_QUEUED_MAX: usize = 65_536;
+const LAG_PROBE_US: Micros = 10_000;
+const LAG_NOTED_FROM_US: Micros = 50_000;
 
 /// The size of the load.
 #[derive(Args, Clone)]
@@ -121,7 +123,9 @@ pub fn record(options: &Options, stop: impl Future<Output = ()>) -> Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     runtime.block_on(async move {
+        let watching = tokio::spawn(watch_lag(clients.clone()));
         let load_ended_us = offer_load(&clients, options, stop).await;
+        watching.abort();
         resolver::audit(&clients, options.load.hot_names).await;
         clients.write(Line::End { load_ended_us });
     });
@@ -177,6 +181,18 @@ fn write_lines(file: File, lines: &mpsc::Receiver<Line>) -> Result<()> {
         }
     }
     Ok(out.flush()?)
+}
+
+/// Runs among the clients, and waits for its turn as they do.
+async fn watch_lag(clients: Arc<Clients>) {
+    loop {
+        let due_us = clients.now_us() + LAG_PROBE_US;
+        sleep(Duration::from_micros(LAG_PROBE_US as u64)).await;
+        let late_us = clients.now_us() - due_us;
+        if late_us >= LAG_NOTED_FROM_US {
+            clients.write(Line::Lag(Lag { due_us, late_us }));
+        }
+    }
 }
 
 /// Returns, once every client has finished, the time at which no more were started.
