@@ -1,7 +1,7 @@
 //! DNS over UDP, TCP and TLS.
 //!
-//! Queries are answered from the [`View`] that is [`Exposed`]: UDP on one plain thread for each
-//! socket, TCP and TLS on the tokio runtime. The replica decides what is fresh, and
+//! Queries are answered from the [`View`] that is [`Exposed`]: UDP on a crew of plain threads for
+//! each address, TCP and TLS on the tokio runtime. The replica decides what is fresh, and
 //! [`View::respond`] enforces it. A query that must wait for a lease or a version delays no other.
 //! Updates are passed to [`Updates`], and answered when it has a verdict.
 

@@ -22,7 +22,7 @@ const PORT_TRIES: usize = 32;
 /// What a server listens on.
 #[derive(Debug, Default)]
 pub struct Sockets {
-    /// Each gets a thread of its own.
+    /// There is a thread for each, and those of one address share the work.
     pub udp: Vec<UdpSocket>,
     /// One for each address.
     pub tcp: Vec<TcpListener>,

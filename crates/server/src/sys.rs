@@ -7,7 +7,7 @@
 #![allow(unsafe_code)]
 
 use std::net::{IpAddr, UdpSocket};
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::{Mutex, PoisonError};
@@ -77,7 +77,7 @@ impl Peer {
     }
 }
 
-/// The datagrams that one call received.
+/// A batch of datagrams, from one socket or several.
 pub struct Inbox {
     slots: Vec<u8>,
     peers: [Peer; BATCH],
@@ -92,12 +92,19 @@ impl Inbox {
         Inbox { slots: vec![0; BATCH * SLOT_BYTES], peers, lengths: [0; BATCH], count: 0 }
     }
 
-    /// Waits for one datagram, up to the socket's timeout, and takes those behind it too.
-    /// Returns how many there are.
-    pub fn receive(&mut self, socket: &UdpSocket) -> io::Result<usize> {
+    pub fn clear(&mut self) {
         self.count = 0;
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.count == BATCH
+    }
+
+    /// Adds the datagrams that the socket holds, as far as there is room. It does not wait.
+    pub fn receive(&mut self, socket: BorrowedFd) -> io::Result<()> {
         let (mut headers, mut vectors) = empty_batch();
         let places = self.peers.iter_mut().zip(self.slots.chunks_exact_mut(SLOT_BYTES));
+        let places = places.skip(self.count);
         for ((header, vector), (peer, slot)) in headers.iter_mut().zip(&mut vectors).zip(places) {
             *vector = iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() };
             let header = &mut header.msg_hdr;
@@ -107,21 +114,26 @@ impl Inbox {
             header.msg_control = (&raw mut peer.control).cast();
             header.msg_controllen = size_of::<Control>() as _;
         }
-        let (fd, flags) = (socket.as_raw_fd(), libc::MSG_WAITFORONE);
-        // SAFETY: each header points to buffers of the stated sizes, which outlive the call and
-        // are not otherwise in use.
+        let (fd, room, flags) = (socket.as_raw_fd(), BATCH - self.count, libc::MSG_DONTWAIT);
+        // SAFETY: each of the first `room` headers points to buffers of the stated sizes, which
+        // outlive the call and are not otherwise in use.
         let received = unsafe {
-            libc::recvmmsg(fd, headers.as_mut_ptr(), BATCH as _, flags as _, ptr::null_mut())
+            libc::recvmmsg(fd, headers.as_mut_ptr(), room as _, flags as _, ptr::null_mut())
         };
-        self.count = Errno::result(received)? as usize;
-        for (i, header) in headers[..self.count].iter().enumerate() {
+        let received = match Errno::result(received) {
+            // Another thread was faster.
+            Err(Errno::EAGAIN) => 0,
+            outcome => outcome? as usize,
+        };
+        for (i, header) in (self.count..).zip(&headers[..received]) {
             self.lengths[i] = header.msg_len as usize;
             let peer = &mut self.peers[i];
             peer.address_bytes = header.msg_hdr.msg_namelen.min(size_of::<sockaddr_in6>() as _);
             peer.control_bytes = size_of::<Control>().min(header.msg_hdr.msg_controllen as _);
             peer.turn_around();
         }
-        Ok(self.count)
+        self.count += received;
+        Ok(())
     }
 
     pub fn datagrams(&self) -> impl ExactSizeIterator<Item = (&Peer, &[u8])> {

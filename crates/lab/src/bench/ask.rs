@@ -56,6 +56,7 @@ pub struct Report {
     send_lag_p99_ms: f64,
     query_loss_percent: f64,
     wrong_answers: u64,
+    marked_answers: u64,
     answer_bytes: f64,
 }
 
@@ -97,6 +98,7 @@ pub fn run(options: Options) -> Result<Report> {
         send_lag_p99_ms: quantile_ms(&tally.lag_ns, 0.99),
         query_loss_percent: loss_percent(&tally),
         wrong_answers: run.findings.wrong.load(Relaxed),
+        marked_answers: tally.counts.marked,
         answer_bytes: ratio(tally.counts.bytes, answered as f64).round(),
     })
 }

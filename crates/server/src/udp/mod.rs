@@ -1,19 +1,21 @@
-//! UDP: one thread for each socket, which receives, answers and sends in batches, and beside each
-//! one for the queries that wait.
+//! UDP: for each address a crew of threads, which receive, answer and send in batches, and as many
+//! ushers for the queries that wait.
 
-mod linger;
+mod crew;
+mod pace;
 mod usher;
 
-use std::io;
 use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
+use std::{io, mem};
 
 use septet_zone::answer::{Transport, UDP_REPLY_BYTES};
 
-use self::linger::Linger;
+use self::crew::{Crew, Round};
+use self::pace::{Next, Pace};
 use self::usher::{Door, Usher};
 use crate::front::{Front, Incoming};
 use crate::intake::{self, Intake};
@@ -21,9 +23,14 @@ use crate::room::{Seats, Waiting};
 use crate::sys::{self, BATCH, Inbox, Peer};
 use crate::{Edge, Exposed, Response, View, Wait, uptime};
 
-/// How often an idle thread looks whether it should stop. It cannot be woken by shutting its
-/// socket down, which would silence the other processes that hold the socket too.
+/// How often an idle lead looks whether it should stop. It cannot be woken by shutting its sockets
+/// down, which would silence the other processes that hold them too.
 const STOP_CHECK: Duration = Duration::from_millis(16);
+/// A lead that is held up cannot call for help. So one helper reads this often without a call.
+const DEPUTY_CHECK: Duration = Duration::from_millis(16);
+/// The numbers of those two in their crew.
+const LEAD: usize = 0;
+const DEPUTY: usize = 1;
 
 /// Where a reply goes that is not sent at once.
 pub type ReturnAddress = (Arc<UdpSocket>, Peer);
@@ -44,33 +51,45 @@ pub struct Service {
 }
 
 /// The threads. Dropping this stops them.
+#[derive(Default)]
 pub struct Workers {
     stop: Arc<AtomicBool>,
+    crews: Vec<Arc<Crew>>,
     threads: Vec<JoinHandle<()>>,
     ushers: Vec<Usher>,
 }
 
 impl Workers {
     pub fn start(sockets: Vec<UdpSocket>, service: Service) -> io::Result<Workers> {
-        let mut workers = Workers { stop: Arc::default(), threads: Vec::new(), ushers: Vec::new() };
-        for (i, socket) in sockets.into_iter().enumerate() {
-            socket.set_nonblocking(false)?;
-            socket.set_read_timeout(Some(STOP_CHECK))?;
-            let usher = Usher::start(service.exposed.clone(), service.front.clone())?;
-            let (socket, door) = (Arc::new(socket), usher.door());
-            workers.ushers.push(usher);
-            let worker = Worker { socket, service: service.clone(), door };
-            let stop = workers.stop.clone();
-            let thread = thread::Builder::new().name(format!("udp-{i}"));
-            workers.threads.push(thread.spawn(move || worker.run(&stop))?);
+        let mut workers = Workers::default();
+        for crew in Crew::form(sockets)? {
+            workers.start_crew(Arc::new(crew), &service)?;
         }
         Ok(workers)
+    }
+
+    fn start_crew(&mut self, crew: Arc<Crew>, service: &Service) -> io::Result<()> {
+        self.crews.push(crew.clone());
+        let mut doors = Vec::new();
+        for _ in &crew.sockets {
+            let usher = Usher::start(service.exposed.clone(), service.front.clone())?;
+            doors.push(usher.door());
+            self.ushers.push(usher);
+        }
+        for (number, socket) in crew.sockets.iter().cloned().enumerate() {
+            let worker = Worker { socket, service: service.clone(), doors: doors.clone() };
+            let (crew, stop) = (crew.clone(), self.stop.clone());
+            let thread = thread::Builder::new().name(format!("udp-{}", self.threads.len()));
+            self.threads.push(thread.spawn(move || worker.run(&crew, number, &stop))?);
+        }
+        Ok(())
     }
 
     /// Stops reading, and blocks until all that was read is answered: at the latest by `deadline`,
     /// from the fallback.
     pub fn finish(&mut self, deadline: Duration) {
         self.stop.store(true, Ordering::Relaxed);
+        self.crews.iter().for_each(|crew| crew.dismiss());
         for thread in self.threads.drain(..) {
             // A panic was reported when it happened.
             let _ = thread.join();
@@ -86,9 +105,11 @@ impl Drop for Workers {
 }
 
 struct Worker {
+    /// For its replies, whichever of the crew's sockets the queries came by.
     socket: Arc<UdpSocket>,
     service: Service,
-    door: Door,
+    /// Used in turn: one thread can read more queries than one usher can answer.
+    doors: Vec<Door>,
 }
 
 /// The messages of one system call.
@@ -100,35 +121,46 @@ struct Batch<'a> {
 }
 
 impl Worker {
-    fn run(&self, stop: &AtomicBool) {
-        let mut inbox = Inbox::new();
+    fn run(&self, crew: &Crew, number: usize, stop: &AtomicBool) {
+        let (mut inbox, mut round) = (Inbox::new(), Round::new(crew, number));
         let (mut replies, mut waiting) = (vec![[0; UDP_REPLY_BYTES]; BATCH], Vec::new());
-        let mut linger = Linger::new(self.service.linger);
+        let mut pace = Pace::new(if number == LEAD { self.service.linger } else { Duration::ZERO });
+        let (mut doors, mut patience) = (self.doors.iter().cycle(), Duration::ZERO);
         while !stop.load(Ordering::Relaxed) {
-            match inbox.receive(&self.socket) {
-                Ok(count) => {
-                    let read = self.answer(&inbox, &mut replies, &mut waiting);
-                    thread::sleep(linger.after(count, read));
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => {
-                    tracing::warn!(%error, "cannot receive DNS over UDP; trying again");
-                    thread::sleep(STOP_CHECK);
-                }
+            let failure = round.gather(&mut inbox, mem::take(&mut patience)).err();
+            let now = uptime();
+            let next = pace.after(inbox.datagrams().len(), now);
+            if next == Next::Call {
+                crew.call_helper();
+            }
+            self.answer(&inbox, now, &mut replies, &mut waiting);
+            if !waiting.is_empty() {
+                doors.next().expect("a crew has an usher").pass(&mut waiting);
+            }
+            match next {
+                Next::Read | Next::Call => {}
+                Next::Linger(length) => thread::sleep(length),
+                Next::Wait if number == LEAD => patience = STOP_CHECK,
+                Next::Wait if number == DEPUTY => crew.rest(DEPUTY_CHECK),
+                Next::Wait => crew.rest(Duration::MAX),
+            }
+            if let Some(error) = failure.filter(|e| e.kind() != io::ErrorKind::Interrupted) {
+                tracing::warn!(%error, "cannot receive DNS over UDP; trying again");
+                thread::sleep(STOP_CHECK);
             }
         }
     }
 
-    /// Returns the time by which the batch had been read.
+    /// All of the inbox had arrived by `now`.
     fn answer(
         &self,
         inbox: &Inbox,
+        now: Duration,
         buffers: &mut [[u8; UDP_REPLY_BYTES]],
         waiting: &mut Vec<Waiting<ReturnAddress>>,
-    ) -> Duration {
+    ) {
         let view = self.service.exposed.load();
-        let mut batch = Batch { view: &view, now: uptime(), waiting, wants_lease: false };
+        let mut batch = Batch { view: &view, now, waiting, wants_lease: false };
         if let Some(exposed) = view.exposed.as_ref().filter(|_| inbox.datagrams().len() > 1) {
             exposed.snapshot.prefetch(inbox.datagrams().map(|(_, message)| message));
         }
@@ -140,8 +172,6 @@ impl Worker {
         if batch.wants_lease {
             self.service.exposed.want_lease();
         }
-        self.door.pass(batch.waiting);
-        batch.now
     }
 
     /// The length of the reply, if there is one to send with this batch.

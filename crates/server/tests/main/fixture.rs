@@ -71,7 +71,7 @@ impl Fixture {
     /// As [`Fixture::empty`], with an operator's settings.
     pub fn set(settings: Settings) -> Fixture {
         let options = Options { settings, limits: patient(), ..Options::default() };
-        Fixture::with(options, bind("127.0.0.1:0"))
+        Fixture::with(options, bind_in_order())
     }
 
     pub fn with(options: Options, sockets: Sockets) -> Fixture {
@@ -108,6 +108,11 @@ pub fn patient() -> Limits {
 
 pub fn bind(address: &str) -> Sockets {
     Sockets::bind(&[address.parse().unwrap()], 2).unwrap()
+}
+
+/// With one UDP thread. A reply then shows that all datagrams before its query have been read.
+pub fn bind_in_order() -> Sockets {
+    Sockets::bind(&["127.0.0.1:0".parse().unwrap()], 1).unwrap()
 }
 
 /// A zone with a large TXT RRset at its apex.

@@ -1,12 +1,13 @@
 //! Queries and updates over UDP.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, mpsc};
 
 use domain::base::iana::Rcode;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use septet_server::Limits;
+use septet_server::{Edge, Limits, Options, View};
+use septet_zone::answer::Transport;
 
 use crate::fixture::*;
 
@@ -111,4 +112,38 @@ fn garbage_gets_one_reply_or_none_and_stops_nothing() {
         }
     }
     assert_eq!((serial(&udp.ask(&soa_query(0))), serial(&tcp.ask(&soa_query(0)))), (1, 1));
+}
+
+/// Keeps the thread that reads a message with ID 0, until the test lets it go.
+struct Trap {
+    sprung: mpsc::Sender<()>,
+    released: Mutex<mpsc::Receiver<()>>,
+}
+
+impl Edge for Trap {
+    fn intercept(&self, message: &[u8], _: Transport, _: &Arc<View>) -> Option<Vec<u8>> {
+        if message.starts_with(&[0, 0]) {
+            self.sprung.send(()).unwrap();
+            let _ = self.released.lock().unwrap().recv();
+        }
+        None
+    }
+}
+
+#[test]
+fn a_socket_is_served_while_any_one_thread_is_held_up() {
+    let ((sprung, has_sprung), (release, released)) = (mpsc::channel(), mpsc::channel());
+    let edge = Some(Arc::new(Trap { sprung, released: Mutex::new(released) }) as _);
+    let server = Fixture::with(Options { edge, ..Options::default() }, bind("127.0.0.1:0"));
+    // Dropped before the server, which waits for its threads.
+    let release = release;
+    // All from one port, and so to one socket.
+    let client = Udp::to(server.address);
+    for id in 1..10 {
+        client.send(&soa_query(0));
+        has_sprung.recv_timeout(PATIENCE).unwrap();
+        assert_eq!(id_and_rcode(&client.ask(&soa_query(id))).0, id);
+        release.send(()).unwrap();
+        assert_eq!(id_and_rcode(&client.receive()).0, 0);
+    }
 }

@@ -7,14 +7,18 @@ use std::thread;
 use std::time::Duration;
 
 use domain::base::iana::{Rcode, Rtype};
-use septet_server::{Limits, View, uptime};
+use septet_server::{Limits, Sockets, View, uptime};
 use septet_zone::proof::Wants;
 
 use crate::fixture::*;
 use crate::views::*;
 
 fn serving(view: View, limits: Limits) -> (Fixture, [Box<dyn Client>; 2]) {
-    let server = Fixture::empty(bind("127.0.0.1:0"), limits);
+    serving_on(bind_in_order(), view, limits)
+}
+
+fn serving_on(sockets: Sockets, view: View, limits: Limits) -> (Fixture, [Box<dyn Client>; 2]) {
+    let server = Fixture::empty(sockets, limits);
     server.exposed.publish(view);
     let address = server.address;
     (server, [Box::new(Udp::to(address)), Box::new(Tcp::to(address))])
@@ -46,7 +50,7 @@ fn a_fenced_query_is_overtaken_and_then_gets_the_new_version() {
 
 #[test]
 fn grants_of_zero_length_answer_every_query_that_calls_for_one() {
-    let (server, clients) = serving(without_lease(), patient());
+    let (server, clients) = serving_on(bind("127.0.0.1:0"), without_lease(), patient());
     let (exposed, view) = (server.exposed.clone(), without_lease());
     server.runtime.spawn(async move {
         loop {
@@ -124,7 +128,7 @@ fn large_replies_to_waiting_queries_are_made_as_the_client_reads_them() {
 
 #[test]
 fn a_server_that_stops_finishes_what_it_has_read_and_leaves_the_rest_to_its_heir() {
-    let sockets = bind("127.0.0.1:0");
+    let sockets = bind_in_order();
     let inherited = sockets.try_clone().unwrap();
     let mut old = Fixture::empty(sockets, patient());
     old.exposed.publish(between(1, 2));

@@ -145,50 +145,61 @@ fn signature(stored: &StoredSignature) -> Signature {
 }
 
 /// What is left to read. Each method reads one production of the grammar in the parent module.
+/// Answers are compiled in the server's crate, where without `inline` each field would be a call.
 #[derive(Clone, Copy, Debug)]
 struct Cursor<'a>(&'a [u8]);
 
 impl<'a> Cursor<'a> {
+    #[inline]
     fn take(&mut self, length: usize) -> &'a [u8] {
         self.0.split_off(..length).expect("our own encoder made this leaf")
     }
 
+    #[inline]
     fn array<const N: usize>(&mut self) -> &'a [u8; N] {
         self.take(N).try_into().expect("N bytes were taken")
     }
 
+    #[inline]
     fn u8(&mut self) -> u8 {
         self.take(1)[0]
     }
 
+    #[inline]
     fn u16(&mut self) -> u16 {
         u16::from_be_bytes(*self.array())
     }
 
+    #[inline]
     fn u32(&mut self) -> u32 {
         u32::from_be_bytes(*self.array())
     }
 
+    #[inline]
     fn name(&mut self) -> &'a [u8] {
         let length = self.u8();
         self.take(length.into())
     }
 
+    #[inline]
     fn rdata(&mut self) -> &'a [u8] {
         let length = self.u16();
         self.take(length.into())
     }
 
+    #[inline]
     fn signature(&mut self) -> Option<&'a StoredSignature> {
         (self.u8() != 0).then(|| self.array())
     }
 
+    #[inline]
     fn rrset(&mut self) -> RrsetView<'a> {
         let (rtype, ttl, signature) = (Rtype::from_int(self.u16()), self.u32(), self.signature());
         let length = self.u32();
         RrsetView { rtype, ttl, signature, rdatas: Cursor(self.take(length as usize)) }
     }
 
+    #[inline]
     fn glue(&mut self) -> Glue<'a> {
         let (name, rtype, ttl) = (self.name(), Rtype::from_int(self.u16()), self.u32());
         Glue { name, rtype, ttl, rdata: self.rdata() }
