@@ -1,7 +1,6 @@
 /* An echo like peers/udp-echo.c, with a switch for each way to make the kernel do less.
  *
- *   echo PORT [threads=4] [sockets=THREADS] [linger_us=0] [mtu=omit|probe] [reply=400]
- *             [slot=512] [timeout_ms=0] [uring=0] [gso=0]
+ *   echo PORT [threads=4] [sockets=THREADS] [linger_us=0] [probe=0] [reply=400] [slot=512] [uring=0]
  *
  * With more sockets than threads, each thread reads its sockets in turn and must linger.
  */
@@ -9,7 +8,6 @@
 #include <arpa/inet.h>
 #include <err.h>
 #include <liburing.h>
-#include <netinet/udp.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
@@ -18,7 +16,7 @@
 enum { BATCH = 64, MAX_SOCKETS = 64, QR = 0x80, PADDING = 12, RING_SLOTS = 1024 };
 
 static int threads = 4, sockets, linger_us, probe, reply_bytes = 400, slot_bytes = 512;
-static int timeout_ms, uring, fds[MAX_SOCKETS];
+static int uring, fds[MAX_SOCKETS];
 
 static void put_u16(unsigned char *at, int value)
 {
@@ -42,13 +40,11 @@ static int open_socket(int port)
 {
     struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(port),
                                   .sin_addr.s_addr = htonl(INADDR_LOOPBACK)};
-    struct timeval timeout = {.tv_usec = 1000 * timeout_ms};
     int fd = socket(AF_INET, SOCK_DGRAM, 0), on = 1, buffer = 4 << 20;
     int mode = probe ? IP_PMTUDISC_PROBE : IP_PMTUDISC_OMIT;
     setsockopt(fd, IPPROTO_IP, IP_MTU_DISCOVER, &mode, sizeof mode);
     setsockopt(fd, SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
     setsockopt(fd, SOL_SOCKET, SO_RCVBUF, &buffer, sizeof buffer);
-    setsockopt(fd, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
     if (bind(fd, (struct sockaddr *)&address, sizeof address))
         err(1, "bind");
     return fd;
@@ -146,7 +142,7 @@ int main(int argc, char **argv)
     struct { const char *name; int *value; } options[] = {
         {"threads=", &threads}, {"sockets=", &sockets}, {"linger_us=", &linger_us},
         {"probe=", &probe}, {"reply=", &reply_bytes}, {"slot=", &slot_bytes},
-        {"timeout_ms=", &timeout_ms}, {"uring=", &uring},
+        {"uring=", &uring},
     };
     pthread_t thread;
 
@@ -157,7 +153,9 @@ int main(int argc, char **argv)
             if (!strncmp(argv[i], options[o].name, strlen(options[o].name)))
                 *options[o].value = atoi(argv[i] + strlen(options[o].name));
     sockets = sockets ? sockets : threads;
-    for (int s = 0; s < sockets && s < MAX_SOCKETS; s++)
+    if (threads < 1 || sockets < threads || sockets > MAX_SOCKETS || reply_bytes > slot_bytes)
+        errx(2, "give 1 <= threads <= sockets <= %d, and reply <= slot", MAX_SOCKETS);
+    for (int s = 0; s < sockets; s++)
         fds[s] = open_socket(atoi(argv[1]));
     for (long t = 0; t < threads; t++)
         pthread_create(&thread, NULL, uring ? serve_uring : serve, (void *)t);
