@@ -224,6 +224,7 @@ impl<E: Runtime> Pipeline<E> {
             let finished =
                 async move { Some(Finished::Seal { height, signature: signature.await? }) };
             self.batches.push(finished.boxed());
+            self.stages.freshness.signed(height);
             self.signed = unsealed.state.clone();
             self.ledger.rebase(&self.signed);
             self.sealing.push_back((unsealed, None));
@@ -268,6 +269,7 @@ impl<E: Runtime> Pipeline<E> {
             self.stages.shared.head.set(Head::of(sealed));
         }
         if self.signed.height() < height {
+            self.stages.freshness.signed(height);
             self.signed = sealed.clone();
             self.ledger.rebase(sealed);
         }

@@ -166,6 +166,16 @@ impl Leases {
         self.start_floor.get_or_insert(self.fenced);
     }
 
+    /// Whether it gives grants.
+    pub fn is_greeted(&self) -> bool {
+        self.start_floor.is_some()
+    }
+
+    /// What f + 1 sites have fenced. To put that off would soon make this replica late.
+    pub fn awaited(&self) -> u64 {
+        self.of_sites(self.quorum.div_ceil(2), |peer| peer.fenced)
+    }
+
     /// Queries must see these fences before the next messages are sent.
     pub fn fence(&mut self, height: u64) {
         self.fenced = self.fenced.max(height);
@@ -287,14 +297,18 @@ impl Leases {
         };
     }
 
-    /// The most that a quorum has reached. Rule: it counts sites, never incarnations.
     fn of_quorum(&self, height: impl Fn(&Holder) -> u64) -> u64 {
+        self.of_sites(self.quorum, height)
+    }
+
+    /// The most that so many have reached. Rule: it counts sites, never incarnations.
+    fn of_sites(&self, count: usize, height: impl Fn(&Holder) -> u64) -> u64 {
         let mut by_site = BTreeMap::new();
         for peer in self.peers.values() {
             let best = by_site.entry(peer.site).or_insert(0);
             *best = height(peer).max(*best);
         }
-        kth_greatest(by_site.into_values(), self.quorum)
+        kth_greatest(by_site.into_values(), count)
     }
 
     /// Queries that arrived by then may be answered unmarked.

@@ -7,6 +7,7 @@
 mod lateness;
 pub mod leases;
 mod stall;
+mod upcoming;
 
 use crate::{
     Runtime,
@@ -24,6 +25,7 @@ use septet_server::{Exposed, Fences, Served, View};
 use septet_zone::trie::Key;
 use stall::Stall;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
+use upcoming::Upcoming;
 
 /// Versions that may be fenced, or stored, and not yet exposed. More are merged.
 const MAX_UNEXPOSED: usize = 512;
@@ -59,6 +61,7 @@ pub struct Freshness(Watched<News>);
 #[derive(Default)]
 struct News {
     fences: Vec<(u64, Touched)>,
+    signed: u64,
     /// A random number that no block can hold unless it was proposed after this run's start.
     hello: Option<Run>,
     greeted: bool,
@@ -82,7 +85,12 @@ impl Freshness {
         self.tell(|news| news.fences.push((height, touched)));
     }
 
-    /// `block` has been executed, and its version fenced.
+    /// The records of all versions up to `height` are signed.
+    pub fn signed(&self, height: u64) {
+        self.tell(|news| news.signed = news.signed.max(height));
+    }
+
+    /// `block` has been executed, and its version given to [`Self::fence`].
     pub fn executed(&self, block: &Block) {
         if self.0.with(|news| news.hello.is_some_and(|hello| block.hellos.contains(&hello))) {
             self.tell(|news| news.greeted = true);
@@ -113,6 +121,7 @@ pub struct Exposer {
 
 /// The versions between the exposed one and the newest.
 struct Unexposed {
+    upcoming: Upcoming,
     fenced: VecDeque<(u64, Touched)>,
     stored: VecDeque<(Arc<Version>, Option<Arc<Served>>)>,
     stored_height: u64,
@@ -133,6 +142,7 @@ impl Exposer {
         let mut leases =
             Leases::new(me, random(&mut ctx), shared.cluster.quorum(), timing, on_disk);
         let mut unexposed = Unexposed {
+            upcoming: Upcoming::new(timing.backlog),
             fenced: VecDeque::new(),
             stored: VecDeque::new(),
             stored_height: 0,
@@ -216,14 +226,22 @@ impl Exposer {
         }
         self.freshness.0.with(|news| {
             news.unread = false;
-            if let Some((height, _)) = news.fences.last() {
+            let now = (self.uptime)();
+            for (height, touched) in news.fences.drain(..) {
+                unexposed.upcoming.push(height, touched, now);
+            }
+            // Rule: the block that greets is fenced before any grant is given.
+            let is_greeting = news.greeted && !leases.is_greeted();
+            let needed = if is_greeting { u64::MAX } else { news.signed.max(leases.awaited()) };
+            let due = unexposed.upcoming.take_due(needed, unexposed.exposed_height, now);
+            if let Some((height, _)) = due.last() {
                 leases.fence(*height);
                 view.fenced = *height;
-                unexposed.fenced.extend(news.fences.drain(..));
+                unexposed.fenced.extend(due);
                 view.fences = unexposed.fences();
             }
             if news.alone && news.hello.is_none() {
-                leases.start((self.uptime)());
+                leases.start(now);
                 news.hello = Some(random(ctx));
             }
             if news.greeted {
