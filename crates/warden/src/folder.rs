@@ -51,7 +51,7 @@ impl Folder {
     }
 
     /// What the warden and its replicas have logged.
-    pub fn log_file(&self) -> PathBuf {
+    pub(crate) fn log_file(&self) -> PathBuf {
         self.0.join("site.log")
     }
 
@@ -61,7 +61,7 @@ impl Folder {
     }
 
     /// Names the process of an incarnation that is not yet in force, during a recovery.
-    pub fn candidate_pid_file(&self) -> PathBuf {
+    pub(crate) fn candidate_pid_file(&self) -> PathBuf {
         self.0.join("candidate.pid")
     }
 
@@ -112,7 +112,7 @@ impl Folder {
     }
 
     /// Holds the zone's DNSKEY record, from when the site first learned it.
-    pub fn zone_key_file(&self) -> PathBuf {
+    pub(crate) fn zone_key_file(&self) -> PathBuf {
         self.0.join("zone.key")
     }
 
