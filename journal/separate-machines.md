@@ -97,6 +97,7 @@ hostile here.
    not kept, and three tries with a paused replica gave none. One socket does not reuse an id so soon, but a
    new run of `ask` starts its ids again, and about 2% of its 500 ports were the last run's. Of some 15,000
    queries in a full socket buffer, that would be about the number seen. A pause within one run would not show it.
+   Since [confirmed](late-replies.md): the answers were right, and the tool is mended.
 
 To tell the causes apart, A was judged a second time with the small step listed as `impaired` and, in rounds
 1 and 2, the full disk's window 9 s longer. No gap was left, and no mark but those of finding 4. The table has the first verdicts.

@@ -9,8 +9,11 @@ use septet_lab::{
 use septet_warden::tether;
 use serde_json::Value;
 use std::{
+    collections::HashSet,
     fs::{self, File},
-    process::Command,
+    net::UdpSocket,
+    process::{Command, Stdio},
+    time::Duration,
 };
 
 fn bench(args: &str) -> Command {
@@ -124,4 +127,31 @@ fn rivals_get_their_work_done_and_break_nothing() {
     assert_eq!(beside("--storm 100 --storm-registrars 10"), [200, 2, 198]);
     assert_eq!(beside("--forgeries 100"), [4 * 200, 0, 0]);
     assert!(beside("--idlers 100")[0] > 0);
+}
+
+#[test]
+fn ask_catches_replies_to_other_questions_and_no_two_runs_share_an_address() {
+    let server = UdpSocket::bind("127.0.0.1:0").unwrap();
+    server.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+    let (port, pid) = (server.local_addr().unwrap().port(), std::process::id());
+    let run = |alters_the_name: bool| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_septet-lab"));
+        let args = format!("ask --port {port} --pid {pid} --size 9 --qps 50 --seconds 1");
+        command.args(args.split(' ')).args(["--resolvers", "5"]);
+        let mut asking = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let (mut sources, mut message) = (HashSet::new(), [0; 512]);
+        while asking.try_wait().unwrap().is_none() {
+            let Ok((length, from)) = server.recv_from(&mut message) else { continue };
+            // SERVFAIL, which is wrong for no question.
+            (message[2], message[3]) = (0x80, 2);
+            message[13] ^= u8::from(alters_the_name);
+            server.send_to(&message[..length], from).unwrap();
+            sources.insert(from.ip());
+        }
+        let report: Value = serde_json::from_reader(asking.stdout.take().unwrap()).unwrap();
+        (report["wrong_answers"].as_u64().unwrap(), sources)
+    };
+    let [(wrong_of_echo, first), (wrong_of_liar, second)] = [false, true].map(run);
+    assert!(wrong_of_echo == 0 && wrong_of_liar > 0, "{wrong_of_echo} and {wrong_of_liar}");
+    assert!(first.is_disjoint(&second), "late replies to one run would reach the next");
 }

@@ -67,6 +67,12 @@ impl Buffers {
     }
 }
 
+/// One of loopback's, for this process alone. A server that was held up answers the queries of a
+/// process that has ended, whose ports and IDs may be in use here.
+fn own_address() -> Ipv4Addr {
+    Ipv4Addr::from_bits(Ipv4Addr::new(127, 128, 0, 0).to_bits() | std::process::id())
+}
+
 /// Its queries have consecutive IDs.
 pub struct Resolver {
     socket: UdpSocket,
@@ -76,7 +82,7 @@ pub struct Resolver {
 
 impl Resolver {
     pub fn open() -> Result<Self> {
-        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))
+        let socket = UdpSocket::bind((own_address(), 0))
             .context("cannot open a socket: lower --resolvers, or raise `ulimit -Hn`")?;
         setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
         setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER_BYTES)?;
