@@ -48,7 +48,7 @@ impl Client {
     }
 
     /// As [`Client::new`], saying how long a replica may owe a reply before all that it owes is
-    /// sent again on a new connection.
+    /// sent again on a new connection. One that is quite silent has a tenth of that, or 1.5 s.
     pub fn with_patience(cluster: &Cluster, patience: Duration) -> Self {
         let links = cluster.replicas.iter().map(|r| (r.id, Link::spawn(r.dns_address(), patience)));
         let trust = cluster.zone_key().map(|key| Arc::new(Trust::new(cluster.origin.clone(), key)));

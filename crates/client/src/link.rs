@@ -4,6 +4,9 @@
 //! cannot be chosen per connection. Rule: on one connection an ID is taken from the moment it is
 //! sent until its reply arrives, even if nobody waits for that reply any more. The only other way
 //! to free it is to close the connection. So no reply is ever taken for another update's.
+//!
+//! A machine that loses power closes nothing. An update may take seconds, so a replica that is
+//! silent is *pinged* with a query that never waits, and one that stays silent is dialled again.
 
 use crate::{SignedUpdate, tally::Reply};
 use bytes::{BufMut, Bytes};
@@ -18,7 +21,7 @@ use std::{
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
     net::TcpStream,
-    sync::{mpsc, oneshot},
+    sync::{Notify, mpsc, oneshot},
     task::AbortHandle,
     time::{Instant, sleep, timeout},
 };
@@ -31,6 +34,12 @@ const MAX_PER_WRITE: usize = 64;
 /// Between two updates that are offered again to a replica that had no room for them.
 const INSISTING_GAP: Duration = Duration::from_millis(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A replica that owes a reply is pinged after so much silence, and has twice as long to answer.
+const MIN_PING_GAP: Duration = Duration::from_millis(500);
+/// A client that is more patient than usual is so with pings too.
+const PINGS_PER_PATIENCE: u32 = 30;
+/// A query with no question, behind its length. Any reply will do.
+const PING: [u8; 14] = [0, 12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
 /// The handle of the task that keeps the connection.
 pub(crate) struct Link {
@@ -110,17 +119,30 @@ async fn run(address: SocketAddr, patience: Duration, mut jobs: mpsc::Receiver<J
 }
 
 #[derive(Default)]
-struct Connection(Mutex<InFlight>);
+struct Connection {
+    in_flight: Mutex<InFlight>,
+    wants_ping: Notify,
+}
 
 #[derive(Default)]
 struct InFlight {
     by_id: HashMap<u16, (Instant, oneshot::Sender<Reply>)>,
     ever_answered: bool,
+    /// Since when something has been owed, and nothing heard.
+    silent_since: Option<Instant>,
+    /// Pings that have not been answered.
+    pings: usize,
+}
+
+impl InFlight {
+    fn note_life(&mut self) {
+        self.silent_since = (!self.by_id.is_empty()).then(Instant::now);
+    }
 }
 
 impl Connection {
     fn in_flight(&self) -> MutexGuard<'_, InFlight> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.in_flight.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Fails all that is in flight, and says whether the connection ever worked.
@@ -135,12 +157,17 @@ impl Connection {
         first: Job,
         jobs: &mut mpsc::Receiver<Job>,
     ) -> io::Result<Infallible> {
+        let dialled = Instant::now();
         let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         stream.set_nodelay(true)?;
         let (reader, writer) = stream.split();
+        let ping_gap = MIN_PING_GAP.max(patience / PINGS_PER_PATIENCE) + dialled.elapsed();
+        // In this order, so that a pause of our own is not taken for the replica's silence.
         tokio::select! {
-            ended = self.send(writer, first, jobs) => ended,
+            biased;
             ended = self.receive(BufReader::new(reader)) => ended,
+            ended = self.send(writer, first, jobs) => ended,
+            ended = self.listen_for_life(ping_gap) => ended,
             ended = self.watch(patience) => ended,
         }
     }
@@ -155,20 +182,27 @@ impl Connection {
         loop {
             let frames = self.admit(batch.drain(..));
             writer.write_all(&frames).await?;
-            if jobs.recv_many(&mut batch, MAX_PER_WRITE).await == 0 {
-                return Err(io::Error::other("the client is gone"));
+            tokio::select! {
+                () = self.wants_ping.notified() => {
+                    self.in_flight().pings += 1;
+                    writer.write_all(&PING).await?;
+                }
+                taken = jobs.recv_many(&mut batch, MAX_PER_WRITE) => if taken == 0 {
+                    return Err(io::Error::other("the client is gone"));
+                },
             }
         }
     }
 
     /// Frames the jobs that can be sent now. The senders of the others will try again.
     fn admit(&self, jobs: impl Iterator<Item = Job>) -> Vec<u8> {
-        let (by_id, now) = (&mut self.in_flight().by_id, Instant::now());
+        let (InFlight { by_id, silent_since, .. }, now) = (&mut *self.in_flight(), Instant::now());
         let mut frames = Vec::new();
         for Job { message_id, bytes, reply } in jobs {
             if by_id.len() < MAX_IN_FLIGHT && !by_id.contains_key(&message_id) && !reply.is_closed()
             {
                 by_id.insert(message_id, (now, reply));
+                silent_since.get_or_insert(now);
                 frames.put_u16(bytes.len() as u16);
                 frames.put_slice(&bytes);
             }
@@ -181,13 +215,41 @@ impl Connection {
         loop {
             let mut frame = vec![0; reader.read_u16().await?.into()];
             reader.read_exact(&mut frame).await?;
+            let in_flight = &mut *self.in_flight();
+            let is_reply_to_query = frame.get(2).is_some_and(|flags| flags & 0xf8 == 0x80);
+            if is_reply_to_query && in_flight.pings > 0 {
+                in_flight.pings -= 1;
+                in_flight.note_life();
+                continue;
+            }
             let reply = Reply::parse(&frame).ok_or_else(|| invalid("a malformed reply"))?;
-            let mut in_flight = self.in_flight();
             let sent = in_flight.by_id.remove(&reply.message_id);
             let (_, waiter) = sent.ok_or_else(|| invalid("a reply to no update"))?;
             in_flight.ever_answered = true;
+            in_flight.note_life();
             // Nobody waits if other sites have already settled the outcome.
             let _ = waiter.send(reply);
+        }
+    }
+
+    async fn listen_for_life(&self, ping_gap: Duration) -> io::Result<Infallible> {
+        loop {
+            let since = self.in_flight().silent_since;
+            let silence = since.map_or(Duration::ZERO, |since| since.elapsed());
+            if silence < ping_gap {
+                sleep(ping_gap - silence).await;
+                continue;
+            }
+            self.wants_ping.notify_one();
+            for _ in 0..2 {
+                sleep(ping_gap).await;
+                if self.in_flight().silent_since != since {
+                    break;
+                }
+            }
+            if self.in_flight().silent_since == since {
+                return Err(io::Error::new(ErrorKind::TimedOut, "it does not answer a ping"));
+            }
         }
     }
 

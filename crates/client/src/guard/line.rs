@@ -36,6 +36,9 @@ const PROBE_GAP: Duration = Duration::from_millis(500);
 const SILENCE: Duration = Duration::from_secs(1);
 /// For a handshake or a probe.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A connection that brings nothing at all for this long after a probe, and two round trips, has
+/// died without a word. At site delays up to 75 ms no query is held for so long.
+const DEAD_AFTER: Duration = Duration::from_secs(1);
 /// For any reply. Only closing the connection frees its message ID.
 const OVERDUE: Duration = Duration::from_secs(10);
 
@@ -77,6 +80,7 @@ struct State {
     next_id: u16,
     /// The first question since the last reply.
     silent_since: Option<Instant>,
+    heard_at: Option<Instant>,
     round_trip: Option<Duration>,
     /// The last probe brought no unmarked answer.
     is_stale: bool,
@@ -170,6 +174,7 @@ impl Line {
         self.state().identity = Some(identity);
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
+            biased;
             ended = self.send(writer) => ended,
             ended = self.receive(reader, core, identity) => ended,
             ended = self.probe(core, outside_since) => ended,
@@ -209,7 +214,7 @@ impl Line {
                     core.sites.blame(self.site, Lie::Malformed);
                     return Err(io::Error::other("a reply to no question"));
                 };
-                state.silent_since = None;
+                (state.silent_since, state.heard_at) = (None, Some(now));
                 state.note_round_trip(now - sent);
                 // Nobody listens if other sites have already settled the answer.
                 let _ = ear.send(Heard { site: self.site, identity, ask, reply: Some(reply) });
@@ -230,7 +235,11 @@ impl Line {
         let (ear, mut replies) = mpsc::unbounded_channel();
         loop {
             if self.ask(ask, &query, &ear, Instant::now()) {
-                let heard = timeout(PATIENCE, replies.recv()).await?.expect("we hold a sender");
+                let heard = tokio::select! {
+                    biased;
+                    heard = timeout(PATIENCE, replies.recv()) => heard?.expect("we hold a sender"),
+                    () = self.death() => return Err(io::Error::other("it has fallen silent")),
+                };
                 let word = core.hear(&heard, &query).and_then(|testimony| testimony.word);
                 self.state().is_stale = word.is_none();
                 self.check_key(core, &heard.identity, outside_since)?;
@@ -240,6 +249,15 @@ impl Line {
                 return Err(io::Error::other("a reply is overdue"));
             }
             sleep(PROBE_GAP).await;
+        }
+    }
+
+    /// Resolves if a connection that has worked brings nothing more.
+    async fn death(&self) {
+        let State { heard_at, round_trip, .. } = *self.state();
+        sleep(DEAD_AFTER + 2 * round_trip.unwrap_or(PATIENCE)).await;
+        if self.state().heard_at != heard_at {
+            std::future::pending().await
         }
     }
 

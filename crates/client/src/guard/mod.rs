@@ -103,7 +103,7 @@ impl Guard {
             tsig_key,
             trust,
         });
-        let Sockets { udp, tcp } = Sockets::bind(&[listen], workers)?;
+        let Sockets { udp, tcp, .. } = Sockets::bind(&[listen], workers)?;
         let (address, stop) = (tcp[0].local_addr()?, watch::Sender::new(()));
         let mut workers = Vec::new();
         for socket in udp {

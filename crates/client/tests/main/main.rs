@@ -1,6 +1,7 @@
 //! The client, against BIND's tools and against scripted replicas.
 
 mod bind;
+mod black_hole;
 mod files;
 mod guard;
 mod http;

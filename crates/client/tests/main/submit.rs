@@ -34,13 +34,13 @@ async fn submit(ports: impl IntoIterator<Item = u16>) -> Outcome {
     spawn_submit(&Client::new(&cluster(ports)), &sign(DEFAULT_LIFETIME)).await.unwrap()
 }
 
-async fn listen() -> (TcpListener, u16) {
+pub async fn listen() -> (TcpListener, u16) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let port = listener.local_addr().unwrap().port();
     (listener, port)
 }
 
-async fn receive(stream: &mut TcpStream) -> Option<Bytes> {
+pub async fn receive(stream: &mut TcpStream) -> Option<Bytes> {
     let mut message = vec![0; stream.read_u16().await.ok()?.into()];
     stream.read_exact(&mut message).await.ok()?;
     Some(message.into())
@@ -63,11 +63,11 @@ pub async fn replica(respond: impl Fn(&[u8]) -> Vec<u8> + Send + 'static) -> u16
 }
 
 /// The reply of an honest `site`, one of `sites`.
-fn reply(site: u8, sites: u8, update: &[u8], answer: Answer) -> Vec<u8> {
+pub fn reply(site: u8, sites: u8, update: &[u8], answer: Answer) -> Vec<u8> {
     Voice::new(site, &vec![1; sites.into()], 1).reply(update, answer)
 }
 
-async fn always(site: u8, sites: u8, answer: Answer) -> u16 {
+pub async fn always(site: u8, sites: u8, answer: Answer) -> u16 {
     replica(move |update| reply(site, sites, update, answer)).await
 }
 

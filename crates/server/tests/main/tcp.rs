@@ -95,3 +95,13 @@ fn a_newcomer_takes_the_place_of_the_idlest_connection() {
     submitted.decide(Rcode::NOERROR);
     assert_eq!(id_and_rcode(&registrar.receive()), (1, Rcode::NOERROR));
 }
+
+/// That is how a registrar's client tells a slow site from a dead connection.
+#[test]
+fn a_query_with_no_question_is_answered_while_an_update_waits() {
+    let server = Fixture::empty(bind("127.0.0.1:0"), patient());
+    let tcp = Tcp::to(server.address);
+    tcp.send(&update(1));
+    let _undecided = server.next_update();
+    assert_eq!(tcp.ask(&[0; 12])[..3], [0, 0, 0x80]);
+}

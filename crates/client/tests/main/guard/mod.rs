@@ -3,6 +3,7 @@
 mod stage;
 
 use crate::{
+    black_hole::BlackHole,
     name, origin,
     signing::{now_ms, zone_key},
     submit::sign,
@@ -311,4 +312,18 @@ async fn unsigned_acknowledgments_from_all_sites_are_not_success() {
     let guard = stage.guard(Mode::Fresh, &ALL).await;
     let reply = exchange(&guard, sign(Duration::from_secs(4)).bytes()).await;
     assert_eq!(reply.header().rcode(), Rcode::SERVFAIL);
+}
+
+#[tokio::test]
+async fn connections_that_die_without_a_word_are_made_again() {
+    let (stage, hole) = (Stage::new(&ALL), BlackHole::default());
+    let ports = futures::future::join_all(stage.ports().map(|port| hole.before(port))).await;
+    let guard = Stage::guard_of(ports, Mode::Fresh, &ALL).await;
+    assert_eq!(ink(&guard).await, Fresh(10));
+    hole.open();
+    let began = std::time::Instant::now();
+    assert_eq!(ink(&guard).await, Failed);
+    until("it answers again", async || ink(&guard).await == Fresh(10)).await;
+    println!("it answered again after {:?}", began.elapsed());
+    assert_nobody_accused(&guard);
 }

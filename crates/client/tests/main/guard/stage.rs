@@ -122,7 +122,14 @@ impl Stage {
 
     /// Starts a guard, and waits until it reaches just these sites.
     pub async fn guard(&self, mode: Mode, in_reach: &[u8]) -> Guard {
-        let ports = self.sites.iter().map(|site| site.0.tcp[0].local_addr().unwrap().port());
+        Self::guard_of(self.ports().collect(), mode, in_reach).await
+    }
+
+    pub fn ports(&self) -> impl Iterator<Item = u16> {
+        self.sites.iter().map(|site| site.0.tcp[0].local_addr().unwrap().port())
+    }
+
+    pub async fn guard_of(ports: Vec<u16>, mode: Mode, in_reach: &[u8]) -> Guard {
         let (cluster, listen) = (cluster(ports), ([127, 0, 0, 1], 0).into());
         let config = Config { cluster, listen, mode, workers: 1, key: None, tsig_key: None };
         let guard = Guard::start(config).unwrap();
