@@ -1,7 +1,8 @@
 //! The way of an update from a socket to [`Updates`], and of its verdict back.
 
-use std::sync::Arc;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{Notify, mpsc};
 
 use crate::budget::{Budget, Portion};
+use crate::lobby::Lobby;
 use crate::respond;
 
 /// What a waiting update is taken to cost besides its own bytes.
@@ -58,6 +60,7 @@ pub fn budget(bytes: usize) -> Budget {
 /// An update, and the address `To` which its reply goes.
 struct Waiting<To> {
     message: Bytes,
+    from: IpAddr,
     to: To,
     room: Portion,
 }
@@ -65,33 +68,57 @@ struct Waiting<To> {
 /// The near end of a queue of updates. It never blocks, and any thread may use it.
 #[derive(Clone)]
 pub struct Intake<To> {
-    /// Bounded by the budget, of which each element holds a part.
-    queue: mpsc::UnboundedSender<Waiting<To>>,
+    /// Rung once for each update in the lobby, which bounds it.
+    bell: mpsc::UnboundedSender<()>,
     budget: Budget,
-    unchecked: Arc<Unchecked>,
+    unchecked: Arc<Unchecked<To>>,
 }
 
 /// What is in a queue.
-#[derive(Default)]
-struct Unchecked {
+struct Unchecked<To> {
+    lobby: Mutex<Lobby<Waiting<To>>>,
+    /// The lobby's, to be read without its lock.
     bytes: AtomicUsize,
     shrunk: Notify,
 }
 
-/// The far end. It submits updates in their order, so a flood costs one core at most.
+impl<To> Unchecked<To> {
+    fn with<R>(&self, change: impl FnOnce(&mut Lobby<Waiting<To>>) -> R) -> R {
+        let mut lobby = self.lobby.lock().unwrap_or_else(PoisonError::into_inner);
+        let result = change(&mut lobby);
+        self.bytes.store(lobby.bytes(), Relaxed);
+        result
+    }
+}
+
+/// What came of offering an update.
+#[derive(PartialEq)]
+pub enum Offer {
+    Taken,
+    /// There is no memory for it: send [`busy_reply`].
+    Busy,
+    /// It is lost among forgeries. `nsupdate` sends again after silence, and never after an error.
+    Crowded,
+}
+
+/// The far end. It submits one update at a time, so a flood costs one core at most.
 pub struct Clerk<To> {
-    queue: mpsc::UnboundedReceiver<Waiting<To>>,
+    bell: mpsc::UnboundedReceiver<()>,
     updates: Arc<dyn Updates>,
-    unchecked: Arc<Unchecked>,
+    unchecked: Arc<Unchecked<To>>,
     rest: Duration,
 }
 
 impl<To> Intake<To> {
     pub fn new(updates: Arc<dyn Updates>, budget: Budget) -> (Intake<To>, Clerk<To>) {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let unchecked = Arc::<Unchecked>::default();
-        let intake = Intake { queue: sender, budget, unchecked: unchecked.clone() };
-        (intake, Clerk { queue: receiver, updates, unchecked, rest: Duration::ZERO })
+        let unchecked = Arc::new(Unchecked {
+            lobby: Mutex::new(Lobby::new()),
+            bytes: AtomicUsize::new(0),
+            shrunk: Notify::new(),
+        });
+        let intake = Intake { bell: sender, budget, unchecked: unchecked.clone() };
+        (intake, Clerk { bell: receiver, updates, unchecked, rest: Duration::ZERO })
     }
 
     /// Whether a sender that can be made to wait should be.
@@ -104,11 +131,14 @@ impl<To> Intake<To> {
         self.unchecked.shrunk.notified().await;
     }
 
-    /// False if there is no room: the caller then sends [`busy_reply`].
-    pub fn offer(&self, message: &[u8], to: To) -> bool {
-        let Some(room) = self.budget.take(message) else { return false };
-        self.unchecked.bytes.fetch_add(message.len() + OVERHEAD_BYTES, Relaxed);
-        self.queue.send(Waiting { message: Bytes::copy_from_slice(message), to, room }).is_ok()
+    pub fn offer(&self, message: &[u8], from: IpAddr, to: To) -> Offer {
+        let Some(room) = self.budget.take(message) else { return Offer::Busy };
+        let waiting = Waiting { message: Bytes::copy_from_slice(message), from, to, room };
+        if !self.unchecked.with(|lobby| lobby.enter(from, message.len() + OVERHEAD_BYTES, waiting))
+        {
+            return Offer::Crowded;
+        }
+        self.bell.send(()).map_or(Offer::Busy, |()| Offer::Taken)
     }
 }
 
@@ -124,21 +154,30 @@ impl<To> Clerk<To> {
         loop {
             tokio::select! {
                 biased;
-                Some((to, reply)) = verdicts.next() => deliver(to, reply),
-                Some(Waiting { message, to, room }) = self.queue.recv() => {
+                Some((to, reply, saved_from)) = verdicts.next() => {
+                    if let Some(address) = saved_from {
+                        self.unchecked.with(|lobby| lobby.befriend(address));
+                    }
+                    deliver(to, reply);
+                }
+                Some(()) = self.bell.recv() => {
+                    let called = self.unchecked.with(Lobby::call);
+                    let Waiting { message, from, to, room } = called.expect("it has rung");
                     let verdict = self.updates.submit(message.clone()).shared();
-                    self.unchecked.bytes.fetch_sub(message.len() + OVERHEAD_BYTES, Relaxed);
                     self.unchecked.shrunk.notify_one();
                     let at_once = verdict.clone().now_or_never();
+                    // Anyone can replay an update whose outcome is known.
+                    let is_new = at_once.is_none();
                     if at_once.is_some_and(|v| v.rcode == Rcode::NOTAUTH) && !self.rest.is_zero() {
                         deliver(to, respond::to_update(&message, &verdict.await));
                         tokio::time::sleep(self.rest).await;
                         continue;
                     }
                     verdicts.push(async move {
-                        let reply = respond::to_update(&message, &verdict.await);
+                        let verdict = verdict.await;
+                        let is_saved = is_new && verdict.rcode == Rcode::NOERROR;
                         drop(room);
-                        (to, reply)
+                        (to, respond::to_update(&message, &verdict), is_saved.then_some(from))
                     });
                     // That was a signature check, and queries share this thread.
                     tokio::task::yield_now().await;

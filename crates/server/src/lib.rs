@@ -11,6 +11,7 @@ mod exposed;
 mod fences;
 mod front;
 mod intake;
+mod lobby;
 mod respond;
 mod room;
 mod secondaries;

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Activity, Service, SharedActivity};
 use crate::front::Incoming;
-use crate::intake::{self, Intake};
+use crate::intake::{self, Intake, Offer};
 use crate::room::Room;
 use crate::stop::Phase;
 use crate::{Response, View, Wait, uptime};
@@ -239,7 +239,9 @@ impl<'a> Connection<'a> {
             Response::Reply(length) => self.output.put(&self.reply[..length]),
             Response::Wait => self.hold(incoming, wait, view, now),
             Response::Update => {
-                if self.waiting_updates < MAX_WAITING_UPDATES && self.intake.offer(message, ()) {
+                if self.waiting_updates < MAX_WAITING_UPDATES
+                    && self.intake.offer(message, self.client, ()) == Offer::Taken
+                {
                     self.waiting_updates += 1;
                 } else {
                     self.output.put(&intake::busy_reply(message));

@@ -18,7 +18,7 @@ use self::crew::{Crew, Round};
 use self::pace::{Next, Pace};
 use self::usher::{Door, Usher};
 use crate::front::{Front, Incoming};
-use crate::intake::{self, Intake};
+use crate::intake::{self, Intake, Offer};
 use crate::room::{Seats, Waiting};
 use crate::sys::{self, BATCH, Inbox, Peer};
 use crate::{Edge, Exposed, Response, View, Wait, uptime};
@@ -203,7 +203,7 @@ impl Worker {
                 }
             }
             Response::Update => {
-                if !intake.offer(message, address()) {
+                if intake.offer(message, peer.ip(), address()) == Offer::Busy {
                     send_verdict(address(), intake::busy_reply(message));
                 }
             }

@@ -1,6 +1,7 @@
 //! The server on real sockets. What an answer holds is tested in the zone crate.
 
 mod fixture;
+mod forgeries;
 mod guarded;
 mod public;
 mod rule;
