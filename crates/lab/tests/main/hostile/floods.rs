@@ -14,7 +14,7 @@ use std::{
 /// A replica of these clusters needs about 60 MB in peace. Without bounds a flood adds gigabytes.
 const MAX_RSS_BYTES: u64 = 400 << 20;
 
-fn assert_memory_is_bounded(cluster: &Cluster, sites: &[Site]) {
+pub fn assert_memory_is_bounded(cluster: &Cluster, sites: &[Site]) {
     for site in sites {
         let peak = cluster.replica(*site).and_then(|replica| replica.peak_rss_bytes()).unwrap();
         assert!(peak < MAX_RSS_BYTES, "site {site} has used {} MB", peak >> 20);

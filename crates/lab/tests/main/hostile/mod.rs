@@ -5,6 +5,7 @@ mod answers;
 mod floods;
 mod keys;
 mod leaders;
+mod registrar;
 
 use crate::faults::load::{Load, Weight};
 use septet_lab::{

@@ -126,7 +126,7 @@ fn content(zone: &str) -> Vec<String> {
     lines
 }
 
-fn key(cluster: &Cluster, registrar: &str) -> RegistrarKey {
+pub fn key(cluster: &Cluster, registrar: &str) -> RegistrarKey {
     RegistrarKey::load(cluster.key_file(registrar)).unwrap()
 }
 
@@ -137,7 +137,7 @@ fn parse(lines: &str) -> Update {
 }
 
 /// Signs for longer than any test runs.
-fn sign(key: &RegistrarKey, lines: &str) -> SignedUpdate {
+pub fn sign(key: &RegistrarKey, lines: &str) -> SignedUpdate {
     parse(lines).sign(key, SystemTime::now(), Duration::from_secs(3600))
 }
 
@@ -151,7 +151,7 @@ async fn submit(client: &Client, update: &SignedUpdate) -> Rcode {
 }
 
 /// One site's reply to a message.
-fn send(cluster: &Cluster, site: Site, message: &[u8]) -> Rcode {
+pub fn send(cluster: &Cluster, site: Site, message: &[u8]) -> Rcode {
     let reply = dns::over_tcp(cluster.dns_address(site), message, PATIENCE).unwrap();
     Rcode::masked_from_int(reply[3])
 }
