@@ -16,6 +16,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [charter](charter.md): why a replica trusts the zone key.
 - [handover](handover.md): replacing a replica without a gap.
 - [confining-the-replica](confining-the-replica.md): keeping it away from its warden's key.
+- [sockets](sockets.md): why no socket serves two incarnations.
 - [rescue](rescue.md): what three survivors can do.
 
 **The zone**
@@ -34,6 +35,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [waiting-room](waiting-room.md): where queries wait, and what the check costs.
 - [guard-modes](guard-modes.md): `fresh` against `nearest`.
 - [acknowledgments](acknowledgments.md): signed verdicts, and whose signature counts.
+- [forged-datagrams](forged-datagrams.md): whose update is checked next.
+- [dead-connections](dead-connections.md): telling a slow site from one that has gone.
 - [rate-limit](rate-limit.md): its table.
 - [secondaries](secondaries.md): which versions an IXFR can start from.
 - [ending-processes](ending-processes.md): how nothing is left running.
@@ -48,5 +51,6 @@ got wrong. Each was written when the decision was made, and its figures are of t
 **Checks**
 
 - [independent-check](independent-check.md) and [separate-machines](separate-machines.md): every run, failures too.
+- [late-replies](late-replies.md): the wrong answers that were right.
 - [hostile-replicas](hostile-replicas.md), [simulation](simulation.md) and [fuzzing](fuzzing.md): what each found.
 - [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.

@@ -21,6 +21,7 @@ incarnation releases nothing. The longer recoveries wait 3 s for the paused site
 
 The test that replaces each of the five asks the site about 2,000 times a second meanwhile. On two
 cores, of 25,613 queries none was lost, marked or stale: both replicas read the same sockets for a moment.
+Each incarnation now has [sockets of its own](sockets.md).
 
 ## Warm or cold
 

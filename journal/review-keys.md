@@ -60,7 +60,7 @@ processes undumpable would also have shut operators out of their entries in `/pr
 4. **Damage to the sockets outlives a recovery.** They are one kernel object in the warden and all replicas.
    A two-process experiment confirmed that a child's `shutdown` ends the parent's listener. A moving attacker
    can so silence every site, though it can change no answer. A filter cannot tell these sockets from the
-   replica's others once they are duplicated, and new sockets at each handover would drop queries. Not fixed.
+   replica's others once they are duplicated, and new sockets at each handover would drop queries. Since [fixed](sockets.md).
 5. **A one-time key is not used one time by a site that is down.** It stays pinned, so that withholding one
    blocks nobody, and opens that site's share of every period meanwhile. The site is one of the two faults in
    each of them, so P4 holds. The documents had named only the one period.

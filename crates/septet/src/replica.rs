@@ -4,7 +4,8 @@ use crate::process;
 use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use septet_replica::{Conduct, Policy, process::Setup};
-use septet_warden::{Config, Folder, Listeners};
+use septet_server::Sockets;
+use septet_warden::{Config, Folder};
 use std::{num::NonZeroU64, path::PathBuf, sync::Arc};
 
 const MEGABYTE: NonZeroU64 = NonZeroU64::new(1_000_000).unwrap();
@@ -29,7 +30,7 @@ pub struct Options {
 
 /// Runs a replica until its warden is gone, or until it fails.
 pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
-    let Listeners { dns, http } = Listeners::inherit()?;
+    let (dns, http) = Sockets::inherit()?;
     process::log_to_stderr();
     raise_open_files_limit().context("cannot raise the limit on open files")?;
     let folder = Folder::open(options.dir)?;

@@ -10,6 +10,7 @@ mod counts;
 mod exposed;
 mod fences;
 mod front;
+mod hatch;
 mod intake;
 mod lobby;
 mod respond;
@@ -18,6 +19,7 @@ mod secondaries;
 pub mod settings;
 mod sockets;
 mod stop;
+mod succession;
 mod sys;
 mod tcp;
 #[cfg(feature = "testing")]
@@ -39,6 +41,7 @@ pub use crate::counts::{Counts, counts};
 pub use crate::exposed::Exposed;
 pub use crate::fences::Fences;
 use crate::front::Front;
+pub use crate::hatch::{Entrance, Hatch, Porter};
 use crate::intake::Intake;
 pub use crate::intake::{BUSY, Updates, Verdict};
 pub use crate::respond::{Response, Wait};
@@ -153,6 +156,6 @@ pub fn serve_with(
         phase: phase.subscribe(),
         limits,
     };
-    tasks.spawn(tcp::Acceptor::new(sockets.tcp, service)?.run());
+    tasks.spawn(tcp::Acceptor::new(sockets.tcp, sockets.hatch, service)?.run());
     Ok(Server { tasks, workers, seats, phase })
 }

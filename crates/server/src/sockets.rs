@@ -1,17 +1,18 @@
-//! The DNS sockets. The warden makes them and keeps them open, and each replica inherits them, so
-//! that queries wait in the kernel while one replica replaces another.
+//! The DNS sockets. The warden makes them and keeps them open, so that queries wait in the kernel
+//! while a replica restarts. Each incarnation inherits UDP sockets of its own, and no listener.
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener, UdpSocket};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd};
 use std::process::Command;
 
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockRef, Socket, Type};
 
-use crate::sys;
+use crate::{Hatch, Porter, sys};
 
-/// Lists a child's descriptors, with commas between them: the HTTP listener, then the DNS sockets.
+/// Lists a child's descriptors, with commas between them: the hatches for HTTP and for DNS, then
+/// the UDP sockets.
 const VARIABLE: &str = "SEPTET_SOCKETS";
 /// Each way. The kernel grants at most `net.core.rmem_max` and `net.core.wmem_max`.
 const UDP_BUFFER_BYTES: usize = 4 << 20;
@@ -26,6 +27,8 @@ pub struct Sockets {
     pub udp: Vec<UdpSocket>,
     /// One for each address.
     pub tcp: Vec<TcpListener>,
+    /// In a replica, in place of the listeners.
+    pub hatch: Option<Hatch>,
 }
 
 impl Sockets {
@@ -46,23 +49,26 @@ impl Sockets {
         Ok(Sockets {
             udp: self.udp.iter().map(UdpSocket::try_clone).collect::<Result<_, _>>()?,
             tcp: self.tcp.iter().map(TcpListener::try_clone).collect::<Result<_, _>>()?,
+            hatch: self.hatch.as_ref().map(|hatch| hatch.0.try_clone().map(Hatch)).transpose()?,
         })
     }
 
-    /// Makes the child of `command` inherit these sockets and `http`, for [`Sockets::inherit`].
-    /// They stay open here too.
-    pub fn pass_to(&self, http: &TcpListener, command: &mut Command) -> io::Result<()> {
-        let tcp = [http].into_iter().chain(&self.tcp).map(AsFd::as_fd);
-        let all = tcp.chain(self.udp.iter().map(AsFd::as_fd));
+    /// Makes the child of `command` inherit the UDP sockets, which stay open here too, and a hatch
+    /// each for the connections to these listeners and to `http`. See [`Sockets::inherit`].
+    pub fn pass_to(&self, http: &TcpListener, command: &mut Command) -> io::Result<Porter> {
+        let mut porter = Porter::new()?;
+        let hatches = [porter.hatch(std::slice::from_ref(http))?, porter.hatch(&self.tcp)?];
+        let hatches = hatches.iter().map(|hatch| hatch.0.as_fd());
+        let all = hatches.chain(self.udp.iter().map(AsFd::as_fd));
         let copies = all.map(|fd| fd.try_clone_to_owned()).collect::<io::Result<Vec<_>>>()?;
         let numbers: Vec<String> = copies.iter().map(|fd| fd.as_raw_fd().to_string()).collect();
         command.env(VARIABLE, numbers.join(","));
         sys::bequeath(command, copies);
-        Ok(())
+        Ok(porter)
     }
 
-    /// Takes the DNS sockets and the HTTP listener that the parent passed. It works once.
-    pub fn inherit() -> io::Result<(Sockets, TcpListener)> {
+    /// Takes the DNS sockets and the hatch for HTTP that the parent passed. It works once.
+    pub fn inherit() -> io::Result<(Sockets, Hatch)> {
         let failure = |what: String| {
             io::Error::other(format!(
                 "cannot take over the sockets: {what}. A replica must be started by its warden"
@@ -70,27 +76,17 @@ impl Sockets {
         };
         let list =
             std::env::var(VARIABLE).map_err(|_| failure(format!("{VARIABLE} is not set")))?;
-        let mut sockets = Sockets::default();
-        for number in list.split(',') {
+        let mut adopted = list.split(',').map(|number| {
             let fd = number.parse().map_err(io::Error::other).and_then(sys::adopt);
-            fd.and_then(|fd| sockets.add(fd)).map_err(|error| {
-                failure(format!("descriptor {number:?} in {VARIABLE}: {error}"))
-            })?;
-        }
-        if sockets.tcp.is_empty() {
-            return Err(failure(format!("{VARIABLE} names no listener")));
-        }
-        let http = sockets.tcp.remove(0);
-        Ok((sockets, http))
-    }
-
-    fn add(&mut self, fd: OwnedFd) -> io::Result<()> {
-        match SockRef::from(&fd).r#type()? {
-            Type::DGRAM => self.udp.push(fd.into()),
-            Type::STREAM => self.tcp.push(fd.into()),
-            _ => return Err(io::Error::other("it is neither UDP nor TCP")),
-        }
-        Ok(())
+            fd.map_err(|error| failure(format!("descriptor {number:?} in {VARIABLE}: {error}")))
+        });
+        let mut hatch = || match adopted.next().transpose()? {
+            Some(fd) if SockRef::from(&fd).r#type()? == Type::SEQPACKET => Ok(Hatch(fd)),
+            _ => Err(failure(format!("{VARIABLE} names no hatch, as if the warden were older"))),
+        };
+        let (http, dns) = (hatch()?, hatch()?);
+        let udp = adopted.map(|fd| fd.map(UdpSocket::from)).collect::<Result<_, _>>()?;
+        Ok((Sockets { udp, tcp: Vec::new(), hatch: Some(dns) }, http))
     }
 }
 
@@ -114,7 +110,7 @@ fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
-fn bind_udp(address: SocketAddr, is_first: bool) -> io::Result<UdpSocket> {
+pub(crate) fn open_udp(address: SocketAddr) -> io::Result<Socket> {
     let socket = open(address, Type::DGRAM)?;
     socket.set_recv_buffer_size(UDP_BUFFER_BYTES)?;
     socket.set_send_buffer_size(UDP_BUFFER_BYTES)?;
@@ -124,6 +120,11 @@ fn bind_udp(address: SocketAddr, is_first: bool) -> io::Result<UdpSocket> {
         SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
         SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
     }
+    Ok(socket)
+}
+
+fn bind_udp(address: SocketAddr, is_first: bool) -> io::Result<UdpSocket> {
+    let socket = open_udp(address)?;
     // The first socket asks for the port alone, and only then agrees to share it. Otherwise we
     // would silently split the queries with any other server of the same user.
     socket.set_reuse_port(!is_first)?;
@@ -140,7 +141,7 @@ fn open(address: SocketAddr, kind: Type) -> io::Result<Socket> {
     Ok(socket)
 }
 
-fn explain(address: SocketAddr, error: io::Error) -> io::Error {
+pub(crate) fn explain(address: SocketAddr, error: io::Error) -> io::Error {
     let advice = match error.kind() {
         ErrorKind::AddrInUse => "Stop the program that has this port, or choose another",
         ErrorKind::PermissionDenied => "Grant CAP_NET_BIND_SERVICE, or choose a port above 1023",

@@ -15,6 +15,7 @@ use std::{io, mem, ptr};
 
 use nix::errno::Errno;
 use nix::libc::{self, c_int, cmsghdr, in_pktinfo, in6_pktinfo, iovec, mmsghdr, sockaddr_in6};
+use nix::sys::socket::{setsockopt, sockopt};
 
 /// The most datagrams for one system call.
 pub const BATCH: usize = 32;
@@ -180,6 +181,24 @@ pub fn ignore_path_mtu(socket: &impl AsRawFd, ipv6: bool) -> io::Result<()> {
         false => (libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_OMIT),
         true => (libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_OMIT),
     };
+    set_option(socket, level, option, value)
+}
+
+/// Has `program` choose among the sockets that share a port with this one.
+pub fn steer(socket: &UdpSocket, program: &[libc::sock_filter]) -> io::Result<()> {
+    let program = libc::sock_fprog { len: program.len() as _, filter: program.as_ptr().cast_mut() };
+    Ok(setsockopt(socket, sockopt::AttachReusePortCbpf, &program)?)
+}
+
+/// Removes any such program, whoever gave it.
+pub fn stop_steering(socket: &UdpSocket) -> io::Result<()> {
+    match set_option(socket, libc::SOL_SOCKET, libc::SO_DETACH_REUSEPORT_BPF, 0) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
+}
+
+fn set_option(socket: &impl AsRawFd, level: c_int, option: c_int, value: c_int) -> io::Result<()> {
     let (value, size) = ((&raw const value).cast(), size_of::<c_int>() as _);
     // SAFETY: the value is a `c_int` that outlives the call.
     Errno::result(unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, value, size) })?;

@@ -10,6 +10,7 @@ use nix::{
     sys::signal::Signal,
 };
 use septet_ledger::handover::{Order, Report};
+use septet_server::{Porter, Sockets};
 use std::{
     fmt, fs,
     io::{BufRead, BufReader, Read, Write},
@@ -34,6 +35,11 @@ const REPORT_PAUSE: Duration = Duration::from_millis(1);
 /// A replica process. Dropping it kills it.
 pub(crate) struct Child {
     process: process::Child,
+    pub incarnation: u64,
+    /// Its UDP sockets, until they have taken the site's port.
+    pub unbound: Option<Sockets>,
+    /// Brings it TCP connections, while it serves.
+    pub porter: Option<Porter>,
     started: Instant,
     /// What it was last told of its successor.
     successor: Option<String>,
@@ -65,7 +71,16 @@ impl Child {
         thread::spawn(move || sender.send(listen(stdout, |report| on_report(pid, report))));
         let (sender, last_words) = mpsc::sync_channel(1);
         thread::spawn(move || sender.send(relay(stderr, incarnation, &log)));
-        Ok(Self { process, successor: None, started: Instant::now(), last_words, history })
+        Ok(Self {
+            process,
+            incarnation,
+            unbound: None,
+            porter: None,
+            successor: None,
+            started: Instant::now(),
+            last_words,
+            history,
+        })
     }
 
     /// Never waits. A replica that lets its pipe fill up loses orders, and is killed in its turn.
@@ -83,6 +98,7 @@ impl Child {
 
     /// Returns when it has ended. Rule: it cannot put that off.
     pub fn retire(mut self) {
+        self.porter = None;
         self.order(&Order::Retire);
         let deadline = Instant::now() + RETIRE_TIMEOUT;
         while matches!(self.process.try_wait(), Ok(None)) && Instant::now() < deadline {
@@ -115,7 +131,7 @@ impl Child {
     }
 
     /// A replica must survive a crash at any moment, so this does no harm.
-    fn kill(&mut self) -> Option<ExitStatus> {
+    pub fn kill(&mut self) -> Option<ExitStatus> {
         self.process.kill().and_then(|()| self.process.wait()).ok()
     }
 }

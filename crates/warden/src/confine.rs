@@ -24,6 +24,9 @@ const LANDLOCK: ABI = ABI::V6;
 const SYS_FCHMODAT2: i64 = 452;
 const SYS_SETXATTRAT: i64 = 463;
 
+/// The bits in which `SOCK_DGRAM` and `SOCK_RAW`, which means the same here, agree.
+const SOCKET_TYPE: u64 = 0b1110;
+
 const DENIED: &[i64] = &[
     // A second process would outlive the recovery, with the site's sockets.
     libc::SYS_clone3,
@@ -31,6 +34,8 @@ const DENIED: &[i64] = &[
     libc::SYS_fork,
     #[cfg(target_arch = "x86_64")]
     libc::SYS_vfork,
+    // It could pin a program, with a socket in its map.
+    libc::SYS_bpf,
     // Landlock does not guard a file's mode, with which the warden could be locked out.
     #[cfg(target_arch = "x86_64")]
     libc::SYS_chmod,
@@ -112,14 +117,20 @@ fn limit_files(grants: &[Grant]) -> Result<Confinement> {
 }
 
 fn limit_calls() -> Result<()> {
-    let if_first = |test, value: i32| {
-        let condition = SeccompCondition::new(0, SeccompCmpArgLen::Dword, test, value as u64)?;
+    let if_argument = |index, test, value: i32| {
+        let condition = SeccompCondition::new(index, SeccompCmpArgLen::Dword, test, value as u64)?;
         SeccompRule::new(vec![condition]).map(|rule| vec![rule])
     };
+    let if_first = |test, value| if_argument(0, test, value);
     let on_condition = [
         (libc::SYS_clone, if_first(SeccompCmpOp::MaskedEq(libc::CLONE_THREAD as u64), 0)?),
         // The warden's control socket.
         (libc::SYS_socket, if_first(SeccompCmpOp::Eq, libc::AF_UNIX)?),
+        // A pair for datagrams can send to any local address, and so park a socket there.
+        (
+            libc::SYS_socketpair,
+            if_argument(1, SeccompCmpOp::MaskedEq(SOCKET_TYPE), libc::SOCK_DGRAM)?,
+        ),
         // Another process's limits.
         (libc::SYS_prlimit64, if_first(SeccompCmpOp::Ne, 0)?),
     ];

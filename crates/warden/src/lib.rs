@@ -1,7 +1,7 @@
 //! The warden: the small supervisor of one site.
 //!
 //! It keeps the site key, opens the site's public sockets, and runs the replica as a child that
-//! inherits them. It never reads from those sockets, so nothing that a stranger sends reaches it.
+//! serves them. It never reads from those sockets, so nothing that a stranger sends reaches it.
 //! Once a refresh period it replaces the replica with a clean one.
 
 mod binary;

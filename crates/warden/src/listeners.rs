@@ -1,4 +1,4 @@
-//! The site's public sockets, which the warden opens and each replica inherits.
+//! The site's public sockets, which the warden opens and keeps.
 
 use crate::{Config, Folder, files};
 use anyhow::{Context, Result};
@@ -6,7 +6,6 @@ use septet_server::Sockets;
 use std::{
     net::TcpListener,
     path::{Path, PathBuf},
-    process::Command,
     thread,
     time::{Duration, Instant},
 };
@@ -21,6 +20,8 @@ pub struct Listeners {
     pub dns: Sockets,
     /// Status and export.
     pub http: TcpListener,
+    /// The only incarnation that may be given these UDP sockets.
+    pub(crate) holder: Option<u64>,
 }
 
 impl Listeners {
@@ -31,17 +32,7 @@ impl Listeners {
         let dns = Sockets::bind(&config.dns_listen, workers)?;
         let http = TcpListener::bind(config.http_listen)
             .with_context(|| format!("cannot listen for HTTP on {}", config.http_listen))?;
-        Ok(Self { dns, http })
-    }
-
-    pub(crate) fn pass_to(&self, command: &mut Command) -> Result<()> {
-        self.dns.pass_to(&self.http, command).context("cannot pass the sockets to a replica")
-    }
-
-    /// Takes, in a replica, what its warden passed. It works once.
-    pub fn inherit() -> Result<Self> {
-        let (dns, http) = Sockets::inherit()?;
-        Ok(Self { dns, http })
+        Ok(Self { dns, http, holder: None })
     }
 }
 

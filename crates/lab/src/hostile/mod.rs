@@ -26,6 +26,7 @@ mod scene;
 mod silent;
 mod slow_fence;
 mod slow_leader;
+mod spoil_sockets;
 mod uncommitted;
 mod withhold;
 

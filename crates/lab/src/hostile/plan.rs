@@ -54,6 +54,8 @@ pub enum Attack {
     Flood,
     /// Says nothing to anyone, and keeps its connections open
     Silent,
+    /// Filters, redirects and shuts down every socket that it has from its warden
+    SpoilSockets,
 }
 
 impl Attack {
@@ -80,6 +82,7 @@ impl Attack {
             Self::Silent => Box::new(silent::Silent),
             Self::SlowFence => Box::<slow_fence::SlowFence>::default(),
             Self::SlowLeader => Box::<slow_leader::SlowLeader>::default(),
+            Self::SpoilSockets => Box::new(spoil_sockets::SpoilSockets),
             Self::Torsion => Box::new(BadShares::telling(&[Lie::Torsion])),
             Self::Uncommitted => Box::new(uncommitted::Uncommitted),
             Self::Withhold => Box::<withhold::Withhold>::default(),

@@ -2,7 +2,9 @@
 
 use axum::serve::Listener;
 use commonware_utils::sync::Mutex;
+use septet_server::Entrance;
 use std::{
+    future::poll_fn,
     io,
     net::{Shutdown, SocketAddr},
     os::fd::AsFd,
@@ -13,7 +15,7 @@ use std::{
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
 };
 
 /// One more closes the one that has been sent nothing for longest. Refusing the newcomer instead
@@ -21,7 +23,7 @@ use tokio::{
 const MAX_CONNECTIONS: usize = 128;
 
 pub struct Door {
-    listener: TcpListener,
+    entrance: Entrance,
     seats: Vec<Weak<Seat>>,
 }
 
@@ -37,8 +39,8 @@ struct Seat {
 }
 
 impl Door {
-    pub fn new(listener: TcpListener) -> Self {
-        Self { listener, seats: Vec::new() }
+    pub fn new(entrance: Entrance) -> Self {
+        Self { entrance, seats: Vec::new() }
     }
 
     fn make_room(&mut self) {
@@ -57,9 +59,14 @@ impl Listener for Door {
 
     async fn accept(&mut self) -> (Visitor, SocketAddr) {
         loop {
-            let (stream, from) = Listener::accept(&mut self.listener).await;
+            let Ok(stream) = poll_fn(|task| self.entrance.poll_accept(task)).await else {
+                tokio::task::yield_now().await;
+                continue;
+            };
             self.make_room();
-            if let Ok(socket) = stream.as_fd().try_clone_to_owned() {
+            if let (Ok(socket), Ok(from)) =
+                (stream.as_fd().try_clone_to_owned(), stream.peer_addr())
+            {
                 let written_at = Mutex::new(Instant::now());
                 let seat = Arc::new(Seat { socket: socket.into(), written_at });
                 self.seats.push(Arc::downgrade(&seat));
@@ -69,7 +76,7 @@ impl Listener for Door {
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
+        Err(io::Error::other("the listener is the warden's"))
     }
 }
 

@@ -13,9 +13,10 @@ use axum::{
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use septet_ledger::{Phase, Status, Version};
+use septet_server::{Entrance, Hatch};
 use std::{
     io::{self, BufWriter, Write},
-    net::{IpAddr, SocketAddr, TcpListener},
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
@@ -55,12 +56,11 @@ impl Port {
 }
 
 pub async fn serve(
-    listener: TcpListener,
+    hatch: Hatch,
     replica: Arc<Replica>,
     export_to: Vec<IpAddr>,
     circumstances: Arc<Circumstances>,
 ) -> io::Result<()> {
-    listener.set_nonblocking(true)?;
     let operators = super::operators::routes(replica.clone(), export_to.clone());
     let page = super::page::routes(replica.clone());
     let port =
@@ -74,7 +74,7 @@ pub async fn serve(
         .merge(operators)
         .merge(page);
     let service = routes.into_make_service_with_connect_info::<SocketAddr>();
-    let door = super::door::Door::new(tokio::net::TcpListener::from_std(listener)?);
+    let door = super::door::Door::new(Entrance::of_hatch(hatch)?);
     // Of listeners that are not its own, axum tells the client's address only if they are tapped.
     axum::serve(door.tap_io(|_| {}), service).await
 }

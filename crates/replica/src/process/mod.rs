@@ -19,11 +19,11 @@ use septet_ledger::{
     Cluster, Site, SiteCard,
     handover::{Order, Report},
 };
-use septet_server::{Grace, Options, Serials, Settings, Sockets, Updates, Verdict};
+use septet_server::{Grace, Hatch, Options, Serials, Settings, Sockets, Updates, Verdict};
 use septet_zone::trie::Trie;
 use std::{
     fs::File,
-    net::{IpAddr, TcpListener},
+    net::IpAddr,
     num::NonZeroU64,
     path::{Path, PathBuf},
     sync::Arc,
@@ -76,7 +76,7 @@ pub struct Setup {
     /// How they are served.
     pub dns_settings: Settings,
     /// For status and export.
-    pub http: TcpListener,
+    pub http: Hatch,
     /// [`crate::Honest`], except in the lab.
     pub conduct: Arc<dyn Conduct>,
 }
@@ -158,11 +158,11 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     })
 }
 
-/// The site's public sockets. Every incarnation has them, and reads them only when told to.
+/// The ways in for clients. Nothing comes by them until the warden says to serve.
 struct Doors {
     dns: Sockets,
     settings: Settings,
-    http: TcpListener,
+    http: Hatch,
     export_to: Vec<IpAddr>,
 }
 

@@ -1,17 +1,31 @@
 //! A thread plays a replica that has been broken into.
 
 use crate::{deploy::init, harness::Machine};
-use nix::{sys::signal::kill, unistd::Pid};
+use nix::{
+    sys::{
+        signal::kill,
+        socket::{AddressFamily, SockFlag, SockType, socketpair},
+    },
+    unistd::Pid,
+};
 use septet_warden::{Confinement, Folder, confine, confine_to_reading};
 use std::{
     fs::{self, File, Permissions},
     os::unix::{
         fs::PermissionsExt,
-        net::{UnixListener, UnixStream},
+        net::{UnixDatagram, UnixListener, UnixStream},
     },
     process::Command,
     thread,
 };
+
+/// To a process that outlives it. What takes a datagram takes a descriptor.
+fn can_send_away(site: &Machine) -> bool {
+    [SockType::Datagram, SockType::Raw].into_iter().any(|kind| {
+        let pair = socketpair(AddressFamily::Unix, kind, None, SockFlag::SOCK_CLOEXEC);
+        pair.is_ok_and(|(end, _)| UnixDatagram::from(end).send_to(&[0], site.path("store")).is_ok())
+    })
+}
 
 /// Each attack, and whether it worked.
 fn attack(site: &Machine, warden: i32, round: &str) -> Vec<(&'static str, bool)> {
@@ -27,6 +41,7 @@ fn attack(site: &Machine, warden: i32, round: &str) -> Vec<(&'static str, bool)>
         ("change the pin", File::options().append(true).open(path("site.toml")).is_ok()),
         ("lock out", fs::set_permissions(path("data"), Permissions::from_mode(0o700)).is_ok()),
         ("give orders", UnixStream::connect(site.path("control.sock")).is_ok()),
+        ("park a socket elsewhere", can_send_away(site)),
         ("signal the warden", kill(Pid::from_raw(warden), None).is_ok()),
         ("read its memory", File::open(format!("/proc/{warden}/mem")).is_ok()),
         ("start a process", Command::new("true").status().is_ok()),
@@ -39,6 +54,7 @@ fn a_replica_reaches_only_its_own_folders() {
     site.write("site/secrets/2/identity", "secret");
     site.write("site/data/1/stamp", "");
     let _control = UnixListener::bind(site.path("control.sock")).unwrap();
+    let _store = UnixDatagram::bind(site.path("store")).unwrap();
 
     let warden = site.spawn("history quill. --cluster /dev/stdin"); // It waits for its input.
     let pid = warden.pid();
@@ -56,7 +72,8 @@ fn a_replica_reaches_only_its_own_folders() {
                 Confinement::Full => false,
                 Confinement::Partial => attack == "signal the warden",
                 Confinement::None => {
-                    !["lock out", "give orders", "start a process"].contains(&attack)
+                    !["lock out", "give orders", "park a socket elsewhere", "start a process"]
+                        .contains(&attack)
                 }
             };
             assert!(!has_worked || is_excused, "a replica can {attack}");

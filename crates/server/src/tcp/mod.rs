@@ -10,8 +10,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::task::Poll;
 use std::time::Duration;
 
-use nix::errno::Errno;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::Instant;
@@ -19,9 +18,10 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::budget::Budget;
 use crate::front::Front;
+use crate::hatch::is_shortage;
 use crate::room::Seats;
 use crate::stop::Phase;
-use crate::{Edge, Exposed, Limits, Updates};
+use crate::{Edge, Entrance, Exposed, Hatch, Limits, Updates};
 
 /// The wait after the system has run out of descriptors or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -73,20 +73,21 @@ impl SharedActivity {
 
 /// Owns the listeners and every connection. Dropping it closes them.
 pub struct Acceptor {
-    listeners: Vec<TcpListener>,
+    entrances: Vec<Entrance>,
     service: Arc<Service>,
     tasks: JoinSet<io::Result<()>>,
     open: HashMap<Id, (AbortHandle, Arc<SharedActivity>)>,
 }
 
 impl Acceptor {
-    pub fn new(listeners: Vec<std::net::TcpListener>, service: Service) -> io::Result<Acceptor> {
-        let listeners = listeners.into_iter().map(|listener| {
-            listener.set_nonblocking(true)?;
-            TcpListener::from_std(listener)
-        });
+    pub fn new(
+        listeners: Vec<std::net::TcpListener>,
+        hatch: Option<Hatch>,
+        service: Service,
+    ) -> io::Result<Acceptor> {
+        let listeners = listeners.into_iter().map(Entrance::of_listener);
         Ok(Acceptor {
-            listeners: listeners.collect::<io::Result<_>>()?,
+            entrances: listeners.chain(hatch.map(Entrance::of_hatch)).collect::<Result<_, _>>()?,
             service: Arc::new(service),
             tasks: JoinSet::new(),
             open: HashMap::new(),
@@ -97,7 +98,9 @@ impl Acceptor {
     pub async fn run(mut self) {
         let mut phase = self.service.phase.clone();
         self.accept_while_serving(&mut phase).await;
-        self.listeners.clear();
+        for entrance in std::mem::take(&mut self.entrances) {
+            std::iter::from_fn(|| entrance.straggler()).for_each(|stream| self.admit(stream));
+        }
         tokio::select! {
             () = async { while self.tasks.join_next().await.is_some() {} } => {}
             _ = phase.wait_for(|phase| *phase == Phase::Closed) => {}
@@ -114,7 +117,7 @@ impl Acceptor {
                     // A connection's errors are its client's business.
                     self.open.remove(&ended.map_or_else(|error| error.id(), |(id, _)| id));
                 }
-                accepted = accept(&mut self.listeners) => match accepted {
+                accepted = accept(&mut self.entrances) => match accepted {
                     Ok(stream) => self.admit(stream),
                     Err(error) => self.recover(error).await,
                 },
@@ -133,10 +136,8 @@ impl Acceptor {
         self.open.insert(task.id(), (task, activity));
     }
 
-    /// Any other error is that of one connection, which is gone.
     async fn recover(&mut self, error: io::Error) {
-        let errno = error.raw_os_error().map(Errno::from_raw);
-        if matches!(errno, Some(Errno::EMFILE | Errno::ENFILE | Errno::ENOBUFS | Errno::ENOMEM)) {
+        if is_shortage(&error) {
             tracing::warn!(%error, "cannot accept DNS over TCP; raise the limit on open files");
             self.close_idlest();
             tokio::time::sleep(ACCEPT_PAUSE).await;
@@ -151,12 +152,12 @@ impl Acceptor {
     }
 }
 
-/// Accepts from any listener. They take turns, so that a flood on one does not starve the others.
-async fn accept(listeners: &mut [TcpListener]) -> io::Result<TcpStream> {
-    listeners.rotate_left(1.min(listeners.len()));
+/// Accepts from any entrance. They take turns, so that a flood on one does not starve the others.
+async fn accept(entrances: &mut [Entrance]) -> io::Result<TcpStream> {
+    entrances.rotate_left(1.min(entrances.len()));
     poll_fn(|context| {
-        let mut polls = listeners.iter().map(|listener| listener.poll_accept(context));
-        polls.find(Poll::is_ready).unwrap_or(Poll::Pending).map_ok(|(stream, _)| stream)
+        let mut polls = entrances.iter().map(|entrance| entrance.poll_accept(context));
+        polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
     })
     .await
 }

@@ -76,7 +76,9 @@ impl Fixture {
 
     pub fn with(options: Options, sockets: Sockets) -> Fixture {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let (address, exposed) = (sockets.tcp[0].local_addr().unwrap(), Exposed::default());
+        let address = sockets.udp.first().map(UdpSocket::local_addr);
+        let address = address.unwrap_or_else(|| sockets.tcp[0].local_addr()).unwrap();
+        let exposed = Exposed::default();
         let (desk, submitted) = mpsc::channel();
         let _inside = runtime.enter();
         let server = serve_with(options, sockets, exposed.clone(), Arc::new(Desk(desk))).unwrap();

@@ -1,13 +1,21 @@
 //! Binding sockets, and passing them from one server or process to the next.
 
 use std::io::{ErrorKind, Read};
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
+use std::os::fd::AsRawFd;
 use std::process::{Command, Stdio};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
+use nix::sys::socket::{MsgFlags, recv};
 use septet_server::Sockets;
 use socket2::{Domain, Socket, Type};
 
 use crate::fixture::*;
+
+/// A child holds all sockets of this process until it executes, and so keeps them from closing.
+static FORKING: Mutex<()> = Mutex::new(());
 
 #[test]
 fn a_port_that_is_served_already_is_refused() {
@@ -43,15 +51,47 @@ fn what_arrives_between_two_servers_is_answered_by_the_second() {
     assert_eq!((id_and_rcode(&udp.receive()).0, id_and_rcode(&tcp.receive()).0), (2, 2));
 }
 
+#[test]
+fn no_datagram_is_lost_while_successors_take_the_port() {
+    let _alone = FORKING.lock();
+    let mut sockets = bind("127.0.0.1:0");
+    let mut server = Fixture::empty(sockets.try_clone().unwrap(), patient());
+    let (address, stop) = (sockets.tcp[0].local_addr().unwrap(), AtomicBool::new(false));
+    let ask = || {
+        let began = Instant::now();
+        while !stop.load(Relaxed) && began.elapsed() < PATIENCE {
+            let udp = Udp::to(address);
+            (0..8).for_each(|id| udp.send(&soa_query(id)));
+            (0..8).for_each(|_| drop(udp.receive()));
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..4).for_each(|_| drop(scope.spawn(ask)));
+        for _ in 0..30 {
+            let successors = sockets.successors().unwrap();
+            successors.join().unwrap();
+            let new_server = Fixture::empty(successors.try_clone().unwrap(), patient());
+            let old = std::mem::replace(&mut sockets, successors);
+            old.await_empty();
+            // On a busy machine the old server may need longer than that.
+            let flags = MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT;
+            let is_empty = |socket: &UdpSocket| recv(socket.as_raw_fd(), &mut [], flags).is_err();
+            wait_until("the old sockets are empty", || old.udp.iter().all(is_empty));
+            drop(std::mem::replace(&mut server, new_server));
+            sockets.replace(old).unwrap();
+        }
+        stop.store(true, Relaxed);
+    });
+}
+
 /// Runs itself again as the child.
 #[test]
 fn a_child_process_serves_the_sockets_that_it_inherits() {
-    const HTTP_ADDRESS: &str = "SEPTET_TEST_HTTP_ADDRESS";
-    if let Ok(http_address) = std::env::var(HTTP_ADDRESS) {
-        let (sockets, http) = Sockets::inherit().unwrap();
+    const IS_CHILD: &str = "SEPTET_TEST_CHILD";
+    if std::env::var(IS_CHILD).is_ok() {
+        let (sockets, _http) = Sockets::inherit().unwrap();
         assert!(Sockets::inherit().is_err());
-        assert_eq!(http.local_addr().unwrap().to_string(), http_address);
-        assert_eq!((sockets.udp.len(), sockets.tcp.len()), (2, 1));
+        assert_eq!((sockets.udp.len(), sockets.tcp.len()), (2, 0));
         let _server = Fixture::empty(sockets, patient());
         std::io::stdin().read_to_end(&mut Vec::new()).unwrap();
         return;
@@ -61,9 +101,10 @@ fn a_child_process_serves_the_sockets_that_it_inherits() {
     let address = sockets.tcp[0].local_addr().unwrap();
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.arg("a_child_process_serves").stdin(Stdio::piped()).stdout(Stdio::piped());
-    command.env(HTTP_ADDRESS, http.local_addr().unwrap().to_string());
-    sockets.pass_to(&http, &mut command).unwrap();
-    let child = command.spawn().unwrap();
+    command.env(IS_CHILD, "");
+    let mut porter = sockets.pass_to(&http, &mut command).unwrap();
+    porter.start().unwrap();
+    let child = FORKING.lock().map(|_alone| command.spawn()).unwrap().unwrap();
 
     assert_eq!(id_and_rcode(&Udp::to(address).ask(&soa_query(1))).0, 1);
     assert_eq!(id_and_rcode(&Tcp::to(address).ask(&soa_query(2))).0, 2);

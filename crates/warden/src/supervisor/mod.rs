@@ -1,5 +1,6 @@
 //! The warden's loop. Signals, requests and reports arrive as events, and one thread acts on them.
 
+mod doors;
 mod recovery;
 
 use crate::{
@@ -8,7 +9,7 @@ use crate::{
     child::Child,
     control::{self, Call, Request},
     inheritance,
-    listeners::{Listeners, retry_while_replica_dies},
+    listeners::Listeners,
     litter::Litter,
     record::Record,
     schedule::{Schedule, unix_ms},
@@ -291,31 +292,25 @@ impl Warden {
         }
         self.recovery.iter_mut().for_each(Recovery::make_way);
         let mut replica = self.spawn(self.incarnation, false)?;
+        self.hand_doors_to(&mut replica)?;
         let pid = replica.pid();
         self.folder.set_pid(pid)?;
-        replica.order(&Order::Serve);
         replica.order(&Order::Alone);
         (self.replica, self.restart_at, self.is_set_aside) = (Some(replica), None, false);
         Ok(format!("the replica runs, as process {pid}"))
     }
 
     fn spawn(&mut self, incarnation: u64, is_new: bool) -> Result<Child> {
-        let listeners = match &self.listeners {
-            Some(listeners) => listeners,
-            None => {
-                let bound =
-                    retry_while_replica_dies(&self.folder, || Listeners::bind(&self.config));
-                self.listeners.insert(bound?)
-            }
-        };
         let mut command = self.binary.command();
         command.arg("replica").arg("--dir").arg(self.folder.path());
         command.arg("--incarnation").arg(incarnation.to_string());
         command.args(is_new.then_some("--new")).args(&self.options.replica_args);
-        listeners.pass_to(&mut command)?;
+        let (unbound, porter) = self.pass_doors(incarnation, &mut command)?;
         let events = self.events.clone();
         let on_report = move |pid, report| drop(events.send(Event::Report(pid, Box::new(report))));
-        Child::spawn(command, incarnation, &self.log, on_report)
+        let mut child = Child::spawn(command, incarnation, &self.log, on_report)?;
+        (child.unbound, child.porter) = (unbound, Some(porter));
+        Ok(child)
     }
 
     /// An upgrade is a new pin in site.toml. A file that fails its check must not put off a

@@ -6,6 +6,7 @@ mod floods;
 mod keys;
 mod leaders;
 mod registrar;
+mod sockets;
 
 use crate::faults::load::{Load, Weight};
 use septet_lab::{

@@ -207,11 +207,13 @@ impl Warden {
             self.unstick();
         } else if attempt.child.is_none() && now >= recovery.retry_at {
             self.start_candidate()?;
-        } else if let (Some(child), false) = (&mut attempt.child, has_replica || attempt.stands_in)
+        } else if let Some(mut child) =
+            attempt.child.take_if(|_| !has_replica && !attempt.stands_in)
         {
             attempt.stands_in = true;
             self.folder.set_pid(child.pid())?;
-            child.order(&Order::Serve);
+            self.hand_doors_to(&mut child)?;
+            self.current_attempt().expect("it stands in").child = Some(child);
         }
         Ok(())
     }
@@ -336,8 +338,10 @@ impl Warden {
         let mut child = child.expect("as above");
         info!(incarnation = number, "recovery: in force");
         self.folder.set_pid(child.pid()).unwrap_or_else(|error| warn!("{error:#}"));
-        child.order(&Order::Serve);
-        self.replica.take().into_iter().for_each(Child::retire);
+        if let Err(error) = self.hand_doors_to(&mut child) {
+            warn!("{error:#}; the new replica is ended, to try again");
+            child.kill();
+        }
         child.order(&Order::Alone);
         info!(incarnation = number, "recovery: handed over");
 

@@ -138,7 +138,8 @@ impl Impostor {
         command
             .args(["replica", "--incarnation", "1", "--detour", &format!("--site={way}"), "--dir"])
             .arg(folder);
-        sockets.pass_to(&TcpListener::bind("127.0.0.1:0").unwrap(), &mut command).unwrap();
+        let http = TcpListener::bind("127.0.0.1:0").unwrap();
+        let _udp_only = sockets.pass_to(&http, &mut command).unwrap();
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         let process = command.spawn().unwrap();
         process.stdin.as_ref().unwrap().write_all(b"\"serve\"\n\"alone\"\n").unwrap();

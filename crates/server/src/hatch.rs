@@ -1,0 +1,200 @@
+//! How TCP connections get from a warden to its replica.
+//!
+//! Rule: no replica ever holds a listener, so none can spoil one for its successors. A thread of
+//! the warden accepts each connection and passes it on unread, over a pair of local sockets.
+
+use std::io::{self, IoSlice, IoSliceMut, PipeReader, PipeWriter};
+use std::mem::MaybeUninit;
+use std::net::{self, Shutdown};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::mpsc;
+use std::task::{Context, Poll, ready};
+use std::thread;
+use std::time::Duration;
+
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use rustix::io::Errno;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+};
+use socket2::{Domain, Socket, Type};
+use tokio::io::Interest;
+use tokio::net::{TcpListener, TcpStream, UnixStream};
+
+const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(1));
+/// The wait after the system has run out of descriptors or memory.
+const SHORTAGE_PAUSE: Duration = Duration::from_millis(10);
+/// A replica that takes no connections can hold up its porter's threads, but not its warden.
+const STOP_LIMIT: Duration = Duration::from_millis(50);
+
+/// The replica's end. The kernel bounds the connections that wait in it, at a few hundred.
+#[derive(Debug)]
+pub struct Hatch(pub(crate) OwnedFd);
+
+/// The warden's end, for one run of one replica. Dropping it leaves new connections to the next.
+#[derive(Debug)]
+#[must_use = "a replica gets no connections until its porter is started"]
+pub struct Porter {
+    rounds: Vec<Round>,
+    /// Closed to stop the threads.
+    going_on: Option<PipeWriter>,
+    stopped: PipeReader,
+    /// Disconnects when all of them have ended.
+    ended: Option<mpsc::Receiver<()>>,
+}
+
+/// The work of one thread.
+#[derive(Debug)]
+struct Round {
+    listeners: Vec<net::TcpListener>,
+    hatch: Socket,
+    stopped: PipeReader,
+}
+
+impl Porter {
+    pub(crate) fn new() -> io::Result<Porter> {
+        let (stopped, going_on) = io::pipe()?;
+        Ok(Porter { rounds: Vec::new(), going_on: Some(going_on), stopped, ended: None })
+    }
+
+    /// A hatch for the connections of `listeners`.
+    pub(crate) fn hatch(&mut self, listeners: &[net::TcpListener]) -> io::Result<Hatch> {
+        let (hatch, theirs) = Socket::pair(Domain::UNIX, Type::SEQPACKET, None)?;
+        // A socket that the replica sent back would stay open here after its death.
+        hatch.shutdown(Shutdown::Read)?;
+        listeners.iter().try_for_each(|listener| listener.set_nonblocking(true))?;
+        let listeners = listeners.iter().map(|each| each.try_clone()).collect::<Result<_, _>>()?;
+        self.rounds.push(Round { listeners, hatch, stopped: self.stopped.try_clone()? });
+        Ok(Hatch(theirs.into()))
+    }
+
+    /// Begins to accept, unless it has already.
+    pub fn start(&mut self) -> io::Result<()> {
+        let (running, ended) = mpsc::sync_channel(0);
+        self.ended.get_or_insert(ended);
+        for round in self.rounds.drain(..) {
+            let running = running.clone();
+            thread::Builder::new().name("porter".into()).spawn(move || {
+                round.run();
+                drop(running);
+            })?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Porter {
+    fn drop(&mut self) {
+        self.going_on = None;
+        let _ = self.ended.take().map(|ended| ended.recv_timeout(STOP_LIMIT));
+    }
+}
+
+impl Round {
+    /// Ends when it is stopped, or the replica is gone.
+    fn run(self) {
+        let ends = [self.stopped.as_fd(), self.hatch.as_fd()];
+        let ends = ends.map(|end| PollFd::new(end, PollFlags::empty()));
+        let listeners = self.listeners.iter().map(|l| PollFd::new(l.as_fd(), PollFlags::POLLIN));
+        let mut watched: Vec<_> = ends.into_iter().chain(listeners).collect();
+        loop {
+            if poll(&mut watched, PollTimeout::NONE).is_err() {
+                continue;
+            }
+            let (ends, listeners) = watched.split_at(2);
+            if ends.iter().any(|end| end.any() != Some(false)) {
+                return;
+            }
+            let ready = self.listeners.iter().zip(listeners).filter(|(_, l)| l.any() == Some(true));
+            for (listener, _) in ready {
+                let passed = listener.accept().and_then(|(stream, _)| self.pass(&stream));
+                if passed.is_err_and(|error| is_shortage(&error)) {
+                    thread::sleep(SHORTAGE_PAUSE);
+                }
+            }
+        }
+    }
+
+    /// Waits while the hatch is full. Further connections then wait in the listener.
+    fn pass(&self, stream: &net::TcpStream) -> io::Result<()> {
+        let (mut space, streams) = ([MaybeUninit::uninit(); CONTROL_BYTES], [stream.as_fd()]);
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&streams));
+        let send =
+            || sendmsg(&self.hatch, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL);
+        rustix::io::retry_on_intr(send)?;
+        Ok(())
+    }
+}
+
+/// Any other error is that of one connection, which is gone.
+pub(crate) fn is_shortage(error: &io::Error) -> bool {
+    [Errno::MFILE, Errno::NFILE, Errno::NOBUFS, Errno::NOMEM, Errno::TOOMANYREFS]
+        .iter()
+        .any(|errno| error.raw_os_error() == Some(errno.raw_os_error()))
+}
+
+/// Where a server's connections come from. Must be made inside a tokio runtime.
+#[derive(Debug)]
+pub struct Entrance(Source);
+
+#[derive(Debug)]
+enum Source {
+    Listener(TcpListener),
+    /// Not a stream, but the runtime only has to say when it is readable.
+    Hatch(UnixStream),
+}
+
+impl Entrance {
+    pub(crate) fn of_listener(listener: net::TcpListener) -> io::Result<Entrance> {
+        listener.set_nonblocking(true)?;
+        Ok(Entrance(Source::Listener(TcpListener::from_std(listener)?)))
+    }
+
+    /// For what a porter passes.
+    pub fn of_hatch(hatch: Hatch) -> io::Result<Entrance> {
+        let hatch = std::os::unix::net::UnixStream::from(hatch.0);
+        hatch.set_nonblocking(true)?;
+        Ok(Entrance(Source::Hatch(UnixStream::from_std(hatch)?)))
+    }
+
+    /// The next connection. It stays pending once the porter has stopped.
+    pub fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<TcpStream>> {
+        let hatch = match &self.0 {
+            Source::Listener(listener) => return listener.poll_accept(context).map_ok(|new| new.0),
+            Source::Hatch(hatch) => hatch,
+        };
+        loop {
+            ready!(hatch.poll_read_ready(context))?;
+            match hatch.try_io(Interest::READABLE, || take(hatch)) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                taken => return taken.transpose().map_or(Poll::Pending, Poll::Ready),
+            }
+        }
+    }
+
+    /// A connection that no other server can take any more.
+    pub(crate) fn straggler(&self) -> Option<TcpStream> {
+        let Source::Hatch(hatch) = &self.0 else { return None };
+        take(hatch).ok()?
+    }
+}
+
+/// None if the porter has stopped.
+fn take(hatch: &UnixStream) -> io::Result<Option<TcpStream>> {
+    let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let flags = RecvFlags::CMSG_CLOEXEC;
+    if recvmsg(hatch, &mut [IoSliceMut::new(&mut [0])], &mut control, flags)?.bytes == 0 {
+        return Ok(None);
+    }
+    let passed = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    });
+    // The kernel leaves out a descriptor for which this process has no room.
+    let stream = net::TcpStream::from(passed.ok_or(Errno::MFILE)?);
+    stream.set_nonblocking(true)?;
+    TcpStream::from_std(stream).map(Some)
+}
