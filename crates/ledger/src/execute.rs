@@ -184,6 +184,9 @@ impl Ledger {
             // What the old epoch goes on to finalize after this block is void.
             self.progress.epoch += 1;
             self.progress.anchor = digest;
+            let Affairs { schedule, roster, .. } = &mut self.affairs;
+            let rosters = [&*before.roster, &**roster];
+            Arc::make_mut(schedule).begin_epoch(self.cluster.faults(), block.leader, rosters);
         }
 
         let (key, period) = (before.zone_key(&self.cluster)?, before.period?);

@@ -3,7 +3,7 @@
 //! Each leader writes into its block how much time it sees every other leader waste. One that
 //! f + 1 accuse, and so at least one honest site, loses its turns but not its vote.
 
-use crate::{Block, Cluster, Site};
+use crate::{Block, Cluster, Roster, Site};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -25,6 +25,8 @@ pub struct Schedule {
     out: BTreeMap<Site, Gravity>,
     /// Each site's last term.
     terms: BTreeMap<Site, Term>,
+    /// All sites, in the order of their turns in this epoch. In the first it is empty.
+    order: Vec<Site>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +39,27 @@ impl Schedule {
     /// The sites that have lost their turns.
     pub fn out(&self) -> impl Iterator<Item = Site> + '_ {
         self.out.keys().copied()
+    }
+
+    /// The sites that lead in this epoch, from its first turn on.
+    pub fn leaders(&self, roster: &Roster) -> Vec<Site> {
+        let mut sites = self.order.clone();
+        sites.extend(roster.sites.iter().map(|card| card.id).filter(|_| self.order.is_empty()));
+        sites.retain(|site| !self.out.contains_key(site));
+        sites
+    }
+
+    /// Orders the turns of the epoch that follows a block of `leader`.
+    ///
+    /// That leader and those around it may just have burnt their timeouts, so the next f are
+    /// passed over. A new incarnation learns that it is in force only from the seal, so it is last.
+    pub(crate) fn begin_epoch(&mut self, faults: usize, leader: Site, rosters: [&Roster; 2]) {
+        let [old, new] = rosters;
+        self.order = new.sites.iter().map(|card| card.id).collect();
+        let first = (usize::from(leader) + faults) % self.order.len();
+        self.order.rotate_left(first);
+        let identity = |roster: &Roster, site| roster.card(site).map(|card| card.member.identity);
+        self.order.sort_by_key(|&site| identity(old, site) != identity(new, site));
     }
 
     /// The schedule after `block`, if it differs.

@@ -7,5 +7,6 @@ mod operators;
 mod renewal;
 mod rescue;
 mod resharing;
+mod schedule;
 mod update;
 mod versions;
