@@ -118,6 +118,11 @@ impl<E: Runtime> Resharer<E> {
 
     fn acknowledge(&mut self, affairs: &Affairs, open: &OpenResharing) -> anyhow::Result<()> {
         let (site, resharing) = (self.shared.site, open.resharing.number);
+        for &dealer in open.dealt.iter().filter(|dealer| !open.dealings.contains_key(dealer)) {
+            if self.rejected.insert((resharing, dealer)) {
+                self.shared.blame(dealer, "a dealing that fails the public checks");
+            }
+        }
         for (&dealer, (dealing, _)) in &open.dealings {
             let acknowledgment = Statement::Acknowledgment { resharing, dealer };
             if !self.is_new(affairs, &acknowledgment)

@@ -38,9 +38,9 @@ fn bad_dealings_leave_no_honest_site_without_its_share() {
     let builder = Cluster::builder().zone(&Zone::new(200)).args(["--attack-from", "start"]);
     let siege = Siege::of(builder, NEIGHBOURS, "bad-dealing");
     // Site 7's torsion points fail the public checks. Site 6's dealing takes a secret to refute.
-    wait_until("a bad dealing has reached the log in time to be checked", || {
+    wait_until("each bad dealing has reached the log in time to be checked", || {
         siege.recover(1, &[]);
-        siege.named().contains(&6)
+        siege.named().is_superset(&NEIGHBOURS.into())
     });
     siege.has_done("dealt badly", 1);
     // Now every honest share is needed.
