@@ -22,6 +22,7 @@ mod garble;
 mod letter;
 mod plan;
 mod replay;
+mod revoke;
 mod scene;
 mod silent;
 mod slow_fence;

@@ -26,6 +26,8 @@ pub enum Attack {
     Equivocate,
     /// As leader, names a block and keeps it from some or all. Keeps its signature shares too
     Withhold,
+    /// As leader, proposes a block and then votes to nullify its turn
+    Revoke,
     /// Accuses every honest leader, and keeps its blocks from the next one to make that look slow
     Frame,
     /// As leader, proposes just before the timeouts
@@ -79,6 +81,7 @@ impl Attack {
             Self::HastyCensor => Box::new(censor::Censor { idles: false }),
             Self::OnePosition => Box::new(BadShares::telling(&[Lie::OneNonce, Lie::OneShare])),
             Self::Replay => Box::new(replay::Replay::of(view)),
+            Self::Revoke => Box::<revoke::Revoke>::default(),
             Self::Silent => Box::new(silent::Silent),
             Self::SlowFence => Box::<slow_fence::SlowFence>::default(),
             Self::SlowLeader => Box::<slow_leader::SlowLeader>::default(),

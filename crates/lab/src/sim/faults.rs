@@ -339,7 +339,7 @@ impl Blow<'_> {
         let is_affordable = |attack: &&Attack| !matches!(attack, Attack::Flood | Attack::Garble);
         let affordable = Attack::value_variants().iter().filter(is_affordable);
         // One more to draw from would give every seed other faults.
-        let affordable = affordable.filter(|attack| **attack != Attack::HastyCensor);
+        let affordable = affordable.filter(|a| !matches!(a, Attack::HastyCensor | Attack::Revoke));
         // A simulated replica has no sockets.
         let affordable = affordable.filter(|attack| **attack != Attack::SpoilSockets);
         let count = self.dice.random_range(1..=3);

@@ -35,6 +35,8 @@ pub struct Stopwatch {
     /// The last turn to end, and when.
     ended: (Turn, u64),
     proposal: (Turn, Proposal),
+    /// The last turn that was charged as one with a block.
+    fruitful: Option<Turn>,
     records: BTreeMap<Site, Record>,
 }
 
@@ -45,10 +47,18 @@ struct Record {
     debt_ms: f64,
 }
 
+impl Record {
+    fn waste(&mut self, wasted_ms: f64, limit_ms: f64) {
+        let weight = if self.debt_ms > 0.0 { WEIGHT } else { 1.0 };
+        self.wasted_ms += weight * (wasted_ms - self.wasted_ms);
+        self.debt_ms = (self.debt_ms + wasted_ms).min(1.1 * limit_ms);
+    }
+}
+
 impl Stopwatch {
     pub fn new(timing: Timing, faults: usize) -> Self {
-        let (ended, proposal, records) = Default::default();
-        Self { timing, faults, ended, proposal, records }
+        let (ended, proposal, fruitful, records) = Default::default();
+        Self { timing, faults, ended, proposal, fruitful, records }
     }
 
     pub fn proposed(&mut self, turn: Turn, proposal: Proposal) {
@@ -56,6 +66,10 @@ impl Stopwatch {
     }
 
     pub fn turn_ended(&mut self, turn: Turn, leader: Site, has_block: bool, now_ms: u64) {
+        // A block that is notarized and nullified too may be dropped, and is late at best.
+        if !has_block && self.fruitful.take_if(|fruitful| *fruitful == turn).is_some() {
+            self.fine(leader, self.timing.retry.as_millis() as f64);
+        }
         if turn <= self.ended.0 {
             return;
         }
@@ -78,7 +92,13 @@ impl Stopwatch {
             Some(since_ms) => now_ms.saturating_sub(since_ms.max(began_ms)).max(beyond_idling_ms),
             None => beyond_idling_ms,
         };
+        self.fruitful = has_block.then_some(turn);
         self.charge(leader, cost_ms as f64);
+    }
+
+    fn fine(&mut self, leader: Site, fine_ms: f64) {
+        let limit_ms = self.limit_ms();
+        self.records.entry(leader).and_modify(|record| record.waste(fine_ms, limit_ms));
     }
 
     fn charge(&mut self, leader: Site, cost_ms: f64) {
@@ -93,9 +113,7 @@ impl Stopwatch {
             self.records.entry(leader).or_insert(Record { cost_ms, wasted_ms: 0.0, debt_ms: 0.0 });
         record.cost_ms += WEIGHT * (cost_ms - record.cost_ms);
         if wasted_ms > 0.0 {
-            let weight = if record.debt_ms > 0.0 { WEIGHT } else { 1.0 };
-            record.wasted_ms += weight * (wasted_ms - record.wasted_ms);
-            record.debt_ms = (record.debt_ms + wasted_ms).min(1.1 * limit_ms);
+            record.waste(wasted_ms, limit_ms);
         }
     }
 
@@ -137,6 +155,17 @@ mod tests {
         }
         let now_and_then = |site, lap| if site == 3 && lap % 10 == 0 { slow } else { honest };
         assert_eq!(accused(707, now_and_then), [3]);
+    }
+
+    #[test]
+    fn a_leader_that_revokes_its_notarized_blocks_is_accused() {
+        let mut stopwatch = Stopwatch::new(Timing::new(&Default::default()), 2);
+        for view in 1..=70 {
+            let leader = (view % 7 + 1) as Site;
+            stopwatch.turn_ended((0, view), leader, true, 55 * view);
+            stopwatch.turn_ended((0, view), leader, leader != 4, 55 * view + 10);
+        }
+        assert!(stopwatch.accusations().into_keys().eq([4]));
     }
 
     #[test]

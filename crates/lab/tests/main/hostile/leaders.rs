@@ -38,6 +38,13 @@ fn leaders_that_withhold_blocks_lose_their_turns() {
 }
 
 #[test]
+fn leaders_that_revoke_their_blocks_lose_their_turns() {
+    let siege = Siege::by(NEIGHBOURS, "revoke");
+    siege.has_done("revoked its block", 16).both_lose_their_turns();
+    siege.assert_withstood();
+}
+
+#[test]
 fn censors_lose_their_turns() {
     let siege = Siege::by(APART, "censor");
     siege.has_done("left waiting updates out", 2).both_lose_their_turns();
