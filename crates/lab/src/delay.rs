@@ -9,6 +9,7 @@
 
 use anyhow::{Context, Result};
 use septet_ledger::Site;
+use socket2::{Domain, Socket, Type};
 use std::{
     collections::BTreeSet,
     io::{self, Read, Write},
@@ -66,10 +67,18 @@ pub fn carry(path: Path, to: SocketAddr) -> Result<()> {
     thread::spawn(move || {
         for dialer in listener.incoming() {
             // If the far end is down, the dialer sees its connection close, and tries again.
-            let _ = dialer.and_then(|dialer| link(dialer, TcpStream::connect(to)?, &path));
+            let _ = dialer.and_then(|dialer| link(dialer, connect(address, to)?, &path));
         }
     });
     Ok(())
+}
+
+/// From the address of the site that dialed, since transfer ports give each address a share.
+fn connect(from: SocketAddr, to: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.bind(&SocketAddr::new(from.ip(), 0).into())?;
+    socket.connect(&to.into())?;
+    Ok(socket.into())
 }
 
 fn link(a: TcpStream, b: TcpStream, path: &Path) -> io::Result<()> {

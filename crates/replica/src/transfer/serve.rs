@@ -81,8 +81,10 @@ impl Server {
     /// The zone is not for strangers, and one site cannot use up another's connections.
     fn places(&self, from: IpAddr) -> Option<Share> {
         let (from, roster) = (from.to_canonical(), self.shared.head.get().affairs.roster);
-        let is_there = |host: IpAddr| host == from || (host.is_loopback() && from.is_loopback());
-        let sites = roster.sites.iter().filter(|card| is_there(card.host)).count();
+        let there = roster.sites.iter().filter(|card| card.host == from).count();
+        // On one machine a site may call from any loopback address.
+        let is_local = from.is_loopback() && roster.sites.iter().any(|c| c.host.is_loopback());
+        let sites = there.max(is_local.into());
         let new = || Share::of(sites);
         (sites > 0).then(|| self.places.lock().entry(from).or_insert_with(new).clone())
     }
