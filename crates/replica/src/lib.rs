@@ -18,6 +18,7 @@
 //! All of this takes time, randomness, network and disk from a [`Runtime`]. [`process`] puts it on
 //! a real one, behind real DNS sockets.
 
+mod budget;
 mod clock;
 mod conduct;
 mod fitness;
@@ -28,6 +29,7 @@ mod intake;
 mod lane;
 mod links;
 mod meter;
+mod metered;
 mod notary;
 mod order;
 mod pipeline;

@@ -6,6 +6,7 @@ use crate::{
     Runtime, encode,
     handshake::Handshake,
     lane::{Ends, Lane, Receiving, Sending},
+    metered::Metered,
     shared::{Identity, Shared},
 };
 use anyhow::Context as _;
@@ -77,6 +78,9 @@ pub fn start<E: Runtime>(
 ) -> (Links<E>, Handle<anyhow::Result<()>>) {
     let handshake = Handshake::new(key, shared.date.clone());
     let handshake = cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
+    let directory = Directory::default();
+    let handshake =
+        Metered::new(handshake, ctx.child("metered"), shared.clone(), directory.clone());
     let max_peers = shared.cluster.genesis.sites.len() * MAX_INCARNATIONS_PER_SITE + 1;
     let config = lookup::Config {
         // A restarted peer may be the fifth vote, so it must be found again at once.
@@ -102,7 +106,7 @@ pub fn start<E: Runtime>(
         )
     };
     let (mut network, oracle) = lookup::Network::new(ctx.child("p2p"), config);
-    let (directory, mut senders) = (Directory::default(), BTreeMap::new());
+    let mut senders = BTreeMap::new();
     // A lane over its rate holds up its whole link. The rates are so far above honest traffic
     // that what piled up during a pause or a partition is read in a small part of that time.
     // Queues are allocated ahead as burst times peers, and a burst defaults to a second's worth.

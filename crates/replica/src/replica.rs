@@ -2,6 +2,7 @@
 
 use crate::{
     Conduct, Date, Runtime,
+    budget::Budgets,
     clock::{self, Clocked},
     fresh::{Exposer, Freshness, Policy, Uptime},
     intake::Intake,
@@ -111,6 +112,7 @@ impl Replica {
             allowance: Default::default(),
             fetched: Default::default(),
             silent: Default::default(),
+            budgets: Budgets::new(cluster.faults()),
             meter: Meter::new(uptime.clone()),
             transferred_bytes: Default::default(),
             lies: Default::default(),

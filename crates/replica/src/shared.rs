@@ -2,6 +2,7 @@
 
 use crate::{
     Conduct, Date,
+    budget::Budgets,
     meter::Meter,
     timing::{Timing, as_ms},
     watched::Watched,
@@ -44,6 +45,8 @@ pub struct Shared {
     pub fetched: Mutex<Option<f64>>,
     /// The sites that it does not hear.
     pub silent: Mutex<Vec<Site>>,
+    /// What is read from each peer's link.
+    pub budgets: Budgets,
     pub meter: Meter,
     pub transferred_bytes: Mutex<u64>,
     pub lies: Mutex<BTreeMap<Site, u64>>,

@@ -15,12 +15,16 @@ pub struct Timing {
     pub idle: Duration,
     /// How long voters wait for a proposal.
     pub leader: Duration,
+    /// No live replica is silent on a link for longer, since it asks for a lease that often.
+    pub heartbeat: Duration,
     /// How long they wait for its block and its votes: all that one hostile leader can cost.
     pub certification: Duration,
     /// How long an answer from a peer may take before the question is asked again.
     pub retry: Duration,
     /// The signers are behind when a block that was proposed this long ago is not yet sealed.
     pub backlog: Duration,
+    /// A turn that took longer kept the signers idle, and does not show that they are behind.
+    pub turn: Duration,
     /// How long a grant lasts: all that one hostile holder can cost.
     pub lease: Duration,
     /// A grant to a holder that has often been late: just enough to last from one ask to the next.
@@ -45,15 +49,27 @@ impl Timing {
             pace: of(25, 0),
             idle: of(100, 0),
             leader: of(150, 4),
+            heartbeat: of(200, 8) / crate::leases::ASKS_PER_LEASE,
             certification: of(200, 8),
             retry: of(50, 3),
             backlog: of(50, 7),
+            turn: of(25, 2),
             lease: of(200, 8),
             short_lease: of(30, 2),
             fence_slack: of(25, 1),
             stall: of(600, 16),
             query_wait: of(250, 10).min(of(370, 8)),
         }
+    }
+
+    /// `unsealed_at` is when the blocks that are being signed were proposed, newest first.
+    pub(crate) fn are_signers_behind(
+        &self,
+        mut later_at: Duration,
+        unsealed_at: impl Iterator<Item = Duration>,
+    ) -> bool {
+        let turn = |at| std::mem::replace(&mut later_at, at).saturating_sub(at).min(self.turn);
+        unsealed_at.map(turn).sum::<Duration>() > self.backlog
     }
 }
 
@@ -64,4 +80,21 @@ pub fn now_ms(clock: &impl Clock) -> u64 {
 
 pub fn as_ms(time: SystemTime) -> u64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_leaders_do_not_make_the_signers_look_behind() {
+        let are_behind = |at_ms: &[u64]| {
+            let at = at_ms.iter().copied().map(Duration::from_millis);
+            let parent_at = Duration::from_millis(at_ms[0]);
+            Timing::new(&Settings::default()).are_signers_behind(parent_at, at)
+        };
+        assert!(are_behind(&[275, 220, 165, 110, 55, 0]));
+        assert!(!are_behind(&[165, 110, 55, 0]));
+        assert!(!are_behind(&[855, 800, 400, 0]));
+    }
 }

@@ -1,6 +1,7 @@
-//! Whose turn it is: the sites in order, without those that the log has put out.
+//! Whose turn it is: the log says who leads in an epoch, and in what order.
 
 use super::Scheme;
+use crate::Peer;
 use commonware_consensus::{
     simplex::elector,
     types::{Participant, Round},
@@ -12,28 +13,38 @@ use std::sync::Arc;
 
 /// The leaders of one epoch, each with its place among Simplex's participants.
 #[derive(Clone)]
-pub struct Leaders(Arc<[(Site, Participant)]>);
+pub struct Leaders(Arc<[(Peer, Participant)]>);
 
 impl Leaders {
     pub fn new(affairs: &Affairs, participants: &Set<PublicKey>) -> Self {
-        let leading = affairs
-            .roster
-            .sites
-            .iter()
-            .filter(|card| affairs.schedule.out().all(|out| out != card.id));
+        let leading = affairs.schedule.leaders(&affairs.roster).into_iter();
+        let leading = leading.filter_map(|site| affairs.roster.card(site));
         let place = |identity: &[u8; 32]| {
             let place = participants.iter().position(|key| key[..] == identity[..]);
             Participant::new(place.expect("the participants are the roster") as u32)
         };
-        Self(leading.map(|card| (card.id, place(&card.member.identity))).collect())
+        Self(
+            leading
+                .map(|card| {
+                    (
+                        Peer { site: card.id, identity: card.member.identity },
+                        place(&card.member.identity),
+                    )
+                })
+                .collect(),
+        )
     }
 
     pub fn of(&self, round: Round) -> Site {
+        self.peer(round).site
+    }
+
+    pub fn peer(&self, round: Round) -> Peer {
         self.turn(round).0
     }
 
-    fn turn(&self, round: Round) -> (Site, Participant) {
-        let turn = round.view().get().wrapping_add(round.epoch().get());
+    fn turn(&self, round: Round) -> (Peer, Participant) {
+        let turn = round.view().get().wrapping_sub(1);
         self.0[(turn % self.0.len() as u64) as usize]
     }
 }

@@ -43,7 +43,7 @@ use commonware_utils::sync::Mutex;
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration, ordered::Set};
 use futures::{StreamExt, stream::FuturesUnordered};
 use leaders::Leaders;
-use patience::{Patience, Patient};
+use patience::{Leap, Patience, Patient};
 use septet_ledger::{Affairs, Progress};
 use std::{collections::BTreeMap, sync::Arc};
 use stopwatch::Stopwatch;
@@ -155,11 +155,13 @@ impl<E: Runtime> Order<E> {
         let leaders = Leaders::new(affairs, &members);
         let scheme = Scheme::signer(&self.shared.cluster.id, members, self.key.clone());
         let ctx = self.ctx.child("epoch").with_attribute("number", epoch);
+        let leap = Leap::default();
         let voter = Voter::new(
             ctx.child("voter"),
             self,
             leaders.clone(),
             patience.clone(),
+            leap.clone(),
             stopwatch.clone(),
         );
         let config = simplex::Config {
@@ -190,7 +192,7 @@ impl<E: Runtime> Order<E> {
             fetch_retry_delay: timing.pace,
             forward: simplex::ForwardPolicy::Disabled,
         };
-        let ctx = Patient::new(ctx.child("simplex"), patience.clone(), alarm.clone());
+        let ctx = Patient::new(ctx.child("simplex"), patience.clone(), leap, alarm.clone());
         simplex::Engine::new(ctx, config).start(votes, certificates, repairs)
     }
 }

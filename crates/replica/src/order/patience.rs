@@ -4,6 +4,8 @@
 //! engine gets a clock of its own, which runs slower each time that every leader has failed in a
 //! row. Hostile leaders alone cannot bring that about, as the others' blocks are finalized. It
 //! runs true again as soon as votes are seen to be swift, or one fault more would cost seconds.
+//!
+//! The same clock leaps ahead, to use up the timeout of a leader that has long been silent.
 
 use super::alarm::{Alarm, Guarded};
 use crate::{Runtime, Timing};
@@ -19,7 +21,10 @@ use std::{
     collections::VecDeque,
     convert::Infallible,
     ops::RangeInclusive,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
@@ -74,6 +79,12 @@ impl Patience {
         Self { leaders, timing, dial: Mutex::new(dial) }
     }
 
+    /// How much of a leader's timeout is used up by its `silence` before its turn.
+    pub fn used_up_by(&self, silence: Duration) -> Duration {
+        let silence = silence / self.dial.lock().slowdown;
+        silence.saturating_sub(self.timing.heartbeat).min(self.timing.leader)
+    }
+
     pub fn block_accepted(&self, round: Round, now: SystemTime) {
         let accepted = &mut self.dial.lock().accepted;
         accepted.truncate(MAX_TIMED - 1);
@@ -111,26 +122,39 @@ impl Patience {
     }
 }
 
+/// How far one engine's clock has leapt. An engine sets its timer anew after each report, so a
+/// leap made in one takes effect at once.
+#[derive(Clone, Default)]
+pub struct Leap(Arc<AtomicU64>);
+
+impl Leap {
+    pub fn add(&self, length: Duration) {
+        self.0.fetch_add(length.as_millis() as u64, Relaxed);
+    }
+}
+
 /// A runtime with the engine's clock, and an [`Alarm`] on its files. All else is passed through.
 pub struct Patient<E> {
     inner: E,
     patience: Arc<Patience>,
+    leap: Leap,
     alarm: Alarm,
 }
 
 impl<E> Patient<E> {
-    pub fn new(inner: E, patience: Arc<Patience>, alarm: Alarm) -> Self {
-        Self { inner, patience, alarm }
+    pub fn new(inner: E, patience: Arc<Patience>, leap: Leap, alarm: Alarm) -> Self {
+        Self { inner, patience, leap, alarm }
     }
 
     fn map(self, f: impl FnOnce(E) -> E) -> Self {
-        Self::new(f(self.inner), self.patience, self.alarm)
+        Self::new(f(self.inner), self.patience, self.leap, self.alarm)
     }
 }
 
 impl<E: Runtime> Clock for Patient<E> {
     fn current(&self) -> SystemTime {
-        self.patience.dial.lock().engine_time(self.inner.current())
+        let leapt = Duration::from_millis(self.leap.0.load(Relaxed));
+        self.patience.dial.lock().engine_time(self.inner.current()) + leapt
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E> {
@@ -158,7 +182,12 @@ impl<E: Runtime> Supervisor for Patient<E> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self::new(self.inner.child(label), self.patience.clone(), self.alarm.clone())
+        Self::new(
+            self.inner.child(label),
+            self.patience.clone(),
+            self.leap.clone(),
+            self.alarm.clone(),
+        )
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -181,7 +210,7 @@ impl<E: Runtime> Spawner for Patient<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        self.inner.spawn(move |inner| f(Self::new(inner, self.patience, self.alarm)))
+        self.inner.spawn(move |inner| f(Self::new(inner, self.patience, self.leap, self.alarm)))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

@@ -1,6 +1,10 @@
 //! What Simplex asks of the application: propose a block, judge one, and vouch for having it.
 
-use super::{Blocks, Held, Leaders, Order, Scheme, Stopwatch, patience::Patience, stopwatch::Turn};
+use super::{
+    Blocks, Held, Leaders, Order, Scheme, Stopwatch,
+    patience::{Leap, Patience},
+    stopwatch::Turn,
+};
 use crate::{
     Runtime,
     intake::{Fingerprint, Intake, Room},
@@ -21,7 +25,14 @@ use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use septet_ledger::{Block, MAX_CLOCK_SKEW_MS};
 use septet_zone::trie::Hash;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::sync::oneshot;
 
 /// A replica stops voting when ordering has run this far ahead of its seals, which bounds the
@@ -44,6 +55,9 @@ struct Inner<E> {
     intake: Arc<Intake>,
     leaders: Leaders,
     patience: Arc<Patience>,
+    leap: Leap,
+    /// The latest view that has begun.
+    view: AtomicU64,
     stopwatch: Arc<Mutex<Stopwatch>>,
 }
 
@@ -70,11 +84,23 @@ impl<E: Runtime> Voter<E> {
         order: &Order<E>,
         leaders: Leaders,
         patience: Arc<Patience>,
+        leap: Leap,
         stopwatch: Arc<Mutex<Stopwatch>>,
     ) -> Self {
         let (shared, blocks, intake) =
             (order.shared.clone(), order.blocks.clone(), order.intake.clone());
-        Self(Arc::new(Inner { ctx, shared, blocks, intake, leaders, patience, stopwatch }))
+        let view = AtomicU64::new(0);
+        Self(Arc::new(Inner {
+            ctx,
+            shared,
+            blocks,
+            intake,
+            leaders,
+            patience,
+            leap,
+            view,
+            stopwatch,
+        }))
     }
 
     /// Works on an answer for as long as Simplex wants it.
@@ -155,11 +181,10 @@ impl<E: Runtime> Inner<E> {
 
     /// `busy` are the ancestors that are still being signed.
     fn room(&self, busy: &[(u64, Duration)], parent_at: Duration) -> Room {
-        match busy.last() {
+        let proposed_at = busy.iter().map(|block| block.1);
+        match () {
             _ if busy.len() >= MAX_BUSY_BLOCKS => Room::NONE,
-            Some((_, oldest_at)) if *oldest_at + self.shared.timing.backlog < parent_at => {
-                Room::LIGHT
-            }
+            _ if self.shared.timing.are_signers_behind(parent_at, proposed_at) => Room::LIGHT,
             _ => Room::after(self.shared.meter.now().saturating_sub(parent_at).as_millis() as u64),
         }
     }
@@ -210,6 +235,7 @@ impl<E: Runtime> Inner<E> {
             &held,
             self.leaders.of(Round::new(view.round.epoch(), view.round.view().next())),
         );
+        tracing::debug!(height = block.height, updates = block.updates.len(), "accepted a block");
         let review = self.review(&held);
         self.patience.block_accepted(view.round, self.ctx.current());
         self.stopwatch.lock().proposed(turn(view.round), review);
@@ -228,6 +254,7 @@ impl<E: Runtime> Inner<E> {
     }
 
     fn view_ended(&self, round: Round, has_block: bool) {
+        tracing::debug!(%round, leader = self.leaders.of(round), has_block, "a turn has ended");
         self.patience.view_ended(self.ctx.current());
         self.stopwatch.lock().turn_ended(
             turn(round),
@@ -235,6 +262,17 @@ impl<E: Runtime> Inner<E> {
             has_block,
             now_ms(&self.ctx),
         );
+    }
+
+    /// A leader's timeout runs from when it fell silent, if that was before its turn. So dead
+    /// ones in a row cost one timeout together. Nobody but the leader can bring that about.
+    fn view_began_after(&self, round: Round) {
+        let round = Round::new(round.epoch(), round.view().next());
+        let leader = self.leaders.peer(round).identity;
+        let is_new = self.view.fetch_max(round.view().get(), Relaxed) < round.view().get();
+        if is_new && leader != self.shared.identity {
+            self.leap.add(self.patience.used_up_by(self.shared.budgets.silence(&leader)));
+        }
     }
 
     async fn certify(&self, round: Round, digest: Hash) -> bool {
@@ -314,9 +352,14 @@ impl<E: Runtime> Reporter for Voter<E> {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
                 patience.view_finalized(round, ctx.current());
+                self.0.view_began_after(round);
             }
             Activity::Notarization(votes) => self.0.view_ended(votes.round(), true),
-            Activity::Nullification(votes) => self.0.view_ended(votes.round(), false),
+            Activity::Certification(votes) => self.0.view_began_after(votes.round()),
+            Activity::Nullification(votes) => {
+                self.0.view_ended(votes.round(), false);
+                self.0.view_began_after(votes.round());
+            }
             _ => {}
         }
         Feedback::Ok
