@@ -67,16 +67,16 @@ pub fn carry(path: Path, to: SocketAddr) -> Result<()> {
     thread::spawn(move || {
         for dialer in listener.incoming() {
             // If the far end is down, the dialer sees its connection close, and tries again.
-            let _ = dialer.and_then(|dialer| link(dialer, connect(address, to)?, &path));
+            let _ = dialer.and_then(|dialer| link(dialer, connect(path.link.0, to)?, &path));
         }
     });
     Ok(())
 }
 
-/// From the address of the site that dialed, since transfer ports give each address a share.
-fn connect(from: SocketAddr, to: SocketAddr) -> io::Result<TcpStream> {
+/// From an address of the site that dialed, since transfer ports give each address a share.
+fn connect(from: Site, to: SocketAddr) -> io::Result<TcpStream> {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
-    socket.bind(&SocketAddr::new(from.ip(), 0).into())?;
+    socket.bind(&SocketAddr::from(([127, 0, 2, from], 0)).into())?;
     socket.connect(&to.into())?;
     Ok(socket.into())
 }
