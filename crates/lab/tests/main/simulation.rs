@@ -10,12 +10,13 @@ const FIXED: std::ops::Range<u64> = 0..24;
 const NEW_SEEDS: usize = 8;
 
 /// The fixed seeds must reach each of these.
-const RARE: [&str; 16] = [
+const RARE: [&str; 17] = [
     "a clock is stepped",
     "a finalized block is passed over: its epoch has ended",
     "a leader has lost its turns",
     "a replica finds itself unfit",
     "a share is stolen",
+    "a silent leader's turn is cut short",
     "a site is handed over",
     "a write is torn",
     "an answer is marked",

@@ -152,16 +152,15 @@ impl<E: Runtime> Order<E> {
         let (epoch, timing) = (progress.epoch, self.shared.timing);
         tracing::info!(epoch, height = progress.height, not_leading = ?Vec::from_iter(affairs.schedule.out()), "voting");
         let members = Set::from_iter_dedup(affairs.roster.identities().iter().map(public_key));
-        let leaders = Leaders::new(affairs, &members);
+        let leap = Leap::default();
+        let leaders = Leaders::new(affairs, &members, &self.shared, patience, &leap);
         let scheme = Scheme::signer(&self.shared.cluster.id, members, self.key.clone());
         let ctx = self.ctx.child("epoch").with_attribute("number", epoch);
-        let leap = Leap::default();
         let voter = Voter::new(
             ctx.child("voter"),
             self,
             leaders.clone(),
             patience.clone(),
-            leap.clone(),
             stopwatch.clone(),
         );
         let config = simplex::Config {

@@ -82,7 +82,8 @@ impl Patience {
     /// How much of a leader's timeout is used up by its `silence` before its turn.
     pub fn used_up_by(&self, silence: Duration) -> Duration {
         let silence = silence / self.dial.lock().slowdown;
-        silence.saturating_sub(self.timing.heartbeat).min(self.timing.leader)
+        let has_missed_a_beat = silence > self.timing.heartbeat * 3 / 2;
+        if has_missed_a_beat { silence.min(self.timing.leader) } else { Duration::ZERO }
     }
 
     pub fn block_accepted(&self, round: Round, now: SystemTime) {
@@ -277,3 +278,18 @@ impl<E: Runtime> TryRng for Patient<E> {
 }
 
 impl<E: Runtime> TryCryptoRng for Patient<E> {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_leader_that_has_missed_a_heartbeat_has_used_up_any_of_its_timeout() {
+        let patience = Patience::new(7, Timing::new(&Default::default()));
+        let used_ms =
+            |silence_ms| patience.used_up_by(Duration::from_millis(silence_ms)).as_millis();
+        assert_eq!([0, 140, 200, 9_000].map(used_ms), [0, 0, 200, 250]);
+        patience.dial.lock().set(2, SystemTime::UNIX_EPOCH);
+        assert_eq!([200, 400].map(used_ms), [0, 200]);
+    }
+}

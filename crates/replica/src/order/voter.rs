@@ -1,10 +1,6 @@
 //! What Simplex asks of the application: propose a block, judge one, and vouch for having it.
 
-use super::{
-    Blocks, Held, Leaders, Order, Scheme, Stopwatch,
-    patience::{Leap, Patience},
-    stopwatch::Turn,
-};
+use super::{Blocks, Held, Leaders, Order, Scheme, Stopwatch, patience::Patience, stopwatch::Turn};
 use crate::{
     Runtime,
     intake::{Fingerprint, Intake, Room},
@@ -25,14 +21,7 @@ use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use septet_ledger::{Block, MAX_CLOCK_SKEW_MS};
 use septet_zone::trie::Hash;
-use std::{
-    collections::BTreeSet,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 /// A replica stops voting when ordering has run this far ahead of its seals, which bounds the
@@ -55,9 +44,6 @@ struct Inner<E> {
     intake: Arc<Intake>,
     leaders: Leaders,
     patience: Arc<Patience>,
-    leap: Leap,
-    /// The latest view that has begun.
-    view: AtomicU64,
     stopwatch: Arc<Mutex<Stopwatch>>,
 }
 
@@ -84,23 +70,11 @@ impl<E: Runtime> Voter<E> {
         order: &Order<E>,
         leaders: Leaders,
         patience: Arc<Patience>,
-        leap: Leap,
         stopwatch: Arc<Mutex<Stopwatch>>,
     ) -> Self {
         let (shared, blocks, intake) =
             (order.shared.clone(), order.blocks.clone(), order.intake.clone());
-        let view = AtomicU64::new(0);
-        Self(Arc::new(Inner {
-            ctx,
-            shared,
-            blocks,
-            intake,
-            leaders,
-            patience,
-            leap,
-            view,
-            stopwatch,
-        }))
+        Self(Arc::new(Inner { ctx, shared, blocks, intake, leaders, patience, stopwatch }))
     }
 
     /// Works on an answer for as long as Simplex wants it.
@@ -264,17 +238,6 @@ impl<E: Runtime> Inner<E> {
         );
     }
 
-    /// A leader's timeout runs from when it fell silent, if that was before its turn. So dead
-    /// ones in a row cost one timeout together. Nobody but the leader can bring that about.
-    fn view_began_after(&self, round: Round) {
-        let round = Round::new(round.epoch(), round.view().next());
-        let leader = self.leaders.peer(round).identity;
-        let is_new = self.view.fetch_max(round.view().get(), Relaxed) < round.view().get();
-        if is_new && leader != self.shared.identity {
-            self.leap.add(self.patience.used_up_by(self.shared.budgets.silence(&leader)));
-        }
-    }
-
     async fn certify(&self, round: Round, digest: Hash) -> bool {
         let sealed = self.shared.sealed.get();
         if sealed.is_none_or(|version| version.state().progress.digest != digest) {
@@ -346,19 +309,19 @@ impl<E: Runtime> Reporter for Voter<E> {
     type Activity = Activity<Scheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let Inner { ctx, blocks, patience, .. } = &*self.0;
+        let Inner { ctx, blocks, leaders, patience, .. } = &*self.0;
         match activity {
             Activity::Finalization(finalization) => {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
                 patience.view_finalized(round, ctx.current());
-                self.0.view_began_after(round);
+                leaders.began_after(round);
             }
             Activity::Notarization(votes) => self.0.view_ended(votes.round(), true),
-            Activity::Certification(votes) => self.0.view_began_after(votes.round()),
+            Activity::Certification(votes) => leaders.began_after(votes.round()),
             Activity::Nullification(votes) => {
                 self.0.view_ended(votes.round(), false);
-                self.0.view_began_after(votes.round());
+                leaders.began_after(votes.round());
             }
             _ => {}
         }
