@@ -8,11 +8,9 @@
 use crate::Uptime;
 use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
-    StreamOf, Supervisor,
-    signal::Signal,
-    telemetry::metrics::{Metric, Registered},
+    StreamOf, Supervisor, signal::Signal,
 };
-use rand_core::{TryCryptoRng, TryRng};
+use rand_core::CryptoRng;
 use std::{
     net::{IpAddr, SocketAddr},
     ops::RangeInclusive,
@@ -65,16 +63,6 @@ impl<E: Clock> Clock for Clocked<E> {
     }
 }
 
-impl<E: Clock> governor::clock::Clock for Clocked<E> {
-    type Instant = SystemTime;
-
-    fn now(&self) -> SystemTime {
-        self.current()
-    }
-}
-
-impl<E: Clock> governor::clock::ReasonablyRealtime for Clocked<E> {}
-
 impl<E: Supervisor> Supervisor for Clocked<E> {
     fn name(&self) -> Name {
         self.inner.name()
@@ -113,21 +101,6 @@ impl<E: Spawner> Spawner for Clocked<E> {
 
     fn stopped(&self) -> Signal {
         self.inner.stopped()
-    }
-}
-
-impl<E: Metrics> Metrics for Clocked<E> {
-    fn register<N: Into<String>, H: Into<String>, M: Metric>(
-        &self,
-        name: N,
-        help: H,
-        metric: M,
-    ) -> Registered<M> {
-        self.inner.register(name, help, metric)
-    }
-
-    fn encode(&self) -> String {
-        self.inner.encode()
     }
 }
 
@@ -170,20 +143,6 @@ impl<E: Storage> Storage for Clocked<E> {
     }
 }
 
-impl<E: TryRng> TryRng for Clocked<E> {
-    type Error = E::Error;
-
-    fn try_next_u32(&mut self) -> Result<u32, E::Error> {
-        self.inner.try_next_u32()
-    }
-
-    fn try_next_u64(&mut self) -> Result<u64, E::Error> {
-        self.inner.try_next_u64()
-    }
-
-    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), E::Error> {
-        self.inner.try_fill_bytes(bytes)
-    }
-}
-
-impl<E: TryCryptoRng> TryCryptoRng for Clocked<E> {}
+crate::pass_through!([E: Clock] RateClock for Clocked<E>);
+crate::pass_through!([E: Metrics] Metrics for Clocked<E>);
+crate::pass_through!([E: CryptoRng] CryptoRng for Clocked<E>);

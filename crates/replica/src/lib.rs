@@ -32,6 +32,7 @@ mod meter;
 mod metered;
 mod notary;
 mod order;
+mod pass_through;
 mod pipeline;
 pub mod process;
 pub mod remains;

@@ -11,15 +11,11 @@ use super::alarm::{Alarm, Guarded};
 use crate::{Runtime, Timing};
 use commonware_consensus::types::Round;
 use commonware_runtime::{
-    BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
-    signal::Signal,
-    telemetry::metrics::{Metric, Registered},
+    BlobVersion, Clock, Error, Handle, Name, Spawner, Storage, Supervisor, signal::Signal,
 };
 use commonware_utils::sync::Mutex;
-use rand_core::{TryCryptoRng, TryRng};
 use std::{
     collections::VecDeque,
-    convert::Infallible,
     ops::RangeInclusive,
     sync::{
         Arc,
@@ -167,16 +163,6 @@ impl<E: Runtime> Clock for Patient<E> {
     }
 }
 
-impl<E: Runtime> governor::clock::Clock for Patient<E> {
-    type Instant = SystemTime;
-
-    fn now(&self) -> SystemTime {
-        self.current()
-    }
-}
-
-impl<E: Runtime> governor::clock::ReasonablyRealtime for Patient<E> {}
-
 impl<E: Runtime> Supervisor for Patient<E> {
     fn name(&self) -> Name {
         self.inner.name()
@@ -223,21 +209,6 @@ impl<E: Runtime> Spawner for Patient<E> {
     }
 }
 
-impl<E: Runtime> Metrics for Patient<E> {
-    fn register<N: Into<String>, H: Into<String>, M: Metric>(
-        &self,
-        name: N,
-        help: H,
-        metric: M,
-    ) -> Registered<M> {
-        self.inner.register(name, help, metric)
-    }
-
-    fn encode(&self) -> String {
-        self.inner.encode()
-    }
-}
-
 impl<E: Runtime> Storage for Patient<E> {
     type Blob = Guarded<E::Blob>;
 
@@ -261,23 +232,9 @@ impl<E: Runtime> Storage for Patient<E> {
     }
 }
 
-impl<E: Runtime> TryRng for Patient<E> {
-    type Error = Infallible;
-
-    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
-        self.inner.try_next_u32()
-    }
-
-    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
-        self.inner.try_next_u64()
-    }
-
-    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
-        self.inner.try_fill_bytes(bytes)
-    }
-}
-
-impl<E: Runtime> TryCryptoRng for Patient<E> {}
+crate::pass_through!([E: Runtime] RateClock for Patient<E>);
+crate::pass_through!([E: Runtime] Metrics for Patient<E>);
+crate::pass_through!([E: Runtime] CryptoRng for Patient<E>);
 
 #[cfg(test)]
 mod tests {

@@ -3,15 +3,10 @@
 use super::{Disk, Machine};
 use crate::sim::log;
 use commonware_runtime::{
-    Clock, Error, Handle, Metrics, Name, Spawner, Supervisor,
-    deterministic::Context,
-    signal::Signal,
-    telemetry::metrics::{Metric, Registered},
+    Clock, Error, Handle, Name, Spawner, Supervisor, deterministic::Context, signal::Signal,
 };
 use futures::FutureExt;
-use rand::{TryCryptoRng, TryRng};
 use std::{
-    convert::Infallible,
     future::poll_fn,
     sync::{
         Arc,
@@ -83,16 +78,6 @@ impl Clock for Host {
     }
 }
 
-impl governor::clock::Clock for Host {
-    type Instant = SystemTime;
-
-    fn now(&self) -> SystemTime {
-        self.current()
-    }
-}
-
-impl governor::clock::ReasonablyRealtime for Host {}
-
 impl Supervisor for Host {
     fn name(&self) -> Name {
         self.inner.name()
@@ -135,35 +120,6 @@ impl Spawner for Host {
     }
 }
 
-impl Metrics for Host {
-    fn register<N: Into<String>, H: Into<String>, M: Metric>(
-        &self,
-        name: N,
-        help: H,
-        metric: M,
-    ) -> Registered<M> {
-        self.inner.register(name, help, metric)
-    }
-
-    fn encode(&self) -> String {
-        self.inner.encode()
-    }
-}
-
-impl TryRng for Host {
-    type Error = Infallible;
-
-    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
-        self.inner.try_next_u32()
-    }
-
-    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
-        self.inner.try_next_u64()
-    }
-
-    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
-        self.inner.try_fill_bytes(bytes)
-    }
-}
-
-impl TryCryptoRng for Host {}
+septet_replica::pass_through!([] RateClock for Host);
+septet_replica::pass_through!([] Metrics for Host);
+septet_replica::pass_through!([] CryptoRng for Host);
