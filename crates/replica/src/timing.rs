@@ -31,10 +31,8 @@ pub struct Timing {
     pub short_lease: Duration,
     /// How long after a quorum a holder may fence a version before it is late.
     pub fence_slack: Duration,
-    /// How long a version may stay fenced before queries stop waiting for it.
-    pub stall: Duration,
-    /// How long a query may wait in all. A hostile holder can keep a version fenced for a lease
-    /// and two delays, and P5 allows a lease and 200 ms.
+    /// How long a query may wait in all, and a version stay fenced before none waits for it. A
+    /// hostile holder can keep one for a lease and two delays, and P5 allows a lease and 200 ms.
     pub query_wait: Duration,
 }
 
@@ -57,7 +55,6 @@ impl Timing {
             lease: of(200, 8),
             short_lease: of(30, 2),
             fence_slack: of(25, 1),
-            stall: of(600, 16),
             query_wait: of(250, 10).min(of(370, 8)),
         }
     }

@@ -147,7 +147,7 @@ impl Exposer {
             stored: VecDeque::new(),
             stored_height: 0,
             exposed_height: 0,
-            stall: Stall::new(timing.stall),
+            stall: Stall::new(timing.query_wait),
         };
         let mut view = View {
             fenced: on_disk,
