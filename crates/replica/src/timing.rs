@@ -68,6 +68,12 @@ impl Timing {
         let turn = |at| std::mem::replace(&mut later_at, at).saturating_sub(at).min(self.turn);
         unsealed_at.map(turn).sum::<Duration>() > self.backlog
     }
+
+    /// When something was sent that came at `came_at`. Its date is of another site's clock, so it
+    /// only places that within one delay.
+    pub(crate) fn sent_at(&self, by_date: Duration, came_at: Duration) -> Duration {
+        by_date.clamp(came_at.saturating_sub(self.delay), came_at)
+    }
 }
 
 /// On the timers' clock, which is not the date: see [`crate::clock`].
@@ -82,6 +88,13 @@ pub fn as_ms(time: SystemTime) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_peers_wrong_clock_moves_the_age_of_its_block_by_one_delay_at_most() {
+        let (timing, ms) = (Timing::new(&Default::default()), Duration::from_millis);
+        let sent_at = [5_000, 8_990, 13_000].map(|by_date| timing.sent_at(ms(by_date), ms(9_000)));
+        assert_eq!(sent_at, [8_975, 8_990, 9_000].map(ms));
+    }
 
     #[test]
     fn slow_leaders_do_not_make_the_signers_look_behind() {

@@ -143,14 +143,12 @@ impl<E: Runtime> Inner<E> {
         Digest(held.digest)
     }
 
-    /// When a block of this date was proposed, on this replica's uptime. The date is of another
-    /// site's clock, so it only places that within one delay before the block came here.
+    /// When a block of this date was proposed, on this replica's uptime.
     fn proposed_at(&self, held: Option<&Held>, date_ms: u64) -> Duration {
         let (now, age_ms) =
             (self.shared.meter.now(), self.shared.date_ms().saturating_sub(date_ms));
         let came_at = held.and_then(|held| held.kept_at.get().copied()).unwrap_or(now);
-        let by_date = now.saturating_sub(Duration::from_millis(age_ms));
-        by_date.clamp(came_at.saturating_sub(self.shared.timing.delay), came_at)
+        self.shared.timing.sent_at(now.saturating_sub(Duration::from_millis(age_ms)), came_at)
     }
 
     /// `busy` are the ancestors that are still being signed.
