@@ -114,8 +114,9 @@ impl Meter {
         let done = std::mem::replace(&mut *journeys, later);
         drop(journeys);
         let mut traffic = self.traffic.lock();
-        for Journey { arrivals, mut ends } in done.into_values() {
+        for (height, Journey { arrivals, mut ends }) in done {
             ends[Stage::Releasing as usize] = self.now();
+            tracing::trace!(height, updates = arrivals.len(), ends_us = ?ends.map(|at| at.as_micros()));
             for arrival in arrivals {
                 let mut start = arrival;
                 for (stage, end) in ends.iter().enumerate() {
