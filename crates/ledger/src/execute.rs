@@ -7,7 +7,7 @@ use crate::{
     Account, Affairs, Block, Cluster, Finalized, Outcome, Period, Progress, Roster, State, books,
     history::{self, Author},
     operators::{Mandate, Office},
-    update::{Refusal, Request, Verified},
+    update::{Refusal, Request, UpdateId, Verified},
 };
 use bytes::Bytes;
 use septet_zone::{
@@ -53,6 +53,8 @@ pub struct Executed {
     pub signers: Arc<Roster>,
     /// What to sign, and which leaves change.
     pub zone: Unsigned,
+    /// The updates that got their outcome in it.
+    pub decided: Vec<UpdateId>,
     pub(crate) books: Changes,
     pub(crate) progress: Progress,
     pub(crate) affairs: Affairs,
@@ -195,9 +197,11 @@ impl Ledger {
             self.zone.publish_key(&key);
             changed = true;
         }
+        let mut decided = Vec::new();
         if whole {
             changed |= self.run_mandates(&block.mandates);
-            changed |= self.run_updates(&block.updates, checked);
+            decided = self.run_updates(&block.updates, checked);
+            changed |= !decided.is_empty();
         } else if block.sign_more {
             self.progress.renewal.sign_first(&mut self.zone, block.time_ms);
             changed = true;
@@ -210,7 +214,7 @@ impl Ledger {
             let settings = &self.cluster.genesis.settings;
             self.progress.renewal.renew(&mut self.zone, settings, block.time_ms);
         }
-        Some(self.finish(key, period, before.roster, affairs, whole))
+        Some(Executed { decided, ..self.finish(key, period, before.roster, affairs, whole) })
     }
 
     /// True if any was decided.
@@ -220,25 +224,25 @@ impl Ledger {
         mandates.iter().filter(|mandate| office.take(mandate)).count() > 0
     }
 
-    /// True if any had an outcome. Those that are left over stay pending, and are proposed again.
+    /// Gives those that got an outcome. Those that are left over stay pending, and are proposed again.
     fn run_updates(
         &mut self,
         updates: &[Bytes],
         checked: impl Fn(usize) -> Option<Verified>,
-    ) -> bool {
-        let (mut work, mut any) = (0, false);
+    ) -> Vec<UpdateId> {
+        let (mut work, mut decided) = (0, Vec::new());
         for (index, update) in updates.iter().enumerate() {
             if work + self.zone.edited_leaves() >= MAX_BLOCK_WORK {
                 break;
             }
             work += 1 + update.len() / BYTES_PER_WORK;
             match self.run_update(update, checked(index)) {
-                Ok(outcome) => any |= outcome.is_some(),
+                Ok(id) => decided.extend(id),
                 // No honest leader proposes a forgery, so one wasted check is all that it costs.
                 Err(_) => break,
             }
         }
-        any
+        decided
     }
 
     /// Gives nothing for an update that is expired or known, and fails for one that no registrar signed.
@@ -246,7 +250,7 @@ impl Ledger {
         &mut self,
         bytes: &Bytes,
         checked: Option<Verified>,
-    ) -> Result<Option<Outcome>, Refusal> {
+    ) -> Result<Option<UpdateId>, Refusal> {
         let checked = checked.filter(|checked| checked.request().bytes() == bytes);
         let request = match &checked {
             Some(checked) => checked.request().clone(),
@@ -272,7 +276,7 @@ impl Ledger {
         };
         let outcome = self.apply(&update, &account);
         self.books.put(outcome_key, Some(books::encode(&outcome)));
-        Ok(Some(outcome))
+        Ok(Some(update.request().id()))
     }
 
     fn apply(&mut self, update: &Verified, account: &Account) -> Outcome {
@@ -331,7 +335,8 @@ impl Ledger {
             validity,
         };
         let (books, affairs) = (self.books.commit(height), self.affairs.clone());
-        Executed { period, signers, zone, books, progress: self.progress, affairs, claim, key }
+        let (progress, decided) = (self.progress, Vec::new());
+        Executed { period, signers, zone, decided, books, progress, affairs, claim, key }
     }
 }
 

@@ -167,7 +167,7 @@ impl<E: Runtime> Pipeline<E> {
             freshness.fence(block.height, Some(executed.zone.touched().to_vec()));
         }
         freshness.executed(block);
-        intake.executed(held);
+        intake.executed(held, executed.as_ref().map_or(Vec::new(), |new| new.decided.clone()));
         shared.head.update(|head| {
             head.progress = *self.ledger.progress();
             head.affairs = self.ledger.affairs().clone();

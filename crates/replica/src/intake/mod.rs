@@ -23,13 +23,13 @@ use pool::{Pending, Pool};
 use septet_ledger::{
     Block, Notice, Site, Version,
     operators::Mandate,
-    update::{Refusal, Request, Verified, acknowledgment},
+    update::{Refusal, Request, UpdateId, Verified, acknowledgment},
 };
 use septet_server::Verdict;
 use septet_zone::trie::Hash;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
-use verdict::{Answer, Unknown, has_lost_key, judge, judge_unsigned, verdict};
+use verdict::{Answer, Unknown, judge, judge_unsigned, verdict};
 
 const MAX_MANDATES: usize = 64;
 /// After this a sender is told that the outcome is unknown. The update stays pending.
@@ -202,10 +202,12 @@ impl Intake {
         self.0.with(|pool| pool.exposed.clone())
     }
 
-    /// Forgets the notices, mandates and hellos of a finalized block, whatever came of them.
-    pub fn executed(&self, Held { block, notices, .. }: &Held) {
+    /// Forgets the notices, mandates and hellos of a finalized block, whatever came of them. The
+    /// updates that it `decided` stay until that is exposed.
+    pub fn executed(&self, Held { block, notices, .. }: &Held, decided: Vec<UpdateId>) {
         let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
         self.0.with(|pool| {
+            pool.executed(block.height, decided);
             pool.notices.retain(|_, notice| !is_in_block(notice));
             pool.mandates.retain(|mandate| !block.mandates.contains(mandate));
             pool.hellos.retain(|_, hello| !block.hellos.contains(hello));
@@ -278,31 +280,14 @@ impl Intake {
 
     /// Acknowledges, or refuses for good, all updates whose outcome `exposed` holds.
     pub fn settle(&self, exposed: Arc<Version>) {
-        self.0.with(|pool| {
-            let accounts = pool.exposed.as_ref().map(|before| before.state().accounts_digest());
-            let accounts_differ = accounts != Some(exposed.state().accounts_digest());
-            let mut settled = Vec::new();
-            for (&arrival, pending) in &pool.pending {
-                match judge(&exposed, pending.update.request()) {
-                    // It may have taken effect in a version that this replica skipped.
-                    Some(Ok(Err(Refusal::Expired))) => {
-                        settled.push((arrival, Err(Unknown::NoQuorum)))
-                    }
-                    Some(answer) => settled.push((arrival, answer)),
-                    // Left here, it would look like a forgery in this replica's blocks.
-                    None if accounts_differ && has_lost_key(&exposed, &pending.update) => {
-                        settled.push((arrival, Err(Unknown::NoQuorum)))
-                    }
-                    None => {}
-                }
+        // The version before is freed, and the senders are woken, outside the lock.
+        let (settled, _before) =
+            self.0.with(|pool| (pool.settle(&exposed), pool.exposed.replace(exposed)));
+        for (pending, answer) in settled {
+            for (_, waiter) in pending.waiters {
+                let _ = waiter.send(answer);
             }
-            for (arrival, answer) in settled {
-                for (_, waiter) in pool.remove(arrival).waiters {
-                    let _ = waiter.send(answer);
-                }
-            }
-            pool.exposed.replace(exposed)
-        });
+        }
     }
 
     /// Takes in what peers pass on.

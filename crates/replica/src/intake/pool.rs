@@ -7,8 +7,16 @@ use super::{
 };
 use crate::fresh::leases::Run;
 use bytes::Bytes;
-use septet_ledger::{Notice, Site, Version, operators::Mandate, update::Verified};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use septet_ledger::{
+    Notice, Site, Version,
+    operators::Mandate,
+    update::{Refusal, UpdateId, Verified},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::sync::oneshot;
 
 const MAX_PENDING: usize = 32_768;
@@ -18,6 +26,8 @@ const MAX_WAITERS: usize = 8;
 /// Only the oldest updates are passed on again. The rest wait for room, not for lack of news.
 const MAX_GOSSIP_AGAIN: usize = 1_024;
 const GOSSIP_AGAIN_MS: u64 = 500;
+/// A replica without a quorum exposes nothing, and forgets what its oldest blocks decided.
+const MAX_UNEXPOSED_BLOCKS: usize = 128;
 
 #[derive(Default)]
 pub struct Pool {
@@ -26,6 +36,10 @@ pub struct Pool {
     /// In order of arrival.
     pub pending: BTreeMap<u64, Pending>,
     pub arrival_of: BTreeMap<Fingerprint, u64>,
+    /// One update may be here under several signatures.
+    by_id: BTreeSet<(UpdateId, u64)>,
+    /// By height: the updates that got their outcome in each block that is not yet exposed.
+    decided: BTreeMap<u64, Vec<UpdateId>>,
     /// Counts all that has come in, so that a waiting leader can tell that something has.
     pub arrivals: u64,
     pending_bytes: usize,
@@ -78,13 +92,58 @@ impl Pool {
         self.pending_bytes += request.bytes().len();
         self.arrivals += 1;
         self.arrival_of.insert(new.fingerprint, self.arrivals);
+        self.by_id.insert((request.id(), self.arrivals));
         self.pending.insert(self.arrivals, new);
         Ok(())
     }
 
-    pub fn remove(&mut self, arrival: u64) -> Pending {
+    /// Notes what the block at `height` has decided.
+    pub fn executed(&mut self, height: u64, decided: Vec<UpdateId>) {
+        self.decided.insert(height, decided);
+        if self.decided.len() > MAX_UNEXPOSED_BLOCKS {
+            self.decided.pop_first();
+        }
+    }
+
+    /// Moves on to `exposed`, and takes out all updates on which it has the last word.
+    pub fn settle(&mut self, exposed: &Arc<Version>) -> Vec<(Pending, Answer)> {
+        let accounts = self.exposed.as_ref().map(|before| before.state().accounts_digest());
+        let accounts_differ = accounts != Some(exposed.state().accounts_digest());
+        let answer = |pending: &Pending| match judge(exposed, pending.update.request()) {
+            // It may have taken effect in a version that this replica skipped.
+            Some(Ok(Err(Refusal::Expired))) => Some(Err(Unknown::NoQuorum)),
+            // Left here, it would look like a forgery in this replica's blocks.
+            None if accounts_differ && has_lost_key(exposed, &pending.update) => {
+                Some(Err(Unknown::NoQuorum))
+            }
+            answer => answer,
+        };
+        let concerned = self.decided_by(exposed).filter(|_| !accounts_differ);
+        let concerned = concerned.unwrap_or_else(|| self.pending.keys().copied().collect());
+        let settle = |arrival| {
+            let answer = answer(self.pending.get(&arrival)?)?;
+            Some((self.remove(arrival), answer))
+        };
+        concerned.into_iter().filter_map(settle).collect()
+    }
+
+    /// The arrivals that the blocks up to `new` have decided, so that a version costs no more
+    /// for a backlog. Nothing, if it may concern others: because a block was not executed here,
+    /// or because a second has passed, with which signatures expire.
+    fn decided_by(&mut self, new: &Version) -> Option<Vec<u64>> {
+        let later = self.decided.split_off(&(new.height() + 1));
+        let (decided, old) = (std::mem::replace(&mut self.decided, later), self.exposed.as_ref()?);
+        let second = |version: &Version| version.state().progress.time_ms / 1000;
+        let is_whole = (old.height() + 1..=new.height()).all(|at| decided.contains_key(&at));
+        let copies = |id: &UpdateId| self.by_id.range((*id, 0)..=(*id, u64::MAX));
+        let arrivals = decided.values().flatten().flat_map(copies).map(|(_, arrival)| *arrival);
+        (is_whole && second(old) == second(new)).then(|| arrivals.collect())
+    }
+
+    fn remove(&mut self, arrival: u64) -> Pending {
         let pending = self.pending.remove(&arrival).expect("the caller has just seen it");
         self.arrival_of.remove(&pending.fingerprint);
+        self.by_id.remove(&(pending.update.request().id(), arrival));
         self.pending_bytes -= pending.update.request().bytes().len();
         self.crowd.leave(pending.owner);
         pending
@@ -110,5 +169,69 @@ impl Pool {
             }
         }
         due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::intake::fingerprint;
+    use septet_ledger::{
+        testing::{Log, registrar_key},
+        update::{Request, sign},
+    };
+    use septet_zone::Validity;
+
+    /// Puts an update that changes nothing into the pool.
+    fn wait(pool: &mut Pool, log: &Log, id: u8, lifetime_s: u32) -> Bytes {
+        let message = [&[0, id, 0x28, 0, 0, 1, 0, 0, 0, 0, 0, 0][..], b"\x05quill\0\0\x06\0\x01"];
+        let (now_s, key) = ((log.time_ms / 1000) as u32, registrar_key());
+        let validity = Validity { inception: now_s, expiration: now_s + lifetime_s };
+        let bytes = Bytes::from(sign(message.concat(), &"r1.".parse().unwrap(), &key, validity));
+        let request = Request::parse(bytes.clone(), &log.cluster.origin).unwrap();
+        let pending = Pending {
+            update: request.verify(key.verifying_key().as_bytes()).unwrap(),
+            fingerprint: fingerprint(&bytes),
+            owner: 1,
+            waiters: Vec::new(),
+            gossip_at_ms: 0,
+            seen_ms: None,
+            told_ms: None,
+            asked_at: None,
+        };
+        assert!(pool.add(pending).is_ok());
+        bytes
+    }
+
+    /// Exposes the log's last version. Gives the number of updates that left the pool.
+    fn expose(pool: &mut Pool, log: &Log) -> usize {
+        let (version, _) = log.versions.last().unwrap();
+        let version = Arc::new(version.clone());
+        let settled = pool.settle(&version).len();
+        pool.exposed = Some(version);
+        settled
+    }
+
+    #[test]
+    fn a_version_settles_what_it_decided_what_was_skipped_and_what_has_expired() {
+        let (mut log, mut pool) = (Log::serving(1, 1), Pool::default());
+        log.idle(5_000 - log.time_ms % 1_000);
+        expose(&mut pool, &log);
+        let [first, second, _] = [1, 2, 3].map(|id| wait(&mut pool, &log, id, 10));
+
+        let executed = log.append(|block| block.updates.push(first)).unwrap();
+        pool.executed(executed.height(), executed.decided.clone());
+        assert_eq!(pool.decided_by(&log.versions.last().unwrap().0), Some(vec![1]));
+        pool.executed(executed.height(), executed.decided);
+        assert_eq!(expose(&mut pool, &log), 1);
+
+        // As if its version had been fetched.
+        log.append(|block| block.updates.push(second));
+        assert_eq!(expose(&mut pool, &log), 1);
+
+        let executed = log.idle(11_000).unwrap();
+        pool.executed(executed.height(), executed.decided);
+        assert_eq!(expose(&mut pool, &log), 1);
+        assert!(pool.pending.is_empty() && pool.by_id.is_empty() && pool.decided.is_empty());
     }
 }
