@@ -12,6 +12,9 @@ const SHARE_PER_MS: usize = 4;
 /// What a block carries while the signers are behind. No honest leader holds anything back from
 /// a lighter block.
 pub const LIGHT_BLOCK: usize = 64;
+/// What may be ordered and not yet executed. That takes a fifth of a second, and more would only
+/// move the queue from the pool, where newcomers can pass it, to the log, where they cannot.
+const MAX_UNEXECUTED: usize = 1_280;
 /// With this many updates waiting, only registrars below an equal share of them get another in.
 const CROWDED: usize = 8_192;
 
@@ -29,6 +32,12 @@ impl Room {
     pub fn after(parent_age_ms: u64) -> Self {
         let each = (parent_age_ms as usize).saturating_mul(SHARE_PER_MS).max(LIGHT_BLOCK);
         Self { each, all: usize::MAX }
+    }
+
+    /// What is left of it behind updates that are ordered and wait to be executed.
+    pub fn behind<'a>(self, unexecuted: impl Iterator<Item = &'a Bytes>) -> Self {
+        let left = MAX_UNEXECUTED.saturating_sub(unexecuted.map(weight).sum());
+        Self { all: self.all.min(left.max(LIGHT_BLOCK)), ..self }
     }
 
     /// Takes from each registrar in turn. `waiting` is in order of arrival, and each registrar's
@@ -110,6 +119,20 @@ mod tests {
             assert_eq!(block[..3], [&updates[0], &updates[1000], &updates[1]]);
         }
         assert!(Room::NONE.deal(waiting()).is_empty());
+    }
+
+    #[test]
+    fn ordering_does_not_run_away_from_execution() {
+        let update = Bytes::from_static(b"one name");
+        let block = |room: Room, unexecuted| {
+            let room = room.behind(std::iter::repeat_n(&update, unexecuted));
+            room.deal((0..5_000).map(|owner| (owner, &update))).len()
+        };
+        assert_eq!(block(Room::after(25), 0), MAX_UNEXECUTED);
+        assert_eq!(block(Room::after(25), 1_000), MAX_UNEXECUTED - 1_000);
+        // A lighter block would pass for censorship.
+        assert_eq!(block(Room::after(25), 5_000), LIGHT_BLOCK);
+        assert_eq!(block(Room::NONE, 0), 0);
     }
 
     #[test]

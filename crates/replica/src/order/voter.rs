@@ -54,6 +54,7 @@ struct Backlog {
     /// Updates that execution did not come to. A hostile leader can put any behind a forgery, and
     /// so they are proposed again at once. No leader is blamed for not knowing of them yet.
     left_over: BTreeSet<Fingerprint>,
+    unexecuted: Vec<Arc<Block>>,
     /// Those with work for the signers, newest first: their heights, and when they were proposed.
     busy: Vec<(u64, Duration)>,
 }
@@ -124,6 +125,7 @@ impl<E: Runtime> Inner<E> {
             });
             block.sign_more = is_signing_first && busy.len() < MAX_FIRST_BATCHES;
             let room = self.room(busy, parent_at);
+            let room = room.behind(backlog.unexecuted.iter().flat_map(|block| &block.updates));
             let arrivals = self.intake.fill(&self.shared, &mut block, &backlog.proposed, room);
             let said = block.notices.len() + block.hellos.len() + block.mandates.len();
             if block.sign_more || block.updates.len() + said > 0 {
@@ -172,6 +174,7 @@ impl<E: Runtime> Inner<E> {
             let reached = held.reached.get().copied().unwrap_or(held.fingerprints.len());
             backlog.proposed.extend(held.fingerprints[..reached].iter().chain(&held.notices));
             backlog.left_over.extend(&held.fingerprints[reached..]);
+            backlog.unexecuted.extend(held.reached.get().is_none().then(|| block.clone()));
             if block.sign_more || !block.updates.is_empty() {
                 backlog.busy.push((block.height, self.proposed_at(Some(&held), block.time_ms)));
             }
