@@ -10,6 +10,7 @@ mod alarm;
 mod blocks;
 mod leaders;
 mod patience;
+mod spare;
 mod stopwatch;
 mod voter;
 

@@ -8,6 +8,7 @@
 //! The same clock leaps ahead, to use up the timeout of a leader that has long been silent.
 
 use super::alarm::{Alarm, Guarded};
+use super::spare::Spare;
 use crate::{Runtime, Timing};
 use commonware_consensus::types::Round;
 use commonware_runtime::{
@@ -130,21 +131,23 @@ impl Leap {
     }
 }
 
-/// A runtime with the engine's clock, and an [`Alarm`] on its files. All else is passed through.
-pub struct Patient<E> {
+/// A runtime with the engine's clock, an [`Alarm`] on its files and a [`Spare`] one. All else is
+/// passed through.
+pub struct Patient<E: Storage> {
+    spare: Arc<Spare<E>>,
     inner: E,
     patience: Arc<Patience>,
     leap: Leap,
     alarm: Alarm,
 }
 
-impl<E> Patient<E> {
+impl<E: Storage> Patient<E> {
     pub fn new(inner: E, patience: Arc<Patience>, leap: Leap, alarm: Alarm) -> Self {
-        Self { inner, patience, leap, alarm }
+        Self { spare: Arc::new(Spare::new()), inner, patience, leap, alarm }
     }
 
     fn map(self, f: impl FnOnce(E) -> E) -> Self {
-        Self::new(f(self.inner), self.patience, self.leap, self.alarm)
+        Self { inner: f(self.inner), ..self }
     }
 }
 
@@ -169,12 +172,14 @@ impl<E: Runtime> Supervisor for Patient<E> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self::new(
-            self.inner.child(label),
-            self.patience.clone(),
-            self.leap.clone(),
-            self.alarm.clone(),
-        )
+        let (spare, patience) = (self.spare.clone(), self.patience.clone());
+        Self {
+            spare,
+            inner: self.inner.child(label),
+            patience,
+            leap: self.leap.clone(),
+            alarm: self.alarm.clone(),
+        }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -197,7 +202,8 @@ impl<E: Runtime> Spawner for Patient<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        self.inner.spawn(move |inner| f(Self::new(inner, self.patience, self.leap, self.alarm)))
+        let Self { spare, inner, patience, leap, alarm } = self;
+        inner.spawn(move |inner| f(Self { spare, inner, patience, leap, alarm }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -218,13 +224,15 @@ impl<E: Runtime> Storage for Patient<E> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        let opening = self.inner.open_versioned(partition, name, versions);
+        let opening = self.spare.open(&self.inner, partition, name, versions);
         let (blob, size, version) = self.alarm.guard(opening).await?;
         Ok((Guarded(blob, self.alarm.clone(), false.into()), size, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.alarm.guard(self.inner.remove(partition, name)).await
+        self.alarm.guard(self.inner.remove(partition, name)).await?;
+        let Some(name) = name else { return Ok(()) };
+        self.alarm.guard(self.spare.renew(&self.inner, partition, name)).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
