@@ -2,7 +2,6 @@
 
 use crate::process;
 use anyhow::{Context, Result};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use septet_replica::{Conduct, Policy, process::Setup};
 use septet_server::Sockets;
 use septet_warden::{Config, Folder};
@@ -32,7 +31,7 @@ pub struct Options {
 pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     let (dns, http) = Sockets::inherit()?;
     process::log_to_stderr();
-    raise_open_files_limit().context("cannot raise the limit on open files")?;
+    septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let folder = Folder::open(options.dir)?;
     let config = Config::load(&folder)?;
     let cluster = folder.cluster()?;
@@ -60,10 +59,4 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         http,
         conduct,
     })
-}
-
-/// Under the usual limit of 1,024, strangers' connections could leave none for the disk.
-fn raise_open_files_limit() -> nix::Result<()> {
-    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, hard, hard)
 }

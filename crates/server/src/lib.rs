@@ -48,7 +48,7 @@ pub use crate::respond::{Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};
 pub use crate::settings::Settings;
-pub use crate::sockets::Sockets;
+pub use crate::sockets::{Sockets, make_room_for_files};
 pub use crate::stop::{Grace, Server};
 use crate::stop::{Phase, UntilClosing};
 pub use crate::view::{Served, View, uptime};

@@ -6,6 +6,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd};
 use std::process::Command;
 
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockRef, Socket, Type};
 
@@ -148,4 +149,17 @@ pub(crate) fn explain(address: SocketAddr, error: io::Error) -> io::Error {
         _ => "Check that this machine has that address",
     };
     io::Error::new(error.kind(), format!("cannot listen for DNS on {address}: {error}. {advice}"))
+}
+
+/// Raises this process's limit on open files: under the usual 1,024, strangers' connections could
+/// leave none for the disk.
+///
+/// Also makes its table of them large. Linux doubles that on demand, and each time holds up every
+/// thread that opens anything, a voter too, for tens of milliseconds.
+pub fn make_room_for_files() -> io::Result<()> {
+    const TABLE_FILES: u64 = 8_192;
+    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, most, most)?;
+    let last = most.min(TABLE_FILES) as i32 - 1;
+    Ok(rustix::io::fcntl_dupfd_cloexec(io::stderr(), last).map(drop)?)
 }

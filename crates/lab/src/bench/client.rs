@@ -48,6 +48,7 @@ pub(super) enum Orders {
 /// Runs `septet-lab client`.
 pub fn serve() -> Result<()> {
     let orders = Orders::deserialize_reader(&mut io::stdin().lock())?;
+    septet_server::make_room_for_files()?;
     match orders {
         Orders::Ask(orders) => resolvers::run(orders),
         Orders::Update(orders) => registrars::run(orders),

@@ -30,7 +30,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-/// Threads for votes, links and TCP clients. Signing and UDP have their own.
+/// Threads for votes and links, and as many for TCP clients. Signing and UDP have their own.
 const MAX_WORKER_THREADS: usize = 4;
 /// More would hardly read an image faster, and each keeps some megabytes to itself.
 const MAX_BULK_THREADS: usize = 8;
@@ -143,6 +143,8 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let born_s = disk::born_s(&folder);
     let about = Arc::new(http::Circumstances { born_s, ..Default::default() });
     let doors = Doors { dns: setup.dns, settings, http: setup.http, export_to: setup.export_to };
+    let clients = client_threads().context("cannot start the threads for clients")?;
+    let clients = clients.handle();
     runner(&folder).start(|ctx| async move {
         let (running, reporting) = (replica.clone(), replica.clone());
         let failure = ctx
@@ -153,7 +155,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
             .spawn(move |ctx| async move { reporting.report_to(ctx, warden::report).await });
         select! {
             failure = failure => Err(failure?.context(format!("in {}", folder.display()))),
-            ended = obey(&ctx, &replica, doors, about) => ended,
+            ended = obey(&ctx, clients, &replica, doors, about) => ended,
         }
     })
 }
@@ -168,6 +170,7 @@ struct Doors {
 
 async fn obey(
     ctx: &runtime::Context,
+    clients: &tokio::runtime::Handle,
     replica: &Arc<Replica>,
     doors: Doors,
     about: Arc<http::Circumstances>,
@@ -189,6 +192,7 @@ async fn obey(
             Some(Order::Serve) => {
                 let Some(Doors { dns, settings, http, export_to }) = doors.take() else { continue };
                 let updates = replica.clone();
+                let _inside = clients.enter();
                 server = Some(septet_server::serve_with(
                     Options { settings, ..replica.server_options() },
                     dns,
@@ -228,10 +232,20 @@ fn lower_priority() {
     let _ = rustix::process::nice(TRANSFER_NICENESS);
 }
 
+/// Clients have threads of their own. Each update costs a signature to check and one to make, and
+/// on shared threads every vote would queue behind those of a whole block.
+fn client_threads() -> std::io::Result<tokio::runtime::Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(worker_threads()).thread_name("clients").enable_all().build()
+}
+
+fn worker_threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).clamp(2, MAX_WORKER_THREADS)
+}
+
 pub(crate) fn runner(folder: &Path) -> runtime::Runner {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let config = runtime::Config::new()
-        .with_worker_threads(cores.clamp(2, MAX_WORKER_THREADS))
+        .with_worker_threads(worker_threads())
         .with_tcp_nodelay(Some(true))
         .with_read_write_timeout(DEAD_CONNECTION)
         .with_storage_directory(folder);

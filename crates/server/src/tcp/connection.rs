@@ -1,6 +1,7 @@
 //! One TCP connection, plain or under TLS. Messages are pipelined, and each reply is sent when it
 //! is ready, in any order (RFC 7766 §6.2.1.1).
 
+use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -34,6 +35,12 @@ const VERDICTS_PER_WRITE: usize = 256;
 const REST_AFTER_FORGERY: Duration = Duration::from_millis(50);
 /// How long a client has to take its last replies and close.
 const LINGER: Duration = Duration::from_millis(100);
+
+thread_local! {
+    /// Room for the longest reply, lent to the connection that is answering. One for each
+    /// connection would be 128 MB to clear when 2,000 registrars call at once.
+    static REPLY: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Serves until the client is done or the server stops. `input` has been read already.
 pub async fn serve(
@@ -149,7 +156,7 @@ impl<'a> Connection<'a> {
             more_input: true,
             had_message: false,
             output: Output::default(),
-            reply: vec![0; TCP_REPLY_BYTES],
+            reply: Vec::new(),
             room: Room::new(Transport::Tcp),
             intake,
             is_backed_up: false,
@@ -194,6 +201,8 @@ impl<'a> Connection<'a> {
         }
         let (mut input, mut progress) = (std::mem::take(&mut self.input), false);
         self.is_backed_up = false;
+        self.reply = REPLY.take();
+        self.reply.resize(TCP_REPLY_BYTES, 0);
         while !self.output.is_full() {
             if let Some(((), length)) =
                 self.room.reply(&self.service.front, &view, now, &mut self.reply)
@@ -213,6 +222,7 @@ impl<'a> Connection<'a> {
             }
             progress = true;
         }
+        REPLY.set(std::mem::take(&mut self.reply));
         if progress {
             self.last_progress = Instant::now();
         }

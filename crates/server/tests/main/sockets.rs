@@ -8,6 +8,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
+use nix::sys::resource::{Resource, getrlimit};
 use nix::sys::socket::{MsgFlags, recv};
 use septet_server::Sockets;
 use socket2::{Domain, Socket, Type};
@@ -110,4 +111,13 @@ fn a_child_process_serves_the_sockets_that_it_inherits() {
     assert_eq!(id_and_rcode(&Tcp::to(address).ask(&soa_query(2))).0, 2);
     let output = child.wait_with_output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+#[test]
+fn the_table_of_open_files_need_not_grow_when_clients_come() {
+    septet_server::make_room_for_files().unwrap();
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let slots = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+    let (most, _) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    assert!(slots.trim().parse::<u64>().unwrap() >= most.min(8_192), "{slots}");
 }
