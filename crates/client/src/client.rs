@@ -13,13 +13,13 @@ use septet_ledger::{
     update::{Refusal, limits::MAX_MESSAGE_BYTES},
 };
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::{
+    sync::SetOnce,
+    time::{Instant, sleep, timeout_at},
+};
 
 /// A replica that cannot order an update says SERVFAIL sooner than this.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(15);
@@ -83,7 +83,7 @@ impl Client {
         };
         let deadline = deadline.into().min(last_safe_moment(update));
         let mut tally = Tally::new(trust, update);
-        let decided = AtomicBool::new(false);
+        let decided = SetOnce::new();
         let mut streams = Vec::with_capacity(self.links.len());
         for (site, link) in self.links.iter() {
             streams.push(Box::pin(replies(*site, link, update, &decided)));
@@ -111,7 +111,7 @@ fn replies(
     site: Site,
     link: &Link,
     update: &SignedUpdate,
-    decided: &AtomicBool,
+    decided: &SetOnce<()>,
 ) -> impl Stream<Item = (Site, Reply)> {
     stream::unfold((Backoff::default(), None, false), move |state| async move {
         let (mut backoff, mut was_signed, mut was_busy) = state;
@@ -121,14 +121,20 @@ fn replies(
                 Some(false) => backoff.wait().await,
                 None => {}
             }
-            if was_busy && !decided.load(Relaxed) && !link.may_insist() {
-                continue;
+            if was_busy {
+                tokio::select! {
+                    biased;
+                    _ = decided.wait() => {}
+                    () = link.turn_to_insist() => {}
+                }
             }
             let reply = link.exchange(update).await;
             was_signed = Some(reply.as_ref().is_some_and(Reply::is_signed));
             was_busy = reply.as_ref().is_some_and(Reply::is_busy);
             if let Some(reply) = reply {
-                decided.fetch_or(reply.is_signed(), Relaxed);
+                if reply.is_signed() {
+                    let _already = decided.set(());
+                }
                 return Some(((site, reply), (backoff, was_signed, was_busy)));
             }
         }

@@ -23,7 +23,7 @@ use tokio::{
     net::TcpStream,
     sync::{Notify, mpsc, oneshot},
     task::AbortHandle,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 /// Updates that wait for the connection. More wait in their own `submit`.
@@ -45,7 +45,7 @@ const PING: [u8; 14] = [0, 12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 pub(crate) struct Link {
     queue: mpsc::Sender<Job>,
     task: AbortHandle,
-    may_insist_at: Mutex<Instant>,
+    may_insist_at: tokio::sync::Mutex<Instant>,
 }
 
 /// Dropping a job tells its sender that no reply will come.
@@ -60,18 +60,15 @@ impl Link {
     pub fn spawn(address: SocketAddr, patience: Duration) -> Self {
         let (queue, jobs) = mpsc::channel(MAX_QUEUED);
         let task = tokio::spawn(run(address, patience, jobs)).abort_handle();
-        Self { queue, task, may_insist_at: Mutex::new(Instant::now()) }
+        Self { queue, task, may_insist_at: Instant::now().into() }
     }
 
-    /// Whether one more update that the replica had no room for may be sent again now. Without
+    /// Waits until one more update that the replica had no room for may be sent again. Without
     /// such a limit, an overloaded replica would do little but send the same updates away.
-    pub fn may_insist(&self) -> bool {
-        let mut at = self.may_insist_at.lock().unwrap_or_else(PoisonError::into_inner);
-        let may = *at <= Instant::now();
-        if may {
-            *at = Instant::now() + INSISTING_GAP;
-        }
-        may
+    pub async fn turn_to_insist(&self) {
+        let mut at = self.may_insist_at.lock().await;
+        sleep_until(*at).await;
+        *at = Instant::now() + INSISTING_GAP;
     }
 
     /// Sends the update once. `None` if it could not be sent just now, or the connection ended.

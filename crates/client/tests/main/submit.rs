@@ -121,6 +121,23 @@ async fn the_same_bytes_are_sent_again_after_servfail_a_break_and_silence() {
 }
 
 #[tokio::test]
+async fn updates_that_found_no_room_all_get_their_turn_again() {
+    let full_at_first = |site| {
+        let seen = std::sync::Mutex::new(std::collections::BTreeSet::new());
+        replica(move |update| {
+            let is_new = seen.lock().unwrap().insert(update.to_vec());
+            let full = (Rcode::SERVFAIL, 0, septet_server::BUSY);
+            reply(site, 4, update, if is_new { full } else { SAVED })
+        })
+    };
+    let client = Client::new(&cluster(join_all([1, 2, 3, 4].map(full_at_first)).await));
+    let submit = |_| spawn_submit(&client, &sign(DEFAULT_LIFETIME));
+    for outcome in join_all((0..50).map(submit)).await {
+        assert!(matches!(outcome, Ok(Outcome::Saved { .. })), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
 async fn without_agreement_the_outcome_is_unknown() {
     let answers =
         [SAVED, SAVED, (Rcode::REFUSED, 0, ""), (Rcode::NOTAUTH, 0, ""), BUSY, BUSY, BUSY];
