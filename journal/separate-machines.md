@@ -2,7 +2,8 @@
 
 One machine cannot lose power or have seven clocks. So [the independent check](../docs/promises.md) was
 run against seven, again without reading the implementation. **The check found no break of P1, P2 or P3, and no
-saved update lost. Every round failed some check of time**, for the reasons under "What it found".
+saved update lost. Each of the first three rounds failed some check of time**, for the reasons under "What it found".
+[A rehearsal](#a-rehearsal-with-the-mended-check) followed.
 
 ## The set-up
 
@@ -41,8 +42,8 @@ It was fixed before the first run, and is the same in every round.
 | | 75 | 5 s | power loss | all | `down` |
 | | 100 | 10 s | partition | 5, 6 | `cut-off` |
 
-C is a new cluster, with `--site-delay 75ms`. No document gives the lease time for that, so it was judged
-with 1,200 ms, three times that for 25 ms. Its checks of gaps and marks are only as good as that guess.
+C is a new cluster, with `--site-delay 75ms`. In rounds 1 to 3 no document gave the lease time for that, so it was
+judged with 1,200 ms. Since then it is judged with the documented 800 ms, which is stricter.
 
 ## Results
 
@@ -88,6 +89,7 @@ hostile here.
    for the recorder's whole limit of 20 s, and an outcome within a second of its resend, in those looked at. UDP is resent every
    second, so these are presumably TCP connections that died without a reset. That points at the recorder's
    patience and not at the sites. The check was left as it is. `septet update` was not tried in this case.
+   *Confirmed, and mended in the recorder, in the rehearsal below.*
 4. **Four marked answers in a healthy cluster**, in 50 ms, from site 1 just after a rolling handover. Seen
    once, and not fixed.
 5. **`septet-lab ask` counted 264 and 313 wrong answers**, in rounds 1 and 2, at site 5, in the 20 s in which
@@ -101,3 +103,47 @@ hostile here.
 
 To tell the causes apart, A was judged a second time with the small step listed as `impaired` and, in rounds
 1 and 2, the full disk's window 9 s longer. No gap was left, and no mark but those of finding 4. The table has the first verdicts.
+
+## A rehearsal with the mended check
+
+The recorder now [probes its TCP connections](independent-check.md#what-the-check-got-wrong), the rule for
+names that are not changing is stricter, and there are more checks of safety. The schedule, load and seed are
+the same, on eight other machines of the same kind. Where two sites lose power or get a slow disk, the second
+now follows the first by 0.2 to 0.4 s. The code was still being mended, so this is not the final check.
+
+| Commit | Part | Updates | Answers | Safety | Late updates | Gaps | Marks when healthy | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| 5687807 | A | 100,410 | 1,706,351 | kept | 0 | 0 | 1,168 | **Failed:** finding 2 |
+| 5687807 | B, in short | 24,060 | 397,321 | kept | 0 | 3 | 0 | **Failed:** 6 |
+| 4134ebe | C | 36,344 | 578,711 | kept | 0 | 0 | 0 | Passed |
+| 7af35df | A | 100,219 | 1,716,959 | kept | 0 | 5 | 0 | **Failed:** 6 |
+
+In B the machine stayed: it lost power, and 50 s later its folder was deleted and the runbook followed.
+
+The time to save an update, in ms, as p50 / p99 / most:
+
+| Commit | Delay | No fault | Two down | Two cut off | Two that hear nothing | Two slow disks |
+|---|---|---|---|---|---|---|
+| 5687807 | 25 ms | 211 / 272 / 808 | 248 / 577 / 769 | 243 / 775 / 856 | 323 / 931 / 1,032 | 385 / 1,008 / 1,084 |
+| 4134ebe | 75 ms | 571 / 1,043 / 1,317 | 614 / 989 / 1,277 | 600 / 989 / 1,133 | | |
+| 7af35df | 25 ms | 211 / 288 / 568 | 267 / 742 / 959 | 223 / 567 / 659 | 237 / 759 / 846 | 248 / 1,105 / 1,245 |
+
+- **Finding 3 was the recorder's.** In A, 221 tries over TCP that were open when all sites lost power ended
+  at the first probe, after 1.0 s, and no update was late. The slowest update then took 6.8 s, of which the
+  sites were off for 5.
+- **Finding 2 stood at 5687807.** Judged again with the small step listed as `impaired`, A had no mark left.
+  The table has the first verdict. At 7af35df, whose timers do not follow the wall clock, the step left no mark.
+- Findings 1, 4 and 5 did not recur in either run of A.
+
+6. **The recorder itself was held up, from its 59th second.** In B one question about a name that was not changing
+   took 0.74 s at three sites, and in the second A one took 0.64 s at five. In B nearly every such question was late for
+   some seconds, and by the same millisecond at all sites. So since d8a001f the recorder notes its own lag, and in A
+   that was up to 0.31 s at a time, at that very moment. It also lagged later, so the times above may be too long.
+   The cause is its own ports. The machine has only 16,384 for clients, and each TCP connection keeps one for 60 s after
+   its end. In 70 s of the same load with no fault, the recorder lagged 26 times, for up to 0.76 s, all from second 56 on.
+   With `net.ipv4.tcp_max_tw_buckets=4096` on its machine it never did. That changes nothing that the sites are sent, and
+   is now part of the set-up. A and B have not been run with it.
+
+Seeds 8 and 13 of [the local check](independent-check.md#the-final-code) were also run at 5687807, one after the other on 8 cores,
+to try the new checks under attack. Those found nothing. Seed 13 passed, and **seed 8 failed** with 75 gaps: the seven
+shown were proofs that took 0.62 to 0.74 s.
