@@ -2,6 +2,7 @@
 
 **Problem.** [The query path](query-path.md) gave 1.7 times Knot's answers per CPU-second, and the
 target is 2. Its profile named three costs: the kernel, waking up, and cache misses in the trie.
+[query-crew.md](query-crew.md) came after this, and has newer figures for cost, floods and growth.
 
 Two machines appear below, both virtual, with 32 cores. The **EPYC** ran nothing else, and has a slow
 kernel path: a bare echo costs it 6.8 µs. The **Xeon** was shared and overloaded (load 30 to 160), so

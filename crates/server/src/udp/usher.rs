@@ -1,5 +1,5 @@
-//! The thread that keeps one of UDP's waiting rooms. Without a lease every query passes
-//! through a room, so a single one would be the limit of the whole server.
+//! The thread that keeps one of UDP's waiting rooms. Without a lease every query passes through a
+//! room, so a single one would be the limit of the whole server.
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle, Thread};
