@@ -1,6 +1,6 @@
 //! The waiting room: queries that wait for a lease or for a version.
 //!
-//! Each UDP worker has a room, on a thread of its own. Each TCP connection has its own, so that replies are
+//! UDP has a room for each worker, each on a thread. Each TCP connection has its own, so that replies are
 //! made no faster than its client reads them.
 
 use std::collections::VecDeque;
