@@ -166,7 +166,7 @@ impl<E: Runtime> Signer<E> {
             return;
         }
         let ((commit, committed), messages) = (oneshot::channel(), messages.to_vec());
-        let (queue, packets) = mpsc::unbounded_channel();
+        let (queue, mut packets) = mpsc::unbounded_channel();
         let mut route = Route { queue, places: BTreeMap::new(), commit: Some(commit) };
         let mut routes = self.routes.lock();
         for early in routes.early.values_mut() {
@@ -186,12 +186,25 @@ impl<E: Runtime> Signer<E> {
             LARGE_BATCH_MESSAGES.. => ctx.dedicated(),
             count => ctx.shared(count > SMALL_BATCH_MESSAGES),
         };
-        ctx.spawn(move |mut ctx| async move {
+        let signing = ctx.spawn(move |mut ctx| async move {
             let mut batch = Batch::start(share, messages, &mut ctx);
             batch.suspect(shared.lies.lock().keys().copied());
-            Rounds { id, batch, roster, shared, outbox, repeated_at: BTreeMap::new() }
-                .run(ctx, packets, committed)
-                .await;
+            let sealed = shared.clone();
+            let mut rounds =
+                Rounds { id, batch, roster, shared, outbox, repeated_at: BTreeMap::new() };
+            select! {
+                _ = rounds.run(ctx, &mut packets, committed) => {},
+                _ = sealed.sealed.after(id.height - 1) => {},
+            }
+            (rounds, packets)
+        });
+        // It waits for the disk without a thread. The disk needs one of the same pool, and a
+        // thousand versions can pile up while a fetched one is written.
+        self.ctx.child("repeat").spawn(move |ctx| async move {
+            let Ok((mut rounds, mut packets)) = signing.await else { return };
+            while let Some(queued) = packets.recv().await {
+                rounds.hear(queued, ctx.current());
+            }
         });
     }
 
@@ -255,9 +268,9 @@ struct Rounds {
 
 impl Rounds {
     async fn run(
-        mut self,
+        &mut self,
         ctx: impl Runtime,
-        mut packets: mpsc::UnboundedReceiver<Queued>,
+        packets: &mut mpsc::UnboundedReceiver<Queued>,
         mut committed: oneshot::Receiver<Done>,
     ) {
         self.tell_all(1, false);
@@ -302,9 +315,6 @@ impl Rounds {
         let _ = done.send(signatures);
         for liar in self.batch.liars() {
             self.shared.blame(liar, "a wrong nonce point or signature share");
-        }
-        while let Some(queued) = packets.recv().await {
-            self.hear(queued, ctx.current());
         }
     }
 
