@@ -23,6 +23,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 - [zone-structure](zone-structure.md): the shape of the trie.
 - [store](store.md): a journal and an image, against two databases.
+- [freeing](freeing.md): removing gigabytes without holding up a flush.
+- [memory](memory.md): what a replica holds besides the zone.
 - [draft-ignores-signatures](draft-ignores-signatures.md): executing ahead of signing.
 - [zone-file-reader](zone-file-reader.md): why the tokenizer is ours.
 - [update-limits](update-limits.md): what one update may cost.

@@ -46,11 +46,11 @@ The run kept no logs, so we repeated its start at `a66d8a3`, with `septet-lab be
 cause. On 4 million it took 1.7 s, with 9,273 marked answers, and the disk showed why. Each site had just written its first
 image, and deleted the imported zone and the journal of the first signing. The one disk discarded 14 GB in the load's first
 three seconds and wrote almost nothing else, and the mean time to store a version was 59 ms in place of 1.5. We had paced
-the writing of an image and not thought of deleting one. **This is not fixed.** Shrinking such files a piece at a time is
-the thing to try. It is probably also the tail of the short runs in [update-speed.md](update-speed.md).
+the writing of an image and not thought of deleting one. Such files are now shrunk a piece at a time
+([freeing.md](freeing.md)). It was also the tail of the short runs in [update-speed.md](update-speed.md).
 
 **Memory** peaked at 2.38 GB, 45% of Knot's where 40% was the aim. A replica that has just restarted takes 1.88 GB. The
-rest comes with the load, and was not profiled.
+rest comes with the load, and was profiled later: see [memory.md](memory.md).
 
 ## The pace
 

@@ -95,7 +95,7 @@ changes. mimalloc wins at a registry's size, and costs a small zone 50 to 70 MB.
 
 A whole replica of 4 million (Xeon, four sites, idle) holds 1.87 GB after a restart, and 2.30 to 2.35 GB
 in the incarnation that first signed the zone. A thread that forced the allocator to collect won back
-under 10% at 300,000 delegations, and was dropped.
+under 10% at 300,000 delegations, and was dropped. [memory.md](memory.md) has what helped.
 
 ## Seven replicas and their load on one machine
 

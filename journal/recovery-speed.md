@@ -78,7 +78,8 @@ septet-lab recovery --size 19200000 --sites 4 --qps 10000 --resolver-processes 4
 No update was unsaved, and no answer lost, wrong or stale. **But in the cold slot updates took up to
 4.2 s, where 2 s is promised, and the run had 1,789 marked answers.** We have not found the cause, and
 have not run it again. All four sites flush to one disk here, and writing took 18 s where the rate at
-4 million would give 13 s, so that disk is the first suspect. Separate machines would tell.
+4 million would give 13 s, so that disk is the first suspect. Separate machines would tell. [freeing.md](freeing.md)
+has the likely cause, since removed.
 
 On loopback it is the writing, on one thread and after the fetch, that takes most of the time. At 1 Gbit/s
 the fetch would take 49 s, and the whole about 70 s.

@@ -49,6 +49,7 @@ At 20 changes a commit, any of the three would do, and heed loads as fast. What 
 - **An image must be synced as it is written.** Synced once at its end, it stalled one commit beside it for
   319 to 414 ms, in each of six trials. Synced every 8 MiB, the worst commit took 7 to 10 ms, and the image
   only 1.3 to 3.0 s in place of 1.2 to 2.4. The p99 hides this: it was under 5 ms either way.
+- **Removing a large file stalls commits too**, as we found later: see [freeing.md](freeing.md).
 - **Replay is slower than reading an image.** The image's 4 million entries load in about 1 s. The journal's
   340,000 changes take 3.8 s version by version, and about 1 s if they are merged and applied once, as in the
   table. So it is the time to start, not the disk, that limits the journal's length.

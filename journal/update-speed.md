@@ -40,7 +40,8 @@ Every run is listed, in the order of the seeds S = 1, 2, 3. All updates were sav
 **At 1 million these runs miss the target of a p99 under 100 ms.** The median hardly grows, so the tail is stalls, of
 up to 0.4 s. Their cause was not found. The load begins the moment that the first signing ends, so one suspect is
 seven replicas writing that out to one disk. Longer runs at 4 million had a p99 of 51 ms
-([recovery-speed.md](recovery-speed.md)). 20 million was not run here.
+([recovery-speed.md](recovery-speed.md)). 20 million was not run here. The cause was found later, and removed:
+see [freeing.md](freeing.md).
 
 ## 5,000 a second
 

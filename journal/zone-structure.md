@@ -65,7 +65,7 @@ million, buckets of 8, 16 and 32 give nearly the same trie; at 1 million, 32 is 
 
 A branch keeps all 31 hashes of its four binary levels and a bucket keeps its leaves' hashes, so neither
 a proof nor a change hashes a neighbour's value. The limit in bytes keeps a dealing of a megabyte from
-being copied with every change near it.
+being copied with every change near it. (Small buckets have since given up their hashes: see [memory.md](memory.md).)
 
 | Entries | Memory | Bytes an entry | `get` ns | `prove` µs | Build s | Read and hash an image, s |
 |---|---|---|---|---|---|---|
