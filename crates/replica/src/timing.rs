@@ -31,8 +31,8 @@ pub struct Timing {
     pub short_lease: Duration,
     /// How long after a quorum a holder may fence a version before it is late.
     pub fence_slack: Duration,
-    /// How long a query may wait in all, and a version stay fenced before none waits for it. A
-    /// hostile holder can keep one for a lease and two delays, and P5 allows a lease and 200 ms.
+    /// How long a query may wait in all, and exposure stand still before none waits. A hostile
+    /// holder can keep a version fenced for a lease and two delays, and P5 allows a lease and 200 ms.
     pub query_wait: Duration,
 }
 

@@ -113,13 +113,18 @@ impl View {
         self.marked(&mut Out::new(query, transport, buffer))
     }
 
-    /// Whether the exposed version's answer is too long for UDP. That tells nothing of the zone.
+    /// Whether the answer may be too long for UDP. That tells nothing of the zone.
     fn overflows(&self, out: &mut Out) -> bool {
-        let exposed = self.exposed.as_deref().filter(|_| out.transport == Transport::Udp);
-        exposed.is_some_and(|exposed| {
-            out.answer(exposed, None, false);
-            Header::for_message_slice(out.buffer).tc()
-        })
+        if out.transport != Transport::Udp {
+            return false;
+        }
+        // A proof that fits now may not fit after the wait: its paths change with any update.
+        let wants_proof = out.query.ask().is_some_and(|ask| ask.wants != Wants::Digest);
+        wants_proof
+            || self.exposed.as_deref().is_some_and(|exposed| {
+                out.answer(exposed, None, false);
+                Header::for_message_slice(out.buffer).tc()
+            })
     }
 
     fn gives_up(&self, wait: &Wait, now: Duration) -> bool {

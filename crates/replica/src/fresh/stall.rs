@@ -1,37 +1,51 @@
-//! Notices when versions are fenced and do not get exposed.
+//! Notices when versions are fenced and none gets exposed.
 //!
-//! Leases can outlast signing: hostile sites may grant and not sign, and after an outage there is a
-//! backlog. Each query for a fenced leaf would then wait its full time for a marked answer.
-//! This only spares it that: the waiting room has its own limit.
+//! Leases can outlast signing: hostile sites may grant and not sign. Each query for a fenced leaf
+//! would then wait its full time for a marked answer. A cluster that is only slow is not stalled,
+//! since most of its queries still get their version in time.
 
-use std::{collections::VecDeque, time::Duration};
-
-const MAX_NOTED: usize = 256;
+use std::time::Duration;
 
 pub struct Stall {
     limit: Duration,
-    /// Time for which this replica has run. One that wakes from a pause has not been stalled.
-    awake: Duration,
+    /// Counts only the time for which this replica has run: a pause is no stall.
+    waited: Duration,
     looked_at: Duration,
-    /// Unexposed heights, and when each was fenced.
-    fenced: VecDeque<(u64, Duration)>,
+    exposed: u64,
+    was_waiting: bool,
 }
 
 impl Stall {
     pub fn new(limit: Duration) -> Self {
-        Self { limit, awake: Duration::ZERO, looked_at: Duration::ZERO, fenced: VecDeque::new() }
+        let (waited, looked_at, exposed, was_waiting) = Default::default();
+        Self { limit, waited, looked_at, exposed, was_waiting }
     }
 
-    /// Whether some version has been fenced for longer than hostile sites alone can bring about.
+    /// Whether it has waited for the next version for longer than hostile sites alone can make it.
     pub fn observe(&mut self, fenced: u64, exposed: u64, now: Duration) -> bool {
-        self.awake += now.saturating_sub(self.looked_at).min(super::TICK * 2);
-        self.looked_at = now;
-        if self.fenced.back().is_none_or(|newest| newest.0 < fenced)
-            && self.fenced.len() < MAX_NOTED
-        {
-            self.fenced.push_back((fenced, self.awake));
-        }
-        self.fenced.retain(|(height, _)| *height > exposed);
-        self.fenced.front().is_some_and(|(_, since)| *since + self.limit <= self.awake)
+        let elapsed = now.saturating_sub(self.looked_at).min(super::TICK * 2);
+        let is_stuck = self.was_waiting && exposed == self.exposed;
+        self.waited = if is_stuck { self.waited + elapsed } else { Duration::ZERO };
+        (self.looked_at, self.exposed, self.was_waiting) = (now, exposed, fenced > exposed);
+        self.waited >= self.limit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::TICK, *};
+
+    #[test]
+    fn only_a_standstill_is_a_stall() {
+        let first_stall = |heights: fn(u64) -> (u64, u64)| {
+            let mut stall = Stall::new(TICK * 10);
+            (0..100).find(|&tick| {
+                let (fenced, exposed) = heights(tick);
+                stall.observe(fenced, exposed, TICK * tick as u32)
+            })
+        };
+        assert_eq!(first_stall(|tick| (tick, tick.min(20))), Some(31));
+        assert_eq!(first_stall(|tick| (tick, tick / 5)), None);
+        assert_eq!(first_stall(|_| (7, 7)), None);
     }
 }

@@ -96,7 +96,7 @@ fn a_query_waits_for_what_the_covering_view_had_fenced_and_no_more() {
 fn what_only_tcp_can_carry_does_not_wait_over_udp_too() {
     let large = query(1, "large.quill.", Rtype::TXT);
     for view in [without_lease(), View { fences: Fences::everything(), ..between(1, 2) }] {
-        for query in [asking(Wants::Proof, 0, &large), large.clone()] {
+        for query in [asking(Wants::Proof, 0, &still(1)), large.clone()] {
             let (mut buffer, wait) = (vec![0; 1 << 16], &mut Wait::new(ARRIVED));
             let mut over = |transport| view.respond(&query, transport, wait, ARRIVED, &mut buffer);
             assert_eq!(over(Transport::Tcp), Response::Wait);
