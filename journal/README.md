@@ -5,6 +5,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 **Ordering**
 
+- [clocks](clocks.md): why no timer runs on the wall clock.
 - [ordering-engine](ordering-engine.md): Simplex, without marshal, and with a clock that slows down.
 - [overlapping-rounds](overlapping-rounds.md): each delay and flush of an update, and the one that could go.
 - [slow-leaders](slow-leaders.md): who loses its turns, and what each attack costs.
@@ -35,6 +36,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [query-path](query-path.md): building each answer from a compact leaf.
 - [leases](leases.md): what the design's freshness rule left open.
 - [waiting-room](waiting-room.md): where queries wait, and what the check costs.
+- [bounded-waits](bounded-waits.md): one limit on all of a query's waiting, and the marks at a handover.
 - [guard-modes](guard-modes.md): `fresh` against `nearest`.
 - [acknowledgments](acknowledgments.md): signed verdicts, and whose signature counts.
 - [forged-datagrams](forged-datagrams.md): whose update is checked next.

@@ -22,7 +22,7 @@ ports again, for up to 10 s, while the process in that file exists.
 The warden has no gentle way to stop a replica. One would need a timeout and SIGKILL behind it, for
 a replica that is paused or hostile, and would make the recovery from a crash a path that is seldom
 run. A replica acknowledges nothing before it is on disk, so it has nothing to finish. The one
-exception came later: at a handover it gets 150 ms for the queries that it has taken in ([handover](handover.md)).
+exception came later: at a handover it gets up to 0.6 s for the queries that it has taken in ([handover](handover.md)).
 
 ## `kill -9`, then `site start`
 

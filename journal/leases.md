@@ -42,7 +42,8 @@ We got this wrong three times, and the independent check found each:
 | Every query waited 1.2 s, with two hostile sites and a third cut off | Hostile sites granted, and did not sign | Only usable grants count, and a version that stays fenced for 560 ms ends the waits too |
 
 The last limit is more than a lease time, because a hostile holder alone can keep a version fenced for about
-510 ms. So where leases last and signing does not, the gap is 560 ms and not 400.
+510 ms. So where leases last and signing does not, the gap was 560 ms and not 400.
+That was still wrong: see [bounded-waits](bounded-waits.md).
 
 Healing was also slow for a reason that had nothing to do with leases. A link that is over its rate limit is
 read at that rate, and gossip was limited to twice its usual rate. What had piled up in 6 s took 3 s to read.

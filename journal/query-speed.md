@@ -127,7 +127,7 @@ answer and saved every update (p99 325 ms, maximum 447 ms). It lost 2.8% of the 
 **The waiting room has one thread.** In one run (`--size 1000000 --workers 4`) it was at 100% in two
 replicas, whose query threads did less than half of their usual work: most of their queries seem to
 have waited for a lease. The query p99 was 1.1 s. On this machine one thread cannot send 120,000
-replies a second. This is not fixed.
+replies a second. Since then each query thread has [a room of its own](waiting-room.md).
 
 ## A flood
 

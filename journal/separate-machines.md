@@ -84,14 +84,14 @@ hostile here.
 2. **A clock that is stepped back by 0.5 s makes its replica answer marked** for a moment, and with four
    sites stepped at once, the others too. SECURITY.md asked only that clocks agree within 10 s. It now also
    says that such a step is a fault. The behaviour is unchanged,
-   and so is the schedule, which therefore still fails here.
+   and so is the schedule, which therefore still fails here. Since then [no timer runs on the wall clock](clocks.md).
 3. **Some updates in flight when all sites lost power took 21 s.** Each got nothing from five or more sites
    for the recorder's whole limit of 20 s, and an outcome within a second of its resend, in those looked at. UDP is resent every
    second, so these are presumably TCP connections that died without a reset. That points at the recorder's
    patience and not at the sites. The check was left as it is. `septet update` was not tried in this case.
    *Confirmed, and mended in the recorder, in the rehearsal below.*
 4. **Four marked answers in a healthy cluster**, in 50 ms, from site 1 just after a rolling handover. Seen
-   once, and not fixed.
+   once. A likely cause has [since been removed](bounded-waits.md).
 5. **`septet-lab ask` counted 264 and 313 wrong answers**, in rounds 1 and 2, at site 5, in the 20 s in which
    its replica came back after the full disk. It counted none anywhere else, and none in round 3. The recorder
    saw no wrong answer there. They may be late replies to queries that had waited in the warden's socket,

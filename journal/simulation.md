@@ -57,6 +57,8 @@ Some failures changed the simulation as well. The limit of the P5 checker is sti
 - A clock that is wrong is not set again until it is right. One that jumps ahead and back within
   25 ms would still silence its replica.
 
+The last two limits, and the restart, are gone since [no timer runs on the wall clock](clocks.md).
+
 ## Planted bugs
 
 | Bug | From outside, in the tests | In a patched copy |

@@ -46,6 +46,10 @@ of one connection, each with a reply of up to 64 KB, and the thread would have t
 drop the client. So each connection keeps a room of the same type, and makes replies as its client
 reads them. UDP has the thread. We did not build the other.
 
+**A room for each UDP worker** came later. Without a lease every query passes through a room, and the
+one thread was then [the limit of the server](query-speed.md). A view wakes only the rooms in which
+something waits. A worker cannot keep its room itself, as it sleeps in a read that no view can end.
+
 **A list, scanned with each view and every 10 ms.** Queues ordered by arrival, by height and by
 deadline would scan less. But the room is only large while no lease comes, and a scan compares two
 or three numbers for each query.

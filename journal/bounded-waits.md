@@ -1,0 +1,62 @@
+# One limit on a query's wait
+
+P5 allows a gap of one lease time and 200 ms: 600 ms by default. [The independent check](independent-check.md)
+kept finding longer ones, and its list of runs has those made for this entry. All figures are from
+8-core virtual machines that ran all seven sites and the load, one run each.
+
+## Proofs that waited twice
+
+In the history of seed 8, no ordinary query waited over 564 ms, and proofs up to 861 ms. A proof waited over
+UDP, only to be truncated, and then again over TCP for a later version. Now an answer that would wait, and is too long
+for UDP, is truncated at once, with no records and no code.
+
+That left one proof of 605 ms, at the same moment of each run. The zone was growing, so presumably it fitted
+before its wait and not after. A proof that must wait now always goes to TCP. An ordinary answer that an update
+makes too long can still wait twice.
+
+## No limit was below the promise
+
+A query could wait 400 ms for a lease and then 560 ms for a version, and its own limit was 1.2 s. The promise
+hung on the replica's concluding in time that it was cut off or stalled, which [we had got wrong three
+times](leases.md). Now the query's own limit is 500 ms, whatever it waits for and whatever the replica believes.
+
+One hostile holder must not be able to reach that limit, and could keep a version for 510 ms, by asking just
+before it was late. A grant now counts from when a quorum fenced what its holder lacks, which makes that 462 ms.
+Above 60 ms between sites the promise is the tighter bound: the limit is then a lease and 170 ms, and from
+about 75 ms a holder can cause marked answers.
+
+The price is that a query which would have been answered after 0.5 s is marked. That happens when a site hands
+over while two others are down, since a new incarnation releases nothing for a lease time. Such
+handovers gave marks before too, and the promises allow it. A new incarnation at least no longer waits up to 100 ms to
+send the hello on which its grants depend.
+
+## Marks at a handover
+
+148 handovers in a healthy cluster, at 150 updates a second, gave no mark. A run with one site down showed
+the window: eight marked answers from a site, asked in the 0.1 s in which it handed over, each after 50 to 200 ms. The
+old replica had 80 ms to finish, and then marked what still waited, although a version takes longer than that at 25 ms.
+That fits the four marks on [separate machines](separate-machines.md), whose history was not looked at again.
+
+It now stays for as long as a query waits, up to 500 ms, and its warden kills it at 600 ms. Updates alone keep it for
+only 80 ms, as before, because its successor grants no lease until it has gone.
+
+## Marks under overload
+
+We took these for leases that were renewed too late, and gave their task a thread. But the stages' times
+showed another cause: execution ran so far ahead of the signers that a version stayed fenced for about 600 ms.
+A fence need only go up in time for the release. Behind a backlog it now waits until the records are signed, or until
+f+1 sites have fenced, so that putting it off makes nobody late.
+
+    septet-lab bench --size 20000 --seconds 12 --updates 20000
+
+| Marked, of 84,000 answers | 20,000 updates a second | 5,000 |
+|---|--:|--:|
+| Before (5687807) | 10,333 | 9,374 |
+| A thread for leases; a stall is a version fenced for 1 s | 7,248 | 6,316 |
+| And fences put off | 2,285 | 1,733 |
+| A stall is a version fenced for 500 ms | 4,173 | 6,204 |
+| A stall is 500 ms with no version exposed (chosen) | 3,848 | 2,518 |
+
+Both loads are far more than these cores can save, and other changes came in between the rows. With 1 s, a true stall
+held half a second's queries to their limit, where any further delay makes a gap. With 500 ms, a cluster that was only slow
+marked at once what it could have answered. **Overload still gives marks.**
