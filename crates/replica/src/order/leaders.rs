@@ -1,7 +1,7 @@
 //! Whose turn it is, and how much of it is left.
 //!
-//! The log says who leads in an epoch, and in what order. A leader's timeout runs from when it fell
-//! silent, if that was before its turn, so dead ones in a row cost one timeout together. No other
+//! The log says who leads in an epoch, and in what order. One that has missed a heartbeat is not
+//! waited for, so dead leaders cost less than one timeout, however many follow each other. No other
 //! site can make a leader silent, and so none can split the voters over an honest one's turn.
 
 use super::{
@@ -14,12 +14,19 @@ use commonware_consensus::{
     types::{Participant, Round},
 };
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_utils::ordered::Set;
+use commonware_runtime::Clock;
+use commonware_utils::{ordered::Set, sync::Mutex};
 use septet_ledger::{Affairs, Site, SiteCard};
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::{convert::Infallible, sync::Arc};
+
+const LOOKS_PER_HEARTBEAT: u32 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    Awaited,
+    /// Its leader has proposed, or has been given up.
+    Over,
+}
 
 /// The leaders of one epoch.
 #[derive(Clone)]
@@ -27,7 +34,7 @@ pub struct Leaders {
     /// Each with its place among Simplex's participants.
     turns: Arc<[(Peer, Participant)]>,
     /// The latest view that has begun.
-    view: Arc<AtomicU64>,
+    latest: Arc<Mutex<(u64, Turn)>>,
     shared: Arc<Shared>,
     patience: Arc<Patience>,
     leap: Leap,
@@ -49,7 +56,7 @@ impl Leaders {
         let leading = affairs.schedule.leaders(&affairs.roster).into_iter();
         let turns = leading.filter_map(|site| affairs.roster.card(site)).map(turn).collect();
         let (shared, patience, leap) = (shared.clone(), patience.clone(), leap.clone());
-        Self { turns, view: Arc::default(), shared, patience, leap }
+        Self { turns, latest: Arc::new(Mutex::new((0, Turn::Over))), shared, patience, leap }
     }
 
     pub fn of(&self, round: Round) -> Site {
@@ -61,14 +68,37 @@ impl Leaders {
         self.began(round.view().get() + 1);
     }
 
+    /// The leader of `round` has named a block, and is not needed any more.
+    pub fn has_proposed(&self, round: Round) {
+        let mut latest = self.latest.lock();
+        *latest = (round.view().get(), Turn::Over).max(*latest);
+    }
+
+    /// Looks out for a leader that falls silent in its turn.
+    pub async fn watch(&self, clock: &impl Clock) -> Infallible {
+        loop {
+            clock.sleep(self.shared.timing.heartbeat / LOOKS_PER_HEARTBEAT).await;
+            self.look();
+        }
+    }
+
     fn began(&self, view: u64) {
-        let Peer { site, identity } = self.turn(view).0;
-        if self.view.fetch_max(view, Relaxed) < view && identity != self.shared.identity {
-            let used = self.patience.used_up_by(self.shared.budgets.silence(&identity));
-            if !used.is_zero() {
-                tracing::debug!(site, "a silent leader's turn is cut short");
-                self.leap.add(used);
-            }
+        let mut latest = self.latest.lock();
+        *latest = (view, Turn::Awaited).max(*latest);
+        drop(latest);
+        self.look();
+    }
+
+    fn look(&self) {
+        let mut latest = self.latest.lock();
+        let Peer { site, identity } = self.turn(latest.0).0;
+        if latest.1 == Turn::Awaited
+            && identity != self.shared.identity
+            && self.patience.is_gone(self.shared.budgets.silence(&identity))
+        {
+            tracing::debug!(site, "a silent leader's turn is cut short");
+            latest.1 = Turn::Over;
+            self.leap.update(|leapt| *leapt += self.shared.timing.leader);
         }
     }
 

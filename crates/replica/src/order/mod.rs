@@ -82,7 +82,7 @@ impl<E: Runtime> Order<E> {
             Arc::new(Patience::new(self.shared.cluster.genesis.sites.len(), self.shared.timing));
         let stopwatch =
             Arc::new(Mutex::new(Stopwatch::new(self.shared.timing, self.shared.cluster.faults())));
-        let mut engines: BTreeMap<u64, (Handle<()>, Alarm)> = BTreeMap::new();
+        let mut engines: BTreeMap<u64, (Handle<()>, Alarm, Leaders)> = BTreeMap::new();
         let mut ahead: Option<(u64, EpochChannels<E>)> = None;
         let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
         loop {
@@ -98,14 +98,14 @@ impl<E: Runtime> Order<E> {
                 ahead = Some((epoch + 1, open(&mut muxes, epoch + 1).await?));
                 if self.shared.is_in(&affairs.roster) {
                     let alarm = Alarm::default();
-                    let engine =
+                    let (engine, leaders) =
                         self.engine(&progress, &affairs, &patience, &stopwatch, &alarm, channels);
-                    engines.insert(epoch, (engine, alarm));
+                    engines.insert(epoch, (engine, alarm, leaders));
                 }
             }
             // An engine takes a moment to end, and may yet find its journal gone. So its alarm
             // is dropped with it.
-            for (_, (engine, _)) in engines.extract_if(..stored_epoch, |_, _| true) {
+            for (_, (engine, ..)) in engines.extract_if(..stored_epoch, |_, _| true) {
                 engine.abort();
             }
             // The epoch just before is left, since its engine may not have let go of it yet.
@@ -114,7 +114,7 @@ impl<E: Runtime> Order<E> {
                 cleaned_below += 1;
             }
             let mut alarms: FuturesUnordered<_> =
-                engines.values().map(|(_, alarm)| alarm.clone().raised()).collect();
+                engines.values().map(|(_, alarm, _)| alarm.clone().raised()).collect();
             let raised = async {
                 match alarms.next().await {
                     Some(error) => error,
@@ -123,7 +123,10 @@ impl<E: Runtime> Order<E> {
             };
             let current = async {
                 match engines.get_mut(&epoch) {
-                    Some((engine, _)) => drop(engine.await),
+                    Some((engine, _, leaders)) => select! {
+                        _ = engine => {},
+                        never = leaders.watch(&self.ctx) => match never {},
+                    },
                     None => std::future::pending().await,
                 }
             };
@@ -149,7 +152,7 @@ impl<E: Runtime> Order<E> {
         stopwatch: &Arc<Mutex<Stopwatch>>,
         alarm: &Alarm,
         [votes, certificates, repairs]: EpochChannels<E>,
-    ) -> Handle<()> {
+    ) -> (Handle<()>, Leaders) {
         let (epoch, timing) = (progress.epoch, self.shared.timing);
         tracing::info!(epoch, height = progress.height, not_leading = ?Vec::from_iter(affairs.schedule.out()), "voting");
         let members = Set::from_iter_dedup(affairs.roster.identities().iter().map(public_key));
@@ -166,7 +169,7 @@ impl<E: Runtime> Order<E> {
         );
         let config = simplex::Config {
             scheme: scheme.expect("this incarnation is in the roster"),
-            elector: leaders,
+            elector: leaders.clone(),
             blocker: self.blocker.clone(),
             automaton: voter.clone(),
             relay: voter.clone(),
@@ -193,7 +196,7 @@ impl<E: Runtime> Order<E> {
             forward: simplex::ForwardPolicy::Disabled,
         };
         let ctx = Patient::new(ctx.child("simplex"), patience.clone(), leap, alarm.clone());
-        simplex::Engine::new(ctx, config).start(votes, certificates, repairs)
+        (simplex::Engine::new(ctx, config).start(votes, certificates, repairs), leaders)
     }
 }
 

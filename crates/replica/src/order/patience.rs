@@ -5,12 +5,13 @@
 //! row. Hostile leaders alone cannot bring that about, as the others' blocks are finalized. It
 //! runs true again as soon as votes are seen to be swift, or one fault more would cost seconds.
 //!
-//! The same clock leaps ahead, to use up the timeout of a leader that has long been silent.
+//! The same clock leaps ahead, to use up the timeout of a leader that has fallen silent.
 
 use super::alarm::{Alarm, Guarded};
 use super::spare::Spare;
-use crate::{Runtime, Timing};
+use crate::{Runtime, Timing, watched::Watched};
 use commonware_consensus::types::Round;
+use commonware_macros::select;
 use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Name, Spawner, Storage, Supervisor, signal::Signal,
 };
@@ -18,10 +19,7 @@ use commonware_utils::sync::Mutex;
 use std::{
     collections::VecDeque,
     ops::RangeInclusive,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
@@ -76,11 +74,9 @@ impl Patience {
         Self { leaders, timing, dial: Mutex::new(dial) }
     }
 
-    /// How much of a leader's timeout is used up by its `silence` before its turn.
-    pub fn used_up_by(&self, silence: Duration) -> Duration {
-        let silence = silence / self.dial.lock().slowdown;
-        let has_missed_a_beat = silence > self.timing.heartbeat * 3 / 2;
-        if has_missed_a_beat { silence.min(self.timing.leader) } else { Duration::ZERO }
+    /// Whether a site that has been silent for so long has missed a heartbeat.
+    pub fn is_gone(&self, silence: Duration) -> bool {
+        silence > self.timing.heartbeat * 3 / 2 * self.dial.lock().slowdown
     }
 
     pub fn block_accepted(&self, round: Round, now: SystemTime) {
@@ -120,16 +116,8 @@ impl Patience {
     }
 }
 
-/// How far one engine's clock has leapt. An engine sets its timer anew after each report, so a
-/// leap made in one takes effect at once.
-#[derive(Clone, Default)]
-pub struct Leap(Arc<AtomicU64>);
-
-impl Leap {
-    pub fn add(&self, length: Duration) {
-        self.0.fetch_add(length.as_millis() as u64, Relaxed);
-    }
-}
+/// How far one engine's clock has leapt.
+pub type Leap = Arc<Watched<Duration>>;
 
 /// A runtime with the engine's clock, an [`Alarm`] on its files and a [`Spare`] one. All else is
 /// passed through.
@@ -153,7 +141,7 @@ impl<E: Storage> Patient<E> {
 
 impl<E: Runtime> Clock for Patient<E> {
     fn current(&self) -> SystemTime {
-        let leapt = Duration::from_millis(self.leap.0.load(Relaxed));
+        let leapt = self.leap.get();
         self.patience.dial.lock().engine_time(self.inner.current()) + leapt
     }
 
@@ -162,7 +150,15 @@ impl<E: Runtime> Clock for Patient<E> {
     }
 
     fn sleep_until(&self, at: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E> {
-        self.sleep(at.duration_since(self.current()).unwrap_or_default())
+        let (leap, leapt) = (self.leap.clone(), self.leap.get());
+        let left = at.duration_since(self.current()).unwrap_or_default();
+        let sleep = self.sleep(left);
+        async move {
+            select! {
+                _ = sleep => {},
+                _ = leap.until(|now| *now >= leapt.saturating_add(left)) => {},
+            }
+        }
     }
 }
 
@@ -247,14 +243,29 @@ crate::pass_through!([E: Runtime] CryptoRng for Patient<E>);
 #[cfg(test)]
 mod tests {
     use super::*;
+    use commonware_runtime::{Runner, deterministic};
+    use futures::FutureExt;
 
     #[test]
-    fn only_a_leader_that_has_missed_a_heartbeat_has_used_up_any_of_its_timeout() {
+    fn a_site_is_gone_once_it_has_missed_a_heartbeat_and_later_on_a_slow_network() {
         let patience = Patience::new(7, Timing::new(&Default::default()));
-        let used_ms =
-            |silence_ms| patience.used_up_by(Duration::from_millis(silence_ms)).as_millis();
-        assert_eq!([0, 140, 200, 9_000].map(used_ms), [0, 0, 200, 250]);
+        let is_gone = |silence_ms| patience.is_gone(Duration::from_millis(silence_ms));
+        assert_eq!([140, 160].map(is_gone), [false, true]);
         patience.dial.lock().set(2, SystemTime::UNIX_EPOCH);
-        assert_eq!([200, 400].map(used_ms), [0, 200]);
+        assert_eq!([160, 320].map(is_gone), [false, true]);
+    }
+
+    #[test]
+    fn a_leap_ends_the_timeouts_that_it_passes() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let patience = Arc::new(Patience::new(7, Timing::new(&Default::default())));
+            let (leap, second) = (Leap::default(), Duration::from_secs(1));
+            let clock = Patient::new(ctx, patience, leap.clone(), Alarm::default());
+            let now = Clock::current(&clock);
+            let [near, far] = [1, 3].map(|seconds| clock.sleep_until(now + second * seconds));
+            leap.update(|leapt| *leapt += second * 2);
+            assert_eq!(Clock::current(&clock), now + second * 2);
+            assert_eq!([near.now_or_never(), far.now_or_never()], [Some(()), None]);
+        });
     }
 }

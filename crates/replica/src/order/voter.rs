@@ -184,6 +184,7 @@ impl<E: Runtime> Inner<E> {
 
     /// Judges only the block's place and time. What it carries is judged by execution.
     async fn verify(&self, view: View, digest: Hash) -> bool {
+        self.leaders.has_proposed(view.round);
         // The leader's own copy is usually just behind its vote.
         let held = self.blocks.obtain(&self.ctx, digest, self.shared.timing.retry / 2).await;
         let (block, parent) = (&held.block, view.parent.1.0);
