@@ -9,6 +9,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [ordering-engine](ordering-engine.md): Simplex, without marshal, and with a clock that slows down.
 - [overlapping-rounds](overlapping-rounds.md): each delay and flush of an update, and the one that could go.
 - [slow-leaders](slow-leaders.md): who loses its turns, and what each attack costs.
+- [burnt-turns](burnt-turns.md): why two hostile leaders cost more than two timeouts, and dead ones less.
+- [link-budgets](link-budgets.md): how much is read from a peer, so that a flood costs little.
 - [fairness](fairness.md): sharing blocks among registrars, and shedding load.
 
 **The key**

@@ -12,7 +12,7 @@ They are in `replica/src/intake/fair.rs`.
 - A leader takes from each registrar in turn, and from none more than 4 names for each millisecond since the
   block before. A large registrar's backlog waits in the pool, where it delays nobody. The price: no single
   registrar gets more than about 4,000 names a second, even from an idle cluster.
-- While the signers are behind, blocks carry 64 names.
+- While the signers are behind, blocks carry 64 names. Slow turns do not count as that ([burnt-turns.md](burnt-turns.md)).
 - With 8,192 updates waiting, only registrars below an equal share get another in. The others get SERVFAIL and
   "too many updates are waiting", before their signature is checked.
 

@@ -72,7 +72,8 @@ moment of the power loss.
 | 2 | 225 / 377 / 596; 394 | 238 / 401 / 605; 470 | 567 / 738 / 1,181; 1,047 | 605 / 1,533 / 1,796; 1,639 |
 | 3 | 204 / 244 / 632; 250 | 237 / 628 / 895; 695 | 579 / 879 / 1,139; 926 | 605 / 953 / 1,298; 1,146 |
 
-The target of a p99 under 400 ms at 25 ms is met with no fault, and **missed with two sites down**.
+The target of a p99 under 400 ms at 25 ms is met with no fault, and **missed with two sites down**
+([burnt-turns.md](burnt-turns.md) has what was done about it).
 With at most two faulty, the 2 s held at 75 ms, the largest delay tried, with 0.2 s to spare. No site was
 hostile here.
 
