@@ -21,6 +21,8 @@ const DRIFT_PERCENT: u32 = 3;
 const MAX_UNREACHED_GRANTS: usize = 8;
 /// A lease is asked for this many times within its length, so that one lost ask costs nothing.
 pub const ASKS_PER_LEASE: u32 = 4;
+/// On a network far slower than its setting, a query may wait for so many lease times.
+const SLOW_WAIT_LEASES: u32 = 3;
 
 /// Names one run of a replica. Fences and grants do not outlive it.
 pub type Run = [u8; 16];
@@ -129,6 +131,8 @@ struct Grants {
     until: Duration,
     /// Each with its floor.
     unreached: VecDeque<(Duration, u64)>,
+    /// From the ask to the grant, the last time.
+    round_trip: Duration,
 }
 
 impl Leases {
@@ -218,10 +222,11 @@ impl Leases {
             Body::Grant { to, asked_at_us, length_us, floor } if to == self.run => {
                 // Rule: a grant counts from when it was asked for.
                 let length = Duration::from_micros(length_us).min(self.timing.lease);
-                let until = Duration::from_micros(asked_at_us).min(now) + length;
+                let asked_at = Duration::from_micros(asked_at_us).min(now);
                 let grants = self.grants.entry(from.site).or_default();
+                grants.round_trip = now - asked_at;
                 grants.unreached.truncate(MAX_UNREACHED_GRANTS - 1);
-                grants.unreached.push_front((until, floor));
+                grants.unreached.push_front((asked_at + length, floor));
             }
             Body::Grant { .. } | Body::Status => {}
         }
@@ -314,6 +319,14 @@ impl Leases {
     /// Queries that arrived by then may be answered unmarked.
     pub fn lease_until(&self) -> Duration {
         if self.surrendered { Duration::ZERO } else { self.lease_until }
+    }
+
+    /// How long a query may wait. Where f + 1 sites take more than a lease to grant one, the
+    /// network is far slower than its setting, and with the usual limit no answer would be fresh.
+    pub fn wait_limit(&self) -> Duration {
+        let round_trips = self.grants.values().map(|grants| grants.round_trip);
+        let is_slow = kth_greatest(round_trips, self.quorum.div_ceil(2)) > self.timing.lease;
+        if is_slow { self.timing.lease * SLOW_WAIT_LEASES } else { self.timing.query_wait }
     }
 
     /// Its grants are too short to last until the next routine ask.

@@ -280,6 +280,7 @@ impl Exposer {
             shared.head.with(|head| head.progress.time_ms) + MAX_ROSTER_AGE_MS < shared.date_ms();
         let published = gist(view);
         view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
+        view.wait_limit = leases.wait_limit();
         let is_stalled =
             unexposed.stall.observe(view.fenced, unexposed.exposed_height, (self.uptime)());
         view.cut_off = leases.is_cut_off() || is_stalled || is_roster_old || newest.is_none();
@@ -316,8 +317,9 @@ impl Unexposed {
 }
 
 /// What can change in a view while no version is fenced or exposed.
-fn gist(view: &View) -> (Duration, bool, Option<u64>) {
-    (view.lease_until, view.cut_off, view.fallback.as_ref().map(|served| served.height()))
+fn gist(view: &View) -> (Duration, Duration, bool, Option<u64>) {
+    let fallback = view.fallback.as_ref().map(|served| served.height());
+    (view.lease_until, view.wait_limit, view.cut_off, fallback)
 }
 
 fn random(ctx: &mut impl Runtime) -> Run {

@@ -68,3 +68,20 @@ fn no_query_waits_for_as_long_as_is_promised() {
         assert!(timing.query_wait < timing.lease + Duration::from_millis(200));
     }
 }
+
+#[test]
+fn queries_wait_longer_on_a_slow_network_and_two_sites_cannot_feign_one() {
+    let timing = Timing::new(&Default::default());
+    let peer = |site| Peer { site, identity: [site; 32] };
+    let mut holder = Leases::new(peer(1), [0; 16], 5, timing, 0);
+    let mut limit_after = |site, round_trip| {
+        let body = Body::Grant { to: [0; 16], asked_at_us: 0, length_us: 0, floor: 0 };
+        let grant = Message { run: [1; 16], fenced: 0, released: 0, body };
+        holder.receive(peer(site), grant, round_trip);
+        holder.wait_limit()
+    };
+    let slow = timing.lease * 2;
+    assert_eq!([6, 7].map(|site| limit_after(site, slow)), [timing.query_wait; 2]);
+    assert!(limit_after(5, slow) > slow);
+    assert_eq!(limit_after(5, timing.delay * 2), timing.query_wait);
+}
