@@ -1,7 +1,8 @@
 //! Binding sockets, and passing them from one server or process to the next.
 
+use std::future::poll_fn;
 use std::io::{ErrorKind, Read};
-use std::net::{TcpListener, UdpSocket};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
@@ -10,7 +11,7 @@ use std::time::Instant;
 
 use nix::sys::resource::{Resource, getrlimit};
 use nix::sys::socket::{MsgFlags, recv};
-use septet_server::Sockets;
+use septet_server::{Entrance, Sockets};
 use socket2::{Domain, Socket, Type};
 
 use crate::fixture::*;
@@ -88,12 +89,18 @@ fn no_datagram_is_lost_while_successors_take_the_port() {
 /// Runs itself again as the child.
 #[test]
 fn a_child_process_serves_the_sockets_that_it_inherits() {
-    const IS_CHILD: &str = "SEPTET_TEST_CHILD";
-    if std::env::var(IS_CHILD).is_ok() {
-        let (sockets, _http) = Sockets::inherit().unwrap();
+    const HTTP_ADDRESS: &str = "SEPTET_TEST_HTTP_ADDRESS";
+    if let Ok(http_address) = std::env::var(HTTP_ADDRESS) {
+        let (sockets, http) = Sockets::inherit().unwrap();
         assert!(Sockets::inherit().is_err());
         assert_eq!((sockets.udp.len(), sockets.tcp.len()), (2, 0));
         let _server = Fixture::empty(sockets, patient());
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let entrance = Entrance::of_hatch(http).unwrap();
+            let caller = tokio::time::timeout(PATIENCE, poll_fn(|task| entrance.poll_accept(task)));
+            let caller = caller.await.expect("no connection came by the hatch").unwrap();
+            assert_eq!(caller.local_addr().unwrap().to_string(), http_address);
+        });
         std::io::stdin().read_to_end(&mut Vec::new()).unwrap();
         return;
     }
@@ -102,13 +109,14 @@ fn a_child_process_serves_the_sockets_that_it_inherits() {
     let address = sockets.tcp[0].local_addr().unwrap();
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.arg("a_child_process_serves").stdin(Stdio::piped()).stdout(Stdio::piped());
-    command.env(IS_CHILD, "");
+    command.env(HTTP_ADDRESS, http.local_addr().unwrap().to_string());
     let mut porter = sockets.pass_to(&http, &mut command).unwrap();
     porter.start().unwrap();
     let child = FORKING.lock().map(|_alone| command.spawn()).unwrap().unwrap();
 
     assert_eq!(id_and_rcode(&Udp::to(address).ask(&soa_query(1))).0, 1);
     assert_eq!(id_and_rcode(&Tcp::to(address).ask(&soa_query(2))).0, 2);
+    let _caller = TcpStream::connect(http.local_addr().unwrap()).unwrap();
     let output = child.wait_with_output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
 }
