@@ -101,10 +101,17 @@ impl Machine {
 
     /// Starts `septet` with the words of `line`. It cannot outlive the test's thread.
     pub fn spawn(&self, line: &str) -> Running {
+        self.spawn_under("", line)
+    }
+
+    /// As [`Self::spawn`], by way of `wrappers`: programs that each execute the next.
+    pub fn spawn_under(&self, wrappers: &str, line: &str) -> Running {
+        let words = wrappers.split_whitespace().chain([env!("CARGO_BIN_EXE_septet")]);
+        let mut words = words.chain(line.split_whitespace());
         let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
         let append = |file: &NamedTempFile| File::options().append(true).open(file).unwrap();
-        let child = septet_warden::tether::command(Path::new(env!("CARGO_BIN_EXE_septet")))
-            .args(line.split_whitespace())
+        let child = septet_warden::tether::command(Path::new(words.next().unwrap()))
+            .args(words)
             .envs(self.1)
             .current_dir(&self.0)
             .stdin(Stdio::piped())

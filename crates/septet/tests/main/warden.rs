@@ -1,6 +1,6 @@
 //! What a warden does when its replica dies, and when an operator asks.
 
-use crate::harness::{Machine, Ports, parent, signal, wait_for, wait_for_answer};
+use crate::harness::{Machine, Ports, dig, parent, signal, wait_for, wait_for_answer};
 use nix::sys::signal::Signal;
 use std::net::TcpStream;
 
@@ -79,4 +79,29 @@ fn start_and_stop_can_be_repeated_and_are_done_when_they_return() {
     machine.succeed(&stop);
     machine.fail(&start, "has no warden running");
     machine.fail(&format!("site start 5 --dir {dir}"), "holds no site 5");
+}
+
+/// The kernel counts the descriptors that are in flight for all of a user's processes together,
+/// against the sender's limit on open files. Only root is exempt.
+#[test]
+fn connections_that_wait_for_a_hung_replica_cost_no_other_site_its_own() {
+    const FILES: usize = 128;
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let mut wrappers = format!("prlimit --nofile={FILES}:");
+    if machine.shell("id -u").trim() == "0" {
+        wrappers += " setpriv --bounding-set=-sys_resource,-sys_admin";
+    }
+    // Founding a cluster raises the limit, so this one is resumed.
+    let options = format!("--dir c --sites 4 --workers 1 --port {}", ports.base);
+    machine.up(&options).stop(Signal::SIGINT);
+    let up = machine.spawn_under(&wrappers, &format!("up {options}"));
+    wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
+
+    signal(machine.pid_in("c/site-1/replica.pid").unwrap(), Signal::SIGSTOP);
+    let call = |_| TcpStream::connect(("127.0.0.1", ports.base + 1)).unwrap();
+    let _waiting = Vec::from_iter((0..2 * FILES).map(call));
+    for _ in 0..10 {
+        let reply = dig("127.0.0.1", ports.base + 2, "quill. DNSKEY +tcp");
+        assert!(reply.contains("status: NOERROR"), "{reply}");
+    }
 }

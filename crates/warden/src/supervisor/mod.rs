@@ -72,6 +72,8 @@ enum Event {
 pub fn run(folder: Folder, config: Config, options: Options, log: Arc<Log>) -> Result<()> {
     let _lock = folder.lock()?;
     ensure!(!folder.has_withdrawn(), "it has withdrawn from its cluster, and runs no replica");
+    // Connections that wait in any hatch of this user's count against it, another site's too.
+    septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let (sender, events) = mpsc::sync_channel(MAX_EVENTS);
     let mut warden = Warden::new(folder, config, options, log, sender.clone())?;
     subscribe(&warden.folder, sender)?;
