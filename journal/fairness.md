@@ -16,6 +16,8 @@ They are in `replica/src/intake/fair.rs`.
 - With 8,192 updates waiting, only registrars below an equal share get another in. The others get SERVFAIL and
   "too many updates are waiting", before their signature is checked.
 
+[update-tail.md](update-tail.md) has the causes of the tail, one more rule, and later figures.
+
 ## What the first measurement showed
 
 On a quiet 32-core virtual machine that ran all seven sites and the load, with 100,000 delegations, 12 s a run

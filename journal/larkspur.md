@@ -57,4 +57,4 @@ rest comes with the load, and was profiled later: see [memory.md](memory.md).
 A block costs each replica about the same CPU whatever it holds: some 70 messages each way, and their wake-ups, were
 most of a profile at 300 updates a second. On a slower machine that left the query threads short of cores
 ([query-speed.md](query-speed.md)). So before this run the least time between blocks went from 15 ms to 25. That adds
-about 5 ms to the median, and the two were not compared under this load.
+about 5 ms to the median, and the two were not compared under this load. [update-tail.md](update-tail.md) compares them.
