@@ -81,22 +81,12 @@ pub struct Setup {
     pub conduct: Arc<dyn Conduct>,
 }
 
-/// Makes the data folder of a new incarnation. A founding one starts from the imported `zone`.
-pub fn prepare(data_dir: &Path, incarnation: u64, zone: Option<&Trie>) -> anyhow::Result<()> {
-    let no_books = Trie::default();
-    prepare_with(data_dir, incarnation, zone.map(|zone| [zone, &no_books]))
-}
-
-/// As [`prepare`], with a zone and the books that a re-founded cluster carries over.
-pub fn prepare_with(
-    data_dir: &Path,
-    incarnation: u64,
-    tries: Option<[&Trie; 2]>,
-) -> anyhow::Result<()> {
+/// Makes the data folder of a founding incarnation, with the imported zone and the books that a
+/// re-founded cluster carries over.
+pub fn prepare(data_dir: &Path, incarnation: u64, tries: [&Trie; 2]) -> anyhow::Result<()> {
     let folder = data_dir.join(incarnation.to_string());
     let made = std::fs::create_dir_all(&folder).and_then(|()| File::open(data_dir)?.sync_all());
     made.with_context(|| format!("cannot make {}", folder.display()))?;
-    let Some(tries) = tries else { return Ok(()) };
     runner(&folder).start(|ctx| async move { image::write(&ctx, tries, None).await })
 }
 

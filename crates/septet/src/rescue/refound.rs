@@ -100,11 +100,7 @@ pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
         checked
             .with_context(|| format!("the dealing of survivor {dealer} is bad: tell all sites"))?;
     }
-    septet_replica::process::prepare_with(
-        &folder.data_dir(),
-        folder.incarnation()?,
-        Some(tries.each_ref()),
-    )?;
+    septet_replica::process::prepare(&folder.data_dir(), folder.incarnation()?, tries.each_ref())?;
     files::write_json(&folder.genesis_file(), &cluster.genesis)?;
     say(format_args!(
         "site {} has joined. The parent zone must already have this record:",

@@ -56,6 +56,10 @@ pub(super) fn run(options: Options) -> Result<()> {
 
 /// Stores the zone, and then the genesis, whose presence says that the site has joined.
 pub(crate) fn install(folder: &Folder, genesis: &Genesis, zone: &Trie) -> Result<()> {
-    septet_replica::process::prepare(&folder.data_dir(), folder.incarnation()?, Some(zone))?;
+    septet_replica::process::prepare(
+        &folder.data_dir(),
+        folder.incarnation()?,
+        [zone, &Trie::default()],
+    )?;
     files::write_json(&folder.genesis_file(), genesis)
 }
