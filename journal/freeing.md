@@ -74,5 +74,5 @@ a **p99 of 483 ms**, a maximum of 943 ms and no marked answer. It lost 0.26% of 
 ## A deadlock on the way
 
 A signing batch kept a thread of the runtime's pool of 512 until its version was stored, and the disk works on the
-same pool. A replica that wrote a fetched version during the first signing reached 542 threads and 5 GB, and never
-got further. Now a batch gives its thread back once it is signed or sealed. No test covers this.
+same pool. A replica that wrote a fetched version during the first signing reached 542 threads and 5 GB, and was
+replaced in that state. Now a batch gives its thread back once it is signed or sealed. No test covers this.

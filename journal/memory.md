@@ -58,4 +58,9 @@ updates a second.
 ## The result
 
 In `larkspur --seconds 280`, with 19 replacements, an honest replica peaked at **1.92 GB**. That run is too short to
-fill the history of names in the books. At 1 million, `bench --seconds 20` peaks at 746 MiB, where it took 962 to 980.
+fill the history of names in the books. A run with 309,000 updates, nearly as many as the full one, peaked at
+**2.04 GB** (four sites on 8 cores, 600 updates and 20,000 queries a second, three replacements). Founding incarnations
+reached 1.90 to 1.97 GB, a cold successor 1.96, and the warm ones, which replay a journal, 2.03 and 2.04. So the margin
+is small, and the full run must confirm it.
+
+At 1 million, `bench --seconds 20` peaks at 746 MiB, where it took 962 to 980.
