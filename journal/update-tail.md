@@ -68,11 +68,14 @@ to choose, so their usual p99 is 29 ms. They were not repeated at 25.
 | The same, `--bulk-per-update 50` | 24, 25, 26 | 54, 40, 43 | 1.9, 1.3, 1.5 | 99 |
 | `--seconds 12 --storm 10000` | 53, 252, 352 | 135, 732, 1,230 | 4.7, 24, 42 | 157 |
 
-The mover got about 3,800 and 3,100 names a second, so 10 s move only a part of its 100,000.
+The mover got about 3,800 and 3,100 names a second, so 10 s move only a part of its 100,000. Each figure from before is
+one run on a quieter host.
 
 The target is met beside a mover in five runs of six. **Beside the crowd it is missed.** Its start is no longer the
 slowest part, but it takes 25 of the 32 cores, mostly for signatures, and when the host took some away the cluster fell
-behind. No rule for sharing helps there: each of the crowd sends less than the others do.
+behind. No rule for sharing helps there: each of the crowd sends less than the others do. To see whether the changes to the
+replica had made it worse, we ran `--storm 1500 --seconds 8` on 8 cores at 25 ms, without and with them in turn. The p99
+was 375, 399 and 450 ms without, and 311, 391 and 447 with.
 
 **Overload is not mended.** Of 20,000 a second (`--seconds 10 --updates 20000 --registrar-processes 10`), 3,902, 4,250
 and 3,482 were saved. The mean wait for execution fell from 244 ms to between 72 and 110. On a quieter host, without the
