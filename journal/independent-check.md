@@ -56,6 +56,44 @@ check's own mistake in the first two.
 The short run of the tests (seed 1, with a guard) passed at 088ca14, where it reported 5 gaps, and at
 e3c3859.
 
+## Runs during development of the bounded wait
+
+These were made by the developer of [bounded-waits](bounded-waits.md) and [clocks](clocks.md), on 8-core virtual
+machines, mostly two runs to a machine. A commit with "about" was built from a working tree close to it. Seeds 3, 4, 8 and 13
+have the commands of the next section. "Longest" is the slowest answer, in ms, at a replica that was up, also where 2 s is allowed.
+**No run broke P1, P2 or P3. The last code still failed two of its seven runs.**
+
+| Commit | Seed, or cluster and faults | Longest | Result |
+|---|---|--:|---|
+| 5687807 | 8 | 861 | **Failed:** 49 gaps, all proofs |
+| | 8, on another machine | 1,160 | **Failed:** 222 gaps |
+| | 13 | 571 | Passed |
+| | 1; eight recoveries beside stopped sites, 300 a second | 1,218 | Passed |
+| | no faults; `--refresh 20s`, 25 ms, 300 a second | 2,789 | **Failed:** 1,190 gaps, 895 marks. It shared its machine with the next, which was too much |
+| about ee76d9c | the same | 2,251 | **Failed:** 450 gaps, 237 marks |
+| | no faults; `--refresh 10s`, 150 a second, alone: 148 handovers | 459 | Passed |
+| | 8; 13 | 553; 515 | Both passed |
+| about 6fa41bc | 3; 8; 13 | 593; 587; 546 | All passed |
+| | 4 | 736 | **Failed:** 52 gaps, of proofs, in the backlog after an outage |
+| about 154d42a | [stepped clocks](clocks.md) | 3,158 | **Failed:** 970 gaps, 39 updates late, and 5,351 marks by a list of faults that was 11 s off |
+| 154d42a | 3; 4; 8; 13 | 530; 497; 602; 514 | All passed |
+| about 1d282ed | 4; 8; 13 | 489; 606; 503 | All passed |
+| | 21; pauses and partitions, twice; guard; `--refresh 20s` | 496 | Passed |
+| | stepped clocks | 3,123 | **Failed:** 869 gaps, 3 updates late. The recorder was short of ports |
+| 20d4cce | stepped clocks, with ports enough | 510 | Passed |
+| about cf36011 | 4; 8; 13 | 565; 521; 507 | All passed |
+| | 22; two hostile with `slow-fence`, `withhold`, `slow-leader`, `false-time` | 482 | Passed |
+| | no faults; `--refresh 20s`, 25 ms, 300 a second, alone: 57 handovers | 470 | Passed |
+| | 24, with the faults and attacks of 8 | 625 | **Failed:** 1 gap, a proof, just after an outage |
+| | 3 | 1,249 | **Failed:** 992 gaps |
+
+One more run with stepped clocks recorded nothing, as two of its sites were never started.
+
+**The last two failures are open.** In seed 24 the recorder reports that it was itself held up for 0.15 s within that
+wait. In seed 3 nearly all gaps are at all seven sites in the second after a split healed, when the recorder was held up
+for 0.66 s. No waiting room holds a query that long, so the whole machine seems to have been short of processor time,
+perhaps through the replicas' own backlog. That is not proven, and neither run was repeated.
+
 ## The final code
 
 The check was repeated after the last fixes, again without reading the implementation. Each run was made
