@@ -10,7 +10,8 @@ A machine that loses power closes no connection. The client waited 15 s for any 
 
 After 0.5 s in which something is owed and nothing heard, the client pings. A second later it dials again, and sends the same
 bytes. Each half second grows by the time that the connection took to make. The guard already probed twice a second, and now
-gives a probe 1 s and two round trips, if nothing else is heard either.
+gives a probe 1.5 s and two round trips, if nothing else is heard either. The table is of 1 s, which
+[proved too short](review-changes.md). With 1.5 s the guard answers again after 2.0 to 3.0 s, with twelve tests at once on two cores.
 
 Behind proxies that swallow all on their open connections, at all sites at once, on a busy 32-core machine:
 

@@ -37,8 +37,8 @@ const SILENCE: Duration = Duration::from_secs(1);
 /// For a handshake or a probe.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A connection that brings nothing at all for this long after a probe, and two round trips, has
-/// died without a word. At site delays up to 75 ms no query is held for so long.
-const DEAD_AFTER: Duration = Duration::from_secs(1);
+/// died without a word. It exceeds [`SILENCE`], or a site that is only slow would never be asked last.
+const DEAD_AFTER: Duration = Duration::from_millis(1_500);
 /// For any reply. Only closing the connection frees its message ID.
 const OVERDUE: Duration = Duration::from_secs(10);
 
