@@ -127,6 +127,61 @@ impl elector::Elector<Scheme> for Leaders {
         if round.view().get() == 1 {
             self.began(1);
         }
+        // The engine sets the next leader's timeouts a flush before it reports so. A leap in
+        // between would let a leader that times its silence burn the turn after its own.
+        let mut latest = self.latest.lock();
+        if round.view().get() > latest.0 {
+            latest.1 = Turn::Over;
+        }
         self.turn(round.view().get()).1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, Honest, Replica, links::public_key, secrets};
+    use commonware_consensus::types::{Epoch, View};
+    use septet_ledger::testing::Log;
+    use std::time::{Duration, SystemTime};
+
+    /// How far the clock leaps for a first leader that falls silent after `before`.
+    fn leap_after(before: impl FnOnce(&Leaders)) -> Duration {
+        let (cluster, folder) = (Log::new(1, 0).cluster, tempfile::tempdir().unwrap());
+        secrets::create(folder.path(), 1).unwrap();
+        let config = Config {
+            cluster: cluster.clone(),
+            site: 7,
+            incarnation: 1,
+            vault: Arc::new(secrets::Folder::open(folder.path(), 1).unwrap()),
+            listen: [127, 0, 0, 1].into(),
+            conduct: Arc::new(Honest),
+            policy: Default::default(),
+            serials: Default::default(),
+            uptime: Arc::new(Duration::default),
+            date: Arc::new(SystemTime::now),
+        };
+        let (shared, affairs) =
+            (Replica::new(config).unwrap().shared, Affairs::at_genesis(&cluster));
+        let members = Set::from_iter_dedup(affairs.roster.identities().iter().map(public_key));
+        let (patience, leap) = (Arc::new(Patience::new(7, shared.timing)), Leap::default());
+        let leaders = Leaders::new(&affairs, &members, &shared, &patience, &leap);
+        elect(&leaders, 1);
+        before(&leaders);
+        for view in 2..=6 {
+            shared.budgets.charge(leaders.turn(view).0, 1, Duration::from_secs(1));
+        }
+        leaders.look();
+        leap.get()
+    }
+
+    fn elect(leaders: &Leaders, view: u64) {
+        elector::Elector::elect(leaders, Round::new(Epoch::new(0), View::new(view)), ());
+    }
+
+    #[test]
+    fn a_leaders_silence_uses_up_no_timeout_of_the_next() {
+        assert!(!leap_after(|_| {}).is_zero());
+        assert!(leap_after(|leaders| elect(leaders, 2)).is_zero());
     }
 }
