@@ -62,3 +62,4 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [late-replies](late-replies.md): the wrong answers that were right.
 - [hostile-replicas](hostile-replicas.md), [simulation](simulation.md) and [fuzzing](fuzzing.md): what each found.
 - [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.
+- [review-changes](review-changes.md): the later changes, and each test that changed with them.

@@ -19,6 +19,7 @@ makes too long can still wait twice.
 A query could wait 400 ms for a lease and then 560 ms for a version, and its own limit was 1.2 s. The promise
 hung on the replica's concluding in time that it was cut off or stalled, which [we had got wrong three
 times](leases.md). Now the query's own limit is 500 ms, whatever it waits for and whatever the replica believes.
+(Except on [a network far slower than its setting](review-changes.md), where it is three leases as before.)
 
 One hostile holder must not be able to reach that limit, and could keep a version for 510 ms, by asking just
 before it was late. A grant now counts from when a quorum fenced what its holder lacks, which makes that 462 ms.
