@@ -64,3 +64,7 @@ reached 1.90 to 1.97 GB, a cold successor 1.96, and the warm ones, which replay 
 is small, and the full run must confirm it.
 
 At 1 million, `bench --seconds 20` peaks at 746 MiB, where it took 962 to 980.
+
+The run of 309,000 updates was stopped during its final audit, so it has no latencies. Its last warm recovery, which
+had nearly all of them in its journal, took 19 s. How much of that is owed to the smaller replays and the candidate's
+lower priority was not measured.
