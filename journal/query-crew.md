@@ -3,7 +3,7 @@
 **Problem.** After [query-speed](query-speed.md) an EPYC gave 1.4 times Knot's answers per CPU-second,
 against a target of 2, and the kernel had 85% of the time. A flood of a million a second lost 7%.
 
-All figures are from a virtual EPYC of 8 cores, which also ran the load and all seven sites. It ran
+All figures but the flood of a million are from a virtual EPYC of 8 cores, which also ran the load and all seven sites. It ran
 nothing else, but its speed drifted by 20% within minutes, so only runs that take turns compare.
 Unless said otherwise they are thousands of answers per CPU-second, at 120,000 queries a second from
 2,000 sockets.
@@ -12,6 +12,7 @@ Unless said otherwise they are thousands of answers per CPU-second, at 120,000 q
 |---|---|---|---|
 | Twice Knot's answers per CPU-second, at 120,000 a second | 1.4 times | 1.85 times | **missed** |
 | The same, flat out | 1.4 times, on another EPYC | 1.5 times | **missed** |
+| A flood of a million a second, with updates under 2 s | 93% answered | 100% in one run; 89 and 93% when the host took cores away | **in part** |
 | An answer costs at most 30% more at 20 million than at 1 | not settled | 11% more | met |
 
 ## What the kernel can be spared
@@ -116,6 +117,21 @@ runs in turn. No update took over 0.13 s, and no answer was wrong, stale or mark
 What was lost was the server's: the kernel counted as many drops at full sockets. A thread that was
 slow, or had more than its share, could not be helped by the others, and now it can. When the whole
 machine is short of cores, as in the last three rows, the crew is no cure: two of its three runs were worse.
+
+A million a second, on a virtual EPYC of 32 cores whose host was busy:
+`septet-lab bench --size 30000 --seconds 5 --refresh off --qps 1000000 --asked 1 --workers 12`, in the order run.
+
+| Threads | Core-seconds that the host withheld | Lost | Query p99 | Slowest update |
+|---|--:|--:|--:|--:|
+| one for each socket | 69 | 25% | 1,032 ms | 646 ms |
+| crew | 0.2 | 0 | 10 ms | 122 ms |
+| one for each socket | 12 | 5.1% | 281 ms | 307 ms |
+| crew | 45 | 11% | 700 ms | 409 ms |
+| one for each socket | 54 | 18% | 893 ms | 440 ms |
+| crew | 53 | 7.3% | 1,904 ms | 516 ms |
+
+Only one run had its cores, and in it the crew answered every query. The old way had no such run, so
+this is not a clean comparison. All loss was again at the server's sockets. No answer was wrong, stale or marked.
 
 ## Growth
 
