@@ -15,7 +15,10 @@ No way was found to break P1 to P4. Four faults bore on P5.
 | **A leader's silence could burn the next leader's turn.** Simplex sets a view's timeouts one flush before it reports that view. A leap for the silent leader in between fell on its successor. With two sites abstaining, one such voter costs an honest leader its turn, and earns it the blame. | Reading Simplex, and `a_leaders_silence_uses_up_no_timeout_of_the_next`. The attack was not staged. | No leap once Simplex has asked who leads a later view. A hostile next leader may so make us wait out a dead one's timeout, as we used to. |
 | **The guard closed a silent line just as it began to rank it last.** Both took 1 s. | `sites_that_have_all_been_silent_are_still_asked` hung in 2 of 12 runs. Unchanged, it now passed 24 of 24 on two cores. | A line is closed after 1.5 s. |
 
-The first and the last had been seen by others, in the tests named.
+The first and the last had been seen by others, in the tests named. The first is a choice: on such a network an answer
+cannot be both fresh and within a lease and 200 ms. It is fresh, as before, and [the promises](../docs/promises.md) now say so.
+
+With the mends, seeds 100 to 199 of the simulation pass, as do its fixed seeds and the tests of hostile leaders.
 
 ## Left
 
