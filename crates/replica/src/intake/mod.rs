@@ -137,6 +137,7 @@ impl Intake {
             update,
             fingerprint,
             owner: account.owner.0,
+            row: fair::Row::Front,
             asked_at: waiter.as_ref().map(|_| shared.meter.now()),
             waiters: Vec::from_iter(waiter),
             gossip_at_ms: 0,
@@ -222,6 +223,7 @@ impl Intake {
         block: &mut Block,
         proposed: &BTreeSet<Fingerprint>,
         room: Room,
+        now_ms: u64,
     ) -> u64 {
         let affairs = shared.head.with(|head| head.affairs.clone());
         self.0.with(|pool| {
@@ -233,7 +235,8 @@ impl Intake {
             block.mandates = pool.mandates.iter().take(Block::MAX_MANDATES).cloned().collect();
             block.hellos = pool.hellos.values().copied().collect();
             let updates = pool.pending.values().filter(|p| !proposed.contains(&p.fingerprint));
-            let updates = room.deal(updates.map(|p| (p.owner, p.update.request().bytes())));
+            let updates =
+                room.deal(updates.map(|p| (p.owner, p.row_at(now_ms), p.update.request().bytes())));
             block.updates = up_to(updates.into_iter().cloned(), Block::MAX_UPDATES, UPDATE_BYTES);
             pool.arrivals
         })

@@ -2,7 +2,7 @@
 
 use super::{
     Fingerprint, MAX_GOSSIP_BYTES,
-    fair::Crowd,
+    fair::{Crowd, Row},
     verdict::{Answer, Unknown, has_lost_key, judge},
 };
 use crate::fresh::leases::Run;
@@ -26,6 +26,7 @@ const MAX_WAITERS: usize = 8;
 /// Only the oldest updates are passed on again. The rest wait for room, not for lack of news.
 const MAX_GOSSIP_AGAIN: usize = 1_024;
 const GOSSIP_AGAIN_MS: u64 = 500;
+const MAX_IN_BACK_MS: u64 = 1_000;
 /// A replica without a quorum exposes nothing, and forgets what its oldest blocks decided.
 const MAX_UNEXPOSED_BLOCKS: usize = 128;
 
@@ -53,6 +54,8 @@ pub struct Pending {
     pub update: Verified,
     pub fingerprint: Fingerprint,
     pub owner: u32,
+    /// The row by which it came in.
+    pub row: Row,
     /// With the time at which each gives up.
     pub waiters: Vec<(u64, oneshot::Sender<Answer>)>,
     pub gossip_at_ms: u64,
@@ -63,12 +66,20 @@ pub struct Pending {
     pub asked_at: Option<Duration>,
 }
 
+impl Pending {
+    /// One that has waited long comes forward, so that a full front row starves nobody.
+    pub fn row_at(&self, now_ms: u64) -> Row {
+        let is_overdue = self.seen_ms.is_some_and(|ms| ms + MAX_IN_BACK_MS < now_ms);
+        if is_overdue { Row::Front } else { self.row }
+    }
+}
+
 impl Pool {
     pub fn find(&self, fingerprint: &Fingerprint) -> Option<Verified> {
         Some(self.pending[self.arrival_of.get(fingerprint)?].update.clone())
     }
 
-    pub fn add(&mut self, new: Pending) -> Result<(), Answer> {
+    pub fn add(&mut self, mut new: Pending) -> Result<(), Answer> {
         let request = new.update.request();
         if let Some(answer) = self.exposed.as_ref().and_then(|exposed| judge(exposed, request)) {
             return Err(answer);
@@ -88,7 +99,7 @@ impl Pool {
         if self.pending.len() >= MAX_PENDING || self.pending_bytes >= MAX_PENDING_BYTES {
             return Err(Err(Unknown::Busy));
         }
-        self.crowd.enter(new.owner);
+        new.row = self.crowd.enter(new.owner);
         self.pending_bytes += request.bytes().len();
         self.arrivals += 1;
         self.arrival_of.insert(new.fingerprint, self.arrivals);
@@ -122,7 +133,13 @@ impl Pool {
         let concerned = concerned.unwrap_or_else(|| self.pending.keys().copied().collect());
         let settle = |arrival| {
             let answer = answer(self.pending.get(&arrival)?)?;
-            Some((self.remove(arrival), answer))
+            let pending = self.remove(arrival);
+            match answer {
+                Ok(Ok(())) => self.crowd.saved(pending.owner),
+                Ok(Err(_)) => self.crowd.refused(pending.owner),
+                Err(_) => {}
+            }
+            Some((pending, answer))
         };
         concerned.into_iter().filter_map(settle).collect()
     }
@@ -145,7 +162,7 @@ impl Pool {
         self.arrival_of.remove(&pending.fingerprint);
         self.by_id.remove(&(pending.update.request().id(), arrival));
         self.pending_bytes -= pending.update.request().bytes().len();
-        self.crowd.leave(pending.owner);
+        self.crowd.leave(pending.owner, pending.row);
         pending
     }
 
@@ -193,6 +210,7 @@ mod tests {
             update: request.verify(key.verifying_key().as_bytes()).unwrap(),
             fingerprint: fingerprint(&bytes),
             owner: 1,
+            row: Row::Front,
             waiters: Vec::new(),
             gossip_at_ms: 0,
             seen_ms: None,

@@ -126,7 +126,13 @@ impl<E: Runtime> Inner<E> {
             block.sign_more = is_signing_first && busy.len() < MAX_FIRST_BATCHES;
             let room = self.room(busy, parent_at);
             let room = room.behind(backlog.unexecuted.iter().flat_map(|block| &block.updates));
-            let arrivals = self.intake.fill(&self.shared, &mut block, &backlog.proposed, room);
+            let arrivals = self.intake.fill(
+                &self.shared,
+                &mut block,
+                &backlog.proposed,
+                room,
+                now_ms(&self.ctx),
+            );
             let said = block.notices.len() + block.hellos.len() + block.mandates.len();
             if block.sign_more || block.updates.len() + said > 0 {
                 break;
