@@ -11,16 +11,20 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep_until};
 
 use crate::budget::{Budget, Portion};
 use crate::lobby::Lobby;
 use crate::respond;
+use crate::rush::{Rush, Standing};
 
 /// What a waiting update is taken to cost besides its own bytes.
 const OVERHEAD_BYTES: usize = 1024;
 /// A connection is not read while its unchecked updates cost this much. So all connections
 /// together cannot fill the budget with updates that no registrar signed.
 const MAX_UNCHECKED_BYTES: usize = 48 << 10;
+/// After a wrong signature. All connections together can then waste less than one core.
+const REST_AFTER_FORGERY: Duration = Duration::from_millis(50);
 
 /// Decides updates.
 pub trait Updates: Send + Sync + 'static {
@@ -106,7 +110,8 @@ pub struct Clerk<To> {
     bell: mpsc::UnboundedReceiver<()>,
     updates: Arc<dyn Updates>,
     unchecked: Arc<Unchecked<To>>,
-    rest: Duration,
+    /// None if it serves many senders, whom it cannot make wait for one.
+    standing: Option<Standing>,
 }
 
 impl<To> Intake<To> {
@@ -118,7 +123,7 @@ impl<To> Intake<To> {
             shrunk: Notify::new(),
         });
         let intake = Intake { bell: sender, budget, unchecked: unchecked.clone() };
-        (intake, Clerk { bell: receiver, updates, unchecked, rest: Duration::ZERO })
+        (intake, Clerk { bell: receiver, updates, unchecked, standing: None })
     }
 
     /// Whether a sender that can be made to wait should be.
@@ -143,47 +148,52 @@ impl<To> Intake<To> {
 }
 
 impl<To> Clerk<To> {
-    /// For a clerk of one sender: it rests this long after each signature that is refused.
-    pub fn resting(self, rest: Duration) -> Self {
-        Self { rest, ..self }
+    /// For a clerk of one sender, which rests after a forgery and in a rush.
+    pub fn of_connection(self, rush: &Rush) -> Self {
+        Self { standing: Some(rush.standing()), ..self }
     }
 
     /// Passes each reply to `deliver` as soon as its verdict is in.
     pub async fn run(mut self, mut deliver: impl FnMut(To, Vec<u8>)) {
-        let mut verdicts = FuturesUnordered::new();
+        let (mut verdicts, mut rest_until) = (FuturesUnordered::new(), None);
         loop {
             tokio::select! {
                 biased;
-                Some((to, reply, saved_from)) = verdicts.next() => {
-                    if let Some(address) = saved_from {
-                        self.unchecked.with(|lobby| lobby.befriend(address));
-                    }
-                    deliver(to, reply);
+                Some((waiting, verdict, is_new)) = verdicts.next() => {
+                    let Waiting::<To> { message, from, to, room } = waiting;
+                    self.note(from, &verdict, is_new);
+                    drop(room);
+                    deliver(to, respond::to_update(&message, &verdict));
                 }
-                Some(()) = self.bell.recv() => {
-                    let called = self.unchecked.with(Lobby::call);
-                    let Waiting { message, from, to, room } = called.expect("it has rung");
-                    let verdict = self.updates.submit(message.clone()).shared();
+                () = async { sleep_until(rest_until.unwrap_or_else(Instant::now)).await },
+                    if rest_until.is_some() => rest_until = None,
+                Some(()) = self.bell.recv(), if rest_until.is_none() => {
+                    let waiting = self.unchecked.with(Lobby::call).expect("it has rung");
+                    let verdict = self.updates.submit(waiting.message.clone()).shared();
                     self.unchecked.shrunk.notify_one();
-                    let at_once = verdict.clone().now_or_never();
-                    // Anyone can replay an update whose outcome is known.
-                    let is_new = at_once.is_none();
-                    if at_once.is_some_and(|v| v.rcode == Rcode::NOTAUTH) && !self.rest.is_zero() {
-                        deliver(to, respond::to_update(&message, &verdict.await));
-                        tokio::time::sleep(self.rest).await;
-                        continue;
-                    }
-                    verdicts.push(async move {
-                        let verdict = verdict.await;
-                        let is_saved = is_new && verdict.rcode == Rcode::NOERROR;
-                        drop(room);
-                        (to, respond::to_update(&message, &verdict), is_saved.then_some(from))
-                    });
-                    // That was a signature check, and queries share this thread.
-                    tokio::task::yield_now().await;
+                    let at_once = verdict.clone().now_or_never().map(|verdict| verdict.rcode);
+                    verdicts.push(async move { (waiting, verdict.await, at_once.is_none()) });
+                    rest_until = self.give_way(at_once == Some(Rcode::NOTAUTH)).await;
                 }
                 else => return,
             }
         }
+    }
+
+    fn note(&mut self, from: IpAddr, verdict: &Verdict, is_new: bool) {
+        // Anyone can replay an update whose outcome is known.
+        if is_new && verdict.rcode == Rcode::NOERROR {
+            self.unchecked.with(|lobby| lobby.befriend(from));
+        }
+        self.standing.iter_mut().for_each(|standing| standing.note(verdict.rcode));
+    }
+
+    /// After a signature check, since queries share this thread. Says how long to rest besides.
+    async fn give_way(&self, was_forged: bool) -> Option<Instant> {
+        let since = Instant::now();
+        tokio::task::yield_now().await;
+        let (standing, now) = (self.standing.as_ref()?, Instant::now());
+        let rest = if was_forged { REST_AFTER_FORGERY } else { standing.rest(now - since) };
+        (!rest.is_zero()).then(|| now + rest)
     }
 }

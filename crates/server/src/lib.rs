@@ -15,6 +15,7 @@ mod intake;
 mod lobby;
 mod respond;
 mod room;
+mod rush;
 mod secondaries;
 pub mod settings;
 mod sockets;
@@ -152,6 +153,7 @@ pub fn serve_with(
         budget: budget(),
         seats: seats[1].clone(),
         edge,
+        rush: Default::default(),
         tls: identity.map(tls::acceptor),
         phase: phase.subscribe(),
         limits,

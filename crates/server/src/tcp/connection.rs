@@ -31,8 +31,6 @@ const MAX_OUTPUT_BYTES: usize = 1 << 20;
 const MAX_WAITING_UPDATES: usize = 16_384;
 /// A block brings many verdicts at once.
 const VERDICTS_PER_WRITE: usize = 256;
-/// After a wrong signature. All connections together can then waste less than one core.
-const REST_AFTER_FORGERY: Duration = Duration::from_millis(50);
 /// How long a client has to take its last replies and close.
 const LINGER: Duration = Duration::from_millis(100);
 
@@ -57,7 +55,7 @@ pub async fn serve(
     // A task of its own, so that queries do not wait for signature checks. It ends with this one.
     let mut clerk_task = JoinSet::new();
     clerk_task
-        .spawn(clerk.resting(REST_AFTER_FORGERY).run(move |(), reply| drop(sender.send(reply))));
+        .spawn(clerk.of_connection(&service.rush).run(move |(), reply| drop(sender.send(reply))));
 
     let (mut published, mut phases) = (service.exposed.subscribe(), service.phase.clone());
     let (mut state, mut replies) = (Connection::new(service, client, intake, input), Vec::new());

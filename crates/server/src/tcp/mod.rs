@@ -20,6 +20,7 @@ use crate::budget::Budget;
 use crate::front::Front;
 use crate::hatch::is_shortage;
 use crate::room::Seats;
+use crate::rush::Rush;
 use crate::stop::Phase;
 use crate::{Edge, Entrance, Exposed, Hatch, Limits, Updates};
 
@@ -35,6 +36,7 @@ pub struct Service {
     pub updates: Arc<dyn Updates>,
     pub budget: Budget,
     pub seats: Seats,
+    pub rush: Rush,
     pub edge: Option<Arc<dyn Edge>>,
     pub tls: Option<TlsAcceptor>,
     pub phase: watch::Receiver<Phase>,
