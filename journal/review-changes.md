@@ -2,7 +2,7 @@
 
 The reviewer wrote none of these changes. Each was read as by an attacker who holds two sites, and as under a crash,
 a power loss, a pause, a stepped clock or a full disk, against the Rules of [the design](../docs/DESIGN.md). It took
-half an hour, and most verdicts rest on reading alone. The mends below have had no second reader.
+half an hour, and most verdicts rest on reading alone. The mends below have had [a second reader](#a-second-reading).
 
 No way was found to break P1 to P4. Four faults bore on P5.
 
@@ -78,3 +78,30 @@ All by reading.
 | `a_whole_history_is_pinned` | Pinned anew, once | The schedule has a new field | The same. No refactoring moved it. |
 | `salvage_loses_only_the_damaged_chunks`, one line of the overlay's model | Removed with their code | Obsolete | Sound. Damage to a large image is still tested. |
 | Lingering, and a leader's silence | Rewritten with their code | Obsolete | As strict |
+
+## A second reading
+
+By another reviewer, at 97828c6, and by reading alone: nothing was built, run or staged. It covered the mends above, the
+back row and the rush (3f0d915, 97828c6), and sections 5 and 6 of the design against `replica/fresh`, `server/respond.rs`,
+the waiting rooms and the warden. Resharing, transfer and the zone's list of changed leaves were not read.
+
+**The four mends are sound.** `a_child_process_serves_the_sockets_that_it_inherits` is as strict as at 5687807: where it compared
+the address of a listener, it now compares that of a connection which came by the hatch.
+
+**No way was found to an unmarked answer that lacks a saved update**, but for the frozen machine that SECURITY.md names,
+and for secondaries, which are outside the promises.
+
+| Finding, as of 97828c6 | Smallest mend |
+|---|---|
+| **A hostile replica can outlive its replacement.** `ptrace` is not denied. After `PTRACE_TRACEME`, `waitpid` reports a stop of its first thread, the standard library keeps that as its end, and `Child::kill` sends nothing. Its other threads go on, with its secrets and sockets. A traced thread other than the first would hang the warden's `wait`. | Deny `ptrace` in `warden/confine.rs`. |
+| **A forgery that is dated ahead earns no rest.** Its signature is checked, but the answer is SERVFAIL (`KeyMayCome`), and only NOTAUTH makes a connection rest. Nor does it end a peer's batch of gossip. This is older than the rush, which left the rest itself as it was. | Take that answer for a forgery in both places. |
+| **Strangers can make up a rush, and its members can leave it at will.** Malformed updates count as refusals, and a replay of any saved update counts as a success. | Count only verdicts that waited for the log. |
+| **In a rush the rest is for each update.** After two refusals, an honest update behind k more on its connection waits up to k + 1 seconds before it is looked at, and a success does not end a rest that has begun. All that a guard relays shares one connection to each site. | End the rest at a success, and state the exception to P5. |
+| **The back row can take an honest registrar past 2 s.** Two refusals put it there, and time forgives none. It may wait a second for the front row, and among more than 1,024 rivals that fill the row it gets one update in at a time. | State the exception to P5. |
+| **The rows merge when they are needed most.** After a second all of the back row comes forward, in order of arrival. Once it takes longer than that to drain, a front update waits behind the first update of every rival that came before it. | Give the overdue a fixed part of a block. |
+
+The rows only reorder a block, and none gets lighter, so they make no honest leader look like a censor. One that turns away gossip
+for the back row could, but only with 3,072 of that row waiting and a block of under 64.
+
+Two residues, neither against P1 to P3. A fetched step may span several versions, so a leaf that changed and changed back within it
+is not fenced: its answer is then early, and not stale. And outside the systemd unit, on a kernel with the x32 calls, those pass the replica's filter.
