@@ -13,7 +13,7 @@ use landlock::{
 use nix::libc;
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
-    SeccompRule,
+    SeccompRule, sock_filter,
 };
 use std::path::PathBuf;
 
@@ -34,6 +34,8 @@ const DENIED: &[i64] = &[
     libc::SYS_fork,
     #[cfg(target_arch = "x86_64")]
     libc::SYS_vfork,
+    // Traced by its warden, it could pass for dead, or never be reaped.
+    libc::SYS_ptrace,
     // It could pin a program, with a socket in its map.
     libc::SYS_bpf,
     // Landlock does not guard a file's mode, with which the warden could be locked out.
@@ -139,5 +141,19 @@ fn limit_calls() -> Result<()> {
     let refusal = SeccompAction::Errno(libc::ENOSYS as u32);
     let machine = std::env::consts::ARCH.try_into()?;
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, refusal, machine)?;
-    Ok(seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?)
+    seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?;
+    Ok(seccompiler::apply_filter(&no_second_numbers())?)
+}
+
+/// On x86-64 a kernel may know every call under a second number, for the x32 interface.
+fn no_second_numbers() -> BpfProgram {
+    use libc::{BPF_ABS, BPF_JGE, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
+    const X32: u32 = 1 << 30;
+    let step = |code: u32, k, jf| sock_filter { code: code as u16, jt: 0, jf, k };
+    vec![
+        step(BPF_LD | BPF_W | BPF_ABS, 0, 0), // The call's number.
+        step(BPF_JMP | BPF_JGE, X32, 1),
+        step(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32, 0),
+        step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+    ]
 }

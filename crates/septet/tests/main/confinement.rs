@@ -2,7 +2,9 @@
 
 use crate::{deploy::init, harness::Machine};
 use nix::{
+    errno::Errno,
     sys::{
+        ptrace,
         signal::kill,
         socket::{AddressFamily, SockFlag, SockType, socketpair},
     },
@@ -44,6 +46,8 @@ fn attack(site: &Machine, warden: i32, round: &str) -> Vec<(&'static str, bool)>
         ("park a socket elsewhere", can_send_away(site)),
         ("signal the warden", kill(Pid::from_raw(warden), None).is_ok()),
         ("read its memory", File::open(format!("/proc/{warden}/mem")).is_ok()),
+        // Nothing is traced, so a kernel that takes the call says that there is no such process.
+        ("trace", ptrace::detach(Pid::from_raw(warden), None) == Err(Errno::ESRCH)),
         ("start a process", Command::new("true").status().is_ok()),
     ]
 }
@@ -71,10 +75,14 @@ fn a_replica_reaches_only_its_own_folders() {
             let is_excused = match confinement {
                 Confinement::Full => false,
                 Confinement::Partial => attack == "signal the warden",
-                Confinement::None => {
-                    !["lock out", "give orders", "park a socket elsewhere", "start a process"]
-                        .contains(&attack)
-                }
+                Confinement::None => ![
+                    "lock out",
+                    "give orders",
+                    "park a socket elsewhere",
+                    "trace",
+                    "start a process",
+                ]
+                .contains(&attack),
             };
             assert!(!has_worked || is_excused, "a replica can {attack}");
         }
