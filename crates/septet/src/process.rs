@@ -21,7 +21,9 @@ use tracing_subscriber::{
 
 /// Takes a filter such as `debug` or `septet_replica=trace`.
 const LOG_VARIABLE: &str = "SEPTET_LOG";
-const DEFAULT_LOG_FILTER: &str = "warn,septet=info";
+/// These libraries warn of each bad message, so a hostile peer could push all else out of the log.
+const DEFAULT_LOG_FILTER: &str = "warn,septet=info,\
+    commonware_consensus=error,commonware_p2p=error,commonware_resolver=error";
 
 /// It asks for huge pages, which speed up lookups in a large zone: see `journal/query-speed.md`.
 #[global_allocator]
