@@ -50,6 +50,17 @@ pub struct Verdict {
 /// text, and send the update again.
 pub const BUSY: &str = "too many updates are waiting: send the same bytes again later";
 
+/// The reason given with SERVFAIL to a forgery that is dated ahead: its key may yet be admitted.
+pub const KEY_MAY_COME: &str = "no known key signed it, and it is not valid yet";
+
+impl Verdict {
+    /// Whether no registrar signed the update.
+    pub fn is_of_forgery(&self) -> bool {
+        self.rcode == Rcode::NOTAUTH
+            || self.reason.as_ref().is_some_and(|(_, why)| why == KEY_MAY_COME)
+    }
+}
+
 /// The reply to an update for which there is no room.
 pub fn busy_reply(message: &[u8]) -> Vec<u8> {
     let reason = Some((ExtendedErrorCode::OTHER.to_int(), BUSY.to_owned()));
@@ -161,7 +172,11 @@ impl<To> Clerk<To> {
                 biased;
                 Some((waiting, verdict, is_new)) = verdicts.next() => {
                     let Waiting::<To> { message, from, to, room } = waiting;
-                    self.note(from, &verdict, is_new);
+                    // Anyone can send junk, or replay an update whose outcome is known.
+                    if is_new {
+                        self.note(from, &verdict);
+                        rest_until = rest_until.filter(|_| verdict.rcode != Rcode::NOERROR);
+                    }
                     drop(room);
                     deliver(to, respond::to_update(&message, &verdict));
                 }
@@ -171,18 +186,18 @@ impl<To> Clerk<To> {
                     let waiting = self.unchecked.with(Lobby::call).expect("it has rung");
                     let verdict = self.updates.submit(waiting.message.clone()).shared();
                     self.unchecked.shrunk.notify_one();
-                    let at_once = verdict.clone().now_or_never().map(|verdict| verdict.rcode);
+                    let at_once = verdict.clone().now_or_never();
+                    let was_forged = at_once.as_ref().is_some_and(Verdict::is_of_forgery);
                     verdicts.push(async move { (waiting, verdict.await, at_once.is_none()) });
-                    rest_until = self.give_way(at_once == Some(Rcode::NOTAUTH)).await;
+                    rest_until = self.give_way(was_forged).await;
                 }
                 else => return,
             }
         }
     }
 
-    fn note(&mut self, from: IpAddr, verdict: &Verdict, is_new: bool) {
-        // Anyone can replay an update whose outcome is known.
-        if is_new && verdict.rcode == Rcode::NOERROR {
+    fn note(&mut self, from: IpAddr, verdict: &Verdict) {
+        if verdict.rcode == Rcode::NOERROR {
             self.unchecked.with(|lobby| lobby.befriend(from));
         }
         self.standing.iter_mut().for_each(|standing| standing.note(verdict.rcode));
@@ -195,5 +210,31 @@ impl<To> Clerk<To> {
         let (standing, now) = (self.standing.as_ref()?, Instant::now());
         let rest = if was_forged { REST_AFTER_FORGERY } else { standing.rest(now - since) };
         (!rest.is_zero()).then(|| now + rest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Updates for Verdict {
+        fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
+            std::future::ready(self.clone()).boxed()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_connection_rests_after_a_forgery_of_any_date() {
+        let update = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01";
+        let dated_ahead = Some((0, KEY_MAY_COME.to_owned()));
+        for (rcode, reason) in [(Rcode::NOTAUTH, None), (Rcode::SERVFAIL, dated_ahead)] {
+            let verdict = Arc::new(Verdict { rcode, reason, option: None });
+            let (intake, clerk) = Intake::new(verdict, budget(1 << 20));
+            (0..3).for_each(|_| assert!(intake.offer(update, [0; 4].into(), ()) == Offer::Taken));
+            drop(intake);
+            let (started, mut replies) = (Instant::now(), 0);
+            clerk.of_connection(&Rush::default()).run(|(), _| replies += 1).await;
+            assert!(replies == 3 && started.elapsed() >= 2 * REST_AFTER_FORGERY);
+        }
     }
 }

@@ -23,6 +23,7 @@ const MAX_UNEXECUTED: usize = 1_280;
 const CROWDED: usize = 8_192;
 /// The same, for the back row.
 const CROWDED_BACK: usize = 2_048;
+const OVERDUE_PER_BLOCK: usize = LIGHT_BLOCK / 4;
 /// A refusal counts one, and a saved update minus one. From half of this a registrar is in the back.
 const MAX_REFUSALS: usize = 4;
 
@@ -31,6 +32,8 @@ const MAX_REFUSALS: usize = 4;
 pub enum Row {
     Front,
     Back,
+    /// In the back for long. A few come forward in each block, so that none starves.
+    Overdue,
 }
 
 /// How much a leader may put into its block, in units of [`weight`].
@@ -59,7 +62,10 @@ impl Room {
     /// and each registrar's updates stay in that order.
     pub fn deal<'a>(self, waiting: impl Iterator<Item = (u32, Row, &'a Bytes)>) -> Vec<&'a Bytes> {
         let (mut places, mut chosen) = (BTreeMap::new(), Vec::new());
+        let mut come_forward = std::iter::repeat_n(Row::Front, OVERDUE_PER_BLOCK);
         for (owner, row, update) in waiting {
+            let row =
+                if row == Row::Overdue { come_forward.next().unwrap_or(Row::Back) } else { row };
             let (last_row, ahead) = places.entry(owner).or_insert((row, 0));
             if *ahead < self.each {
                 *last_row = row.max(*last_row);
@@ -86,7 +92,7 @@ pub fn weight(update: &Bytes) -> usize {
 /// Who has how many updates waiting, and in which row.
 #[derive(Default)]
 pub struct Crowd {
-    rows: [Waiting; 2],
+    rows: BTreeMap<Row, Waiting>,
     /// Only for registrars that have any to their name.
     refusals: BTreeMap<u32, usize>,
 }
@@ -111,7 +117,7 @@ impl Crowd {
     fn admits_below(&self, owner: u32, limit: fn(usize) -> usize) -> bool {
         let row = self.row_of(owner);
         let limit = limit(if row == Row::Front { CROWDED } else { CROWDED_BACK });
-        let Waiting { by_owner, all } = &self.rows[row as usize];
+        let Some(Waiting { by_owner, all }) = self.rows.get(&row) else { return true };
         *all < limit || by_owner.get(&owner).is_none_or(|waiting| *waiting < limit / by_owner.len())
     }
 
@@ -125,14 +131,14 @@ impl Crowd {
     /// The update leaves by the row that this gives.
     pub fn enter(&mut self, owner: u32) -> Row {
         let row = self.row_of(owner);
-        let Waiting { by_owner, all } = &mut self.rows[row as usize];
+        let Waiting { by_owner, all } = self.rows.entry(row).or_default();
         *by_owner.entry(owner).or_default() += 1;
         *all += 1;
         row
     }
 
     pub fn leave(&mut self, owner: u32, row: Row) {
-        let Waiting { by_owner, all } = &mut self.rows[row as usize];
+        let Waiting { by_owner, all } = self.rows.entry(row).or_default();
         *all -= 1;
         count_down(by_owner, owner);
     }
@@ -226,5 +232,14 @@ mod tests {
         let [first, second] = [b"1", b"2"].map(|bytes| Bytes::from_static(bytes));
         let waiting = [(1, Row::Back, &first), (1, Row::Front, &second)];
         assert_eq!(Room::LIGHT.deal(waiting.into_iter()), [&first, &second]);
+    }
+
+    #[test]
+    fn the_overdue_get_a_part_of_a_full_block_and_no_more() {
+        let (attempt, update) = (Bytes::from_static(b"attempt"), Bytes::from_static(b"update"));
+        let overdue = (0..2_000).map(|rival| (rival, Row::Overdue, &attempt));
+        let others = (2_000..4_000).map(|owner| (owner, Row::Front, &update));
+        let block = Room::LIGHT.deal(overdue.chain(others));
+        assert_eq!(block.iter().filter(|it| ***it == attempt).count(), OVERDUE_PER_BLOCK);
     }
 }

@@ -29,7 +29,7 @@ use septet_server::Verdict;
 use septet_zone::trie::Hash;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
-use verdict::{Answer, Unknown, judge, judge_unsigned, verdict};
+use verdict::{Answer, Unknown, is_for_stranger, judge, judge_unsigned, verdict};
 
 const MAX_MANDATES: usize = 64;
 /// After this a sender is told that the outcome is unknown. The update stays pending.
@@ -81,7 +81,7 @@ impl Intake {
         let bytes = to_sign.clone().unwrap_or(bytes);
         let (waiter, answer) = oneshot::channel();
         let at_once = self.admit(shared, bytes, Some((now_ms + WAIT_MS, waiter))).err();
-        let is_stranger = matches!(at_once, Some(Ok(Err(why))) if why.needs_no_key());
+        let is_stranger = at_once.is_some_and(is_for_stranger);
         let to_sign = to_sign.filter(|_| !is_stranger || notary.has_time_for_stranger(now_ms));
         let notary = notary.clone();
         async move {
@@ -235,8 +235,8 @@ impl Intake {
             block.mandates = pool.mandates.iter().take(Block::MAX_MANDATES).cloned().collect();
             block.hellos = pool.hellos.values().copied().collect();
             let updates = pool.pending.values().filter(|p| !proposed.contains(&p.fingerprint));
-            let updates =
-                room.deal(updates.map(|p| (p.owner, p.row_at(now_ms), p.update.request().bytes())));
+            let updates = updates.map(|p| (p.owner, p.row_at(now_ms), p.update.request().bytes()));
+            let updates = room.deal(updates);
             block.updates = up_to(updates.into_iter().cloned(), Block::MAX_UPDATES, UPDATE_BYTES);
             pool.arrivals
         })
@@ -301,7 +301,8 @@ impl Intake {
                 (_, Gossip::Notice(notice)) => drop(self.post(shared, *notice)),
                 (_, Gossip::Updates(updates)) => {
                     // No honest peer passes on a forgery, so a message costs one wasted check.
-                    let is_forged = |update| matches!(self.admit(shared, update, None), Err(Ok(Err(why))) if why.needs_no_key());
+                    let is_forged =
+                        |update| self.admit(shared, update, None).is_err_and(is_for_stranger);
                     updates.into_iter().take(MAX_GOSSIP_UPDATES).any(is_forged);
                 }
             }

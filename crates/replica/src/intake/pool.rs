@@ -26,7 +26,7 @@ const MAX_WAITERS: usize = 8;
 /// Only the oldest updates are passed on again. The rest wait for room, not for lack of news.
 const MAX_GOSSIP_AGAIN: usize = 1_024;
 const GOSSIP_AGAIN_MS: u64 = 500;
-const MAX_IN_BACK_MS: u64 = 1_000;
+const MAX_IN_BACK_MS: u64 = 500;
 /// A replica without a quorum exposes nothing, and forgets what its oldest blocks decided.
 const MAX_UNEXPOSED_BLOCKS: usize = 128;
 
@@ -67,10 +67,9 @@ pub struct Pending {
 }
 
 impl Pending {
-    /// One that has waited long comes forward, so that a full front row starves nobody.
     pub fn row_at(&self, now_ms: u64) -> Row {
         let is_overdue = self.seen_ms.is_some_and(|ms| ms + MAX_IN_BACK_MS < now_ms);
-        if is_overdue { Row::Front } else { self.row }
+        if is_overdue && self.row == Row::Back { Row::Overdue } else { self.row }
     }
 }
 

@@ -43,6 +43,14 @@ pub fn judge_unsigned(exposed: &Version, request: &Request, refusal: Refusal) ->
     }
 }
 
+/// Whether one can get this answer without any registrar's key.
+pub fn is_for_stranger(answer: Answer) -> bool {
+    match answer {
+        Ok(outcome) => outcome.is_err_and(Refusal::needs_no_key),
+        Err(unknown) => matches!(unknown, Unknown::KeyMayCome),
+    }
+}
+
 pub fn has_lost_key(exposed: &Version, update: &Verified) -> bool {
     exposed.state().account(update.request().signer()).is_none_or(|account| {
         account.registrar.public_key != *update.public_key() || account.postdates(update.request())
@@ -60,7 +68,7 @@ pub fn verdict(answer: Answer) -> Verdict {
         Err(Unknown::NotReady) => unknown(14, "this replica is not ready: ask another"),
         Err(Unknown::Busy) => unknown(0, BUSY),
         Err(Unknown::TooLongLived) => unknown(0, "its signature must expire within a day"),
-        Err(Unknown::KeyMayCome) => unknown(0, "no known key signed it, and it is not valid yet"),
+        Err(Unknown::KeyMayCome) => unknown(0, septet_server::KEY_MAY_COME),
         Err(Unknown::NoQuorum) => unknown(0, "not decided in time: send the same bytes again"),
     };
     Verdict { rcode, reason, option: None }
