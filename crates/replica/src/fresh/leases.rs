@@ -323,10 +323,14 @@ impl Leases {
 
     /// How long a query may wait. Where f + 1 sites take more than a lease to grant one, the
     /// network is far slower than its setting, and with the usual limit no answer would be fresh.
-    pub fn wait_limit(&self) -> Duration {
+    pub fn wait_limit(&self, is_unsteady: bool) -> Duration {
         let round_trips = self.grants.values().map(|grants| grants.round_trip);
         let is_slow = kth_greatest(round_trips, self.quorum.div_ceil(2)) > self.timing.lease;
-        if is_slow { self.timing.lease * SLOW_WAIT_LEASES } else { self.timing.query_wait }
+        match () {
+            _ if is_slow => self.timing.lease * SLOW_WAIT_LEASES,
+            _ if is_unsteady => self.timing.lease * 3 / 4,
+            _ => self.timing.query_wait,
+        }
     }
 
     /// Its grants are too short to last until the next routine ask.

@@ -280,10 +280,11 @@ impl Exposer {
             shared.head.with(|head| head.progress.time_ms) + MAX_ROSTER_AGE_MS < shared.date_ms();
         let published = gist(view);
         view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
-        view.wait_limit = leases.wait_limit();
         let is_stalled =
             unexposed.stall.observe(view.fenced, unexposed.exposed_height, (self.uptime)());
         view.cut_off = leases.is_cut_off() || is_stalled || is_roster_old || newest.is_none();
+        let is_unsteady = unexposed.stall.is_unsteady(view.cut_off && view.exposed.is_some());
+        view.wait_limit = leases.wait_limit(is_unsteady);
         // One that knows of a newer version than its own catches up before it answers.
         let is_behind =
             shared.fetched.lock().is_some() || !(shared.caught_up.get() || view.cut_off);

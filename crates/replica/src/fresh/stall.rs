@@ -6,6 +6,10 @@
 
 use std::time::Duration;
 
+/// After an outage all that was held up begins at once, and a replica may be late to notice that a
+/// query's time is up. So for this long it gives up on them sooner.
+const UNSTEADY: Duration = Duration::from_secs(3);
+
 pub struct Stall {
     limit: Duration,
     /// Counts only the time for which this replica has run: a pause is no stall.
@@ -13,12 +17,13 @@ pub struct Stall {
     looked_at: Duration,
     exposed: u64,
     was_waiting: bool,
+    steady_at: Duration,
 }
 
 impl Stall {
     pub fn new(limit: Duration) -> Self {
-        let (waited, looked_at, exposed, was_waiting) = Default::default();
-        Self { limit, waited, looked_at, exposed, was_waiting }
+        let (waited, looked_at, exposed, was_waiting, steady_at) = Default::default();
+        Self { limit, waited, looked_at, exposed, was_waiting, steady_at }
     }
 
     /// Whether it has waited for the next version for longer than hostile sites alone can make it.
@@ -28,6 +33,14 @@ impl Stall {
         self.waited = if is_stuck { self.waited + elapsed } else { Duration::ZERO };
         (self.looked_at, self.exposed, self.was_waiting) = (now, exposed, fenced > exposed);
         self.waited >= self.limit
+    }
+
+    /// Whether it has lately been cut off, as of the last observation.
+    pub fn is_unsteady(&mut self, is_cut_off: bool) -> bool {
+        if is_cut_off {
+            self.steady_at = self.looked_at + UNSTEADY;
+        }
+        self.looked_at < self.steady_at
     }
 }
 
@@ -47,5 +60,16 @@ mod tests {
         assert_eq!(first_stall(|tick| (tick, tick.min(20))), Some(31));
         assert_eq!(first_stall(|tick| (tick, tick / 5)), None);
         assert_eq!(first_stall(|_| (7, 7)), None);
+    }
+
+    #[test]
+    fn a_replica_is_unsteady_for_a_while_after_it_was_cut_off() {
+        let mut stall = Stall::new(TICK * 10);
+        let unsteady =
+            [(0, false), (1, true), (3, false), (4, false)].map(|(second, is_cut_off)| {
+                stall.observe(0, 0, Duration::from_secs(second));
+                stall.is_unsteady(is_cut_off)
+            });
+        assert_eq!(unsteady, [false, true, true, false]);
     }
 }

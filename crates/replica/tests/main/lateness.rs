@@ -78,7 +78,7 @@ fn queries_wait_longer_on_a_slow_network_and_two_sites_cannot_feign_one() {
         let body = Body::Grant { to: [0; 16], asked_at_us: 0, length_us: 0, floor: 0 };
         let grant = Message { run: [1; 16], fenced: 0, released: 0, body };
         holder.receive(peer(site), grant, round_trip);
-        holder.wait_limit()
+        holder.wait_limit(false)
     };
     let slow = timing.lease * 2;
     assert_eq!([6, 7].map(|site| limit_after(site, slow)), [timing.query_wait; 2]);
