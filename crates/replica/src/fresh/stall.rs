@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// After an outage all that was held up begins at once, and a replica may be late to notice that a
 /// query's time is up. So for this long it gives up on them sooner.
-const UNSTEADY: Duration = Duration::from_secs(3);
+const UNSTEADY: Duration = Duration::from_secs(4);
 
 pub struct Stall {
     limit: Duration,
@@ -66,7 +66,7 @@ mod tests {
     fn a_replica_is_unsteady_for_a_while_after_it_was_cut_off() {
         let mut stall = Stall::new(TICK * 10);
         let unsteady =
-            [(0, false), (1, true), (3, false), (4, false)].map(|(second, is_cut_off)| {
+            [(0, false), (1, true), (4, false), (5, false)].map(|(second, is_cut_off)| {
                 stall.observe(0, 0, Duration::from_secs(second));
                 stall.is_unsteady(is_cut_off)
             });
