@@ -12,6 +12,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [burnt-turns](burnt-turns.md): why two hostile leaders cost more than two timeouts, and dead ones less.
 - [link-budgets](link-budgets.md): how much is read from a peer, so that a flood costs little.
 - [fairness](fairness.md): sharing blocks among registrars, and shedding load.
+- [rush](rush.md): who waits when a crowd of refused attempts needs more cores than there are.
 - [update-tail](update-tail.md): what made the slowest updates slow, and the least time between blocks.
 
 **The key**

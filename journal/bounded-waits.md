@@ -61,3 +61,12 @@ f+1 sites have fenced, so that putting it off makes nobody late.
 Both loads are far more than these cores can save, and other changes came in between the rows. With 1 s, a true stall
 held half a second's queries to their limit, where any further delay makes a gap. With 500 ms, a cluster that was only slow
 marked at once what it could have answered. **Overload still gives marks.**
+
+## Just after an outage
+
+At 97828c6 three of the check's runs failed alike ([independent-check.md](independent-check.md)): within 4 s of the end of a third
+fault, a query waited its whole 500 ms, and a starved machine added over 100. The recorder was held up as well, so we cannot
+say whose delay it was. But that is when a replica is busiest, with all that was held up beginning at once, and 100 ms is little room.
+
+A shorter limit at all times would let one hostile holder have answers marked. So it is 300 ms only for 4 s after a replica was cut
+off or stalled, when its answers were being marked anyway. The price is some more marks in those seconds.

@@ -42,14 +42,21 @@ cuts large batches into four, which matters only in the last row.
 The first sequential run waited long for its host's processors. On loopback at 300 a second there is no
 difference to speak of. `experiments/sequential-rounds/run --delay-ms 25` repeats the comparison on today's code.
 
-**The seal's rounds beside the records'.** This could save up to the 51 ms of its row. We did not build it,
-because each way to do it gives up a Rule:
+**The seal's rounds beside the records'.** The seal covers the signatures, so its message is unknown until they are
+made. Its nonce can be derived from the block instead, and its round 1 then runs beside theirs. We built that:
+`experiments/early-seal/run --size 20000 --seconds 14 --delay-ms 25`. Three alternating runs on a quiet 8-core virtual machine:
 
-- The seal covers the signatures, so its message is unknown until they are made. Its nonce could be derived
-  from the block instead. Then one honest replica that computed another root, by a bug or a flipped bit, would
-  answer one nonce under two challenges, and two liars would have the key.
-- The root could leave signatures out. Then no chunk and no proof would vouch for them, and a recovery would
-  have to verify 6 million signatures, and a guard two or three for each answer.
+| Saved, ms | Seal afterwards: p50 | p99 | Early seal: p50 | p99 |
+|---|---|---|---|---|
+| 25 ms, 300 a second | 200, 204, 224 | 233, 234, 284 | 180, 181, 189 | 217, 215, 232 |
+| Loopback, 300 a second | 29, 26, 35 | 47, 40, 63 | 26, 27, 34 | 41, 42, 90 |
+
+It saves one delay, 8% of the p99 at 25 ms, and nothing on loopback. **We did not take it.** One honest replica that
+computed another root, by a bug or a flipped bit, would answer one nonce under two challenges, and two liars would have
+the key. With the nonce made from the message, such a replica only fails to sign.
+
+Both rounds could go if the root left signatures out. Then no chunk and no proof would vouch for them, and a recovery
+would have to verify 6 million signatures, and a guard two or three for each answer. That was not built.
 
 **Proposing before the last block is notarized.** Simplex offers this, and it would take one delay off the
 wait. But a leader that equivocates then wastes the next, honest leader's turn too. Two of them could burn

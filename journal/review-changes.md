@@ -105,3 +105,6 @@ for the back row could, but only with 3,072 of that row waiting and a block of u
 
 Two residues, neither against P1 to P3. A fetched step may span several versions, so a leaf that changed and changed back within it
 is not fenced: its answer is then early, and not stale. And outside the systemd unit, on a kernel with the x32 calls, those pass the replica's filter.
+
+All six were mended as proposed, and the x32 calls are denied. The tracing attack was not staged: the test shows only that
+the call is refused. The mends of this second reading have had no reader but their author.

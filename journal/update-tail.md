@@ -50,7 +50,7 @@ the cores waited 18, 48 and 66 s for it.
 | 15 | 120,000 | 28, 28, 30 | 84, 52, 54 | 1.99, 2.02, 2.01 | 149, 156, 162 | 0.5, 0.6, 1.1 |
 | 10 | 120,000 | 26, 37, 62 | 44, 73, 118 | 2.16, 2.03, 1.82 | 153, 208, 331 | 0.9, 3.8, 11.8 |
 
-**It stays at 25 ms.** A shorter one is better on an idle machine, but beside the queries it gains nothing and loses
+**It stays at 25 ms**, and `experiments/shorter-pace/run` compares it with 15. A shorter one is better on an idle machine, but beside the queries it gains nothing and loses
 some of them. With a machine for each site the choice may well be another.
 
 **A block costs no less than before.** Half of a replica's profile at 300 updates a second is the kernel, most of all
