@@ -1,9 +1,45 @@
 # The check on separate machines
 
 One machine cannot lose power or have seven clocks. So [the independent check](../docs/promises.md) was
-run against seven, again without reading the implementation. **The check found no break of P1, P2 or P3, and no
-saved update lost. Each of the first three rounds failed some check of time**, for the reasons under "What it found".
-[A rehearsal](#a-rehearsal-with-the-mended-check) followed.
+run against seven, again without reading the implementation. **At 97828c6 all three parts passed.** No round
+has found a break of P1, P2 or P3, or a saved update lost. Each [earlier round](#earlier-rounds) failed some check of time.
+
+## Results
+
+Commit 97828c6, each part once, by [the schedule](#the-schedule) below. No site was hostile.
+
+| Part | Updates | Saved | Answers | Slowest update with at most f faulty | Slowest answer | Violations | Verdict |
+|---|--:|--:|--:|--:|--:|--:|---|
+| A: 25 ms, twelve faults | 100,198 | 49,675 | 1,719,937 | 0.99 s | 508 ms | 0 | Passed |
+| B: a machine is replaced | 29,718 | 14,805 | 490,489 | 0.56 s | 404 ms | 0 | Passed |
+| C: 75 ms, three faults | 36,337 | 15,988 | 582,070 | 1.82 s | 914 ms | 0 | Passed |
+
+In B the machine was destroyed, and the site on its successor was in force 74 s later. The sites' own load met no wrong
+answer, and no replica panicked. The recorder lagged once, for 56 ms, in C.
+
+From a registrar's send to its third acknowledgment, in ms, for the saved updates that were sent in each stretch.
+Replicas were being replaced throughout.
+
+| Delay | Fault | Saved | p50 | p99 | Most | The worst registrar's p99 |
+|---|---|--:|--:|--:|--:|--:|
+| 25 ms | None, in the first 35 s | 5,234 | 217 | 350 | 652 | 503 |
+| | Two without power | 5,297 | 226 | 379 | 622 | 481 |
+| | Two cut off | 1,477 | 280 | 501 | 611 | 543 |
+| | Two that are not heard | 1,547 | 232 | 644 | 759 | 714 |
+| | Two that hear nothing | 1,448 | 264 | 710 | 804 | 753 |
+| | Two slow disks | 2,255 | 229 | 804 | 991 | 919 |
+| | Two full disks | 2,306 | 240 | 650 | 806 | 718 |
+| | Two clocks an hour off | 2,155 | 246 | 537 | 668 | 620 |
+| | One machine gone | 11,091 | 210 | 336 | 453 | 349 |
+| 75 ms | None, in the first 30 s | 3,979 | 562 | 1,572 | 1,819 | 1,701 |
+| | Two without power | 3,925 | 601 | 1,279 | 1,487 | 1,338 |
+| | Two cut off | 1,405 | 612 | 1,041 | 1,142 | 1,083 |
+
+- A stretch with no fault ends with the updates that are in flight when the next fault begins. At 75 ms those are its whole
+  tail: before its last second no update took over 832 ms. **So a loss of two sites at 75 ms leaves only 0.18 s of the 2 s.**
+- The target of a p99 under 400 ms at 25 ms is met with no fault and with two sites down. It is **missed under each other
+  fault of two sites** in the table, all of which were shorter.
+- After all sites had been without power for 5 s, the slowest update took 7.3 s at 25 ms, and 7.9 s at 75.
 
 ## The set-up
 
@@ -17,7 +53,8 @@ two, and a flush takes under a millisecond, which is less than on most disks.
     septet-lab ask --port 5300 --pid PID --size 200000 --qps 30000 --resolvers 500    # at every site
 
 The registrars fight over eight names, so of the 300 updates a second about half are saved and half refused.
-A power loss kills all processes, and drops what was not flushed.
+A power loss kills all processes, and drops what was not flushed. Where two sites lose power or get a slow disk, the second
+follows the first by 0.2 to 0.4 s. The recorder's machine has `net.ipv4.tcp_max_tw_buckets=4096` (finding 6).
 
 ## The schedule
 
@@ -45,106 +82,46 @@ It was fixed before the first run, and is the same in every round.
 C is a new cluster, with `--site-delay 75ms`. In rounds 1 to 3 no document gave the lease time for that, so it was
 judged with 1,200 ms. Since then it is judged with the documented 800 ms, which is stricter.
 
-## Results
+## Earlier rounds
 
-| Round | Commit | Part | Updates | Answers | Safety | Late updates | Gaps | Marks when healthy | Verdict |
-|---|---|---|---|---|---|---|---|---|---|
-| 1 | 111c7e1 | A | 100,112 | 1,708,353 | kept | 19 | 812 | 3,450 | **Failed:** findings 1, 2, 3 |
-| | | B | 31,583 | 524,491 | kept | 0 | 0 | 0 | Passed |
-| | | C | 35,782 | 571,752 | kept | 22 | 0 | 0 | **Failed:** 3 |
-| 2 | 3cb9fa5 | A | 100,217 | 1,707,105 | kept | 14 | 220 | 2,311 | **Failed:** 1, 2, 3, 4 |
-| | | B | 27,842 | 462,987 | kept | 0 | 0 | 0 | Passed |
-| | | C | 36,080 | 576,581 | kept | 29 | 0 | 0 | **Failed:** 3 |
-| 3 | a66d8a3 | A | 99,963 | 1,710,003 | kept | 12 | 0 | 1,256 | **Failed:** 2, 3 |
-| | | B | 28,087 | 467,309 | kept | 0 | 0 | 0 | Passed |
-| | | C | 36,324 | 577,261 | kept | 34 | 0 | 0 | **Failed:** 3 |
+Safety was kept in all. Round 4 was a rehearsal while the code was being mended. It was the first with
+[the mended recorder](independent-check.md#what-the-check-got-wrong), and its B only cut the power and deleted the folder.
 
-Round 3 was begun twice. The first time, the recorder's machine was lost with its history, before any of it
-was judged.
-
-From a registrar's send to its third acknowledgment, in ms, as p50 / p99 / most, and the worst registrar's
-p99. Each is of 30 to 35 s, or 3,800 to 5,300 saved updates, with rolling recovery. "Two down" includes the
-moment of the power loss.
-
-| Round | 25 ms, no fault | 25 ms, two down | 75 ms, no fault | 75 ms, two down |
+| Round | Commit | A | B | C |
 |---|---|---|---|---|
-| 1 | 219 / 311 / 619; 321 | 220 / 533 / 916; 685 | 570 / 1,027 / 1,316; 1,128 | 600 / 1,520 / 1,780; 1,562 |
-| 2 | 225 / 377 / 596; 394 | 238 / 401 / 605; 470 | 567 / 738 / 1,181; 1,047 | 605 / 1,533 / 1,796; 1,639 |
-| 3 | 204 / 244 / 632; 250 | 237 / 628 / 895; 695 | 579 / 879 / 1,139; 926 | 605 / 953 / 1,298; 1,146 |
+| 1 | 111c7e1 | **Failed:** 19 updates late, 812 gaps, 3,450 marks (findings 1 to 3) | Passed | **Failed:** 22 late (3) |
+| 2 | 3cb9fa5 | **Failed:** 14 late, 220 gaps, 2,311 marks (1 to 4) | Passed | **Failed:** 29 late (3) |
+| 3 | a66d8a3 | **Failed:** 12 late, 1,256 marks (2, 3) | Passed | **Failed:** 34 late (3) |
+| 4 | 5687807 | **Failed:** 1,168 marks (2) | **Failed:** 3 gaps (6) | |
+| | 4134ebe | | | Passed |
+| | 7af35df | **Failed:** 5 gaps (6) | | |
 
-The target of a p99 under 400 ms at 25 ms is met with no fault, and **missed with two sites down**
-([burnt-turns.md](burnt-turns.md) has what was done about it).
-With at most two faulty, the 2 s held at 75 ms, the largest delay tried, with 0.2 s to spare. No site was
-hostile here.
+Round 3 was begun twice. The first time, the recorder's machine was lost with its history, before any of it was judged.
+Round 4 also ran local seeds at 5687807: 13 passed, and **8 failed** with 75 gaps.
+
+The time to save, in ms, as p50 / p99 / most. [burnt-turns.md](burnt-turns.md) has what was done about two sites down.
+
+| Commit | 25 ms, no fault | 25 ms, two down | 75 ms, no fault | 75 ms, two down |
+|---|---|---|---|---|
+| 111c7e1 | 219 / 311 / 619 | 220 / 533 / 916 | 570 / 1,027 / 1,316 | 600 / 1,520 / 1,780 |
+| 3cb9fa5 | 225 / 377 / 596 | 238 / 401 / 605 | 567 / 738 / 1,181 | 605 / 1,533 / 1,796 |
+| a66d8a3 | 204 / 244 / 632 | 237 / 628 / 895 | 579 / 879 / 1,139 | 605 / 953 / 1,298 |
+| 5687807 | 211 / 272 / 808 | 248 / 577 / 769 | | |
+| 4134ebe | | | 571 / 1,043 / 1,317 | 614 / 989 / 1,277 |
+| 7af35df | 211 / 288 / 568 | 267 / 742 / 959 | | |
 
 ## What it found
 
 1. **A site stayed down for 8 s after its full disk was freed**, because its warden's pause between
-   restarts had grown to 10 s. It then answered late and marked for 3 s. Since a66d8a3 the pause is at
-   most 1 s, and round 3 had no gap. While its disk is full, a site still hardly answers.
-2. **A clock that is stepped back by 0.5 s makes its replica answer marked** for a moment, and with four
-   sites stepped at once, the others too. SECURITY.md asked only that clocks agree within 10 s. It now also
-   says that such a step is a fault. The behaviour is unchanged,
-   and so is the schedule, which therefore still fails here. Since then [no timer runs on the wall clock](clocks.md).
-3. **Some updates in flight when all sites lost power took 21 s.** Each got nothing from five or more sites
-   for the recorder's whole limit of 20 s, and an outcome within a second of its resend, in those looked at. UDP is resent every
-   second, so these are presumably TCP connections that died without a reset. That points at the recorder's
-   patience and not at the sites. The check was left as it is. `septet update` was not tried in this case.
-   *Confirmed, and mended in the recorder, in the rehearsal below.*
-4. **Four marked answers in a healthy cluster**, in 50 ms, from site 1 just after a rolling handover. Seen
-   once. A likely cause has [since been removed](bounded-waits.md).
-5. **`septet-lab ask` counted 264 and 313 wrong answers**, in rounds 1 and 2, at site 5, in the 20 s in which
-   its replica came back after the full disk. It counted none anywhere else, and none in round 3. The recorder
-   saw no wrong answer there. They may be late replies to queries that had waited in the warden's socket,
-   under an id that was by then in use again. *That is not confirmed:* the lines that give their kind were
-   not kept, and three tries with a paused replica gave none. One socket does not reuse an id so soon, but a
-   new run of `ask` starts its ids again, and about 2% of its 500 ports were the last run's. Of some 15,000
-   queries in a full socket buffer, that would be about the number seen. A pause within one run would not show it.
-   Since [confirmed](late-replies.md): the answers were right, and the tool is mended.
-
-To tell the causes apart, A was judged a second time with the small step listed as `impaired` and, in rounds
-1 and 2, the full disk's window 9 s longer. No gap was left, and no mark but those of finding 4. The table has the first verdicts.
-
-## A rehearsal with the mended check
-
-The recorder now [probes its TCP connections](independent-check.md#what-the-check-got-wrong), the rule for
-names that are not changing is stricter, and there are more checks of safety. The schedule, load and seed are
-the same, on eight other machines of the same kind. Where two sites lose power or get a slow disk, the second
-now follows the first by 0.2 to 0.4 s. The code was still being mended, so this is not the final check.
-
-| Commit | Part | Updates | Answers | Safety | Late updates | Gaps | Marks when healthy | Verdict |
-|---|---|---|---|---|---|---|---|---|
-| 5687807 | A | 100,410 | 1,706,351 | kept | 0 | 0 | 1,168 | **Failed:** finding 2 |
-| 5687807 | B, in short | 24,060 | 397,321 | kept | 0 | 3 | 0 | **Failed:** 6 |
-| 4134ebe | C | 36,344 | 578,711 | kept | 0 | 0 | 0 | Passed |
-| 7af35df | A | 100,219 | 1,716,959 | kept | 0 | 5 | 0 | **Failed:** 6 |
-
-In B the machine stayed: it lost power, and 50 s later its folder was deleted and the runbook followed.
-
-The time to save an update, in ms, as p50 / p99 / most:
-
-| Commit | Delay | No fault | Two down | Two cut off | Two that hear nothing | Two slow disks |
-|---|---|---|---|---|---|---|
-| 5687807 | 25 ms | 211 / 272 / 808 | 248 / 577 / 769 | 243 / 775 / 856 | 323 / 931 / 1,032 | 385 / 1,008 / 1,084 |
-| 4134ebe | 75 ms | 571 / 1,043 / 1,317 | 614 / 989 / 1,277 | 600 / 989 / 1,133 | | |
-| 7af35df | 25 ms | 211 / 288 / 568 | 267 / 742 / 959 | 223 / 567 / 659 | 237 / 759 / 846 | 248 / 1,105 / 1,245 |
-
-- **Finding 3 was the recorder's.** In A, 221 tries over TCP that were open when all sites lost power ended
-  at the first probe, after 1.0 s, and no update was late. The slowest update then took 6.8 s, of which the
-  sites were off for 5.
-- **Finding 2 stood at 5687807.** Judged again with the small step listed as `impaired`, A had no mark left.
-  The table has the first verdict. At 7af35df, whose timers do not follow the wall clock, the step left no mark.
-- Findings 1, 4 and 5 did not recur in either run of A.
-
-6. **The recorder itself was held up, from its 59th second.** In B one question about a name that was not changing
-   took 0.74 s at three sites, and in the second A one took 0.64 s at five. In B nearly every such question was late for
-   some seconds, and by the same millisecond at all sites. So since d8a001f the recorder notes its own lag, and in A
-   that was up to 0.31 s at a time, at that very moment. It also lagged later, so the times above may be too long.
-   The cause is its own ports. The machine has only 16,384 for clients, and each TCP connection keeps one for 60 s after
-   its end. In 70 s of the same load with no fault, the recorder lagged 26 times, for up to 0.76 s, all from second 56 on.
-   With `net.ipv4.tcp_max_tw_buckets=4096` on its machine it never did. That changes nothing that the sites are sent, and
-   is now part of the set-up. A and B have not been run with it.
-
-Seeds 8 and 13 of [the local check](independent-check.md#the-final-code) were also run at 5687807, one after the other on 8 cores,
-to try the new checks under attack. Those found nothing. Seed 13 passed, and **seed 8 failed** with 75 gaps: the seven
-shown were proofs that took 0.62 to 0.74 s.
+   restarts had grown to 10 s. Since a66d8a3 the pause is at most 1 s. While its disk is full, a site still hardly answers.
+2. **A clock that was stepped back by 0.5 s made its replica answer marked** for a moment, and with four
+   sites stepped at once, the others too. Now [no timer runs on the wall clock](clocks.md).
+3. **Some updates in flight when all sites lost power took 21 s.** That was the recorder, which waited 20 s on TCP
+   connections that had died without a reset. It now probes them. In round 4, 221 such tries ended after 1.0 s.
+4. **Four marked answers in a healthy cluster**, just after a rolling handover. Seen once. A likely cause has
+   [since been removed](bounded-waits.md).
+5. **`septet-lab ask` counted 264 and 313 wrong answers**, in rounds 1 and 2, as a replica came back after the full disk.
+   They were [right answers to its previous run](late-replies.md), and the tool is mended.
+6. **The recorder itself was held up, from its 59th second.** Its machine has only 16,384 ports for clients, and each TCP
+   connection kept one for 60 s after its end. In 70 s with no fault it lagged 26 times, for up to 0.76 s, and with
+   `tcp_max_tw_buckets=4096` never. That changes nothing that the sites are sent.
