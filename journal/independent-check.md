@@ -63,6 +63,12 @@ Two things showed in the sites' logs, and broke no check:
   could have pushed the evidence out of it.
 - In seed 32 honest site 3 lost its turns for about a minute, while hostile site 7 kept its own. So did site 2 after the split.
 
+**Beside [the Larkspur run](larkspur.md) of 97828c6 the check passed**, on 32 cores, judged with `--hostile 6,7` and no list of
+faults. The recorder sent 10 updates and 20 questions a second from the start of the load for 1,050 s (seed 1), and a second
+one went on from second 1,045 to 1,190 (seed 2). The last 10 s were left for the audit. Together they sent 11,950 updates, of which
+10,088 were saved and the rest refused, and validated 304,435 honest answers. The slowest update took 425 ms. There was no
+violation, and neither recorder lagged.
+
 ## Choices
 
 **Values that name their writer, and a receipt in every update.** A general search for a linear order
