@@ -70,3 +70,8 @@ say whose delay it was. But that is when a replica is busiest, with all that was
 
 A shorter limit at all times would let one hostile holder have answers marked. So it is 300 ms only for 4 s after a replica was cut
 off or stalled, when its answers were being marked anyway. The price is some more marks in those seconds.
+
+That mended one of the three. In the other two, at 542f5d9, all late answers were proofs, which go to UDP, are truncated, and come again
+on a new connection, through the warden. Only then did their 500 ms begin. In one they came just as a new incarnation took over, which had
+never been cut off. So a connection's first query now waits one lease, and not 100 ms more. The price: for a changing name it can be
+marked because of one dead or hostile holder, if it comes in the first 62 ms of that holder's last lease.

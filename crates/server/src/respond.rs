@@ -41,6 +41,8 @@ pub enum Response {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wait {
     arrived: Duration,
+    /// How long its client is taken to have waited before that.
+    spent: Duration,
     min_height: u64,
     /// The height that it waits for, once a lease has covered it.
     need: Option<u64>,
@@ -49,7 +51,12 @@ pub struct Wait {
 impl Wait {
     /// For a query that had arrived by this time.
     pub fn new(arrived: Duration) -> Wait {
-        Wait { arrived, min_height: 0, need: None }
+        Wait { arrived, spent: Duration::ZERO, min_height: 0, need: None }
+    }
+
+    /// For the first query of a connection.
+    pub(crate) fn after_connecting(arrived: Duration, view: &View) -> Wait {
+        Wait { spent: view.connecting, ..Wait::new(arrived) }
     }
 
     /// Whether no lease has covered it yet.
@@ -128,7 +135,7 @@ impl View {
     }
 
     fn gives_up(&self, wait: &Wait, now: Duration) -> bool {
-        self.cut_off || now.saturating_sub(wait.arrived) >= self.wait_limit
+        self.cut_off || now.saturating_sub(wait.arrived) + wait.spent >= self.wait_limit
     }
 
     #[inline]

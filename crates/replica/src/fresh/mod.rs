@@ -152,6 +152,7 @@ impl Exposer {
         let mut view = View {
             fenced: on_disk,
             wait_limit: timing.query_wait,
+            connecting: timing.query_wait.saturating_sub(timing.lease),
             hold_negative: self.policy.hold_negative,
             ..View::default()
         };

@@ -238,7 +238,8 @@ impl<'a> Connection<'a> {
             }
             return;
         }
-        let mut wait = Wait::new(now);
+        let mut wait =
+            if self.had_message { Wait::new(now) } else { Wait::after_connecting(now, view) };
         let incoming = Incoming { message, client: self.client, transport: Transport::Tcp };
         let (response, transfer) =
             self.service.front.respond(view, incoming, &mut wait, now, &mut self.reply);

@@ -83,6 +83,18 @@ fn a_wait_ends_marked_at_the_time_limit_or_when_the_replica_is_cut_off() {
 }
 
 #[test]
+fn only_a_connections_first_query_has_spent_time_on_connecting() {
+    let hour = Duration::from_secs(3600);
+    let (server, _) =
+        serving(View { wait_limit: hour, connecting: hour, ..between(1, 2) }, patient());
+    let tcp = Tcp::to(server.address);
+    assert_eq!(moved(&tcp.ask(&moving(1))), (1, 1, true));
+    leave_waiting(&tcp, &moving(2));
+    server.exposed.publish(between(2, 3));
+    assert_eq!(moved(&tcp.receive()), (2, 2, false));
+}
+
+#[test]
 fn a_full_room_falls_back_and_far_heights_do_not_fill_it() {
     let limits = Limits { waiting_query_bytes: 8 * (256 + moving(0).len()), ..patient() };
     let (server, clients) = serving(View::default(), limits);
