@@ -35,30 +35,42 @@ and refused each other's gossip, so that each was drained only in its own replic
 
 ## Measured
 
-After those changes, at commit `3cb9fa5`, on a machine of the same kind, with no delay between sites. One run each.
+On 32-core virtual machines (AMD EPYC) that ran all seven sites and the load, with no delay between sites. Every run
+is listed, in the order of the seeds 1, 2 and 3. "Steal" is how long the cores waited for their host, in all. The last
+row is of commit `542f5d9`, on a second machine, and the others are of `97828c6`.
 
-    experiments/update-speed/run fairness results.jsonl --more "--size 20000 --seconds 26" --only moves
-    experiments/update-speed/run fairness results.jsonl --more "--size 20000 --seconds 12" --only usual 2,000
+    experiments/update-speed/run fairness results.jsonl --runs 3 --more "--size 20000" --only usual 2,000
+    experiments/update-speed/run fairness results.jsonl --runs 3 --more "--size 20000 --seconds 38" --only moves
 
-| Beside the others' 300 updates a second | Their p50, ms | p99, ms | Max, ms | p99, to usual | Cores a replica | The rivals got |
-|---|--:|--:|--:|--:|--:|---|
-| nothing | 29 | 43 | 103 | 1 | 0.58 | |
-| One moves 100,000 names, one an update | 43 | 138 | 189 | 3.2 | 1.67 | all saved in 26 s |
-| The same, 50 an update | 35 | 105 | 145 | 2.4 | 0.87 | all saved in 26 s |
-| 2,000 make 10,000 attempts a second | 55 | 174 | 212 | 4.0 | 2.53 | 1,200 saved, 118,800 refused |
+| Beside the others' 300 updates a second | Their p50, ms | p99 beside the rivals, ms | To usual | Max, ms | Cores a replica | Marked answers | Steal, s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| nothing | 26, 26, 26 | 40, 40, 40 | 1 | 54, 110, 52 | 0.6 | 0 | 0, 0, 1 |
+| One moves 100,000 names, one an update | 35, 35, 36 | 59, 60, 59 | 1.5 | 71, 82, 73 | 1.3 to 1.4 | 0 | 6, 4, 3 |
+| The same, 50 an update | 31, 30, 31 | 50, 46, 51 | 1.1 to 1.3 | 62, 57, 80 | 0.8 to 0.9 | 0 | 1, 0, 1 |
+| 2,000 make 10,000 attempts a second | 322, 348, 472 | 584, 760, 1,107 | 15, 19, 28 | 720, **3,535**, **2,115** | 2.4 to 2.8 | 12,342, 9,197, 13,896 | 75, 37, 153 |
+| The same, on the second machine | 249, 42, 48 | 463, 62, 82 | 12, 1.6, 2.1 | 515, 78, 113 | 2.8 to 3.0 | 8,798, 0, 0 | 8, 1, 3 |
 
-**The target, a p99 within twice the usual, is missed in all three.** The medians are within twice, and no update of
-the others took over 212 ms. The mover's own updates waited 1.7 and 0.4 s in the pool on average, as intended. In the
-crowd's run every stage grew, ordering from 7 to 16 ms, with the replicas using 18 of the 32 cores that they share
-with the rivals. What makes the tail was not found. The same at 25 ms (`fairness-25ms`) was not run.
+All of the others' updates were saved, and no answer was wrong or stale. The mover's 100,000 names were saved in 26 s
+every time. Its rows' medians and cores are of all 38 s.
+
+**Beside a mover the target, a p99 within twice the usual, is met. Beside the crowd it is met in one run of six, and two
+runs broke the 2 s.** The replicas and the crowd need some 26 of the 32 cores, and the outcome is one of two. Either the
+cluster keeps up, and the p99 is about twice the usual. Or it falls behind, the crowd's last reply comes 4 to 9 s after
+the load's end, and the others wait ten times as long or more ([rush.md](rush.md)). That happened once with little
+steal too. On the first machine 13, 16 and 42% of the crowd's attempts got no outcome, and two of the runs ended with
+honest sites put out of leading. The two rows differ in both commit and machine, so they do not rank the commits.
+The same at 25 ms (`fairness-25ms`) was not run.
+
+Earlier, at `3cb9fa5`, in one run each, the usual p99 was 43 ms. It was 138 and 105 ms beside the movers, and 174 ms
+beside 12 s of the crowd.
 
 ### Overload
 
     experiments/update-speed/run load results.jsonl --more "--size 100000 --seconds 15" --only 20,000
 
-Of 20,000 updates a second, 3,700 a second were saved in the second half of the run, against 2,560 before. All but
-one of the 202,109 that were given up had been told "too many updates are waiting", and none went without a reply.
-Memory peaked at 763 MiB a replica, and no answer was wrong or stale.
+One run of `97828c6`, with 53 s of steal. Of 20,000 updates a second, 3,736 a second were saved in the second half of
+the run, as at `3cb9fa5` (3,700). All 216,095 that were given up had been told "too many updates are waiting". Memory
+peaked at 614 MiB a replica, and no answer was wrong or stale.
 
 So it sheds load with a clear error, but saves only three quarters of the 5,000 that it sustains. Queries suffer too:
-8,109 answers of 105,000 were marked, and their p99 was 333 ms. The load itself took about 8 of the 32 cores.
+10,404 answers of 105,000 were marked, and their p99 was 327 ms. The load itself took about 6 of the 32 cores.

@@ -74,46 +74,61 @@ run: rows of harmless attacks beat it by up to 16%, so take the ratios as good t
 
 ### 3,000 updates a second
 
-    experiments/update-speed/run attacks-3000 results.jsonl --more "--size 20000 --seconds 12"
+    experiments/update-speed/run attacks-3000 results.jsonl --more "--size 20000"
 
-One run each, two at a time, each on 16 cores of a quiet 32-core virtual machine, at commit `3cb9fa5`. The runs are
-short, so their p99 is that of the time before anyone is put out, and the last update's latency takes 2.6% off even
-the clean throughput.
+One run of 50 s each, on 32-core virtual machines (AMD EPYC). "Steal" is how long the machine's cores waited for their
+host, in all. No answer was wrong or stale in either table, and no saved update was missing.
 
-| | p50, ms | p99, ms | Max, ms | Throughput | CPU, to clean | Named | Not leading |
-|---|--:|--:|--:|--:|--:|--:|--:|
-| clean | 305 | 452 | 529 | 97.4% | 1.00 | - | - |
-| clean, with recovery | 312 | 651 | 761 | 97.4% | 1.01 | - | - |
-| `silent` | 312 | 446 | 486 | 96.9% | 0.99 | - | 6 7 |
-| `slow-leader` | 328 | 1,715 | 1,945 | 97.0% | 1.00 | - | 6 7 |
-| `withhold` | 403 | 1,718 | 1,909 | 96.7% | 0.97 | - | 6 7 |
-| `censor` | 322 | 955 | 1,148 | 97.6% | 0.98 | - | 6 7 |
-| `equivocate` | 354 | 805 | 1,006 | 95.7% | 0.98 | - | - |
-| `bad-shares` | 312 | 512 | 630 | 96.7% | 1.00 | 6 7 | - |
-| `bad-dealing`, with recovery | 300 | 450 | 594 | 97.6% | 1.01 | 6 | - |
-| `slow-fence` | 336 | 634 | 725 | 97.2% | 1.01 | - | - |
-| `forge-referral` | 276 | 375 | 433 | 97.6% | 1.00 | - | - |
-| `replay` | 279 | 394 | 459 | 97.9% | 1.01 | - | - |
-| `false-ack` | 281 | 405 | 534 | 97.8% | 1.00 | - | - |
-| `bad-chunks`, with recovery | 276 | 427 | 527 | 98.1% | 1.02 | 6 7 | - |
-| `flood` | 652 | 1,251 | 1,469 | 95.8% | 1.05 | - | - |
-| `withhold,flood` | 428 | 2,370 | **2,617** | 96.5% | 1.05 | - | 6 7 |
-| `withhold,slow-fence` | 297 | 1,319 | 1,450 | 97.7% | 0.94 | - | 6 7 |
+**Two at a time, each on 16 cores,** at commit `97828c6`. Each two rows ran together, and share their steal.
 
-- All 36,000 updates of every run were saved, and no answer was wrong or stale. Throughput was at least 98% of the
-  clean run's. As a share of the rate offered, six rows are below the target of 97%.
-- **`withhold,flood` broke the 2 s**, and `slow-leader` and `withhold` came within 5% of it. The flooders share those
-  16 cores with their victims. An earlier run of `withhold,flood` alone on all 32 cores, at `63ed33a`, had a
-  maximum of 1,497 ms, against a clean one of 400.
+| | p50, ms | p99, ms | Max, ms | Throughput | Given up, of 150,000 | Marked answers | Named | Not leading | Steal, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| clean | 2,352 | unsaved | **unsaved** | 83.0% | 10,796 | 3,337 | - | - | 193 |
+| clean, with recovery | 3,460 | unsaved | **unsaved** | 77.5% | 16,464 | 5,981 | - | - | |
+| `silent` | 739 | 1,588 | 1,950 | 99.3% | 0 | 553 | - | 6 7 | 53 |
+| `slow-leader` | 1,224 | 7,972 | **8,587** | 94.6% | 0 | 3,646 | - | 6 7 | |
+| `withhold` | 806 | 4,152 | **4,751** | 97.7% | 0 | 340 | - | 6 7 | 17 |
+| `revoke` | 632 | 1,605 | **2,118** | 98.5% | 0 | 1,339 | - | 6 7 | |
+| `censor` | 545 | 1,522 | 1,920 | 98.8% | 0 | 862 | - | 6 7 | 16 |
+| `equivocate` | 712 | 3,384 | **3,892** | 98.1% | 0 | 972 | - | 6 | |
+| `bad-shares` | 845 | 2,977 | **3,789** | 98.0% | 0 | 429 | 6 7 | - | 11 |
+| `bad-dealing`, with recovery | 762 | 1,784 | **2,461** | 98.7% | 0 | 794 | 6 7 | - | |
+| `slow-fence` | 434 | 650 | 806 | 99.3% | 0 | 0 | - | - | 3 |
+| `forge-referral` | 430 | 817 | 1,149 | 99.2% | 0 | 0 | - | - | |
+| `replay` | 515 | 1,017 | 1,309 | 99.3% | 0 | 1,148 | - | - | 8 |
+| `false-ack` | 460 | 812 | 1,040 | 99.4% | 0 | 0 | - | 6 | |
+| `bad-chunks`, with recovery | 601 | 1,979 | **2,542** | 98.8% | 0 | 1,659 | 6 7 | - | 6 |
+| `flood` | 549 | 2,089 | **2,604** | 99.5% | 0 | 142 | 6 7 | 6 7 | |
+| `withhold,flood` | 1,329 | unsaved | **unsaved** | 84.4% | 13,303 | 2,232 | 6 7 | 6 7 | 47 |
+| `withhold,slow-fence` | 1,121 | unsaved | **unsaved** | 81.2% | 4,575 | 1,425 | - | 6 7 | |
+
+**Twelve rows of eighteen broke the 2 s, the clean ones among them, and five missed the 97%.** These 16 cores do not
+carry that load for 50 s. In every row an honest replica got 1.56 to 1.65 cores, where it takes 2.0 if it can, and
+the p99 after 30 s was above that of the whole run. So the table says more about a cluster that is short of CPU than
+about any attack.
+
+**Alone on all 32 cores,** at `542f5d9`. Only these three were run: the clean one, and two of the worst above.
+
+| | p50, ms | p99, ms | Max, ms | Throughput | p99 after 30 s, to clean | Cores a replica | Named | Not leading | Steal, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| clean | 245 | 291 | 330 | 99.5% | 1.00 | 2.03 | - | - | 3 |
+| `slow-leader` | 251 | 749 | 1,011 | 99.6% | 1.02 | 2.11 | - | 6 7 | 4 |
+| `withhold,flood` | 255 | 935 | 1,242 | 99.6% | 1.07 | 1.99 | 6 7 | 6 7 | 3 |
+
+These meet the targets. Every update was saved, and no answer was marked.
+
+Earlier, at `3cb9fa5`, runs of only 12 s on 16 cores each saved every update. The clean p99 was 452 ms. The slowest update
+took 2,617 ms under `withhold,flood`, 1,945 under `slow-leader` and 1,909 under `withhold`, which led to
+[burnt-turns.md](burnt-turns.md).
 
 ### Strangers
 
     experiments/update-speed/run strangers results.jsonl --more "--size 20000 --seconds 10"
 
-As the last, at 300 updates a second. Every replica is attacked.
+One run each of `97828c6`, on all 32 cores, at 300 updates a second. Every replica is attacked.
 
 | At each replica | p50, ms | p99, ms | Max, ms | Cores a replica | Peak MiB |
 |---|--:|--:|--:|--:|--:|
-| nothing | 203 | 234 | 260 | 0.44 | 296 |
-| 20,000 badly signed updates a second by UDP, and 200 connections full of them | 219 | 269 | 340 | 1.51 | 382 |
-| 1,000 new idle connections a second | 202 | 245 | 293 | 0.56 | 300 |
+| nothing | 199 | 229 | 233 | 0.47 | 240 |
+| 20,000 badly signed updates a second by UDP, and 200 connections full of them | 206 | 244 | 260 | 2.08 | 250 |
+| 1,000 new idle connections a second | 202 | 232 | 236 | 0.66 | 226 |
