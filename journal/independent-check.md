@@ -165,3 +165,12 @@ as changing, so the rule excuses nothing that the last one did not.
 84a550e added checks of each refusal's ground and code, of the owner in updates without a prerequisite, of the
 seals' times, and that no honest replica's unmarked answer is behind another's earlier one. They use the same
 load, so an old history can be judged by them.
+
+6. **It charged a server for the recorder's own delays.** A wait began before the round's sockets were even made, and ended when the
+   recorder got round to reading. At 0e4d0d8 seed 24 had 95 gaps of up to 858 ms while the recorder lagged by 60, 237, 223 and 215 ms,
+   and the record could not say whose time that was. Taking the lags off would have been simplest, but a starved machine holds up
+   the replicas at the same moments. So each leg is now timed from just before its send or connect to the kernel's stamp on the reply,
+   and only the rest is taken off, only from the wait for an answer. No limit, load or schedule changed, and the report gives both counts.
+   Two delays of the recorder's still count against the server. One is between the connect and the write, where a late accept could hide.
+   The other is a late read over TCP beyond loopback, where the last segment may have overtaken a lost one.
+   Old histories have no stamps and are judged as before, so **the runs that failed stay failed**, and whose delay it was stays unknown.

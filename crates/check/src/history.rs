@@ -138,6 +138,10 @@ pub struct Round {
     pub sent_us: Micros,
     /// The different replies.
     pub replies: Vec<Reply>,
+    /// How much of the wait for each server's reply was the recorder's own: the question had not
+    /// left, or the kernel had the reply. Older histories lack it.
+    #[serde(default)]
+    pub own_us: Vec<(Server, Micros)>,
 }
 
 /// A message, and everyone who gave exactly that.
@@ -146,7 +150,7 @@ pub struct Reply {
     /// As it arrived.
     #[serde(with = "hex")]
     pub message: Vec<u8>,
-    /// Who, and just after it arrived.
+    /// Who, and just after it was read.
     pub from: Vec<(Server, Micros)>,
 }
 

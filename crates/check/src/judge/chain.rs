@@ -86,7 +86,14 @@ mod tests {
         });
         let fates: Fates = fates.collect();
         let (question, sent_us) = (Question::Receipt(0, Form::Ds), 10 * SECOND);
-        let round = Round { question, zone_version: false, audit: false, sent_us, replies: vec![] };
+        let round = Round {
+            question,
+            zone_version: false,
+            audit: false,
+            sent_us,
+            replies: vec![],
+            own_us: vec![],
+        };
         let is_still_with_a_name_after = |id| {
             let mut foreign = hash(&Names::of(&header).receipt(id));
             foreign[18..].fill(0xff);

@@ -33,15 +33,19 @@ pub fn check(
     let nsec3s = answers.iter().flat_map(|answer| &answer.content.nsec3s);
     let chain = Chain::new(&history.header, fates, nsec3s.flat_map(|it| [it.owner, it.next]));
     let (still, changing): (Vec<_>, Vec<_>) = rounds.iter().partition(|it| chain.is_still(it));
-    let mut unanswered = 0;
+    let mut counts = Counts::default();
     for &server in &history.header.servers {
         let given = answers.iter().filter(|answer| answer.server == server);
         let received = given.map(|it| (std::ptr::from_ref(it.round), it.received_us)).collect();
         let service = Service { server, received, windows };
-        unanswered += service.check_gaps(&still, true, report);
-        unanswered += service.check_gaps(&changing, false, report);
+        service.check_gaps(&still, true, &mut counts, report);
+        service.check_gaps(&changing, false, &mut counts, report);
     }
+    let (Counts { unanswered, gaps_with_own_time }, gaps) =
+        (counts, report.violations(Check::Served));
     report.note(format!("at servers that were up, {unanswered} questions got SERVFAIL or nothing"));
+    report
+        .note(format!("gaps: {gaps}, or {gaps_with_own_time} if the recorder's own time counted"));
 }
 
 /// They excuse nothing, but say where to look first.
@@ -119,6 +123,12 @@ fn check_marks(answers: &[Answer], windows: &Windows, report: &mut Report) {
     }
 }
 
+#[derive(Default)]
+struct Counts {
+    unanswered: u64,
+    gaps_with_own_time: u64,
+}
+
 struct Service<'a> {
     server: Server,
     received: HashMap<*const Round, Micros>,
@@ -128,11 +138,11 @@ struct Service<'a> {
 impl Service<'_> {
     /// A gap is the wait for one answer, or a run of questions that all got none. An answer about
     /// a changing name may wait as long as the update does, unless updates have stopped.
-    /// Returns how many got none.
-    fn check_gaps(&self, rounds: &[&Round], still: bool, report: &mut Report) -> u64 {
+    /// Only from the wait for an answer is the recorder's own time taken off.
+    fn check_gaps(&self, rounds: &[&Round], still: bool, counts: &mut Counts, report: &mut Report) {
         let Self { server, windows, .. } = *self;
         let one_lease = Micros::from(windows.terms.lease_ms) * 1000 + ROUND_TRIP;
-        let (mut unanswered_since, mut unanswered) = (None, 0);
+        let mut unanswered_since = None;
         for &round in rounds.iter().filter(|round| round.question.is_for(server)) {
             let received_us = self.received.get(&std::ptr::from_ref(round)).copied();
             let (from_us, to_us) = match received_us {
@@ -143,15 +153,17 @@ impl Service<'_> {
             let limit = if patient { OUTCOME_WITHIN } else { one_lease };
             let up = windows.is_up(server, from_us, to_us.max(round.sent_us + limit));
             unanswered_since = (up && received_us.is_none()).then_some(from_us);
-            unanswered += u64::from(unanswered_since.is_some());
+            counts.unanswered += u64::from(unanswered_since.is_some());
             if up {
-                report.expect(Check::Served, to_us - from_us <= limit, || {
-                    let (from, to) = (seconds(from_us), seconds(to_us));
+                let own = round.own_us.iter().find(|it| it.0 == server && received_us.is_some());
+                let own_us = own.map_or(0, |it| it.1);
+                counts.gaps_with_own_time += u64::from(to_us - from_us > limit);
+                report.expect(Check::Served, to_us - from_us - own_us <= limit, || {
+                    let [from, to, own] = [from_us, to_us, own_us].map(seconds);
                     let what = if received_us.is_some() { "waited" } else { "got no answer" };
-                    format!("{server}: {:?} {what} from {from} to {to}", round.question)
+                    format!("{server}: {:?} {what} from {from} to {to}, less {own}", round.question)
                 });
             }
         }
-        unanswered
     }
 }

@@ -4,6 +4,7 @@
 mod net;
 mod registrar;
 mod resolver;
+mod stamps;
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -115,6 +116,7 @@ pub fn command(options: &Options) -> Result<()> {
 pub fn record(options: &Options, stop: impl Future<Output = ()>) -> Result<()> {
     let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max)?;
+    let _stamping = stamps::keep_enabled()?;
     let file = File::create(&options.history)
         .with_context(|| format!("cannot create {}", options.history.display()))?;
     let (lines, queued) = mpsc::sync_channel(LINES_QUEUED_MAX);

@@ -133,7 +133,7 @@ impl Submission<'_> {
             let exchange = timeout(ATTEMPT_LIMIT, net::exchange(address, &self.message, self.tcp));
             let (rcode, last) = tokio::select! {
                 reply = exchange => {
-                    let rcode = reply.ok().and_then(|reply| verdict(&reply.ok()?));
+                    let rcode = reply.ok().and_then(|reply| verdict(&reply.ok()?.reply));
                     (rcode, rcode.is_some_and(|rcode| rcode != SERVFAIL))
                 }
                 () = &mut enough => (None, true),

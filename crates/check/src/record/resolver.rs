@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Clients, net};
 use crate::dns::{Message, NOERROR, NXDOMAIN};
-use crate::history::{Form, Line, Question, Reply, Round};
+use crate::history::{Form, Line, Micros, Question, Reply, Round};
 
 const ANSWER_LIMIT: Duration = Duration::from_secs(3);
 /// A site that is gone for good must not hold up each of the audit's questions for long.
@@ -70,11 +70,14 @@ async fn round(clients: &Clients, question: Question, manner: Manner) -> usize {
     let sent_us = clients.now_us();
     let asked = clients.servers.iter().filter(|(server, _)| question.is_for(*server));
     let exchanges = asked.map(|&(server, address)| async move {
-        let message = timeout(limit, net::exchange(address, query, tcp)).await.ok()?.ok()?;
-        Some((message, (server, clients.now_us())))
+        let exchange = timeout(limit, net::exchange(address, query, tcp)).await.ok()?.ok()?;
+        Some((exchange, server, clients.now_us()))
     });
-    let mut replies = Vec::<Reply>::new();
-    for (message, from) in join_all(exchanges).await.into_iter().flatten() {
+    let (mut replies, mut own_us) = (Vec::<Reply>::new(), Vec::new());
+    for (exchange, server, received_us) in join_all(exchanges).await.into_iter().flatten() {
+        let away_us = exchange.away.as_micros() as Micros;
+        own_us.push((server, received_us - sent_us - away_us));
+        let (message, from) = (exchange.reply, (server, received_us));
         match replies.iter_mut().find(|reply| reply.message == message) {
             Some(same) => same.from.push(from),
             None => replies.push(Reply { message, from: vec![from] }),
@@ -85,7 +88,7 @@ async fn round(clients: &Clients, question: Question, manner: Manner) -> usize {
             .is_ok_and(|it| matches!(it.rcode, NOERROR | NXDOMAIN) && !it.is_marked())
     };
     let unmarked = replies.iter().filter(is_unmarked).map(|reply| reply.from.len()).sum();
-    clients.write(Line::Round(Round { question, zone_version, audit, sent_us, replies }));
+    clients.write(Line::Round(Round { question, zone_version, audit, sent_us, replies, own_us }));
     unmarked
 }
 

@@ -320,6 +320,25 @@ fn a_replica_that_stops_serving() {
 }
 
 #[test]
+fn a_late_answer_unless_the_time_was_the_recorders_own() {
+    let gaps = |own_us: &[(Server, Micros)]| {
+        let mut case = REAL.clone();
+        let mut round = case.round(|round, _| round.question == Question::Key && !round.audit);
+        (round.sent_us, round.own_us) = (case.end_us(), own_us.into());
+        round.replies[0].from = vec![(Server::Replica(1), round.sent_us + 3 * SECOND)];
+        case.history.rounds.push(round);
+        case.judged().violations(Check::Served)
+    };
+    // Only an old receipt counts as not changing, and updates flow.
+    let (limit_us, this, other) = (2 * SECOND, Server::Replica(1), Server::Replica(2));
+    let in_time = gaps(&[(this, 3 * SECOND)]);
+    assert_eq!(gaps(&[(this, 3 * SECOND - limit_us)]), in_time);
+    assert_eq!(gaps(&[(this, 3 * SECOND - limit_us - 1)]), in_time + 1);
+    assert_eq!(gaps(&[(other, 3 * SECOND)]), in_time + 1);
+    assert_eq!(gaps(&[]), in_time + 1);
+}
+
+#[test]
 fn a_mark_in_a_healthy_cluster() {
     caught_by(Check::Unmarked, |case| {
         let mut round =
