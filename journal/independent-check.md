@@ -4,28 +4,30 @@ The developers' tests share the developers' reading of the promises. `crates/che
 the promises and the documents, without reading the implementation. [docs/promises.md](../docs/promises.md)
 says what it checks. This page has its results, its choices, and what it got wrong.
 
-**With fences on, no run has broken P1, P2 or P3. At 97828c6, three of eight local runs failed**, for 17 answers
-that took 602 to 632 ms where 600 are allowed. All three parts [on separate machines](separate-machines.md) passed.
+**With fences on, no run has broken P1, P2 or P3. At 0e4d0d8 two runs failed on time:** one of nine local runs, for 95
+answers that took up to 858 ms where 600 are allowed, and one of the three parts [on separate machines](separate-machines.md),
+for marked answers in a healthy cluster.
 
 ## The final code
 
-Commit 97828c6, checked by someone who had written none of it and did not read it. Each run was made once, alone on a
-virtual machine of 8 cores, and no limit was changed. Seeds 31 to 33 are new, and were chosen before any result.
-A *gap* is an answer that came too late. *Stolen* is the share of the processors' time that the host gave to others.
+Commit 0e4d0d8, checked by someone who had written none of it and did not read it. Each run was made once, alone on a
+virtual machine of 8 cores, and no limit was changed. Three ran at a time, beside the run on separate machines, and the machines
+may share hosts. Seeds 31 to 33 and 41 were chosen before they had any result. A *gap* is an answer that came too late,
+here with the recorder's own time counted. *Stolen* is the share of the processors' time that the host gave to others.
 
-| Seed | 3 | 4 | 8 | 13 | 24 | 31 | 32 | 33 |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|
-| Updates, each with an outcome | 8,765 | 8,623 | 3,332 | 8,897 | 3,285 | 7,716 | 7,753 | 6,166 |
-| Saved; the rest were refused | 6,448 | 5,466 | 1,870 | 5,385 | 1,706 | 4,204 | 4,252 | 3,279 |
-| Slowest with at most f faulty, ms | 571 | 754 | 598 | 788 | 781 | 528 | 1,300 | 1,132 |
-| Honest answers validated | 287,001 | 266,968 | 83,553 | 308,988 | 83,375 | 195,439 | 205,354 | 119,193 |
-| Tests of freshness | 314,228 | 296,544 | 86,998 | 342,762 | 83,772 | 194,015 | 207,876 | 130,935 |
-| Slowest answer of a replica that was up, ms | 501 | 507 | 513 | 507 | 617 | 622 | 632 | 511 |
-| The recorder's longest lag, ms | 61 | 95 | under 50 | 145 | 236 | 114 | 359 | 72 |
-| Stolen, mean | 2% | 14% | 3% | 15% | 11% | 10% | 17% | 5% |
-| Gaps | 0 | 0 | 0 | 0 | **1** | **2** | **14** | 0 |
-| Any other violation | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
-| Result | Passed | Passed | Passed | Passed | **Failed** | **Failed** | **Failed** | Passed |
+| Seed | 3 | 4 | 8 | 13 | 24 | 31 | 32 | 33 | 41 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Updates, each with an outcome | 8,750 | 8,591 | 3,327 | 8,883 | 3,267 | 7,753 | 6,372 | 5,867 | 17,671 |
+| Saved; the rest were refused | 6,353 | 5,339 | 1,709 | 5,578 | 1,790 | 4,123 | 3,672 | 2,916 | 9,212 |
+| Slowest with at most f faulty, ms | 698 | 748 | 702 | 909 | 836 | 815 | 1,265 | 1,202 | 822 |
+| Honest answers validated | 285,489 | 264,586 | 81,188 | 312,364 | 84,842 | 194,438 | 170,624 | 112,565 | 410,135 |
+| Tests of freshness | 308,310 | 295,033 | 80,449 | 347,564 | 81,839 | 192,090 | 170,001 | 115,323 | 447,151 |
+| Slowest answer of a replica that was up, ms | 520 | 586 | 518 | 509 | 858 | 548 | 563 | 516 | 528 |
+| The recorder's longest lag, ms | 90 | 246 | 101 | 92 | 238 | 185 | 265 | 116 | 212 |
+| Stolen, mean | 22% | 24% | 20% | 20% | 23% | 20% | 14% | 13% | 14% |
+| Gaps | 0 | 0 | 0 | 0 | **95** | 0 | 0 | 0 | 0 |
+| Any other violation | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Result | Passed | Passed | Passed | Passed | **Failed** | Passed | Passed | Passed | Passed |
 
 Each is `septet-check run --dir DIR` with:
 
@@ -41,8 +43,57 @@ Each is `septet-check run --dir DIR` with:
         --hostile 4=flood,withhold --hostile 7=flood,revoke,spoil-sockets -- --refresh 40s --delay-ms 25
     --seed 33 --guard --updates 100 --kinds recover,kill-all,wipe,roll-back,one-way,stop \
         --hostile 2=revoke,garble,false-ack --hostile 5=withhold,slow-fence,false-time -- --refresh 20s --delay-ms 25
+    --seed 41 --guard --updates 150 --kinds flicker,outage,split,isolate,relay,kill-all,recover,wipe,roll-back \
+        -- --refresh 20s --delay-ms 25
 
-Beside two hostile sites the schedule wipes and rolls back no disk, so only seeds 3, 4 and 13 met those faults.
+Beside two hostile sites the schedule wipes and rolls back no disk, so only seeds 3, 4, 13 and 41 met those faults.
+
+**In seed 24** the gaps were at replica 4, the only honest one that did not count as faulty then. They were for questions of all
+kinds, asked within 0.4 s, 1.8 s after four paused sites woke with 400 updates waiting. The recorder lagged by 60, 237, 223 and 215 ms
+in those waits, and 35 to 37% was stolen. Even unmarked answers took over 800 ms, far above any limit on a wait, so much of the time
+went elsewhere. The record cannot say whether at the replica or at the recorder, and a lag excuses nothing.
+
+In seed 32, 53 single questions got SERVFAIL or nothing, which the check counts and allows.
+
+## The two commits before it
+
+Both were checked in the same way. A seed that fails at one commit may pass at the next by chance, as 24 did.
+
+### 542f5d9
+
+| Seed | 3 | 4 | 8 | 13 | 24 | 31 | 32 | 33 | 41 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Updates, each with an outcome | 8,753 | 8,622 | 3,305 | 8,881 | 3,288 | 7,709 | 5,000 | 6,330 | 17,308 |
+| Slowest with at most f faulty, ms | 627 | 766 | 641 | 781 | 741 | 499 | 1,096 | 823 | 782 |
+| Slowest answer of a replica that was up, ms | 502 | 518 | 508 | 517 | 513 | 640 | 676 | 570 | 509 |
+| The recorder's longest lag, ms | 55 | under 50 | under 50 | 98 | 228 | 129 | 264 | 325 | 66 |
+| Stolen, mean | 6% | 11% | 6% | 5% | 11% | 3% | 11% | 22% | 7% |
+| Gaps; there was no other violation | 0 | 0 | 0 | 0 | 0 | **5** | **3** | 0 | 0 |
+| Result | Passed | Passed | Passed | Passed | Passed | **Failed** | **Failed** | Passed | Passed |
+
+| Seed | What was late | When | The recorder's lags in that wait | Ready threads; stolen |
+|---|---|---|---|---|
+| 31 | 5 proofs at replica 2: up to 640 ms | 3.1 s after a killed site came back, as site 2's new incarnation came into force | 59 ms | 40; 2% |
+| 32 | 3 proofs at replica 1: up to 676 ms | 1.9 s after a site's short pauses ended, beside two flooders | 81, 107, 263 and 212 ms | 49; 24% |
+
+Stolen time does not explain the first. The new incarnation held its first queries for the whole 500 ms, and then marked them.
+Under `flood`, an honest site's log was now under 30 KB after two minutes.
+
+### 97828c6
+
+| Seed | 3 | 4 | 8 | 13 | 24 | 31 | 32 | 33 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Updates, each with an outcome | 8,765 | 8,623 | 3,332 | 8,897 | 3,285 | 7,716 | 7,753 | 6,166 |
+| Saved; the rest were refused | 6,448 | 5,466 | 1,870 | 5,385 | 1,706 | 4,204 | 4,252 | 3,279 |
+| Slowest with at most f faulty, ms | 571 | 754 | 598 | 788 | 781 | 528 | 1,300 | 1,132 |
+| Honest answers validated | 287,001 | 266,968 | 83,553 | 308,988 | 83,375 | 195,439 | 205,354 | 119,193 |
+| Tests of freshness | 314,228 | 296,544 | 86,998 | 342,762 | 83,772 | 194,015 | 207,876 | 130,935 |
+| Slowest answer of a replica that was up, ms | 501 | 507 | 513 | 507 | 617 | 622 | 632 | 511 |
+| The recorder's longest lag, ms | 61 | 95 | under 50 | 145 | 236 | 114 | 359 | 72 |
+| Stolen, mean | 2% | 14% | 3% | 15% | 11% | 10% | 17% | 5% |
+| Gaps | 0 | 0 | 0 | 0 | **1** | **2** | **14** | 0 |
+| Any other violation | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Result | Passed | Passed | Passed | Passed | **Failed** | **Failed** | **Failed** | Passed |
 
 **The three failures are alike.** Each came within 4 s of the end of a fault that, with the two hostile sites, had
 stopped the updates. The limit is then 600 ms even for a name that is changing, and a replica may hold a query for 500.

@@ -1,45 +1,54 @@
 # The check on separate machines
 
 One machine cannot lose power or have seven clocks. So [the independent check](../docs/promises.md) was
-run against seven, again without reading the implementation. **At 97828c6 all three parts passed.** No round
-has found a break of P1, P2 or P3, or a saved update lost. Each [earlier round](#earlier-rounds) failed some check of time.
+run against seven, again without reading the implementation. **At 0e4d0d8 part A failed**, for marked answers in a healthy
+cluster, and B and C passed. No round has found a break of P1, P2 or P3, or a saved update lost. Most
+[earlier rounds](#earlier-rounds) failed some check of time.
 
 ## Results
 
-Commit 97828c6, each part once, by [the schedule](#the-schedule) below. No site was hostile.
+Commit 0e4d0d8, each part once, by [the schedule](#the-schedule) below. No site was hostile.
 
 | Part | Updates | Saved | Answers | Slowest update with at most f faulty | Slowest answer | Violations | Verdict |
 |---|--:|--:|--:|--:|--:|--:|---|
-| A: 25 ms, twelve faults | 100,198 | 49,675 | 1,719,937 | 0.99 s | 508 ms | 0 | Passed |
-| B: a machine is replaced | 29,718 | 14,805 | 490,489 | 0.56 s | 404 ms | 0 | Passed |
-| C: 75 ms, three faults | 36,337 | 15,988 | 582,070 | 1.82 s | 914 ms | 0 | Passed |
+| A: 25 ms, twelve faults | 100,039 | 48,932 | 1,706,211 | 1.02 s | 511 ms | **1,852 marks** | **Failed** |
+| B: a machine is replaced | 32,091 | 15,916 | 527,918 | 0.62 s | 427 ms | 0 | Passed |
+| C: 75 ms, three faults | 36,213 | 15,285 | 570,294 | 1.57 s | 889 ms | 0 | Passed |
 
-In B the machine was destroyed, and the site on its successor was in force 74 s later. The sites' own load met no wrong
-answer, and no replica panicked. The recorder lagged once, for 56 ms, in C.
+In B the machine was destroyed, and the site on its successor was in force 82 s later. The sites' own load met no wrong
+answer, no replica panicked, and the recorder never lagged.
+
+**The marks in A** have two causes.
+
+- 851 were at replica 6, in four bursts: at seconds 111.6, 112.2, 210.2 and 348.9. The last came 21 s after any fault, and lasted
+  over a second, until the load ended. The host took 34% of that machine's processor time during A, and 9 to 25% of the others'.
+  That explains the marks, and does not excuse them. This is finding 7, and **it is not mended**.
+- 1,001 were at replica 3, from second 234.5 to 236.9. The step that ends the slow disks took 4.9 s, so they were slow until about
+  second 234.3, where the list of faults says 229.5. These marks are the test's own doing. The list was left as it was.
 
 From a registrar's send to its third acknowledgment, in ms, for the saved updates that were sent in each stretch.
 Replicas were being replaced throughout.
 
 | Delay | Fault | Saved | p50 | p99 | Most | The worst registrar's p99 |
 |---|---|--:|--:|--:|--:|--:|
-| 25 ms | None, in the first 35 s | 5,234 | 217 | 350 | 652 | 503 |
-| | Two without power | 5,297 | 226 | 379 | 622 | 481 |
-| | Two cut off | 1,477 | 280 | 501 | 611 | 543 |
-| | Two that are not heard | 1,547 | 232 | 644 | 759 | 714 |
-| | Two that hear nothing | 1,448 | 264 | 710 | 804 | 753 |
-| | Two slow disks | 2,255 | 229 | 804 | 991 | 919 |
-| | Two full disks | 2,306 | 240 | 650 | 806 | 718 |
-| | Two clocks an hour off | 2,155 | 246 | 537 | 668 | 620 |
-| | One machine gone | 11,091 | 210 | 336 | 453 | 349 |
-| 75 ms | None, in the first 30 s | 3,979 | 562 | 1,572 | 1,819 | 1,701 |
-| | Two without power | 3,925 | 601 | 1,279 | 1,487 | 1,338 |
-| | Two cut off | 1,405 | 612 | 1,041 | 1,142 | 1,083 |
+| 25 ms | None, in the first 35 s | 5,104 | 258 | 479 | 610 | 520 |
+| | Two without power | 5,192 | 257 | 391 | 530 | 399 |
+| | Two cut off | 1,571 | 278 | 499 | 546 | 531 |
+| | Two that are not heard | 1,522 | 377 | 907 | 1,019 | 961 |
+| | Two that hear nothing | 1,498 | 296 | 571 | 716 | 659 |
+| | Two slow disks | 2,230 | 294 | 826 | 931 | 897 |
+| | Two full disks | 2,202 | 287 | 757 | 884 | 805 |
+| | Two clocks an hour off | 2,279 | 271 | 647 | 728 | 689 |
+| | One machine gone | 12,208 | 234 | 346 | 420 | 360 |
+| 75 ms | None, in the first 30 s | 3,915 | 577 | 1,042 | 1,234 | 1,093 |
+| | Two without power | 3,813 | 713 | 1,047 | 1,141 | 1,058 |
+| | Two cut off | 1,241 | 630 | 1,189 | 1,255 | 1,213 |
 
-- A stretch with no fault ends with the updates that are in flight when the next fault begins. At 75 ms those are its whole
-  tail: before its last second no update took over 832 ms. **So a loss of two sites at 75 ms leaves only 0.18 s of the 2 s.**
-- The target of a p99 under 400 ms at 25 ms is met with no fault and with two sites down. It is **missed under each other
-  fault of two sites** in the table, all of which were shorter.
-- After all sites had been without power for 5 s, the slowest update took 7.3 s at 25 ms, and 7.9 s at 75.
+- A stretch with no fault ends with the updates that are in flight when the next fault begins. At 97828c6 and 75 ms those
+  took up to 1.82 s. **So a loss of two sites at 75 ms can leave as little as 0.18 s of the 2 s.**
+- The target of a p99 under 400 ms at 25 ms is **missed with no fault**, and met with two sites down. At 542f5d9 it was the
+  other way round, and at 97828c6 both were met. It is **missed under each other fault of two sites** in the table, all of which were shorter.
+- After all sites had been without power for 5 s, the slowest update took 7.7 s at 25 ms, and 8.4 s at 75.
 
 ## The set-up
 
@@ -95,6 +104,8 @@ Safety was kept in all. Round 4 was a rehearsal while the code was being mended.
 | 4 | 5687807 | **Failed:** 1,168 marks (2) | **Failed:** 3 gaps (6) | |
 | | 4134ebe | | | Passed |
 | | 7af35df | **Failed:** 5 gaps (6) | | |
+| 5 | 97828c6 | Passed | Passed | Passed |
+| 6 | 542f5d9 | Passed | Passed | Not run: the code had changed by then |
 
 Round 3 was begun twice. The first time, the recorder's machine was lost with its history, before any of it was judged.
 Round 4 also ran local seeds at 5687807: 13 passed, and **8 failed** with 75 gaps.
@@ -109,6 +120,8 @@ The time to save, in ms, as p50 / p99 / most. [burnt-turns.md](burnt-turns.md) h
 | 5687807 | 211 / 272 / 808 | 248 / 577 / 769 | | |
 | 4134ebe | | | 571 / 1,043 / 1,317 | 614 / 989 / 1,277 |
 | 7af35df | 211 / 288 / 568 | 267 / 742 / 959 | | |
+| 97828c6 | 217 / 350 / 652 | 226 / 379 / 622 | 562 / 1,572 / 1,819 | 601 / 1,279 / 1,487 |
+| 542f5d9 | 214 / 332 / 605 | 252 / 431 / 610 | | |
 
 ## What it found
 
@@ -125,3 +138,7 @@ The time to save, in ms, as p50 / p99 / most. [burnt-turns.md](burnt-turns.md) h
 6. **The recorder itself was held up, from its 59th second.** Its machine has only 16,384 ports for clients, and each TCP
    connection kept one for 60 s after its end. In 70 s with no fault it lagged 26 times, for up to 0.76 s, and with
    `tcp_max_tw_buckets=4096` never. That changes nothing that the sites are sent.
+7. **A replica that is short of processor time marks all its answers, for a moment.** For 0.3 s or so before each burst, the other sites
+   held queries twice as long as usual, and this one hardly at all. Then it marked every answer without waiting, though no site logged
+   another as silent. That fits [leases.md](leases.md): one that fences late gets no new lease until it has caught up. It is inferred
+   from the record, and not confirmed in the replica.
