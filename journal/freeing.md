@@ -59,7 +59,8 @@ in place of 1.27, replayed the first signing, and took 14 s in place of 5.
 
 **The 4.2 s at six gigabytes** ([recovery-speed.md](recovery-speed.md)) was very likely the same stall. That slot
 began 30 s after the first signing, when four sites were writing their first 6 GB images, which would also explain
-why the candidate wrote slowly. Each then unlinked some 10 GB. This is inferred: that run has not been repeated.
+why the candidate wrote slowly. Each then unlinked some 10 GB. This is inferred, but when that run was repeated
+its slowest update took 161 ms.
 
 ## What is left
 

@@ -8,7 +8,7 @@ with a cold recovery, a warm one or none, of the next honest site.
 |---|---|---|
 | 4 million, two of six sources lying: cold in under half of Knot's time | 11.3 s against 53.9 s | met |
 | A warm one transfers under 1% of the state | 0.61 to 0.64% | met |
-| 6 GB within 85 s, under load | 25.3 s, with four sites and no liar | met, but updates stalled for 4.2 s |
+| 6 GB within 85 s, under load | 37.4 s cold and 72.8 s warm, with four sites and no liar | met |
 | Updates' p99 within 1.25 times, at one handover in 85 s | 1.04 times, from one pair of slots | met |
 | The same at one in 12 s, which is seven times the default | 1.68 times | |
 
@@ -56,9 +56,9 @@ and without a recovery (`send_lag_p99_ms` was 1,002). Give `--resolver-processes
 
 ## Six gigabytes
 
-One run of commit `a66d8a3` on a machine of the same kind, with 19.2 million delegations and 6.08 GB of
-state. It had four sites, since the disk would not hold seven, and none lied. Setting up took 434 s, and
-a replica's memory peaked at 8.1 GiB.
+One run of commit `0e4d0d8` on a machine of the same kind, with 19.2 million delegations and 6.08 GB of
+state. It had four sites, since the disk would not hold seven, and none lied. Setting up took 415 s, and
+a replica's memory peaked at 8.1 GiB. The cores waited 26 s in all for their host.
 
 ```sh
 septet-lab recovery --size 19200000 --sites 4 --qps 10000 --resolver-processes 4 \
@@ -67,22 +67,22 @@ septet-lab recovery --size 19200000 --sites 4 --qps 10000 --resolver-processes 4
 
 | | No recovery, 25 s | Cold, in 60 s | Warm, in 35 s |
 |---|--:|--:|--:|
-| `septet site recover` took | | 25.3 s | 13.4 s |
-| Of which | | 5.0 s fetching, 18.1 s writing | 5.3 s copying, 6.3 s reading |
-| Received | | 6,098 MB | 3.8 MB |
-| Updates' p50 | 40 ms | 32 ms | 29 ms |
-| Their p99 | 76 ms | **3,550 ms** | 238 ms |
-| The slowest | 100 ms | **4,213 ms** | 472 ms |
-| Queries' p99 | 8.0 ms | 1.5 ms | 2.1 ms |
+| `septet site recover` took | | 37.4 s, of which 5.3 s fetching | **72.8 s** |
+| Received | | 6,109 MB | 3.9 MB |
+| Updates' p50 | 24 ms | 26 ms | 30 ms |
+| Their p99 | 41 ms | 44 ms | 124 ms |
+| The slowest | 50 ms | 78 ms | 161 ms |
+| Queries' p99 | 2.0 ms | 2.2 ms | 3.8 ms |
 
-No update was unsaved, and no answer lost, wrong or stale. **But in the cold slot updates took up to
-4.2 s, where 2 s is promised, and the run had 1,789 marked answers.** We have not found the cause, and
-have not run it again. All four sites flush to one disk here, and writing took 18 s where the rate at
-4 million would give 13 s, so that disk is the first suspect. Separate machines would tell. [freeing.md](freeing.md)
-has the likely cause, since removed.
+No update was unsaved, and no answer lost, wrong, stale or marked. **The warm recovery outlasted its slot,** so
+its last 38 s and its handover had no load, and what they cost the updates was not measured.
 
-On loopback it is the writing, on one thread and after the fetch, that takes most of the time. At 1 Gbit/s
-the fetch would take 49 s, and the whole about 70 s.
+Earlier, at `a66d8a3`, updates in the cold slot took up to 4.2 s, where 2 s is promised, and 1,789 answers were
+marked. That stall is gone ([freeing.md](freeing.md)). But the recoveries then took only 25.3 s cold and 13.4 s
+warm. We did not find out why they are slower now. The suspect is the first image, which is now written with
+rests: until it is done, a warm recovery also copies and replays the first signing, as was seen at 4 million.
+
+At 1 Gbit/s the fetch alone would take 49 s, and so a cold recovery about 80 s.
 
 ## What it found
 

@@ -29,8 +29,8 @@ When a term ends, a hostile site gets to run up its debt again. The runs below e
 
 ## Measured
 
-These tables are from before [burnt-turns.md](burnt-turns.md) and [link-budgets.md](link-budgets.md), which take up
-what they show.
+The first table is from before [burnt-turns.md](burnt-turns.md) and [link-budgets.md](link-budgets.md), which take up
+what it shows.
 
 Sites 6 and 7 are hostile from the first moment of the load, with 25 ms between sites. `bad-dealing` and
 `bad-chunks` have nothing to attack unless replicas are being replaced, so there one is every 10 s. Throughput is

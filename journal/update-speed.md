@@ -36,17 +36,19 @@ peaked at 980 MiB. [freeing.md](freeing.md) has the cause.
 
 ## More delegations
 
-| Delegations | p50, ms | p99, ms | Runs |
-|--:|--:|--:|---|
-| 20,000 | 29 | 43 | one of 12 s |
-| 100,000 | 23 | 34 | one of 12 s, at `63ed33a` |
-| 1 million | 32, 29, 29 | 263, 215, 206 | those above |
+    target/release/septet-lab bench --sites 4 --qps 10000 --resolver-processes 4 --size N
 
-**At 1 million these runs miss the target of a p99 under 100 ms.** The median hardly grows, so the tail is stalls, of
-up to 0.4 s. Their cause was not found. The load begins the moment that the first signing ends, so one suspect is
-seven replicas writing that out to one disk. Longer runs at 4 million had a p99 of 51 ms
-([recovery-speed.md](recovery-speed.md)). 20 million was not run here. The cause was found later, and removed:
-see [freeing.md](freeing.md).
+One run of 20 s each at `0e4d0d8`, at 300 updates a second, with four sites since the disk would not hold seven of the
+largest. That one is the slot of 25 s without a recovery in [recovery-speed.md](recovery-speed.md).
+
+| Delegations | p50, ms | p99, ms | Max, ms | Query p99, ms | Peak MiB a replica | Setting up, s |
+|--:|--:|--:|--:|--:|--:|--:|
+| 100,000 | 23.9 | 37.4 | 42 | 0.8 | 272 | 3 |
+| 1 million | 24.7 | 39.5 | 89 | 0.9 | 710 | 21 |
+| 4 million | 25.1 | 39.6 | 53 | 1.2 | 1,794 | 79 |
+| 19.2 million | 24.4 | 40.8 | 50 | 2.0 | 8,251, recoveries included | 415 |
+
+From 1 to 19.2 million the updates' p99 grows by 3%, where the target allows 30%, and their median not at all.
 
 ## 5,000 a second
 
@@ -76,7 +78,7 @@ The mean of each stage at one replica, in ms, from `/metrics`. At `542f5d9`, in 
 
     experiments/update-speed/run sites results.jsonl --more "--size 20000 --seconds 10"
 
-300 updates a second. One run each, three at a time, each on 10 cores.
+300 updates a second, at `3cb9fa5`, and not repeated since. One run each, three at a time, each on 10 cores.
 
 | Sites | No delay: p50, ms | p99, ms | Max, ms | 25 ms: p50, ms | p99, ms | Max, ms |
 |--:|--:|--:|--:|--:|--:|--:|
