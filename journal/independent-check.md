@@ -6,7 +6,8 @@ says what it checks. This page has its results, its choices, and what it got wro
 
 **With fences on, no run has broken P1, P2 or P3. At 0e4d0d8 two runs failed on time:** one of nine local runs, for 95
 answers that took up to 858 ms where 600 are allowed, and one of the three parts [on separate machines](separate-machines.md),
-for marked answers in a healthy cluster.
+for marked answers in a healthy cluster. [Timed by the kernel's stamps](#timed-by-the-kernels-stamps), a second set of the nine
+**failed in the same seed**, for 5 answers of up to 625 ms.
 
 ## The final code
 
@@ -54,6 +55,46 @@ in those waits, and 35 to 37% was stolen. Even unmarked answers took over 800 ms
 went elsewhere. The record cannot say whether at the replica or at the recorder, and a lag excuses nothing.
 
 In seed 32, 53 single questions got SERVFAIL or nothing, which the check counts and allows.
+
+## Timed by the kernel's stamps
+
+After those failures the check was changed, so that a server is not charged for the recorder's own delays
+([mistake 6](#what-the-check-got-wrong), 1467414). Someone who had not written the change, nor read the implementation, reviewed it.
+
+**The verdict: it is sound, and holds a server to the same promise as strictly.**
+
+- The old timing was wrong: it counted time before the question had left, and after the reply had arrived. That does not show
+  that any earlier gap was the recorder's, and **every earlier failure stands**.
+- Nothing between a send and the arrival of its reply is taken off, be it a resend, a late accept or a reply in pieces.
+  A missing stamp or a step of the clock makes a wait longer, never shorter.
+- Limits, load, seeds, the schedule of faults, the windows in which a site is excused, and all other checks are unchanged.
+- As a control, seed 8 below was judged without its list of faults, so that paused and killed replicas counted as up.
+  Both counts found the same 14,334 gaps.
+
+It does pass runs that the old timing failed: the recorder no longer uses up part of the 200 ms allowed for the way there and back.
+And while the recorder is held up it asks nothing, not even over TCP after a truncated reply, so a server's stall in
+just those moments is not seen. The old timing failed such a moment whether or not the server had stalled. So the report keeps both counts.
+
+The nine seeds were then run once each against 0e4d0d8, with the commands above, each alone on a virtual machine of 8 cores, up to four at a time.
+
+| Seed | 3 | 4 | 8 | 13 | 24 | 31 | 32 | 33 | 41 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Updates, each with an outcome | 8,755 | 8,625 | 3,312 | 8,873 | 3,288 | 7,802 | 6,388 | 6,366 | 17,175 |
+| Slowest with at most f faulty, ms | 673 | 725 | 1,046 | 790 | 583 | 581 | 1,231 | 1,017 | 945 |
+| Slowest answer of a replica that was up, by stamps, ms | 496 | 508 | 516 | 506 | 625 | 527 | 568 | 494 | 511 |
+| The same, with the recorder's own time | 498 | 508 | 517 | 506 | 1,005 | 575 | 590 | 563 | 560 |
+| The recorder's longest lag, ms | 123 | 108 | 185 | 81 | 524 | 190 | 228 | 196 | 153 |
+| Stolen, mean | 16% | 9% | 12% | 15% | 10% | 23% | 25% | 21% | 15% |
+| Stolen, in the worst second | 55% | 55% | 42% | 52% | 49% | 55% | 46% | 57% | 47% |
+| Gaps, by stamps | 0 | 0 | 0 | 0 | **5** | 0 | 0 | 0 | 0 |
+| Gaps, with the recorder's own time | 0 | 0 | 0 | 0 | **105** | 0 | 0 | 0 | 0 |
+| Any other violation | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Result | Passed | Passed | Passed | Passed | **Failed** | Passed | Passed | Passed | Passed |
+
+The two counts give the same result for every seed. **Seed 24 failed at the same place as before:** four proofs and one SOA took
+601 to 625 ms at replica 4, asked 1.2 to 1.5 s after four paused sites woke. Around then 47 to 74 threads were ready, 19 to 43% was stolen,
+and the recorder lagged by 524 and 222 ms. Proofs go over TCP, where the recorder's delay between connect and write still counts,
+so these five are not shown to be the replica's alone. They count against it all the same.
 
 ## The two commits before it
 
