@@ -75,3 +75,12 @@ That mended one of the three. In the other two, at 542f5d9, all late answers wer
 on a new connection, through the warden. Only then did their 500 ms begin. In one they came just as a new incarnation took over, which had
 never been cut off. So a connection's first query now waits one lease, and not 100 ms more. The price: for a changing name it can be
 marked because of one dead or hostile holder, if it comes in the first 62 ms of that holder's last lease.
+
+## A replica that trails
+
+At 0e4d0d8 the check on separate machines saw a site mark every answer, in four bursts, in a healthy cluster. Its machine was slow, and it
+was a little behind in fencing. Such a holder gets grants of no length, and asks again every 2 ms. But it kept only the last eight grants of
+each site, which is 16 ms of them. So one that trailed by more than that never reached the floor of any, and after a lease time took itself
+for cut off. A unit test with a steady lag of 150 ms showed it at once. It now keeps one grant for each floor, and drops the highest first.
+
+We had put the marks under overload down to the backlog alone. Some of them may have been this.

@@ -10,15 +10,12 @@ use super::lateness::Lateness;
 use crate::{links::Peer, shared::Identity, timing::Timing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::Site;
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 /// A grantor keeps its promise this much longer than it says, for clocks that run 1% fast or slow.
 const DRIFT_PERCENT: u32 = 3;
-/// Grants from one site that wait for this replica to reach their floor.
-const MAX_UNREACHED_GRANTS: usize = 8;
+/// Floors of one site's grants that this replica has yet to reach.
+const MAX_UNREACHED_GRANTS: usize = 32;
 /// A lease is asked for this many times within its length, so that one lost ask costs nothing.
 pub const ASKS_PER_LEASE: u32 = 4;
 /// On a network far slower than its setting, a query may wait for so many lease times.
@@ -129,8 +126,8 @@ impl Holder {
 struct Grants {
     /// Queries that arrived by then are covered, as far as this site goes.
     until: Duration,
-    /// Each with its floor.
-    unreached: VecDeque<(Duration, u64)>,
+    /// The same, once this replica has fenced each floor.
+    unreached: BTreeMap<u64, Duration>,
     /// From the ask to the grant, the last time.
     round_trip: Duration,
 }
@@ -225,8 +222,12 @@ impl Leases {
                 let asked_at = Duration::from_micros(asked_at_us).min(now);
                 let grants = self.grants.entry(from.site).or_default();
                 grants.round_trip = now - asked_at;
-                grants.unreached.truncate(MAX_UNREACHED_GRANTS - 1);
-                grants.unreached.push_front((asked_at + length, floor));
+                // The lowest floors stay. One that trails would otherwise never reach any.
+                if grants.unreached.len() >= MAX_UNREACHED_GRANTS {
+                    grants.unreached.pop_last();
+                }
+                let until = grants.unreached.entry(floor).or_default();
+                *until = (asked_at + length).max(*until);
             }
             Body::Grant { .. } | Body::Status => {}
         }
@@ -275,9 +276,8 @@ impl Leases {
 
         // Rule: a grant counts only once the holder has fenced all that the grantor had released.
         for grants in self.grants.values_mut() {
-            let reached = grants.unreached.iter().filter(|(_, floor)| *floor <= self.fenced);
-            grants.until = reached.map(|(until, _)| *until).fold(grants.until, Duration::max);
-            grants.unreached.retain(|(_, floor)| *floor > self.fenced);
+            let reached = grants.unreached.extract_if(..=self.fenced, |_, _| true);
+            grants.until = reached.map(|(_, until)| until).fold(grants.until, Duration::max);
         }
         self.extend_lease(now);
         let Message { fenced, released, .. } = self.message(Body::Status);
@@ -343,8 +343,8 @@ impl Leases {
         self.agreed.min(self.fenced)
     }
 
-    /// No quorum has given it grants that it can use for a whole lease time. Asks are counted and not timed, so one that
-    /// wakes from a pause asks first.
+    /// No quorum has given it grants that it can use for a whole lease time. Asks are counted and
+    /// not timed, so one that wakes from a pause asks first.
     pub fn is_cut_off(&self) -> bool {
         self.surrendered || self.reach != Reach::Quorum
     }

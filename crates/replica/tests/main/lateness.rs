@@ -85,3 +85,26 @@ fn queries_wait_longer_on_a_slow_network_and_two_sites_cannot_feign_one() {
     assert!(limit_after(5, slow) > slow);
     assert_eq!(limit_after(5, timing.delay * 2), timing.query_wait);
 }
+
+/// It is a steady 150 ms behind, so it gets grants of no length, each with a floor above its own
+/// height, and asks again for every query.
+#[test]
+fn a_holder_that_trails_gets_its_queries_covered_and_is_not_cut_off() {
+    let (timing, lag) = (Timing::new(&Default::default()), Duration::from_millis(150));
+    let peer = |site| Peer { site, identity: [site; 32] };
+    let height_at = |time: Duration| time.as_millis() as u64 / 25;
+    let mut holder = Leases::new(peer(1), [0; 16], 5, timing, 0);
+    for tick in 0..1_000 {
+        let now = Duration::from_secs(10) + Duration::from_millis(2) * tick;
+        holder.fence(height_at(now - lag));
+        holder.ask(now, tick % 50 == 0);
+        let (asked_at_us, floor) = (now.as_micros() as u64, height_at(now));
+        let body = Body::Grant { to: [0; 16], asked_at_us, length_us: 0, floor };
+        let grant = Message { run: [1; 16], fenced: floor, released: floor, body };
+        (2..=7).for_each(|site| holder.receive(peer(site), grant, now));
+        holder.settle(now);
+        assert!(!holder.is_cut_off(), "at tick {tick}");
+        assert!(height_at(holder.lease_until()) <= height_at(now - lag), "a floor was not reached");
+        assert!(tick < 100 || holder.lease_until() + lag + timing.pace >= now);
+    }
+}
