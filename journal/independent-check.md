@@ -56,6 +56,11 @@ went elsewhere. The record cannot say whether at the replica or at the recorder,
 
 In seed 32, 53 single questions got SERVFAIL or nothing, which the check counts and allows.
 
+**Beside [the Larkspur run](larkspur.md) of 0e4d0d8 the check passed**, on 32 cores, judged with `--hostile 6,7` and no list of
+faults. One recorder ran from the start of the load for 1,050 s (seed 1), and a second from second 1,044 to 1,189 (seed 2), so the load's
+last 11 s are not in the record. They sent 11,951 updates, of which 10,087 were saved and the rest refused, and validated 304,450 honest
+answers. The slowest update took 635 ms. There was no violation, and neither recorder lagged. All 69 marked answers were hostile site 6's.
+
 ## Timed by the kernel's stamps
 
 After those failures the check was changed, so that a server is not charged for the recorder's own delays
@@ -98,7 +103,7 @@ so these five are not shown to be the replica's alone. They count against it all
 
 ## The two commits before it
 
-Both were checked in the same way. A seed that fails at one commit may pass at the next by chance, as 24 did.
+Both were checked in the same way. A pass after a failure may be chance: seed 24 passed at 542f5d9, and failed before and after.
 
 ### 542f5d9
 
@@ -117,7 +122,7 @@ Both were checked in the same way. A seed that fails at one commit may pass at t
 | 31 | 5 proofs at replica 2: up to 640 ms | 3.1 s after a killed site came back, as site 2's new incarnation came into force | 59 ms | 40; 2% |
 | 32 | 3 proofs at replica 1: up to 676 ms | 1.9 s after a site's short pauses ended, beside two flooders | 81, 107, 263 and 212 ms | 49; 24% |
 
-Stolen time does not explain the first. The new incarnation held its first queries for the whole 500 ms, and then marked them.
+Stolen time does not explain the first. By the logs' times, the new incarnation held its first queries for the whole 500 ms, and then marked them.
 Under `flood`, an honest site's log was now under 30 KB after two minutes.
 
 ### 97828c6

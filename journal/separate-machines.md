@@ -22,7 +22,7 @@ answer, no replica panicked, and the recorder never lagged.
 
 - 851 were at replica 6, in four bursts: at seconds 111.6, 112.2, 210.2 and 348.9. The last came 21 s after any fault, and lasted
   over a second, until the load ended. The host took 34% of that machine's processor time during A, and 9 to 25% of the others'.
-  That explains the marks, and does not excuse them. This is finding 7, and **it is not mended**.
+  That excuses nothing. This is finding 7.
 - 1,001 were at replica 3, from second 234.5 to 236.9. The step that ends the slow disks took 4.9 s, so they were slow until about
   second 234.3, where the list of faults says 229.5. These marks are the test's own doing. The list was left as it was.
 
@@ -140,5 +140,5 @@ The time to save, in ms, as p50 / p99 / most. [burnt-turns.md](burnt-turns.md) h
    `tcp_max_tw_buckets=4096` never. That changes nothing that the sites are sent.
 7. **A replica that is short of processor time marks all its answers, for a moment.** For 0.3 s or so before each burst, the other sites
    held queries twice as long as usual, and this one hardly at all. Then it marked every answer without waiting, though no site logged
-   another as silent. That fits [leases.md](leases.md): one that fences late gets no new lease until it has caught up. It is inferred
-   from the record, and not confirmed in the replica.
+   another as silent. That fits [leases.md](leases.md): one that fences late gets no new lease until it has caught up. That was inferred
+   from the record. The cause that was then found is that such a holder dropped its grants, which cb05c7b changed, after this round.
