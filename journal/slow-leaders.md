@@ -29,9 +29,6 @@ When a term ends, a hostile site gets to run up its debt again. The runs below e
 
 ## Measured
 
-The first table is from before [burnt-turns.md](burnt-turns.md) and [link-budgets.md](link-budgets.md), which take up
-what it shows.
-
 Sites 6 and 7 are hostile from the first moment of the load, with 25 ms between sites. `bad-dealing` and
 `bad-chunks` have nothing to attack unless replicas are being replaced, so there one is every 10 s. Throughput is
 the updates saved over the time until the last was, as a share of the rate offered: a clean run's is below 100% by
@@ -40,37 +37,37 @@ proven lies, and "Not leading" is as of the end.
 
 ### 300 updates a second
 
-    experiments/update-speed/run attacks results.jsonl --more "--size 20000 --seconds 40"
+    experiments/update-speed/run attacks results.jsonl --more "--size 20000" --runs 3
 
-One run each, four at a time, each on 8 cores of a 32-core machine that also ran other work. That shows in the clean
-run: rows of harmless attacks beat it by up to 16%, so take the ratios as good to about that much.
+Three runs of 50 s at commit `97828c6`, each alone on a virtual machine of 8 cores. Their hosts were busy, and the clean runs drew
+the worst of it: on a quiet one their p99 is 230 to 240 ms. So the ratios flatter the attacks by up to a third.
 
 | | p50, ms | p99, ms | Max, ms | Throughput | p99 after 30 s, to clean | CPU, to clean | Named | Not leading | Wrong or stale |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| clean | 216 | 296 | 416 | 99.5% | 1.00 | 1.00 | - | - | 0 |
-| clean, with recovery | 216 | 311 | 396 | 99.4% | 1.02 | 1.07 | - | - | 0 |
-| `silent` | 221 | 317 | 418 | 99.4% | 1.05 | 0.94 | - | 6 7 | 0 |
-| `slow-leader` | 218 | 697 | 882 | 99.5% | 0.96 | 1.02 | - | 6 7 | 0 |
-| `withhold` | 220 | 1,006 | 1,225 | 99.5% | 0.89 | 0.95 | - | 6 7 | 0 |
-| `censor` | 213 | 427 | 604 | 99.5% | 0.88 | 0.95 | - | 6 7 | 0 |
-| `equivocate` | 232 | 517 | 622 | 99.5% | 1.19 | 0.96 | - | 6 | 0 |
-| `bad-shares` | 218 | 282 | 361 | 99.4% | 0.89 | 0.99 | 6 7 | - | 0 |
-| `bad-dealing`, with recovery | 212 | 352 | 678 | 99.6% | 1.99 | 1.07 | 6 | - | 0 |
-| `slow-fence` | 227 | 416 | 617 | 99.5% | 1.18 | 1.03 | - | - | 0 |
-| `forge-referral` | 211 | 257 | 316 | 99.4% | 0.84 | 1.02 | - | - | 0 |
-| `replay` | 213 | 251 | 288 | 99.5% | 0.84 | 1.05 | - | - | 0 |
-| `false-ack` | 216 | 276 | 423 | 99.5% | 0.90 | 0.99 | - | - | 0 |
-| `bad-chunks`, with recovery | 210 | 300 | 405 | 99.5% | 0.96 | 1.07 | 6 7 | - | 0 |
-| `flood` | 297 | 539 | 744 | 99.4% | 1.87 | 1.53 | 6 7 | 6 7 | 0 |
-| `withhold,flood` | 245 | 1,272 | 1,699 | 99.2% | 1.22 | 1.43 | 6 7 | 6 7 | 0 |
-| `withhold,slow-fence` | 227 | 968 | 1,289 | 99.3% | 1.17 | 0.91 | - | 6 7 | 0 |
+| clean | 254 / 229 / 215 | 398 / 327 / 264 | 468 / 414 / 293 | 99.5% / 99.6% / 99.6% | 1.07 / 1.00 / 0.81 | 1.00 / 1.00 / 1.01 | - | - | 0 |
+| clean, with recovery | 236 / 211 / 208 | 350 / 292 / 264 | 479 / 388 / 362 | 99.5% / 99.6% / 99.6% | 1.25 / 0.94 / 0.89 | 1.02 / 1.01 / 0.95 | - | - | 0 |
+| `silent` | 214 / 216 / 223 | 285 / 290 / 513 | 373 / 338 / 605 | 99.6% | 0.88 / 0.97 / 1.62 | 0.90 / 0.91 / 0.91 | - | 6 7 | 0 |
+| `slow-leader` | 202 / 217 / 206 | 602 / 656 / 631 | 836 / 879 / 855 | 99.6% | 0.75 / 0.78 / 0.78 | 0.80 / 0.95 / 0.89 | - | 6 7 | 0 |
+| `withhold` | 205 / 213 / 211 | 914 / 956 / 937 | 1,159 / 1,262 / 1,186 | 99.6% | 0.78 / 0.80 / 0.78 | 0.82 / 0.97 / 0.91 | - | 6 7 | 0 |
+| `revoke` | 229 / 213 / 219 | 384 / 308 / 331 | 502 / 389 / 388 | 99.5% / 99.6% / 99.6% | 0.93 / 0.85 / 0.82 | 1.04 / 1.01 / 1.05 | - | 6 7 | 0 |
+| `censor` | 223 / 221 / 213 | 403 / 449 / 626 | 591 / 619 / 899 | 99.7% / 99.6% / 99.6% | 0.90 / 1.09 / 0.82 | 0.96 / 0.94 / 0.89 | - | 6 7 | 0 |
+| `equivocate` | 233 / 226 / 228 | 488 / 429 / 476 | 570 / 626 / 583 | 99.6% / 99.6% / 99.4% | 1.14 / 1.16 / 1.31 | 1.03 / 0.97 / 1.01 | - | 6 | 0 |
+| `bad-shares` | 221 / 215 / 226 | 281 / 285 / 314 | 368 / 352 / 352 | 99.6% | 0.90 / 0.99 / 1.03 | 1.00 / 0.99 / 0.98 | 6 7 | - | 0 |
+| `bad-dealing`, with recovery | 216 / 211 / 209 | 297 / 265 / 301 | 386 / 381 / 395 | 99.6% | 0.87 / 0.86 / 1.02 | 1.02 / 0.98 / 0.90 | 6 7 | - | 0 |
+| `slow-fence` | 218 / 230 / 232 | 389 / 466 / 512 | 625 / 623 / 699 | 99.6% | 1.09 / 1.13 / 1.14 | 0.82 / 0.96 / 0.96 | - | - | 0 |
+| `forge-referral` | 201 / 210 / 205 | 234 / 261 / 238 | 245 / 316 / 257 | 99.6% / 99.7% / 99.6% | 0.75 / 0.77 / 0.78 | 0.82 / 1.00 / 0.92 | - | - | 0 |
+| `replay` | 226 / 210 / 214 | 335 / 250 / 280 | 377 / 332 / 364 | 99.6% | 1.09 / 0.85 / 0.78 | 1.03 / 1.02 / 1.02 | - | - | 0 |
+| `false-ack` | 219 / 216 / 227 | 278 / 282 / 307 | 316 / 344 / 372 | 99.5% / 99.6% / 99.5% | 0.93 / 0.89 / 1.03 | 0.95 / 0.88 / 0.94 | - | - | 0 |
+| `bad-chunks`, with recovery | 213 / 216 / 224 | 293 / 307 / 315 | 370 / 381 / 443 | 99.6% / 99.3% / 99.5% | 0.99 / 1.05 / 1.05 | 1.02 / 1.05 / 1.04 | 6 7 | - | 0 |
+| `flood` | 243 / 222 / 231 | 630 / 480 / 573 | 894 / 681 / 830 | 99.5% / 99.6% / 99.6% | 1.28 / 1.11 / 0.89 | 1.03 / 1.03 / 0.97 | 6 7 | 6 7 | 0 |
+| `withhold,flood` | 218 / 221 / 213 | 1,296 / 1,207 / 1,111 | 1,613 / 1,667 / 1,492 | 99.6% | 0.81 / 0.88 / 0.86 | 1.00 / 1.04 / 0.95 | 6 7 | 6 7 | 0 |
+| `withhold,slow-fence` | 234 / 233 / 231 | 1,179 / 1,091 / 1,094 | 1,437 / 1,425 / 1,388 | 99.5% / 99.6% / 99.6% | 1.36 / 1.12 / 1.15 | 0.82 / 0.95 / 0.90 | - | 6 7 | 0 |
 
-- Every update was saved, and none took 2 s. Throughput was over 99% in every row.
-- Slow leaders were both put out, and the p99 after 30 s was 0.96 times the clean one (target: 1.25).
-- Bad shares cost 0.99 times the CPU and 0.95 times the p99 (target: 1.15), and both sites were named.
-- `flood` is the one attack that never stops costing: half as much CPU again, on cores that the flooders share.
-- With `bad-dealing` the p99 of the last 10 s was twice the clean one. Only site 6 was named, and against
-  `equivocate` only site 6 was put out. Neither was looked into.
+- Every update was saved, and none took 2 s. Throughput was over 99% in every run.
+- Slow leaders were both put out, and the p99 after 30 s was 232 to 241 ms: that of a quiet clean run (target: 1.25 times).
+- Bad shares cost no more CPU, and both sites were named. Their p99 of 281 to 314 ms is within the clean runs' range (target: 1.15 times).
+- Against `equivocate` only site 6 is put out: [burnt-turns.md](burnt-turns.md) says why.
+- Before that page's changes and [the links' budgets](link-budgets.md), `flood` cost half as much CPU again, for good.
 
 ### 3,000 updates a second
 
