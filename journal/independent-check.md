@@ -4,31 +4,31 @@ The developers' tests share the developers' reading of the promises. `crates/che
 the promises and the documents, without reading the implementation. [docs/promises.md](../docs/promises.md)
 says what it checks. This page has its results, its choices, and what it got wrong.
 
-**With fences on, no run has broken P1, P2 or P3. At 0e4d0d8 two runs failed on time:** one of nine local runs, for 95
-answers that took up to 858 ms where 600 are allowed, and one of the three parts [on separate machines](separate-machines.md),
-for marked answers in a healthy cluster. [Timed by the kernel's stamps](#timed-by-the-kernels-stamps), a second set of the nine
-**failed in the same seed**, for 5 answers of up to 625 ms.
+**With fences on, no run has broken P1, P2 or P3. At cb05c7b two runs failed on time:** one of nine local runs, for 7 answers
+that took over the 600 ms allowed, and one of the three parts [on separate machines](separate-machines.md), for 242 marked answers
+in a healthy cluster and 5 that took 2 s. No update was late. **None of the last four commits that were checked passed every run.**
 
 ## The final code
 
-Commit 0e4d0d8, checked by someone who had written none of it and did not read it. Each run was made once, alone on a
-virtual machine of 8 cores, and no limit was changed. Three ran at a time, beside the run on separate machines, and the machines
-may share hosts. Seeds 31 to 33 and 41 were chosen before they had any result. A *gap* is an answer that came too late,
-here with the recorder's own time counted. *Stolen* is the share of the processors' time that the host gave to others.
+Commit cb05c7b, checked by someone who had written none of it and did not read it. Each run was made once, alone on a
+virtual machine of 8 cores, and no limit was changed. Three ran at a time, beside parts B and C on separate machines, and the machines
+may share hosts. A *gap* is an answer that came too late, [timed by the kernel's stamps](#timed-by-the-kernels-stamps).
+*Stolen* is the share of the processors' time that the host gave to others.
 
 | Seed | 3 | 4 | 8 | 13 | 24 | 31 | 32 | 33 | 41 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| Updates, each with an outcome | 8,750 | 8,591 | 3,327 | 8,883 | 3,267 | 7,753 | 6,372 | 5,867 | 17,671 |
-| Saved; the rest were refused | 6,353 | 5,339 | 1,709 | 5,578 | 1,790 | 4,123 | 3,672 | 2,916 | 9,212 |
-| Slowest with at most f faulty, ms | 698 | 748 | 702 | 909 | 836 | 815 | 1,265 | 1,202 | 822 |
-| Honest answers validated | 285,489 | 264,586 | 81,188 | 312,364 | 84,842 | 194,438 | 170,624 | 112,565 | 410,135 |
-| Tests of freshness | 308,310 | 295,033 | 80,449 | 347,564 | 81,839 | 192,090 | 170,001 | 115,323 | 447,151 |
-| Slowest answer of a replica that was up, ms | 520 | 586 | 518 | 509 | 858 | 548 | 563 | 516 | 528 |
-| The recorder's longest lag, ms | 90 | 246 | 101 | 92 | 238 | 185 | 265 | 116 | 212 |
-| Stolen, mean | 22% | 24% | 20% | 20% | 23% | 20% | 14% | 13% | 14% |
-| Gaps | 0 | 0 | 0 | 0 | **95** | 0 | 0 | 0 | 0 |
+| Updates, each with an outcome | 8,749 | 8,618 | 3,311 | 8,874 | 3,281 | 7,699 | 4,852 | 6,181 | 17,316 |
+| Saved; the rest were refused | 6,294 | 5,518 | 1,849 | 5,650 | 1,758 | 4,215 | 2,791 | 3,322 | 9,091 |
+| Slowest with at most f faulty, ms | 568 | 789 | 829 | 766 | 747 | 662 | 991 | 1,036 | 777 |
+| Honest answers validated | 284,569 | 267,778 | 83,006 | 313,648 | 83,996 | 195,194 | 129,436 | 119,393 | 402,985 |
+| Tests of freshness | 311,483 | 299,214 | 84,029 | 348,030 | 83,283 | 194,275 | 125,876 | 130,053 | 440,124 |
+| Slowest answer of a replica that was up, with the recorder's own time, ms | 495 | 478 | 504 | 500 | 515 | 526 | 1,516 | 730 | 516 |
+| The recorder's longest lag, ms | 70 | 59 | 158 | under 50 | 190 | under 50 | 591 | 160 | 143 |
+| Stolen, mean | 3% | 6% | 7% | 1% | 0% | 1% | 13% | 16% | 17% |
+| Gaps, by stamps | 0 | 0 | 0 | 0 | 0 | 0 | **7** | 0 | 0 |
+| Gaps, with the recorder's own time | 0 | 0 | 0 | 0 | 0 | 0 | **674** | **84** | 0 |
 | Any other violation | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
-| Result | Passed | Passed | Passed | Passed | **Failed** | Passed | Passed | Passed | Passed |
+| Result | Passed | Passed | Passed | Passed | Passed | Passed | **Failed** | Passed | Passed |
 
 Each is `septet-check run --dir DIR` with:
 
@@ -48,22 +48,23 @@ Each is `septet-check run --dir DIR` with:
         -- --refresh 20s --delay-ms 25
 
 Beside two hostile sites the schedule wipes and rolls back no disk, so only seeds 3, 4, 13 and 41 met those faults.
+Seeds 31 to 33 and 41 were chosen before they had any result.
 
-**In seed 24** the gaps were at replica 4, the only honest one that did not count as faulty then. They were for questions of all
-kinds, asked within 0.4 s, 1.8 s after four paused sites woke with 400 updates waiting. The recorder lagged by 60, 237, 223 and 215 ms
-in those waits, and 35 to 37% was stolen. Even unmarked answers took over 800 ms, far above any limit on a wait, so much of the time
-went elsewhere. The record cannot say whether at the replica or at the recorder, and a lag excuses nothing.
+**In seed 32** the gaps were at replicas 1 and 6, about a second after three paused sites woke with 400 updates waiting, beside two flooders.
+The three that the report lists took 702 to 781 ms by stamps. Only 1 to 2% was stolen then, but up to 116 threads were ready for 8 cores,
+and the recorder lagged by 591 and 337 ms. So it was the run's own work that filled the machine. Also, 37 single questions
+got SERVFAIL or nothing, which the check counts and allows.
 
-In seed 32, 53 single questions got SERVFAIL or nothing, which the check counts and allows.
+**Seed 33 passes only by stamps.** The earlier timing would have failed it, for 84 answers of up to 730 ms while the recorder lagged by 77 to 160 ms.
 
-**Beside [the Larkspur run](larkspur.md) of 0e4d0d8 the check passed**, on 32 cores, judged with `--hostile 6,7` and no list of
-faults. One recorder ran from the start of the load for 1,050 s (seed 1), and a second from second 1,044 to 1,189 (seed 2), so the load's
-last 11 s are not in the record. They sent 11,951 updates, of which 10,087 were saved and the rest refused, and validated 304,450 honest
-answers. The slowest update took 635 ms. There was no violation, and neither recorder lagged. All 69 marked answers were hostile site 6's.
+**Seed 24's pass does not show that it is mended.** It failed twice at 0e4d0d8, at the same kind of moment as seed 32 here.
+This time next to nothing was stolen from its machine.
+
+The record beside the Larkspur run of cb05c7b has not been judged yet.
 
 ## Timed by the kernel's stamps
 
-After those failures the check was changed, so that a server is not charged for the recorder's own delays
+After [the failures at 0e4d0d8](#0e4d0d8) the check was changed, so that a server is not charged for the recorder's own delays
 ([mistake 6](#what-the-check-got-wrong), 1467414). Someone who had not written the change, nor read the implementation, reviewed it.
 
 **The verdict: it is sound, and holds a server to the same promise as strictly.**
@@ -73,37 +74,41 @@ After those failures the check was changed, so that a server is not charged for 
 - Nothing between a send and the arrival of its reply is taken off, be it a resend, a late accept or a reply in pieces.
   A missing stamp or a step of the clock makes a wait longer, never shorter.
 - Limits, load, seeds, the schedule of faults, the windows in which a site is excused, and all other checks are unchanged.
-- As a control, seed 8 below was judged without its list of faults, so that paused and killed replicas counted as up.
+- As a control, seed 8 at 0e4d0d8 was judged without its list of faults, so that paused and killed replicas counted as up.
   Both counts found the same 14,334 gaps.
 
 It does pass runs that the old timing failed: the recorder no longer uses up part of the 200 ms allowed for the way there and back.
 And while the recorder is held up it asks nothing, not even over TCP after a truncated reply, so a server's stall in
 just those moments is not seen. The old timing failed such a moment whether or not the server had stalled. So the report keeps both counts.
 
-The nine seeds were then run once each against 0e4d0d8, with the commands above, each alone on a virtual machine of 8 cores, up to four at a time.
+## The three commits before it
+
+They were checked in the same way. Unless stated, the recorder's own time was counted. A pass after a failure may be chance:
+seed 24 passed at 542f5d9, and failed before and after.
+
+### 0e4d0d8
+
+The nine seeds were run twice, once with each timing.
 
 | Seed | 3 | 4 | 8 | 13 | 24 | 31 | 32 | 33 | 41 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| Updates, each with an outcome | 8,755 | 8,625 | 3,312 | 8,873 | 3,288 | 7,802 | 6,388 | 6,366 | 17,175 |
-| Slowest with at most f faulty, ms | 673 | 725 | 1,046 | 790 | 583 | 581 | 1,231 | 1,017 | 945 |
-| Slowest answer of a replica that was up, by stamps, ms | 496 | 508 | 516 | 506 | 625 | 527 | 568 | 494 | 511 |
-| The same, with the recorder's own time | 498 | 508 | 517 | 506 | 1,005 | 575 | 590 | 563 | 560 |
-| The recorder's longest lag, ms | 123 | 108 | 185 | 81 | 524 | 190 | 228 | 196 | 153 |
+| **First set.** Slowest update with at most f faulty, ms | 698 | 748 | 702 | 909 | 836 | 815 | 1,265 | 1,202 | 822 |
+| Slowest answer of a replica that was up, ms | 520 | 586 | 518 | 509 | 858 | 548 | 563 | 516 | 528 |
+| Stolen, mean | 22% | 24% | 20% | 20% | 23% | 20% | 14% | 13% | 14% |
+| Gaps; there was no other violation | 0 | 0 | 0 | 0 | **95** | 0 | 0 | 0 | 0 |
+| **Second set.** Slowest update, ms | 673 | 725 | 1,046 | 790 | 583 | 581 | 1,231 | 1,017 | 945 |
+| Slowest answer, by stamps, ms | 496 | 508 | 516 | 506 | 625 | 527 | 568 | 494 | 511 |
 | Stolen, mean | 16% | 9% | 12% | 15% | 10% | 23% | 25% | 21% | 15% |
-| Stolen, in the worst second | 55% | 55% | 42% | 52% | 49% | 55% | 46% | 57% | 47% |
-| Gaps, by stamps | 0 | 0 | 0 | 0 | **5** | 0 | 0 | 0 | 0 |
+| Gaps, by stamps; there was no other violation | 0 | 0 | 0 | 0 | **5** | 0 | 0 | 0 | 0 |
 | Gaps, with the recorder's own time | 0 | 0 | 0 | 0 | **105** | 0 | 0 | 0 | 0 |
-| Any other violation | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
-| Result | Passed | Passed | Passed | Passed | **Failed** | Passed | Passed | Passed | Passed |
+| Result, both times | Passed | Passed | Passed | Passed | **Failed** | Passed | Passed | Passed | Passed |
 
-The two counts give the same result for every seed. **Seed 24 failed at the same place as before:** four proofs and one SOA took
-601 to 625 ms at replica 4, asked 1.2 to 1.5 s after four paused sites woke. Around then 47 to 74 threads were ready, 19 to 43% was stolen,
-and the recorder lagged by 524 and 222 ms. Proofs go over TCP, where the recorder's delay between connect and write still counts,
-so these five are not shown to be the replica's alone. They count against it all the same.
+Both failures were at replica 4, 1.2 to 1.8 s after four paused sites woke with 400 updates waiting. The first time, the recorder lagged by
+60, 237, 223 and 215 ms in those waits, and 35 to 37% was stolen. The second time, four proofs and one SOA took 601 to 625 ms by stamps,
+47 to 74 threads were ready, 19 to 43% was stolen, and the recorder lagged by 524 and 222 ms.
 
-## The two commits before it
-
-Both were checked in the same way. A pass after a failure may be chance: seed 24 passed at 542f5d9, and failed before and after.
+Beside [its Larkspur run](larkspur.md) the check passed, from second 0 to 1,189, with 11,951 updates and 304,450 honest answers.
+The slowest update took 635 ms.
 
 ### 542f5d9
 

@@ -1,54 +1,52 @@
 # The check on separate machines
 
 One machine cannot lose power or have seven clocks. So [the independent check](../docs/promises.md) was
-run against seven, again without reading the implementation. **At 0e4d0d8 part A failed**, for marked answers in a healthy
-cluster, and B and C passed. No round has found a break of P1, P2 or P3, or a saved update lost. Most
+run against seven, again without reading the implementation. **At cb05c7b part A failed**, for marked answers in a healthy
+cluster and five late answers, and B and C passed. No round has found a break of P1, P2 or P3, or a saved update lost. Most
 [earlier rounds](#earlier-rounds) failed some check of time.
 
 ## Results
 
-Commit 0e4d0d8, each part once, by [the schedule](#the-schedule) below. No site was hostile.
+Commit cb05c7b, seed 1, each part once, by [the schedule](#the-schedule) below. No site was hostile.
 
 | Part | Updates | Saved | Answers | Slowest update with at most f faulty | Slowest answer | Violations | Verdict |
 |---|--:|--:|--:|--:|--:|--:|---|
-| A: 25 ms, twelve faults | 100,039 | 48,932 | 1,706,211 | 1.02 s | 511 ms | **1,852 marks** | **Failed** |
-| B: a machine is replaced | 32,091 | 15,916 | 527,918 | 0.62 s | 427 ms | 0 | Passed |
-| C: 75 ms, three faults | 36,213 | 15,285 | 570,294 | 1.57 s | 889 ms | 0 | Passed |
+| A: 25 ms, twelve faults | 100,324 | 49,280 | 1,714,702 | 0.96 s | 2,064 ms | **242 marks, 5 gaps** | **Failed** |
+| B: a machine is replaced | 30,137 | 14,948 | 496,465 | 0.67 s | 482 ms | 0 | Passed |
+| C: 75 ms, three faults | 36,296 | 15,736 | 576,564 | 1.40 s | 966 ms | 0 | Passed |
 
-In B the machine was destroyed, and the site on its successor was in force 82 s later. The sites' own load met no wrong
-answer, no replica panicked, and the recorder never lagged.
+In B the machine was destroyed, and the site on its successor was in force 75 s later. The sites' own load met no wrong
+answer, no replica panicked, and the recorder never lagged. During A no other run shared the hosts, and each fault's steps began on time.
 
-**The marks in A** have two causes.
-
-- 851 were at replica 6, in four bursts: at seconds 111.6, 112.2, 210.2 and 348.9. The last came 21 s after any fault, and lasted
-  over a second, until the load ended. The host took 34% of that machine's processor time during A, and 9 to 25% of the others'.
-  That excuses nothing. This is finding 7.
-- 1,001 were at replica 3, from second 234.5 to 236.9. The step that ends the slow disks took 4.9 s, so they were slow until about
-  second 234.3, where the list of faults says 229.5. These marks are the test's own doing. The list was left as it was.
+- **The marks in A** were all at replica 6, in two bursts of 0.2 s at seconds 9.0 and 14.7, before any fault. Its machine was slow then:
+  the load on it was sent 25 to 39 ms late at the p99, and at site 1 under 4 ms. That excuses nothing. This is finding 7, so
+  **cb05c7b did not remove it**. In B replica 1 marked 91 answers in one such burst, which the check does not judge, as a site was gone.
+- **The gaps in A** were five proofs at replica 6, asked from second 128.8 to 129.1, while it was cut off. Each took 2.05 s or so.
+  This is finding 8. The next slowest answer took 474 ms.
 
 From a registrar's send to its third acknowledgment, in ms, for the saved updates that were sent in each stretch.
 Replicas were being replaced throughout.
 
 | Delay | Fault | Saved | p50 | p99 | Most | The worst registrar's p99 |
 |---|---|--:|--:|--:|--:|--:|
-| 25 ms | None, in the first 35 s | 5,104 | 258 | 479 | 610 | 520 |
-| | Two without power | 5,192 | 257 | 391 | 530 | 399 |
-| | Two cut off | 1,571 | 278 | 499 | 546 | 531 |
-| | Two that are not heard | 1,522 | 377 | 907 | 1,019 | 961 |
-| | Two that hear nothing | 1,498 | 296 | 571 | 716 | 659 |
-| | Two slow disks | 2,230 | 294 | 826 | 931 | 897 |
-| | Two full disks | 2,202 | 287 | 757 | 884 | 805 |
-| | Two clocks an hour off | 2,279 | 271 | 647 | 728 | 689 |
-| | One machine gone | 12,208 | 234 | 346 | 420 | 360 |
-| 75 ms | None, in the first 30 s | 3,915 | 577 | 1,042 | 1,234 | 1,093 |
-| | Two without power | 3,813 | 713 | 1,047 | 1,141 | 1,058 |
-| | Two cut off | 1,241 | 630 | 1,189 | 1,255 | 1,213 |
+| 25 ms | None, in the first 35 s | 5,391 | 219 | 381 | 520 | 397 |
+| | Two without power | 5,154 | 249 | 352 | 563 | 362 |
+| | Two cut off | 1,562 | 236 | 495 | 612 | 568 |
+| | Two that are not heard | 1,474 | 346 | 784 | 861 | 791 |
+| | Two that hear nothing | 1,549 | 233 | 695 | 843 | 773 |
+| | Two slow disks | 2,242 | 276 | 725 | 957 | 915 |
+| | Two full disks | 2,245 | 250 | 618 | 819 | 756 |
+| | Two clocks an hour off | 2,220 | 245 | 691 | 776 | 718 |
+| | One machine gone | 11,206 | 227 | 407 | 666 | 476 |
+| 75 ms | None, in the first 30 s | 4,018 | 596 | 1,097 | 1,281 | 1,187 |
+| | Two without power | 3,921 | 617 | 917 | 1,036 | 938 |
+| | Two cut off | 1,359 | 638 | 1,021 | 1,117 | 1,060 |
 
 - A stretch with no fault ends with the updates that are in flight when the next fault begins. At 97828c6 and 75 ms those
   took up to 1.82 s. **So a loss of two sites at 75 ms can leave as little as 0.18 s of the 2 s.**
-- The target of a p99 under 400 ms at 25 ms is **missed with no fault**, and met with two sites down. At 542f5d9 it was the
-  other way round, and at 97828c6 both were met. It is **missed under each other fault of two sites** in the table, all of which were shorter.
-- After all sites had been without power for 5 s, the slowest update took 7.7 s at 25 ms, and 8.4 s at 75.
+- The target of a p99 under 400 ms at 25 ms is met with no fault and with two sites down. Each of the two commits before missed one of
+  those. It is **missed under each other fault** in the table, most of which were shorter.
+- After all sites had been without power for 5 s, the slowest update took 7.3 s at 25 ms, and 8.3 s at 75.
 
 ## The set-up
 
@@ -106,9 +104,12 @@ Safety was kept in all. Round 4 was a rehearsal while the code was being mended.
 | | 7af35df | **Failed:** 5 gaps (6) | | |
 | 5 | 97828c6 | Passed | Passed | Passed |
 | 6 | 542f5d9 | Passed | Passed | Not run: the code had changed by then |
+| 7 | 0e4d0d8 | **Failed:** 1,852 marks (7) | Passed | Passed |
 
 Round 3 was begun twice. The first time, the recorder's machine was lost with its history, before any of it was judged.
 Round 4 also ran local seeds at 5687807: 13 passed, and **8 failed** with 75 gaps.
+In round 7, 851 marks were at replica 6, in four bursts, while the host took 34% of its machine's time. The other 1,001 were the test's own
+doing: the step that ends the slow disks took 4.9 s, and the list of faults was left as it was.
 
 The time to save, in ms, as p50 / p99 / most. [burnt-turns.md](burnt-turns.md) has what was done about two sites down.
 
@@ -122,6 +123,7 @@ The time to save, in ms, as p50 / p99 / most. [burnt-turns.md](burnt-turns.md) h
 | 7af35df | 211 / 288 / 568 | 267 / 742 / 959 | | |
 | 97828c6 | 217 / 350 / 652 | 226 / 379 / 622 | 562 / 1,572 / 1,819 | 601 / 1,279 / 1,487 |
 | 542f5d9 | 214 / 332 / 605 | 252 / 431 / 610 | | |
+| 0e4d0d8 | 258 / 479 / 610 | 257 / 391 / 530 | 577 / 1,042 / 1,234 | 713 / 1,047 / 1,141 |
 
 ## What it found
 
@@ -141,4 +143,7 @@ The time to save, in ms, as p50 / p99 / most. [burnt-turns.md](burnt-turns.md) h
 7. **A replica that is short of processor time marks all its answers, for a moment.** For 0.3 s or so before each burst, the other sites
    held queries twice as long as usual, and this one hardly at all. Then it marked every answer without waiting, though no site logged
    another as silent. That fits [leases.md](leases.md): one that fences late gets no new lease until it has caught up. That was inferred
-   from the record. The cause that was then found is that such a holder dropped its grants, which cb05c7b changed, after this round.
+   from the record. One cause was then found and mended in cb05c7b: [such a holder dropped its grants](bounded-waits.md#a-replica-that-trails).
+   **The bursts still come**, in the same shape. They lasted 0.2 s, where one had lasted over a second, but that is one run against one.
+8. **Five proofs at a replica that was cut off took 2.05 s**, while those around them took about 20 ms. Seen once. That is the time
+   that two lost SYNs would cost, but no packets were captured. Whether the site, the network or the recorder's machine caused it is not known.
