@@ -84,3 +84,7 @@ each site, which is 16 ms of them. So one that trailed by more than that never r
 for cut off. A unit test with a steady lag of 150 ms showed it at once. It now keeps one grant for each floor, and drops the highest first.
 
 We had put the marks under overload down to the backlog alone. Some of them may have been this.
+
+**That did not end the bursts.** By reading, a second cause remains. Asks count as in vain from when the lease last grew, even if a quorum grants
+them with floors not yet reached. So a holder that is a lease time behind is cut off just as its lease ends, and no query waits at all, although
+in that run 0.2 s would have been enough. The thing to try: while a quorum's grants come, let queries wait their limit before it counts as cut off.
