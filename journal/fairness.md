@@ -61,6 +61,9 @@ steal too. On the first machine 13, 16 and 42% of the crowd's attempts got no ou
 honest sites put out of leading. The two rows differ in both commit and machine, so they do not rank the commits.
 The same at 25 ms (`fairness-25ms`) was not run.
 
+The rivals were not run again at `cb05c7b`. One usual run of it (`--more "--size 20000 --seconds 12" --only usual`, on a
+busy host, 4 s of steal) had a p50 of 33 ms, a p99 of 51 and a maximum of 58, with no marked answer.
+
 Earlier, at `3cb9fa5`, in one run each, the usual p99 was 43 ms. It was 138 and 105 ms beside the movers, and 174 ms
 beside 12 s of the crowd.
 

@@ -71,10 +71,43 @@ the worst of it: on a quiet one their p99 is 230 to 240 ms. So the ratios flatte
 
 ### 3,000 updates a second
 
+    experiments/update-speed/run attacks-3000 results.jsonl --more "--size 20000 --seconds 35"
+
+One run of 35 s each at commit `cb05c7b`, alone on a virtual machine of 32 cores (AMD EPYC) whose host was busy. "Steal"
+is how long the machine's cores waited for their host, in all, during a run and its setting up, some 72 s.
+
+| | p50, ms | p99, ms | Max, ms | Throughput | p99 after 30 s, ms | Cores a replica | Marked answers | Named | Not leading | Steal, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| clean | 418 | 754 | 1,040 | 99.1% | 718 | 2.19 | 0 | - | - | 318 |
+| clean, with recovery | 354 | 684 | 871 | 99.1% | 700 | 2.25 | 0 | - | - | 222 |
+| `silent` | 344 | 631 | 852 | 99.1% | 618 | 2.21 | 0 | - | 6 7 | 185 |
+| `slow-leader` | 333 | 883 | 1,146 | 99.3% | 410 | 2.27 | 0 | - | 6 7 | 153 |
+| `withhold` | 312 | 1,352 | 1,717 | 99.2% | 406 | 2.25 | **315** | - | 6 7 | 124 |
+| `revoke` | 311 | 449 | 559 | 99.2% | 437 | 2.29 | 0 | - | 7 | 128 |
+| `censor` | 306 | 637 | 863 | 99.3% | 384 | 2.25 | 0 | - | 6 7 | 130 |
+| `equivocate` | 367 | 640 | 837 | 99.2% | 672 | 2.22 | **161** | - | - | 163 |
+| `bad-shares` | 340 | 641 | 790 | 99.1% | 647 | 2.24 | 0 | 6 7 | - | 182 |
+| `bad-dealing`, with recovery | 330 | 562 | 762 | 99.1% | 482 | 2.28 | 0 | 6 7 | - | 173 |
+| `slow-fence` | 346 | 629 | 775 | 99.0% | 615 | 2.29 | 0 | - | - | 162 |
+| `forge-referral` | 289 | 383 | 430 | 99.3% | 367 | 2.33 | 0 | - | - | 78 |
+| `replay` | 283 | 377 | 477 | 99.3% | 363 | 2.33 | 0 | - | - | 63 |
+| `false-ack` | 290 | 372 | 421 | 99.3% | 386 | 2.24 | 0 | - | - | 81 |
+| `bad-chunks`, with recovery | 296 | 429 | 570 | 99.3% | 451 | 2.28 | 0 | 6 7 | - | 103 |
+| `flood` | 327 | 597 | 793 | 99.4% | 412 | 2.25 | 0 | 6 7 | 7 | 134 |
+| `withhold,flood` | 307 | 1,052 | 1,513 | 99.2% | 802 | 2.28 | 0 | 6 7 | 6 7 | 82 |
+| `withhold,slow-fence` | 363 | 1,217 | 1,588 | 99.0% | 515 | 2.21 | 0 | - | 6 7 | 172 |
+
+- Every update was saved, none took 2 s, and throughput was 99% or more. No answer was wrong or stale.
+- The clean runs drew the most steal, so this table gives no fair ratio to a clean run. The p99 after 30 s is of only 5 s.
+- Two runs had marked answers. Their cause was not looked into.
+- Against `revoke` and `flood` only one site was out of leading at the end, and against `equivocate` none.
+
+#### Earlier runs
+
     experiments/update-speed/run attacks-3000 results.jsonl --more "--size 20000"
 
-One run of 50 s each, on 32-core virtual machines (AMD EPYC). "Steal" is how long the machine's cores waited for their
-host, in all. No answer was wrong or stale in either table, and no saved update was missing.
+One run of 50 s each, on 32-core virtual machines (AMD EPYC).
+No answer was wrong or stale in either table, and no saved update was missing.
 
 **Two at a time, each on 16 cores,** at commit `97828c6`. Each two rows ran together, and share their steal.
 
