@@ -60,7 +60,10 @@ got SERVFAIL or nothing, which the check counts and allows.
 **Seed 24's pass does not show that it is mended.** It failed twice at 0e4d0d8, at the same kind of moment as seed 32 here.
 This time next to nothing was stolen from its machine.
 
-The record beside the Larkspur run of cb05c7b has not been judged yet.
+**Beside [the Larkspur run](larkspur.md) of cb05c7b the check passed**, on 32 cores, judged with `--hostile 6,7` and no list of
+faults. One recorder ran from the start of the load for 1,050 s (seed 1), and a second from second 1,045 to 1,190 (seed 2), so the load's
+last 10 s are not in the record. They sent 11,951 updates, of which 10,104 were saved and the rest refused, and validated 304,640 honest
+answers. The slowest update took 446 ms. There was no violation, no gap by either count, and neither recorder lagged.
 
 ## Timed by the kernel's stamps
 
