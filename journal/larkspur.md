@@ -3,7 +3,7 @@
     septet-lab larkspur
 
 Three runs, of successive commits, on a 32-core virtual machine (Xeon, one disk) that held all seven sites and 417 client
-processes. The independent check's recorder ran beside each. In the last four minutes of the second, so did a small build at idle priority.
+processes. The independent check's recorder ran beside each. In the last minutes of the second, so did a small build at idle priority.
 The replica that is killed is a hostile one, so that there are never more than two faults. The plots are of the last run.
 
 | | `97828c6` | `0e4d0d8` | `cb05c7b` | Target |
