@@ -1,6 +1,7 @@
 //! A seeded schedule of faults for a local cluster, and the list of faults that the judge reads.
 
 mod sites;
+mod watch;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -36,6 +37,10 @@ pub struct Fault {
     pub from_unix_ms: i64,
     /// When it was undone.
     pub to_unix_ms: i64,
+    /// Paused sites whose warden started another replica, and when that was seen. From then on
+    /// they are only impaired.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced_unix_ms: Vec<(u8, i64)>,
 }
 
 /// What a fault does to its sites.
@@ -224,7 +229,8 @@ impl Injector<'_> {
         let from_unix_ms = unix_us() / 1000;
         let outcome = action(self);
         let (what, sites, to_unix_ms) = (what.into(), sites.into(), unix_us() / 1000);
-        self.done.push(Fault { what, effect, sites, from_unix_ms, to_unix_ms });
+        let replaced_unix_ms = Vec::new();
+        self.done.push(Fault { what, effect, sites, from_unix_ms, to_unix_ms, replaced_unix_ms });
         outcome
     }
 
@@ -234,10 +240,17 @@ impl Injector<'_> {
         means: Means,
         meanwhile: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
+        let mut watch = None;
         let outcome = self.noted(means.verb(), Effect::Down, victims, |this| {
             this.sites.take_down(victims, means)?;
+            if let Means::Pause = means {
+                watch = Some(this.sites.watch_paused(victims)?);
+            }
             meanwhile(this)
         });
+        if let (Some(watch), Some(fault)) = (watch, self.done.last_mut()) {
+            fault.replaced_unix_ms = watch.end();
+        }
         outcome.and(self.sites.bring_back(victims, means))
     }
 
@@ -315,5 +328,47 @@ impl Injector<'_> {
             sleep(CALM);
             Ok(())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_pause_lists_only_the_site_where_another_replica_runs() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = |site: u8, name: &str| dir.path().join(site.to_string()).join(name);
+        let name = |site, role, pid: u32| fs::write(file(site, role), pid.to_string()).unwrap();
+        let replicas = [1, 2, 3, 4, 5].map(|id| {
+            fs::create_dir(file(id, "")).unwrap();
+            let pid_file = file(id, "replica.pid");
+            serde_json::json!({"id": id, "host": "::1", "dns_port": 53, "pid_file": pid_file})
+        });
+        let cluster = serde_json::json!({"origin": ".", "dnskey": "", "replicas": replicas});
+        fs::write(dir.path().join("cluster.json"), cluster.to_string()).unwrap();
+        let mut processes = [(); 6].map(|()| Command::new("sleep").arg("60").spawn().unwrap());
+        (1..=5).zip(&processes).for_each(|(site, it)| name(site, "replica.pid", it.id()));
+        name(4, "candidate.pid", processes[5].id());
+
+        let sites = Sites::of(dir.path(), Path::new("false")).unwrap();
+        let rng = ChaCha8Rng::seed_from_u64(1);
+        let mut injector = Injector { sites, rng, hostile: &[], done: Vec::new() };
+        let mut not_before_ms = 0;
+        // Site 1 stays paused, 2 has no replica, 3 gains a candidate, and 4's paused one takes over.
+        let outcome = injector.without(&[1, 2, 3, 4, 5], Means::Pause, |_| {
+            fs::remove_file(file(2, "replica.pid"))?;
+            name(3, "candidate.pid", std::process::id());
+            fs::rename(file(4, "candidate.pid"), file(4, "replica.pid"))?;
+            not_before_ms = unix_us() / 1000;
+            name(5, "replica.pid", std::process::id());
+            Ok(())
+        });
+        processes.iter_mut().for_each(|it| drop(it.kill().and_then(|()| it.wait())));
+        outcome.unwrap();
+        let replaced = &injector.done[0].replaced_unix_ms;
+        assert!(matches!(replaced[..], [(5, at_ms)] if at_ms >= not_before_ms), "{replaced:?}");
     }
 }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use super::watch::Watch;
 use crate::cluster::{Cluster, Replica};
 
 #[derive(Clone, Copy)]
@@ -62,6 +63,11 @@ impl Sites {
             }
         }
         Ok(())
+    }
+
+    pub fn watch_paused(&self, sites: &[u8]) -> Result<Watch> {
+        let files = sites.iter().map(|&site| Ok((site, self.path(site, |it| &it.pid_file)?)));
+        Ok(Watch::begin(files.collect::<Result<_>>()?, self.paused.clone()))
     }
 
     pub fn bring_back(&mut self, sites: &[u8], means: Means) -> Result<()> {
@@ -121,7 +127,7 @@ impl Sites {
     }
 }
 
-fn read_pid(file: &Path) -> Option<Pid> {
+pub fn read_pid(file: &Path) -> Option<Pid> {
     let pid = fs::read_to_string(file).ok()?.trim().parse().ok()?;
     (pid > 1).then(|| Pid::from_raw(pid))
 }

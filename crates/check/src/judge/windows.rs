@@ -19,6 +19,7 @@ struct Window<'a> {
     fault: &'a Fault,
     from_us: Micros,
     to_us: Micros,
+    replaced_us: Vec<(u8, Micros)>,
 }
 
 pub struct Windows<'a> {
@@ -34,6 +35,7 @@ impl<'a> Windows<'a> {
             fault,
             from_us: on_clock(fault.from_unix_ms),
             to_us: on_clock(fault.to_unix_ms),
+            replaced_us: fault.replaced_unix_ms.iter().map(|it| (it.0, on_clock(it.1))).collect(),
         };
         let mut all: Vec<_> = faults.iter().map(window).collect();
         all.sort_by_key(|window| window.from_us);
@@ -72,10 +74,12 @@ impl<'a> Windows<'a> {
         let holding =
             self.all.iter().filter(|it| it.from_us + ONSET <= from_us && to_us <= it.to_us);
         let mut unreachable = BTreeSet::<u8>::new();
-        for Window { fault, .. } in holding {
+        for Window { fault, replaced_us, .. } in holding {
+            let still_down =
+                |site: &&u8| !replaced_us.iter().any(|it| it.0 == **site && it.1 < to_us);
             let inside = fault.sites.iter().any(|&site| server == Server::Replica(site));
             match (fault.effect, server) {
-                (Effect::Down, _) => unreachable.extend(&fault.sites),
+                (Effect::Down, _) => unreachable.extend(fault.sites.iter().filter(still_down)),
                 (Effect::CutOff, Server::Replica(_)) => {
                     let beyond = |site: &&u8| fault.sites.contains(site) != inside;
                     unreachable.extend(self.sites.iter().filter(beyond));
@@ -95,7 +99,7 @@ impl<'a> Windows<'a> {
     }
 
     pub fn require_evidence(&self, fates: &Fates, answers: &[Answer], report: &mut Report) {
-        for &Window { fault, from_us, to_us } in &self.all {
+        for &Window { fault, from_us, to_us, ref replaced_us } in &self.all {
             let during = |time: Micros| (from_us..=to_us).contains(&time);
             let pending = |it: &&Fate| it.update.sent_us < to_us && from_us < it.decided_us();
             let in_flight = fates.values().filter(pending).count();
@@ -109,6 +113,9 @@ impl<'a> Windows<'a> {
                 "{title}: {in_flight} updates in flight, {saved} saved; \
                  {fresh} unmarked and {marked} marked answers"
             ));
+            for &(site, at_us) in replaced_us {
+                report.note(format!("    site {site} had another replica from {}", seconds(at_us)));
+            }
 
             let anyone_up =
                 self.sites.iter().any(|&it| self.is_up(Server::Replica(it), from_us, to_us));

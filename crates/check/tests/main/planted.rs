@@ -71,7 +71,8 @@ impl Case {
         let [from_unix_ms, to_unix_ms] =
             [from_us, to_us].map(|time| (self.history.header.unix_us + time) / 1000);
         let (what, effect, sites) = ("planted".into(), Effect::Down, sites.into());
-        self.faults.push(Fault { what, effect, sites, from_unix_ms, to_unix_ms });
+        let replaced_unix_ms = Vec::new();
+        self.faults.push(Fault { what, effect, sites, from_unix_ms, to_unix_ms, replaced_unix_ms });
     }
 }
 
@@ -360,6 +361,24 @@ fn no_mark_and_no_servfail_with_three_sites_gone() {
             case.saved(|_| true).attempts.push(silence);
         });
     }
+}
+
+#[test]
+fn a_replaced_site_is_gone_until_then_and_faulty_throughout() {
+    let found = |sites: &[u8], replaced_s: Option<i64>| {
+        let mut case = REAL.clone();
+        case.faults.clear();
+        case.add_fault(sites, -2 * SECOND, 60 * SECOND);
+        let fault = &mut case.faults[0];
+        fault.replaced_unix_ms.extend(replaced_s.map(|it| (1, fault.from_unix_ms + 1000 * it)));
+        let report = case.judged();
+        (report.violations(Check::Marked), report.violations(Check::Served))
+    };
+    let (unmarked, gaps) = found(&[1, 2, 3], None);
+    assert_eq!(found(&[1, 2, 3], Some(0)), (0, gaps));
+    assert!((1..unmarked).contains(&found(&[1, 2, 3], Some(8)).0));
+    assert_eq!(found(&[1, 2, 3], Some(62)), (unmarked, gaps));
+    assert_eq!(found(&[1, 2, 3, 4], Some(0)).0, unmarked);
 }
 
 #[test]
