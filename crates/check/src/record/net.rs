@@ -5,9 +5,10 @@ use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
+use nix::errno::Errno;
+use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::io::{AsyncWriteExt, Interest};
-use tokio::net::{TcpSocket, TcpStream, UdpSocket};
+use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::timeout;
 
 use super::stamps::{self, Moment};
@@ -39,14 +40,30 @@ pub async fn exchange(to: SocketAddr, message: &[u8], tcp: bool) -> io::Result<E
 
 async fn over_tcp(to: SocketAddr, message: &[u8]) -> io::Result<Exchange> {
     let socket = tcp_socket(to)?;
+    let framed = [&(message.len() as u16).to_be_bytes(), message].concat();
     let sent = Moment::now();
-    let mut stream = socket.connect(to).await?;
-    stream.write_all(&[&(message.len() as u16).to_be_bytes(), message].concat()).await?;
+    let written = connect_and_write(&socket, to, &framed)?;
+    let mut stream = TcpStream::from_std(socket.into())?;
+    stream.write_all(&framed[written..]).await?;
     let mut length = [0; 2];
     let length_away = fill(&stream, &mut length, sent).await?;
     let mut reply = vec![0; u16::from_be_bytes(length).into()];
     let away = fill(&stream, &mut reply, sent).await?.max(length_away);
     Ok(Exchange { reply, away })
+}
+
+/// Returns how much could be written at once. Over loopback the handshake is usually complete when
+/// `connect` returns, and waiting for the runtime to say so would keep the question here. Such a
+/// wait cannot be taken off afterwards: the server may have been late with its accept meanwhile.
+fn connect_and_write(socket: &Socket, to: SocketAddr, framed: &[u8]) -> io::Result<usize> {
+    match socket.connect(&to.into()) {
+        Err(error) if error.raw_os_error() != Some(Errno::EINPROGRESS as i32) => return Err(error),
+        _ => {}
+    }
+    match socket.send(framed) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
+        written => written,
+    }
 }
 
 /// Returns how long after `sent` all of it had arrived.
@@ -65,11 +82,11 @@ async fn fill(stream: &TcpStream, mut rest: &mut [u8], sent: Moment) -> io::Resu
 
 /// A machine that loses power closes nothing, so the kernel probes the connection. Only the
 /// server's kernel need answer. A server that just keeps silent is waited for, and not asked again.
-fn tcp_socket(to: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+fn tcp_socket(to: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(to), Type::STREAM.nonblocking(), None)?;
     let probes = TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY);
-    SockRef::from(&socket).set_tcp_keepalive(&probes)?;
-    SockRef::from(&socket).set_tcp_user_timeout(Some(DEAD_AFTER))?;
+    socket.set_tcp_keepalive(&probes)?;
+    socket.set_tcp_user_timeout(Some(DEAD_AFTER))?;
     // A read has the stamp of its last segment, which on a real network may have overtaken a lost one.
     if to.ip().is_loopback() {
         stamps::enable(&socket);
@@ -118,12 +135,14 @@ mod tests {
     use std::time::Instant;
 
     use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-    use socket2::SockFilter;
+    use socket2::{SockFilter, SockRef};
     use tokio::io::AsyncReadExt;
     use tokio::net::TcpListener;
     use tokio::task::JoinHandle;
 
     use super::*;
+
+    const BPF_RETURN: u16 = 6;
 
     /// The server's end, once it has read the whole message, and the client that waits on it.
     async fn unanswered() -> (TcpStream, JoinHandle<io::Result<Exchange>>) {
@@ -137,7 +156,6 @@ mod tests {
 
     #[tokio::test]
     async fn a_dead_connection_is_given_up_and_a_silent_server_is_waited_for() {
-        const BPF_RETURN: u16 = 6;
         let (mut silent, patient) = unanswered().await;
         // Twice, so that the silence lasts twice as long as it takes to give up.
         for _ in 0..2 {
@@ -220,6 +238,57 @@ mod tests {
         for (udp_flags, least) in [(Some(WHOLE), STALL * 5 / 4), (None, STALL / 4)] {
             let (away, rest) = timed(udp_flags, STALL).await;
             assert!(rest >= least, "{udp_flags:?}: {away:?} away, and {rest:?} here");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_question_over_tcp_does_not_wait_for_the_recorders_next_turn() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        // A busy kernel may put off a handshake, and then the question has to wait.
+        for _ in 0..5 {
+            let asking = exchange(listener.local_addr().unwrap(), &[0; 12], true);
+            let mut asking = std::pin::pin!(asking);
+            assert!(futures::poll!(&mut asking).is_pending());
+            let (mut server, _) = listener.accept().await.unwrap();
+            if let Ok(read) = timeout(10 * LATE, server.read_exact(&mut [0; 14])).await {
+                return assert_eq!(read.unwrap(), 14);
+            }
+        }
+        panic!("no question left in the turn of its connect");
+    }
+
+    #[tokio::test]
+    async fn a_lost_syn_and_a_full_listen_queue_count_in_full() {
+        let _stamping = stamps::keep_enabled().unwrap();
+        for full_queue in [false, true] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let (address, options) = (listener.local_addr().unwrap(), SockRef::from(&listener));
+            let mut queued = None;
+            if full_queue {
+                options.listen(0).unwrap();
+                queued = Some(TcpStream::connect(address).await.unwrap());
+                poll(&mut [PollFd::new(listener.as_fd(), PollFlags::POLLIN)], PollTimeout::NONE)
+                    .unwrap();
+            } else {
+                options.attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
+            }
+            let mut asking = std::pin::pin!(exchange(address, &[0; 12], true));
+            assert!(futures::poll!(&mut asking).is_pending());
+            let began = Instant::now();
+            tokio::time::sleep(LATE).await;
+            match queued {
+                Some(_) => drop(listener.accept().await.unwrap()),
+                None => options.detach_filter().unwrap(),
+            }
+            let serving = async {
+                let (mut server, _) = listener.accept().await.unwrap();
+                server.read_exact(&mut [0; 14]).await.unwrap();
+                let taken = began.elapsed();
+                server.write_all(&[0, 1, 7]).await.unwrap();
+                taken
+            };
+            let (exchange, taken) = tokio::join!(asking, serving);
+            assert!(exchange.unwrap().away >= taken, "full queue: {full_queue}");
         }
     }
 
