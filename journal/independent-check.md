@@ -237,6 +237,8 @@ One more run with stepped clocks recorded nothing, as two of its sites were neve
 4. Under `--no-restart` a warden restarted a killed candidate. If that was the only process left, it held each query for 1.2 s.
 5. One serial can have several sealed roots. That is by design, but the glossary suggested otherwise.
 6. **Proofs took up to 0.76 s** while three sites were faulty. Each was asked over UDP and then TCP, and could wait twice.
+7. **A warden's restart of its replica leaves a gap at a site that nobody touched** (seed 32 on 4 cores, the code of 3a60570). Site 6 began its turn
+   during an outage. 20 s after its ticket, and 0.3 s after the outage ended, its warden restarted the old replica, and the site gave only SERVFAIL for 1.2 s.
 
 Findings 2 to 4 have not been seen since a66d8a3, and [bounded-waits.md](bounded-waits.md) is about 6.
 
@@ -276,6 +278,25 @@ load, so an old history can be judged by them.
    and the record could not say whose time that was. Taking the lags off would have been simplest, but a starved machine holds up
    the replicas at the same moments. So each leg is now timed from just before its send or connect to the kernel's stamp on the reply,
    and only the rest is taken off, only from the wait for an answer. No limit, load or schedule changed, and the report gives both counts.
-   Two delays of the recorder's still count against the server. One is between the connect and the write, where a late accept could hide.
+   Two delays of the recorder's still count against the server. One is between the connect and the write, where a late accept could hide (see 8).
    The other is a late read over TCP beyond loopback, where the last segment may have overtaken a lost one.
    Old histories have no stamps and are judged as before, so **the runs that failed stay failed**, and whose delay it was stays unknown.
+7. **It listed a site as down that was running.** In seed 32 on 4 cores, three sites were paused for 27 s. After 20 s site 5's warden
+   replaced its paused replica, as [recovery.md](../docs/recovery.md) says it does. Five sites then reached each other, and the check
+   blamed 4 unmarked answers, all given after that. Pausing the warden too, or each new process, would have made the list true, but would have spared the
+   cluster a restart in mid-outage, which it must bear. So nothing that is done to the sites has changed. The list now says when
+   another replica was seen to run, and from then on that site is not counted among the gone. It is faulty as before, for every other check.
+   With the time from the site's log, that history has no such violation in 8,295 answers (of 11,100 before), and keeps its 12 gaps.
+8. **It kept a question waiting on an open connection, and charged the server.** After a connect the recorder waited for its runtime's next turn
+   before it wrote. Two runs of seed 32, on 4 and 5 cores of a busy machine, timed that for 38,807 questions. For all but 3 the handshake was complete when
+   `connect` returned. Even so about 1,770 then waited for over 100 ms, and up to 414 ms. Of the 7 answers that came too late, all went over TCP and
+   had waited 143 to 387 ms in this way. Without that, 6 took at most 539 ms, and one still 626 ms.
+   Taking the wait off would be unsound, since a server may be late with its accept in the same moments. So the recorder now writes in the same turn as it
+   connects, and **nothing more is taken off**. A thread that is preempted between the two calls still counts against the server.
+   A server now meets a connection that is open but silent less often, which was never part of the load.
+
+Before 7 and 8 were mended, seed 32 ran five times on 4 to 6 cores, at 3a60570. One run passed. One had 400 late updates, and three had 1, 12 and 72 gaps.
+The 1 and the 12 were of 7 questions, and by the seed each matches one that goes over TCP, as one in ten does. The other 65 of the 72 are finding 7.
+No history says what a server would have done with an earlier question, so **these runs stay failed**, as does seed 32 of cb05c7b.
+Afterwards it ran once on 4 cores and once on 5, with the same product. Both passed, each with a paused replica replaced, and with 407 and 3 gaps
+if the recorder's own time counted. That does not show that finding 7 is mended: in the first, site 6 was restarted again, and merely came back in time.
