@@ -6,7 +6,7 @@
 //!
 //! Heights here are those of versions. Times are on this replica's own monotonic clock.
 
-use super::lateness::Lateness;
+use super::{lateness::Lateness, reach::Reach};
 use crate::{links::Peer, shared::Identity, timing::Timing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::Site;
@@ -82,19 +82,9 @@ pub struct Leases {
     grants: BTreeMap<Site, Grants>,
     /// How far a quorum's grants reach.
     lease_until: Duration,
-    /// Routine asks since that last moved.
-    asks_in_vain: u32,
     reach: Reach,
     lateness: Lateness,
     outbox: Vec<(Option<Identity>, Message)>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Reach {
-    Quorum,
-    CutOff,
-    /// Grants have been coming again since this time, but only for asks made long before.
-    Returning(Duration),
 }
 
 #[derive(Default)]
@@ -124,12 +114,27 @@ impl Holder {
 
 #[derive(Default)]
 struct Grants {
-    /// Queries that arrived by then are covered, as far as this site goes.
-    until: Duration,
-    /// The same, once this replica has fenced each floor.
-    unreached: BTreeMap<u64, Duration>,
+    usable: Term,
+    /// Usable once this replica has fenced each floor.
+    unreached: BTreeMap<u64, Term>,
+    /// The latest ask that was granted at all.
+    asked_at: Duration,
     /// From the ask to the grant, the last time.
     round_trip: Duration,
+}
+
+/// The latest times of some grants from one site.
+#[derive(Clone, Copy, Default)]
+struct Term {
+    asked_at: Duration,
+    /// Queries that arrived by then are covered, as far as this site goes.
+    until: Duration,
+}
+
+impl Term {
+    fn join(self, other: Self) -> Self {
+        Self { asked_at: self.asked_at.max(other.asked_at), until: self.until.max(other.until) }
+    }
 }
 
 impl Leases {
@@ -149,9 +154,8 @@ impl Leases {
             start_floor: None,
             peers: BTreeMap::new(),
             grants: BTreeMap::new(),
-            asks_in_vain: 0,
             lease_until: Duration::ZERO,
-            reach: Reach::Quorum,
+            reach: Reach::default(),
             lateness: Lateness::new(timing),
             outbox: Vec::new(),
         }
@@ -190,7 +194,9 @@ impl Leases {
     /// Asks every site for a grant. `routine` asks are those made by the clock, not for a query.
     pub fn ask(&mut self, now: Duration, routine: bool) {
         if !self.surrendered {
-            self.asks_in_vain = self.asks_in_vain.saturating_add(routine.into());
+            if routine {
+                self.reach.asked();
+            }
             self.broadcast(Body::Ask { at_us: now.as_micros() as u64 }, now);
         }
     }
@@ -221,13 +227,14 @@ impl Leases {
                 let length = Duration::from_micros(length_us).min(self.timing.lease);
                 let asked_at = Duration::from_micros(asked_at_us).min(now);
                 let grants = self.grants.entry(from.site).or_default();
-                grants.round_trip = now - asked_at;
+                (grants.asked_at, grants.round_trip) =
+                    (asked_at.max(grants.asked_at), now - asked_at);
                 // The lowest floors stay. One that trails would otherwise never reach any.
                 if grants.unreached.len() >= MAX_UNREACHED_GRANTS {
                     grants.unreached.pop_last();
                 }
-                let until = grants.unreached.entry(floor).or_default();
-                *until = (asked_at + length).max(*until);
+                let term = grants.unreached.entry(floor).or_default();
+                *term = term.join(Term { asked_at, until: asked_at + length });
             }
             Body::Grant { .. } | Body::Status => {}
         }
@@ -277,7 +284,7 @@ impl Leases {
         // Rule: a grant counts only once the holder has fenced all that the grantor had released.
         for grants in self.grants.values_mut() {
             let reached = grants.unreached.extract_if(..=self.fenced, |_, _| true);
-            grants.until = reached.map(|(_, until)| until).fold(grants.until, Duration::max);
+            grants.usable = reached.map(|(_, term)| term).fold(grants.usable, Term::join);
         }
         self.extend_lease(now);
         let Message { fenced, released, .. } = self.message(Body::Status);
@@ -287,19 +294,12 @@ impl Leases {
     }
 
     fn extend_lease(&mut self, now: Duration) {
-        let until = kth_greatest(self.grants.values().map(|grants| grants.until), self.quorum);
-        if until > self.lease_until {
-            (self.lease_until, self.asks_in_vain) = (until, 0);
-            if self.reach == Reach::CutOff {
-                self.reach = Reach::Returning(now);
-            }
-        }
-        self.reach = match self.reach {
-            _ if self.asks_in_vain >= ASKS_PER_LEASE => Reach::CutOff,
-            // Holding queries again any sooner would open a second gap when a partition heals.
-            Reach::Returning(since) if until >= since => Reach::Quorum,
-            reach => reach,
+        let of_quorum = |time: fn(&Grants) -> Duration| {
+            kth_greatest(self.grants.values().map(time), self.quorum)
         };
+        self.lease_until = of_quorum(|grants| grants.usable.until);
+        let (granted, usable) = (of_quorum(|g| g.asked_at), of_quorum(|g| g.usable.asked_at));
+        self.reach.observe(granted, usable, self.lease_until, now);
     }
 
     fn of_quorum(&self, height: impl Fn(&Holder) -> u64) -> u64 {
@@ -343,10 +343,9 @@ impl Leases {
         self.agreed.min(self.fenced)
     }
 
-    /// No quorum has given it grants that it can use for a whole lease time. Asks are counted and
-    /// not timed, so one that wakes from a pause asks first.
+    /// Whether it is of no use for a query to wait for a lease.
     pub fn is_cut_off(&self) -> bool {
-        self.surrendered || self.reach != Reach::Quorum
+        self.surrendered || self.reach.is_cut_off()
     }
 
     /// Whether `site` has spoken within the last two lease times.

@@ -4,22 +4,25 @@
 //! disk, and released by a quorum. [`leases`] is the protocol, which runs beside the signing
 //! rounds. This module feeds it, and publishes its conclusions to the server as a [`View`].
 
+mod asking;
 mod lateness;
 pub mod leases;
+mod reach;
 mod stall;
 mod upcoming;
 
 use crate::{
-    Runtime,
+    Runtime, Timing,
     intake::{Gossip, Intake},
     links::{Channel, Outbox, Peer},
     served::served,
     shared::Shared,
     watched::Watched,
 };
+use asking::Asking;
 use commonware_macros::select;
 use futures::FutureExt;
-use leases::{ASKS_PER_LEASE, Leases, Message, Run};
+use leases::{Leases, Message, Run};
 use septet_ledger::{Block, Version};
 use septet_server::{Exposed, Fences, Served, View};
 use septet_zone::trie::Key;
@@ -31,8 +34,6 @@ use upcoming::Upcoming;
 const MAX_UNEXPOSED: usize = 512;
 /// Grants run out without a message, so the rule is looked at again this often.
 const TICK: Duration = Duration::from_millis(20);
-/// Queries that wait for a lease share an ask with all that come within this time.
-const ASK_GAP: Duration = Duration::from_millis(2);
 /// Messages taken in before conclusions are drawn.
 const MAX_BURST: usize = 64;
 /// A replica whose newest block is older than this trusts no grant: its roster may be so old
@@ -141,14 +142,7 @@ impl Exposer {
         let me = Peer { site: shared.site, identity: shared.identity };
         let mut leases =
             Leases::new(me, random(&mut ctx), shared.cluster.quorum(), timing, on_disk);
-        let mut unexposed = Unexposed {
-            upcoming: Upcoming::new(timing.backlog),
-            fenced: VecDeque::new(),
-            stored: VecDeque::new(),
-            stored_height: 0,
-            exposed_height: 0,
-            stall: Stall::new(timing.query_wait),
-        };
+        let mut unexposed = Unexposed::new(timing);
         let mut view = View {
             fenced: on_disk,
             wait_limit: timing.query_wait,
@@ -156,25 +150,14 @@ impl Exposer {
             hold_negative: self.policy.hold_negative,
             ..View::default()
         };
-        let (mut routine_ask_at, mut asked_at) = (Duration::ZERO, Duration::ZERO);
-        let (mut needs_lease, mut is_lease_wanted, mut has_said_hello) = (false, false, false);
+        let (mut asking, mut has_said_hello) = (Asking::new(timing), false);
         loop {
             let now = (self.uptime)();
             let (is_surrendering, hello) =
                 self.read_news(&mut ctx, &mut leases, &mut unexposed, &mut view);
-            needs_lease |= is_lease_wanted || shared.is_in_force();
-            is_lease_wanted |= needs_lease && leases.is_running_low(now) && now >= asked_at + TICK;
-            let is_routine = now >= routine_ask_at;
-            if needs_lease && (is_routine || (is_lease_wanted && now >= asked_at + ASK_GAP)) {
-                // The first ask starts the count of those in vain.
-                leases.ask(now, is_routine && !asked_at.is_zero());
-                (asked_at, is_lease_wanted) = (now, false);
-            } else if is_routine {
-                leases.keep_alive(now);
-            }
+            let is_routine = asking.ask_if_due(&mut leases, shared.is_in_force(), now);
             if is_routine {
                 self.note_silence(&leases);
-                routine_ask_at = now + timing.lease / ASKS_PER_LEASE;
             }
             // The first goes out at once: with f sites down, all leases hang on its return.
             if let Some(hello) = hello.filter(|_| is_routine || !has_said_hello) {
@@ -199,8 +182,8 @@ impl Exposer {
                 _ = self.freshness.0.until(|news| news.unread) => {},
                 _ = shared.stored.after(unexposed.stored_height) => {},
                 (peer, message) = inbox.recv() => leases.receive(peer, message, (self.uptime)()),
-                _ = self.exposed.lease_wanted() => is_lease_wanted = true,
-                _ = ctx.sleep(routine_ask_at.saturating_sub(now).min(if is_lease_wanted { ASK_GAP } else { TICK })) => {},
+                _ = self.exposed.lease_wanted() => asking.is_wanted = true,
+                _ = ctx.sleep(asking.rest(now)) => {},
             }
             for (peer, message) in
                 std::iter::from_fn(|| inbox.recv().now_or_never()).take(MAX_BURST)
@@ -306,6 +289,12 @@ impl Exposer {
 }
 
 impl Unexposed {
+    fn new(timing: Timing) -> Self {
+        let (upcoming, stall) = (Upcoming::new(timing.backlog), Stall::new(timing.query_wait));
+        let (fenced, stored, stored_height, exposed_height) = Default::default();
+        Self { upcoming, fenced, stored, stored_height, exposed_height, stall }
+    }
+
     fn fences(&mut self) -> Fences {
         if self.fenced.len() > MAX_UNEXPOSED {
             self.fenced =

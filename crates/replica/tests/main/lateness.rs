@@ -108,3 +108,34 @@ fn a_holder_that_trails_gets_its_queries_covered_and_is_not_cut_off() {
         assert!(tick < 100 || holder.lease_until() + lag + timing.pace >= now);
     }
 }
+
+/// For a second a holder is punctual and gets whole leases. Then it gets grants of no length, with
+/// floors that it reaches after `lag`. Returns how long after that it takes itself for cut off.
+fn cut_off_after(lag: Duration, grantors: u8) -> Option<Duration> {
+    let (timing, late_at) = (Timing::new(&Default::default()), Duration::from_secs(1));
+    let height_at = |time: Duration| time.as_millis() as u64;
+    let mut holder = Leases::new(Peer { site: 1, identity: [1; 32] }, [0; 16], 5, timing, 0);
+    let is_cut_off_at = |now: &Duration| {
+        let is_late = *now >= late_at;
+        holder.fence(height_at(if is_late { now.saturating_sub(lag) } else { *now }));
+        holder.ask(*now, true);
+        let (asked_at_us, floor) = (now.as_micros() as u64, height_at(*now));
+        let length_us = if is_late { 0 } else { timing.lease.as_micros() as u64 };
+        let body = Body::Grant { to: [0; 16], asked_at_us, length_us, floor };
+        let grant = Message { run: [1; 16], fenced: floor, released: floor, body };
+        for site in (2..=7).take(if is_late { grantors.into() } else { 6 }) {
+            holder.receive(Peer { site, identity: [site; 32] }, grant, *now);
+        }
+        holder.settle(*now);
+        holder.is_cut_off()
+    };
+    (1..40).map(|ask| timing.heartbeat * ask).find(is_cut_off_at).map(|now| now - late_at)
+}
+
+#[test]
+fn a_holder_that_falls_behind_is_cut_off_later_than_one_that_is_not_heard() {
+    let ms = Duration::from_millis;
+    assert_eq!(cut_off_after(ms(100), 4), Some(ms(300)));
+    assert_eq!([100, 600].map(|lag| cut_off_after(ms(lag), 6)), [None, None]);
+    assert_eq!(cut_off_after(ms(5_000), 6), Some(ms(700)));
+}
