@@ -33,6 +33,10 @@ const MAX_WAITING_UPDATES: usize = 16_384;
 const VERDICTS_PER_WRITE: usize = 256;
 /// How long a client has to take its last replies and close.
 const LINGER: Duration = Duration::from_millis(100);
+/// A client that closes its half just after its last message still wants the replies. One that does
+/// so after this long has given up on them, and is owed none (RFC 7766 §6.2.4). Keeping its
+/// connection would hold up the next one from that port, once its machine has forgotten this one.
+const GIVEN_UP_AFTER: Duration = Duration::from_millis(500);
 
 thread_local! {
     /// Room for the longest reply, lent to the connection that is answering. One for each
@@ -67,7 +71,6 @@ pub async fn serve(
         if state.output.bytes.len() > MAX_OUTPUT_BYTES {
             return Ok(());
         }
-        // A client that has closed only its own half still gets all replies.
         let is_transferring = state.transfer.is_some();
         if !(wanted_bytes > 0 || is_owed || has_output || is_transferring) {
             break;
@@ -77,6 +80,7 @@ pub async fn serve(
         let (is_backed_up, has_waiting) = (state.is_backed_up, state.room.has_waiting());
         let has_room = !state.output.is_full();
         let may_read = wanted_bytes > 0 && has_room && !is_backed_up && !is_transferring;
+        state.listening_since = may_read.then(|| state.listening_since.unwrap_or(now));
         let mut reader = (&mut reader).take(wanted_bytes);
         tokio::select! {
             biased;
@@ -96,22 +100,12 @@ pub async fn serve(
             Ok(()) = published.changed(), if has_waiting => state.review(),
             Ok(()) = phases.changed() => {}
             () = state.intake.moved(), if is_backed_up => {}
-            read = reader.read_buf(&mut state.input), if may_read => {
-                state.more_input = is_more(read)?;
-            }
+            read = reader.read_buf(&mut state.input), if may_read => state.have_read(read)?,
             () = sleep(state.room.until_tick(now)), if has_waiting => {}
             () = sleep_until(state.last_progress + service.patience(phase)), if !is_owed => break,
         }
     }
     timeout(LINGER, part(reader, writer)).await?
-}
-
-/// TLS calls it an error if the client ends without a farewell, but messages carry their length.
-fn is_more(read: io::Result<usize>) -> io::Result<bool> {
-    match read {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
-        read => Ok(read? > 0),
-    }
 }
 
 /// Closing with input unread would reset the connection, and replies on their way could be lost.
@@ -132,6 +126,9 @@ struct Connection<'a> {
     /// Read into only while it holds no whole message, which bounds it.
     input: BytesMut,
     more_input: bool,
+    /// Since when it has been ready to read, and nothing has come.
+    listening_since: Option<Duration>,
+    has_given_up: bool,
     had_message: bool,
     output: Output,
     reply: Vec<u8>,
@@ -152,6 +149,8 @@ impl<'a> Connection<'a> {
             transfer: None,
             input,
             more_input: true,
+            listening_since: None,
+            has_given_up: false,
             had_message: false,
             output: Output::default(),
             reply: Vec::new(),
@@ -165,7 +164,18 @@ impl<'a> Connection<'a> {
 
     /// Whether the client is waiting for us. Both waits are bounded.
     fn is_owed(&self) -> bool {
-        self.waiting_updates > 0 || self.room.has_waiting()
+        !self.has_given_up && (self.waiting_updates > 0 || self.room.has_waiting())
+    }
+
+    fn have_read(&mut self, read: io::Result<usize>) -> io::Result<()> {
+        self.more_input = match read {
+            // TLS wants a farewell, but messages carry their length.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => false,
+            read => read? > 0,
+        };
+        let is_late = |since| uptime() >= since + GIVEN_UP_AFTER;
+        self.has_given_up = self.listening_since.take().is_some_and(is_late) && !self.more_input;
+        Ok(())
     }
 
     /// A server that is stopping reads only the rest of a message, or a connection's first.

@@ -29,6 +29,18 @@ fn queries_overtake_thousands_of_updates_and_a_half_closed_client_gets_every_ver
 }
 
 #[test]
+fn a_client_that_closes_long_after_its_update_is_not_waited_for() {
+    let server = Fixture::new(patient());
+    let client = Tcp::to(server.address);
+    client.send(&update(1));
+    let _undecided = server.next_update();
+    // The client's own patience, which is what the server goes by.
+    std::thread::sleep(Duration::from_secs(1));
+    client.0.shutdown(Shutdown::Write).unwrap();
+    client.expect_closed();
+}
+
+#[test]
 fn messages_may_be_cut_anywhere() {
     let server = Fixture::new(patient());
     let client = Tcp::to(server.address);
