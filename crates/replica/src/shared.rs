@@ -124,3 +124,25 @@ impl Shared {
         }
     }
 }
+
+#[cfg(test)]
+impl Shared {
+    /// That of a replica of site 7 that has not begun to run, and whose uptime stands still.
+    pub fn for_test() -> Arc<Self> {
+        let folder = tempfile::tempdir().unwrap();
+        crate::secrets::create(folder.path(), 1).unwrap();
+        let config = crate::Config {
+            cluster: septet_ledger::testing::Log::new(1, 0).cluster,
+            site: 7,
+            incarnation: 1,
+            vault: Arc::new(crate::secrets::Folder::open(folder.path(), 1).unwrap()),
+            listen: [127, 0, 0, 1].into(),
+            conduct: Arc::new(crate::Honest),
+            policy: Default::default(),
+            serials: Default::default(),
+            uptime: Arc::new(Default::default),
+            date: Arc::new(std::time::SystemTime::now),
+        };
+        crate::Replica::new(config).unwrap().shared
+    }
+}

@@ -140,29 +140,14 @@ impl elector::Elector<Scheme> for Leaders {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Config, Honest, Replica, links::public_key, secrets};
+    use crate::links::public_key;
     use commonware_consensus::types::{Epoch, View};
-    use septet_ledger::testing::Log;
-    use std::time::{Duration, SystemTime};
+    use std::time::Duration;
 
     /// How far the clock leaps for a first leader that falls silent after `before`.
     fn leap_after(before: impl FnOnce(&Leaders)) -> Duration {
-        let (cluster, folder) = (Log::new(1, 0).cluster, tempfile::tempdir().unwrap());
-        secrets::create(folder.path(), 1).unwrap();
-        let config = Config {
-            cluster: cluster.clone(),
-            site: 7,
-            incarnation: 1,
-            vault: Arc::new(secrets::Folder::open(folder.path(), 1).unwrap()),
-            listen: [127, 0, 0, 1].into(),
-            conduct: Arc::new(Honest),
-            policy: Default::default(),
-            serials: Default::default(),
-            uptime: Arc::new(Duration::default),
-            date: Arc::new(SystemTime::now),
-        };
-        let (shared, affairs) =
-            (Replica::new(config).unwrap().shared, Affairs::at_genesis(&cluster));
+        let shared = Shared::for_test();
+        let affairs = Affairs::at_genesis(&shared.cluster);
         let members = Set::from_iter_dedup(affairs.roster.identities().iter().map(public_key));
         let (patience, leap) = (Arc::new(Patience::new(7, shared.timing)), Leap::default());
         let leaders = Leaders::new(&affairs, &members, &shared, &patience, &leap);

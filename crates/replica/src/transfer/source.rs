@@ -28,14 +28,16 @@ impl<E: Runtime> Source<E> {
         Self { other_port: self.other_port, ..twin }
     }
 
-    /// A source that fails, or lacks what is asked, is next tried on its site's other port.
+    /// A source that fails, or lacks what is asked, is next tried on its site's other port. It
+    /// stays there only while that has news: it may be a candidate's, which lives on steps itself.
     pub async fn ask(&mut self, request: Request, limit: Duration) -> anyhow::Result<Reply> {
         let timeout = self.ctx.sleep(limit);
         let reply = select! {
             reply = self.exchange(request) => reply,
             _ = timeout => Err(anyhow::anyhow!("no answer within {limit:?}")),
         };
-        if matches!(reply, Err(_) | Ok(Reply::Lacking)) {
+        let has_no_news = matches!(&reply, Ok(Reply::Steps(steps, _)) if steps.is_empty());
+        if matches!(reply, Err(_) | Ok(Reply::Lacking)) || (self.other_port && has_no_news) {
             self.connection = None;
             self.other_port = !self.other_port;
         }
@@ -80,5 +82,41 @@ impl<E: Runtime> Source<E> {
         let checked = summary.verify(&self.shared.cluster);
         checked.inspect_err(|unsound| self.shared.blame(self.site, unsound))?;
         Ok(*summary)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::*, *};
+    use commonware_runtime::{Listener, Network, Runner, Spawner, Supervisor, deterministic};
+
+    #[test]
+    fn a_source_does_not_stay_with_a_candidate_that_has_no_news() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let shared = Shared::for_test();
+            let card = shared.head.get().affairs.roster.card(1).unwrap().clone();
+            let serve = async |incarnation, steps: usize| {
+                let mut listener = ctx.bind(card.transfer_address(incarnation)).await.unwrap();
+                ctx.child("port").spawn(move |_| async move {
+                    let (_, mut sink, mut stream) = listener.accept().await.unwrap();
+                    while receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES).await.is_ok() {
+                        let reply = Reply::Steps(vec![Bytes::new(); steps], false);
+                        send(&mut sink, &reply).await.unwrap();
+                    }
+                });
+            };
+            let mut source = Source::new(ctx.child("source"), shared, 1);
+            let mut steps = async || {
+                let request = Request::Steps { after: 0, wait: false };
+                match source.ask(request, Duration::from_secs(1)).await {
+                    Ok(Reply::Steps(steps, _)) => Some(steps.len()),
+                    _ => None,
+                }
+            };
+            serve(2, 0).await;
+            assert_eq!([steps().await, steps().await], [None, Some(0)]);
+            serve(1, 3).await;
+            assert_eq!([steps().await, steps().await], [Some(3); 2]);
+        });
     }
 }
