@@ -24,7 +24,11 @@ pub fn message(input: &[u8]) -> bool {
         1 => decode(bytes).is_some_and(request),
         2 => decode(bytes).is_some_and(reply),
         3 => decode(bytes).is_some_and(|step| follow(&step)),
-        4 => matches!(decode(bytes), Some(BlockMessage::Block(it)) if it.is_within_limits()),
+        4 => decode(bytes).is_some_and(|message| match message {
+            BlockMessage::Block(block) => block.is_within_limits(),
+            BlockMessage::Ancestors(blocks) => blocks.iter().all(|block| block.is_within_limits()),
+            BlockMessage::Want(..) => false,
+        }),
         5 => decode::<SigningMessage>(bytes).is_some(),
         _ => decode::<SealedDecision>(bytes).is_some_and(|decision| {
             let proposal = HISTORY.log.mandate(septet_ledger::operators::Action::Thaw).proposal;

@@ -64,7 +64,7 @@ impl Flood {
             leases::Message { run, fenced: 0, released: 0, body: leases::Body::Ask { at_us: 0 } };
         let mut messages = vec![
             (Lane::Blocks, 2, encode(&BlockMessage::Block(block.into()))),
-            (Lane::Blocks, 2, encode(&BlockMessage::Want(head.digest))),
+            (Lane::Blocks, 2, encode(&BlockMessage::Want(head.digest, u8::MAX))),
             (Lane::Gossip, 1, encode(&Gossip::Updates(updates))),
             (Lane::Gossip, 1, encode(&Gossip::Hello(run))),
             (Lane::Leases, 20, encode(&ask)),

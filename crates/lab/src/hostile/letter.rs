@@ -35,7 +35,8 @@ impl Letter {
     pub fn block(&self) -> Option<Arc<Block>> {
         match self.read(Lane::Blocks)? {
             BlockMessage::Block(block) => Some(block),
-            BlockMessage::Want(_) => None,
+            BlockMessage::Ancestors(mut blocks) => blocks.pop(),
+            BlockMessage::Want(..) => None,
         }
     }
 

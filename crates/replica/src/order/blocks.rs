@@ -8,7 +8,7 @@ use crate::{
     Runtime, encode,
     intake::{Fingerprint, fingerprint, notice_fingerprint},
     lane::Ration,
-    links::{Inbox, Outbox},
+    links::{Inbox, Outbox, Peer},
     shared::Shared,
     store::Journal,
     watched::Watched,
@@ -26,27 +26,35 @@ use std::{
 use tokio::sync::mpsc;
 
 /// Blocks held from each site before consensus has named them.
-const MAX_OFFERED: usize = 8;
+const MAX_OFFERED: usize = 2 * MAX_ANCESTORS;
+const MAX_OFFERED_BYTES: usize = 8 * Block::MAX_BYTES;
+/// One that was away may lack hundreds of blocks, and cannot afford a round trip for each.
+const MAX_ANCESTORS: usize = 32;
 /// Blocks kept below the stored version, for peers that are a little behind.
 const RETAINED_BLOCKS: u64 = 64;
-/// A request of 33 bytes can fetch a whole block.
+/// A request of 34 bytes can fetch a whole block, or many small ones.
 const WANTED_BYTES_PER_S: u64 = 8 << 20;
+const MIN_WANTED_BYTES: usize = 2 << 10;
 /// For so many heights after a site had to ask for a leader's block, it is sent the next ones.
 const REMEMBERED_WANT_BLOCKS: u64 = 512;
 const SEGMENT_BYTES: u64 = 1 << 20;
 
-/// A block, or a request for the one with this digest.
+/// What goes in the lane for blocks.
 #[derive(BorshSerialize, BorshDeserialize)]
-#[allow(missing_docs)]
 pub enum Message {
+    /// From its leader, or because it was wanted.
     Block(Arc<Block>),
-    Want(Hash),
+    /// Asks for the block with this digest, and for so many of its ancestors.
+    Want(Hash, u8),
+    /// They go ahead of the block that was wanted, and in one message, as a lane drops a long burst.
+    Ancestors(Vec<Arc<Block>>),
 }
 
 /// A block, with what is worked out from it once.
 pub struct Held {
     pub block: Arc<Block>,
     pub digest: Hash,
+    bytes: usize,
     /// Of its updates, in order.
     pub fingerprints: Vec<Fingerprint>,
     /// Of its notices.
@@ -63,7 +71,17 @@ impl Held {
         let fingerprints = block.updates.iter().map(|update| fingerprint(update)).collect();
         let notices = block.notices.iter().map(notice_fingerprint).collect();
         let (digest, (reached, kept_at, finalized_at)) = (block.digest(), Default::default());
-        Arc::new(Self { digest, fingerprints, notices, reached, kept_at, finalized_at, block })
+        let bytes = borsh::object_length(&block).unwrap_or(Block::MAX_BYTES);
+        Arc::new(Self {
+            digest,
+            bytes,
+            fingerprints,
+            notices,
+            reached,
+            kept_at,
+            finalized_at,
+            block,
+        })
     }
 }
 
@@ -95,6 +113,27 @@ impl Shelf {
             || self.offered.values().flatten().find(|held| held.digest == *digest).cloned();
         self.kept(digest).or_else(offered)
     }
+
+    fn offer(&mut self, site: Site, held: Arc<Held>) {
+        let (offered, mut bytes) = (self.offered.entry(site).or_default(), 0);
+        offered.truncate(MAX_OFFERED - 1);
+        offered.push_front(held);
+        offered.retain(|held| {
+            bytes += held.bytes;
+            bytes <= MAX_OFFERED_BYTES
+        });
+    }
+
+    /// A kept block and then its ancestors, as far as they are no larger together than one may be.
+    fn lineage(&self, digest: &Hash) -> impl Iterator<Item = Arc<Held>> {
+        let mut bytes = 0;
+        std::iter::successors(self.kept(digest), |held| self.kept(&held.block.parent))
+            .take(1 + MAX_ANCESTORS)
+            .take_while(move |held| {
+                bytes += held.bytes;
+                bytes <= Block::MAX_BYTES
+            })
+    }
 }
 
 impl Blocks {
@@ -120,6 +159,16 @@ impl Blocks {
 
     /// Waits for a block, and after `grace` asks f + 1 peers at a time for it.
     pub async fn obtain(&self, clock: &impl Clock, digest: Hash, grace: Duration) -> Arc<Held> {
+        self.obtain_with(clock, digest, 0, grace).await
+    }
+
+    async fn obtain_with(
+        &self,
+        clock: &impl Clock,
+        digest: Hash,
+        ancestors: u8,
+        grace: Duration,
+    ) -> Arc<Held> {
         let ask = async {
             clock.sleep(grace).await;
             let peers: Vec<Site> = self.shared.peers().collect();
@@ -128,7 +177,7 @@ impl Blocks {
                 let roster = self.shared.head.with(|head| head.affairs.roster.clone());
                 let asked = turns.by_ref().take(self.shared.cluster.faults() + 1);
                 for card in asked.filter_map(|site| roster.card(*site)) {
-                    self.outbox.send(&card.member.identity, &Message::Want(digest));
+                    self.outbox.send(&card.member.identity, &Message::Want(digest, ancestors));
                 }
                 clock.sleep(self.shared.timing.retry).await;
             }
@@ -189,28 +238,38 @@ impl Blocks {
         let mut ration = Ration::new(WANTED_BYTES_PER_S);
         loop {
             match inbox.recv().await {
-                (peer, Message::Want(digest)) => {
+                (peer, Message::Want(digest, ancestors)) => {
                     let affordable = |held: &Arc<Held>| {
-                        let bytes = borsh::object_length(&held.block).unwrap_or(Block::MAX_BYTES);
-                        ration.take(peer.site, bytes, inbox.now())
+                        ration.take(peer.site, held.bytes.max(MIN_WANTED_BYTES), inbox.now())
                     };
-                    if let Some(held) = self.get(&digest).filter(affordable) {
-                        let Block { leader, height, .. } = *held.block;
-                        self.shelf.with(|shelf| shelf.wanted.insert((leader, peer.site), height));
-                        self.outbox.send(&peer.identity, &Message::Block(held.block.clone()));
-                    }
-                }
-                (peer, Message::Block(block)) if block.is_within_limits() => {
-                    let held = Held::new(block);
-                    self.shelf.update(|shelf| {
-                        let offered = shelf.offered.entry(peer.site).or_default();
-                        offered.truncate(MAX_OFFERED - 1);
-                        offered.push_front(held);
+                    let wanted: Vec<_> = self.shelf.with(|shelf| {
+                        let lineage = shelf.lineage(&digest).take(1 + usize::from(ancestors));
+                        lineage.take_while(affordable).collect()
                     });
+                    self.hand_out(peer, wanted);
                 }
-                (peer, Message::Block(_)) => self.shared.blame(peer.site, "an oversized block"),
+                (peer, Message::Block(block)) => self.take(peer.site, vec![block]),
+                (peer, Message::Ancestors(blocks)) => self.take(peer.site, blocks),
             }
         }
+    }
+
+    fn take(&self, site: Site, blocks: Vec<Arc<Block>>) {
+        if blocks.len() > MAX_ANCESTORS || !blocks.iter().all(|block| block.is_within_limits()) {
+            return self.shared.blame(site, "an oversized block");
+        }
+        let held: Vec<_> = blocks.into_iter().map(Held::new).collect();
+        self.shelf.update(|shelf| held.into_iter().for_each(|held| shelf.offer(site, held)));
+    }
+
+    fn hand_out(&self, peer: Peer, lineage: Vec<Arc<Held>>) {
+        let mut blocks = lineage.iter().map(|held| held.block.clone());
+        let Some(wanted) = blocks.next() else { return };
+        self.shelf.with(|shelf| shelf.wanted.insert((wanted.leader, peer.site), wanted.height));
+        if lineage.len() > 1 {
+            self.outbox.send(&peer.identity, &Message::Ancestors(blocks.collect()));
+        }
+        self.outbox.send(&peer.identity, &Message::Block(wanted));
     }
 
     /// Writes kept blocks, and drops those that stored versions have left behind.
@@ -300,9 +359,11 @@ impl Blocks {
         mut digest: Hash,
         known: (u64, Hash),
     ) -> Vec<Arc<Held>> {
-        let mut chain = Vec::new();
+        let mut chain: Vec<Arc<Held>> = Vec::new();
         while digest != known.1 {
-            let held = self.obtain(clock, digest, Duration::ZERO).await;
+            let missing = chain.last().map_or(0, |child| child.block.height - known.0 - 1);
+            let ancestors = missing.saturating_sub(1).min(MAX_ANCESTORS as u64) as u8;
+            let held = self.obtain_with(clock, digest, ancestors, Duration::ZERO).await;
             if held.block.height <= known.0 {
                 break;
             }
