@@ -10,6 +10,7 @@ mod alarm;
 mod blocks;
 mod leaders;
 mod patience;
+mod retimed;
 mod spare;
 mod stopwatch;
 mod voter;
@@ -45,6 +46,7 @@ use commonware_utils::{NZU16, NZUsize, NonZeroDuration, ordered::Set};
 use futures::{StreamExt, stream::FuturesUnordered};
 use leaders::Leaders;
 use patience::{Leap, Patience, Patient};
+use retimed::Retimed;
 use septet_ledger::{Affairs, Progress};
 use std::{collections::BTreeMap, sync::Arc};
 use stopwatch::Stopwatch;
@@ -196,6 +198,7 @@ impl<E: Runtime> Order<E> {
             forward: simplex::ForwardPolicy::Disabled,
         };
         let ctx = Patient::new(ctx.child("simplex"), patience.clone(), leap, alarm.clone());
+        let repairs = (Retimed::new(repairs.0, &ctx, timing), repairs.1);
         (simplex::Engine::new(ctx, config).start(votes, certificates, repairs), leaders)
     }
 }
