@@ -18,6 +18,7 @@
 //! All of this takes time, randomness, network and disk from a [`Runtime`]. [`process`] puts it on
 //! a real one, behind real DNS sockets.
 
+mod admission;
 mod budget;
 mod clock;
 mod conduct;

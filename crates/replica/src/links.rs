@@ -3,7 +3,9 @@
 //! A link may drop any message. Each stage repeats what it must.
 
 use crate::{
-    Runtime, encode,
+    Runtime,
+    admission::{MAX_INCARNATIONS_PER_SITE, follow_rosters},
+    encode,
     handshake::Handshake,
     lane::{Ends, Lane, Receiving, Sending},
     metered::Metered,
@@ -18,23 +20,17 @@ use commonware_cryptography::{
     ed25519::{PrivateKey, PublicKey},
 };
 use commonware_macros::select;
-use commonware_p2p::{
-    Address, AddressableManager, AddressableTrackedPeers, Receiver as _, Recipients, Sender as _,
-    authenticated::lookup,
-};
+use commonware_p2p::{Receiver as _, Recipients, Sender as _, authenticated::lookup};
 use commonware_runtime::{Handle, Quota};
 use commonware_stream::cups;
 use commonware_utils::{
     NZU32, NZUsize,
-    ordered::Map,
     sync::{Mutex, RwLock},
 };
 use septet_ledger::Site;
 use std::{collections::BTreeMap, marker::PhantomData, net::SocketAddr, sync::Arc, time::Duration};
 
 const MAX_MESSAGE_BYTES: usize = Lane::Blocks.max_bytes();
-/// For each site: in force at the stored version and at the head, with a ticket, and being dealt to.
-const MAX_INCARNATIONS_PER_SITE: usize = 4;
 
 pub type RawChannel<E> = (Sending<E>, Receiving);
 /// Sends without asking the replica's conduct.
@@ -142,51 +138,6 @@ pub fn start<E: Runtime>(
         None.with_context(|| format!("the peer links on {listen} failed: is the port free?"))
     });
     (links, task)
-}
-
-/// Admits new incarnations as their tickets are executed, and cuts off those that are replaced.
-async fn follow_rosters(
-    ctx: impl Runtime,
-    shared: &Shared,
-    mut oracle: lookup::Oracle<PublicKey>,
-    names: &Directory,
-) {
-    let mut admitted = BTreeMap::new();
-    for generation in 0.. {
-        let (head, stored) = (shared.head.get(), shared.stored.get());
-        let in_force_on_disk = stored.iter().flat_map(|v| &v.state().affairs.roster.sites);
-        let incarnations = in_force_on_disk.map(|card| (card.id, &card.member));
-        let wanted: BTreeMap<Identity, (Site, SocketAddr)> = incarnations
-            .chain(head.affairs.incarnations())
-            .filter_map(|(site, member)| {
-                let address = head.affairs.roster.card(site)?.link_address(member.incarnation);
-                Some((member.identity, (site, shared.conduct.route(address))))
-            })
-            .collect();
-        if wanted != admitted {
-            if admitted.keys().any(|identity| !wanted.contains_key(identity)) {
-                // One that is replaced has no vote any more, but may have leases to give back.
-                ctx.sleep(shared.timing.lease).await;
-            }
-            let named = wanted.iter().map(|(id, (site, _))| (*id, (*site, public_key(id))));
-            *names.write() = named.collect();
-            // Only one end of a link dials. A dialer refuses calls from the peer that it dials,
-            // so on a slow network two would refuse each other for ever.
-            let [dialed, awaited] = [true, false].map(|dials| {
-                let peers = wanted.iter().filter(|(id, _)| (**id > shared.identity) == dials);
-                Map::from_iter_dedup(
-                    peers.map(|(id, (_, at))| (public_key(id), Address::from(*at))),
-                )
-            });
-            oracle.track(generation, AddressableTrackedPeers::new(dialed, awaited));
-            admitted = wanted;
-        }
-        let stored_height = stored.map_or(0, |version| version.height());
-        select! {
-            _ = shared.head.until(|new| new.progress.height != head.progress.height) => {},
-            _ = shared.stored.after(stored_height) => {},
-        }
-    }
 }
 
 fn typed<E: Runtime, M>((sender, receiver): RawChannel<E>) -> Channel<M> {
