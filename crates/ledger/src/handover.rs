@@ -38,6 +38,8 @@ pub enum Report {
     Named(u64),
     /// That roster names this very one.
     InForce,
+    /// Fewer than 2f other sites are in reach, so no vote of this site could finish a handover.
+    Stranded,
     /// The log knows another incarnation of the site with this number, which is not below its own.
     Outnumbered(u64),
     /// It has read its vote journal, and has added to it.

@@ -8,11 +8,14 @@ use crate::{
     transfer::{self, fetch},
 };
 use commonware_runtime::Clock;
-use futures::future::join4;
+use commonware_utils::sync::Mutex;
+use futures::future::join5;
 use septet_ledger::{Affairs, Candidacy, Notice, handover::Report};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// A peer that has not answered a roll call for this long is out of reach.
+const ROLL_PERIOD: Duration = Duration::from_secs(4);
 
 impl Replica {
     /// Tells `report` of every change in its standing, for as long as it runs.
@@ -35,7 +38,9 @@ impl Replica {
                 ctx.sleep(PROGRESS_INTERVAL).await;
             }
         };
-        join4(founded, voting, progress, self.watch_roster(&ctx, &report)).await;
+        let (roster, reach) =
+            (self.watch_roster(&ctx, &report), watch_reach(&ctx, shared, &report));
+        join5(founded, voting, progress, roster, reach).await;
     }
 
     async fn watch_roster(&self, ctx: &impl Runtime, report: &impl Fn(Report)) {
@@ -75,6 +80,26 @@ impl Replica {
             _ = logged => tracing::info!("recovery: ticket logged"),
             _ = transfer::present(&ctx, shared, &ticket) => {},
         }
+    }
+}
+
+/// Until it is in force, says again and again if too few of the other sites are in reach.
+async fn watch_reach(ctx: &impl Runtime, shared: &Arc<Shared>, report: &impl Fn(Report)) {
+    shared.caught_up.until(|caught_up| *caught_up).await;
+    let present = Mutex::new(BTreeSet::new());
+    let note = |site| _ = present.lock().insert(site);
+    let count = async {
+        loop {
+            ctx.sleep(ROLL_PERIOD).await;
+            if std::mem::take(&mut *present.lock()).len() + 1 < shared.cluster.quorum() {
+                report(Report::Stranded);
+            }
+        }
+    };
+    commonware_macros::select! {
+        _ = shared.head.until(|head| shared.is_in(&head.affairs.roster)) => {},
+        _ = transfer::call_the_roll(ctx, shared, ROLL_PERIOD / 4, note) => {},
+        _ = count => {},
     }
 }
 

@@ -194,6 +194,7 @@ impl Warden {
                     *stuck_at = Some(world.time.now() + HANDOVER_PATIENCE);
                 }
             }
+            Report::Stranded => *stuck_at = stuck_at.map(|_| world.time.now() + HANDOVER_PATIENCE),
             Report::InForce => self.hand_over(world.time.now()),
             _ => {}
         }

@@ -15,7 +15,7 @@ mod source;
 mod work;
 
 pub use allowance::Allowance;
-pub use errands::{exchange_marks, present};
+pub use errands::{call_the_roll, exchange_marks, present};
 pub use history::History;
 pub use source::Source;
 
@@ -62,6 +62,8 @@ pub enum Request {
     Ticket(Box<Notice>),
     /// Keep this mark, and show the highest that its signer has left.
     Mark(SignedMark),
+    /// Whether it is in force.
+    RollCall,
 }
 
 /// What it answers.

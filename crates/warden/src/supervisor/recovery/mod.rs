@@ -289,6 +289,11 @@ impl Warden {
             }
             Report::Fetching(done) => attempt.fetched = Some(done.clamp(0.0, 1.0)),
             Report::Named(number) => attempt.named = Some(number),
+            // A restart would then only take one more site from those that still answer. The old
+            // replica may bring this about, but gains no more than until the candidate is given up.
+            Report::Stranded => {
+                attempt.stuck_at = attempt.stuck_at.map(|_| Instant::now() + HANDOVER_PATIENCE);
+            }
             Report::Ready(keys) => {
                 if let Err(error) = self.grant_ticket(keys) {
                     self.candidate_failed(&format!("{error:#}"));
