@@ -17,7 +17,7 @@ use std::{
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// Always [`Genesis::FORMAT`].
-    #[serde(default = "first_format")]
+    #[serde(default = "current_format")]
     pub format: u32,
     /// The zone's name, in lower case, with its final dot.
     pub origin: String,
@@ -94,13 +94,13 @@ impl Default for Settings {
 #[error("{0}")]
 pub struct InvalidGenesis(pub(crate) String);
 
-fn first_format() -> u32 {
-    1
+fn current_format() -> u32 {
+    Genesis::FORMAT
 }
 
 impl Genesis {
     /// The version of this file, and of the protocols that follow from it.
-    pub const FORMAT: u32 = 1;
+    pub const FORMAT: u32 = 2;
 
     /// Names the cluster. Every signature and handshake between its sites is bound to it.
     pub fn digest(&self) -> [u8; 32] {
@@ -109,7 +109,7 @@ impl Genesis {
 
     /// Checks what no type can.
     pub fn check(&self) -> Result<(), InvalidGenesis> {
-        ensure(self.format == Self::FORMAT, "its format is not 1: use the release that wrote it")?;
+        ensure(self.format == Self::FORMAT, "its format is not 2: use the release that wrote it")?;
         self.check_sites()?;
         self.check_registrars()?;
         self.check_operators()?;

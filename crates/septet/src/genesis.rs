@@ -118,7 +118,7 @@ pub(crate) fn assemble(
 
 /// Reads and checks a genesis file.
 pub(crate) fn load(path: &Path) -> Result<Genesis> {
-    let genesis: Genesis = files::read_json(path)?;
+    let genesis = files::read_genesis(path)?;
     genesis.check().with_context(|| format!("{} is not valid", path.display()))?;
     Ok(genesis)
 }

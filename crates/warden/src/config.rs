@@ -70,7 +70,7 @@ impl Config {
         let (text, malformed) =
             (files::read(&path)?, || format!("{} is malformed", path.display()));
         let table: toml::Table = text.parse().with_context(malformed)?;
-        files::check_format(&path, table.get("format"))?;
+        files::check_format(&path, table.get("format"), files::FORMAT)?;
         let config: Self = toml::from_str(&text).with_context(malformed)?;
         ensure!(!config.dns_listen.is_empty(), "{}: dns_listen is empty", path.display());
         config.dns.check().with_context(|| path.display().to_string())?;

@@ -1,6 +1,7 @@
 //! Small files that must be whole after a crash, and locks that end with their process.
 
 use anyhow::{Context, Result, bail, ensure};
+use septet_ledger::Genesis;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 use std::{
@@ -55,11 +56,11 @@ pub fn read(path: &Path) -> Result<String> {
 }
 
 /// To be called before the rest is parsed, as a later format would merely look malformed.
-pub(crate) fn check_format(path: &Path, found: Option<impl ToString>) -> Result<()> {
+pub(crate) fn check_format(path: &Path, found: Option<impl ToString>, known: u32) -> Result<()> {
     let found = found.map_or(FORMAT.to_string(), |found| found.to_string());
     ensure!(
-        found == FORMAT.to_string(),
-        "{} is in format {found}, and this release reads {FORMAT}: use the release that wrote it",
+        found == known.to_string(),
+        "{} is in format {found}, and this release reads {known}: use the release that wrote it",
         path.display()
     );
     Ok(())
@@ -67,9 +68,18 @@ pub(crate) fn check_format(path: &Path, found: Option<impl ToString>) -> Result<
 
 /// Reads a JSON file.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    read_json_in(FORMAT, path)
+}
+
+/// Reads a genesis file, whose format is also that of the log and of all that passes between sites.
+pub fn read_genesis(path: &Path) -> Result<Genesis> {
+    read_json_in(Genesis::FORMAT, path)
+}
+
+fn read_json_in<T: DeserializeOwned>(format: u32, path: &Path) -> Result<T> {
     let malformed = || format!("{} is malformed", path.display());
     let mut json: Value = serde_json::from_str(&read(path)?).with_context(malformed)?;
-    check_format(path, json.as_object_mut().and_then(|fields| fields.remove("format")))?;
+    check_format(path, json.as_object_mut().and_then(|fields| fields.remove("format")), format)?;
     serde_json::from_value(json).with_context(malformed)
 }
 

@@ -106,7 +106,7 @@ impl Folder {
             "{} has not joined a cluster: run `septet site join` first",
             self.0.display()
         );
-        let genesis: Genesis = files::read_json(&path)?;
+        let genesis = files::read_genesis(&path)?;
         genesis.check().with_context(|| format!("{} is not valid", path.display()))?;
         Ok(genesis)
     }
