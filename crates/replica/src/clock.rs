@@ -7,8 +7,8 @@
 
 use crate::Uptime;
 use commonware_runtime::{
-    BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
-    StreamOf, Supervisor, signal::Signal,
+    BlobVersion, Clock, Error, Metrics, Network, Resolver, SinkOf, Spawner, Storage, StreamOf,
+    Supervisor,
 };
 use rand_core::CryptoRng;
 use std::{
@@ -43,10 +43,6 @@ impl<E> Clocked<E> {
     pub fn dated(inner: E, date: Date) -> Self {
         Self { inner, read: date }
     }
-
-    fn map(self, f: impl FnOnce(E) -> E) -> Self {
-        Self { inner: f(self.inner), read: self.read }
-    }
 }
 
 impl<E: Clock> Clock for Clocked<E> {
@@ -60,47 +56,6 @@ impl<E: Clock> Clock for Clocked<E> {
 
     fn sleep_until(&self, at: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E> {
         self.sleep(at.duration_since(self.current()).unwrap_or_default())
-    }
-}
-
-impl<E: Supervisor> Supervisor for Clocked<E> {
-    fn name(&self) -> Name {
-        self.inner.name()
-    }
-
-    fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), read: self.read.clone() }
-    }
-
-    fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
-        self.map(|inner| inner.with_attribute(key, value))
-    }
-}
-
-impl<E: Spawner> Spawner for Clocked<E> {
-    fn shared(self, blocking: bool) -> Self {
-        self.map(|inner| inner.shared(blocking))
-    }
-
-    fn dedicated(self) -> Self {
-        self.map(E::dedicated)
-    }
-
-    fn spawn<F, Fut, T>(self, f: F) -> Handle<T>
-    where
-        F: FnOnce(Self) -> Fut + Send + 'static,
-        Fut: Future<Output = T> + Send + 'static,
-        T: Send + 'static,
-    {
-        self.inner.spawn(move |inner| f(Self { inner, read: self.read }))
-    }
-
-    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
-        self.inner.stop(value, timeout).await
-    }
-
-    fn stopped(&self) -> Signal {
-        self.inner.stopped()
     }
 }
 
@@ -143,6 +98,8 @@ impl<E: Storage> Storage for Clocked<E> {
     }
 }
 
+crate::pass_through!([E: Supervisor] Supervisor(read) for Clocked<E>);
+crate::pass_through!([E: Spawner] Spawner(read) for Clocked<E>);
 crate::pass_through!([E: Clock] RateClock for Clocked<E>);
 crate::pass_through!([E: Metrics] Metrics for Clocked<E>);
 crate::pass_through!([E: CryptoRng] CryptoRng for Clocked<E>);

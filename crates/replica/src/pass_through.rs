@@ -1,9 +1,59 @@
 //! What every wrapper around a runtime has to say alike.
 
 /// Implements a trait for a wrapper, whose generic parameters go in the brackets. `Metrics` and
-/// `CryptoRng` are those of its field `inner`. `RateClock` has rate limits read its own clock.
+/// `CryptoRng` are those of its field `inner`. So are `Supervisor` and `Spawner`, whose children and
+/// tasks get the other fields, which go in the parentheses. `RateClock` has rate limits read its
+/// own clock.
 #[macro_export]
 macro_rules! pass_through {
+    ([$($generics:tt)*] Supervisor($($field:ident),*) for $wrapper:ty) => {
+        impl<$($generics)*> commonware_runtime::Supervisor for $wrapper {
+            fn name(&self) -> commonware_runtime::Name {
+                self.inner.name()
+            }
+
+            fn child(&self, label: &'static str) -> Self {
+                Self { inner: self.inner.child(label), $($field: self.$field.clone()),* }
+            }
+
+            fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
+                Self { inner: self.inner.with_attribute(key, value), ..self }
+            }
+        }
+    };
+    ([$($generics:tt)*] Spawner($($field:ident),*) for $wrapper:ty) => {
+        impl<$($generics)*> commonware_runtime::Spawner for $wrapper {
+            fn shared(self, blocking: bool) -> Self {
+                Self { inner: self.inner.shared(blocking), ..self }
+            }
+
+            fn dedicated(self) -> Self {
+                Self { inner: self.inner.dedicated(), ..self }
+            }
+
+            fn spawn<F, Fut, T>(self, f: F) -> commonware_runtime::Handle<T>
+            where
+                F: FnOnce(Self) -> Fut + Send + 'static,
+                Fut: Future<Output = T> + Send + 'static,
+                T: Send + 'static,
+            {
+                let Self { inner, $($field),* } = self;
+                inner.spawn(move |inner| f(Self { inner, $($field),* }))
+            }
+
+            async fn stop(
+                self,
+                value: i32,
+                timeout: Option<std::time::Duration>,
+            ) -> Result<(), commonware_runtime::Error> {
+                self.inner.stop(value, timeout).await
+            }
+
+            fn stopped(&self) -> commonware_runtime::signal::Signal {
+                self.inner.stopped()
+            }
+        }
+    };
     ([$($generics:tt)*] RateClock for $wrapper:ty) => {
         impl<$($generics)*> governor::clock::Clock for $wrapper {
             type Instant = std::time::SystemTime;

@@ -12,9 +12,7 @@ use super::spare::Spare;
 use crate::{Runtime, Timing, watched::Watched};
 use commonware_consensus::types::Round;
 use commonware_macros::select;
-use commonware_runtime::{
-    BlobVersion, Clock, Error, Handle, Name, Spawner, Storage, Supervisor, signal::Signal,
-};
+use commonware_runtime::{BlobVersion, Clock, Error, Storage};
 use commonware_utils::sync::Mutex;
 use std::{
     collections::VecDeque,
@@ -133,10 +131,6 @@ impl<E: Storage> Patient<E> {
     pub fn new(inner: E, patience: Arc<Patience>, leap: Leap, alarm: Alarm) -> Self {
         Self { spare: Arc::new(Spare::new()), inner, patience, leap, alarm }
     }
-
-    fn map(self, f: impl FnOnce(E) -> E) -> Self {
-        Self { inner: f(self.inner), ..self }
-    }
 }
 
 impl<E: Runtime> Clock for Patient<E> {
@@ -159,55 +153,6 @@ impl<E: Runtime> Clock for Patient<E> {
                 _ = leap.until(|now| *now >= leapt.saturating_add(left)) => {},
             }
         }
-    }
-}
-
-impl<E: Runtime> Supervisor for Patient<E> {
-    fn name(&self) -> Name {
-        self.inner.name()
-    }
-
-    fn child(&self, label: &'static str) -> Self {
-        let (spare, patience) = (self.spare.clone(), self.patience.clone());
-        Self {
-            spare,
-            inner: self.inner.child(label),
-            patience,
-            leap: self.leap.clone(),
-            alarm: self.alarm.clone(),
-        }
-    }
-
-    fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
-        self.map(|inner| inner.with_attribute(key, value))
-    }
-}
-
-impl<E: Runtime> Spawner for Patient<E> {
-    fn shared(self, blocking: bool) -> Self {
-        self.map(|inner| inner.shared(blocking))
-    }
-
-    fn dedicated(self) -> Self {
-        self.map(E::dedicated)
-    }
-
-    fn spawn<F, Fut, T>(self, f: F) -> Handle<T>
-    where
-        F: FnOnce(Self) -> Fut + Send + 'static,
-        Fut: Future<Output = T> + Send + 'static,
-        T: Send + 'static,
-    {
-        let Self { spare, inner, patience, leap, alarm } = self;
-        inner.spawn(move |inner| f(Self { spare, inner, patience, leap, alarm }))
-    }
-
-    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
-        self.inner.stop(value, timeout).await
-    }
-
-    fn stopped(&self) -> Signal {
-        self.inner.stopped()
     }
 }
 
@@ -236,6 +181,8 @@ impl<E: Runtime> Storage for Patient<E> {
     }
 }
 
+crate::pass_through!([E: Runtime] Supervisor(spare, patience, leap, alarm) for Patient<E>);
+crate::pass_through!([E: Runtime] Spawner(spare, patience, leap, alarm) for Patient<E>);
 crate::pass_through!([E: Runtime] RateClock for Patient<E>);
 crate::pass_through!([E: Runtime] Metrics for Patient<E>);
 crate::pass_through!([E: Runtime] CryptoRng for Patient<E>);

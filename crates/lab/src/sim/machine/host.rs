@@ -2,9 +2,7 @@
 
 use super::{Disk, Machine};
 use crate::sim::log;
-use commonware_runtime::{
-    Clock, Error, Handle, Name, Spawner, Supervisor, deterministic::Context, signal::Signal,
-};
+use commonware_runtime::{Clock, Error, Handle, Spawner, deterministic::Context, signal::Signal};
 use futures::FutureExt;
 use std::{
     future::poll_fn,
@@ -57,12 +55,6 @@ pub struct Host {
     pub life: Arc<Life>,
 }
 
-impl Host {
-    fn map(self, f: impl FnOnce(Context) -> Context) -> Self {
-        Self { inner: f(self.inner), life: self.life }
-    }
-}
-
 impl Clock for Host {
     fn current(&self) -> SystemTime {
         self.life.machine.wall_clock()
@@ -75,20 +67,6 @@ impl Clock for Host {
     /// As in the real runtime, a sleep that has begun takes no notice of a clock that is set.
     fn sleep_until(&self, at: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
         self.sleep(at.duration_since(self.current()).unwrap_or_default())
-    }
-}
-
-impl Supervisor for Host {
-    fn name(&self) -> Name {
-        self.inner.name()
-    }
-
-    fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), life: self.life.clone() }
-    }
-
-    fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
-        self.map(|inner| inner.with_attribute(key, value))
     }
 }
 
@@ -120,6 +98,7 @@ impl Spawner for Host {
     }
 }
 
+septet_replica::pass_through!([] Supervisor(life) for Host);
 septet_replica::pass_through!([] RateClock for Host);
 septet_replica::pass_through!([] Metrics for Host);
 septet_replica::pass_through!([] CryptoRng for Host);
