@@ -4,7 +4,6 @@
 //! until a recovery, an attacker or a lost disk, hits no more than f at once.
 
 use super::{
-    check::Checkers,
     machine::HARMLESS_SKEW_MS,
     machine::{Disk, USUAL_FLUSH},
     planted::Bug,
@@ -108,7 +107,7 @@ fn is_founded(world: &World) -> bool {
     world.checkers.borrow().is_founded()
 }
 
-fn take_over(world: &World, site: Site, attacks: BTreeSet<Attack>) {
+pub fn take_over(world: &World, site: Site, attacks: BTreeSet<Attack>) {
     let role = Role { site, attacks };
     tracing::info!(%role, "fault: an attacker takes a site");
     world.warden(site).incarnation.is_compromised.set(true);
@@ -122,9 +121,9 @@ fn take_over(world: &World, site: Site, attacks: BTreeSet<Attack>) {
     }
 }
 
-struct Blow<'a> {
-    world: &'a World,
-    dice: Dice,
+pub struct Blow<'a> {
+    pub world: &'a World,
+    pub dice: Dice,
 }
 
 impl Blow<'_> {
@@ -150,11 +149,7 @@ impl Blow<'_> {
             }
             Fault::Pause => {
                 note("machines are paused");
-                for site in &sites {
-                    let machine = world.warden(*site).machine.clone();
-                    let paused_until = &mut machine.condition.lock().paused_until;
-                    *paused_until = end.max(*paused_until);
-                }
+                self.pause(&sites, end);
             }
             Fault::Partition => self.partition(&sites, end),
             Fault::Lag => self.lag(&sites, end),
@@ -176,7 +171,7 @@ impl Blow<'_> {
     }
 
     /// Mostly no more than f.
-    fn some_sites(&mut self) -> Vec<Site> {
+    pub fn some_sites(&mut self) -> Vec<Site> {
         let (faults, all) = (self.world.setup.cluster.faults(), self.world.sites());
         let most = if self.dice.random_ratio(1, 4) { all.len() - 1 } else { faults };
         let count = self.dice.random_range(1..=most);
@@ -194,7 +189,7 @@ impl Blow<'_> {
         sites.iter().flat_map(|from| others().map(|to| (*from, to))).collect()
     }
 
-    fn kill(&mut self, site: Site, until: Duration) {
+    pub fn kill(&mut self, site: Site, until: Duration) {
         let (mut warden, which) = (self.world.warden(site), self.dice.random_range(0..3));
         if which > 0 || warden.candidate.is_none() {
             warden.kill_replica(until);
@@ -204,8 +199,16 @@ impl Blow<'_> {
         }
     }
 
+    pub fn pause(&self, sites: &[Site], until: Duration) {
+        for site in sites {
+            let machine = self.world.warden(*site).machine.clone();
+            let paused_until = &mut machine.condition.lock().paused_until;
+            *paused_until = until.max(*paused_until);
+        }
+    }
+
     /// Peers hear nothing of it until the machine is back.
-    fn cut_power(&mut self, site: Site, until: Duration) {
+    pub fn cut_power(&mut self, site: Site, until: Duration) {
         self.world.warden(site).lose_power(until);
         for (one, other) in self.links_across(&[site]) {
             self.cut(one, other, until);
@@ -218,7 +221,7 @@ impl Blow<'_> {
     }
 
     /// Some leave a few sites in reach of both sides.
-    fn partition(&mut self, sites: &[Site], until: Duration) {
+    pub fn partition(&mut self, sites: &[Site], until: Duration) {
         let (out, back) = *[(true, true), (true, false), (false, true)]
             .choose(&mut self.dice)
             .expect("it is not empty");
@@ -323,15 +326,19 @@ impl Blow<'_> {
         }
     }
 
-    fn recover(&mut self, site: Site) {
+    pub fn recover(&mut self, site: Site) {
         if is_founded(self.world) {
             self.world.warden(site).recover(self.dice.random());
         }
     }
 
+    /// Whether an attacker may take `site`, and still be within what the promises allow.
+    pub fn may_take(&self, site: Site) -> bool {
+        self.may_ruin(site) && self.world.checkers.borrow().secret.may_move_to(site, self.world)
+    }
+
     async fn attack(&mut self, site: Site, until: Duration) {
-        let has_forgotten = |checkers: &Checkers| checkers.secret.may_move_to(site, self.world);
-        if !self.may_ruin(site) || !has_forgotten(&self.world.checkers.borrow()) {
+        if !self.may_take(site) {
             return;
         }
         // A flood costs CPU time, which takes no simulated time and much real time.

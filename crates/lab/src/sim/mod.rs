@@ -7,7 +7,7 @@
 //! | `process`  | runs one replica there, and `tap` watches it |
 //! | `warden`   | starts, restarts and replaces a site's replica |
 //! | `clients`  | send the updates and queries of `workload` |
-//! | `faults`   | strikes |
+//! | `faults`   | strikes, and `outage` may strike once more |
 //! | `check`    | holds all that happens against the promises |
 //!
 //! Computing takes no simulated time, so a run says nothing about speed or floods.
@@ -18,6 +18,7 @@ mod command;
 mod faults;
 mod log;
 mod machine;
+mod outage;
 mod planted;
 mod process;
 mod script;

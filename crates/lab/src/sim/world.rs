@@ -111,7 +111,8 @@ impl World {
         let story = async {
             faults::strike(self).await;
             tracing::info!("the faults are over");
-            clients::wait_until_all_is_well(self).await
+            clients::wait_until_all_is_well(self).await?;
+            super::outage::strike(self).await
         };
         select! {
             violation = self.watch() => Err(violation),

@@ -5,12 +5,12 @@ use std::process::Command;
 
 /// Each once showed a bug: see journal/simulation.md. A seed's faults stay the same as the code
 /// changes, though they come to fall on other instants of the protocol.
-const ONCE_FAILED: [u64; 10] = [8, 9, 30, 33, 49, 224, 1358, 1365, 3051, 3501];
+const ONCE_FAILED: [u64; 11] = [8, 9, 30, 33, 49, 95, 224, 1358, 1365, 3051, 3501];
 const FIXED: std::ops::Range<u64> = 0..24;
 const NEW_SEEDS: usize = 8;
 
 /// The fixed seeds must reach each of these.
-const RARE: [&str; 17] = [
+const RARE: [&str; 18] = [
     "a clock is stepped",
     "a finalized block is passed over: its epoch has ended",
     "a leader has lost its turns",
@@ -22,6 +22,7 @@ const RARE: [&str; 17] = [
     "an answer is marked",
     "an attacker is put out",
     "an intruder's update is decided",
+    "fault: a long outage",
     "fault: a partition",
     "fault: an old disk is put back",
     "fault: machines are paused",
