@@ -357,8 +357,12 @@ mod tests {
         let rng = ChaCha8Rng::seed_from_u64(1);
         let mut injector = Injector { sites, rng, hostile: &[], done: Vec::new() };
         let mut not_before_ms = 0;
-        // Site 1 stays paused, 2 has no replica, 3 gains a candidate, and 4's paused one takes over.
+        let mut ended = Command::new("true").spawn().unwrap();
+        ended.wait().unwrap();
+        // Site 1 names a process that has ended, 2 has no replica, 3 stays paused and gains a
+        // candidate, and 4's paused one takes over.
         let outcome = injector.without(&[1, 2, 3, 4, 5], Means::Pause, |_| {
+            name(1, "replica.pid", ended.id());
             fs::remove_file(file(2, "replica.pid"))?;
             name(3, "candidate.pid", std::process::id());
             fs::rename(file(4, "candidate.pid"), file(4, "replica.pid"))?;

@@ -8,6 +8,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use nix::sys::signal::kill;
 use nix::unistd::Pid;
 
 use super::sites::read_pid;
@@ -21,12 +22,13 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// Watches each site's `replica.pid` for a process that is not one of the paused.
+    /// Watches each site's `replica.pid` for a process that exists and is not one of the paused.
     pub fn begin(mut pid_files: Vec<(u8, PathBuf)>, paused: Vec<(u8, Pid)>) -> Self {
         let (watching, ended) = mpsc::channel();
         let thread = thread::spawn(move || {
             let runs = |(site, file): &mut (u8, PathBuf)| {
-                read_pid(file).is_some_and(|pid| !paused.contains(&(*site, pid)))
+                read_pid(file)
+                    .is_some_and(|pid| !paused.contains(&(*site, pid)) && kill(pid, None).is_ok())
             };
             let (mut replaced, mut goes_on) = (Vec::new(), true);
             while goes_on {
