@@ -138,3 +138,57 @@ impl Drop for Service {
         let _ = self.0.wait();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::time::Duration;
+
+    use super::*;
+    use crate::cluster::Cluster;
+
+    /// Longer than the recorder used to leave a connection silent by accident.
+    const SILENCE: Duration = Duration::from_millis(500);
+    const PATIENCE: Duration = Duration::from_secs(30);
+    /// The SOA of `quill.`, with its length.
+    const QUESTION: &[u8] = b"\0\x17\0\x07\0\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01";
+
+    fn begin(server: SocketAddr, written: usize) -> (TcpStream, usize) {
+        let mut stream = TcpStream::connect(server).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.write_all(&QUESTION[..written]).unwrap();
+        (stream, written)
+    }
+
+    fn finish((mut stream, written): (TcpStream, usize)) {
+        stream.write_all(&QUESTION[written..]).unwrap();
+        let mut reply = [0; 14];
+        stream.read_exact(&mut reply).unwrap();
+        let (id, rcode, answers) = (&reply[2..4], reply[5] & 15, reply[9]);
+        assert_eq!((id, rcode, answers), (&QUESTION[2..4], 0, 1), "{stream:?} after {written}");
+    }
+
+    /// The recorder writes at once, so a run hardly ever shows a server such a connection.
+    #[test]
+    fn a_silent_connection_holds_up_no_other_and_is_answered_afterwards() {
+        let dir = tempfile::tempdir().unwrap();
+        let (port, file) = (free_ports().unwrap(), dir.path().join("cluster/cluster.json"));
+        let binaries = env::current_exe().unwrap().ancestors().nth(2).unwrap().to_owned();
+        let mut up = Command::new(binaries.join("septet-lab"));
+        up.args(["up", "--refresh", "off", "--workers", "1", "--port", &port.to_string(), "--dir"]);
+        let _up = Service::start(up.arg(file.parent().unwrap()), &dir.path().join("up")).unwrap();
+        let address = SocketAddr::from(([127, 0, 0, 1], port + GUARD_PORT_OFFSET));
+        let mut guard = Command::new(binaries.join("septet"));
+        guard.args(["guard", "--mode", "fresh", "--listen", &address.to_string(), "--cluster"]);
+        let _guard = Service::start(guard.arg(&file), &dir.path().join("guard")).unwrap();
+
+        let replicas = Cluster::read(&file).unwrap().replicas;
+        let mut silent = Vec::new();
+        for server in replicas.iter().map(|it| it.address().unwrap()).chain([address]) {
+            silent.extend([0, 1, 2, 10].map(|written| begin(server, written)));
+            finish(begin(server, QUESTION.len()));
+        }
+        thread::sleep(SILENCE);
+        silent.into_iter().for_each(finish);
+    }
+}
