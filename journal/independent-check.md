@@ -300,3 +300,12 @@ The 1 and the 12 were of 7 questions, and by the seed each matches one that goes
 No history says what a server would have done with an earlier question, so **these runs stay failed**, as does seed 32 of cb05c7b.
 Afterwards it ran once on 4 cores and once on 5, with the same product. Both passed, each with a paused replica replaced, and with 407 and 3 gaps
 if the recorder's own time counted. That does not show that finding 7 is mended: in the first, site 6 was restarted again, and merely came back in time.
+
+Changes 7 and 8 were reviewed independently. The old check was wrong in both, and no limit, rate, schedule or seed changed. Each left a hole:
+
+- **7 believed any number in `replica.pid`**, even of a process that had ended, so unmarked answers without a quorum could have passed. The process must now exist.
+  The 4 answers came 1.3 s or more after site 5 ran again, and its log shows five sites in reach. The rest of such a pause is rightly not judged for marks or
+  SERVFAIL (3,230 tries of 4,924), so a pause with a replacement in its first 16 s cannot show a late SERVFAIL.
+- **8 still charges a late accept, a lost SYN and a full listen queue, but runs hardly ever leave a connection silent now**, which they had done by accident.
+  `a_silent_connection_holds_up_no_other_and_is_answered_afterwards` does it on purpose, at every replica and a guard, before and within a question.
+  It has no faults and asserts no speed: how soon such a connection is answered during a fault is not checked.
