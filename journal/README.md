@@ -10,6 +10,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [overlapping-rounds](overlapping-rounds.md): each delay and flush of an update, and the one that could go.
 - [slow-leaders](slow-leaders.md): who loses its turns, and what each attack costs.
 - [burnt-turns](burnt-turns.md): why two hostile leaders cost more than two timeouts, and dead ones less.
+- [long-outages](long-outages.md): five ways in which catching up stalled, and why no simulation had shown them.
 - [link-budgets](link-budgets.md): how much is read from a peer, so that a flood costs little.
 - [fairness](fairness.md): sharing blocks among registrars, and shedding load.
 - [rush](rush.md): who waits when a crowd of refused attempts needs more cores than there are.
@@ -44,7 +45,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [guard-modes](guard-modes.md): `fresh` against `nearest`.
 - [acknowledgments](acknowledgments.md): signed verdicts, and whose signature counts.
 - [forged-datagrams](forged-datagrams.md): whose update is checked next.
-- [dead-connections](dead-connections.md): telling a slow site from one that has gone.
+- [dead-connections](dead-connections.md): telling a slow site, or client, from one that has gone.
 - [rate-limit](rate-limit.md): its table.
 - [secondaries](secondaries.md): which versions an IXFR can start from.
 - [ending-processes](ending-processes.md): how nothing is left running.

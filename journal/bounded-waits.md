@@ -85,6 +85,9 @@ for cut off. A unit test with a steady lag of 150 ms showed it at once. It now k
 
 We had put the marks under overload down to the backlog alone. Some of them may have been this.
 
-**That did not end the bursts.** By reading, a second cause remains. Asks count as in vain from when the lease last grew, even if a quorum grants
-them with floors not yet reached. So a holder that is a lease time behind is cut off just as its lease ends, and no query waits at all, although
-in that run 0.2 s would have been enough. The thing to try: while a quorum's grants come, let queries wait their limit before it counts as cut off.
+**That did not end the bursts.** Asks counted as in vain from when the lease last grew. But a late holder's grants have no length, and so
+add nothing while its last whole lease runs. One that was late for a lease time, by however little, was cut off just as that lease ended, and
+marked everything until a new grant came. We had supposed that it must have been 400 ms behind.
+
+Now an ask is met when a quorum grants it, at any length. If the grants come and their floors are not reached, the replica is cut off after
+two lease times, so that its queries get their usual wait first. Hostile sites can feign that, and gain 400 ms in which queries wait before they are marked.

@@ -22,3 +22,20 @@ Behind proxies that swallow all on their open connections, at all sites at once,
 
 `septet update` and the guard's updates use that client. A guard's new connection that is swallowed in its handshake still
 costs 3 s. The sites count the pings among their malformed queries.
+
+## The other way round: a client that has gone
+
+At cb05c7b five answers of a site that was cut off took 2.05 s ([separate-machines.md](separate-machines.md), finding 8). We guessed at
+a full listen queue, and then at ports used twice, which alone cost 17 ms between two machines. It takes three things:
+
+1. The server keeps a connection that the client has closed, because it still owes a verdict. Only a site that is cut off owes one for long.
+2. The client's machine forgets that connection, as a busy one or a NAT does, and uses its port again.
+3. It does so within 0.5 s of its last keep-alive probe. The server's kernel answers one stray segment in that time, and ignores the SYN.
+   The second SYN, 1 s later, gets the old connection reset, and the third gets through.
+
+A bare client and server showed just that, between two machines: 11 of 30 connections took 2.03 to 2.06 s, and the kernel counted 11 challenges skipped.
+The record of the run cannot prove that this was its cause.
+
+RFC 7766 §6.2.4 says to drop what is owed once a client closes. But some tools close their half as soon as they have sent, and wait.
+So a close within 0.5 s of the last message is taken for that, and a later one for giving up. No probe is sent so early. A site that is cut off
+also no longer fills its 512 places with connections that nobody waits on.

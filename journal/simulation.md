@@ -17,7 +17,8 @@ the real replicas of a whole cluster in one thread, on simulated time, and a see
 
 A run has 4 or 7 sites, three registrars that update without pause, one intruder, and queries to all
 sites, also in the very instant of each first acknowledgment. It draws some of thirteen kinds of
-fault, strikes for 4 to 12 s, and then requires every honest site to serve a new update.
+fault, strikes for 4 to 12 s, and then requires every honest site to serve a new update. A quarter go on to
+[a long outage](long-outages.md).
 
 Not covered: anything that costs CPU time, since computing takes no simulated time (so no floods);
 the guard; mandates and rescues; twins of one site; ten sites; a candidate that is given up; and the
