@@ -5,14 +5,14 @@ use crate::{Runtime, shared::Shared};
 use anyhow::{Context as _, bail};
 use commonware_macros::select;
 use commonware_runtime::{SinkOf, StreamOf};
-use septet_ledger::{Site, Summary};
-use std::{sync::Arc, time::Duration};
+use septet_ledger::{Affairs, Site, Summary};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 pub struct Source<E: Runtime> {
     pub site: Site,
     ctx: E,
     shared: Arc<Shared>,
-    connection: Option<(SinkOf<E>, StreamOf<E>)>,
+    connection: Option<(SocketAddr, SinkOf<E>, StreamOf<E>)>,
     /// Asks the site's other port. This replica's roster may be too old to say which is in use.
     other_port: bool,
 }
@@ -37,28 +37,42 @@ impl<E: Runtime> Source<E> {
             _ = timeout => Err(anyhow::anyhow!("no answer within {limit:?}")),
         };
         let has_no_news = matches!(&reply, Ok(Reply::Steps(steps, _)) if steps.is_empty());
-        if matches!(reply, Err(_) | Ok(Reply::Lacking)) || (self.other_port && has_no_news) {
-            self.connection = None;
-            self.other_port = !self.other_port;
+        if matches!(reply, Err(_) | Ok(Reply::Lacking)) {
+            (self.connection, self.other_port) = (None, !self.other_port);
+        } else if has_no_news {
+            let usual = self.address(false);
+            self.connection.take_if(|(address, ..)| Some(*address) != usual);
+            self.other_port = false;
         }
         reply
     }
 
+    /// The usual port is that of the incarnation in force at the sealed version, which signs the
+    /// next. The head may already name its successor, which waits for that very seal.
+    fn address(&self, other_port: bool) -> Option<SocketAddr> {
+        let card_in = |affairs: &Affairs| affairs.roster.card(self.site).cloned();
+        let newest = self.shared.head.with(|head| card_in(&head.affairs))?;
+        let sealed = self.shared.sealed.get().and_then(|version| card_in(&version.state().affairs));
+        // A site that has moved is looked for at its new place.
+        let sealed = sealed.filter(|card| card.transfer_address(0) == newest.transfer_address(0));
+        let card = sealed.unwrap_or(newest);
+        Some(card.transfer_address(card.member.incarnation ^ u64::from(other_port)))
+    }
+
     async fn exchange(&mut self, request: Request) -> anyhow::Result<Reply> {
         // It is taken out, so that an exchange that is cancelled half way leaves none behind.
-        let (mut sink, mut stream) = match self.connection.take() {
+        let (address, mut sink, mut stream) = match self.connection.take() {
             Some(connection) => connection,
             None => {
-                let roster = self.shared.head.with(|head| head.affairs.roster.clone());
-                let card = roster.card(self.site).context("no such site")?;
-                let incarnation = card.member.incarnation ^ u64::from(self.other_port);
-                self.ctx.dial(self.shared.conduct.route(card.transfer_address(incarnation))).await?
+                let address = self.address(self.other_port).context("no such site")?;
+                let (sink, stream) = self.ctx.dial(self.shared.conduct.route(address)).await?;
+                (address, sink, stream)
             }
         };
         super::send(&mut sink, &(self.shared.cluster.id, request)).await?;
         let reply: Reply = super::receive(&mut stream, MAX_REPLY_BYTES).await?;
         *self.shared.transferred_bytes.lock() += borsh::object_length(&reply)? as u64;
-        self.connection = Some((sink, stream));
+        self.connection = Some((address, sink, stream));
         Ok(reply)
     }
 
@@ -88,35 +102,76 @@ impl<E: Runtime> Source<E> {
 #[cfg(test)]
 mod tests {
     use super::{super::*, *};
+    use crate::shared::Head;
     use commonware_runtime::{Listener, Network, Runner, Spawner, Supervisor, deterministic};
+    use septet_ledger::testing::Log;
+
+    type Context = deterministic::Context;
+
+    /// An incarnation of site 1 that gives so many steps to its first caller, whenever it is asked.
+    async fn serve(ctx: &Context, shared: &Shared, incarnation: u64, steps: usize) {
+        let card = shared.head.get().affairs.roster.card(1).unwrap().clone();
+        let mut listener = ctx.bind(card.transfer_address(incarnation)).await.unwrap();
+        ctx.child("port").spawn(move |_| async move {
+            let (_, mut sink, mut stream) = listener.accept().await.unwrap();
+            while receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES).await.is_ok() {
+                send(&mut sink, &Reply::Steps(vec![Bytes::new(); steps], false)).await.unwrap();
+            }
+        });
+    }
+
+    async fn steps(source: &mut Source<impl Runtime>) -> Option<usize> {
+        match source.ask(Request::Steps { after: 0, wait: false }, Duration::from_secs(1)).await {
+            Ok(Reply::Steps(steps, _)) => Some(steps.len()),
+            _ => None,
+        }
+    }
+
+    /// The versions just before and after incarnation 2 of site 1 takes over.
+    fn handover() -> [Arc<septet_ledger::Version>; 2] {
+        let mut log = Log::serving(1, 0);
+        let before = log.versions.last().unwrap().0.clone();
+        log.open_refresh(1);
+        log.finish_resharing();
+        [before, log.versions.last().unwrap().0.clone()].map(Arc::new)
+    }
 
     #[test]
     fn a_source_does_not_stay_with_a_candidate_that_has_no_news() {
         deterministic::Runner::default().start(|ctx| async move {
             let shared = Shared::for_test();
-            let card = shared.head.get().affairs.roster.card(1).unwrap().clone();
-            let serve = async |incarnation, steps: usize| {
-                let mut listener = ctx.bind(card.transfer_address(incarnation)).await.unwrap();
-                ctx.child("port").spawn(move |_| async move {
-                    let (_, mut sink, mut stream) = listener.accept().await.unwrap();
-                    while receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES).await.is_ok() {
-                        let reply = Reply::Steps(vec![Bytes::new(); steps], false);
-                        send(&mut sink, &reply).await.unwrap();
-                    }
-                });
-            };
-            let mut source = Source::new(ctx.child("source"), shared, 1);
-            let mut steps = async || {
-                let request = Request::Steps { after: 0, wait: false };
-                match source.ask(request, Duration::from_secs(1)).await {
-                    Ok(Reply::Steps(steps, _)) => Some(steps.len()),
-                    _ => None,
-                }
-            };
-            serve(2, 0).await;
-            assert_eq!([steps().await, steps().await], [None, Some(0)]);
-            serve(1, 3).await;
-            assert_eq!([steps().await, steps().await], [Some(3); 2]);
+            let source = &mut Source::new(ctx.child("source"), shared.clone(), 1);
+            serve(&ctx, &shared, 2, 0).await;
+            assert_eq!([steps(source).await, steps(source).await], [None, Some(0)]);
+            serve(&ctx, &shared, 1, 3).await;
+            assert_eq!([steps(source).await, steps(source).await], [Some(3); 2]);
+        });
+    }
+
+    #[test]
+    fn the_seal_of_a_handover_is_asked_of_the_incarnation_that_signed_it() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let (shared, [before, after]) = (Shared::for_test(), handover());
+            shared.sealed.set(Some(before));
+            shared.head.set(Head::of(after.state()));
+            serve(&ctx, &shared, 1, 3).await;
+            serve(&ctx, &shared, 2, 0).await;
+            let source = &mut Source::new(ctx.child("source"), shared, 1);
+            assert_eq!([steps(source).await, steps(source).await], [Some(3); 2]);
+        });
+    }
+
+    #[test]
+    fn a_source_leaves_a_port_that_the_roster_no_longer_names() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let (shared, [_, after]) = (Shared::for_test(), handover());
+            serve(&ctx, &shared, 2, 3).await;
+            serve(&ctx, &shared, 3, 0).await;
+            let source = &mut Source::new(ctx.child("source"), shared.clone(), 1);
+            assert_eq!(steps(source).await, Some(0));
+            shared.head.set(Head::of(after.state()));
+            shared.sealed.set(Some(after));
+            assert_eq!([steps(source).await, steps(source).await], [Some(0), Some(3)]);
         });
     }
 }
