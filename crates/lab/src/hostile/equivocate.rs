@@ -15,9 +15,9 @@ impl Behaviour for Equivocate {
         if scene.is_favoured(letter.to.site) {
             return vec![letter];
         }
-        if let Some(block) = letter.block().filter(|block| scene.is_hostile(block.leader)) {
+        if let Some(block) = letter.blocks().iter().find(|block| scene.is_hostile(block.leader)) {
             scene.did("sent a second block");
-            return vec![letter.saying(&BlockMessage::Block(rival(&block).into()))];
+            return vec![letter.saying(&BlockMessage::Block(rival(block).into()))];
         }
         let vote = letter.vote().and_then(|vote| for_rival(scene, vote));
         vec![vote.map_or_else(|| letter.clone(), |vote| letter.voting(&vote))]

@@ -25,7 +25,7 @@ impl Behaviour for Frame {
             scene.is_hostile(block.leader) && letter.to.site == block.leader % sites + 1
         };
         if !scene.is_hostile(letter.to.site)
-            && letter.block().or_else(named).is_some_and(is_for_next)
+            && letter.blocks().into_iter().chain(named()).any(is_for_next)
         {
             scene.did("kept a block from the next leader");
             return Vec::new();

@@ -32,11 +32,11 @@ impl Letter {
         Self { bytes: encode(message), ..self.clone() }
     }
 
-    pub fn block(&self) -> Option<Arc<Block>> {
-        match self.read(Lane::Blocks)? {
-            BlockMessage::Block(block) => Some(block),
-            BlockMessage::Ancestors(mut blocks) => blocks.pop(),
-            BlockMessage::Want(..) => None,
+    pub fn blocks(&self) -> Vec<Arc<Block>> {
+        match self.read(Lane::Blocks) {
+            Some(BlockMessage::Block(block)) => vec![block],
+            Some(BlockMessage::Ancestors(blocks)) => blocks,
+            Some(BlockMessage::Want(..)) | None => Vec::new(),
         }
     }
 

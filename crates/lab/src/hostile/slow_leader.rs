@@ -34,7 +34,7 @@ impl Behaviour for SlowLeader {
         }
         let allowed = match () {
             _ if letter.vote().is_some_and(is_proposal) => timing.leader - one_way * 2,
-            _ if letter.block().is_some_and(is_mine) => timing.certification - one_way * 3,
+            _ if letter.blocks().into_iter().any(is_mine) => timing.certification - one_way * 3,
             _ => return vec![letter],
         };
         let delay = (lock(&self.0).own_view + allowed - MARGIN).saturating_sub(now);

@@ -16,10 +16,12 @@ impl Behaviour for Withhold {
     }
 
     fn send(&self, scene: &Scene, letter: Letter) -> Vec<Letter> {
-        let Some(block) = letter.block() else {
+        let blocks = letter.blocks();
+        if blocks.is_empty() {
             return Vec::from_iter((letter.lane != Lane::Signing).then_some(letter));
-        };
-        let is_shown = block.leader == scene.me().site && !self.from_all.load(Relaxed);
+        }
+        let is_shown = blocks.iter().all(|block| block.leader == scene.me().site)
+            && !self.from_all.load(Relaxed);
         if is_shown && scene.is_favoured(letter.to.site) {
             return vec![letter];
         }
