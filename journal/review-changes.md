@@ -108,3 +108,38 @@ is not fenced: its answer is then early, and not stale. And outside the systemd 
 
 All six were mended as proposed, and the x32 calls are denied. The tracing attack was not staged: the test shows only that
 the call is refused. The mends of this second reading have had no reader but their author.
+
+## A third reading
+
+By a reviewer who wrote none of it, at a8d2d41. It covered all changes since 3a60570 but those to `crates/check`, and the mends
+that had had no reader: 295d78b, f4a2b13, 2ab1d88, b64e32c, 542f5d9, 0e4d0d8 and cb05c7b. Those seven are sound. No way was found to
+break P1 to P4: `reach.rs` decides only who waits, and the lease is worked out as before. No attack was staged.
+
+**Mended: two more ways for a source to stick to a candidate.** A source chose its port by the head's roster. So a replica that had
+executed a handover, and then lost its connection, asked only the successor for that block's seal. But the old incarnation signed it,
+and the successor never asks its own site. If two sites withhold their nonces and the old one alone has the seal, all wait. Likewise a
+connection stayed on a port that the roster had since left to the next candidate. The port now goes by the sealed version's roster,
+and a connection with no news is kept only if it is to that port. Each case has a unit test that fails without the mend.
+
+Left, all by reading:
+
+- **The old replica can put off its restart.** It shares its site's 24 connections at each peer with the candidate. By taking them it makes
+  the candidate report `Stranded`, and is restarted when that one is given up, after a refresh period of 60 to 600 s, and not after 20 s.
+  It could gain as much before, by taking them ahead of the ticket. So the Rule holds as it did: with that bound, and not to the letter.
+  Two hostile sites cannot bring the report about, as four others answer.
+- **An outage that outlasts a candidate still ends in a restart**, whether that candidate is stranded or not.
+- **`Stranded`, `Retimed` and the ancestors of blocks have no tests of their own.** Only the simulation meets them, and its warden is a copy.
+- **Marks and holds can stay with a candidate**, since either incarnation takes them. That costs one of six witnesses, or steps that were not kept.
+- **A replica that is paused between a message and its client's half-close** takes that client to have given up. The client must send again.
+
+Simplex reads a time from a lane only where it fetches certificates, so `Retimed` covers the one place where the two clocks meet.
+
+| Test | Verdict |
+|---|---|
+| `formats.rs` | Stricter: a genesis of the earlier format must be refused too |
+| The lab's flood | Stricter: it asks for the most ancestors |
+| The lab's `Letter::block` | **Weaker. Mended:** it showed only the oldest of a message's ancestors, so attackers let others through. They now see all. |
+| Simulation | Stricter: the outage comes after all that was checked before, on dice of its own, and a seed and a rare event were added |
+| A leader's silence | The same: only its set-up moved |
+| Confinement, `lateness.rs`, `stall.rs` | One more attack; the same; moved with its constant and as tight |
+| `a_source_does_not_stay_with_a_candidate_that_has_no_news`, `a_holder_that_falls_behind_is_cut_off_later_than_one_that_is_not_heard` | New. Each fails with its mend taken out. |
