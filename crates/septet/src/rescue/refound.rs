@@ -63,7 +63,8 @@ pub fn deal(survivor: &Survivor, file: &Path, out: &Path) -> Result<()> {
 
 pub fn found(dealings: &[PathBuf], out: &Path) -> Result<()> {
     paths::ensure_free(out)?;
-    let drafts: Vec<Genesis> = read_all(dealings)?;
+    let drafts =
+        dealings.iter().map(|path| files::read_genesis(path)).collect::<Result<Vec<_>>>()?;
     let mut whole = drafts.first().context("there is no dealing")?.undealt();
     for (mut draft, path) in drafts.into_iter().zip(dealings) {
         ensure!(draft.undealt() == whole.undealt(), "{} is for another proposal", path.display());
