@@ -128,7 +128,7 @@ Left, all by reading:
   It could gain as much before, by taking them ahead of the ticket. So the Rule holds as it did: with that bound, and not to the letter.
   Two hostile sites cannot bring the report about, as four others answer.
 - **An outage that outlasts a candidate still ends in a restart**, whether that candidate is stranded or not.
-- **`Stranded`, `Retimed` and the ancestors of blocks have no tests of their own.** Only the simulation meets them, and its warden is a copy.
+- **`Retimed` and the ancestors of blocks have no tests of their own.** Only the simulation meets them. `Stranded` has had one since.
 - **Marks and holds can stay with a candidate**, since either incarnation takes them. That costs one of six witnesses, or steps that were not kept.
 - **A replica that is paused between a message and its client's half-close** takes that client to have given up. The client must send again.
 

@@ -7,6 +7,8 @@ use std::process::Command;
 /// changes, though they come to fall on other instants of the protocol.
 const ONCE_FAILED: [u64; 11] = [8, 9, 30, 33, 49, 95, 224, 1358, 1365, 3051, 3501];
 const FIXED: std::ops::Range<u64> = 0..24;
+/// Their long outages span several epochs, which few others do.
+const MANY_EPOCHS: [u64; 3] = [44, 88, 214];
 const NEW_SEEDS: usize = 8;
 
 /// The fixed seeds must reach each of these.
@@ -44,7 +46,8 @@ fn expect_no_violation(seeds: impl Iterator<Item = u64> + Send) -> Tally {
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_the_rare_branches() {
-    let seeds: std::collections::BTreeSet<u64> = FIXED.chain(ONCE_FAILED).collect();
+    let seeds: std::collections::BTreeSet<u64> =
+        FIXED.chain(ONCE_FAILED).chain(MANY_EPOCHS).collect();
     let reached = expect_no_violation(seeds.into_iter());
     let missed: Vec<_> = RARE.iter().filter(|event| !reached.contains_key(**event)).collect();
     assert!(missed.is_empty(), "no run reached {missed:#?}");

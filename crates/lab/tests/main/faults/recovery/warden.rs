@@ -17,6 +17,19 @@ fn an_old_replica_that_withholds_the_deciding_vote_is_restarted() {
     load.audit(&cluster);
 }
 
+/// Site 2 has its ticket first, and so would be the first to lose patience.
+#[test]
+fn an_old_replica_is_left_to_answer_while_too_few_others_are_in_reach() {
+    let cluster = small_cluster().start();
+    [6, 7].into_iter().for_each(|site| cluster.stop(site));
+    cluster.pause(1);
+    let stranded = Request::new(&cluster, 2, &[]);
+    wait_until("site 2 has a ticket", || cluster.log(2).contains("ticket signed"));
+    Request::new(&cluster, 1, &[]).succeed();
+    stranded.succeed();
+    assert_eq!([1, 2].map(|site| cluster.log(site).contains("is restarted")), [true, false]);
+}
+
 #[test]
 fn candidates_that_fail_are_given_up_until_one_does_not() {
     let cluster = small_cluster().sites(4).start();
