@@ -48,6 +48,12 @@ seconds, just when few are left, and helps only if 2f others are there.
 
 So an outage that outlasts a period still restarts each survivor once. So does one in which hostile sites answer the roll call and do not sign.
 
+## A cold recovery beside a flooder
+
+In the check's seed 32 a flooding site is recovered. In one run that had not ended after six minutes. Its candidate shares 24 connections at each
+peer with the flooder, asked for ten, and dropped a source as soon as one was refused. Now it fetches over the connection that it already has, and
+over as many more as it gets. In three runs the cold recovery then took 13 to 30 s. Only that seed shows this: it has no test of its own.
+
 ## What we guessed wrong
 
 We took the late answers after outages for the replicas' own, and were about to give the answering threads a higher priority. But with the

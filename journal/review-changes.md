@@ -143,3 +143,5 @@ Simplex reads a time from a lane only where it fetches certificates, so `Retimed
 | A leader's silence | The same: only its set-up moved |
 | Confinement, `lateness.rs`, `stall.rs` | One more attack; the same; moved with its constant and as tight |
 | `a_source_does_not_stay_with_a_candidate_that_has_no_news`, `a_holder_that_falls_behind_is_cut_off_later_than_one_that_is_not_heard` | New. Each fails with its mend taken out. |
+
+The two mends of this reading, e9a5228 and c823b8b, were then read by the author of the changes, who found them sound.

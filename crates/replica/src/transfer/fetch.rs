@@ -97,17 +97,19 @@ pub async fn newer_than<Kept: Future<Output = ()>>(
     work.sources.extend(offers.iter().map(|offer| (offer.0.site, 0)));
     let job = Arc::new(Job { shared: shared.clone(), height, work: Watched::new(work) });
     let started = ctx.current();
-    let spawn = |source| {
+    let spawn = |(source, is_spare)| {
         let job = job.clone();
         ctx.child("fetch")
             .dedicated()
-            .spawn(move |ctx| async move { job.draw_on(&ctx, source).await })
+            .spawn(move |ctx| async move { job.draw_on(&ctx, source, is_spare).await })
     };
     let is_tight = shared.allowance.bytes_per_s().is_some_and(|limit| limit < TIGHT_BYTES_PER_S);
     let connections = if is_tight { CONNECTIONS_UNDER_TIGHT_LIMIT } else { CONNECTIONS_PER_SOURCE };
-    let sources = offers.iter().flat_map(|offer| (0..connections).map(|_| offer.0.twin()));
-    let workers: Vec<_> = sources.map(spawn).collect();
-    job.oversee(ctx, offers.len(), checkpoint).await;
+    let twins = offers.iter().flat_map(|offer| (1..connections).map(|_| (offer.0.twin(), true)));
+    let (twins, sources): (Vec<_>, _) = (twins.collect(), offers.len());
+    let firsts = offers.into_iter().map(|(source, _)| (source, false));
+    let workers: Vec<_> = firsts.chain(twins).map(spawn).collect();
+    job.oversee(ctx, sources, checkpoint).await;
     workers.iter().for_each(|worker| worker.abort());
     job.name_the_slow();
     let bytes;
@@ -164,8 +166,13 @@ impl Job {
         }
     }
 
-    async fn draw_on(&self, ctx: &impl Runtime, mut source: Source<impl Runtime>) {
+    /// A source that has no place for a spare connection is not dropped for that: the replica that
+    /// this one replaces has the same share there.
+    async fn draw_on(&self, ctx: &impl Runtime, mut source: Source<impl Runtime>, is_spare: bool) {
         self.shared.allowance.give_way();
+        if is_spare && source.ask(Request::Hold, part_limit(&self.shared)).await.is_err() {
+            return;
+        }
         let site = source.site;
         while let Some((place, hash)) = self.work.wait(|work| work.next_for(site)).await {
             if let Err(error) = self.fetch_part(ctx, &mut source, place, hash).await
