@@ -2,38 +2,39 @@
 
     septet-lab larkspur
 
-Three runs, of successive commits, on a 32-core virtual machine (Xeon, one disk) that held all seven sites and 417 client
+Four runs, of successive commits, on a 32-core virtual machine (Xeon, one disk) that held all seven sites and 417 client
 processes. The independent check's recorder ran beside each. In the last minutes of the second, so did a small build at idle priority.
 The replica that is killed is a hostile one, so that there are never more than two faults. The plots are of the last run.
 
-| | `97828c6` | `0e4d0d8` | `cb05c7b` | Target |
-|---|---|---|---|---|
-| Time to save, p99 | 51 ms | 61 ms | 73 ms | under 100 ms |
-| Time to save, maximum | 452 ms | 721 ms | 477 ms | at most 2 s |
-| The worst registrar's p99 | 334 ms | 355 ms | 369 ms |  |
-| Time to save, median | 29 ms | 29 ms | 29 ms |  |
-| Updates saved | 360000 of 360000 | 360000 of 360000 | 360000 of 360000 | all |
-| Wrong answers | 0 | 0 | 0 | none |
-| Stale answers, unmarked | 0 | 0 | 0 | none |
-| Marked answers | 0 | 0 | 0 |  |
-| Answers checked | 720000002 for code and name, 2307048 of them in full | 720000002 for code and name, 2306914 of them in full | 720000002 for code and name, 2307110 of them in full |  |
-| Queries lost at honest replicas | 0% | 0% | 0% | under 0.1% |
-| Query time, p99 | 1.35 ms | 1.39 ms | 1.38 ms | under 2 ms |
-| Query time, median | 0.38 ms | 0.38 ms | 0.38 ms |  |
-| Queries that may wait at a fence, p99 | 7.57 ms | 7.90 ms | 7.60 ms |  |
-| The load's own lag, p99 (part of the above) | 0.89 ms | 0.93 ms | 0.93 ms |  |
-| Answers per CPU-second, all work counted | 87907 | 88966 | 88138 |  |
-| An honest replica's peak memory | 2.03 GB | 2.04 GB | 2.04 GB | at most 2.1 GB |
-| Its most in the second and last quarter | 1.98 GB, 2.03 GB | 1.98 GB, 2.04 GB | 1.98 GB, 2.04 GB | flat within 10% |
-| Replacements finished, by site | 2, 2, 2, 2, 2, 3, 2 | 2, 2, 2, 2, 2, 3, 2 | 2, 2, 2, 2, 2, 3, 2 |  |
-| The kill | hostile site 6 at 600 s; answered unmarked again after 7.3s | hostile site 6 at 600 s; answered unmarked again after 6.9s | hostile site 6 at 677 s; answered unmarked again after 8.3s |  |
-| Sites caught lying | [6] | [6] | [6] |  |
-| From nothing to a signed zone | 137 s | 144 s | 138 s |  |
+| | `97828c6` | `0e4d0d8` | `cb05c7b` | `f29949c` | Target |
+|---|---|---|---|---|---|
+| Time to save, p99 | 51 ms | 61 ms | 73 ms | 74 ms | under 100 ms |
+| Time to save, maximum | 452 ms | 721 ms | 477 ms | 415 ms | at most 2 s |
+| The worst registrar's p99 | 334 ms | 355 ms | 369 ms | 259 ms |  |
+| Time to save, median | 29 ms | 29 ms | 29 ms | 28 ms |  |
+| Updates saved | 360000 of 360000 | 360000 of 360000 | 360000 of 360000 | 360000 of 360000 | all |
+| Wrong answers | 0 | 0 | 0 | 0 | none |
+| Stale answers, unmarked | 0 | 0 | 0 | 0 | none |
+| Marked answers | 0 | 0 | 0 | 0 |  |
+| Answers checked | 720000002 for code and name, 2307048 of them in full | 720000002 for code and name, 2306914 of them in full | 720000002 for code and name, 2307110 of them in full | 720000002 for code and name, 2307247 of them in full |  |
+| Queries lost at honest replicas | 0% | 0% | 0% | 0% | under 0.1% |
+| Query time, p99 | 1.35 ms | 1.39 ms | 1.38 ms | 1.33 ms | under 2 ms |
+| Query time, median | 0.38 ms | 0.38 ms | 0.38 ms | 0.37 ms |  |
+| Queries that may wait at a fence, p99 | 7.57 ms | 7.90 ms | 7.60 ms | 7.31 ms |  |
+| The load's own lag, p99 (part of the above) | 0.89 ms | 0.93 ms | 0.93 ms | 0.86 ms |  |
+| Answers per CPU-second, all work counted | 87907 | 88966 | 88138 | 91489 |  |
+| An honest replica's peak memory | 2.03 GB | 2.04 GB | 2.04 GB | 2.03 GB | at most 2.1 GB |
+| Its most in the second and last quarter | 1.98 GB, 2.03 GB | 1.98 GB, 2.04 GB | 1.98 GB, 2.04 GB | 1.97 GB, 2.03 GB | flat within 10% |
+| Replacements finished, by site | 2, 2, 2, 2, 2, 3, 2 | 2, 2, 2, 2, 2, 3, 2 | 2, 2, 2, 2, 2, 3, 2 | 2, 2, 2, 2, 2, 3, 2 |  |
+| The kill | hostile site 6 at 600 s; answered unmarked again after 7.3s | hostile site 6 at 600 s; answered unmarked again after 6.9s | hostile site 6 at 677 s; answered unmarked again after 8.3s | hostile site 6 at 677 s; answered unmarked again after 8.5s |  |
+| Sites caught lying | [6] | [6] | [6] | [6] |  |
+| From nothing to a signed zone | 137 s | 144 s | 138 s | 135 s |  |
 
 ![Time to save an update](../docs/larkspur/update-time.svg)
 ![Time to answer](../docs/larkspur/query-time.svg)
 ![Memory](../docs/larkspur/memory.svg)
 
+The p99 rose over the first three and stayed there, while the median and the maximum did not. We do not know why.
 Between the spikes the p99 is about 45 ms. We take those of 300 ms and more for turns that a hostile leader burns when its term
 has ended, as they were in a shorter run with logs. These runs kept none.
 
