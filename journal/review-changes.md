@@ -145,3 +145,6 @@ Simplex reads a time from a lane only where it fetches certificates, so `Retimed
 | `a_source_does_not_stay_with_a_candidate_that_has_no_news`, `a_holder_that_falls_behind_is_cut_off_later_than_one_that_is_not_heard` | New. Each fails with its mend taken out. |
 
 The two mends of this reading, e9a5228 and c823b8b, were then read by the author of the changes, who found them sound.
+
+ba066f7 was read by a reviewer who had not written it: the simulation's test of rare branches is **as strict**. It keeps every seed, branch and assertion,
+and the three added seeds must keep every promise too. Each reaches the branch that the old ones had ceased to, a finalized block of an ended epoch.
