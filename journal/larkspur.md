@@ -34,7 +34,10 @@ The replica that is killed is a hostile one, so that there are never more than t
 ![Time to answer](../docs/larkspur/query-time.svg)
 ![Memory](../docs/larkspur/memory.svg)
 
-The p99 rose over the first three and stayed there, while the median and the maximum did not. We do not know why.
+The p99 rose over the first three and stayed there, while the median and the maximum did not. In the last it is set by the start: of the
+recorder's 8,901 saved updates 126 took over 60 ms, half of them in the first 30 s. Without those 30 s its p99 is 49 ms, and with them 76.
+That is when seven sites write their first images to one disk, which we take for the cause. The earlier records were not kept.
+
 Between the spikes the p99 is about 45 ms. We take those of 300 ms and more for turns that a hostile leader burns when its term
 has ended, as they were in a shorter run with logs. These runs kept none.
 
