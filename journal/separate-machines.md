@@ -1,52 +1,49 @@
 # The check on separate machines
 
-One machine cannot lose power or have seven clocks. So [the independent check](../docs/promises.md) was
-run against seven, again without reading the implementation. **At cb05c7b part A failed**, for marked answers in a healthy
-cluster and five late answers, and B and C passed. No round has found a break of P1, P2 or P3, or a saved update lost. Most
-[earlier rounds](#earlier-rounds) failed some check of time.
+One machine cannot lose power or have seven clocks. So [the independent check](../docs/promises.md) was also run against seven,
+again without reading the implementation. [Its page](independent-check.md) explains *gap*, *mark* and *late*.
+
+**At f29949c all three parts passed.** No round has found a break of P1, P2 or P3, or a saved update lost. But six of the eight
+[earlier rounds](#earlier-rounds) failed some check of time, and each part was run only once.
 
 ## Results
 
-Commit cb05c7b, seed 1, each part once, by [the schedule](#the-schedule) below. No site was hostile.
+Commit f29949c, seed 1, by [the schedule](#the-schedule) below. No site was hostile.
 
 | Part | Updates | Saved | Answers | Slowest update with at most f faulty | Slowest answer | Violations | Verdict |
 |---|--:|--:|--:|--:|--:|--:|---|
-| A: 25 ms, twelve faults | 100,324 | 49,280 | 1,714,702 | 0.96 s | 2,064 ms | **242 marks, 5 gaps** | **Failed** |
-| B: a machine is replaced | 30,137 | 14,948 | 496,465 | 0.67 s | 482 ms | 0 | Passed |
-| C: 75 ms, three faults | 36,296 | 15,736 | 576,564 | 1.40 s | 966 ms | 0 | Passed |
+| A: 25 ms, twelve faults | 100,400 | 49,614 | 1,721,867 | 1.25 s | 523 ms | 0 | Passed |
+| B: a machine is replaced | 27,110 | 13,493 | 448,703 | 0.53 s | 381 ms | 0 | Passed |
+| C: 75 ms, three faults | 36,198 | 15,863 | 577,571 | 1.57 s | 862 ms | 0 | Passed |
 
-In B the machine was destroyed, and the site on its successor was in force 75 s later. The sites' own load met no wrong
-answer, no replica panicked, and the recorder never lagged. During A no other run shared the hosts, and each fault's steps began on time.
-
-- **The marks in A** were all at replica 6, in two bursts of 0.2 s at seconds 9.0 and 14.7, before any fault. Its machine was slow then:
-  the load on it was sent 25 to 39 ms late at the p99, and at site 1 under 4 ms. That excuses nothing. This is finding 7, so
-  **cb05c7b did not remove it**. In B replica 1 marked 91 answers in one such burst, which the check does not judge, as a site was gone.
-- **The gaps in A** were five proofs at replica 6, asked from second 128.8 to 129.1, while it was cut off. Each took 2.05 s or so.
-  This is finding 8. The next slowest answer took 474 ms.
+In B the machine was destroyed, and the site on its successor was in force 65 s later. The sites' own load met no wrong
+answer, no replica panicked, and the recorder never lagged.
 
 From a registrar's send to its third acknowledgment, in ms, for the saved updates that were sent in each stretch.
 Replicas were being replaced throughout.
 
 | Delay | Fault | Saved | p50 | p99 | Most | The worst registrar's p99 |
 |---|---|--:|--:|--:|--:|--:|
-| 25 ms | None, in the first 35 s | 5,391 | 219 | 381 | 520 | 397 |
-| | Two without power | 5,154 | 249 | 352 | 563 | 362 |
-| | Two cut off | 1,562 | 236 | 495 | 612 | 568 |
-| | Two that are not heard | 1,474 | 346 | 784 | 861 | 791 |
-| | Two that hear nothing | 1,549 | 233 | 695 | 843 | 773 |
-| | Two slow disks | 2,242 | 276 | 725 | 957 | 915 |
-| | Two full disks | 2,245 | 250 | 618 | 819 | 756 |
-| | Two clocks an hour off | 2,220 | 245 | 691 | 776 | 718 |
-| | One machine gone | 11,206 | 227 | 407 | 666 | 476 |
-| 75 ms | None, in the first 30 s | 4,018 | 596 | 1,097 | 1,281 | 1,187 |
-| | Two without power | 3,921 | 617 | 917 | 1,036 | 938 |
-| | Two cut off | 1,359 | 638 | 1,021 | 1,117 | 1,060 |
+| 25 ms | None, in the first 35 s | 5,104 | 217 | 354 | 638 | 429 |
+| | Two without power | 5,234 | 234 | 368 | 570 | 389 |
+| | One without power | 937 | 219 | 452 | 514 | 461 |
+| | Two cut off | 1,517 | 219 | 507 | 579 | 550 |
+| | Two that are not heard | 1,450 | 278 | 716 | 828 | 738 |
+| | Two that hear nothing | 1,503 | 249 | 796 | 922 | 867 |
+| | Two slow disks | 2,218 | 275 | 1,113 | 1,245 | 1,174 |
+| | Two full disks | 2,216 | 259 | 728 | 878 | 828 |
+| | All clocks 0.5 s off | 1,294 | 215 | 310 | 385 | 330 |
+| | Two clocks 4 s off | 1,800 | 210 | 260 | 284 | 263 |
+| | Two clocks an hour off | 2,261 | 220 | 642 | 707 | 668 |
+| | One machine gone | 9,742 | 222 | 307 | 392 | 310 |
+| 75 ms | None, in the first 30 s | 3,969 | 588 | 1,004 | 1,211 | 1,054 |
+| | Two without power | 4,025 | 643 | 938 | 1,033 | 948 |
+| | Two cut off | 1,363 | 621 | 971 | 1,072 | 1,007 |
+| | None, after that partition healed | 2,247 | 601 | 1,305 | 1,574 | 1,445 |
 
-- A stretch with no fault ends with the updates that are in flight when the next fault begins. At 97828c6 and 75 ms those
-  took up to 1.82 s. **So a loss of two sites at 75 ms can leave as little as 0.18 s of the 2 s.**
-- The target of a p99 under 400 ms at 25 ms is met with no fault and with two sites down. Each of the two commits before missed one of
-  those. It is **missed under each other fault** in the table, most of which were shorter.
-- After all sites had been without power for 5 s, the slowest update took 7.3 s at 25 ms, and 8.3 s at 75.
+- The target of a p99 under 400 ms at 25 ms is met with no fault and with two sites down. It is **missed under seven of the
+  other faults**, all of which lasted 15 s or less. With two slow disks it was 1,113 ms, against 725 at cb05c7b.
+- After all sites had been without power for 5 s, the slowest update took 6.4 s at 25 ms, and 8.5 s at 75. With three sites cut off for 10 s, it took 11.6 s.
 
 ## The set-up
 
@@ -89,10 +86,10 @@ It was fixed before the first run, and is the same in every round.
 C is a new cluster, with `--site-delay 75ms`. In rounds 1 to 3 no document gave the lease time for that, so it was
 judged with 1,200 ms. Since then it is judged with the documented 800 ms, which is stricter.
 
+
 ## Earlier rounds
 
-Safety was kept in all. Round 4 was a rehearsal while the code was being mended. It was the first with
-[the mended recorder](independent-check.md#what-the-check-got-wrong), and its B only cut the power and deleted the folder.
+Safety was kept in all. The numbers in brackets are [findings](#what-it-found).
 
 | Round | Commit | A | B | C |
 |---|---|---|---|---|
@@ -105,11 +102,15 @@ Safety was kept in all. Round 4 was a rehearsal while the code was being mended.
 | 5 | 97828c6 | Passed | Passed | Passed |
 | 6 | 542f5d9 | Passed | Passed | Not run: the code had changed by then |
 | 7 | 0e4d0d8 | **Failed:** 1,852 marks (7) | Passed | Passed |
+| 8 | cb05c7b | **Failed:** 242 marks (7), 5 gaps (8) | Passed | Passed |
 
-Round 3 was begun twice. The first time, the recorder's machine was lost with its history, before any of it was judged.
-Round 4 also ran local seeds at 5687807: 13 passed, and **8 failed** with 75 gaps.
-In round 7, 851 marks were at replica 6, in four bursts, while the host took 34% of its machine's time. The other 1,001 were the test's own
-doing: the step that ends the slow disks took 4.9 s, and the list of faults was left as it was.
+- Round 3 was begun twice. The first time, the recorder's machine was lost with its history, before any of it was judged.
+- Round 4 was a rehearsal while the code was being mended, and the first with [the mended recorder](independent-check.md#what-the-check-got-wrong).
+  Its B only cut the power and deleted the folder. It also ran local seeds at 5687807: 13 passed, and **8 failed** with 75 gaps.
+- In round 7, 851 marks were at replica 6, while the host took 34% of its machine's time. The other 1,001 were the test's own
+  doing: the step that ends the slow disks took 4.9 s, and the list of faults was left as it was.
+- In round 8 the marks were at replica 6, in two bursts of 0.2 s before any fault, while its machine was slow. In B replica 1 marked 91 answers
+  in such a burst, which the check does not judge, as a site was gone.
 
 The time to save, in ms, as p50 / p99 / most. [burnt-turns.md](burnt-turns.md) has what was done about two sites down.
 
@@ -124,6 +125,10 @@ The time to save, in ms, as p50 / p99 / most. [burnt-turns.md](burnt-turns.md) h
 | 97828c6 | 217 / 350 / 652 | 226 / 379 / 622 | 562 / 1,572 / 1,819 | 601 / 1,279 / 1,487 |
 | 542f5d9 | 214 / 332 / 605 | 252 / 431 / 610 | | |
 | 0e4d0d8 | 258 / 479 / 610 | 257 / 391 / 530 | 577 / 1,042 / 1,234 | 713 / 1,047 / 1,141 |
+| cb05c7b | 219 / 381 / 520 | 249 / 352 / 563 | 596 / 1,097 / 1,281 | 617 / 917 / 1,036 |
+
+A stretch with no fault ends with the updates that are in flight when the next fault begins. At 97828c6 and 75 ms those
+took up to 1.82 s. **So a loss of two sites at 75 ms can leave as little as 0.18 s of the 2 s.**
 
 ## What it found
 
@@ -132,18 +137,16 @@ The time to save, in ms, as p50 / p99 / most. [burnt-turns.md](burnt-turns.md) h
 2. **A clock that was stepped back by 0.5 s made its replica answer marked** for a moment, and with four
    sites stepped at once, the others too. Now [no timer runs on the wall clock](clocks.md).
 3. **Some updates in flight when all sites lost power took 21 s.** That was the recorder, which waited 20 s on TCP
-   connections that had died without a reset. It now probes them. In round 4, 221 such tries ended after 1.0 s.
+   connections that had died without a reset. It now probes them.
 4. **Four marked answers in a healthy cluster**, just after a rolling handover. Seen once. A likely cause has
    [since been removed](bounded-waits.md).
 5. **`septet-lab ask` counted 264 and 313 wrong answers**, in rounds 1 and 2, as a replica came back after the full disk.
    They were [right answers to its previous run](late-replies.md), and the tool is mended.
-6. **The recorder itself was held up, from its 59th second.** Its machine has only 16,384 ports for clients, and each TCP
-   connection kept one for 60 s after its end. In 70 s with no fault it lagged 26 times, for up to 0.76 s, and with
-   `tcp_max_tw_buckets=4096` never. That changes nothing that the sites are sent.
-7. **A replica that is short of processor time marks all its answers, for a moment.** For 0.3 s or so before each burst, the other sites
-   held queries twice as long as usual, and this one hardly at all. Then it marked every answer without waiting, though no site logged
-   another as silent. That fits [leases.md](leases.md): one that fences late gets no new lease until it has caught up. That was inferred
-   from the record. One cause was then found and mended in cb05c7b: [such a holder dropped its grants](bounded-waits.md#a-replica-that-trails).
-   **The bursts still come**, in the same shape. They lasted 0.2 s, where one had lasted over a second, but that is one run against one.
-8. **Five proofs at a replica that was cut off took 2.05 s**, while those around them took about 20 ms. Seen once. That is the time
-   that two lost SYNs would cost, but no packets were captured. Whether the site, the network or the recorder's machine caused it is not known.
+6. **The recorder itself was held up**, for up to 0.76 s, when its machine ran short of ports. With `tcp_max_tw_buckets=4096`
+   it was not. That changes nothing that the sites are sent.
+7. **A replica that was short of processor time marked all its answers, for a moment**, though no site logged another as silent.
+   [Two causes were found](bounded-waits.md#a-replica-that-trails): such a holder dropped its grants, which cb05c7b mended, and it took itself
+   for cut off when its grants had no length, which was mended after that. At f29949c the check found no such mark, in one round.
+8. **Five proofs at a replica that was cut off took 2.05 s**, while those around them took about 20 ms. Seen once, and no packets were captured.
+   [The same delay was then reproduced](dead-connections.md#the-other-way-round-a-client-that-has-gone), with a connection that the server kept after its
+   client had gone, and the server now drops those. The record cannot prove that this was the cause. It was not seen at f29949c.
