@@ -86,7 +86,6 @@ It was fixed before the first run, and is the same in every round.
 C is a new cluster, with `--site-delay 75ms`. In rounds 1 to 3 no document gave the lease time for that, so it was
 judged with 1,200 ms. Since then it is judged with the documented 800 ms, which is stricter.
 
-
 ## Earlier rounds
 
 Safety was kept in all. The numbers in brackets are [findings](#what-it-found).
