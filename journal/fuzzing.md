@@ -41,6 +41,9 @@ Nothing failed in those runs. The one finding came in the trial of 15 seconds be
   puts the signed ID back into the message, and the reply copied that. The test is
   `a_signed_query_whose_id_a_forwarder_changed_is_answered_under_the_new_id`.
 
+At f29949c, after the peers' messages and the leases had changed, `peer`, `leases`, `block` and `query` ran for 20 minutes more, on one
+core each: 11.8, 1.0, 0.7 and 49.7 million executions, and no failure.
+
 ## Would they find anything?
 
 So few findings are a reason to doubt the targets. We planted eleven bugs in one build, one for

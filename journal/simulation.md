@@ -79,8 +79,9 @@ seeds it gave 1,165,931 answers and none was stale. Each of its nine mutants was
 
 Seeds 0 to 3,999, before the first three fixes above, had 8 failures. After all fixes, at commit
 489d3b6, seeds 0 to 10,079 had none. They simulated 30 hours, and took 2.2 CPU-seconds each on twelve
-virtual machines of 8 cores. The tests run 32 fixed seeds and 8 new ones. With the planted bugs they
-took 125 CPU-seconds on a shared, busy machine. At cb05c7b, the 9,000 new seeds from 108,000 had no failure either.
+virtual machines of 8 cores. The tests run 36 fixed seeds and 8 new ones. With the planted bugs they
+took 125 CPU-seconds on a shared, busy machine. At cb05c7b, the 9,000 new seeds from 108,000 had no failure either,
+though [long outages](long-outages.md) then found what they could not. At f29949c the 10,010 from 200,000 had none, with 2,441 such outages.
 
 | Reached in those 10,080 runs | Times | Runs |
 |---|--:|--:|
