@@ -35,45 +35,46 @@ and refused each other's gossip, so that each was drained only in its own replic
 
 ## Measured
 
-On 32-core virtual machines (AMD EPYC) that ran all seven sites and the load, with no delay between sites. Every run
-is listed, in the order of the seeds 1, 2 and 3. "Steal" is how long the cores waited for their host, in all. The last
-row is of commit `542f5d9`, on a second machine, and the others are of `97828c6`.
+At commit `f29949c`, on a 32-core virtual machine (AMD EPYC) that ran all seven sites and the load, with no delay between sites.
+Every run is listed, in the order of the seeds 1, 2 and 3. The third of the first two rows is from a Xeon of as many cores.
+"Steal" is how long the cores waited for their host, in all.
 
     experiments/update-speed/run fairness results.jsonl --runs 3 --more "--size 20000" --only usual 2,000
-    experiments/update-speed/run fairness results.jsonl --runs 3 --more "--size 20000 --seconds 38" --only moves
+    experiments/update-speed/run fairness results.jsonl --runs 3 --more "--size 20000 --seconds 38" --only "one an update"
 
 | Beside the others' 300 updates a second | Their p50, ms | p99 beside the rivals, ms | To usual | Max, ms | Cores a replica | Marked answers | Steal, s |
 |---|--:|--:|--:|--:|--:|--:|--:|
-| nothing | 26, 26, 26 | 40, 40, 40 | 1 | 54, 110, 52 | 0.6 | 0 | 0, 0, 1 |
-| One moves 100,000 names, one an update | 35, 35, 36 | 59, 60, 59 | 1.5 | 71, 82, 73 | 1.3 to 1.4 | 0 | 6, 4, 3 |
-| The same, 50 an update | 31, 30, 31 | 50, 46, 51 | 1.1 to 1.3 | 62, 57, 80 | 0.8 to 0.9 | 0 | 1, 0, 1 |
-| 2,000 make 10,000 attempts a second | 322, 348, 472 | 584, 760, 1,107 | 15, 19, 28 | 720, **3,535**, **2,115** | 2.4 to 2.8 | 12,342, 9,197, 13,896 | 75, 37, 153 |
-| The same, on the second machine | 249, 42, 48 | 463, 62, 82 | 12, 1.6, 2.1 | 515, 78, 113 | 2.8 to 3.0 | 8,798, 0, 0 | 8, 1, 3 |
+| nothing | 26, 27, 25 | 40, 41, 39 | 1 | 47, 54, 69 | 0.6 | 0 | 1, 0, under 2 |
+| One moves 100,000 names, one an update | 36, 36, 35 | 63, 60, 61 | 1.5 to 1.6 | 94, 70, 142 | 1.3 to 1.4 | 0 | 1, 4, under 2 |
+| 2,000 make 10,000 attempts a second | 274, 224, 280 | 478, 445, 457 | 12, 11, 11 | 520, 554, 501 | 2.9 to 3.0 | 67, 775, 60 | 14, 9, 14 |
 
 All of the others' updates were saved, and no answer was wrong or stale. The mover's 100,000 names were saved in 26 s
-every time. Its rows' medians and cores are of all 38 s.
+every time. Its row's medians and cores are of all 38 s.
 
-**Beside a mover the target, a p99 within twice the usual, is met. Beside the crowd it is met in one run of six, and two
-runs broke the 2 s.** The replicas and the crowd need some 26 of the 32 cores, and the outcome is one of two. Either the
-cluster keeps up, and the p99 is about twice the usual. Or it falls behind, the crowd's last reply comes 4 to 9 s after
-the load's end, and the others wait ten times as long or more ([rush.md](rush.md)). That happened once with little
-steal too. On the first machine 13, 16 and 42% of the crowd's attempts got no outcome, and two of the runs ended with
-honest sites put out of leading. The two rows differ in both commit and machine, so they do not rank the commits.
+**Beside a mover the target, a p99 within twice the usual, is met. Beside the crowd it is missed in all three runs,** though
+the 2 s held. The replicas and the crowd need some 26 of the 32 cores, and the outcome is one of two. Either the
+cluster keeps up, and the p99 is about twice the usual. Or it falls behind, as here: the crowd's last reply came 3 to 6 s after
+the load's end, up to 2.6% of its attempts got no outcome, and the others waited eleven times as long ([rush.md](rush.md)).
 The same at 25 ms (`fairness-25ms`) was not run.
 
-The rivals were not run again at `cb05c7b`. One usual run of it (`--more "--size 20000 --seconds 12" --only usual`, on a
-busy host, 4 s of steal) had a p50 of 33 ms, a p99 of 51 and a maximum of 58, with no marked answer.
+Earlier runs, on EPYCs. They differ in both commit and machine, so they do not rank the commits.
 
-Earlier, at `3cb9fa5`, in one run each, the usual p99 was 43 ms. It was 138 and 105 ms beside the movers, and 174 ms
-beside 12 s of the crowd.
+- At `542f5d9` the p99 beside the crowd was 463, 62 and 82 ms. The second is the only one of these runs of 30 s that met the target.
+  The first had 8,798 marked answers.
+- At `97828c6`, on a busy host, it was 584, 760 and 1,107 ms, and **two runs broke the 2 s**, with 3,535 and 2,115 ms. Each had 9,197 to 13,896
+  marked answers, 13 to 42% of the crowd's attempts got no outcome, and two runs ended with honest sites put out of leading.
+  Beside a mover it was 59, 60 and 59 ms, and with 50 names an update, which was not run again, 50, 46 and 51.
+- At `3cb9fa5`, in one run each, the usual p99 was 43 ms. It was 138 and 105 ms beside the movers, and 174 ms beside 12 s of the crowd.
 
 ### Overload
 
     experiments/update-speed/run load results.jsonl --more "--size 100000 --seconds 15" --only 20,000
 
-One run of `97828c6`, with 53 s of steal. Of 20,000 updates a second, 3,736 a second were saved in the second half of
-the run, as at `3cb9fa5` (3,700). All 216,095 that were given up had been told "too many updates are waiting". Memory
-peaked at 614 MiB a replica, and no answer was wrong or stale.
+One run of `f29949c`, on a quiet 32-core Xeon. Of 20,000 updates a second, 4,967 a second were saved in the second half of
+the run, and 4,093 until the last was. All 197,774 that were given up had been told "too many updates are waiting". Memory
+peaked at 708 MiB a replica, and no answer was wrong or stale.
 
-So it sheds load with a clear error, but saves only three quarters of the 5,000 that it sustains. Queries suffer too:
-10,404 answers of 105,000 were marked, and their p99 was 327 ms. The load itself took about 6 of the 32 cores.
+So it sheds load with a clear error, and goes on saving about the 5,000 that it sustains. Queries suffer: their p99 was
+321 ms, and 9 answers of 105,000 were marked. The load itself took about 6 of the 32 cores.
+
+Earlier, on an EPYC with 53 s of steal, `97828c6` saved only 3,736 a second and marked 10,404 answers. `3cb9fa5` saved 3,700.

@@ -62,28 +62,29 @@ were lost.
 
     experiments/update-speed/run guard results.jsonl --more "--seconds 6"
 
-At commit `3cb9fa5`, with no delays. One run each, two at a time, each on 16 cores of a quiet 32-core
-virtual machine. Every query was answered, and none wrong, stale or marked.
+At commit `f29949c`, with no delays. One run each, alone on a quiet 32-core virtual machine (Xeon).
+Every query was answered, and none wrong, stale or marked.
 
 | Queries a second | Through | Median, ms | p99, ms | Load's own p99 lag, ms | The guard's cores |
 |---|---|---|---|---|---|
-| 7,000 | no guard | 0.21 | 0.86 | 0.56 | |
-| 7,000 | `fresh` | 0.65 | 2.4 | 0.54 | 0.87 |
-| 7,000 | `nearest` | 0.53 | 2.1 | 0.64 | 0.62 |
-| 50,400 | no guard | 0.24 | 1.2 | 0.69 | |
-| 50,400 | `fresh` | 0.97 | 3.6 | 0.77 | 2.6 |
-| 50,400 | `nearest` | 0.87 | 4.9 | 1.3 | 2.1 |
+| 7,000 | no guard | 0.20 | 0.80 | 0.50 | |
+| 7,000 | `fresh` | 0.63 | 2.2 | 0.50 | 0.83 |
+| 7,000 | `nearest` | 0.43 | 1.8 | 0.53 | 0.54 |
+| 50,400 | no guard | 0.21 | 0.84 | 0.49 | |
+| 50,400 | `fresh` | 0.78 | 2.9 | 0.52 | 1.9 |
+| 50,400 | `nearest` | 0.77 | 3.0 | 0.59 | 1.6 |
+
+Earlier, at `3cb9fa5` and on 16 cores, `fresh` added 0.4 and 0.7 ms at the median, and took 2.6 cores at 50,400 a second.
 
 ## What follows
 
-- 50,000 verified answers a second take 2.6 cores in `fresh`, of the four that were allowed. On the
-  overloaded machine they took under two.
-- On quiet cores `fresh` adds 0.4 ms at the median, and 0.7 ms at 50,000 a second. The aim was 1 ms.
+- 50,000 verified answers a second take 1.9 cores in `fresh`, of the four that were allowed.
+- On quiet cores `fresh` adds 0.4 ms at the median, and 0.6 ms at 50,000 a second. The aim was 1 ms.
 - With all sites equally far, both modes take one round trip, because the three questions travel
   together. With sites at different distances `fresh` waits for the third nearest. That was not
   measured, and is the one reason to choose `nearest`.
 
-`fresh` is the default: it costs up to half as much CPU again, and keeps every promise.
+`fresh` is the default: it costs up to about half as much CPU again, and keeps every promise.
 
 ## What was wrong at first
 

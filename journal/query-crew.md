@@ -3,15 +3,15 @@
 **Problem.** After [query-speed](query-speed.md) an EPYC gave 1.4 times Knot's answers per CPU-second,
 against a target of 2, and the kernel had 85% of the time. A flood of a million a second lost 7%.
 
-All figures but the flood of a million are from a virtual EPYC of 8 cores, which also ran the load and all seven sites. It ran
+All figures but the flood of a million and those of `f29949c` are from a virtual EPYC of 8 cores, which also ran the load and all seven sites. It ran
 nothing else, but its speed drifted by 20% within minutes, so only runs that take turns compare.
 Unless said otherwise they are thousands of answers per CPU-second, at 120,000 queries a second from
 2,000 sockets.
 
 | Target | Before | Now | |
 |---|---|---|---|
-| Twice Knot's answers per CPU-second, at 120,000 a second | 1.4 times | 1.85 times | **missed** |
-| The same, flat out | 1.4 times, on another EPYC | 1.5 times | **missed** |
+| Twice Knot's answers per CPU-second, at 120,000 a second | 1.4 times | 1.85 times; 1.98 at `f29949c` on a Xeon | **missed** |
+| The same, flat out | 1.4 times, on another EPYC | 1.5 times; 1.85 there | **missed** |
 | A flood of a million a second, with updates under 2 s | 93% answered | 100% in one run; 89 and 93% when the host took cores away | **in part** |
 | An answer costs at most 30% more at 20 million than at 1 | not settled | 11% more | met |
 
@@ -69,20 +69,29 @@ each other. Some tests had relied on their order, and now ask a server of one th
 
 ## Against Knot, NSD and a bare echo
 
-`peers/compare DIR --size 2000000 --rates 120000 240000 0`, every run. Four million do not fit in this
-machine's 32 GB. All the CPU time of Septet's replica counts. No answer was wrong or marked.
+`peers/compare DIR` at commit `f29949c`, with 4 million delegations, on a quiet virtual machine of 32 cores (Xeon). Every run is
+listed. All the CPU time of Septet's replica counts. No answer was wrong or marked.
 
-| | 120,000 a second | worst p99 | 240,000 | worst p99 | dnsperf, flat out | Resident |
-|---|--:|--:|--:|--:|--:|--:|
-| Septet | 137, 138, 164 | 1.0 ms | 167, 161, 176 | 1.2 ms | 149, 163, 144 | 1.17 GB |
-| Septet, no linger | 127, 127, 145 | 0.9 ms | 163, 169, 169 | 4.7 ms | 157, 151, 145 | 0.97 GB, restarted |
-| Knot 3.2 | 75, 72, 79 | 0.9 ms | 97, 96, 91 | 2.6 ms | 99, 111, 86 | 2.67 GB |
-| NSD 4.6 | 68, 69, 71 | 1.2 ms | 82, 88, 80 | 4.6 ms | 88, 99, 76 | 4.35 GB |
-| Echo, a thread for each socket | 121, 126, 127 | 1.1 ms | 152, 158, 152 | 1.5 ms | 189, 204, 177 | |
+| | 120,000 a second | worst p99 | 400,000 | worst p99 | dnsperf, flat out | Resident | First answer |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Septet | 174, 167, 175 | 1.0 ms | 210, 205, 202 | 1.8 ms | 203, 230, 180 | 1.83 GB | 131 s, with signing |
+| Septet, no linger | 157, 169, 149 | 0.8 ms | 231, 230, 214 | 1.9 ms | 227, 217, 185 | 1.68 GB | 2.0, 2.0, 2.2 s after a kill |
+| Knot 3.2 | 86, 91, 88 | 6.3 ms | 106, 104, 113 | 3.5 ms | 115, 110, 87 | 5.32 GB | 127 s |
+| NSD 4.6 | 69, 61, 66 | 1.3 ms | 102, 107, 86 | 40 ms | 101, 92, 87 | 8.57 GB | 198 s |
+| Echo, a thread for each socket | 176, 146, 142 | 0.8 ms | 252, 261, 247 | 2.8 ms | 278, 231, 274 | | |
 
-By the medians that is 1.85, 1.75 and 1.5 times Knot. Only Knot lost queries: 0.06% at 240,000.
+By the medians that is 1.98, 1.93 and 1.85 times Knot. Septet lost no query. At 400,000 Knot lost up to 3% and NSD up to 14%.
+Knot and NSD load a zone that is already signed, and all three start at the same time.
 
-**Why not twice.** Flat out, the echo is itself only 1.9 times Knot: in the first run Septet's answer
+That was the second call. The first shared the machine with the independent check's runs, and was repeated for that reason.
+Septet gave 161, 181 and 167 to Knot's 75, 75 and 74; then 183, 198 and 214 to 111, 115 and 110; and flat out 203, 233 and 215 to
+94, 111 and 112. That is 2.23, 1.78 and 1.94 times. Its restarts took 1.8 to 1.9 s, Knot's start 158 s and NSD's 259 s.
+
+Earlier, on the EPYC of 8 cores (`--size 2000000 --rates 120000 240000 0`), Septet gave 137 to 164 at 120,000 a second, Knot 72 to 79
+and NSD 68 to 71. Flat out they gave 144 to 163, 86 to 111 and 76 to 99, and the echo 177 to 204. By the medians that was 1.85 times
+Knot, 1.75 at 240,000 and 1.5 flat out.
+
+**Why not twice** on that EPYC. Flat out, the echo is itself only 1.9 times Knot: in the first run Septet's answer
 took 0.9 µs of its own and 5.9 of the kernel's, Knot's 3.7 and 6.4, and the echo's 0 and 5.3. At 120,000
 a second, `perf` divides the replica's time like this:
 

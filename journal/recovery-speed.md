@@ -6,15 +6,15 @@ with a cold recovery, a warm one or none, of the next honest site.
 
 | Target | Measured | |
 |---|---|---|
-| 4 million, two of six sources lying: cold in under half of Knot's time | 11.3 s against 53.9 s | met |
-| A warm one transfers under 1% of the state | 0.61 to 0.64% | met |
-| 6 GB within 85 s, under load | 37.4 s cold and 72.8 s warm, with four sites and no liar | met |
-| Updates' p99 within 1.25 times, at one handover in 85 s | 1.04 times, from one pair of slots | met |
-| The same at one in 12 s, which is seven times the default | 1.68 times | |
+| 4 million, two of six sources lying: cold in under half of Knot's time | 6.4 s against 41.9 s | met |
+| A warm one transfers under 1% of the state | 0.47 to 0.60% | met |
+| 6 GB within 85 s, under load | 37.4 s cold and 72.8 s warm, with four sites and no liar, at `0e4d0d8` | met |
+| Updates' p99 within 1.25 times, at one handover in 85 s | 1.11 times, from one pair of slots | met |
+| The same at one in 12 s, which is seven times the default | 1.08 times | |
 
 ## Four million delegations
 
-One run of commit `7ffdd40`, on a quiet 32-core virtual machine (AMD EPYC, 125 GiB, ext4 on a virtual
+One run of commit `f29949c`, on a quiet 32-core virtual machine (Xeon, 125 GiB, one virtual
 disk). All seven sites and the load share it and talk over loopback, so no network limits anything: at
 1 Gbit/s the 1.27 GB of state alone would take 10 s. The load is 300 updates a second, and 10,000 queries
 a second at each of the five honest sites. No update was unsaved, and no answer lost, wrong, stale or marked.
@@ -24,39 +24,34 @@ septet-lab recovery --size 4000000 --qps 10000 --knot --hostile 6=bad-chunks --h
     --slots cold:15,warm:12,cold:15,warm:12,none:85,warm:85,cold:15
 ```
 
-| Seconds | Cold | Warm |
+| | Cold | Warm |
 |---|---|---|
-| The warden copies the disk | | 1.6, 1.3, 1.8 |
-| The candidate reads and checks the copy | | 1.8, 1.6, 2.1 |
-| It fetches a version | 7.2, 7.1, 7.0 | |
-| It writes that version | 2.7, 2.8, 2.8 | |
-| The steps since, the ticket and the resharing | 1.0, 1.0, 0.9 | 0.9, 0.8, 0.9 |
-| The old one ends, and is erased | 0.4, 0.4, 0.4 | 0.4, 0.4, 0.5 |
-| **All of `septet site recover`** | **11.3, 11.5, 11.2** | **4.8, 4.1, 5.3** |
-| Received, lies included | 2,872, 2,875, 2,929 MB | 7.9, 7.7, 8.2 MB |
+| All of `septet site recover` | 6.4, 6.3, 6.6 s | 5.1, 5.3, 7.5 s |
+| Received, lies included | 1,287, 1,287, 1,300 MB | 6.0, 6.1, 7.6 MB |
 
-In every cold transfer both liars were named and dropped within 30 ms. What a warm one receives depends
+In every cold transfer both liars were named and dropped. The last spent 1.7 s fetching a version, 3.8 s writing and loading it, and
+1.0 s on the steps since, the resharing and the handover. What a warm one receives depends
 on the updates that it misses and not on the zone's size, so in a small or busier zone it is over 1%.
 
-An empty Knot 3.2.6 secondary first answered after 53.9 s with another Knot as its primary, and after
-68.4 s with a Septet site. We compare with the lower. Knot ran before the load, with the machine to itself.
+An empty Knot 3.2.6 secondary first answered after 41.9 s with another Knot as its primary, and after
+64.3 s with a Septet site. We compare with the lower. Knot ran before the load, with the machine to itself.
 
-| Slots | Updates' p50 | p99 | Slowest |
-|---|--:|--:|--:|
-| No recovery, 85 s | 33 ms | 51 ms | 88 ms |
-| One warm in 85 s | 32 ms | 53 ms | 181 ms |
-| One warm in 12 s, twice | 34 ms | 85 ms | 147 ms |
-| One cold in 15 s, three times | 36 ms | 133 ms (354, 95 and 80) | 492 ms |
+| Slots | Updates' p50 | p99 | Slowest | Queries' p99 |
+|---|--:|--:|--:|--:|
+| No recovery, 85 s | 26 ms | 40 ms | 59 ms | 1.4 ms |
+| One warm in 85 s | 27 ms | 45 ms | 477 ms | 1.8 ms |
+| One warm in 12 s, twice | 27 ms | 43 ms | 121 ms | 1.5 ms |
+| One cold in 15 s, three times | 27 ms | 45 ms (45, 45 and 46) | 125 ms | 1.9 ms |
 
-The target is met because a handover delays fewer than one in a hundred of the updates of 85 s. Those
-that it does delay take up to twice as long as the slowest otherwise.
+We did not look into the 477 ms, which were in the slot of the slowest warm recovery.
 
-This run says nothing of queries' latency. Its one resolver process fell behind by up to a second, with
-and without a recovery (`send_lag_p99_ms` was 1,002). Give `--resolver-processes 4`.
+Earlier, at `7ffdd40` on an EPYC, a cold recovery took 11.2 to 11.5 s and received 2.9 GB, a warm one took 4.1 to 5.3 s, and Knot 53.9 s.
+The updates' p99 was 51 ms without a recovery, 53 with one in 85 s, 85 with one in 12 s and up to 354 in a cold slot, and the slowest took
+492 ms. That run's one resolver process fell behind by up to a second: if `send_lag_p99_ms` is high, give `--resolver-processes 4`.
 
 ## Six gigabytes
 
-One run of commit `0e4d0d8` on a machine of the same kind, with 19.2 million delegations and 6.08 GB of
+One run of commit `0e4d0d8` on a 32-core EPYC, with 19.2 million delegations and 6.08 GB of
 state. It had four sites, since the disk would not hold seven, and none lied. Setting up took 415 s, and
 a replica's memory peaked at 8.1 GiB. The cores waited 26 s in all for their host.
 
@@ -90,8 +85,8 @@ At 1 Gbit/s the fetch alone would take 49 s, and so a cold recovery about 80 s.
 its parts need outlines of their own, on which f + 1 sources must agree. A part that waited for that
 counted as being worked on. So free sources were given the chunks that others were already sending, as
 they should be only at the very end. Smaller zones have one outline, and no test or earlier run had more.
-Now such a part counts as idle. The run at 4 million is from before that fix, and the one at 6 GB from
-after it. No test has a zone large enough to cover it.
+Now such a part counts as idle. Only the earlier run at 4 million is from before that
+fix. No test has a zone large enough to cover it.
 
 **A busy candidate lost honest sources.** Each connection pinned the version for itself, and a source
 keeps a version for 2 s. With 2 million delegations on an overloaded machine, some connections first asked

@@ -39,117 +39,88 @@ proven lies, and "Not leading" is as of the end.
 
     experiments/update-speed/run attacks results.jsonl --more "--size 20000" --runs 3
 
-Three runs of 50 s at commit `97828c6`, each alone on a virtual machine of 8 cores. Their hosts were busy, and the clean runs drew
-the worst of it: on a quiet one their p99 is 230 to 240 ms. So the ratios flatter the attacks by up to a third.
+Three runs of 50 s at commit `f29949c`, four at a time on a 32-core virtual machine (Xeon), each pinned to 8 cores of its own.
+They shared one disk, and for three minutes a build at idle priority ran beside them. The cores waited 7 s in all for their host.
 
 | | p50, ms | p99, ms | Max, ms | Throughput | p99 after 30 s, to clean | CPU, to clean | Named | Not leading | Wrong or stale |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| clean | 254 / 229 / 215 | 398 / 327 / 264 | 468 / 414 / 293 | 99.5% / 99.6% / 99.6% | 1.07 / 1.00 / 0.81 | 1.00 / 1.00 / 1.01 | - | - | 0 |
-| clean, with recovery | 236 / 211 / 208 | 350 / 292 / 264 | 479 / 388 / 362 | 99.5% / 99.6% / 99.6% | 1.25 / 0.94 / 0.89 | 1.02 / 1.01 / 0.95 | - | - | 0 |
-| `silent` | 214 / 216 / 223 | 285 / 290 / 513 | 373 / 338 / 605 | 99.6% | 0.88 / 0.97 / 1.62 | 0.90 / 0.91 / 0.91 | - | 6 7 | 0 |
-| `slow-leader` | 202 / 217 / 206 | 602 / 656 / 631 | 836 / 879 / 855 | 99.6% | 0.75 / 0.78 / 0.78 | 0.80 / 0.95 / 0.89 | - | 6 7 | 0 |
-| `withhold` | 205 / 213 / 211 | 914 / 956 / 937 | 1,159 / 1,262 / 1,186 | 99.6% | 0.78 / 0.80 / 0.78 | 0.82 / 0.97 / 0.91 | - | 6 7 | 0 |
-| `revoke` | 229 / 213 / 219 | 384 / 308 / 331 | 502 / 389 / 388 | 99.5% / 99.6% / 99.6% | 0.93 / 0.85 / 0.82 | 1.04 / 1.01 / 1.05 | - | 6 7 | 0 |
-| `censor` | 223 / 221 / 213 | 403 / 449 / 626 | 591 / 619 / 899 | 99.7% / 99.6% / 99.6% | 0.90 / 1.09 / 0.82 | 0.96 / 0.94 / 0.89 | - | 6 7 | 0 |
-| `equivocate` | 233 / 226 / 228 | 488 / 429 / 476 | 570 / 626 / 583 | 99.6% / 99.6% / 99.4% | 1.14 / 1.16 / 1.31 | 1.03 / 0.97 / 1.01 | - | 6 | 0 |
-| `bad-shares` | 221 / 215 / 226 | 281 / 285 / 314 | 368 / 352 / 352 | 99.6% | 0.90 / 0.99 / 1.03 | 1.00 / 0.99 / 0.98 | 6 7 | - | 0 |
-| `bad-dealing`, with recovery | 216 / 211 / 209 | 297 / 265 / 301 | 386 / 381 / 395 | 99.6% | 0.87 / 0.86 / 1.02 | 1.02 / 0.98 / 0.90 | 6 7 | - | 0 |
-| `slow-fence` | 218 / 230 / 232 | 389 / 466 / 512 | 625 / 623 / 699 | 99.6% | 1.09 / 1.13 / 1.14 | 0.82 / 0.96 / 0.96 | - | - | 0 |
-| `forge-referral` | 201 / 210 / 205 | 234 / 261 / 238 | 245 / 316 / 257 | 99.6% / 99.7% / 99.6% | 0.75 / 0.77 / 0.78 | 0.82 / 1.00 / 0.92 | - | - | 0 |
-| `replay` | 226 / 210 / 214 | 335 / 250 / 280 | 377 / 332 / 364 | 99.6% | 1.09 / 0.85 / 0.78 | 1.03 / 1.02 / 1.02 | - | - | 0 |
-| `false-ack` | 219 / 216 / 227 | 278 / 282 / 307 | 316 / 344 / 372 | 99.5% / 99.6% / 99.5% | 0.93 / 0.89 / 1.03 | 0.95 / 0.88 / 0.94 | - | - | 0 |
-| `bad-chunks`, with recovery | 213 / 216 / 224 | 293 / 307 / 315 | 370 / 381 / 443 | 99.6% / 99.3% / 99.5% | 0.99 / 1.05 / 1.05 | 1.02 / 1.05 / 1.04 | 6 7 | - | 0 |
-| `flood` | 243 / 222 / 231 | 630 / 480 / 573 | 894 / 681 / 830 | 99.5% / 99.6% / 99.6% | 1.28 / 1.11 / 0.89 | 1.03 / 1.03 / 0.97 | 6 7 | 6 7 | 0 |
-| `withhold,flood` | 218 / 221 / 213 | 1,296 / 1,207 / 1,111 | 1,613 / 1,667 / 1,492 | 99.6% | 0.81 / 0.88 / 0.86 | 1.00 / 1.04 / 0.95 | 6 7 | 6 7 | 0 |
-| `withhold,slow-fence` | 234 / 233 / 231 | 1,179 / 1,091 / 1,094 | 1,437 / 1,425 / 1,388 | 99.5% / 99.6% / 99.6% | 1.36 / 1.12 / 1.15 | 0.82 / 0.95 / 0.90 | - | 6 7 | 0 |
+| clean | 209 / 208 / 213 | 251 / 258 / 260 | 329 / 330 / 316 | 99.6% / 99.6% / 99.5% | 0.98 / 1.00 / 1.02 | 1.03 / 1.00 / 1.00 | - | - | 0 |
+| clean, with recovery | 209 / 208 / 212 | 282 / 289 / 284 | 378 / 400 / 391 | 99.6% | 1.15 / 1.17 / 1.13 | 1.03 / 1.02 / 0.97 | - | - | 0 |
+| `silent` | 211 / 212 / 220 | 279 / 274 / 288 | 328 / 333 / 335 | 99.6% / 99.6% / 99.5% | 1.04 / 0.98 / 1.01 | 0.92 / 0.95 / 0.89 | - | 6 7 | 0 |
+| `slow-leader` | 211 / 212 / 215 | 624 / 635 / 559 | 864 / 864 / 861 | 99.6% / 99.5% / 99.5% | 1.05 / 0.99 / 0.97 | 1.03 / 1.05 / 0.99 | - | 6 7 | 0 |
+| `withhold` | 211 / 211 / 212 | 937 / 915 / 626 | 1,213 / 1,166 / 1,000 | 99.6% | 0.98 / 0.94 / 0.95 | 0.94 / 0.95 / 0.96 | - | 6 7 | 0 |
+| `revoke` | 207 / 207 / 209 | 317 / 301 / 318 | 428 / 360 / 398 | 99.6% | 0.97 / 0.91 / 0.93 | 0.96 / 0.97 / 0.98 | - | 6 7 | 0 |
+| `censor` | 208 / 208 / 214 | 384 / 358 / 456 | 603 / 582 / 681 | 99.6% | 0.96 / 0.97 / 1.62 | 0.94 / 0.97 / 0.92 | - | 6 7 | 0 |
+| `equivocate` | 229 / 223 / 231 | 490 / 462 / 495 | 631 / 583 / 740 | 99.6% / 99.7% / 99.6% | 1.37 / 1.32 / 2.10 | 1.10 / 1.01 / 0.99 | - | 6 | 0 |
+| `bad-shares` | 211 / 215 / 209 | 253 / 263 / 245 | 341 / 327 / 267 | 99.6% | 1.03 / 1.06 / 0.94 | 1.03 / 0.97 / 1.02 | 6 7 | - | 0 |
+| `bad-dealing`, with recovery | 207 / 212 / 208 | 291 / 298 / 258 | 383 / 402 / 374 | 99.6% | 1.19 / 1.21 / 0.98 | 1.00 / 1.00 / 1.07 | 6 7 | - | 0 |
+| `slow-fence` | 229 / 224 / 226 | 399 / 390 / 390 | 622 / 620 / 622 | 99.5% / 99.6% / 99.6% | 1.37 / 1.31 / 1.39 | 0.97 / 0.99 / 0.94 | - | - | 0 |
+| `forge-referral` | 209 / 207 / 215 | 248 / 246 / 263 | 299 / 294 / 319 | 99.6% | 0.94 / 0.95 / 1.05 | 0.99 / 0.98 / 1.04 | - | - | 0 |
+| `replay` | 209 / 213 / 207 | 246 / 256 / 241 | 285 / 322 / 275 | 99.6% / 99.6% / 99.7% | 0.94 / 0.98 / 0.92 | 1.01 / 1.01 / 1.02 | - | - | 0 |
+| `false-ack` | 215 / 218 / 213 | 266 / 271 / 264 | 308 / 308 / 281 | 99.6% | 1.02 / 1.04 / 1.00 | 0.97 / 0.91 / 0.97 | - | - | 0 |
+| `bad-chunks`, with recovery | 210 / 214 / 208 | 270 / 290 / 272 | 374 / 389 / 360 | 99.6% / 99.6% / 99.5% | 1.04 / 1.16 / 1.00 | 1.07 / 1.02 / 1.01 | 6 7 | - | 0 |
+| `flood` | 218 / 225 / 214 | 478 / 468 / 562 | 718 / 684 / 935 | 99.6% / 99.5% / 99.6% | 1.02 / 1.19 / 0.97 | 1.11 / 1.08 / 1.03 | 6 7 | 6 7 | 0 |
+| `withhold,flood` | 219 / 223 / 216 | 1,014 / 1,023 / 796 | 1,530 / 1,460 / 1,259 | 99.5% / 99.6% / 99.5% | 1.02 / 2.12 / 1.00 | 1.12 / 1.04 / 1.12 | 6 7 | 6 7 | 0 |
+| `withhold,slow-fence` | 229 / 240 / 230 | 654 / 1,035 / 1,086 | 833 / 1,500 / 1,416 | 99.5% / 99.6% / 99.6% | 1.34 / 1.74 / 1.34 | 1.02 / 0.95 / 1.02 | - | 6 7 | 0 |
 
-- Every update was saved, and none took 2 s. Throughput was over 99% in every run.
-- Slow leaders were both put out, and the p99 after 30 s was 232 to 241 ms: that of a quiet clean run (target: 1.25 times).
-- Bad shares cost no more CPU, and both sites were named. Their p99 of 281 to 314 ms is within the clean runs' range (target: 1.15 times).
-- Against `equivocate` only site 6 is put out: [burnt-turns.md](burnt-turns.md) says why.
-- Before that page's changes and [the links' budgets](link-budgets.md), `flood` cost half as much CPU again, for good.
+- Every update was saved, and none took 2 s. Throughput was 99.5% or more (target: 97%).
+- Slow leaders were both put out, and the p99 after 30 s was 0.97 to 1.05 times a clean run's (target: 1.25 times).
+- Bad shares cost no more CPU, and both sites were named. Their p99 is at most 1.02 times a clean run's (target: 1.15 times).
+- Two attacks go on costing a third more: `slow-fence`, and `equivocate`, against which only site 6 is put out
+  ([burnt-turns.md](burnt-turns.md) says why). The p99 after 30 s was also 1.6 to 2.1 times a clean run's in one run each
+  of `censor`, `equivocate` and the two pairs. We did not look into those.
+- The first run of `withhold,flood` had 27 marked answers. No other had any.
+
+Earlier, at `97828c6`, each run was alone on a virtual machine of 8 cores whose host was busy. Every update was saved. The clean p99 was
+264 to 398 ms, and the slowest update took 1,667 ms, under `withhold,flood`. Before the changes of [burnt-turns.md](burnt-turns.md)
+and [the links' budgets](link-budgets.md), `flood` cost half as much CPU again, for good.
 
 ### 3,000 updates a second
 
     experiments/update-speed/run attacks-3000 results.jsonl --more "--size 20000 --seconds 35"
 
-One run of 35 s each at commit `cb05c7b`, alone on a virtual machine of 32 cores (AMD EPYC) whose host was busy. "Steal"
-is how long the machine's cores waited for their host, in all, during a run and its setting up, some 72 s.
+One run of 35 s each at commit `f29949c`, alone on a virtual machine of 32 cores (AMD EPYC). "Steal" is how long the
+machine's cores waited for their host, in all, during a run and its setting up, some 64 s.
 
-| | p50, ms | p99, ms | Max, ms | Throughput | p99 after 30 s, ms | Cores a replica | Marked answers | Named | Not leading | Steal, s |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| clean | 418 | 754 | 1,040 | 99.1% | 718 | 2.19 | 0 | - | - | 318 |
-| clean, with recovery | 354 | 684 | 871 | 99.1% | 700 | 2.25 | 0 | - | - | 222 |
-| `silent` | 344 | 631 | 852 | 99.1% | 618 | 2.21 | 0 | - | 6 7 | 185 |
-| `slow-leader` | 333 | 883 | 1,146 | 99.3% | 410 | 2.27 | 0 | - | 6 7 | 153 |
-| `withhold` | 312 | 1,352 | 1,717 | 99.2% | 406 | 2.25 | **315** | - | 6 7 | 124 |
-| `revoke` | 311 | 449 | 559 | 99.2% | 437 | 2.29 | 0 | - | 7 | 128 |
-| `censor` | 306 | 637 | 863 | 99.3% | 384 | 2.25 | 0 | - | 6 7 | 130 |
-| `equivocate` | 367 | 640 | 837 | 99.2% | 672 | 2.22 | **161** | - | - | 163 |
-| `bad-shares` | 340 | 641 | 790 | 99.1% | 647 | 2.24 | 0 | 6 7 | - | 182 |
-| `bad-dealing`, with recovery | 330 | 562 | 762 | 99.1% | 482 | 2.28 | 0 | 6 7 | - | 173 |
-| `slow-fence` | 346 | 629 | 775 | 99.0% | 615 | 2.29 | 0 | - | - | 162 |
-| `forge-referral` | 289 | 383 | 430 | 99.3% | 367 | 2.33 | 0 | - | - | 78 |
-| `replay` | 283 | 377 | 477 | 99.3% | 363 | 2.33 | 0 | - | - | 63 |
-| `false-ack` | 290 | 372 | 421 | 99.3% | 386 | 2.24 | 0 | - | - | 81 |
-| `bad-chunks`, with recovery | 296 | 429 | 570 | 99.3% | 451 | 2.28 | 0 | 6 7 | - | 103 |
-| `flood` | 327 | 597 | 793 | 99.4% | 412 | 2.25 | 0 | 6 7 | 7 | 134 |
-| `withhold,flood` | 307 | 1,052 | 1,513 | 99.2% | 802 | 2.28 | 0 | 6 7 | 6 7 | 82 |
-| `withhold,slow-fence` | 363 | 1,217 | 1,588 | 99.0% | 515 | 2.21 | 0 | - | 6 7 | 172 |
+| | p50, ms | p99, ms | Max, ms | Throughput | p99 after 30 s, ms | Cores a replica | Named | Not leading | Steal, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| clean | 256 | 310 | 346 | 99.3% | 325 | 2.19 | - | - | 33 |
+| clean, with recovery | 256 | 341 | 464 | 99.3% | 377 | 2.08 | - | - | 38 |
+| `silent` | 268 | 363 | 411 | 99.3% | 329 | 1.94 | - | 6 7 | 44 |
+| `slow-leader` | 266 | 929 | 1,082 | 99.3% | 341 | 2.03 | - | 6 7 | 62 |
+| `withhold` | 267 | 1,116 | 1,484 | 99.3% | 365 | 1.98 | - | 6 7 | 62 |
+| `revoke` | 245 | 351 | 449 | 99.4% | 292 | 1.94 | - | 6 7 | 1 |
+| `censor` | 252 | 625 | 834 | 99.4% | 294 | 2.05 | - | 6 7 | 9 |
+| `equivocate` | 300 | 522 | 670 | 99.0% | 483 | 1.89 | - | 6 | 154 |
+| `bad-shares` | 257 | 306 | 336 | 99.3% | 301 | 2.00 | 6 7 | - | 40 |
+| `bad-dealing`, with recovery | 246 | 310 | 461 | 99.4% | 388 | 1.99 | 6 7 | - | 5 |
+| `slow-fence` | 280 | 549 | 719 | 99.4% | 378 | 2.07 | - | - | 89 |
+| `forge-referral` | 266 | 339 | 372 | 99.3% | 356 | 2.06 | - | - | 87 |
+| `replay` | 256 | 355 | 442 | 99.3% | 301 | 2.08 | - | - | 39 |
+| `false-ack` | 254 | 322 | 376 | 99.4% | 321 | 1.90 | - | - | 13 |
+| `bad-chunks`, with recovery | 251 | 325 | 453 | 99.4% | 376 | 2.00 | 6 7 | - | 24 |
+| `flood` | 261 | 844 | 1,234 | 99.3% | 372 | 1.96 | 6 7 | 6 7 | 29 |
+| `withhold,flood` | 262 | 1,060 | 1,323 | 99.3% | 316 | 1.97 | 6 7 | 6 7 | 37 |
+| `withhold,slow-fence` | 265 | 1,329 | 1,588 | 99.3% | 376 | 1.85 | - | 6 7 | 1 |
 
-- Every update was saved, none took 2 s, and throughput was 99% or more. No answer was wrong or stale.
-- The clean runs drew the most steal, so this table gives no fair ratio to a clean run. The p99 after 30 s is of only 5 s.
-- Two runs had marked answers. Their cause was not looked into.
-- Against `revoke` and `flood` only one site was out of leading at the end, and against `equivocate` none.
+Every update was saved, none took 2 s, and throughput was 99% or more. No answer was wrong, stale or marked.
+The p99 after 30 s is of only 5 s.
 
 #### Earlier runs
 
-    experiments/update-speed/run attacks-3000 results.jsonl --more "--size 20000"
+No answer was wrong or stale in any, and no saved update was missing.
 
-One run of 50 s each, on 32-core virtual machines (AMD EPYC).
-No answer was wrong or stale in either table, and no saved update was missing.
-
-**Two at a time, each on 16 cores,** at commit `97828c6`. Each two rows ran together, and share their steal.
-
-| | p50, ms | p99, ms | Max, ms | Throughput | Given up, of 150,000 | Marked answers | Named | Not leading | Steal, s |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| clean | 2,352 | unsaved | **unsaved** | 83.0% | 10,796 | 3,337 | - | - | 193 |
-| clean, with recovery | 3,460 | unsaved | **unsaved** | 77.5% | 16,464 | 5,981 | - | - | |
-| `silent` | 739 | 1,588 | 1,950 | 99.3% | 0 | 553 | - | 6 7 | 53 |
-| `slow-leader` | 1,224 | 7,972 | **8,587** | 94.6% | 0 | 3,646 | - | 6 7 | |
-| `withhold` | 806 | 4,152 | **4,751** | 97.7% | 0 | 340 | - | 6 7 | 17 |
-| `revoke` | 632 | 1,605 | **2,118** | 98.5% | 0 | 1,339 | - | 6 7 | |
-| `censor` | 545 | 1,522 | 1,920 | 98.8% | 0 | 862 | - | 6 7 | 16 |
-| `equivocate` | 712 | 3,384 | **3,892** | 98.1% | 0 | 972 | - | 6 | |
-| `bad-shares` | 845 | 2,977 | **3,789** | 98.0% | 0 | 429 | 6 7 | - | 11 |
-| `bad-dealing`, with recovery | 762 | 1,784 | **2,461** | 98.7% | 0 | 794 | 6 7 | - | |
-| `slow-fence` | 434 | 650 | 806 | 99.3% | 0 | 0 | - | - | 3 |
-| `forge-referral` | 430 | 817 | 1,149 | 99.2% | 0 | 0 | - | - | |
-| `replay` | 515 | 1,017 | 1,309 | 99.3% | 0 | 1,148 | - | - | 8 |
-| `false-ack` | 460 | 812 | 1,040 | 99.4% | 0 | 0 | - | 6 | |
-| `bad-chunks`, with recovery | 601 | 1,979 | **2,542** | 98.8% | 0 | 1,659 | 6 7 | - | 6 |
-| `flood` | 549 | 2,089 | **2,604** | 99.5% | 0 | 142 | 6 7 | 6 7 | |
-| `withhold,flood` | 1,329 | unsaved | **unsaved** | 84.4% | 13,303 | 2,232 | 6 7 | 6 7 | 47 |
-| `withhold,slow-fence` | 1,121 | unsaved | **unsaved** | 81.2% | 4,575 | 1,425 | - | 6 7 | |
-
-**Twelve rows of eighteen broke the 2 s, the clean ones among them, and five missed the 97%.** These 16 cores do not
-carry that load for 50 s. In every row an honest replica got 1.56 to 1.65 cores, where it takes 2.0 if it can, and
-the p99 after 30 s was above that of the whole run. So the table says more about a cluster that is short of CPU than
-about any attack.
-
-**Alone on all 32 cores,** at `542f5d9`. Only these three were run: the clean one, and two of the worst above.
-
-| | p50, ms | p99, ms | Max, ms | Throughput | p99 after 30 s, to clean | Cores a replica | Named | Not leading | Steal, s |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| clean | 245 | 291 | 330 | 99.5% | 1.00 | 2.03 | - | - | 3 |
-| `slow-leader` | 251 | 749 | 1,011 | 99.6% | 1.02 | 2.11 | - | 6 7 | 4 |
-| `withhold,flood` | 255 | 935 | 1,242 | 99.6% | 1.07 | 1.99 | 6 7 | 6 7 | 3 |
-
-These meet the targets. Every update was saved, and no answer was marked.
-
-Earlier, at `3cb9fa5`, runs of only 12 s on 16 cores each saved every update. The clean p99 was 452 ms. The slowest update
-took 2,617 ms under `withhold,flood`, 1,945 under `slow-leader` and 1,909 under `withhold`, which led to
-[burnt-turns.md](burnt-turns.md).
+- **At `cb05c7b`**, the same on a host with 63 to 318 s of steal a run. Every update was saved, the slowest in 1,717 ms. The clean p99 was
+  754 ms. `withhold` had 315 marked answers and `equivocate` 161, whose cause was not looked into. Against `revoke` and `flood`
+  only one site was out of leading at the end, and against `equivocate` none.
+- **On 16 cores**, at `97828c6`, two runs of 50 s at a time: **twelve rows of eighteen broke the 2 s, the clean ones among them,
+  and five missed the 97%.** In four (both clean ones and both pairs) 4,575 to 16,464 of 150,000 updates were given up. Of the other rows
+  `slow-leader` was the worst, at 8,587 ms. Fifteen had marked answers, up to 5,981. An honest replica
+  got 1.56 to 1.65 cores, where it takes 2.0 if it can, and the p99 after 30 s was above that of the whole run. So 16 cores do not
+  carry that load for 50 s, whatever the attack. This was not run again.
+- **At `542f5d9`**, on 32 cores for 50 s, the slowest update took 330 ms in a clean run, 1,011 under `slow-leader` and 1,242 under `withhold,flood`.
+- **At `3cb9fa5`**, runs of only 12 s on 16 cores saved every update. The clean p99 was 452 ms. The slowest update took **2,617 ms** under
+  `withhold,flood`, 1,945 under `slow-leader` and 1,909 under `withhold`, which led to [burnt-turns.md](burnt-turns.md).
 
 ### Strangers
 

@@ -1,37 +1,38 @@
 # How fast updates are saved
 
 An update is saved when its registrar has the third acknowledgment. All figures are from 32-core virtual machines
-(AMD EPYC) that ran all sites and the load, and whose hosts had other tenants. "Steal" is how long the cores waited
+(AMD EPYC, unless said otherwise) that ran all sites and the load, and whose hosts had other tenants. "Steal" is how long the cores waited
 for the host, in all, during a run and its setting up. [slow-leaders.md](slow-leaders.md) has the attacks, and
 [fairness.md](fairness.md) the overload.
 
 ## Against the baseline
 
-Commits `6dc0466` and `542f5d9` in turn on one machine, each with its own `septet-lab`, at 300 updates a second.
-Every run is listed, in the order of the seeds S = 1, 2, 3. All updates were saved, and no answer was wrong.
+Commits `6dc0466` and `f29949c` in turn on one quiet machine, each with its own `septet-lab`, at 300 updates a second.
+Every run is listed, in the order of the seeds S = 1, 2, 3. All updates were saved, and no answer was wrong or marked.
 
     target/release/septet-lab bench --size 1000000 --seconds 20 --seed S
     target/release/septet-lab bench --size 20000 --seconds 10 --delay-ms 25 --seed S
 
 | | 1 million, no delay: baseline | Now | 25 ms between sites: baseline | Now |
 |---|--:|--:|--:|--:|
-| p50, ms | 23, 23, 23 | 27, 26, 27 | 225, 225, 226 | 201, 202, 200 |
-| p99, ms | 224, 360, 406 | 44, 41, 42 | 254, 259, 257 | 230, 239, 230 |
-| Max, ms | 383, 519, 563 | 61, 48, 50 | 289, 292, 312 | 233, 250, 238 |
-| Worst registrar's p99, ms | 380, 503, 542 | 48, 43, 44 | 285, 289, 302 | 233, 246, 234 |
-| Stale answers | 0, 3, 1 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
-| Query p99, ms | 2.8, 0.9, 1.0 | 1.4, 1.0, 1.0 | 1.0, 1.0, 1.0 | 39, 36, 35 |
-| CPU of all replicas, s | 105, 102, 101 | 98, 90, 92 | 27, 27, 27 | 33, 34, 32 |
-| Peak MiB a replica | 744, 737, 730 | 753, 768, 765 | 107, 114, 114 | 225, 221, 233 |
-| Setting up, s | 47, 45, 45 | 39, 41, 40 | 2, 3, 3 | 2, 2, 3 |
-| Steal, s | 14, 14, 7 | 0, 5, 2 | 0, 0, 0 | 1, 0, 0 |
+| p50, ms | 23, 24, 24 | 27, 27, 28 | 225, 228, 230 | 200, 201, 202 |
+| p99, ms | 163, 276, 333 | 42, 41, 42 | 255, 265, 273 | 230, 232, 232 |
+| Max, ms | 351, 440, 496 | 50, 50, 50 | 322, 273, 280 | 233, 236, 236 |
+| Worst registrar's p99, ms | 293, 422, 494 | 42, 42, 43 | 297, 269, 278 | 233, 234, 234 |
+| Stale answers | 2, 1, 1 | 0, 0, 0 | | |
+| Query p99, ms | 2.9, 1.0, 1.0 | 1.2, 1.0, 1.1 | 1.1, 1.1, 1.2 | 38, 37, 35 |
+| CPU of all replicas, s | 105, 104, 103 | 94, 91, 96 | 27, 27, 30 | 33, 33, 34 |
+| Peak MiB a replica | 728, 717, 712 | 756, 751, 762 | 121, 120, 123 | 218, 220, 228 |
+| Setting up, s | 45, 45, 45 | 42, 40, 43 | | |
+| Steal of both commands, s | 8, 9, 19 | 16, 4, 23 | | |
 
-- With no delay the p99 is a fifth to a tenth of the baseline's, and the target of 100 ms is met. The median is 4 ms worse.
+- With no delay the p99 is a quarter to an eighth of the baseline's, and the target of 100 ms is met. The median is 4 ms worse.
 - At 25 ms the median and the p99 are a tenth lower, although updates now also wait for fences and their
   acknowledgments are signed. The target of 400 ms is met. Queries for changing names wait at those fences, and
-  that is the queries' p99. The replicas take a fifth more CPU there, and twice the memory.
+  that is the queries' p99. The replicas take a fifth more CPU there, and nearly twice the memory.
 
-Earlier, at `3cb9fa5`, the p99 at 1 million was 263, 215 and 206 ms, no better than the baseline's, and a replica
+Earlier, at `542f5d9`, the p99 was 44, 41 and 42 ms beside the baseline's 224, 360 and 406, and at 25 ms it was 230, 239 and 230.
+At `3cb9fa5` the p99 at 1 million was 263, 215 and 206 ms, no better than the baseline's, and a replica
 peaked at 980 MiB. [freeing.md](freeing.md) has the cause.
 
 ## More delegations
@@ -56,13 +57,14 @@ From 1 to 19.2 million the updates' p99 grows by 3%, where the target allows 30%
 
 | Commit | Length | Saved | p50, ms | p99, ms | Max, ms | Cores, all replicas | Peak MiB a replica | Steal, s |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
-| **`97828c6`** | 60 s | all 300,000 | 133 | 972 | 1,241 | 19 | 762 | 247 |
+| **`f29949c`**, on a Xeon | 60 s | all 300,000 | 57 | 127 | 298 | 19 | 624 | 2 |
+| Earlier: `97828c6` | 60 s | all 300,000 | 133 | 972 | 1,241 | 19 | 762 | 247 |
 | Earlier: `3cb9fa5` | 60 s | all 300,000 | 103 | 287 | 494 | 19 | 898 | 244 |
 | Earlier: `63ed33a` | 12 s | all 60,000 | 51 | 142 | 185 | 19 | 711 | 9 |
 
-One run each. The rate is sustained, but with little to spare: in the latest run 7,516 of 420,000 answers were marked,
-and the queries' p99 was 216 ms. Its tail is three times that of the one before. Both met a busy host, so we cannot
-say whether the commit is to blame. The earlier rows' steal includes other runs around them.
+One run each. The rate is sustained. In the latest run no answer was wrong, stale or marked, and the queries' p99 was 10 ms.
+A busy host leaves little to spare: at `97828c6` 7,516 of 420,000 answers were marked, and the queries' p99 was 216 ms.
+The steal of the last two rows includes other runs around them.
 
 ## Where the time goes
 
