@@ -19,11 +19,11 @@ Every run is listed, in the order of the seeds S = 1, 2, 3. All updates were sav
 | p99, ms | 163, 276, 333 | 42, 41, 42 | 255, 265, 273 | 230, 232, 232 |
 | Max, ms | 351, 440, 496 | 50, 50, 50 | 322, 273, 280 | 233, 236, 236 |
 | Worst registrar's p99, ms | 293, 422, 494 | 42, 42, 43 | 297, 269, 278 | 233, 234, 234 |
-| Stale answers | 2, 1, 1 | 0, 0, 0 | | |
+| Stale answers | 2, 1, 1 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
 | Query p99, ms | 2.9, 1.0, 1.0 | 1.2, 1.0, 1.1 | 1.1, 1.1, 1.2 | 38, 37, 35 |
 | CPU of all replicas, s | 105, 104, 103 | 94, 91, 96 | 27, 27, 30 | 33, 33, 34 |
 | Peak MiB a replica | 728, 717, 712 | 756, 751, 762 | 121, 120, 123 | 218, 220, 228 |
-| Setting up, s | 45, 45, 45 | 42, 40, 43 | | |
+| Setting up, s | 45, 45, 45 | 42, 40, 43 | 3, 3, 3 | 3, 3, 3 |
 | Steal of both commands, s | 8, 9, 19 | 16, 4, 23 | | |
 
 - With no delay the p99 is a quarter to an eighth of the baseline's, and the target of 100 ms is met. The median is 4 ms worse.
