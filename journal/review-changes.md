@@ -148,3 +148,6 @@ The two mends of this reading, e9a5228 and c823b8b, were then read by the author
 
 ba066f7 was read by a reviewer who had not written it: the simulation's test of rare branches is **as strict**. It keeps every seed, branch and assertion,
 and the three added seeds must keep every promise too. Each reaches the branch that the old ones had ceased to, a finalized block of an ended epoch.
+
+`a_whole_history_is_pinned` was pinned anew after that. The format's number is in the cluster's digest, and so in every signature.
+With the number put back to 1 the old pin holds, so nothing else has moved.

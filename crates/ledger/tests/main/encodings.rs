@@ -59,5 +59,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "105d236fdd0914d29eb5df63524a5a7f");
+    assert_eq!(&digest.to_hex()[..32], "eee7b2f6f58bcf2129cc1b4f2194c6bb");
 }
