@@ -39,10 +39,20 @@ impl Ports {
 
 /// The probe must not take the port, since a child that another thread is starting holds a copy of
 /// it for a moment. A TCP socket that does not listen takes nothing, and DNS servers all use TCP.
+/// It covers all addresses, since delay proxies listen on others than their sites.
 fn is_free(port: u16) -> bool {
     let bind = |socket: TcpSocket| {
         socket.set_reuseaddr(true)?;
-        socket.bind((Ipv4Addr::LOCALHOST, port).into())
+        socket.bind((Ipv4Addr::UNSPECIFIED, port).into())
     };
     TcpSocket::new_v4().and_then(bind).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_port_is_not_free_while_a_delay_proxy_has_it() {
+        let proxy = std::net::TcpListener::bind("127.0.1.1:0").unwrap();
+        assert!(!super::is_free(proxy.local_addr().unwrap().port()));
+    }
 }
