@@ -23,6 +23,8 @@ with recoveries before and during it. Updates must be saved 7 s after its end, a
 The simulation has not been seen to reach the first, which needs a seal that only some sites complete. Its cause was read from the logs and
 the code, and has a unit test.
 
+Seed 95 takes another course since the fourth mend, so its pass shows nothing. A unit test shows that one.
+
 ### Fetching blocks
 
 Seeds 500 to 799 of the simulation, at 25 ms between sites at most. In each failure an update took over 2 s once five sites were ready.
@@ -53,6 +55,11 @@ So an outage that outlasts a period still restarts each survivor once. So does o
 In the check's seed 32 a flooding site is recovered. In one run that had not ended after six minutes. Its candidate shares 24 connections at each
 peer with the flooder, asked for ten, and dropped a source as soon as one was refused. Now it fetches over the connection that it already has, and
 over as many more as it gets. In three runs the cold recovery then took 13 to 30 s. Only that seed shows this: it has no test of its own.
+
+**That mend has a fault, found by reading after the last check, and not yet mended.** If at most f peers answer and another is silent, the survey
+outlasts the 10 s for which a source keeps an idle connection. The fetch then begins on a closed one, and drops that source, at every attempt.
+So a replica that needs a whole version gets none until f + 1 peers answer, or the silent ones refuse. Before, it did. The mend is to dial the
+same port once more when a kept connection fails, with a test of one peer that answers among silent ones.
 
 ## What we guessed wrong
 

@@ -151,3 +151,7 @@ and the three added seeds must keep every promise too. Each reaches the branch t
 
 `a_whole_history_is_pinned` was pinned anew after that. The format's number is in the cluster's digest, and so in every signature.
 With the number put back to 1 the old pin holds, so nothing else has moved.
+
+A fourth reader, who had written none of them, read the last three changes. The new pin is as strict. So is the probe for free ports, which was
+changed after a test's cluster met a taken one: most likely a delay proxy that an earlier test had left in the same process. In f29949c they found
+[a stall](long-outages.md#a-cold-recovery-beside-a-flooder).
