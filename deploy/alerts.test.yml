@@ -46,6 +46,42 @@ tests:
             exp_annotations:
               summary: "Updates have stopped, and answers are marked: bring sites back."
 
+  - name: a site that serves but cannot vote is a fault, and a problem has its kind
+    interval: 1m
+    input_series:
+      - { series: 'up{job="septet",instance="a"}', values: 1x30 }
+      - { series: 'up{job="septet",instance="b"}', values: 1x30 }
+      - { series: 'up{job="septet",instance="c"}', values: 1x30 }
+      - { series: 'up{job="septet",instance="d"}', values: 1x30 }
+      - { series: 'septet_state{state="serving",instance="a"}', values: 1x30 }
+      - { series: 'septet_state{state="serving",instance="b"}', values: 1x30 }
+      - { series: 'septet_state{state="serving",instance="c"}', values: 1x30 }
+      - { series: 'septet_state{state="serving",instance="d"}', values: 1x30 }
+      - { series: 'septet_can_vote{instance="a"}', values: 1x9 0x20 }
+      - { series: 'septet_problems{kind="damaged-file",instance="b"}', values: 0x9 2x20 }
+    alert_rule_test:
+      - { eval_time: 8m, alertname: SeptetNoFaultToSpare }
+      - { eval_time: 8m, alertname: SeptetSiteProblem }
+      - { eval_time: 15m, alertname: SeptetSiteNotServing }
+      - eval_time: 15m
+        alertname: SeptetSiteCannotVote
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: "a" }
+            exp_annotations:
+              summary: "a cannot vote, and counts as a fault: run septet status."
+      - eval_time: 15m
+        alertname: SeptetNoFaultToSpare
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "One more fault stops updates: bring a site back."
+      - eval_time: 15m
+        alertname: SeptetSiteProblem
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: "b", kind: "damaged-file" }
+            exp_annotations:
+              summary: "b reports damaged-file: run septet status."
+
   - name: it takes two sites to accuse one, however many series one sends
     interval: 1m
     input_series:

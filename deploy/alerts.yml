@@ -11,6 +11,9 @@ groups:
         expr: >
           max by (instance) (septet_state{state="serving"}) == bool 1
           or 0 * max by (instance) (up{job="septet"})
+      # A site that cannot vote is a fault, even while it answers queries.
+      - record: septet:sound
+        expr: septet:serving unless min by (instance) (septet_can_vote) == 0 or 0 * septet:serving
       - record: septet:signature_lifetime_left:ratio
         expr: >
           (quantile(0.5, max by (instance) (septet_earliest_expiry_timestamp_seconds)) - time())
@@ -22,14 +25,25 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is not serving: run septet status."
+      - alert: SeptetSiteCannotVote
+        expr: septet:sound == 0 and septet:serving == 1
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot vote, and counts as a fault: run septet status."
+      - alert: SeptetSiteProblem
+        expr: max by (instance, kind) (septet_problems) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.kind }}: run septet status."
       - alert: SeptetNoFaultToSpare
-        expr: count(septet:serving == 0) == septet:faults_tolerated
+        expr: count(septet:sound == 0) == septet:faults_tolerated
         for: 3m
         labels: { severity: critical }
         annotations:
           summary: "One more fault stops updates: bring a site back."
       - alert: SeptetNoQuorum
-        expr: count(septet:serving == 0) > septet:faults_tolerated
+        expr: count(septet:sound == 0) > septet:faults_tolerated
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -1,6 +1,6 @@
 //! What a replica says of itself on its HTTP port. Nothing here is authenticated.
 
-use crate::Site;
+use crate::{CannotVote, Problem, Site};
 use serde::{Deserialize, Serialize};
 
 /// One replica's report.
@@ -17,6 +17,10 @@ pub struct Status {
     pub serial: Option<u32>,
     /// Whether it can answer unmarked without asking its peers.
     pub has_lease: bool,
+    /// Why it cannot vote, if it cannot.
+    pub cannot_vote: Option<CannotVote>,
+    /// What it or its warden has found wrong at its site.
+    pub problems: Vec<Problem>,
     /// The height of its newest stored version.
     pub height: u64,
     /// Zero until the key is made.

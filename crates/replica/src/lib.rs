@@ -35,6 +35,7 @@ mod notary;
 mod order;
 mod pass_through;
 mod pipeline;
+mod problems;
 pub mod process;
 pub mod remains;
 mod replica;

@@ -114,6 +114,7 @@ impl Replica {
             silent: Default::default(),
             budgets: Budgets::new(cluster.faults()),
             meter: Meter::new(uptime.clone()),
+            problems: Default::default(),
             transferred_bytes: Default::default(),
             lies: Default::default(),
             passed_over: Default::default(),
@@ -191,6 +192,8 @@ impl Replica {
             incarnation: shared.incarnation,
             state,
             has_lease,
+            cannot_vote: shared.cannot_vote(),
+            problems: shared.problems.list(),
             serial: view
                 .exposed
                 .as_ref()

@@ -4,11 +4,12 @@ use crate::{
     Conduct, Date,
     budget::Budgets,
     meter::Meter,
+    problems::Problems,
     timing::{Timing, as_ms},
     watched::Watched,
 };
 use commonware_utils::sync::Mutex;
-use septet_ledger::{Affairs, Cluster, Progress, Roster, Site, State, Version};
+use septet_ledger::{Affairs, CannotVote, Cluster, Progress, Roster, Site, State, Version};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The public key of one incarnation.
@@ -48,6 +49,7 @@ pub struct Shared {
     /// What is read from each peer's link.
     pub budgets: Budgets,
     pub meter: Meter,
+    pub problems: Problems,
     pub transferred_bytes: Mutex<u64>,
     pub lies: Mutex<BTreeMap<Site, u64>>,
     pub passed_over: Mutex<BTreeMap<Site, u64>>,
@@ -97,6 +99,17 @@ impl Shared {
 
     pub fn is_in_force(&self) -> bool {
         self.head.with(|head| self.is_in(&head.affairs.roster))
+    }
+
+    /// Why this replica takes no part in consensus at the moment, if it takes none.
+    pub fn cannot_vote(&self) -> Option<CannotVote> {
+        match () {
+            _ if !self.caught_up.get() || self.fetched.lock().is_some() => {
+                Some(CannotVote::CatchingUp)
+            }
+            _ if !self.is_in_force() => Some(CannotVote::NotInRoster),
+            _ => None,
+        }
     }
 
     /// The other sites' numbers.

@@ -12,7 +12,7 @@ use axum::{
 };
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
-use septet_ledger::{Phase, Status, Version};
+use septet_ledger::{Phase, Problem, Status, Version};
 use septet_server::{Entrance, Hatch};
 use std::{
     io::{self, BufWriter, Write},
@@ -36,6 +36,8 @@ pub const NOT_FOR_STRANGERS: (StatusCode, &str) =
 pub struct Circumstances {
     pub born_s: Option<u64>,
     pub recovery: Mutex<Option<String>>,
+    /// The problems that the warden last reported.
+    pub problems: Mutex<Vec<Problem>>,
 }
 
 struct Port {
@@ -47,9 +49,10 @@ struct Port {
 
 impl Port {
     fn status(&self) -> Status {
-        let Circumstances { born_s, recovery } = &*self.circumstances;
+        let Circumstances { born_s, recovery, problems } = &*self.circumstances;
         let recovery = recovery.lock().clone();
         let mut status = Status { born_s: *born_s, recovery, ..self.replica.status() };
+        status.problems.extend_from_slice(&problems.lock());
         status.traffic.queries = septet_server::counts().by_code.iter().map(|(.., n)| n).sum();
         status
     }

@@ -7,7 +7,7 @@ use prometheus_client::{
     metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
-use septet_ledger::{Phase, Site, Status};
+use septet_ledger::{Phase, ProblemKind, Site, Status};
 use std::{fmt, sync::Arc};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -51,12 +51,18 @@ impl Scrape {
         page.family("build", "The zone, and the version of Septet.", [(info, gauge(true))])?;
         let states = Phase::ALL.map(|s| (vec![("state", s.to_string())], gauge(s == status.state)));
         page.family("state", "1 for what this replica is doing.", states)?;
+        let problems = ProblemKind::ALL.iter().map(|kind| {
+            let count = status.problems.iter().filter(|problem| problem.kind == *kind).count();
+            (vec![("kind", kind.to_string())], ConstGauge::new(count as u64))
+        });
+        page.family("problems", "Problems at this site. /status has their text.", problems)?;
         let lifetime_s = status.signature_lifetime_s;
         let gauges = [
             ("site", "This site's number.", Some(status.id.into())),
             ("incarnation", "This replica's number at its site.", Some(status.incarnation)),
             ("incarnation_birth_timestamp_seconds", "When it made its keys.", status.born_s),
             ("lease", "1 if it holds a lease.", Some(status.has_lease.into())),
+            ("can_vote", "1 if it can vote now.", Some(status.cannot_vote.is_none().into())),
             ("serial", "Of the version that it serves.", status.serial.map(u64::from)),
             ("height", "Of its newest stored version.", Some(status.height)),
             ("key_period", "Counts the resharings of the zone key.", Some(status.key_period)),

@@ -1,7 +1,7 @@
 //! The summary as text. Its first line stands alone, since that is all that some monitors keep.
 
 use super::summary::{Row, State, Summary};
-use septet_ledger::{Phase, Site};
+use septet_ledger::{Phase, Problem, Site};
 use std::fmt::{self, Display};
 
 const HEADING: [&str; 8] =
@@ -36,7 +36,16 @@ impl Display for Summary {
         }
         let recovery = |row: &Row| Some(format!("Site {}: {}.", row.id, row.recovery.as_ref()?));
         let recoveries: Vec<_> = self.replicas.iter().filter_map(recovery).collect();
-        for (title, lines) in [("Recoveries", &recoveries), ("What to do next", &self.advice)] {
+        let problems = self.replicas.iter().flat_map(|row| {
+            let line = |p: &Problem| format!("Site {}, {}: {}", row.id, p.kind, p.text);
+            row.problems.iter().map(line)
+        });
+        let sections = [
+            ("Recoveries", &recoveries),
+            ("Problems", &problems.collect()),
+            ("What to do next", &self.advice),
+        ];
+        for (title, lines) in sections {
             if !lines.is_empty() {
                 write!(f, "\n\n{title}:\n  {}", lines.join("\n  "))?;
             }
@@ -47,6 +56,8 @@ impl Display for Summary {
 
 fn cells(row: &Row) -> [String; HEADING.len()] {
     let percent = row.progress.map(|done| format!(" {:.0}%", 100.0 * done));
+    let abstains = row.state == State::Up(Phase::Serving) && row.cannot_vote.is_some();
+    let percent = percent.into_iter().chain(abstains.then(|| ", no vote".into()));
     let by = |what: &str, sites: &[Site]| {
         let sites: Vec<_> = sites.iter().map(Site::to_string).collect();
         (!sites.is_empty()).then(|| format!("{what} ({})", sites.join(",")))
@@ -59,7 +70,7 @@ fn cells(row: &Row) -> [String; HEADING.len()] {
     [
         row.id.to_string(),
         row.address.to_string(),
-        format!("{}{}", row.state, percent.unwrap_or_default()),
+        format!("{}{}", row.state, percent.collect::<String>()),
         or_dash(row.serial),
         or_dash(row.has_lease.then_some("held")),
         or_dash(row.incarnation),

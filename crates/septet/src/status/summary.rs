@@ -5,11 +5,13 @@
 
 use crate::text::printable;
 use septet_client::{Cluster, ReplicaEntry};
-use septet_ledger::{Phase, Site, Status};
+use septet_ledger::{CannotVote, Phase, Problem, ProblemKind, Site, Status};
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt, net::SocketAddr};
 
-const MAX_TEXT_CHARS: usize = 100;
+/// Bounds on what one site can put on the screen.
+const MAX_TEXT_CHARS: usize = 300;
+const MAX_PROBLEMS: usize = 12;
 
 /// The verdict. The numbers are the exit statuses of a monitoring plugin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -50,6 +52,8 @@ pub struct Row {
     pub state: State,
     pub serial: Option<u32>,
     pub has_lease: bool,
+    pub cannot_vote: Option<CannotVote>,
+    pub problems: Vec<Problem>,
     pub incarnation: Option<u64>,
     pub age_s: Option<u64>,
     pub height: Option<u64>,
@@ -148,7 +152,9 @@ impl Summary {
             self.expiry(witnesses),
             self.frozen.then(|| (Health::Warning, frozen.into())),
         ];
-        let of_sites = self.replicas.iter().map(|row| row.finding(witnesses.threshold, self));
+        let of_sites = self.replicas.iter().flat_map(|row| {
+            std::iter::once(row.finding(witnesses.threshold, self)).chain(row.problem_findings())
+        });
         of_zone.into_iter().chain(of_sites).flatten().collect()
     }
 
@@ -180,6 +186,10 @@ impl Row {
             state: own.map_or(State::Down, |own| State::Up(own.state)),
             serial: own.and_then(|own| own.serial),
             has_lease: own.is_some_and(|own| own.has_lease),
+            cannot_vote: own.and_then(|own| own.cannot_vote),
+            problems: (own.iter().flat_map(|own| &own.problems).take(MAX_PROBLEMS))
+                .map(|problem| Problem { kind: problem.kind, text: brief(&problem.text) })
+                .collect(),
             incarnation: own.map(|own| own.incarnation),
             age_s: own.and_then(|own| Some(now_s.saturating_sub(own.born_s?))),
             height: own.map(|own| own.height),
@@ -189,10 +199,19 @@ impl Row {
             earliest_expiry_s: own.and_then(|own| own.earliest_expiry_s),
             lies: own.map(|own| own.lies.clone()).unwrap_or_default(),
             leads: witnesses.reached(|report| Some(report.not_leading.contains(&id))) != Some(true),
-            is_faulty: is_accused || own.is_none_or(|own| own.state != Phase::Serving),
+            is_faulty: is_accused
+                || own.is_none_or(|own| own.state != Phase::Serving || own.cannot_vote.is_some()),
             caught_lying_by,
             unheard_by,
         }
+    }
+
+    /// One line of advice for each kind of problem that the site reports.
+    fn problem_findings(&self) -> impl Iterator<Item = Option<(Health, String)>> {
+        ProblemKind::ALL.iter().map(|&kind| {
+            let is_reported = self.problems.iter().any(|problem| problem.kind == kind);
+            is_reported.then(|| (Health::Warning, format!("Site {} {}.", self.id, advice_on(kind))))
+        })
     }
 
     fn finding(&self, threshold: usize, summary: &Summary) -> Option<(Health, String)> {
@@ -216,6 +235,9 @@ impl Row {
             State::Up(state) if state != Phase::Serving => {
                 format!("is not serving yet ({state}): wait, and read its site.log if this lasts")
             }
+            _ if let Some(reason) = self.cannot_vote => {
+                format!("answers queries but cannot vote: {}", advice_on_voting(reason))
+            }
             _ if self.is_faulty => "is not heard by its peers: check its peer ports".into(),
             _ if !self.caught_lying_by.is_empty() => {
                 "is accused of lying by too few to be sure: read the accusers' site.log".into()
@@ -227,5 +249,28 @@ impl Row {
         };
         let health = if self.is_faulty { Health::Warning } else { Health::Ok };
         Some((health, format!("Site {id} {advice}.")))
+    }
+}
+
+fn advice_on_voting(reason: CannotVote) -> &'static str {
+    match reason {
+        CannotVote::CatchingUp => "it is catching up, so wait",
+        CannotVote::NotInRoster => "the log names another incarnation, so wait for the handover",
+        CannotVote::Other => "read its site.log",
+    }
+}
+
+fn advice_on(kind: ProblemKind) -> &'static str {
+    match kind {
+        ProblemKind::SettingsRejected => "runs on its last good settings: correct its site.toml",
+        ProblemKind::ReleaseRejected => {
+            "runs its last good release: correct the release or its pin"
+        }
+        ProblemKind::DamagedFile => "has found a damaged file: check its disk, and delete nothing",
+        ProblemKind::DiskFull => "has a full disk: make room, but delete nothing in its folder",
+        ProblemKind::RecoveryOverdue => {
+            "is overdue for its recovery, which needs a quorum: read its site.log"
+        }
+        ProblemKind::Other => "reports a problem: read its site.log",
     }
 }

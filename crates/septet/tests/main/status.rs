@@ -2,7 +2,7 @@
 
 use septet::status::summary::{Health, Summary};
 use septet_client::{Cluster, ReplicaEntry};
-use septet_ledger::{Phase, Status};
+use septet_ledger::{CannotVote, Phase, Problem, ProblemKind, Status};
 
 const DAY_S: u64 = 86_400;
 
@@ -42,6 +42,24 @@ fn each_site_that_is_down_uses_up_a_fault() {
         assert_eq!((summary.health, summary.faults_to_spare), (health, 2 - down as i64));
     }
     assert!(summary(|reports| reports.fill(None)).to_string().contains("No replica answers"));
+}
+
+#[test]
+fn a_site_that_serves_but_cannot_vote_uses_up_a_fault() {
+    let summary = with(2, |report| report.cannot_vote = Some(CannotVote::NotInRoster));
+    assert_eq!((summary.health, summary.faults_to_spare), (Health::Warning, 0));
+    assert!(summary.to_string().contains("Site 7 answers queries but cannot vote"), "{summary}");
+}
+
+#[test]
+fn a_problem_is_shown_with_its_text_and_is_no_fault() {
+    let problem = Problem { kind: ProblemKind::DamagedFile, text: "zone.key\x1b is bad".into() };
+    let summary = with(1, |report| report.problems = vec![problem.clone(); 1_000]);
+    assert_eq!((summary.health, summary.faults_to_spare), (Health::Warning, 2));
+    let screen = summary.to_string();
+    assert!(screen.contains("Site 7, damaged-file: zone.key? is bad") && screen.len() < 2_000);
+    let json = serde_json::to_value(&summary).unwrap();
+    assert_eq!(json["replicas"][6]["problems"][0]["kind"], "damaged-file");
 }
 
 #[test]

@@ -44,6 +44,7 @@ function span(seconds) {
 
 function clean(said) {
   const number = (value) => (Number.isFinite(value) && value >= 0 && value < 2 ** 53 ? value : undefined);
+  const text = (value) => (typeof value === "string" ? value.replace(/[^ -~]/g, "").slice(0, 300) : "");
   const sites = (list) => ids.filter((id) => Array.isArray(list) && list.includes(id));
   return {
     at: performance.now() / 1000,
@@ -57,7 +58,10 @@ function clean(said) {
     progress: said.progress <= 1 ? number(said.progress) : undefined,
     hasLease: said.has_lease === true,
     frozen: said.frozen === true,
-    recovery: typeof said.recovery === "string" ? said.recovery.replace(/[^ -~]/g, "").slice(0, 100) : "",
+    recovery: text(said.recovery),
+    cannotVote: text(said.cannot_vote),
+    problems: (Array.isArray(said.problems) ? said.problems : []).slice(0, 4)
+      .map((problem) => `${text(problem?.kind)}: ${text(problem?.text)}`),
     silent: sites(said.silent),
     notLeading: sites(said.not_leading),
     liars: ids.filter((id) => number(said.lies?.[id]) > 0),
@@ -89,6 +93,7 @@ function judge(id, reports) {
   const who = (list) => ids.filter((by) => by !== id && reports[by - 1]?.[list].includes(id));
   const [own, caughtBy, unheardBy] = [reports[id - 1], who("liars"), who("silent")];
   let state = own?.state ?? "down";
+  if (state === "serving" && own.cannotVote) state = "not-voting";
   if (state === "serving" && unheardBy.length > faults) state = "unheard";
   if (caughtBy.length > faults) state = "lying";
   return { id, own, state, caughtBy, unheardBy, leads: who("notLeading").length <= faults };
@@ -110,6 +115,8 @@ function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
     caughtBy.length && `Caught lying by ${few(caughtBy)}`,
     unheardBy.length && `Not heard by ${few(unheardBy)}`,
     !leads && "May not lead",
+    own?.cannotVote && `Cannot vote: ${own.cannotVote}`,
+    ...(own?.problems ?? []),
   ];
   return element("article", tone,
     element("h2", "", `Site ${id}`, element("span", "", state + percent)),
@@ -125,9 +132,10 @@ function showZone(sites, reports) {
   const sound = sites.filter((site) => site.state === "serving").length;
   const spare = faults - (ids.length - sound);
   const frozen = reports.filter((report) => report?.frozen).length > faults;
+  const hasProblems = reports.some((report) => report?.problems.length);
   const margin = spare < 0 ? "too many faults" : `can take ${spare || "no"} more fault${spare === 1 ? "" : "s"}`;
   $("#verdict").textContent = `${sound} of ${ids.length} sites sound · ${margin}${frozen ? " · updates frozen" : ""}`;
-  $("#verdict").className = spare < 0 ? "critical" : spare < faults || frozen ? "warning" : "ok";
+  $("#verdict").className = spare < 0 ? "critical" : spare < faults || frozen || hasProblems ? "warning" : "ok";
   // Serials wrap around, so they are ranked by height.
   const versions = reports.filter((report) => report?.serial != null && report.height != null);
   versions.sort((a, b) => b.height - a.height || b.serial - a.serial);

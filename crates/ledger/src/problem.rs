@@ -1,0 +1,84 @@
+//! What a site reports about its own troubles. Programs decide by the codes, and people read the text.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// Something at one site that its administrator should look at.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Problem {
+    /// Its code.
+    pub kind: ProblemKind,
+    /// One sentence that says what failed and names the file, if there is one.
+    pub text: String,
+}
+
+/// The code of a [`Problem`], which is also the label of its metric.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum ProblemKind {
+    /// The site runs on its last good settings, because the new ones do not work.
+    SettingsRejected,
+    /// The site runs its last good executable, because the new one does not work.
+    ReleaseRejected,
+    /// A file failed its checksum, or could not be read.
+    DamagedFile,
+    /// A write failed for lack of space.
+    DiskFull,
+    /// The replica should have been replaced by now.
+    RecoveryOverdue,
+    /// A code that this release does not know.
+    #[serde(other)]
+    Other,
+}
+
+impl ProblemKind {
+    /// Every code.
+    pub const ALL: &[Self] = &[
+        Self::SettingsRejected,
+        Self::ReleaseRejected,
+        Self::DamagedFile,
+        Self::DiskFull,
+        Self::RecoveryOverdue,
+        Self::Other,
+    ];
+}
+
+/// Why a replica takes no part in consensus at the moment. Such a site counts as a fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum CannotVote {
+    /// It is still checking its disk, or fetching what it missed.
+    CatchingUp,
+    /// The roster names another incarnation of its site.
+    NotInRoster,
+    /// A reason that this release does not know.
+    #[serde(other)]
+    Other,
+}
+
+/// The code, as in JSON.
+impl fmt::Display for ProblemKind {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        Serialize::serialize(self, f)
+    }
+}
+
+/// The code, as in JSON.
+impl fmt::Display for CannotVote {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(f)
+    }
+}
