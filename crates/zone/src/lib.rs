@@ -13,6 +13,7 @@ mod export;
 pub mod import;
 pub mod key;
 pub mod leaf;
+pub mod names;
 pub mod nsec3;
 pub mod proof;
 mod records;

@@ -12,7 +12,7 @@ use super::{
 };
 use bytes::Bytes;
 use domain::base::iana::Rtype;
-use septet_zone::{Name, key::ds_digest_bytes};
+use septet_zone::{Name, key::ds_digest_bytes, names};
 use std::collections::BTreeSet;
 
 pub(super) fn check(edits: &[Edit], zone: &mut View) -> Result<(), Refusal> {
@@ -65,6 +65,7 @@ fn check_rrset(rrset: &Rrset, before: &Records, origin: &Name) -> Result<(), Ref
     Refusal::TtlTooLong.unless(same_ttl || rrset.ttl <= MAX_TTL_S)?;
     for rdata in new_rdatas(rrset, before) {
         Refusal::NotHostName.unless(is_host_name(&rrset.name, origin))?;
+        names::check(&rrset.name.as_slice()[..rrset.name.len() - origin.len()], origin.len())?;
         match rrset.rtype {
             Rtype::NS => {
                 let target = Name::from_octets(rdata.clone()).map_err(|_| Refusal::Malformed)?;

@@ -17,9 +17,10 @@ pub(super) fn check(prerequisites: Vec<Entry>, zone: &mut View) -> Result<(), Re
             continue;
         }
         Refusal::Malformed.unless(record.rdata.is_empty())?;
-        let records = zone.find(&record.name).records;
-        let in_use = records.rrsets_at(&record.name).next().is_some();
-        let exists = records.rrset(&record.name, record.rtype).is_some();
+        let (records, is_seal) = (zone.find(&record.name).records, zone.is_seal(&record.name));
+        let in_use = is_seal || records.rrsets_at(&record.name).next().is_some();
+        let exists = (is_seal && record.rtype == Rtype::TXT)
+            || records.rrset(&record.name, record.rtype).is_some();
         match (class, record.rtype) {
             (Class::ANY, Rtype::ANY) => Refusal::NameNotInUse.unless(in_use)?,
             (Class::ANY, _) => Refusal::RrsetMissing.unless(exists)?,
@@ -31,6 +32,9 @@ pub(super) fn check(prerequisites: Vec<Entry>, zone: &mut View) -> Result<(), Re
     required.rrsets().try_for_each(|wanted| {
         let records = zone.find(&wanted.name).records;
         let found = records.rrset(&wanted.name, wanted.rtype).ok_or(Refusal::RrsetMissing)?;
-        Refusal::RrsetDiffers.unless(found.rdatas == wanted.rdatas)
+        Refusal::RrsetDiffers.unless(found.rdatas == wanted.rdatas)?;
+        // The serial rises once for a whole block. After the block's first change no serial
+        // describes the zone, so of the updates that require one serial only one changes it.
+        Refusal::SerialChanged.unless(wanted.rtype != Rtype::SOA || !zone.is_changed())
     })
 }

@@ -3,6 +3,7 @@
 use super::limits::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 use domain::base::iana::{ExtendedErrorCode, Rcode};
+use septet_zone::names::UnsafeName;
 
 /// Why an update was refused. The numbers are part of the replicated state: never reuse one.
 #[derive(
@@ -53,6 +54,8 @@ pub enum Refusal {
     RrsetExists = 23,
     #[error("a prerequisite failed: the RRset does not hold exactly those records")]
     RrsetDiffers = 24,
+    #[error("a prerequisite failed: an earlier update has just changed the zone, and its serial")]
+    SerialChanged = 25,
 
     // What a registrar may touch.
     #[error("a registrar can change only NS, DS, A and AAAA records")]
@@ -85,6 +88,10 @@ pub enum Refusal {
     TooMuchGlue = 45,
     #[error("an update changes at most {MAX_NAMES} delegations and names above them: split it")]
     TooManyNames = 46,
+    #[error("{}", UnsafeName::LikeHash)]
+    NameLikeHash = 47,
+    #[error("{}", UnsafeName::TooLong)]
+    NameTooLong = 48,
 
     // The operators' doing.
     #[error("the registry's operators have suspended this registrar")]
@@ -108,7 +115,7 @@ impl Refusal {
             | Self::NotYetValid => Rcode::NOTAUTH,
             Self::NameNotInUse => Rcode::NXDOMAIN,
             Self::NameInUse => Rcode::YXDOMAIN,
-            Self::RrsetMissing | Self::RrsetDiffers => Rcode::NXRRSET,
+            Self::RrsetMissing | Self::RrsetDiffers | Self::SerialChanged => Rcode::NXRRSET,
             Self::RrsetExists => Rcode::YXRRSET,
             _ => Rcode::REFUSED,
         }
@@ -148,6 +155,15 @@ impl Refusal {
     /// Refuses with `self` unless the condition `holds`.
     pub(crate) fn unless(self, holds: bool) -> Result<(), Self> {
         if holds { Ok(()) } else { Err(self) }
+    }
+}
+
+impl From<UnsafeName> for Refusal {
+    fn from(why: UnsafeName) -> Self {
+        match why {
+            UnsafeName::LikeHash => Self::NameLikeHash,
+            UnsafeName::TooLong => Self::NameTooLong,
+        }
     }
 }
 

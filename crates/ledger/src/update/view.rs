@@ -6,7 +6,7 @@
 
 use super::records::Records;
 use bytes::Bytes;
-use septet_zone::{Draft, Name, Owner, Place};
+use septet_zone::{Draft, Name, Owner, Place, seal::SEAL_LABEL};
 use std::{collections::BTreeMap, rc::Rc};
 
 /// Whose a name is.
@@ -42,6 +42,17 @@ impl<'a> View<'a> {
 
     pub fn origin(&self) -> &'a Name {
         self.draft.origin()
+    }
+
+    /// Whether an earlier update or order in this block has changed the zone.
+    pub fn is_changed(&self) -> bool {
+        self.draft.is_changed()
+    }
+
+    /// Whether a lower-case name is the seal's. [`Self::find`] does not give its TXT record, which
+    /// is made only after execution.
+    pub fn is_seal(&self, name: &Name) -> bool {
+        name.as_slice().strip_prefix(SEAL_LABEL) == Some(self.origin().as_slice())
     }
 
     /// Looks up a lower-case name inside the zone.

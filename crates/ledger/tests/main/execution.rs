@@ -248,3 +248,34 @@ fn a_signature_that_was_checked_against_another_key_is_checked_again() {
     let checked = request(&update).verify(key.verifying_key().as_bytes()).unwrap();
     assert!(ledger.execute(log.blocks.last().unwrap(), |_| Some(checked.clone())).is_none());
 }
+
+#[test]
+fn of_the_updates_in_a_block_that_require_one_serial_only_the_first_is_saved() {
+    let mut log = Log::serving(1, 1);
+    let requiring = |log: &Log, label: &str, later_by: u32| {
+        let Place::Registry(apex) =
+            Draft::new(name("quill."), log.state().zone.clone()).find(&name("quill."))
+        else {
+            panic!("the apex is the registry's")
+        };
+        let mut soa = apex.iter().find(|record| record.rtype.to_int() == 6).unwrap().rdata.to_vec();
+        let serial = log.versions.last().unwrap().0.seal().claim.serial + later_by;
+        let serial_at = soa.len() - 20;
+        soa[serial_at..][..4].copy_from_slice(&serial.to_be_bytes());
+        let header = b"\xc0\x0c\0\x06\0\x01\0\0\0\0";
+        let prerequisite = [&header[..], &(soa.len() as u16).to_be_bytes(), &soa].concat();
+        // One prerequisite, between the zone section and the change.
+        let mut message = message(label, true, 0);
+        message[7] = 1;
+        message.splice(23..23, prerequisite);
+        signed(message, validity(log, -10, 60))
+    };
+    let updates = [("a", 0), ("b", 0), ("c", 1)].map(|(label, by)| requiring(&log, label, by));
+    run(&mut log, &updates.each_ref());
+    let due = [Ok(()), Err(Refusal::SerialChanged), Err(Refusal::RrsetDiffers)];
+    assert_eq!(updates.map(|update| outcome(&log, &update).unwrap()), due);
+
+    let next = requiring(&log, "d", 0);
+    run(&mut log, &[&next]);
+    assert_eq!(outcome(&log, &next), Some(Ok(())));
+}

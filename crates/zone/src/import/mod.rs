@@ -16,7 +16,9 @@ use std::io::{self, BufRead};
 
 use domain::base::iana::{Class, Rtype};
 
+pub(crate) use self::table::labels;
 use crate::draft::lower_case;
+use crate::names::UnsafeName;
 use crate::trie::Trie;
 use crate::{Name, Owner, Record};
 
@@ -106,6 +108,8 @@ pub enum Reason {
     Wildcard,
     #[error("the name _seal, and all below it, is reserved for the zone's seal")]
     SealName,
+    #[error(transparent)]
+    Name(#[from] UnsafeName),
     #[error("{name} is outside the zone {apex}: check the origin, or remove the record")]
     OutOfZone { name: String, apex: String },
     #[error("the file has no SOA record at the apex: check the origin")]

@@ -12,8 +12,8 @@ use super::entry::{Entries, Entry};
 use super::scan::{FileName, Tokens};
 use super::table::{Row, Table, labels};
 use super::{Fault, Reason, rdata};
-use crate::Name;
 use crate::seal::SEAL_LABEL;
+use crate::{Name, names};
 
 /// Where BIND keeps the state of its signing.
 const SIGNING_STATE: Rtype = Rtype::from_int(65534);
@@ -81,6 +81,7 @@ impl Reader<'_> {
             return Ok(());
         }
         check_supported(owner, rtype)?;
+        names::check(owner, self.apex.len())?;
         self.rdata.clear();
         rdata::read(rtype, &mut tokens, &mut self.rdata)?;
         if rtype == Rtype::SOA && self.last_ttl.or(self.default_ttl).is_none() {
@@ -153,6 +154,8 @@ fn check_supported(owner: &[u8], rtype: Rtype) -> Result<(), Reason> {
         Rtype::AFSDB | Rtype::RT | Rtype::SIG | Rtype::PX | Rtype::NXT | Rtype::KX | Rtype::A6 => {
             Err(Reason::Type(rtype))
         }
+        // Obsolete, and validators disagree on its canonical form.
+        Rtype::NSAPPTR => Err(Reason::Type(rtype)),
         // Means nothing below the apex (RFC 8976 section 2.1).
         Rtype::ZONEMD => Err(Reason::Type(rtype)),
         // Not zone data (RFC 1035 section 3.3.4, RFC 6895 section 3.1).

@@ -9,7 +9,7 @@ use domain::base::iana::Rtype;
 use rayon::slice::ParallelSliceMut;
 
 /// The labels of a name in wire form, each with its length byte.
-pub(super) fn labels(mut wire: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn labels(mut wire: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || wire.split_off(..1 + usize::from(*wire.first()?)))
 }
 

@@ -32,10 +32,34 @@ fn size() {
 #[test]
 fn the_deepest_name_fits() {
     let mut registry = Registry::new();
-    let cut = format!("{}quill", "a.".repeat(124));
+    let cut = format!("{}quill", "a.".repeat(123));
+    assert_eq!(name(&cut).len(), septet_zone::names::MAX_OWNER_BYTES);
+    assert_eq!(registry.run(&format!("add a{cut} NS x.net")), Err(NameTooLong));
+    assert_eq!(
+        registry.run(&format!("add {cut} NS x.net|add a.{cut} A 1.2.3.4")),
+        Err(NameTooLong)
+    );
     registry.run(&format!("add {cut} NS x.net")).unwrap();
     registry.run(&format!("del {cut}")).unwrap();
     assert!(registry.is_absent("a.quill"));
+}
+
+#[test]
+fn no_name_can_be_at_or_below_the_owner_of_an_nsec3_record() {
+    let label = septet_zone::nsec3::label(&septet_zone::nsec3::hash(name("ink.quill").as_slice()));
+    let hash = str::from_utf8(&label[1..]).unwrap();
+    for (cut, outcome) in [
+        (hash.to_owned(), Err(NameLikeHash)),
+        (hash.to_uppercase(), Err(NameLikeHash)),
+        (format!("below.{hash}"), Err(NameLikeHash)),
+        // The hash of a name that nobody has registered yet.
+        ("v".repeat(32), Err(NameLikeHash)),
+        (format!("{hash}.co"), Ok(())),
+        (format!("{hash}0"), Ok(())),
+        (format!("w{}", &hash[1..]), Ok(())),
+    ] {
+        assert_eq!(Registry::new().run(&format!("add {cut}.quill NS x.net")), outcome, "{cut}");
+    }
 }
 
 #[test]
