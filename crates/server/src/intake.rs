@@ -123,6 +123,8 @@ pub struct Clerk<To> {
     unchecked: Arc<Unchecked<To>>,
     /// None if it serves many senders, whom it cannot make wait for one.
     standing: Option<Standing>,
+    /// Counts the updates that got no verdict at once, and so are genuine, until they get one.
+    undecided: Arc<AtomicUsize>,
 }
 
 impl<To> Intake<To> {
@@ -134,7 +136,8 @@ impl<To> Intake<To> {
             shrunk: Notify::new(),
         });
         let intake = Intake { bell: sender, budget, unchecked: unchecked.clone() };
-        (intake, Clerk { bell: receiver, updates, unchecked, standing: None })
+        let undecided = Arc::default();
+        (intake, Clerk { bell: receiver, updates, unchecked, standing: None, undecided })
     }
 
     /// Whether a sender that can be made to wait should be.
@@ -159,9 +162,10 @@ impl<To> Intake<To> {
 }
 
 impl<To> Clerk<To> {
-    /// For a clerk of one sender, which rests after a forgery and in a rush.
-    pub fn of_connection(self, rush: &Rush) -> Self {
-        Self { standing: Some(rush.standing()), ..self }
+    /// For a clerk of one sender, which rests after a forgery and in a rush. It keeps the number
+    /// of the sender's genuine updates that await their outcome in `undecided`.
+    pub fn of_connection(self, rush: &Rush, undecided: Arc<AtomicUsize>) -> Self {
+        Self { standing: Some(rush.standing()), undecided, ..self }
     }
 
     /// Passes each reply to `deliver` as soon as its verdict is in.
@@ -174,6 +178,7 @@ impl<To> Clerk<To> {
                     let Waiting::<To> { message, from, to, room } = waiting;
                     // Anyone can send junk, or replay an update whose outcome is known.
                     if is_new {
+                        self.undecided.fetch_sub(1, Relaxed);
                         self.note(from, &verdict);
                         rest_until = rest_until.filter(|_| verdict.rcode != Rcode::NOERROR);
                     }
@@ -188,6 +193,7 @@ impl<To> Clerk<To> {
                     self.unchecked.shrunk.notify_one();
                     let at_once = verdict.clone().now_or_never();
                     let was_forged = at_once.as_ref().is_some_and(Verdict::is_of_forgery);
+                    self.undecided.fetch_add(at_once.is_none().into(), Relaxed);
                     verdicts.push(async move { (waiting, verdict.await, at_once.is_none()) });
                     rest_until = self.give_way(was_forged).await;
                 }
@@ -233,7 +239,7 @@ mod tests {
             (0..3).for_each(|_| assert!(intake.offer(update, [0; 4].into(), ()) == Offer::Taken));
             drop(intake);
             let (started, mut replies) = (Instant::now(), 0);
-            clerk.of_connection(&Rush::default()).run(|(), _| replies += 1).await;
+            clerk.of_connection(&Rush::default(), Arc::default()).run(|(), _| replies += 1).await;
             assert!(replies == 3 && started.elapsed() >= 2 * REST_AFTER_FORGERY);
         }
     }

@@ -135,7 +135,8 @@ pub fn serve_with(
     });
 
     let (intake, clerk) = Intake::new(updates.clone(), budget());
-    tasks.spawn(clerk.run(udp::send_verdict));
+    let limiter = front.clone();
+    tasks.spawn(clerk.run(move |to, reply| udp::send_verdict(&limiter, to, reply)));
     let service = udp::Service {
         exposed: exposed.clone(),
         front: front.clone(),

@@ -8,6 +8,10 @@ use std::net::IpAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use domain::base::Header;
+use domain::base::iana::Opcode;
+
+use crate::counts::{self, Event};
 use crate::settings::RateLimit;
 
 /// 512 KB, which stays in the processor's cache.
@@ -26,6 +30,8 @@ enum Class {
     NoData,
     NoName,
     Error,
+    /// Apart from errors, so that a forger's junk cannot use up a registrar's acknowledgments.
+    Saved,
 }
 
 pub struct Limiter {
@@ -56,8 +62,14 @@ impl Limiter {
         }
         match (slot.fetch_add(1, Relaxed) as u32).checked_sub(per_second) {
             None => Fate::Send,
-            Some(excess) if excess.checked_rem(slip) == Some(0) => Fate::Slip,
-            Some(_) => Fate::Drop,
+            Some(excess) if excess.checked_rem(slip) == Some(0) => {
+                counts::event(Event::Slipped);
+                Fate::Slip
+            }
+            Some(_) => {
+                counts::event(Event::Dropped);
+                Fate::Drop
+            }
         }
     }
 }
@@ -73,6 +85,7 @@ fn network(client: IpAddr) -> u64 {
 fn class(reply: &[u8]) -> Class {
     let (is_authoritative, has_answer) = (reply[2] & 0x04 != 0, reply[6..8] != [0, 0]);
     match reply[3] & 0xf {
+        0 if Header::for_message_slice(reply).opcode() == Opcode::UPDATE => Class::Saved,
         0 if has_answer => Class::Answer,
         0 if is_authoritative => Class::NoData,
         0 => Class::Referral,

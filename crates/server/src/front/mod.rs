@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use domain::base::iana::{OptRcode, OptionCode, Rtype};
+use domain::base::{Header, HeaderSection};
 use septet_zone::answer::{Kind, Query, Transport};
 
 use self::cookie::{CLIENT_BYTES, Cookie, Cookies};
 use self::limit::{Fate, Limiter};
-use crate::counts::{self, Event};
+use crate::counts;
 use crate::respond::Out;
 use crate::secondaries::{Decision, Primary, Serials, Transfer};
 use crate::settings::{Settings, invalid};
@@ -97,6 +98,26 @@ impl Front {
         }
     }
 
+    /// What the rate limit lets through of the reply to an update that came over UDP. A reply that
+    /// slips is a bare header (RFC 2136 §3.8), and keeps its code: NOERROR would mean "saved".
+    pub fn limit_update_reply(
+        &self,
+        client: IpAddr,
+        mut reply: Vec<u8>,
+        now: Duration,
+    ) -> Option<Vec<u8>> {
+        match self.limiter.judge(client, &reply, now) {
+            Fate::Send => {}
+            Fate::Slip => {
+                reply.truncate(size_of::<Header>());
+                reply.resize(size_of::<HeaderSection>(), 0);
+                Header::for_message_slice_mut(&mut reply).set_tc(true);
+            }
+            Fate::Drop => return None,
+        }
+        Some(reply)
+    }
+
     /// What comes before and after `decide`, for every query.
     #[inline]
     fn around(
@@ -135,14 +156,8 @@ impl Front {
         }
         match self.limiter.judge(client, &out.buffer[..length], now) {
             Fate::Send => response,
-            Fate::Slip => {
-                counts::event(Event::Slipped);
-                Response::Reply(out.truncated())
-            }
-            Fate::Drop => {
-                counts::event(Event::Dropped);
-                Response::Silence
-            }
+            Fate::Slip => Response::Reply(out.truncated()),
+            Fate::Drop => Response::Silence,
         }
     }
 }

@@ -58,8 +58,8 @@ pub async fn serve(
     let (intake, clerk) = Intake::new(service.updates.clone(), service.budget.clone());
     // A task of its own, so that queries do not wait for signature checks. It ends with this one.
     let mut clerk_task = JoinSet::new();
-    clerk_task
-        .spawn(clerk.of_connection(&service.rush).run(move |(), reply| drop(sender.send(reply))));
+    let clerk = clerk.of_connection(&service.rush, activity.undecided_updates.clone());
+    clerk_task.spawn(clerk.run(move |(), reply| drop(sender.send(reply))));
 
     let (mut published, mut phases) = (service.exposed.subscribe(), service.phase.clone());
     let (mut state, mut replies) = (Connection::new(service, client, intake, input), Vec::new());
@@ -76,7 +76,7 @@ pub async fn serve(
             break;
         }
         let last_progress = state.last_progress;
-        activity.set(Activity { is_owed: is_owed || is_transferring, last_progress });
+        activity.set(Activity { is_transferring, last_progress });
         let (is_backed_up, has_waiting) = (state.is_backed_up, state.room.has_waiting());
         let has_room = !state.output.is_full();
         let may_read = wanted_bytes > 0 && has_room && !is_backed_up && !is_transferring;

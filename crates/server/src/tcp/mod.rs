@@ -6,6 +6,7 @@ mod opening;
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::task::Poll;
 use std::time::Duration;
@@ -53,23 +54,38 @@ impl Service {
     }
 }
 
-/// How much a connection is in use. The least is closed first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// What a connection is doing.
+#[derive(Clone, Copy)]
 struct Activity {
-    is_owed: bool,
+    is_transferring: bool,
     last_progress: Instant,
 }
 
-/// Written by a connection's task, and read by the acceptor when it must close one.
-struct SharedActivity(Mutex<Activity>);
+/// Written by a connection's tasks, and read by the acceptor when it must close one.
+struct SharedActivity {
+    latest: Mutex<Activity>,
+    /// Its updates that have passed the signature check and wait for their outcome.
+    undecided_updates: Arc<AtomicUsize>,
+}
 
 impl SharedActivity {
-    fn get(&self) -> Activity {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    fn new() -> Self {
+        let activity = Activity { is_transferring: false, last_progress: Instant::now() };
+        Self { latest: Mutex::new(activity), undecided_updates: Arc::default() }
+    }
+
+    /// The connection with the least is closed first.
+    ///
+    /// Rule: only work that takes a registrar's key or leave to transfer puts a connection above
+    /// the others. Anyone can keep a query or a forged update waiting for as long as they like.
+    fn rank(&self) -> (bool, Instant) {
+        let latest = *self.latest.lock().unwrap_or_else(PoisonError::into_inner);
+        let has_updates = self.undecided_updates.load(Relaxed) > 0;
+        (latest.is_transferring || has_updates, latest.last_progress)
     }
 
     fn set(&self, activity: Activity) {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = activity;
+        *self.latest.lock().unwrap_or_else(PoisonError::into_inner) = activity;
     }
 }
 
@@ -132,8 +148,7 @@ impl Acceptor {
         if self.open.len() >= self.service.limits.tcp_connections {
             self.close_idlest();
         }
-        let activity = Activity { is_owed: false, last_progress: Instant::now() };
-        let activity = Arc::new(SharedActivity(Mutex::new(activity)));
+        let activity = Arc::new(SharedActivity::new());
         let task = self.tasks.spawn(opening::serve(stream, self.service.clone(), activity.clone()));
         self.open.insert(task.id(), (task, activity));
     }
@@ -147,7 +162,7 @@ impl Acceptor {
     }
 
     fn close_idlest(&mut self) {
-        let idlest = self.open.iter().min_by_key(|(_, (_, activity))| activity.get());
+        let idlest = self.open.iter().min_by_key(|(_, (_, activity))| activity.rank());
         if let Some((task, _)) = idlest.map(|(id, _)| *id).and_then(|id| self.open.remove(&id)) {
             task.abort();
         }

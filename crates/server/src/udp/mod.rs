@@ -35,8 +35,11 @@ const DEPUTY: usize = 1;
 /// Where a reply goes that is not sent at once.
 pub type ReturnAddress = (Arc<UdpSocket>, Peer);
 
-pub fn send_verdict((socket, peer): ReturnAddress, reply: Vec<u8>) {
-    sys::send(&socket, [(&peer, reply.as_slice())]);
+/// Sends the reply to an update, within the rate limit.
+pub fn send_verdict(front: &Front, (socket, peer): ReturnAddress, reply: Vec<u8>) {
+    if let Some(reply) = front.limit_update_reply(peer.ip(), reply, uptime()) {
+        sys::send(&socket, [(&peer, reply.as_slice())]);
+    }
 }
 
 /// What all threads share.
@@ -204,7 +207,7 @@ impl Worker {
             }
             Response::Update => {
                 if intake.offer(message, peer.ip(), address()) == Offer::Busy {
-                    send_verdict(address(), intake::busy_reply(message));
+                    send_verdict(front, address(), intake::busy_reply(message));
                 }
             }
             Response::Silence => {}

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use domain::base::Message;
-use domain::base::iana::{OptRcode, Rtype};
+use domain::base::iana::{OptRcode, Rcode, Rtype};
 use septet_server::settings::RateLimit;
 use septet_server::{Settings, View, counts};
 use septet_zone::answer::Transport;
@@ -84,6 +84,28 @@ fn a_flood_is_limited_but_not_cookies_or_tcp_or_other_classes() {
         assert!(!is_truncated(&tcp.ask(&soa_query(id))));
     }
     assert!(!is_truncated(&udp.ask(&message(1, 0, Rtype::MX.to_int() as u8))));
+}
+
+#[test]
+fn replies_to_junk_updates_are_limited_and_do_not_use_up_acknowledgments() {
+    const FLOOD: u16 = 100;
+    let rate_limit = RateLimit { per_second: 3, slip: 2, exempt: vec![] };
+    let fixture = Fixture::set(Settings { rate_limit, ..Settings::default() });
+    let (udp, started) = (Udp::to(fixture.address), Instant::now());
+    for id in 0..=FLOOD {
+        udp.send(&with_edns(update(id)));
+        fixture.next_update().decide(if id < FLOOD { Rcode::REFUSED } else { Rcode::NOERROR });
+    }
+    let mut replies = vec![udp.receive()];
+    while id_and_rcode(&replies[0]) != (FLOOD, Rcode::NOERROR) {
+        replies.insert(0, udp.receive());
+    }
+    assert!(!is_truncated(&replies.remove(0)));
+    let (slipped, whole): (Vec<_>, Vec<_>) = replies.into_iter().partition(|it| is_truncated(it));
+    let seconds = started.elapsed().as_secs() as usize + 2;
+    assert!((3..=3 * seconds).contains(&whole.len()), "{} were answered", whole.len());
+    assert!(slipped.len().abs_diff((usize::from(FLOOD) - whole.len()) / 2) <= seconds);
+    assert!(slipped.iter().all(|it| it[4..] == [0; 8] && id_and_rcode(it).1 == Rcode::REFUSED));
 }
 
 #[test]

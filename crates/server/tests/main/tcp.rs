@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use domain::base::iana::Rcode;
 use septet_server::Limits;
+use septet_zone::proof::Wants;
 
 use crate::fixture::*;
+use crate::views::{asking, between, still};
 
 #[test]
 fn queries_overtake_thousands_of_updates_and_a_half_closed_client_gets_every_verdict() {
@@ -106,6 +108,21 @@ fn a_newcomer_takes_the_place_of_the_idlest_connection() {
     assert_eq!(serial(&busy.ask(&soa_query(5))), 1);
     submitted.decide(Rcode::NOERROR);
     assert_eq!(id_and_rcode(&registrar.receive()), (1, Rcode::NOERROR));
+}
+
+#[test]
+fn waiting_for_a_far_height_does_not_keep_a_connection_open_at_a_guards_cost() {
+    let server = Fixture::new(Limits { tcp_connections: 3, ..patient() });
+    server.exposed.publish(between(1, 1));
+    let [guard, strangers @ ..] = [(); 3].map(|()| Tcp::to(server.address));
+    for stranger in &strangers {
+        stranger.send(&asking(Wants::Proof, u64::MAX, &still(1)));
+        // This reply shows that the query before it is waiting.
+        stranger.ask(&still(2));
+    }
+    guard.ask(&still(1));
+    Tcp::to(server.address).ask(&still(2));
+    assert_eq!(id_and_rcode(&guard.ask(&still(3))), (3, Rcode::NOERROR));
 }
 
 /// That is how a registrar's client tells a slow site from a dead connection.
