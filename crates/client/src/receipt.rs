@@ -54,6 +54,8 @@ pub enum InvalidReceipt {
     Signature(Site),
     #[error("too few sites have signed it")]
     TooFew,
+    #[error("it says only that the update had expired, which is also said of saved updates")]
+    Expired,
 }
 
 impl Receipt {
@@ -61,12 +63,10 @@ impl Receipt {
     pub fn verify(&self, zone_key: &ZoneKey) -> Result<(), InvalidReceipt> {
         let roster = Vouched::new(self.roster.clone(), &self.origin, zone_key);
         let roster = roster.ok_or(InvalidReceipt::Roster)?;
-        let finding = Finding {
-            zone_key: *zone_key,
-            update: acknowledgment::digest(&self.update),
-            rcode: self.rcode.to_int(),
-            extended_error: self.extended_error,
-        };
+        let finding = self.finding(*zone_key);
+        if !finding.is_outcome() {
+            return Err(InvalidReceipt::Expired);
+        }
         for (&site, signature) in &self.signatures {
             if !roster.key(site).is_some_and(|key| finding.is_signed_by(site, key, signature)) {
                 return Err(InvalidReceipt::Signature(site));
@@ -79,6 +79,12 @@ impl Receipt {
             return Err(InvalidReceipt::OldRoster);
         }
         Ok(())
+    }
+
+    /// What its sites have signed.
+    pub(crate) fn finding(&self, zone_key: ZoneKey) -> Finding {
+        let (update, rcode) = (acknowledgment::digest(&self.update), self.rcode.to_int());
+        Finding { zone_key, update, rcode, extended_error: self.extended_error }
     }
 
     /// A refused update may have any times, or none.

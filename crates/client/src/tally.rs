@@ -15,10 +15,7 @@ use domain::base::{
 use ed25519_dalek::VerifyingKey;
 use septet_ledger::{
     Site,
-    update::{
-        Refusal,
-        acknowledgment::{self, Acknowledgment, Finding},
-    },
+    update::acknowledgment::{self, Acknowledgment, Finding},
 };
 use std::{collections::BTreeMap, time::SystemTime};
 
@@ -145,11 +142,9 @@ impl<'a> Tally<'a> {
 
         let sites: Vec<Site> = receipt.signatures.keys().copied().collect();
         let reason = commonest_reason(sites.iter().map(|site| &self.replies[site]));
-        let expired = (Refusal::Expired.rcode(), Refusal::Expired.extended_error());
         Some(match rcode {
             Rcode::NOERROR => (Outcome::Saved { sites }, Some(receipt)),
-            // A replica forgets an update when it expires, even one that took effect.
-            _ if (rcode, extended_error) == expired => {
+            _ if !receipt.finding(self.trust.key).is_outcome() => {
                 (Outcome::Unknown { until: self.update.expiry(), reason }, None)
             }
             _ => (Outcome::Refused { rcode, reason, sites }, Some(receipt)),

@@ -49,6 +49,10 @@ pub fn run(Command::Verify { cluster, dnskey, files }: Command) -> Result<()> {
             list(&Vec::from_iter(receipt.signatures.keys().copied())),
             humantime::format_rfc3339_seconds(receipt.sealed_at()),
         ));
+        if receipt.rcode != Rcode::NOERROR {
+            // Anyone can spoil a copy of a saved update, and get a receipt for its refusal.
+            say("  (of these very bytes: another message with the same changes may be saved)");
+        }
         changes(&receipt.update).into_iter().flatten().for_each(say);
     }
     Ok(())

@@ -8,7 +8,10 @@ use super::{
 use domain::base::iana::Rcode;
 use ed25519_dalek::Signer;
 use septet_client::{Client, DEFAULT_LIFETIME, InvalidReceipt, Outcome, Receipt, SignedUpdate};
-use septet_ledger::update::acknowledgment::{self, Acknowledgment, Finding};
+use septet_ledger::update::{
+    Refusal,
+    acknowledgment::{self, Acknowledgment, Finding},
+};
 use septet_zone::{Claim, ZoneKey};
 use std::{
     sync::atomic::{AtomicUsize, Ordering},
@@ -119,6 +122,22 @@ async fn a_receipt_survives_its_file_and_no_change() {
     assert_eq!(changed(&|r| r.roster.identities.truncate(1)), InvalidReceipt::Roster);
     let long_ago = seal(&FIRST, Claim { time_ms: now_ms() - 600_000, ..Claim::default() });
     assert_eq!(changed(&|r| r.roster = long_ago.clone()), InvalidReceipt::OldRoster);
+}
+
+/// Honest sites sign "expired" for anyone who sends them a saved update's bytes late enough.
+#[test]
+fn signatures_on_expired_are_no_receipt_for_a_refusal() {
+    let update = sign(DEFAULT_LIFETIME).bytes().clone();
+    let signed = |refusal: Refusal| {
+        let (rcode, extended_error) = (refusal.rcode(), refusal.extended_error());
+        let (zone_key, digest) = (zone_key(), acknowledgment::digest(&update));
+        let finding = Finding { zone_key, update: digest, rcode: rcode.to_int(), extended_error };
+        let signatures = [1, 2].map(|site| (site, finding.sign(site, &identity(site, 1)))).into();
+        let (origin, update, roster) = (origin(), update.clone(), Voice::new(1, &FIRST, 5).roster);
+        Receipt { origin, update, rcode, extended_error, roster, signatures }.verify(&zone_key)
+    };
+    assert_eq!(signed(Refusal::NotOwner), Ok(()));
+    assert!(signed(Refusal::Expired).is_err_and(|why| why.to_string().contains("expired")));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A replica's signed word on what became of an update. `docs/receipts.md` gives the formats.
 
+use super::Refusal;
 use crate::Site;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes};
@@ -24,6 +25,13 @@ pub struct Finding {
 }
 
 impl Finding {
+    /// Whether it says what became of the update. "Expired" does not: a replica forgets an update
+    /// when its signature expires, and then gives that answer even for one that was saved.
+    pub fn is_outcome(&self) -> bool {
+        let expired = (Refusal::Expired.rcode().to_int(), Refusal::Expired.extended_error());
+        (self.rcode, self.extended_error) != expired
+    }
+
     /// The signature of `site` on this finding.
     pub fn sign(&self, site: Site, identity: &SigningKey) -> [u8; 64] {
         identity.sign(&self.message(site)).to_bytes()
