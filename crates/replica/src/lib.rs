@@ -22,6 +22,7 @@ mod admission;
 mod budget;
 mod clock;
 mod conduct;
+pub mod files;
 mod fitness;
 mod fresh;
 mod handshake;
@@ -58,7 +59,7 @@ pub use inside::Inside;
 pub use lane::Lane;
 pub use links::Peer;
 pub use replica::{Config, Replica};
-pub use store::store_imported;
+pub use store::{StoreLimits, store_imported, stored_version};
 pub use timing::Timing;
 
 /// What replicas send each other, in borsh. Only a [`Conduct`] has use for it.

@@ -6,8 +6,7 @@ use crate::{
     order::{Scheme, journal_of},
     process::runner,
     secrets::{self, Folder, Keyring},
-    store::{Found, Journal, Store},
-    transfer::History,
+    store::{Journal, stored_version},
 };
 use anyhow::Context as _;
 use bytes::Bytes;
@@ -56,10 +55,7 @@ impl Remains {
         cluster: &Cluster,
         epochs: Vec<u64>,
     ) -> anyhow::Result<()> {
-        let (_, found) =
-            Store::open(ctx.child("store"), cluster, &History::default(), (&Default::default(), 0))
-                .await?;
-        if let Found::Sealed(version) = found {
+        if let Some(version) = stored_version(ctx.child("store"), cluster).await? {
             let both = self.version.take().into_iter().chain([version]);
             self.version = both.max_by_key(|version| version.height());
         }

@@ -15,7 +15,7 @@ use crate::{
     secrets::{Keyring, Vault},
     shared::{Head, Shared},
     sign::Signer,
-    store::{self, Found, Store},
+    store::{self, Found, Store, StoreLimits},
     timing::{Timing, as_ms},
     transfer::{History, fetch, follow::Follower, serve},
     watched::Watched,
@@ -59,6 +59,8 @@ pub struct Config {
     pub uptime: Uptime,
     /// The clock of its blocks.
     pub date: Date,
+    /// When its store begins a new segment or image.
+    pub store_limits: StoreLimits,
 }
 
 /// One run of one incarnation.
@@ -72,6 +74,7 @@ pub struct Replica {
     policy: Policy,
     pub(crate) uptime: Uptime,
     listen: IpAddr,
+    store_limits: StoreLimits,
 }
 
 type Task = Handle<anyhow::Result<()>>;
@@ -90,6 +93,7 @@ impl Replica {
             serials,
             uptime,
             date,
+            store_limits,
         } = config;
         anyhow::ensure!(cluster.group.contains(site), "the genesis file has no site {site}");
         let keyring = Arc::new(Keyring::open(vault)?);
@@ -122,7 +126,18 @@ impl Replica {
         });
         let (intake, freshness, exposed) = Default::default();
         let notary = Arc::new(Notary::new(shared.clone(), keyring.clone()));
-        Ok(Self { shared, keyring, intake, notary, freshness, exposed, policy, uptime, listen })
+        Ok(Self {
+            shared,
+            keyring,
+            intake,
+            notary,
+            freshness,
+            exposed,
+            policy,
+            uptime,
+            listen,
+            store_limits,
+        })
     }
 
     /// What queries see.
@@ -250,6 +265,7 @@ impl Replica {
             &shared.cluster,
             history,
             (&shared.serials, shared.date_ms()),
+            self.store_limits,
         )
         .await?;
         let version = match found {

@@ -145,6 +145,7 @@ impl Shared {
         let folder = tempfile::tempdir().unwrap();
         crate::secrets::create(folder.path(), 1).unwrap();
         let config = crate::Config {
+            store_limits: Default::default(),
             cluster: septet_ledger::testing::Log::new(1, 0).cluster,
             site: 7,
             incarnation: 1,

@@ -152,7 +152,7 @@ pub async fn wait_until_all_is_well(world: &World) -> Result<(), Violation> {
     let lags = |site: &Site| {
         let (warden, checkers) = (world.warden(*site), world.checkers.borrow());
         let serves = checkers.saved.has_served(*site, goals);
-        warden.candidate.is_some() || !(serves || warden.incarnation.is_compromised.get())
+        warden.is_recovering() || !(serves || warden.incarnation().is_compromised.get())
     };
     while !is_saved() || world.sites().any(|site| lags(&site)) {
         if world.time.now() > deadline {

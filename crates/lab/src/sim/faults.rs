@@ -5,9 +5,9 @@
 
 use super::{
     machine::HARMLESS_SKEW_MS,
-    machine::{Disk, USUAL_FLUSH},
+    machine::{Crash, USUAL_FLUSH},
     planted::Bug,
-    warden::holds_versions,
+    warden::VERSIONS,
     world::{TICK, World},
 };
 use crate::{
@@ -103,6 +103,14 @@ async fn step_clocks(world: &World) {
     }
 }
 
+/// An incarnation's whole data folder, or only its folders of versions.
+fn data_of(incarnation: u64, with_votes: bool) -> Vec<String> {
+    match with_votes {
+        true => vec![format!("data/{incarnation}")],
+        false => VERSIONS.map(|folder| format!("data/{incarnation}/{folder}")).into(),
+    }
+}
+
 fn is_founded(world: &World) -> bool {
     world.checkers.borrow().is_founded()
 }
@@ -110,15 +118,28 @@ fn is_founded(world: &World) -> bool {
 pub fn take_over(world: &World, site: Site, attacks: BTreeSet<Attack>) {
     let role = Role { site, attacks };
     tracing::info!(%role, "fault: an attacker takes a site");
-    world.warden(site).incarnation.is_compromised.set(true);
+    world.warden(site).incarnation().is_compromised.set(true);
     let mut plan = world.plan.borrow_mut();
-    plan.0.retain(|old| world.warden(old.site).incarnation.is_compromised.get());
+    plan.0.retain(|old| world.warden(old.site).incarnation().is_compromised.get());
     plan.0.push(role);
     for site in plan.gang() {
         let warden = world.warden(site);
         let taken = warden.processes().filter(|process| !process.is_honest());
         taken.for_each(|process| process.tap.hostile.follow(&plan));
     }
+}
+
+/// Ends all of a site's processes. Without power, peers hear nothing of that until it is back.
+pub fn crash(world: &World, site: Site, crash: Crash, until: Duration) {
+    world.warden(site).crash(crash, until);
+    for other in world.sites().filter(|other| *other != site && crash != Crash::Kill) {
+        cut(world, site, other, until);
+        cut(world, other, site, until);
+    }
+}
+
+fn cut(world: &World, from: Site, to: Site, until: Duration) {
+    world.network.link(from, to, |link| link.cut_until = link.cut_until.max(until));
 }
 
 pub struct Blow<'a> {
@@ -191,7 +212,7 @@ impl Blow<'_> {
 
     pub fn kill(&mut self, site: Site, until: Duration) {
         let (mut warden, which) = (self.world.warden(site), self.dice.random_range(0..3));
-        if which > 0 || warden.candidate.is_none() {
+        if which > 0 || !warden.is_recovering() {
             warden.kill_replica(until);
         }
         if which < 2 {
@@ -207,17 +228,8 @@ impl Blow<'_> {
         }
     }
 
-    /// Peers hear nothing of it until the machine is back.
     pub fn cut_power(&mut self, site: Site, until: Duration) {
-        self.world.warden(site).lose_power(until);
-        for (one, other) in self.links_across(&[site]) {
-            self.cut(one, other, until);
-            self.cut(other, one, until);
-        }
-    }
-
-    fn cut(&self, from: Site, to: Site, until: Duration) {
-        self.world.network.link(from, to, |link| link.cut_until = link.cut_until.max(until));
+        crash(self.world, site, Crash::TornPowerLoss, until);
     }
 
     /// Some leave a few sites in reach of both sides.
@@ -231,7 +243,7 @@ impl Blow<'_> {
         for (inner, outer) in self.links_across(sites) {
             for (from, to, is_cut) in [(inner, outer, out), (outer, inner, back)] {
                 if is_cut && !bridges.contains(&outer) {
-                    self.cut(from, to, until);
+                    cut(self.world, from, to, until);
                 }
             }
         }
@@ -272,7 +284,7 @@ impl Blow<'_> {
     /// Whether lasting harm to `site` leaves no more than f such sites.
     fn may_ruin(&self, site: Site) -> bool {
         let is_ruined = |site: &Site| {
-            let incarnation = &self.world.warden(*site).incarnation;
+            let incarnation = self.world.warden(*site).incarnation();
             [&incarnation.is_compromised, &incarnation.is_tampered, &incarnation.has_lost_votes]
                 .into_iter()
                 .any(Cell::get)
@@ -285,28 +297,35 @@ impl Blow<'_> {
     fn open_up(&mut self, site: Site, until: Duration) -> bool {
         let may = is_founded(self.world)
             && self.may_ruin(site)
-            && self.world.warden(site).candidate.is_none();
+            && !self.world.warden(site).is_recovering();
         if may {
             self.cut_power(site, until);
-            self.world.warden(site).incarnation.is_tampered.set(true);
+            self.world.warden(site).incarnation().is_tampered.set(true);
+            self.world.checkers.borrow_mut().deletions.forget(site);
         }
         may
     }
 
     async fn put_back_disk(&mut self, site: Site, at: Duration) {
-        let incarnation = self.world.warden(site).incarnation.clone();
-        let old = incarnation.disk.copy(|_| true);
+        let incarnation = self.world.warden(site).incarnation();
+        let machine = self.world.warden(site).machine.clone();
+        let backup = |path: String| (machine.disk.backup(&path), path);
+        let [whole, versions] = [true, false].map(|with_votes| {
+            Vec::from_iter(data_of(incarnation.number, with_votes).into_iter().map(backup))
+        });
         self.world.time.until(at).await;
         let (until, with_votes) = (at + self.length(), self.dice.random());
-        if self.world.warden(site).incarnation.number == incarnation.number
+        if self.world.warden(site).incarnation().number == incarnation.number
             && self.open_up(site, until)
         {
             tracing::info!(site, with_votes, ?until, "fault: an old disk is put back");
-            incarnation.disk.restore(&old, |folder| with_votes || holds_versions(folder));
+            for (backup, path) in if with_votes { whole } else { versions } {
+                machine.disk.restore(&path, backup);
+            }
             incarnation.has_lost_votes.set(with_votes);
             self.world.time.until(until + OPERATOR).await;
             // A journal that goes back by less than the time between two marks is not found out.
-            if self.world.warden(site).incarnation.has_lost_votes.get() {
+            if self.world.warden(site).incarnation().has_lost_votes.get() {
                 self.recover(site);
             }
         }
@@ -316,13 +335,10 @@ impl Blow<'_> {
         if !self.open_up(site, until) {
             return;
         }
-        let (mut warden, with_votes) = (self.world.warden(site), self.dice.random());
+        let (warden, with_votes) = (self.world.warden(site), self.dice.random());
         tracing::info!(site, with_votes, ?until, "fault: a disk is emptied");
-        warden.incarnation.disk.restore(&Disk::default(), |f| with_votes || holds_versions(f));
-        if with_votes {
-            // A process finds its folder without a stamp before it runs a replica.
-            warden.is_set_aside = true;
-            warden.recover(true);
+        for path in data_of(warden.incarnation().number, with_votes) {
+            warden.machine.disk.restore(&path, None);
         }
     }
 

@@ -40,6 +40,11 @@ pub fn at<R>(site: Site, incarnation: u64, work: impl FnOnce() -> R) -> R {
     result
 }
 
+/// Nothing that `work` logs is counted or printed.
+pub fn muted<R>(work: impl FnOnce() -> R) -> R {
+    tracing::subscriber::with_default(tracing::subscriber::NoSubscriber::new(), work)
+}
+
 pub fn set_time(now: Duration) {
     NOW.set(now);
 }

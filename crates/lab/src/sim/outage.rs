@@ -61,7 +61,7 @@ pub async fn strike(world: &World) -> Result<(), Violation> {
 /// An attacker stays, or the outage would end with its site's recovery.
 fn recover_some(blow: &mut Blow) {
     for site in blow.world.sites() {
-        if blow.dice.random() && !blow.world.warden(site).incarnation.is_compromised.get() {
+        if blow.dice.random() && !blow.world.warden(site).incarnation().is_compromised.get() {
             blow.recover(site);
         }
     }

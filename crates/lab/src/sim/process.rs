@@ -1,22 +1,23 @@
 //! One run of one incarnation: the real replica, behind the server's real decision on each query.
 
 use super::{
-    machine::{Disk, Host, Life, Machine, MemoryVault, Network},
+    machine::{Files, Host, Network},
     planted::Bug,
     tap::Tap,
 };
 use anyhow::Result;
 use bytes::Bytes;
 use commonware_macros::select;
-use commonware_runtime::{Handle, Spawner, Supervisor, deterministic::Context};
+use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
 use septet_ledger::{Cluster, Notice, handover::Report};
-use septet_replica::{Config, Policy, Replica};
+use septet_replica::{Config, Policy, Replica, StoreLimits, process::open_secrets_on};
 use septet_server::{Edge, Response, Wait};
 use septet_zone::answer::Transport;
 use std::{
     cell::{Cell, RefCell},
+    path::Path,
     rc::Rc,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -26,12 +27,12 @@ use std::{
 const CALL_AGAIN: Duration = Duration::from_millis(10);
 const REPLY_BYTES: usize = 4096;
 
-/// What outlives a run.
+/// What the simulator knows of an incarnation, across its runs.
 #[derive(Default)]
 pub struct Incarnation {
     pub number: u64,
-    pub disk: Arc<Disk>,
-    pub vault: Arc<MemoryVault>,
+    /// Its warden has signed a ticket for it, or it is a founder.
+    pub has_ticket: Cell<bool>,
     pub is_compromised: Cell<bool>,
     /// The simulator has changed its disk since it last served.
     pub is_tampered: Cell<bool>,
@@ -45,6 +46,7 @@ pub struct Incarnation {
 pub struct Setup {
     pub cluster: Arc<Cluster>,
     pub policy: Policy,
+    pub store_limits: StoreLimits,
     pub bug: Option<Bug>,
 }
 
@@ -61,30 +63,37 @@ pub struct Process {
 }
 
 impl Process {
+    /// Starts as the real process does. If it `is_new`, it may make its keys.
     pub fn start(
-        context: Context,
+        host: Host,
         setup: &Setup,
-        machine: Arc<Machine>,
         incarnation: Rc<Incarnation>,
+        is_new: bool,
     ) -> Result<Self> {
-        let (site, disk, clock) = (machine.site, incarnation.disk.clone(), machine.clone());
+        let (life, machine) = (&host.life, &host.life.machine);
+        let (site, clock, data) =
+            (machine.site, machine.clone(), format!("data/{}", life.incarnation));
+        let mut keys = super::world::key_maker(&mut machine.condition.lock().dice);
+        let (files, owner) =
+            (Arc::new(Files(life.clone())), (&*setup.cluster, site, life.incarnation));
+        let (secrets_dir, data_dir) = (Path::new("secrets"), Path::new(&data));
+        let vault = open_secrets_on(files, &mut keys, secrets_dir, data_dir, owner, is_new)?;
         let calendar = machine.clone();
         let tap = Arc::new(Tap::new(site, setup.bug));
         let replica = Arc::new(Replica::new(Config {
             cluster: setup.cluster.clone(),
             site,
             incarnation: incarnation.number,
-            vault: incarnation.vault.clone(),
+            vault,
             listen: Network::host_of(site),
             conduct: tap.clone(),
             policy: setup.policy,
             serials: Default::default(),
             uptime: Arc::new(move || clock.uptime()),
             date: Arc::new(move || calendar.wall_clock()),
+            store_limits: setup.store_limits,
         })?);
-        disk.flush();
-        let life = Life { machine, disk, incarnation: incarnation.number, has_ended: false.into() };
-        let host = Host { inner: context, life: life.into() };
+        life.sync_all(&data)?;
         let (has_served, heard, tasks) = Default::default();
         let process = Self { replica, tap, incarnation, has_served, heard, host, tasks };
 

@@ -7,8 +7,12 @@ use super::{faults::Fault, planted::Bug};
 use crate::zone::{Dice, dice};
 use rand::{RngExt, seq::IndexedRandom};
 use septet_ledger::{Settings, Site};
-use septet_replica::Policy;
+use septet_replica::{Policy, StoreLimits};
 use std::time::Duration;
+
+/// With these a short run closes a segment about twice a second, and writes several images.
+pub const SMALL_STORE: StoreLimits =
+    StoreLimits { segment_bytes: 8 << 10, min_journal_bytes: 24 << 10 };
 
 #[derive(Debug)]
 pub struct Script {
@@ -18,6 +22,7 @@ pub struct Script {
     /// The shortest keeps signatures being renewed.
     pub lifetime_s: u32,
     pub policy: Policy,
+    pub store_limits: StoreLimits,
     /// How far a healthy wall clock may be off, either way.
     pub skew_ms: i64,
     pub faults: Vec<Fault>,
@@ -46,6 +51,7 @@ impl Script {
             strikes_early: dice.random_ratio(1, 5),
             mean_gap: Duration::from_millis(dice.random_range(300..1_500)),
             length: Duration::from_millis(dice.random_range(4_000..12_000)),
+            store_limits: if dice.random() { SMALL_STORE } else { StoreLimits::default() },
         };
         match bug {
             // Real attackers would make it more than one site too many.

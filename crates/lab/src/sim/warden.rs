@@ -4,7 +4,7 @@
 //! candidate, since no run lasts that long.
 
 use super::{
-    machine::{Disk, Machine},
+    machine::{Crash, Life, Machine},
     process::{Incarnation, Process},
     world::World,
 };
@@ -12,7 +12,7 @@ use anyhow::{Context as _, Result, ensure};
 use ed25519_dalek::SigningKey;
 use rand::RngExt;
 use septet_ledger::{Notice, Statement, handover::Report};
-use septet_replica::{Unfit, secrets};
+use septet_replica::Unfit;
 use std::{rc::Rc, sync::Arc, time::Duration};
 
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(20);
@@ -21,18 +21,20 @@ const STOP_LIMIT: Duration = Duration::from_millis(80);
 const SENDING_TIME: Duration = Duration::from_millis(10);
 
 /// The folders of stored versions, which pass from one incarnation to the next.
+pub const VERSIONS: [&str; 2] = ["images", "steps"];
+
 pub fn holds_versions(folder: &str) -> bool {
-    ["images", "steps"].contains(&folder)
+    VERSIONS.contains(&folder)
 }
 
 pub struct Warden {
     pub machine: Arc<Machine>,
     key: SigningKey,
-    pub incarnation: Rc<Incarnation>,
-    pub replica: Option<Rc<Process>>,
+    incarnation: Rc<Incarnation>,
+    replica: Option<Rc<Process>>,
     /// The incarnation is unfit, and is not started again.
-    pub is_set_aside: bool,
-    pub candidate: Option<Candidate>,
+    is_set_aside: bool,
+    candidate: Option<Candidate>,
     retiring: Option<Retiring>,
     /// Nothing is started before then.
     down_until: Duration,
@@ -54,9 +56,34 @@ struct Retiring {
 }
 
 impl Warden {
-    pub fn new(machine: Arc<Machine>, key: SigningKey, incarnation: Rc<Incarnation>) -> Self {
+    pub fn new(machine: Arc<Machine>, key: SigningKey) -> Self {
+        let incarnation =
+            Incarnation { number: 1, has_ticket: true.into(), ..Default::default() }.into();
         let (replica, is_set_aside, candidate, retiring, down_until) = Default::default();
         Self { machine, key, incarnation, replica, is_set_aside, candidate, retiring, down_until }
+    }
+
+    /// The incarnation that the warden takes to be active.
+    pub fn incarnation(&self) -> Rc<Incarnation> {
+        self.incarnation.clone()
+    }
+
+    /// The process of that incarnation.
+    pub fn replica(&self) -> Option<&Rc<Process>> {
+        self.replica.as_ref()
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.candidate.is_some()
+    }
+
+    pub fn has_ticket(&self, number: u64) -> bool {
+        let has_ticket = |new: &Candidate| new.incarnation.has_ticket.get();
+        number <= self.incarnation.number || self.candidate.as_ref().is_some_and(has_ticket)
+    }
+
+    pub fn is_tampered(&self, number: u64) -> bool {
+        number == self.incarnation.number && self.incarnation.is_tampered.get()
     }
 
     pub fn processes(&self) -> impl Iterator<Item = &Rc<Process>> {
@@ -89,15 +116,15 @@ impl Warden {
         }
     }
 
-    pub fn lose_power(&mut self, until: Duration) {
+    pub fn crash(&mut self, crash: Crash, until: Duration) {
         self.retiring.take().inspect(|retiring| retiring.process.kill());
         self.kill_replica(until);
         self.kill_candidate(until);
         let mut condition = self.machine.condition.lock();
-        condition.booted_at = self.down_until;
-        self.incarnation.disk.lose_power(&mut condition.dice);
-        if let Some(candidate) = &self.candidate {
-            candidate.incarnation.disk.lose_power(&mut condition.dice);
+        if crash != Crash::Kill {
+            condition.booted_at = self.down_until;
+            let dice = (crash == Crash::TornPowerLoss).then_some(&mut condition.dice);
+            self.machine.disk.lose_power(dice);
         }
     }
 
@@ -108,11 +135,14 @@ impl Warden {
         }
         let (site, number) = (self.machine.site, self.incarnation.number + 1);
         tracing::info!(site, number, is_cold, "a recovery begins");
-        let disk: Disk = self.incarnation.disk.copy(|folder| !is_cold && holds_versions(folder));
-        let incarnation = Incarnation { number, disk: disk.into(), ..Incarnation::default() };
-        let mut keys = super::world::key_maker(&mut self.machine.condition.lock().dice);
-        secrets::create_in(&*incarnation.vault, number, &mut keys)
-            .expect("memory takes any secret");
+        let (disk, life) = (&self.machine.disk, Life::new(self.machine.clone(), number));
+        let made = life.make_dirs(&format!("data/{number}")).and_then(|()| life.sync_dir("data"));
+        made.expect("the disk is well");
+        for folder in VERSIONS.iter().filter(|_| !is_cold) {
+            let old = disk.backup(&format!("data/{}/{folder}", number - 1));
+            disk.restore(&format!("data/{number}/{folder}"), old);
+        }
+        let incarnation = Incarnation { number, ..Incarnation::default() };
         self.candidate = Some(Candidate {
             incarnation: incarnation.into(),
             process: None,
@@ -129,6 +159,13 @@ impl Warden {
             return Ok(());
         }
         self.advance_retirement(now);
+        if self.retiring.is_none() {
+            let older = self.machine.disk.incarnations("secrets").into_iter();
+            for number in older.filter(|number| *number < self.incarnation.number) {
+                self.machine.disk.restore(&format!("secrets/{number}"), None);
+                self.machine.disk.restore(&format!("data/{number}"), None);
+            }
+        }
         // A port is free, and a file closed, only a moment after its process was killed.
         if now >= self.down_until && self.retiring.is_none() {
             self.start_what_is_missing(world)?;
@@ -154,12 +191,15 @@ impl Warden {
 
     fn start_what_is_missing(&mut self, world: &World) -> Result<()> {
         if self.replica.is_none() && !self.is_set_aside {
-            let replica = world.start(&self.machine, &self.incarnation)?;
-            replica.replica.alone();
-            self.replica = Some(replica);
+            let life = Life::new(self.machine.clone(), self.incarnation.number);
+            match world.start(life, &self.incarnation, false) {
+                Ok(replica) => self.replica.insert(replica).replica.alone(),
+                Err(error) => self.hear_replica(Err(error), world.time.now())?,
+            }
         }
         if let Some(new) = self.candidate.as_mut().filter(|new| new.process.is_none()) {
-            let process = world.start(&self.machine, &new.incarnation)?;
+            let life = Life::new(self.machine.clone(), new.incarnation.number);
+            let process = world.start(life, &new.incarnation, new.ticket.is_none())?;
             new.ticket.iter().for_each(|ticket| process.present(ticket.clone()));
             new.process = Some(process);
         }
@@ -190,6 +230,7 @@ impl Warden {
                     let (cluster, site) = (&world.setup.cluster.id, self.machine.site);
                     let signed = Notice::sign(cluster, site, Statement::Ticket(keys), &self.key);
                     tracing::info!(site, "a ticket is signed");
+                    process.incarnation.has_ticket.set(true);
                     process.present(ticket.insert(signed).clone());
                     *stuck_at = Some(world.time.now() + HANDOVER_PATIENCE);
                 }

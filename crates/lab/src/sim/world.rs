@@ -3,7 +3,7 @@
 use super::{
     check::{Checkers, Promise, Violation},
     clients, faults, log,
-    machine::{Host, Life, Machine, Network, Time},
+    machine::{Disk, Files, Host, Life, Machine, Network, Time},
     planted::Bug,
     process::{Incarnation, Process, Setup},
     script::Script,
@@ -18,12 +18,14 @@ use anyhow::Result;
 use commonware_macros::select;
 use commonware_runtime::{Supervisor, deterministic::Context};
 use ed25519_dalek::SigningKey;
+use futures::FutureExt;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use septet_ledger::{Cluster, Genesis, Settings, Site, SiteCard};
-use septet_replica::secrets;
+use septet_ledger::{Cluster, Genesis, Settings, Site, SiteCard, Version};
+use septet_replica::secrets::{self, Folder};
 use std::{
     cell::{Cell, RefCell, RefMut},
     ops::RangeInclusive,
+    path::Path,
     rc::Rc,
     sync::Arc,
     time::Duration,
@@ -69,9 +71,8 @@ impl World {
             for to in 1..=script.sites {
                 network.link(site, to, |link| link.delay = script.draw_delay(&mut dice));
             }
-            let first = Incarnation { number: 1, ..Incarnation::default() };
-            let (disk, has_ended) = (first.disk.clone(), false.into());
-            let life = Life { machine: machine.clone(), disk, incarnation: 1, has_ended }.into();
+            let life = Life::new(machine.clone(), 1);
+            let vault = Folder::open_on(Arc::new(Files(life.clone())), Path::new("secrets"), 1)?;
             septet_replica::store_imported(&Host { inner: context.child("init"), life }, &zone)
                 .await?;
             let key = SigningKey::from_bytes(&dice.random());
@@ -82,9 +83,10 @@ impl World {
                 http_port: 80,
                 peer_port: 5320,
                 site_key: key.verifying_key().to_bytes(),
-                member: secrets::create_in(&*first.vault, 1, &mut key_maker(&mut dice))?,
+                member: secrets::create_in(&vault, 1, &mut key_maker(&mut dice))?,
             });
-            wardens.push(RefCell::new(Warden::new(machine, key, first.into())));
+            machine.disk.node("")?.flush_all();
+            wardens.push(RefCell::new(Warden::new(machine, key)));
         }
         let cluster = Arc::new(Cluster::new(Genesis {
             heritage: None,
@@ -97,7 +99,8 @@ impl World {
             settings: Settings { signature_lifetime_s: script.lifetime_s, ..Settings::default() },
         })?);
         let checkers = Checkers::new(cluster.clone(), zone.len()).into();
-        let setup = Setup { cluster, policy: script.policy, bug };
+        let setup =
+            Setup { cluster, policy: script.policy, store_limits: script.store_limits, bug };
         let (plan, progress, processes, starts) = Default::default();
         #[rustfmt::skip]
         let world = Self {
@@ -131,18 +134,32 @@ impl World {
 
     pub fn start(
         &self,
-        machine: &Arc<Machine>,
+        life: Arc<Life>,
         incarnation: &Rc<Incarnation>,
+        is_new: bool,
     ) -> Result<Rc<Process>> {
         self.starts.update(|starts| starts + 1);
         let context = self.context.child("process").with_attribute("run", self.starts.get());
-        let process = Process::start(context, &self.setup, machine.clone(), incarnation.clone())?;
+        let (site, host) = (life.machine.site, Host { inner: context, life });
+        let start = || Process::start(host, &self.setup, incarnation.clone(), is_new);
+        let process = log::at(site, incarnation.number, start)?;
         if incarnation.is_compromised.get() {
             process.tap.hostile.follow(&self.plan.borrow());
         }
         let process = Rc::new(process);
-        self.processes.borrow_mut().push((machine.site, process.clone()));
+        self.processes.borrow_mut().push((site, process.clone()));
         Ok(process)
+    }
+
+    /// The sealed version that `incarnation` would load from `disk`, which is left as it is.
+    pub fn version_on(&self, disk: &Disk, incarnation: u64) -> Option<Arc<Version>> {
+        let machine = Machine::new(0, self.time.clone(), self.network.clone(), dice(0, b'v', 0));
+        machine.condition.lock().flush = Duration::ZERO..Duration::ZERO;
+        machine.disk.restore("data", disk.backup("data"));
+        let life = Life::new(machine.into(), incarnation);
+        let host = Host { inner: self.context.child("checker"), life };
+        let load = || septet_replica::stored_version(host, &self.setup.cluster).now_or_never();
+        log::muted(load).expect("nothing waits on this disk").ok().flatten()
     }
 
     async fn watch(&self) -> Violation {
@@ -162,6 +179,8 @@ impl World {
         }
         self.processes.borrow_mut().retain(|(_, process)| !process.has_ended());
         for site in self.sites() {
+            let crash = self.warden(site).machine.condition.lock().crash.take();
+            crash.into_iter().for_each(|(crash, until)| faults::crash(self, site, crash, until));
             Promise::Live.at(site, self.warden(site).tick(self))?;
         }
         checkers.look_over(self)

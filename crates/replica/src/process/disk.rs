@@ -2,16 +2,13 @@
 
 use crate::{
     Unfit,
+    files::{FileSystem, OsFiles},
     secrets::{self, Folder, Keyring, Vault},
 };
 use anyhow::{Context as _, ensure};
+use rand_core::CryptoRng;
 use septet_ledger::{Cluster, Site};
-use std::{
-    fs::{self, File},
-    io::{self, Write},
-    path::Path,
-    sync::Arc,
-};
+use std::{fs, io, path::Path, sync::Arc};
 
 /// In the data folder. It names the cluster, site and identity whose votes lie beside it.
 const STAMP: &str = "stamp";
@@ -20,19 +17,33 @@ const STAMP: &str = "stamp";
 pub fn open_secrets(
     secrets_dir: &Path,
     data: &Path,
+    owner: (&Cluster, Site, u64),
+    is_new: bool,
+) -> anyhow::Result<Arc<dyn Vault>> {
+    open_secrets_on(Arc::new(OsFiles), &mut rand::rng(), secrets_dir, data, owner, is_new)
+}
+
+/// Opens an incarnation's secrets on any file system, and checks the stamp in its folder `data`.
+/// If the incarnation `is_new` and has no keys, they are drawn from `rng`.
+pub fn open_secrets_on(
+    files: Arc<dyn FileSystem>,
+    rng: &mut impl CryptoRng,
+    secrets_dir: &Path,
+    data: &Path,
     (cluster, site, incarnation): (&Cluster, Site, u64),
     is_new: bool,
 ) -> anyhow::Result<Arc<dyn Vault>> {
-    let vault: Arc<dyn Vault> = Arc::new(Folder::open(secrets_dir, incarnation)?);
+    let vault: Arc<dyn Vault> = Arc::new(Folder::open_on(files.clone(), secrets_dir, incarnation)?);
     if is_new && !secrets::exist_in(&*vault)? {
-        secrets::create_in(&*vault, incarnation, &mut rand::rng())?;
+        secrets::create_in(&*vault, incarnation, rng)?;
     }
     let keyring = Keyring::open(vault.clone()).context(Unfit)?;
     let identity = hex::encode(keyring.identity().verifying_key());
     let stamp = format!("{} {site} {incarnation} {identity}\n", hex::encode(cluster.id));
     let has_run = keyring.has_run().context(Unfit)?;
-    if !is_stamped(data, &stamp, has_run).context(Unfit)? {
-        write_stamp(data, &stamp).with_context(|| format!("cannot write to {}", data.display()))?;
+    if !is_stamped(&*files, data, &stamp, has_run).context(Unfit)? {
+        write_stamp(&*files, data, &stamp)
+            .with_context(|| format!("cannot write to {}", data.display()))?;
     }
     if !has_run {
         keyring.set_mark(Default::default())?;
@@ -47,21 +58,28 @@ pub fn born_s(data: &Path) -> Option<u64> {
 }
 
 /// Only before its first run may an incarnation's folder lack the stamp.
-fn is_stamped(data: &Path, stamp: &str, has_run: bool) -> anyhow::Result<bool> {
+fn is_stamped(
+    files: &dyn FileSystem,
+    data: &Path,
+    stamp: &str,
+    has_run: bool,
+) -> anyhow::Result<bool> {
     let name = data.display();
-    let Ok(found) = fs::read(data.join(STAMP)) else {
-        ensure!(data.is_dir() && !has_run, "{name} has lost the record of its votes");
+    let Ok(found) = files.read(&data.join(STAMP)) else {
+        ensure!(files.list(data).is_ok() && !has_run, "{name} has lost the record of its votes");
         return Ok(false);
     };
     ensure!(found == stamp.as_bytes(), "{name} and its secrets are not both this replica's own");
     Ok(true)
 }
 
-fn write_stamp(data: &Path, stamp: &str) -> io::Result<()> {
+fn write_stamp(files: &dyn FileSystem, data: &Path, stamp: &str) -> io::Result<()> {
     let draft = data.join(STAMP).with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(stamp.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(draft, data.join(STAMP))?;
-    File::open(data)?.sync_all()
+    // An earlier run may have left a draft.
+    let _absent = files.remove(&draft);
+    let mut file = files.create(&draft)?;
+    file.write(stamp.as_bytes())?;
+    file.flush()?;
+    files.rename(&draft, &data.join(STAMP))?;
+    files.flush_dir(data)
 }

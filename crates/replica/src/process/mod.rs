@@ -9,6 +9,8 @@ mod operators;
 mod page;
 mod warden;
 
+pub use disk::open_secrets_on;
+
 use crate::{Conduct, Config, Policy, Replica, Unfit, store::image};
 use anyhow::Context as _;
 use bytes::Bytes;
@@ -116,6 +118,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
         serials: Arc::new(Serials::new(&setup.dns_settings.secondaries)),
         uptime: Arc::new(septet_server::uptime),
         date: Arc::new(SystemTime::now),
+        store_limits: Default::default(),
     };
     let replica = Arc::new(Replica::new(config)?);
     // Until it has a version, these are the only addresses at which it can look for one.

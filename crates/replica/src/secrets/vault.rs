@@ -1,12 +1,11 @@
 //! Where an incarnation's secrets lie, apart from the zone data.
 
+use crate::files::{FileSystem, OsFiles};
 use anyhow::{Context as _, ensure};
 use commonware_utils::sync::Mutex;
 use std::{
-    fs::{self, DirBuilder, File, OpenOptions},
-    io::Write,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 use zeroize::Zeroizing;
 
@@ -29,6 +28,7 @@ pub trait Vault: Send + Sync + 'static {
 
 /// One file for each secret, which only its owner can read.
 pub struct Folder {
+    files: Arc<dyn FileSystem>,
     path: PathBuf,
     /// Held by whoever uses the file [`UNFINISHED`].
     turn: Mutex<()>,
@@ -37,11 +37,20 @@ pub struct Folder {
 impl Folder {
     /// Opens the vault of one incarnation, or makes an empty one.
     pub fn open(secrets_dir: &Path, incarnation: u64) -> anyhow::Result<Self> {
-        let folder = Self { path: secrets_dir.join(incarnation.to_string()), turn: Mutex::new(()) };
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder.path);
-        made.and_then(|()| File::open(secrets_dir)?.sync_all())
-            .with_context(|| format!("cannot make {}", folder.path.display()))?;
-        if folder.path.join(UNFINISHED).exists() {
+        Self::open_on(Arc::new(OsFiles), secrets_dir, incarnation)
+    }
+
+    /// As [`Self::open`], on any file system.
+    pub fn open_on(
+        files: Arc<dyn FileSystem>,
+        secrets_dir: &Path,
+        incarnation: u64,
+    ) -> anyhow::Result<Self> {
+        let path = secrets_dir.join(incarnation.to_string());
+        let made = files.create_dir(&path).and_then(|()| files.flush_dir(secrets_dir));
+        made.with_context(|| format!("cannot make {}", path.display()))?;
+        let folder = Self { files, path, turn: Mutex::new(()) };
+        if folder.list()?.iter().any(|name| name == UNFINISHED) {
             folder.erase(UNFINISHED)?;
         }
         // A killed process may have renamed a secret into place and not lived to flush that.
@@ -50,24 +59,19 @@ impl Folder {
     }
 
     fn sync(&self) -> std::io::Result<()> {
-        File::open(&self.path)?.sync_all()
+        self.files.flush_dir(&self.path)
     }
 }
 
 impl Vault for Folder {
     fn list(&self) -> anyhow::Result<Vec<String>> {
-        let name = |entry: std::io::Result<fs::DirEntry>| {
-            Ok(entry?.file_name().to_string_lossy().into_owned())
-        };
-        let names: std::io::Result<_> =
-            fs::read_dir(&self.path).and_then(|all| all.map(name).collect());
-        names.with_context(|| format!("cannot list {}", self.path.display()))
+        self.files.list(&self.path).with_context(|| format!("cannot list {}", self.path.display()))
     }
 
     fn read(&self, name: &str) -> anyhow::Result<Zeroizing<Vec<u8>>> {
         let path = self.path.join(name);
         let file = Zeroizing::new(
-            fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?,
+            self.files.read(&path).with_context(|| format!("cannot read {}", path.display()))?,
         );
         let sound = file
             .split_last_chunk::<CHECKSUM_BYTES>()
@@ -88,12 +92,11 @@ impl Vault for Folder {
         let _turn = self.turn.lock();
         let body = Zeroizing::new([&[FORMAT], secret].concat());
         let write = || {
-            let mut file =
-                OpenOptions::new().write(true).create_new(true).mode(0o600).open(&unfinished)?;
-            file.write_all(&body)?;
-            file.write_all(blake3::hash(&body).as_bytes())?;
-            file.sync_all()?;
-            fs::rename(&unfinished, &path)?;
+            let mut file = self.files.create(&unfinished)?;
+            file.write(&body)?;
+            file.write(blake3::hash(&body).as_bytes())?;
+            file.flush()?;
+            self.files.rename(&unfinished, &path)?;
             self.sync()
         };
         write().with_context(|| format!("cannot write {}: is the disk full?", path.display()))
@@ -104,12 +107,12 @@ impl Vault for Folder {
         let _turn = self.turn.lock();
         let erase = || {
             // Under its own name, a secret that a crash left half erased would look damaged.
-            fs::rename(&path, &unfinished)?;
+            self.files.rename(&path, &unfinished)?;
             self.sync()?;
-            let mut file = OpenOptions::new().write(true).open(&unfinished)?;
-            file.write_all(&vec![0; file.metadata()?.len() as usize])?;
-            file.sync_all()?;
-            fs::remove_file(&unfinished)?;
+            let mut file = self.files.open(&unfinished)?;
+            file.write(&vec![0; file.size()? as usize])?;
+            file.flush()?;
+            self.files.remove(&unfinished)?;
             self.sync()
         };
         erase().with_context(|| format!("cannot erase {}", path.display()))

@@ -31,12 +31,24 @@ use tokio::sync::mpsc;
 /// Versions that may wait for the disk before the pipeline does.
 pub const MAX_QUEUED_VERSIONS: usize = 1024;
 const STEPS: &str = "steps";
-const SEGMENT_BYTES: u64 = 64 << 20;
-/// The journal may grow to this, or to a quarter of the state if that is more.
-const MIN_JOURNAL_BYTES: u64 = 4 << 20;
 /// At start, steps are merged up to this many changes and applied at once, on several cores.
 /// Each change holds some 3 kB twice meanwhile, and the allocator gives little of that back.
 const REPLAY_CHANGES: usize = 8192;
+
+/// When the store begins a new segment or image. Only tests and the simulator change the defaults.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreLimits {
+    /// A segment of the journal is closed once it has this size.
+    pub segment_bytes: u64,
+    /// The journal may grow to this, or to a quarter of the state if that is more.
+    pub min_journal_bytes: u64,
+}
+
+impl Default for StoreLimits {
+    fn default() -> Self {
+        Self { segment_bytes: 64 << 20, min_journal_bytes: 4 << 20 }
+    }
+}
 
 pub struct ToStore {
     pub version: Arc<Version>,
@@ -55,6 +67,7 @@ pub enum Found {
 pub struct Store<E: Runtime> {
     ctx: E,
     journal: Journal<E>,
+    limits: StoreLimits,
     /// What earlier runs had left in the journal, until the first image is begun.
     inherited_bytes: u64,
     /// Writes an image, and removes what that makes needless.
@@ -66,6 +79,18 @@ pub async fn store_imported(storage: &(impl Storage + Clock), zone: &Trie) -> an
     image::write(storage, [zone, &Trie::default()], None).await
 }
 
+/// The sealed version that a replica would load from this storage. It may tidy the storage.
+pub async fn stored_version(
+    ctx: impl Runtime,
+    cluster: &Cluster,
+) -> anyhow::Result<Option<Arc<Version>>> {
+    let (history, serials) = Default::default();
+    match Store::open(ctx, cluster, &history, (&serials, 0), StoreLimits::default()).await?.1 {
+        Found::Sealed(version) => Ok(Some(version)),
+        Found::Genesis(_) | Found::Remains(_) => Ok(None),
+    }
+}
+
 impl<E: Runtime> Store<E> {
     /// Reads the disk, and shows the latest steps to `history` and `serials`.
     pub async fn open(
@@ -73,6 +98,7 @@ impl<E: Runtime> Store<E> {
         cluster: &Cluster,
         history: &History,
         (serials, date_ms): (&Serials, u64),
+        limits: StoreLimits,
     ) -> anyhow::Result<(Self, Found)> {
         let image::Image { height, tries, seal, .. } = image::read_newest(&ctx).await?;
         let mut replay = Replay { height, tries, seal, changes: Default::default() };
@@ -95,13 +121,17 @@ impl<E: Runtime> Store<E> {
             }
             Some(height)
         };
-        let journal = Journal::open(ctx.child("journal"), STEPS, SEGMENT_BYTES, read).await?;
+        let journal =
+            Journal::open(ctx.child("journal"), STEPS, limits.segment_bytes, read).await?;
         let found = replay.finish(cluster);
         match &found {
             Found::Sealed(version) => history.push_version(version),
             Found::Genesis(_) | Found::Remains(_) => history.clear(),
         }
-        Ok((Self { ctx, inherited_bytes: journal.size_bytes(), journal, imaging: None }, found))
+        Ok((
+            Self { ctx, inherited_bytes: journal.size_bytes(), journal, limits, imaging: None },
+            found,
+        ))
     }
 
     /// Replaces an image that was not to be believed with what a transfer has made of it so far.
@@ -170,7 +200,8 @@ impl<E: Runtime> Store<E> {
 
     async fn image_if_due(&mut self, version: Arc<Version>) -> anyhow::Result<()> {
         let state = version.state();
-        let limit = MIN_JOURNAL_BYTES.max((state.zone.size_bytes() + state.books.size_bytes()) / 4);
+        let state_bytes = state.zone.size_bytes() + state.books.size_bytes();
+        let limit = self.limits.min_journal_bytes.max(state_bytes / 4);
         // The first signing rewrites every leaf once, so one image at its end is enough.
         if !version.seal().claim.whole || self.journal.size_bytes() <= limit {
             return Ok(());

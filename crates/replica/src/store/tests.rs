@@ -118,6 +118,7 @@ async fn reopen(ctx: &Context, log: &Log) -> (Store<Context>, Option<u64>) {
         &log.cluster,
         &History::default(),
         (&Default::default(), 0),
+        Default::default(),
     )
     .await
     .unwrap();

@@ -5,12 +5,7 @@
 //! all are correct, their links are well, and each has stored what any replica had stored when
 //! that came to be so. A handover does not stop it.
 
-use crate::sim::{
-    machine::{HARMLESS_SKEW_MS, USUAL_FLUSH},
-    process::Process,
-    workload::WRITERS,
-    world::World,
-};
+use crate::sim::{machine::HARMLESS_SKEW_MS, process::Process, workload::WRITERS, world::World};
 use anyhow::{Result, ensure};
 use septet_ledger::{Cluster, Phase, Site};
 use std::{
@@ -76,7 +71,7 @@ impl Live {
     }
 
     fn note_leaders(&mut self, world: &World) {
-        let stored = |site| world.warden(site).replica.as_ref()?.replica.stored();
+        let stored = |site| world.warden(site).replica()?.replica.stored();
         let Some(newest) = world.sites().filter_map(stored).max_by_key(|v| v.height()) else {
             return;
         };
@@ -87,7 +82,7 @@ impl Live {
 
     pub fn look_over(&mut self, world: &World) -> Result<()> {
         let now = world.time.now();
-        let stored = |site| world.warden(site).replica.as_ref()?.replica.stored();
+        let stored = |site| world.warden(site).replica()?.replica.stored();
         let newest = world.sites().filter_map(stored).map(|version| version.height()).max();
         self.note_leaders(world);
         let correct: BTreeMap<Site, u64> = world
@@ -130,22 +125,25 @@ fn has_its_zone(process: &Process) -> bool {
         && process.replica.stored().is_some_and(|version| version.seal().claim.whole)
 }
 
+pub fn is_correct(site: Site, world: &World) -> bool {
+    height_if_correct(site, world).is_some()
+}
+
 /// The height of its stored version, if nothing is wrong with the site.
 fn height_if_correct(site: Site, world: &World) -> Option<u64> {
     let warden = world.warden(site);
-    let process = warden.replica.as_ref()?;
+    let process = warden.replica()?;
     if !process.has_served.get() && process.replica.status().state == Phase::Serving {
         process.has_served.set(true);
         process.incarnation.is_tampered.set(false);
     }
-    let is_awake = warden.machine.paused_until().is_none();
+    let is_well = warden.machine.is_well();
     let condition = warden.machine.condition.lock();
     let is_correct = process.is_honest()
         && process.has_served.get()
         && !process.incarnation.has_lost_votes.get()
         && !warden.lacks_its_candidate()
-        && is_awake
-        && condition.flush == USUAL_FLUSH
+        && is_well
         && condition.skew_ms.abs() <= HARMLESS_SKEW_MS;
     process.replica.stored().filter(|_| is_correct).map(|version| version.height())
 }

@@ -1,10 +1,13 @@
 //! One checker for each promise of DESIGN.md, section 1. This module shows them what happens.
 
+mod deletion;
 mod genuine;
 mod live;
 mod rising;
 mod saved;
 mod secret;
+
+pub use deletion::is_watched;
 
 use super::{
     planted::Bug,
@@ -87,6 +90,7 @@ pub struct Known {
 pub struct Checkers {
     genuine: genuine::Genuine,
     pub saved: saved::Saved,
+    pub deletions: deletion::Deletions,
     rising: rising::Rising,
     pub secret: secret::Secret,
     pub live: live::Live,
@@ -95,9 +99,16 @@ pub struct Checkers {
 impl Checkers {
     /// `leaves` are those of the imported zone.
     pub fn new(cluster: Arc<Cluster>, leaves: usize) -> Self {
-        let (saved, rising, secret) = Default::default();
+        let (saved, deletions, rising, secret) = Default::default();
         let live = live::Live::new(&cluster);
-        Self { genuine: genuine::Genuine::new(cluster, leaves), saved, rising, secret, live }
+        Self {
+            genuine: genuine::Genuine::new(cluster, leaves),
+            saved,
+            deletions,
+            rising,
+            secret,
+            live,
+        }
     }
 
     /// Whether some replica has served the zone.
@@ -179,6 +190,12 @@ impl Checkers {
         // With this bug one liar more stands for a miscount, and has stolen nothing.
         for site in world.sites().filter(|_| world.setup.bug != Some(Bug::SmallQuorum)) {
             Promise::Secret.at(site, self.secret.look_at(site, world))?;
+        }
+        for site in world.sites() {
+            let is_healthy = live::is_correct(site, world);
+            let warden = world.warden(site);
+            Promise::Saved.at(site, self.deletions.look_at(&warden, world))?;
+            Promise::Secret.at(site, self.deletions.expect_erasure(&warden, is_healthy))?;
         }
         let problem = |error| Violation { promise: Promise::Live, problem: format!("{error:#}") };
         self.live.look_over(world).map_err(problem)

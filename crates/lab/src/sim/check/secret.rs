@@ -44,19 +44,21 @@ impl Secret {
 
     pub fn look_at(&mut self, site: Site, world: &World) -> Result<()> {
         let warden = world.warden(site);
-        let stored = warden.replica.as_ref().and_then(|process| process.replica.stored());
+        let stored = warden.replica().and_then(|process| process.replica.stored());
         let is_awake = warden.machine.paused_until().is_none()
-            && warden.replica.as_ref().is_some_and(|process| process.has_served.get());
+            && warden.replica().is_some_and(|process| process.has_served.get());
         let period = stored.and_then(|version| self.note(site, &version.state().affairs));
         match period.filter(|_| is_awake) {
             Some(period) if self.refreshed.get(&site).is_some_and(|old| old.0 == period) => {}
             Some(period) => drop(self.refreshed.insert(site, (period, world.time.now()))),
             None => drop(self.refreshed.remove(&site)),
         }
-        if warden.incarnation.is_compromised.get() {
-            for (name, secret) in warden.incarnation.vault.0.lock().iter() {
-                if self.seen.insert((site, warden.incarnation.number, name.clone())) {
-                    self.steal(site, name, secret);
+        if warden.incarnation().is_compromised.get() {
+            let (disk, number) = (&warden.machine.disk, warden.incarnation().number);
+            for name in disk.list(&format!("secrets/{number}")).unwrap_or_default() {
+                if self.seen.insert((site, number, name.clone())) {
+                    let file = disk.file(&format!("secrets/{number}/{name}"))?;
+                    self.steal(site, &name, &file.lock().cached);
                 }
             }
         }
@@ -85,7 +87,9 @@ impl Secret {
         (!is_used && !is_pinned).then_some(period.number)
     }
 
-    fn steal(&mut self, site: Site, name: &str, secret: &[u8]) {
+    fn steal(&mut self, site: Site, name: &str, file: &[u8]) {
+        // A byte for the format comes before the secret, and a checksum after it.
+        let secret = file.get(1..file.len().saturating_sub(blake3::OUT_LEN)).unwrap_or_default();
         if let Some(period) = name.strip_prefix("summands-").and_then(|n| n.parse().ok()) {
             tracing::info!(site, period, "a share is stolen");
             self.stolen_shares.insert((period, site));

@@ -1,37 +1,72 @@
-//! An incarnation's data folder. It keeps no more of a write than the runtime's contract does:
-//! after a loss of power, any part of one that was not flushed.
+//! A site's disk: a tree of files and directories, with a page cache in front of it.
+//!
+//! It promises no more than POSIX does. After a loss of power a file may hold any part of a write
+//! that was not flushed, and a directory any of the changes to its entries that were not flushed.
 
-use super::{Host, Machine};
 use crate::zone::Dice;
-use commonware_runtime::{
-    Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
-};
+use commonware_runtime::BlobVersion;
 use commonware_utils::sync::Mutex;
 use rand::RngExt;
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io::{self, ErrorKind},
+    sync::Arc,
+};
 
 const SECTOR_BYTES: usize = 512;
 
-type Folder = BTreeMap<Vec<u8>, Arc<Mutex<File>>>;
+pub type Inode<T> = Arc<Mutex<T>>;
+
+/// Paths are relative to its root, such as `secrets/2/identity`.
+#[derive(Default)]
+pub struct Disk(Inode<Dir>);
+
+#[derive(Clone)]
+pub enum Node {
+    File(Inode<File>),
+    Dir(Inode<Dir>),
+}
 
 #[derive(Default)]
-pub struct Disk(Mutex<BTreeMap<String, Folder>>);
+pub struct Dir {
+    cached: BTreeMap<String, Node>,
+    durable: BTreeMap<String, Node>,
+    unflushed: Vec<Relink>,
+}
+
+/// An atomic change to a directory: a creation, a removal or a rename.
+struct Relink {
+    from: Option<String>,
+    to: Option<(String, Node)>,
+}
 
 #[derive(Default)]
-struct File {
-    version: BlobVersion,
-    is_open: bool,
+pub struct File {
+    /// What the runtime keeps in a blob's header.
+    pub version: BlobVersion,
+    pub is_open: bool,
     /// What a read sees.
-    cached: Vec<u8>,
+    pub cached: Vec<u8>,
     durable: Vec<u8>,
     /// Each with its number.
     unflushed: Vec<(u64, Edit)>,
-    edits: u64,
+    pub edits: u64,
 }
 
-enum Edit {
+pub enum Edit {
     Write(usize, Vec<u8>),
     Resize(usize),
+}
+
+/// What becomes of the data when a flush reports an error. File systems differ in this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlushFailure {
+    /// The data stays dirty, and the next flush writes it.
+    Retried,
+    /// The data is dropped from the cache too.
+    Dropped,
+    /// The data is marked clean: reads see it, but no flush ever writes it. Linux's ext4 does this.
+    OnlyCached,
 }
 
 impl Edit {
@@ -66,164 +101,232 @@ impl Edit {
 }
 
 impl File {
-    fn edit(&mut self, edit: Edit) {
+    pub fn edit(&mut self, edit: Edit) {
         edit.apply(&mut self.cached);
         self.edits += 1;
         self.unflushed.push((self.edits, edit));
     }
 
-    fn flush(&mut self, last: u64) {
+    /// Makes the edits up to number `last` durable.
+    pub fn flush(&mut self, last: u64) {
         for (_, edit) in self.unflushed.extract_if(.., |edit| edit.0 <= last) {
             edit.apply(&mut self.durable);
         }
     }
+
+    pub fn fail_flush(&mut self, failure: FlushFailure) {
+        if failure != FlushFailure::Retried {
+            self.unflushed.clear();
+        }
+        if failure == FlushFailure::Dropped {
+            self.drop_cache();
+        }
+    }
+
+    /// What a read sees that bypasses the cache, and so first writes back the dirty pages.
+    pub fn uncached(&self) -> Vec<u8> {
+        let mut bytes = self.durable.clone();
+        self.unflushed.iter().for_each(|(_, edit)| edit.apply(&mut bytes));
+        bytes
+    }
+
+    fn drop_cache(&mut self) {
+        self.cached = self.uncached();
+    }
+
+    fn holding(&self, bytes: &[u8]) -> Node {
+        let (version, cached, durable) = (self.version, bytes.into(), bytes.into());
+        Node::File(Mutex::new(Self { version, cached, durable, ..Self::default() }).into())
+    }
+}
+
+impl Relink {
+    fn apply(&self, entries: &mut BTreeMap<String, Node>) {
+        self.from.iter().for_each(|name| drop(entries.remove(name)));
+        entries.extend(self.to.clone());
+    }
+}
+
+impl Dir {
+    fn change(&mut self, relink: Relink) {
+        relink.apply(&mut self.cached);
+        self.unflushed.push(relink);
+    }
+
+    fn flush(&mut self) {
+        self.unflushed.clear();
+        self.durable = self.cached.clone();
+    }
+
+    fn holding(entries: BTreeMap<String, Node>) -> Inode<Self> {
+        Mutex::new(Self { cached: entries.clone(), durable: entries, unflushed: Vec::new() }).into()
+    }
+}
+
+impl Node {
+    fn is(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::File(one), Self::File(other)) => Arc::ptr_eq(one, other),
+            (Self::Dir(one), Self::Dir(other)) => Arc::ptr_eq(one, other),
+            _ => false,
+        }
+    }
+
+    /// A deep copy of what reads see now or, if `only_safe`, of what every crash would leave.
+    fn copy(&self, only_safe: bool) -> Self {
+        match self {
+            Self::File(file) => {
+                let file = file.lock();
+                let safe = &file.durable[..file.durable.len().min(file.cached.len())];
+                file.holding(if only_safe { safe } else { &file.cached })
+            }
+            Self::Dir(dir) => {
+                let Dir { cached, durable, .. } = &*dir.lock();
+                let is_safe = |name, node| durable.get(name).is_some_and(|kept| kept.is(node));
+                let entries =
+                    cached.iter().filter(|(name, node)| !only_safe || is_safe(*name, node));
+                let copies = entries.map(|(name, node)| (name.clone(), node.copy(only_safe)));
+                Self::Dir(Dir::holding(copies.collect()))
+            }
+        }
+    }
+
+    pub fn flush_all(&self) {
+        match self {
+            Self::File(file) => file.lock().flush(u64::MAX),
+            Self::Dir(dir) => {
+                let mut dir = dir.lock();
+                dir.flush();
+                dir.cached.values().for_each(Self::flush_all);
+            }
+        }
+    }
+
+    fn lose_power(&self, dice: &mut Option<&mut Dice>) {
+        match self {
+            Self::File(file) => {
+                let file = &mut *file.lock();
+                for (_, edit) in std::mem::take(&mut file.unflushed) {
+                    tracing::info!("a write was not flushed");
+                    let parts = dice.as_mut().map(|dice| edit.torn(dice)).unwrap_or_default();
+                    parts.iter().for_each(|part| part.apply(&mut file.durable));
+                }
+                file.drop_cache();
+            }
+            Self::Dir(dir) => {
+                let dir = &mut *dir.lock();
+                for relink in std::mem::take(&mut dir.unflushed) {
+                    tracing::info!("a directory entry was not flushed");
+                    if dice.as_mut().is_some_and(|dice| dice.random()) {
+                        relink.apply(&mut dir.durable);
+                    }
+                }
+                dir.cached = dir.durable.clone();
+                dir.cached.values().for_each(|node| node.lose_power(dice));
+            }
+        }
+    }
+}
+
+/// A path's directory, and its last part.
+pub fn split(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
 }
 
 impl Disk {
-    /// A copy of the folders that are `wanted`, as they read now.
-    pub fn copy(&self, wanted: impl Fn(&str) -> bool) -> Self {
-        let copy_file = |(name, file): (&Vec<u8>, &Arc<Mutex<File>>)| {
-            let File { version, cached, .. } = &*file.lock();
-            let (version, cached, durable) = (*version, cached.clone(), cached.clone());
-            (name.clone(), Mutex::new(File { version, cached, durable, ..File::default() }).into())
+    pub fn node(&self, path: &str) -> io::Result<Node> {
+        if path.is_empty() {
+            return Ok(Node::Dir(self.0.clone()));
+        }
+        let (dir, name) = split(path);
+        self.dir(dir)?.lock().cached.get(name).cloned().ok_or(ErrorKind::NotFound.into())
+    }
+
+    pub fn file(&self, path: &str) -> io::Result<Inode<File>> {
+        match self.node(path)? {
+            Node::File(file) => Ok(file),
+            Node::Dir(_) => Err(ErrorKind::IsADirectory.into()),
+        }
+    }
+
+    fn dir(&self, path: &str) -> io::Result<Inode<Dir>> {
+        match self.node(path)? {
+            Node::Dir(dir) => Ok(dir),
+            Node::File(_) => Err(ErrorKind::NotADirectory.into()),
+        }
+    }
+
+    pub fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        Ok(self.dir(dir)?.lock().cached.keys().cloned().collect())
+    }
+
+    /// The numbers of the incarnations that have a folder in `dir`, rising.
+    pub fn incarnations(&self, dir: &str) -> Vec<u64> {
+        let names = self.list(dir).unwrap_or_default();
+        let mut numbers: Vec<u64> = names.iter().filter_map(|name| name.parse().ok()).collect();
+        numbers.sort_unstable();
+        numbers
+    }
+
+    /// The paths of all files at or under `path`.
+    pub fn files(&self, path: &str) -> Vec<String> {
+        match self.list(path) {
+            Ok(names) => names.iter().flat_map(|n| self.files(&format!("{path}/{n}"))).collect(),
+            Err(_) => self.file(path).iter().map(|_| path.into()).collect(),
+        }
+    }
+
+    pub fn link(&self, path: &str, node: Node) -> io::Result<()> {
+        let (dir, name) = split(path);
+        self.dir(dir)?.lock().change(Relink { from: None, to: Some((name.into(), node)) });
+        Ok(())
+    }
+
+    /// Renames `from` within its directory, or removes it.
+    pub fn relink(&self, from: &str, to: Option<&str>) -> io::Result<()> {
+        let (node, (dir, name)) = (self.node(from)?, split(from));
+        let to = to.map(|to| (split(to).1.into(), node));
+        self.dir(dir)?.lock().change(Relink { from: Some(name.into()), to });
+        Ok(())
+    }
+
+    pub fn flush_dir(&self, path: &str) -> io::Result<()> {
+        self.dir(path).map(|dir| dir.lock().flush())
+    }
+
+    /// With `dice`, any part of what was not flushed may reach the disk. Without, none does.
+    pub fn lose_power(&self, mut dice: Option<&mut Dice>) {
+        Node::Dir(self.0.clone()).lose_power(&mut dice);
+    }
+
+    /// A copy of what reads see now at `path`.
+    pub fn backup(&self, path: &str) -> Option<Node> {
+        self.node(path).ok().map(|node| node.copy(false))
+    }
+
+    /// Puts `backup` at `path`, or nothing, durably and behind the back of the site's processes.
+    pub fn restore(&self, path: &str, backup: Option<Node>) {
+        let _absent = match backup {
+            Some(node) => self.link(path, node),
+            None => self.relink(path, None),
         };
-        let folders = self.0.lock();
-        let wanted = folders.iter().filter(|(name, _)| wanted(name));
-        let copies =
-            wanted.map(|(name, files)| (name.clone(), files.iter().map(copy_file).collect()));
-        Self(Mutex::new(copies.collect()))
+        let _absent = self.flush_dir(split(path).0);
     }
 
-    /// Puts those of `old` in place of the folders that are `chosen`.
-    pub fn restore(&self, old: &Self, chosen: impl Fn(&str) -> bool) {
-        let mut folders = self.0.lock();
-        folders.retain(|name, _| !chosen(name));
-        folders.extend(old.copy(chosen).0.into_inner());
+    /// A disk with what every possible crash would leave of this one's folder `name`.
+    pub fn safe_part(&self, name: &str) -> Self {
+        let copy = self.node(name).map(|node| (name.into(), node.copy(true)));
+        Self(Dir::holding(copy.into_iter().collect()))
     }
 
-    /// The runtime does this when a process starts.
-    pub fn flush(&self) {
-        self.each_file(|file| file.flush(u64::MAX));
-    }
-
-    pub fn lose_power(&self, dice: &mut Dice) {
-        self.each_file(|file| {
-            for (_, edit) in std::mem::take(&mut file.unflushed) {
-                tracing::info!("a write was not flushed");
-                edit.torn(dice).iter().for_each(|part| part.apply(&mut file.durable));
-            }
-            file.cached = file.durable.clone();
-        });
-    }
-
-    fn each_file(&self, mut work: impl FnMut(&mut File)) {
-        self.0.lock().values().flat_map(Folder::values).for_each(|file| work(&mut file.lock()));
-    }
-}
-
-impl Storage for Host {
-    type Blob = OpenFile;
-
-    async fn open_versioned(
-        &self,
-        partition: &str,
-        name: &[u8],
-        versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(OpenFile, u64, BlobVersion), Error> {
-        let new = || Mutex::new(File { version: *versions.end(), ..File::default() }).into();
-        let mut folders = self.life.disk.0.lock();
-        let folder = folders.entry(partition.into()).or_default();
-        let shared = folder.entry(name.into()).or_insert_with(new).clone();
-        let mut file = shared.lock();
-        if !versions.contains(&file.version) {
-            return Err(Error::BlobVersionMismatch { expected: versions, found: file.version });
+    /// Flips one bit of a file, unless it is empty.
+    pub fn flip_bit(&self, path: &str, dice: &mut Dice) {
+        let Ok(file) = self.file(path) else { return };
+        let mut file = file.lock();
+        if !file.durable.is_empty() {
+            let at = dice.random_range(0..file.durable.len());
+            file.durable[at] ^= 1 << dice.random_range(0..8);
+            file.drop_cache();
         }
-        if std::mem::replace(&mut file.is_open, true) {
-            return Err(Error::BlobAlreadyOpen(partition.into(), hex::encode(name)));
-        }
-        let machine = self.life.machine.clone();
-        let flushes_late = partition == "steps" && machine.condition.lock().flushes_late;
-        let open = OpenFile { file: shared.clone(), machine, flushes_late };
-        Ok((open, file.cached.len() as u64, file.version))
-    }
-
-    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        let mut folders = self.life.disk.0.lock();
-        let missing = || Error::PartitionMissing(partition.into());
-        let Some(name) = name else {
-            return folders.remove(partition).map(drop).ok_or_else(missing);
-        };
-        let removed = folders.get_mut(partition).ok_or_else(missing)?.remove(name);
-        removed.map(drop).ok_or_else(|| Error::BlobMissing(partition.into(), hex::encode(name)))
-    }
-
-    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        let names = self.life.disk.0.lock().get(partition).map(|f| f.keys().cloned().collect());
-        names.ok_or_else(|| Error::PartitionMissing(partition.into()))
-    }
-}
-
-pub struct OpenFile {
-    file: Arc<Mutex<File>>,
-    machine: Arc<Machine>,
-    flushes_late: bool,
-}
-
-impl OpenFile {
-    fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>, Error> {
-        let (file, offset) = (self.file.lock(), offset as usize);
-        file.cached.get(offset..offset + length).map(Vec::from).ok_or(Error::BlobInsufficientLength)
-    }
-}
-
-impl Drop for OpenFile {
-    fn drop(&mut self) {
-        self.file.lock().is_open = false;
-    }
-}
-
-impl Blob for OpenFile {
-    async fn read_at_buf(
-        &self,
-        offset: u64,
-        len: usize,
-        _: impl Into<IoBufsMut> + Send,
-        options: ReadOptions,
-    ) -> Result<IoBufsMut, Error> {
-        self.read_at(offset, len, options).await
-    }
-
-    async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
-        self.read(offset, len).map(IoBufsMut::from)
-    }
-
-    async fn write_at(
-        &self,
-        offset: u64,
-        bufs: impl Into<IoBufs> + Send,
-        options: WriteOptions,
-    ) -> Result<(), Error> {
-        let data = bufs.into().coalesce().as_ref().to_vec();
-        self.file.lock().edit(Edit::Write(offset as usize, data));
-        if options.contains(WriteOptions::SYNC) {
-            self.sync().await?;
-        }
-        Ok(())
-    }
-
-    async fn resize(&self, len: u64) -> Result<(), Error> {
-        self.file.lock().edit(Edit::Resize(len as usize));
-        Ok(())
-    }
-
-    async fn sync(&self) -> Result<(), Error> {
-        let last = self.file.lock().edits.saturating_sub(self.flushes_late.into());
-        self.machine.flush().await;
-        self.file.lock().flush(last);
-        Ok(())
-    }
-
-    async fn start_sync(&self) -> Handle<()> {
-        Handle::ready(self.sync().await)
     }
 }

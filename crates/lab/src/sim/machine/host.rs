@@ -1,6 +1,6 @@
 //! The runtime as one process sees it: its machine's clock, and tasks that pause and die with it.
 
-use super::{Disk, Machine};
+use super::Machine;
 use crate::sim::log;
 use commonware_runtime::{Clock, Error, Handle, Spawner, deterministic::Context, signal::Signal};
 use futures::FutureExt;
@@ -14,21 +14,34 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+/// The warden's number, where a replica has that of its incarnation.
+pub const WARDEN: u64 = 0;
+
 /// What the tasks of one process share.
 pub struct Life {
     pub machine: Arc<Machine>,
-    pub disk: Arc<Disk>,
     pub incarnation: u64,
     pub has_ended: AtomicBool,
+    /// One of its steps has failed, so it may stop with an error.
+    pub has_met_disk_error: AtomicBool,
 }
 
 impl Life {
+    pub fn new(machine: Arc<Machine>, incarnation: u64) -> Arc<Self> {
+        let (has_ended, has_met_disk_error) = Default::default();
+        Arc::new(Self { machine, incarnation, has_ended, has_met_disk_error })
+    }
+
+    pub fn is_dead(&self) -> bool {
+        self.has_ended.load(Relaxed) || self.machine.condition.lock().crash.is_some()
+    }
+
     /// Waits out a pause. Gives nothing if the process has ended.
     pub async fn awake(&self) -> Option<()> {
         while let Some(moment) = self.machine.paused_until() {
             self.machine.time.until(moment).await;
         }
-        (!self.has_ended.load(Relaxed)).then_some(())
+        (!self.is_dead()).then_some(())
     }
 
     async fn run<T>(self: Arc<Self>, task: impl Future<Output = T>) -> T {
@@ -38,7 +51,7 @@ impl Life {
                 let pause = pause.insert(self.machine.time.until(moment).boxed());
                 ready!(pause.poll_unpin(cx));
             }
-            match self.has_ended.load(Relaxed) {
+            match self.is_dead() {
                 true => Poll::Pending,
                 false => {
                     log::set_time(self.machine.time.now());

@@ -1,14 +1,16 @@
 //! What a site's replicas run on: clocks, a disk and a network, each of which can fail.
 
+#[allow(dead_code)]
 mod disk;
 mod host;
 mod network;
-mod vault;
+mod steps;
+mod storage;
 
-pub use disk::Disk;
-pub use host::{Host, Life};
+pub use disk::{Disk, FlushFailure};
+pub use host::{Host, Life, WARDEN};
 pub use network::Network;
-pub use vault::MemoryVault;
+pub use steps::{Deletion, Files, Trigger};
 
 use crate::zone::Dice;
 use commonware_runtime::{Clock, deterministic::Context};
@@ -57,6 +59,7 @@ pub struct Machine {
     pub site: Site,
     pub time: Time,
     pub network: Arc<Network>,
+    pub disk: Disk,
     pub condition: Mutex<Condition>,
     uptime_rate: f64,
 }
@@ -67,10 +70,34 @@ pub struct Condition {
     pub skew_ms: i64,
     pub booted_at: Duration,
     pub paused_until: Duration,
+    /// How long a flush takes. If the range is empty, a flush never waits.
     pub flush: Range<Duration>,
     /// A planted bug: flushes of stored versions return before they are done.
     pub flushes_late: bool,
+    /// Until then every write fails with ENOSPC.
+    pub full_until: Duration,
+    /// Until then every flush fails with EIO.
+    pub failing_until: Duration,
+    pub flush_failure: FlushFailure,
+    /// A crash in the middle of a process's work, and until when the site stays down. No process
+    /// runs on, and the world does the rest at its next tick.
+    pub crash: Option<(Crash, Duration)>,
+    pub trigger: Option<Arc<dyn Trigger>>,
+    /// Those that the checker has not yet seen.
+    pub deletions: Vec<Deletion>,
     pub dice: Dice,
+}
+
+/// How all of a site's processes end at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(dead_code)]
+pub enum Crash {
+    /// What they wrote stays in the cache.
+    Kill,
+    /// Nothing that was not flushed reaches the disk.
+    PowerLoss,
+    /// Any part of what was not flushed reaches the disk.
+    TornPowerLoss,
 }
 
 impl Machine {
@@ -83,9 +110,25 @@ impl Machine {
             paused_until: Duration::ZERO,
             flush: USUAL_FLUSH,
             flushes_late: false,
+            full_until: Duration::ZERO,
+            failing_until: Duration::ZERO,
+            flush_failure: FlushFailure::Retried,
+            crash: None,
+            trigger: None,
+            deletions: Vec::new(),
             dice,
         };
-        Self { site, time, network, condition: Mutex::new(condition), uptime_rate }
+        let (disk, condition) = (Disk::default(), Mutex::new(condition));
+        Self { site, time, network, disk, condition, uptime_rate }
+    }
+
+    /// Whether it is awake, and its disk neither slow, full nor failing.
+    pub fn is_well(&self) -> bool {
+        let is_awake = self.paused_until().is_none();
+        let Condition { flush, full_until, failing_until, crash, .. } = &*self.condition.lock();
+        let disk_is_well =
+            *flush == USUAL_FLUSH && *full_until.max(failing_until) <= self.time.now();
+        is_awake && disk_is_well && crash.is_none()
     }
 
     pub fn wall_clock(&self) -> SystemTime {
@@ -115,6 +158,9 @@ impl Machine {
     async fn flush(&self) {
         let length = {
             let Condition { flush, dice, .. } = &mut *self.condition.lock();
+            if flush.is_empty() {
+                return;
+            }
             dice.random_range(flush.clone())
         };
         self.time.sleep(length).await;
