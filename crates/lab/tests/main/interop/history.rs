@@ -7,9 +7,10 @@
 use super::ds;
 use rand::{RngExt, seq::IndexedRandom};
 use septet_lab::{
-    Rcode,
+    Rcode, dns,
     zone::{Dice, dice},
 };
+use septet_zone::nsec3;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Where a lane may try to delegate. They nest, so that empty non-terminals come and go.
@@ -18,6 +19,8 @@ const HOSTS: [&str; 4] = ["ns1.", "ns2.", "ns.far.down.", ""];
 const TYPES: [&str; 4] = ["NS", "DS", "A", "AAAA"];
 const TTLS_S: [u32; 4] = [0, 300, 3600, 604_800];
 pub const REGISTRARS: usize = 3;
+pub const MAX_NAME_BYTES: usize = 255;
+const MAX_OWNER_BYTES: usize = 253;
 
 /// A name and a type.
 type Key = (String, &'static str);
@@ -81,12 +84,24 @@ pub struct Step {
 pub struct Lane {
     dice: Dice,
     cuts: Vec<String>,
+    /// Name servers in the zone, outside the lane's delegations.
+    servers: Vec<String>,
     rrsets: Rrsets,
     owners: BTreeMap<String, usize>,
 }
 
 pub fn is_within(name: &str, top: &str) -> bool {
     name.strip_suffix(top).is_some_and(|rest| rest.is_empty() || rest.ends_with('.'))
+}
+
+pub fn wire_bytes(name: &str) -> usize {
+    name.len() + 1
+}
+
+/// Whether it is at or below a name that an NSEC3 record might have.
+pub fn is_within_hash(name: &str) -> bool {
+    let top = name.rsplit('.').nth(2).unwrap_or_default();
+    top.len() == 32 && top.chars().all(|c| c.is_digit(32))
 }
 
 fn cuts_of(rrsets: &Rrsets) -> Vec<&String> {
@@ -96,12 +111,32 @@ fn cuts_of(rrsets: &Rrsets) -> Vec<&String> {
 impl Lane {
     pub fn new(number: u32) -> Self {
         let cuts = CUTS.map(|cut| cut.replace('#', &format!("lane{number}.quill."))).into();
-        Self { dice: dice(1, b'l', number), cuts, rrsets: Rrsets::new(), owners: BTreeMap::new() }
+        let servers = vec!["ns1.signed.quill.".into(), "a.nic.quill.".into()];
+        let (rrsets, owners) = Default::default();
+        Self { dice: dice(1, b'l', number), cuts, servers, rrsets, owners }
+    }
+
+    /// A lane that also tries names on both sides of the limits that protect other software: the
+    /// longest ones, and those that look like the owners of NSEC3 records.
+    pub fn awkward(number: u32) -> Self {
+        let mut lane = Self::new(number);
+        let mut wire = Vec::new();
+        dns::push_name(&mut wire, &lane.cuts[0]);
+        let hash = String::from_utf8_lossy(&nsec3::label(&nsec3::hash(&wire))[1..]).into_owned();
+        let parent = format!("{0}.{0}.{0}.long-lane{number}.quill.", "l".repeat(63));
+        let long = |bytes: usize| format!("{}.{parent}", "l".repeat(bytes - 2 - parent.len()));
+        lane.cuts.truncate(4);
+        lane.cuts.extend([249, 250, 253, 254, 255].map(long));
+        lane.cuts.extend([format!("{hash}.quill."), format!("a.{hash}.quill.")]);
+        lane.cuts.extend([format!("{hash}.z-lane{number}.quill."), format!("{hash}0.quill.")]);
+        lane.servers.extend([long(255), format!("{hash}.quill.")]);
+        lane
     }
 
     /// Every name that it may use, whether that exists or not.
     pub fn names(&self) -> impl Iterator<Item = String> {
-        self.cuts.iter().flat_map(|cut| HOSTS.map(|host| format!("{host}{cut}")))
+        let names = self.cuts.iter().flat_map(|cut| HOSTS.map(|host| format!("{host}{cut}")));
+        names.filter(|name| wire_bytes(name) <= MAX_NAME_BYTES)
     }
 
     /// Its part of the zone file.
@@ -111,8 +146,15 @@ impl Lane {
         })
     }
 
+    /// Draws so many updates, and then those that add missing glue.
+    pub fn plan(&mut self, count: usize) -> Vec<Step> {
+        let mut steps: Vec<_> = (0..count).map(|_| self.step()).collect();
+        steps.extend(self.add_missing_glue());
+        steps
+    }
+
     /// Draws an update, and applies it to the model.
-    pub fn step(&mut self) -> Step {
+    fn step(&mut self) -> Step {
         let cuts: Vec<_> = (0..self.pick(&[1, 1, 1, 2])).map(|_| self.draw_cut()).collect();
         let owner = cuts.iter().find_map(|cut| self.owners.get(cut).copied());
         let stranger = self.dice.random_range(0..REGISTRARS);
@@ -126,7 +168,7 @@ impl Lane {
     }
 
     /// Gives glue to the servers that lack it. Septet allows the lack, but `kzonecheck` does not.
-    pub fn add_missing_glue(&mut self) -> Vec<Step> {
+    fn add_missing_glue(&mut self) -> Vec<Step> {
         let mut steps = Vec::new();
         for (cut, registrar) in self.owners.clone() {
             for server in self.rrsets[&(cut.clone(), "NS")].1.clone() {
@@ -158,6 +200,8 @@ impl Lane {
         let allowed =
             changes.iter().all(|change| change.is_allowed() && !is_foreign(change.name()))
                 && cuts.iter().all(|cut| self.owners.contains_key(*cut) || was_free(cut))
+                && after.keys().all(|(name, _)| wire_bytes(name) <= MAX_OWNER_BYTES)
+                && after.keys().all(|(name, _)| !is_within_hash(name))
                 && after.iter().all(|(key, (ttl_s, _))| has_its_place(key) && *ttl_s <= 604_800);
         if !allowed {
             return Rcode::REFUSED;
@@ -178,16 +222,21 @@ impl Lane {
 
     fn draw_key(&mut self, cut: &str) -> Key {
         let rtype = self.pick(&TYPES);
-        let host = if rtype.starts_with('A') { self.pick(&HOSTS) } else { "" };
-        (format!("{host}{cut}"), rtype)
+        let is_glue = rtype.starts_with('A');
+        (if is_glue { self.draw_host(cut, MAX_NAME_BYTES) } else { cut.into() }, rtype)
+    }
+
+    fn draw_host(&mut self, cut: &str, max_bytes: usize) -> String {
+        let host = format!("{}{cut}", self.pick(&HOSTS));
+        if wire_bytes(&host) <= max_bytes { host } else { cut.into() }
     }
 
     /// From so few values that deletions hit, and no RRset outgrows its limit.
     fn draw_data(&mut self, (name, rtype): &Key) -> String {
         let number = self.dice.random_range(1..=5);
         match *rtype {
-            "NS" if number <= 2 => format!("{}{name}", self.pick(&HOSTS)),
-            "NS" if number == 3 => self.pick(&["ns1.signed.quill.", "a.nic.quill."]).into(),
+            "NS" if number <= 2 => self.draw_host(name, MAX_OWNER_BYTES),
+            "NS" if number == 3 => self.pick(&self.servers.clone()),
             "NS" => format!("ns{number}.example."),
             "DS" => ds(number),
             "A" => format!("192.0.2.{number}"),

@@ -21,24 +21,24 @@ const TYPES: [Rtype; 14] = [
 ];
 
 #[derive(Clone, Debug)]
-struct Question {
-    name: String,
-    rtype: Rtype,
-    tcp: bool,
+pub struct Question {
+    pub name: String,
+    pub rtype: Rtype,
+    pub tcp: bool,
     edns: bool,
     dnssec: bool,
 }
 
 /// All that must be the same. The order within a section need not be.
 #[derive(Debug, PartialEq)]
-struct Answer {
+pub struct Answer {
     header: Header,
     question: Vec<u8>,
     sections: [Vec<Record>; 3],
 }
 
 impl Question {
-    fn draw(names: &[String], dice: &mut Dice) -> Self {
+    pub fn draw(names: &[String], dice: &mut Dice) -> Self {
         // The registry's few names have most of the types.
         let is_registry = |name: &&String| !name.contains("lane");
         let name = match dice.random_range(0..20) {
@@ -56,7 +56,7 @@ impl Question {
     }
 
     /// The answer, and its size in bytes.
-    fn ask(&self, server: SocketAddr) -> (Answer, usize) {
+    pub fn ask(&self, server: SocketAddr) -> (Answer, usize) {
         let mut query = Vec::new();
         dns::push_query(&mut query, 7, &self.name, self.rtype, self.dnssec);
         if !self.edns {
@@ -101,6 +101,16 @@ impl Question {
 }
 
 impl Answer {
+    /// Drops what each server may add as it likes: the authority section beside an answer, and
+    /// all additional records but the glue below a referral's cut.
+    pub fn substance(mut self) -> Self {
+        let [answer, authority, additional] = &mut self.sections;
+        authority.retain(|_| answer.is_empty());
+        let cut = authority.iter().find(|record| record.rtype == Rtype::NS);
+        additional.retain(|glue| cut.is_some_and(|cut| is_within(&glue.name, &cut.name)));
+        self
+    }
+
     fn is_truncation_of(&self, whole: &Self) -> bool {
         let mut header = whole.header;
         header.set_tc(true);

@@ -2,6 +2,7 @@
 //! programs that we did not write. Checks that can share a cluster do.
 
 mod audits;
+mod differential;
 mod history;
 mod import;
 mod knot;

@@ -46,7 +46,7 @@ fn knot_and_nsd_follow_a_site_under_load_and_their_zones_verify() {
     }
     assert_eq!(whole_transfers(), at_first, "an IXFR did not apply");
 
-    let signed = format!("-yhmac-sha256:{}:{}", Secondary::KEY, Secondary::SECRET);
+    let signed = dig_key();
     let zone = transfer(primary, &[&signed]);
     assert_eq!(content(&zone).len(), content(&export(&cluster)).len());
     for secondary in &secondaries {
@@ -91,8 +91,13 @@ fn a_primary_that_was_replaced_or_killed_goes_on_by_ixfr() {
     }
 }
 
+/// The option with which `dig` signs as a secondary.
+pub fn dig_key() -> String {
+    format!("-yhmac-sha256:{}:{}", Secondary::KEY, Secondary::SECRET)
+}
+
 /// Restarts site 1 as the primary of these alone.
-fn configure(cluster: &Cluster, secondaries: &[Secondary]) {
+pub fn configure(cluster: &Cluster, secondaries: &[Secondary]) {
     let (key, secret, file) =
         (Secondary::KEY, Secondary::SECRET, cluster.site_dir(1).join("site.toml"));
     let notify = |it: &Secondary| format!("{{ to = '{}', key = '{key}' }}", it.address());
@@ -129,7 +134,7 @@ fn load(cluster: &Cluster, is_done: &AtomicBool) {
     }
 }
 
-fn serial(server: SocketAddr) -> Option<u32> {
+pub fn serial(server: SocketAddr) -> Option<u32> {
     dns::ask(server, ORIGIN, Rtype::SOA, Duration::from_secs(1)).ok()?.serial()
 }
 
@@ -140,7 +145,7 @@ fn await_new_serial(secondary: &Secondary) {
 }
 
 /// The records that `dig` gets by AXFR, sorted, with the SOA first and once.
-fn transfer(server: SocketAddr, args: &[&str]) -> String {
+pub fn transfer(server: SocketAddr, args: &[&str]) -> String {
     let mut dig = Command::new("dig");
     dig.arg(format!("@{}", server.ip())).args(["-p", &server.port().to_string(), ORIGIN, "AXFR"]);
     let text = outside::run(dig.args(args), "").text;
