@@ -16,6 +16,7 @@ mod inheritance;
 mod listeners;
 mod litter;
 mod log;
+pub mod machine;
 mod record;
 mod schedule;
 mod site_key;

@@ -1,0 +1,308 @@
+//! The warden's decisions, as a state machine with no I/O and no clock.
+//!
+//! A driver turns what happens into [`Event`]s and carries out the [`Action`]s that come back. The
+//! real warden, the simulator and the model checker all drive this one machine.
+//!
+//! At most two incarnations run: the *active* one, and during a recovery a *candidate*. Any other
+//! incarnation on the disk is *parked*, and runs again if the roster comes to name it.
+//!
+//! The machine keeps no record across a crash. It starts from the [`Folders`] that it finds, and
+//! learns the rest from its replicas. It cannot check what they report, and need not: a false report
+//! costs only the liar's own site, which is one of the faults already, and stops no timer.
+//!
+//! | Module     | Decides |
+//! |------------|---------|
+//! | `replica`  | when a process is started and restarted, and which one answers queries |
+//! | `recovery` | when a candidate is begun, given up or handed the site |
+//! | `folders`  | what is deleted. Nothing else deletes anything |
+//! | `schedule` | when it is the site's turn |
+
+mod folders;
+mod recovery;
+mod replica;
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+pub use folders::Folders;
+pub use recovery::{MAX_NUMBER_JUMP, Reason};
+pub use schedule::Schedule;
+
+use recovery::{Candidate, Recovery, Request};
+use replica::Replica;
+use std::{collections::BTreeSet, time::Duration};
+
+/// The administrator's choices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Policy {
+    /// Whether an active replica that dies is started again unasked.
+    pub restart: bool,
+    /// Whether a recovery stops the active replica first, for lack of memory.
+    pub stop_first: bool,
+    /// How often the replica is replaced, if at all.
+    pub refresh: Option<Duration>,
+}
+
+/// Something that has happened. A number names an incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    /// This much time has passed since the last such event.
+    Elapsed(Duration),
+    /// The site is to run. A new machine runs nothing until it hears this, or [`Self::Recover`].
+    Start,
+    /// The site is to stay down.
+    Stop,
+    /// The [`Schedule`] says that it is the site's turn.
+    Turn,
+    /// An operator asks for a new incarnation.
+    Recover {
+        /// It is to take nothing from this site's disk.
+        cold: bool,
+    },
+    /// A recovery that was begun for this reason alone has become pointless.
+    CallOff(Reason),
+    /// A running replica has reported.
+    Report(u64, Report),
+    /// A process has ended, or could not be started. Each [`Action::Start`] leads to one of these.
+    Exited(u64, Exit),
+}
+
+/// What a replica says of itself. "The roster" is that of its newest flushed version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Report {
+    /// It has a version from which it can answer queries.
+    Loaded,
+    /// It follows its peers closely, and asks for a ticket.
+    Ready,
+    /// The roster names it.
+    Active,
+    /// The roster names this other incarnation of the site.
+    ActiveIs(u64),
+    /// It cannot be in any later roster, since the log knows this number, which is not lower.
+    Superseded(u64),
+    /// It has never been in a roster and never can be: its number is too far above this one.
+    OutOfRange(u64),
+    /// It has flushed a version that is at least as new as every block proposed before
+    /// [`Action::Alone`], and so at least as new as all that its predecessors have stored.
+    Established,
+}
+
+/// How a process ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Exit {
+    /// By a signal from outside.
+    Killed,
+    /// With an error that may pass, such as a full disk.
+    Failed,
+    /// In a way that suggests damaged files, but could also be a bug at all sites at once.
+    Suspect,
+    /// It found that its votes or secrets are lost or damaged.
+    Unfit,
+}
+
+/// What the driver is to do, in the order given. A number names an incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    /// Start a process.
+    Start {
+        /// Its incarnation.
+        number: u64,
+        /// Make its two folders if they are missing, and let it make its keys if it has none.
+        is_new: bool,
+        /// It may not read the site's other data folders.
+        is_cold: bool,
+        /// It gets the public sockets at once, as by [`Self::Serve`].
+        serve: bool,
+    },
+    /// Give it the public sockets. A process gets them at most once, and if another has them, a
+    /// [`Self::Retire`] for that one follows.
+    Serve(u64),
+    /// Let it give its leases back, and end it within a second whatever it does.
+    Retire(u64),
+    /// End it at once.
+    Kill(u64),
+    /// Tell it that no earlier run or incarnation of the site is running any more.
+    Alone(u64),
+    /// Sign the ticket for which it has just asked.
+    Ticket(u64),
+    /// Note on the disk that it is active, for [`Folders::new`]. If that fails, no harm is done.
+    MarkActive(u64),
+    /// Overwrite and remove its secrets.
+    EraseSecrets(u64),
+    /// Remove its data folder.
+    DeleteData(u64),
+    /// It is active, and nothing is left of any incarnation before it.
+    Recovered(u64),
+}
+
+/// How far a recovery has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// The next candidate has not been begun yet.
+    Pausing,
+    /// This candidate has not asked for a ticket yet.
+    CatchingUp(u64),
+    /// This candidate has a ticket.
+    Ticketed(u64),
+}
+
+/// The state of one run of one warden. Its timers count down, so it holds no point in time.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Machine {
+    policy: Policy,
+    folders: Folders,
+    active: Replica,
+    candidate: Option<Candidate>,
+    /// A candidate that is to be begun as soon as there is no other.
+    request: Option<Request>,
+    /// Lasts from the first request until a candidate has taken over.
+    recovery: Option<Recovery>,
+    /// The incarnation whose process has the public sockets.
+    serving: Option<u64>,
+    /// Incarnations whose processes were told to end, and still hold their ports and files.
+    ending: BTreeSet<u64>,
+    /// An operator has stopped the active replica, and the site skips its turns.
+    is_stopped: bool,
+    actions: Vec<Action>,
+}
+
+impl Machine {
+    /// A warden that has found `folders`, and runs nothing yet.
+    pub fn new(policy: Policy, folders: Folders) -> Self {
+        let active = folders.likely_active();
+        Self {
+            policy,
+            active: Replica::new(active),
+            candidate: folders.likely_candidate(active).map(Candidate::found),
+            folders,
+            request: None,
+            recovery: None,
+            serving: None,
+            ending: BTreeSet::new(),
+            is_stopped: true,
+            actions: Vec::new(),
+        }
+    }
+
+    /// Takes one event, and returns all that is to be done about it.
+    pub fn step(&mut self, event: Event) -> Vec<Action> {
+        match event {
+            Event::Elapsed(time) => {
+                self.replicas_mut().for_each(|replica| replica.elapse(time));
+                self.elapse_in_recovery(time);
+            }
+            Event::Start => self.start(),
+            Event::Stop => self.stop(),
+            Event::Turn if self.is_stopped || self.recovery.is_some() => {}
+            Event::Turn => self.recover(Reason::Turn, "it is this site's turn"),
+            Event::Recover { cold } => self.recover_for_operator(cold),
+            Event::CallOff(reason) => self.call_off(reason),
+            Event::Report(number, report) => self.on_report(number, report),
+            Event::Exited(number, exit) => self.on_exit(number, exit),
+        }
+        self.begin_candidate_if_due();
+        self.run_what_is_due();
+        let deletions = self.folders.delete_what_is_needless(&self.ending);
+        self.actions.extend(deletions);
+        std::mem::take(&mut self.actions)
+    }
+
+    /// How much time may pass before the machine must hear of it.
+    pub fn timeout(&self) -> Option<Duration> {
+        let of_replicas = self.replicas().filter_map(Replica::timeout);
+        let of_recovery = self.recovery.iter().flat_map(Recovery::timeouts);
+        of_replicas.chain(of_recovery).filter(|time| !time.is_zero()).min()
+    }
+
+    /// The incarnation that is in the roster, as far as the warden knows.
+    pub fn active(&self) -> u64 {
+        self.active.number
+    }
+
+    /// The incarnation whose process answers queries.
+    pub fn serving(&self) -> Option<u64> {
+        self.serving
+    }
+
+    /// How far the recovery has come, if one is under way.
+    pub fn stage(&self) -> Option<Stage> {
+        self.recovery.as_ref().map(|_| self.candidate.map_or(Stage::Pausing, |new| new.stage()))
+    }
+
+    /// Whether a recovery has taken longer than a refresh period.
+    pub fn is_overdue(&self) -> bool {
+        self.recovery.as_ref().is_some_and(Recovery::is_overdue)
+    }
+
+    /// Whether no process runs, and none will until an operator or the schedule asks for one.
+    pub fn is_down(&self) -> bool {
+        self.recovery.is_none() && !self.active.is_coming() && self.ending.is_empty()
+    }
+
+    fn replicas(&self) -> impl Iterator<Item = &Replica> {
+        [&self.active].into_iter().chain(self.candidate.as_ref().map(|new| &new.replica))
+    }
+
+    fn replicas_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
+        [&mut self.active].into_iter().chain(self.candidate.as_mut().map(|new| &mut new.replica))
+    }
+
+    fn start(&mut self) {
+        self.is_stopped = false;
+        self.active.start_afresh();
+        self.resume_recovery();
+    }
+
+    fn stop(&mut self) {
+        for number in self.replicas().map(|replica| replica.number).collect::<Vec<_>>() {
+            self.end(Action::Kill, number);
+        }
+        self.replicas_mut().for_each(Replica::stay_down);
+        (self.request, self.recovery, self.is_stopped) = (None, None, true);
+    }
+
+    fn on_report(&mut self, number: u64, report: Report) {
+        let is_active = number == self.active.number;
+        let sender = self.replicas_mut().find(|replica| replica.number == number);
+        // A process that was told to end is no longer heard.
+        let Some(run) = sender.and_then(|replica| replica.run.as_mut()) else { return };
+        let was_alone = run.is_alone;
+        run.is_loaded |= report == Report::Loaded;
+        match report {
+            Report::Ready if !is_active => self.grant_ticket(),
+            Report::Active if is_active => self.mark_active(),
+            Report::Active => self.hand_over(),
+            Report::ActiveIs(named) => self.follow_roster(named),
+            Report::Superseded(newest) => self.on_superseded(is_active, newest),
+            Report::OutOfRange(newest) if !is_active => self.on_out_of_range(newest),
+            Report::Established if was_alone => self.on_established(),
+            Report::Loaded | Report::Ready | Report::OutOfRange(_) | Report::Established => {}
+        }
+    }
+
+    fn on_exit(&mut self, number: u64, exit: Exit) {
+        if self.ending.remove(&number) {
+            return;
+        }
+        self.serving.take_if(|serving| *serving == number);
+        if number != self.active.number {
+            return self.on_candidate_exit(exit);
+        }
+        let pause = self.active.on_exit();
+        if exit == Exit::Unfit {
+            self.active.set_unfit();
+            return self.recover(Reason::Repair, "the replica is unfit");
+        }
+        if exit == Exit::Suspect {
+            self.recover(Reason::Repair, "the replica panicked before it voted");
+        }
+        if self.policy.restart {
+            tracing::warn!("incarnation {number} restarts in {pause:?}");
+        } else {
+            tracing::warn!("incarnation {number} stays down until `septet site start`");
+            self.active.stay_down();
+            // A replica that ends by itself must not escape its replacement that way.
+            self.is_stopped |= exit == Exit::Killed;
+        }
+    }
+}

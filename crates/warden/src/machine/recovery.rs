@@ -1,0 +1,402 @@
+//! Replaces the active replica with a clean one, and makes before it breaks (DESIGN.md, section 6).
+//!
+//! A candidate catches up, gets a ticket, and takes over once it has flushed a seal that names it.
+//! A lack of quorum is never a reason to give it up. It is given up only if it keeps failing or can
+//! no longer be named, and if it may have a ticket it is then parked with all that it has.
+
+use super::{
+    Action, Exit, Machine, Stage,
+    folders::share_ports,
+    replica::{MAX_EXITS, Replica, backoff},
+};
+use std::time::Duration;
+use tracing::{info, warn};
+
+/// The most by which one report raises the numbers, so that no liar can use them up.
+pub const MAX_NUMBER_JUMP: u64 = 1 << 24;
+
+/// With a ticket and a quorum, a handover takes a few seconds. After this long the active replica
+/// is restarted, since it may be withholding the one vote that is missing.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
+/// As [`HANDOVER_TIMEOUT`], where the active replica was stopped and its vote is surely missing.
+const HANDOVER_TIMEOUT_IF_STOPPED: Duration = Duration::from_secs(5);
+/// A recovery is overdue after a refresh period, within these bounds. Both processes are then
+/// restarted from the checked binary, and again after twice as long each time.
+const MIN_OVERDUE: Duration = Duration::from_secs(60);
+const MAX_OVERDUE: Duration = Duration::from_secs(600);
+const MAX_OVERDUE_DOUBLINGS: u8 = 3;
+/// After so many failed candidates the active replica may be the cause, say by taking the memory.
+const SUSPICIOUS_FAILURES: u8 = 3;
+/// The longest pause between candidates, each of which may write a copy of the zone.
+const MAX_CANDIDATE_PAUSE: Duration = Duration::from_secs(10);
+/// A recovery that follows another waits this long, at most, for the old copy of the zone to go.
+const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Why a recovery was begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Reason {
+    /// The schedule asked for it.
+    Turn,
+    /// An operator did.
+    Operator,
+    /// The site cannot do without it, or there is more than one reason.
+    Repair,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Request {
+    /// An operator wants all state to come from the peers.
+    is_cold: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Candidate {
+    pub replica: Replica,
+    /// This run of the warden began it and has not signed a ticket for it, so it has none. Any
+    /// other candidate may have one.
+    pub is_fresh: bool,
+    pub is_cold: bool,
+    /// The request that it serves, which passes to the next candidate if this one is given up.
+    request: Request,
+    has_asked: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Recovery {
+    reason: Reason,
+    /// The next candidate's number must be above this.
+    floor: u64,
+    /// The incarnation on this disk that a replica last found in the roster.
+    named: Option<u64>,
+    /// Candidates that were given up.
+    failures: u8,
+    /// The last one failed on what it may have read from this site's disk.
+    distrusts_disk: bool,
+    times_overdue: u8,
+    next_candidate_in: Duration,
+    overdue_in: Duration,
+    /// Runs from the first ticket. It is zero once the active replica has been restarted.
+    handover_in: Option<Duration>,
+}
+
+impl Candidate {
+    /// One that an earlier warden began, or that was parked.
+    pub fn found(number: u64) -> Self {
+        let (replica, request) = (Replica::new(number), Request::default());
+        Self { replica, is_fresh: false, is_cold: false, request, has_asked: false }
+    }
+
+    pub fn stage(&self) -> Stage {
+        let stage = if self.has_asked { Stage::Ticketed } else { Stage::CatchingUp };
+        stage(self.replica.number)
+    }
+}
+
+impl Recovery {
+    pub fn timeouts(&self) -> impl Iterator<Item = Duration> {
+        [self.next_candidate_in, self.overdue_in].into_iter().chain(self.handover_in)
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.times_overdue > 0
+    }
+
+    fn has_restarted_active(&self) -> bool {
+        self.handover_in == Some(Duration::ZERO)
+    }
+}
+
+impl Machine {
+    /// Operators who have asked for a recovery so far are served by any incarnation above this.
+    pub fn last_number_before_request(&self) -> u64 {
+        match self.candidate.map(|new| new.replica.number) {
+            Some(number) if self.request.is_some() => number,
+            Some(number) => number - 1,
+            None => self.active.number,
+        }
+    }
+
+    pub(super) fn is_named(&self, number: u64) -> bool {
+        self.recovery.is_some_and(|recovery| recovery.named == Some(number))
+    }
+
+    /// Begins a recovery, unless one is under way.
+    pub(super) fn recover(&mut self, reason: Reason, why: &str) {
+        let overdue_in = self.overdue_after(0);
+        let recovery = self.recovery.get_or_insert_with(|| {
+            info!("recovery begins: {why}");
+            Recovery {
+                reason,
+                floor: 0,
+                named: None,
+                failures: 0,
+                distrusts_disk: false,
+                times_overdue: 0,
+                next_candidate_in: Duration::ZERO,
+                overdue_in,
+                handover_in: None,
+            }
+        });
+        if recovery.reason != reason {
+            recovery.reason = Reason::Repair;
+        }
+        match &mut self.candidate {
+            Some(new) if !new.replica.is_coming() => new.replica.start_afresh(),
+            Some(_) => {}
+            None => _ = self.request.get_or_insert_default(),
+        }
+    }
+
+    /// A parked incarnation's ticket may be on the log, where only a newer one can take its place.
+    pub(super) fn resume_recovery(&mut self) {
+        if self.recovery.is_none() && self.folders.has_secrets_after(self.active.number) {
+            self.recover(Reason::Turn, "one was under way");
+            self.make_room();
+        }
+    }
+
+    /// An operator wants keys that are not in use yet.
+    pub(super) fn recover_for_operator(&mut self, cold: bool) {
+        self.recover(Reason::Operator, "an operator asked");
+        let will_do = |new: &&mut Candidate| new.is_fresh && (new.is_cold || !cold);
+        match self.candidate.as_mut().filter(will_do) {
+            Some(new) => new.request.is_cold |= cold,
+            None => self.request.get_or_insert_default().is_cold |= cold,
+        }
+    }
+
+    pub(super) fn call_off(&mut self, reason: Reason) {
+        let is_optional = self.recovery.is_some_and(|recovery| recovery.reason == reason);
+        if is_optional && self.candidate.is_none_or(|new| new.is_fresh) {
+            info!("recovery is called off");
+            self.drop_candidate();
+            (self.request, self.recovery) = (None, None);
+            if self.policy.stop_first && !self.is_stopped {
+                self.active.revive();
+            }
+        }
+    }
+
+    pub(super) fn begin_candidate_if_due(&mut self) {
+        let is_due = |recovery: &Recovery| recovery.next_candidate_in.is_zero();
+        let Some(recovery) = self.recovery.filter(is_due) else { return };
+        let Some(request) = self.request.take_if(|_| self.candidate.is_none()) else { return };
+        let number = self.folders.add(recovery.floor, self.active.number);
+        let is_cold = request.is_cold || recovery.distrusts_disk;
+        info!(incarnation = number, cold = is_cold, "recovery: candidate");
+        let mut new = Candidate { is_fresh: true, is_cold, request, ..Candidate::found(number) };
+        new.replica.start_afresh();
+        self.candidate = Some(new);
+        self.make_room();
+    }
+
+    /// Under `stop_first`, the active replica stays down until the recovery meets a setback.
+    fn make_room(&mut self) {
+        let goes_well = |it: Recovery| it.failures == 0 && !it.has_restarted_active();
+        if self.policy.stop_first && self.recovery.is_some_and(goes_well) {
+            self.end(Action::Retire, self.active.number);
+            self.active.stay_down();
+        }
+    }
+
+    pub(super) fn grant_ticket(&mut self) {
+        let (Some(new), Some(recovery)) = (&mut self.candidate, &mut self.recovery) else { return };
+        (new.is_fresh, new.has_asked) = (false, true);
+        let is_stopped = self.policy.stop_first && !self.active.is_coming();
+        let timeout = if is_stopped { HANDOVER_TIMEOUT_IF_STOPPED } else { HANDOVER_TIMEOUT };
+        recovery.handover_in.get_or_insert(timeout);
+        self.actions.push(Action::Ticket(new.replica.number));
+    }
+
+    /// The candidate answers before the old replica stops, and grants leases once that has ended.
+    pub(super) fn hand_over(&mut self) {
+        let Some(Candidate { replica, .. }) = self.candidate else { return };
+        info!(incarnation = replica.number, "recovery: in force");
+        self.serve(replica.number);
+        self.end(Action::Retire, self.active.number);
+        (self.active, self.candidate, self.is_stopped) = (replica, None, false);
+        self.mark_active();
+        let reason = self.recovery.take().map_or(Reason::Repair, |recovery| recovery.reason);
+        if self.request.is_some() || self.folders.has_secrets_after(replica.number) {
+            self.recover(reason, "another was asked for meanwhile");
+            self.recovery.iter_mut().for_each(|next| next.next_candidate_in = CLEAN_UP_TIMEOUT);
+        }
+    }
+
+    pub(super) fn mark_active(&mut self) {
+        if self.folders.confirm(self.active.number) {
+            self.actions.push(Action::MarkActive(self.active.number));
+        }
+    }
+
+    pub(super) fn on_established(&mut self) {
+        self.folders.establish(self.active.number);
+        if let Some(recovery) = self.recovery.as_mut().filter(|it| it.failures == 0) {
+            recovery.next_candidate_in = Duration::ZERO;
+        }
+    }
+
+    /// A replica has found `named` in the roster. If that one is parked, it must run again.
+    pub(super) fn follow_roster(&mut self, named: u64) {
+        let active = self.active;
+        let is_news = named > active.number || (named < active.number && active.is_unfit);
+        if !is_news || !self.folders.has_secrets(named) {
+            return;
+        }
+        // A fresh candidate has no ticket, so the roster means another incarnation with its number.
+        if self.candidate.is_some_and(|new| new.replica.number == named && new.is_fresh) {
+            return;
+        }
+        self.recover(Reason::Repair, "the roster names another incarnation");
+        self.recovery.iter_mut().for_each(|recovery| recovery.named = Some(named));
+        if self.candidate.is_some_and(|new| new.replica.number == named) {
+            return;
+        }
+        warn!("incarnation {named}, given up before, has come into force");
+        if named < active.number || share_ports(named, active.number) {
+            return self.replace_active(named);
+        }
+        self.drop_candidate();
+        let mut parked = Candidate::found(named);
+        parked.replica.start_afresh();
+        self.candidate = Some(parked);
+    }
+
+    /// Makes `number` the active incarnation on the word of another. That deletes nothing.
+    fn replace_active(&mut self, number: u64) {
+        self.end(Action::Retire, self.active.number);
+        let fits = |new: Candidate| {
+            new.replica.number > number && !share_ports(new.replica.number, number)
+        };
+        if !self.candidate.is_some_and(fits) {
+            self.drop_candidate();
+        }
+        self.folders.forget_confirmations_after(number);
+        self.active = Replica::new(number);
+        self.active.start_afresh();
+    }
+
+    pub(super) fn on_superseded(&mut self, is_active: bool, newest: u64) {
+        self.recover(Reason::Repair, "the roster has superseded this incarnation");
+        let highest = self.replicas().map(|replica| replica.number).max().unwrap_or_default();
+        let floor = newest.min(highest + MAX_NUMBER_JUMP);
+        self.recovery.iter_mut().for_each(|recovery| recovery.floor = floor.max(recovery.floor));
+        if !is_active {
+            self.give_up(&format!("the log already has incarnation {newest}"));
+        }
+    }
+
+    /// Only an earlier lie can have led to such a number, so the count goes back.
+    pub(super) fn on_out_of_range(&mut self, newest: u64) {
+        let Some(number) = self.candidate.map(|new| new.replica.number) else { return };
+        self.give_up(&format!("its number is too far above {newest}, which the log has"));
+        self.folders.discard(number);
+        self.recovery.iter_mut().for_each(|recovery| recovery.floor = newest.min(number));
+    }
+
+    pub(super) fn on_candidate_exit(&mut self, exit: Exit) {
+        let Some(new) = &mut self.candidate else { return };
+        let had_loaded = new.replica.is_loaded();
+        new.replica.on_exit();
+        let costs_nothing = new.is_fresh && exit != Exit::Killed;
+        if costs_nothing || exit == Exit::Unfit || new.replica.exits == MAX_EXITS {
+            self.give_up_failing(had_loaded);
+        }
+    }
+
+    /// The next candidate is cold if this one may have died of what it read on the site's disk.
+    fn give_up_failing(&mut self, had_loaded: bool) {
+        let (Some(new), Some(recovery)) = (self.candidate, &mut self.recovery) else { return };
+        recovery.distrusts_disk = !had_loaded && !new.is_cold;
+        self.give_up("it has failed");
+        if self.is_named(new.replica.number) {
+            // The active one has no vote any more, and so its ports go to the next candidate.
+            self.replace_active(new.replica.number);
+        } else if self.recovery.is_some_and(|it| it.failures == SUSPICIOUS_FAILURES) {
+            self.restart_active_once();
+        }
+    }
+
+    fn give_up(&mut self, why: &str) {
+        warn!("a candidate is given up for another: {why}");
+        self.drop_candidate();
+        let Some(recovery) = &mut self.recovery else { return };
+        recovery.failures = MAX_EXITS.min(recovery.failures + 1);
+        recovery.next_candidate_in = backoff(recovery.failures, MAX_CANDIDATE_PAUSE);
+        if self.policy.stop_first && !self.is_stopped && !self.active.is_unfit {
+            self.active.revive();
+        }
+    }
+
+    /// Parks the candidate, or discards it if it has no ticket, and asks for another.
+    fn drop_candidate(&mut self) {
+        let request = self.candidate.map_or_else(Request::default, |new| new.request);
+        self.request.get_or_insert_default().is_cold |= request.is_cold;
+        let Some(Candidate { replica, is_fresh, .. }) = self.candidate else { return };
+        self.end(Action::Kill, replica.number);
+        if is_fresh {
+            self.folders.discard(replica.number);
+        }
+        self.candidate = None;
+        // The driver may still be removing its folders, so its number is not used again.
+        self.recovery.iter_mut().for_each(|it| it.floor = it.floor.max(replica.number));
+    }
+
+    pub(super) fn elapse_in_recovery(&mut self, time: Duration) {
+        let Some(recovery) = &mut self.recovery else { return };
+        recovery.next_candidate_in = recovery.next_candidate_in.saturating_sub(time);
+        recovery.overdue_in = recovery.overdue_in.saturating_sub(time);
+        if recovery.overdue_in.is_zero() {
+            return self.on_overdue();
+        }
+        match recovery.handover_in {
+            Some(left) if left > time => recovery.handover_in = Some(left - time),
+            Some(_) => self.restart_active_once(),
+            None => {}
+        }
+    }
+
+    fn overdue_after(&self, doublings: u8) -> Duration {
+        let period = self.policy.refresh.unwrap_or(MAX_OVERDUE);
+        period.clamp(MIN_OVERDUE, MAX_OVERDUE) * (1 << doublings)
+    }
+
+    /// Rule: an overdue process is restarted from the checked binary, whatever it does or reports.
+    fn on_overdue(&mut self) {
+        let Some(mut recovery) = self.recovery else { return };
+        recovery.times_overdue = MAX_OVERDUE_DOUBLINGS.min(recovery.times_overdue + 1);
+        recovery.overdue_in = self.overdue_after(recovery.times_overdue);
+        self.recovery = Some(recovery);
+        if let Some(Candidate { replica, .. }) = self.candidate {
+            // Its keys are a period old before they are in force, so its own turn has come too.
+            if self.policy.refresh.is_some() {
+                self.request.get_or_insert_default();
+            }
+            // Any other candidate restarts when it gives the sockets back to the active replica.
+            if !replica.is_loaded() && replica.exits > 0 {
+                self.give_up_failing(false);
+            } else if !replica.is_loaded() || self.serving == Some(replica.number) {
+                self.end(Action::Retire, replica.number);
+            }
+        }
+        self.restart_active();
+    }
+
+    fn restart_active_once(&mut self) {
+        if self.recovery.is_some_and(|recovery| !recovery.has_restarted_active()) {
+            self.restart_active();
+        }
+    }
+
+    /// The active incarnation keeps its secrets and votes, and a candidate that has the zone
+    /// answers meanwhile. One that was unfit is tried again, in case that finding was false.
+    fn restart_active(&mut self) {
+        warn!("recovery is held up: incarnation {} is restarted", self.active.number);
+        self.recovery.iter_mut().for_each(|recovery| recovery.handover_in = Some(Duration::ZERO));
+        if let Some(new) = self.candidate.filter(|new| new.replica.is_loaded()) {
+            self.serve(new.replica.number);
+        }
+        self.end(Action::Retire, self.active.number);
+        self.active.revive();
+    }
+}

@@ -1,0 +1,232 @@
+//! Each failure path, step by step. `septet-lab` explores their combinations.
+
+use super::{Action::*, Report::*, *};
+
+const POLICY: Policy =
+    Policy { restart: true, stop_first: false, refresh: Some(Duration::from_secs(60)) };
+
+/// A machine whose processes end as soon as they are told to.
+struct Site(Machine);
+
+impl Site {
+    fn with(policy: Policy, folders: &[u64], marked: u64) -> (Self, Vec<Action>) {
+        let folders = BTreeSet::from_iter(folders.iter().copied());
+        let folders = Folders::new(folders.clone(), folders, Some(marked));
+        let mut site = Self(Machine::new(policy, folders));
+        let actions = site.on(Event::Start);
+        (site, actions)
+    }
+
+    /// Incarnation 1 serves.
+    fn serving(policy: Policy) -> Self {
+        let (mut site, _) = Self::with(policy, &[1], 1);
+        site.hear(1, &[Loaded, Active, Established]);
+        site
+    }
+
+    /// Incarnation 1 serves, and 2 has a ticket.
+    fn ticketed() -> Self {
+        let mut site = Self::serving(POLICY);
+        site.on(Event::Turn);
+        assert_eq!(site.hear(2, &[Loaded, ActiveIs(1), Ready]), [Ticket(2)]);
+        site
+    }
+
+    fn on(&mut self, event: Event) -> Vec<Action> {
+        let mut actions = self.0.step(event);
+        for action in actions.clone() {
+            if let Retire(number) | Kill(number) = action {
+                actions.extend(self.on(Event::Exited(number, Exit::Killed)));
+            }
+        }
+        actions
+    }
+
+    fn hear(&mut self, number: u64, reports: &[Report]) -> Vec<Action> {
+        reports.iter().flat_map(|report| self.on(Event::Report(number, *report))).collect()
+    }
+
+    fn wait_s(&mut self, seconds: u64) -> Vec<Action> {
+        (0..seconds).flat_map(|_| self.on(Event::Elapsed(Duration::from_secs(1)))).collect()
+    }
+
+    /// The candidate fails at every start until it is given up.
+    fn fail_for_good(&mut self, number: u64) -> Vec<Action> {
+        let fail = |_| [self.wait_s(1), self.on(Event::Exited(number, Exit::Failed))].concat();
+        (0..replica::MAX_EXITS).flat_map(fail).collect()
+    }
+}
+
+fn start(number: u64, serve: bool) -> Action {
+    Start { number, is_new: false, is_cold: false, serve }
+}
+
+fn begin(number: u64, is_cold: bool) -> Action {
+    Start { number, is_new: true, is_cold, serve: false }
+}
+
+fn deletions(actions: &[Action]) -> Vec<Action> {
+    let deletes = |action: &Action| matches!(action, EraseSecrets(_) | DeleteData(_));
+    actions.iter().copied().filter(deletes).collect()
+}
+
+#[test]
+fn secrets_go_at_the_handover_and_data_only_when_the_successor_has_as_much() {
+    let mut site = Site::ticketed();
+    assert_eq!(site.hear(1, &[ActiveIs(2), Superseded(2)]), []);
+    let handover = [Serve(2), Retire(1), MarkActive(2), Alone(2), EraseSecrets(1)];
+    assert_eq!(site.hear(2, &[Active]), handover);
+    assert_eq!(site.wait_s(1000), []);
+    assert_eq!(site.hear(2, &[Established]), [DeleteData(1), Recovered(2)]);
+    assert_eq!((site.0.stage(), site.0.timeout()), (None, None));
+}
+
+#[test]
+fn an_outage_of_any_length_costs_no_folder_and_no_answer() {
+    let mut site = Site::ticketed();
+    let mut restarts = 0;
+    for _ in 0..10_000 {
+        let actions = site.wait_s(1);
+        if !actions.is_empty() {
+            restarts += 1;
+            assert_eq!(actions, [Serve(2), Retire(1), start(1, false), Alone(1)]);
+            assert_eq!(site.hear(1, &[Loaded, Active]), [Serve(1), Retire(2), start(2, false)]);
+            assert_eq!(site.hear(2, &[Loaded, ActiveIs(1), Ready]), [Ticket(2)]);
+        }
+    }
+    assert!(restarts > 2 && site.0.is_overdue());
+    site.hear(2, &[Active]);
+    let next = site.hear(2, &[Established]);
+    assert_eq!(next, [begin(3, false), DeleteData(1), Recovered(2)], "its keys are old");
+}
+
+#[test]
+fn a_candidate_with_a_ticket_is_restarted_after_a_full_disk() {
+    let mut site = Site::ticketed();
+    assert_eq!(site.on(Event::Exited(2, Exit::Failed)), [start(2, false)]);
+    assert_eq!(site.on(Event::Exited(2, Exit::Failed)), []);
+    assert_eq!(site.wait_s(1), [start(2, false)]);
+}
+
+#[test]
+fn a_parked_candidate_keeps_everything_and_runs_again_when_it_is_named() {
+    let mut site = Site::ticketed();
+    let given_up = site.fail_for_good(2);
+    assert!(given_up.ends_with(&[begin(4, true)]) && deletions(&given_up).is_empty());
+    site.hear(4, &[Loaded, ActiveIs(1), Ready]);
+    assert_eq!(site.hear(4, &[ActiveIs(2)]), [Kill(4), start(2, false)]);
+    assert_eq!(deletions(&site.hear(2, &[Loaded, Active])), [EraseSecrets(1)]);
+    assert_eq!(site.hear(2, &[Established])[..2], [begin(5, false), DeleteData(1)]);
+}
+
+#[test]
+fn a_candidate_that_is_named_and_lost_is_followed_by_another() {
+    let mut site = Site::ticketed();
+    site.hear(1, &[ActiveIs(2), Superseded(2)]);
+    let actions = site.on(Event::Exited(2, Exit::Unfit));
+    assert!(actions.contains(&Retire(1)) && deletions(&actions).is_empty());
+    site.on(Event::Exited(2, Exit::Unfit));
+    let actions = site.hear(3, &[Loaded, ActiveIs(2), Ready, Active, Established]);
+    assert_eq!(
+        deletions(&actions),
+        [EraseSecrets(1), EraseSecrets(2), DeleteData(1), DeleteData(2)]
+    );
+}
+
+#[test]
+fn candidates_without_a_ticket_are_discarded_and_alternate_between_warm_and_cold() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Turn);
+    let actions = site.on(Event::Exited(2, Exit::Failed));
+    assert_eq!(actions, [begin(4, true), EraseSecrets(2), DeleteData(2)]);
+    site.on(Event::Exited(4, Exit::Failed));
+    assert_eq!(site.wait_s(1), [begin(6, false)]);
+    assert!(site.on(Event::Exited(6, Exit::Failed)).contains(&Retire(1)));
+}
+
+#[test]
+fn a_candidate_of_an_earlier_warden_may_have_a_ticket() {
+    let (mut site, actions) = Site::with(POLICY, &[1, 2], 1);
+    assert_eq!(actions, [start(1, true), start(2, false), Alone(1)]);
+    assert_eq!(deletions(&site.on(Event::Exited(2, Exit::Unfit))), []);
+    assert_eq!(deletions(&site.on(Event::CallOff(Reason::Turn))), [EraseSecrets(4), DeleteData(4)]);
+}
+
+#[test]
+fn a_wrong_mark_deletes_nothing_and_hides_no_incarnation() {
+    for (folders, marked) in [(&[5][..], 1), (&[5], 9), (&[5, 6], 1), (&[5, 8], 1)] {
+        let (mut site, mut actions) = Site::with(POLICY, folders, marked);
+        let newest = *folders.last().unwrap();
+        if !folders.contains(&site.0.active()) {
+            actions.extend(site.on(Event::Exited(site.0.active(), Exit::Unfit)));
+        }
+        if newest != 5 {
+            actions.extend(site.hear(newest, &[Loaded, ActiveIs(5)]));
+        }
+        actions.extend(site.hear(5, &[Loaded, Active]));
+        assert_eq!((site.0.active(), deletions(&actions)), (5, vec![]), "{folders:?}");
+    }
+}
+
+#[test]
+fn an_incarnation_that_a_backup_brings_back_is_never_run() {
+    let (mut site, actions) = Site::with(POLICY, &[1, 2, 5], 5);
+    assert_eq!(actions, [start(5, true), Alone(5)]);
+    assert_eq!(site.hear(5, &[Loaded, Active]), [EraseSecrets(1), EraseSecrets(2)]);
+}
+
+#[test]
+fn a_replica_that_keeps_dying_cannot_keep_restarting_its_candidate() {
+    let mut site = Site::ticketed();
+    site.on(Event::Exited(1, Exit::Failed));
+    assert!(site.hear(1, &[Loaded]).contains(&Retire(2)));
+    site.hear(2, &[Loaded]);
+    site.on(Event::Exited(1, Exit::Failed));
+    site.wait_s(1);
+    assert_eq!(site.hear(1, &[Loaded]), []);
+    assert_eq!(site.0.serving(), Some(2));
+}
+
+#[test]
+fn only_an_operator_can_make_a_site_skip_its_turn() {
+    for (exit, skips) in [(Exit::Killed, true), (Exit::Failed, false)] {
+        let mut site = Site::serving(Policy { restart: false, ..POLICY });
+        assert_eq!(site.on(Event::Exited(1, exit)), []);
+        assert!(site.0.is_down());
+        assert_eq!(site.on(Event::Turn).is_empty(), skips);
+    }
+}
+
+#[test]
+fn a_liar_cannot_use_up_the_numbers() {
+    let mut site = Site::serving(POLICY);
+    let number = MAX_NUMBER_JUMP + 2;
+    assert_eq!(site.hear(1, &[Superseded(u64::MAX)]), [begin(number, false)]);
+    site.hear(number, &[Ready]);
+    assert!(site.hear(number, &[OutOfRange(1)]).contains(&begin(2, false)));
+}
+
+#[test]
+fn without_memory_for_two_the_old_replica_returns_if_its_vote_is_missed() {
+    let mut site = Site::serving(Policy { stop_first: true, ..POLICY });
+    let new = Start { number: 2, is_new: true, is_cold: false, serve: true };
+    assert_eq!(site.on(Event::Turn), [Retire(1), new]);
+    site.hear(2, &[Loaded, Ready]);
+    assert_eq!(site.wait_s(5), [start(1, false), Alone(1)]);
+}
+
+#[test]
+fn an_operator_who_comes_after_the_ticket_gets_a_recovery_of_its_own() {
+    let mut site = Site::ticketed();
+    site.on(Event::Recover { cold: true });
+    assert_eq!(site.0.last_number_before_request(), 2);
+    assert!(site.hear(2, &[Active, Established]).contains(&begin(3, true)));
+}
+
+#[test]
+fn a_stopped_site_goes_on_where_it_was() {
+    let mut site = Site::ticketed();
+    assert_eq!(site.on(Event::Stop), [Kill(1), Kill(2)]);
+    assert!(site.0.is_down() && site.on(Event::Turn).is_empty() && site.wait_s(1000).is_empty());
+    assert_eq!(site.on(Event::Start), [start(1, true), start(2, false), Alone(1)]);
+}
