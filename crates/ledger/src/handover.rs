@@ -32,16 +32,22 @@ pub enum Report {
     Chartered(#[serde(with = "hex")] Vec<u8>),
     /// It has stored a sealed version of the whole zone.
     Sealed,
+    /// It has a version from which it can answer queries.
+    Loaded,
     /// It follows its peers closely, and wants a ticket for these keys.
     Ready(Candidacy),
     /// The roster of its stored version names this other incarnation of the site.
-    Named(u64),
+    ActiveIs(u64),
     /// That roster names this very one.
-    InForce,
+    Active,
     /// Fewer than 2f other sites are in reach, so no vote of this site could finish a handover.
     Stranded,
     /// The log knows another incarnation of the site with this number, which is not below its own.
-    Outnumbered(u64),
+    Superseded(u64),
+    /// No roster has named it or ever can: its number is too far above this one, which the log has.
+    OutOfRange(u64),
+    /// It has stored a version that is as new as every block proposed before [`Order::Alone`].
+    Established,
     /// It has read its vote journal, and has added to it.
     Voting,
     /// Its disk does not let it go on as this incarnation. It ends, and says why.

@@ -69,7 +69,7 @@ pub struct Replica {
     pub(crate) keyring: Arc<Keyring>,
     pub(crate) intake: Arc<Intake>,
     notary: Arc<Notary>,
-    freshness: Arc<Freshness>,
+    pub(crate) freshness: Arc<Freshness>,
     exposed: Exposed,
     policy: Policy,
     pub(crate) uptime: Uptime,

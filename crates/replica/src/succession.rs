@@ -6,10 +6,10 @@ use crate::{
     clock::Clocked,
     shared::Shared,
     transfer::{self, fetch},
+    watched::Watched,
 };
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
-use futures::future::join5;
 use septet_ledger::{Affairs, Candidacy, Notice, handover::Report};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -38,12 +38,27 @@ impl Replica {
                 ctx.sleep(PROGRESS_INTERVAL).await;
             }
         };
-        let (roster, reach) =
-            (self.watch_roster(&ctx, &report), watch_reach(&ctx, shared, &report));
-        join5(founded, voting, progress, roster, reach).await;
+        let standing = Watched::new(Vec::new());
+        let established = async {
+            self.freshness.start_confirmed().await;
+            // The pipeline notes the confirming block just before it moves the head past it. The
+            // versions before that block are the only ones that a predecessor can have stored.
+            let needed = shared.head.with(|head| head.version_height);
+            shared.stored.after(needed.saturating_sub(1)).await;
+            standing.until(|told| told.contains(&Report::Active)).await;
+            report(Report::Established);
+        };
+        let roster = self.watch_roster(&ctx, &standing, &report);
+        let reach = watch_reach(&ctx, shared, &report);
+        futures::join!(founded, voting, progress, roster, established, reach);
     }
 
-    async fn watch_roster(&self, ctx: &impl Runtime, report: &impl Fn(Report)) {
+    async fn watch_roster(
+        &self,
+        ctx: &impl Runtime,
+        told: &Watched<Vec<Report>>,
+        report: &impl Fn(Report),
+    ) {
         let shared = &self.shared;
         let charter = shared.stored.after(0).await.summary().charter;
         shared.cluster.pin(charter.key);
@@ -51,16 +66,18 @@ impl Replica {
         shared.stored.until(|stored| stored.as_ref().is_some_and(|v| v.seal().claim.whole)).await;
         report(Report::Sealed);
         shared.caught_up.until(|caught_up| *caught_up).await;
-        let (mut height, mut told) = (0, None);
+        report(Report::Loaded);
+        let mut height = 0;
         let mut unannounced = self.keyring.first_keys(shared.incarnation);
         loop {
             let version = shared.stored.after(height).await;
             height = version.height();
             let standing = standing(shared, &version.state().affairs);
-            if told.replace(standing.clone()).as_ref() != Some(&standing) {
-                report(standing.clone());
+            if told.get() != standing {
+                standing.iter().cloned().for_each(report);
+                told.set(standing.clone());
             }
-            if let (Report::Named(_), Some(member)) = (standing, unannounced)
+            if let ([Report::ActiveIs(_)], Some(member)) = (&standing[..], unannounced)
                 && is_close_behind(ctx, shared).await
             {
                 let (cluster, identity) = (&shared.cluster.id, self.keyring.identity());
@@ -107,17 +124,17 @@ fn is_known(shared: &Shared, affairs: &Affairs) -> bool {
     affairs.incarnations().any(|(_, member)| member.identity == shared.identity)
 }
 
-fn standing(shared: &Shared, affairs: &Affairs) -> Report {
+fn standing(shared: &Shared, affairs: &Affairs) -> Vec<Report> {
     let of_site = || affairs.incarnations().filter(|(site, _)| *site == shared.site);
     let mut numbers = of_site().map(|(_, member)| member.incarnation);
     let in_force = numbers.next().expect("a roster names every site, and comes first");
     let newest = numbers.fold(in_force, u64::max);
     if shared.is_in(&affairs.roster) {
-        Report::InForce
+        vec![Report::Active]
     } else if newest >= shared.incarnation && !is_known(shared, affairs) {
-        Report::Outnumbered(newest)
+        vec![Report::ActiveIs(in_force), Report::Superseded(newest)]
     } else {
-        Report::Named(in_force)
+        vec![Report::ActiveIs(in_force)]
     }
 }
 

@@ -236,7 +236,7 @@ impl Warden {
                 }
             }
             Report::Stranded => *stuck_at = stuck_at.map(|_| world.time.now() + HANDOVER_PATIENCE),
-            Report::InForce => self.hand_over(world.time.now()),
+            Report::Active => self.hand_over(world.time.now()),
             _ => {}
         }
     }

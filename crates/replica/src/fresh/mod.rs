@@ -103,6 +103,11 @@ impl Freshness {
         self.tell(|news| news.alone = true);
     }
 
+    /// Returns once it has executed a block that was proposed after [`Self::alone`].
+    pub async fn start_confirmed(&self) {
+        self.0.until(|news| news.greeted).await;
+    }
+
     /// Gives this replica's leases back.
     pub async fn surrender(&self) {
         self.tell(|news| news.surrendering = true);

@@ -30,6 +30,7 @@ pub use schedule::Schedule;
 
 use recovery::{Candidate, Recovery, Request};
 use replica::Replica;
+use septet_ledger::handover;
 use std::{collections::BTreeSet, time::Duration};
 
 /// The administrator's choices.
@@ -85,6 +86,22 @@ pub enum Report {
     /// It has flushed a version that is at least as new as every block proposed before
     /// [`Action::Alone`], and so at least as new as all that its predecessors have stored.
     Established,
+}
+
+impl Report {
+    /// The part of a replica's `report` that bears on a decision.
+    pub fn of(report: &handover::Report) -> Option<Self> {
+        Some(match *report {
+            handover::Report::Loaded => Self::Loaded,
+            handover::Report::Ready(..) => Self::Ready,
+            handover::Report::Active => Self::Active,
+            handover::Report::ActiveIs(number) => Self::ActiveIs(number),
+            handover::Report::Superseded(number) => Self::Superseded(number),
+            handover::Report::OutOfRange(number) => Self::OutOfRange(number),
+            handover::Report::Established => Self::Established,
+            _ => return None,
+        })
+    }
 }
 
 /// How a process ended.

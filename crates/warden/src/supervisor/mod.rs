@@ -272,7 +272,7 @@ impl Warden {
                 self.schedule.bring_forward(*self.record.first_seal_ms.insert(unix_ms()));
                 self.record.save(&self.folder).unwrap_or_else(|error| warn!("{error:#}"));
             }
-            Report::Outnumbered(_) if from_replica => {
+            Report::Superseded(_) if from_replica => {
                 self.recover("the roster has superseded this incarnation", false);
             }
             report if from_candidate => self.hear_candidate(report),

@@ -288,7 +288,7 @@ impl Warden {
                 self.call_off();
             }
             Report::Fetching(done) => attempt.fetched = Some(done.clamp(0.0, 1.0)),
-            Report::Named(number) => attempt.named = Some(number),
+            Report::ActiveIs(number) => attempt.named = Some(number),
             // A restart would then only take one more site from those that still answer. The old
             // replica may bring this about, but gains no more than until the candidate is given up.
             Report::Stranded => {
@@ -299,9 +299,9 @@ impl Warden {
                     self.candidate_failed(&format!("{error:#}"));
                 }
             }
-            Report::InForce => self.hand_over(),
+            Report::Active => self.hand_over(),
             // No honest count gets ahead of the clock, so a liar cannot use the numbers up.
-            Report::Outnumbered(number) if number <= unix_ms() / 1000 => {
+            Report::Superseded(number) if number <= unix_ms() / 1000 => {
                 *floor = number.max(*floor);
                 self.give_up(&format!("the log already has incarnation {number}"));
             }
