@@ -59,7 +59,7 @@ pub use inside::Inside;
 pub use lane::Lane;
 pub use links::Peer;
 pub use replica::{Config, Replica};
-pub use store::{StoreLimits, store_imported, stored_version};
+pub use store::{DataFolder, ReadOnlyFile, StoreLimits, store_imported, stored_version};
 pub use timing::Timing;
 
 /// What replicas send each other, in borsh. Only a [`Conduct`] has use for it.

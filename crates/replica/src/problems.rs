@@ -10,7 +10,6 @@ const MAX_OF_ONE_KIND: usize = 8;
 #[derive(Default)]
 pub struct Problems(Mutex<Vec<Problem>>);
 
-#[allow(dead_code)]
 impl Problems {
     /// Lists and logs a problem, unless the same text is listed already.
     pub fn raise(&self, kind: ProblemKind, text: impl ToString) {

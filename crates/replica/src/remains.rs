@@ -55,7 +55,7 @@ impl Remains {
         cluster: &Cluster,
         epochs: Vec<u64>,
     ) -> anyhow::Result<()> {
-        if let Some(version) = stored_version(ctx.child("store"), cluster).await? {
+        if let Some(version) = stored_version(&ctx, cluster).await? {
             let both = self.version.take().into_iter().chain([version]);
             self.version = both.max_by_key(|version| version.height());
         }

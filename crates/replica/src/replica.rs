@@ -15,7 +15,7 @@ use crate::{
     secrets::{Keyring, Vault},
     shared::{Head, Shared},
     sign::Signer,
-    store::{self, Found, Store, StoreLimits},
+    store::{self, DataFolder, Found, Loader, Store, StoreLimits},
     timing::{Timing, as_ms},
     transfer::{History, fetch, follow::Follower, serve},
     watched::Watched,
@@ -26,7 +26,7 @@ use commonware_codec::DecodeExt;
 use commonware_cryptography::ed25519::PrivateKey;
 use commonware_runtime::Handle;
 use futures::future::select_all;
-use septet_ledger::{Affairs, Cluster, Phase, Progress, Site, State, Status, Version};
+use septet_ledger::{Affairs, Cluster, Phase, ProblemKind, Progress, Site, State, Status, Version};
 use septet_server::{Exposed, Serials, Verdict};
 use std::{net::IpAddr, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -47,6 +47,8 @@ pub struct Config {
     pub incarnation: u64,
     /// Its secrets.
     pub vault: Arc<dyn Vault>,
+    /// The site's other data folders, which it reads if its own holds no sealed version.
+    pub sources: Vec<Arc<dyn DataFolder>>,
     /// The address for its peer ports.
     pub listen: IpAddr,
     /// [`crate::Honest`], except in the lab.
@@ -75,6 +77,7 @@ pub struct Replica {
     pub(crate) uptime: Uptime,
     listen: IpAddr,
     store_limits: StoreLimits,
+    sources: Vec<Arc<dyn DataFolder>>,
 }
 
 type Task = Handle<anyhow::Result<()>>;
@@ -87,6 +90,7 @@ impl Replica {
             site,
             incarnation,
             vault,
+            sources,
             listen,
             conduct,
             policy,
@@ -137,6 +141,7 @@ impl Replica {
             uptime,
             listen,
             store_limits,
+            sources,
         })
     }
 
@@ -253,22 +258,19 @@ impl Replica {
         }
     }
 
-    /// Reads the disk, and falls back on the peers if there is nothing there to believe.
+    /// Reads its own folder. With nothing there to believe it reads the site's other folders, and
+    /// then asks the peers.
     async fn load<E: Runtime>(
         &self,
         ctx: &E,
         history: &History,
     ) -> anyhow::Result<(Store<E>, State)> {
         let shared = &self.shared;
-        let (mut store, found) = Store::open(
-            ctx.child("store"),
-            &shared.cluster,
-            history,
-            (&shared.serials, shared.date_ms()),
-            self.store_limits,
-        )
-        .await?;
-        let version = match found {
+        let serials = Some((&*shared.serials, shared.date_ms()));
+        let loader = Loader { cluster: &shared.cluster, history: Some(history), serials };
+        let (mut store, own) =
+            Store::open(ctx.child("store"), self.store_limits, loader, 0, &shared.problems).await?;
+        let version = match store.inherit(own, &self.sources, loader).await? {
             Found::Genesis(state) => return Ok((store, state)),
             Found::Sealed(version) => version,
             Found::Remains(mut tries) => loop {
@@ -278,13 +280,13 @@ impl Replica {
                     fetch::newer_than(ctx, shared, 0, &mut tries, checkpoint).await
                 {
                     store.replace(&version).await?;
-                    history.push_version(&version);
                     break version;
                 }
                 ctx.sleep(FETCH_AGAIN).await;
             },
         };
         tracing::info!(height = version.height(), serial = version.seal().claim.serial, "loaded");
+        history.push_version(&version);
         shared.sealed.set(Some(version.clone()));
         shared.stored.set(Some(version.clone()));
         Ok((store, version.state().clone()))
@@ -306,6 +308,9 @@ impl Replica {
 
         let (blocks, block_journal) =
             Blocks::open(ctx.child("blocks"), shared.clone(), links.blocks.0).await?;
+        for name in block_journal.damaged_segments() {
+            shared.problems.raise(ProblemKind::DamagedFile, format!("{name} is damaged"));
+        }
         let (blocks, gossip) = (Arc::new(blocks), Arc::new(links.gossip.0));
         let inside = crate::Inside {
             shared: shared.clone(),

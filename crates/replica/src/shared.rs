@@ -145,11 +145,12 @@ impl Shared {
         let folder = tempfile::tempdir().unwrap();
         crate::secrets::create(folder.path(), 1).unwrap();
         let config = crate::Config {
-            store_limits: Default::default(),
             cluster: septet_ledger::testing::Log::new(1, 0).cluster,
             site: 7,
             incarnation: 1,
             vault: Arc::new(crate::secrets::Folder::open(folder.path(), 1).unwrap()),
+            sources: Vec::new(),
+            store_limits: Default::default(),
             listen: [127, 0, 0, 1].into(),
             conduct: Arc::new(crate::Honest),
             policy: Default::default(),

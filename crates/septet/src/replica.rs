@@ -22,6 +22,9 @@ pub struct Options {
     /// It has no ticket yet, and may make its keys
     #[arg(long)]
     pub new: bool,
+    /// Another data folder of the site, from which it may inherit a version
+    #[arg(long = "source")]
+    pub sources: Vec<PathBuf>,
     /// For the lab's hostile sites, which take their cues from a file.
     #[arg(skip)]
     pub unconfined: bool,
@@ -38,7 +41,8 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     let replaced = folder.replaced(&cluster.genesis)?;
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined
-        && let Some(warning) = septet_warden::confine(&folder, options.incarnation)?.warning()
+        && let Some(warning) =
+            septet_warden::confine(&folder, options.incarnation, &options.sources)?.warning()
     {
         tracing::warn!("{warning}");
     }
@@ -50,6 +54,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         is_new: options.new,
         transfer_bytes_per_s: config.transfer_mb_per_s.map(|mb| MEGABYTE.saturating_mul(mb.into())),
         data_dir: folder.data_dir(),
+        sources: options.sources,
         secrets_dir: folder.secrets_dir(),
         listen: config.peer_listen,
         export_to: config.export_to,

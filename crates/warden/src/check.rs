@@ -33,7 +33,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
         }
     }
     let incarnation = folder.incarnation()?;
-    let tried = thread::scope(|scope| scope.spawn(|| confine(folder, incarnation)).join());
+    let tried = thread::scope(|scope| scope.spawn(|| confine(folder, incarnation, &[])).join());
     warnings.extend(tried.expect("a panic ends the process")?.warning().map(String::from));
     Ok(warnings)
 }

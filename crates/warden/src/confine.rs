@@ -74,8 +74,9 @@ impl Confinement {
     }
 }
 
-/// Confines this thread, and all that it starts, to the two folders of `incarnation`.
-pub fn confine(folder: &Folder, incarnation: u64) -> Result<Confinement> {
+/// Confines this thread, and all that it starts, to the two folders of `incarnation`. It may
+/// also read the data folders `sources`.
+pub fn confine(folder: &Folder, incarnation: u64, sources: &[PathBuf]) -> Result<Confinement> {
     files::create_private_dir(&folder.secrets_of(incarnation))?;
     let own = [folder.data_of(incarnation), folder.secrets_of(incarnation)];
     // To flush the entries of its own two.
@@ -83,6 +84,7 @@ pub fn confine(folder: &Folder, incarnation: u64) -> Result<Confinement> {
     limit(&[
         (&own, AccessFs::from_all(LANDLOCK) & !AccessFs::Execute),
         (&parents, AccessFs::ReadDir.into()),
+        (sources, AccessFs::ReadFile | AccessFs::ReadDir),
     ])
 }
 

@@ -1,16 +1,16 @@
 //! What passes from one incarnation to the next, and what must not.
 //!
-//! A new one gets a copy of the old one's stored versions, and checks it against a seal like any
-//! disk. A link would let the old one change it afterwards. Votes and blocks are never copied,
-//! and secrets are overwritten. The old one may be hostile, and may have put anything in its
-//! folders: so no link is followed, only plain files are opened, and all work is bounded.
+//! A new one gets an empty data folder, and reads the old one's stored versions itself. Votes and
+//! blocks never pass, and secrets are overwritten. The old one may be hostile, and may have put
+//! anything in its folders: so no link is followed, only plain files are opened, and all work is
+//! bounded.
 
 use crate::{Folder, files, litter::Litter};
 use anyhow::{Context, Result};
 use nix::{
     dir::Dir,
     fcntl::{OFlag, open, openat},
-    sys::{stat::Mode, statvfs::statvfs},
+    sys::stat::Mode,
 };
 use std::{
     ffi::{OsStr, OsString},
@@ -21,79 +21,23 @@ use std::{
         unix::{ffi::OsStrExt, fs::MetadataExt},
     },
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    thread::{self, JoinHandle},
-    time::{Duration, Instant},
 };
 
-/// The folders of a replica's stored versions. Steps come last, so as to be the most recent.
+/// The folders of a replica's stored versions.
 const VERSIONS: [&str; 2] = ["images", "steps"];
 const MAX_FILES: usize = 256;
-const MAX_COPY_TIME: Duration = Duration::from_secs(60);
-/// One flush of a whole image would hold up the running replica's votes.
-const FLUSH_BYTES: u64 = 4 << 20;
 /// No secret comes near this.
 const MAX_SECRET_BYTES: u64 = 1 << 20;
 
 const UNFOLLOWED: OFlag = OFlag::O_NOFOLLOW.union(OFlag::O_CLOEXEC).union(OFlag::O_NONBLOCK);
 
-/// The making of a new incarnation's data folder, which appears only when it is done.
-pub(crate) struct Preparation {
-    thread: Option<JoinHandle<Result<u64>>>,
-    cancelled: Arc<AtomicBool>,
-}
-
-impl Preparation {
-    /// It first waits for the room that `litter` takes.
-    pub fn begin(folder: &Folder, from: Option<u64>, number: u64, litter: Litter) -> Self {
-        let cancelled = Arc::new(AtomicBool::new(false));
-        let (from, to) = (from.map(|old| folder.data_of(old)), folder.data_of(number));
-        let (deadline, stop) = (Instant::now() + MAX_COPY_TIME, cancelled.clone());
-        let thread = thread::spawn(move || {
-            drop(litter);
-            prepare(from.as_deref(), &to, &|| !stop.load(Relaxed) && Instant::now() < deadline)
-                .with_context(|| format!("cannot make {}", to.display()))
-        });
-        Self { thread: Some(thread), cancelled }
-    }
-
-    /// The bytes that were copied, once it has ended.
-    pub fn outcome(&mut self) -> Option<Result<u64>> {
-        self.thread.take_if(|thread| thread.is_finished())?.join().ok()
-    }
-}
-
-impl Drop for Preparation {
-    fn drop(&mut self) {
-        self.cancelled.store(true, Relaxed);
-        let _ = self.thread.take().map(JoinHandle::join);
-    }
-}
-
-fn prepare(from: Option<&Path>, to: &Path, goes_on: &dyn Fn() -> bool) -> Result<u64> {
-    let draft = to.with_extension("new");
-    remove_data(&draft, &mut Litter::default())?;
-    files::create_private_dir(&draft)?;
-    let mut sources = from.map(|data| open_versions(data, OFlag::O_RDONLY)).unwrap_or_default();
-    // The old one keeps pruning, but shrinks an image only when the next one is whole.
-    sources.sort_by(|a, b| a.0.cmp(&b.0));
-    let disk = statvfs(&draft)?;
-    let room_bytes = disk.blocks_available() * disk.fragment_size() / 4 * 3;
-    let mut copied_bytes = 0;
-    for (name, source) in sources {
-        let target = draft.join(name);
-        match copy(source.take(room_bytes - copied_bytes), &target, goes_on) {
-            Ok(bytes) => copied_bytes += bytes,
-            // The peers have whatever is missing.
-            Err(_) => remove(&target)?,
-        }
-    }
-    fs::rename(&draft, to)?;
-    files::sync_entry(to)?;
-    Ok(copied_bytes)
+/// The site's data folders other than that of `number`, newest first.
+pub(crate) fn sources(folder: &Folder, number: u64) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder.data_dir()).into_iter().flatten().flatten();
+    let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u64>().ok());
+    let mut others: Vec<u64> = numbers.filter(|other| *other != number).collect();
+    others.sort_unstable();
+    others.into_iter().rev().map(|other| folder.data_of(other)).collect()
 }
 
 fn open_versions(data: &Path, access: OFlag) -> Vec<(PathBuf, File)> {
@@ -122,19 +66,6 @@ fn plain_files(folder: &OwnedFd, access: OFlag) -> Vec<(OsString, File)> {
         is_plain.then(|| (OsStr::from_bytes(name.to_bytes()).to_owned(), file))
     };
     listing.iter().take(MAX_FILES).flatten().filter_map(open_plain).collect()
-}
-
-fn copy(mut source: impl Read, target: &Path, goes_on: &dyn Fn() -> bool) -> io::Result<u64> {
-    fs::create_dir_all(target.parent().expect("it lies in a folder"))?;
-    let (mut target, mut total_bytes) = (File::create_new(target)?, 0);
-    while goes_on() {
-        match io::copy(&mut source.by_ref().take(FLUSH_BYTES), &mut target)? {
-            0 => break,
-            bytes => total_bytes += bytes,
-        }
-        target.sync_data()?;
-    }
-    Ok(total_bytes)
 }
 
 /// Erases all incarnations before `number`, secrets first.
@@ -216,19 +147,6 @@ mod tests {
         symlink(bait, dir.join("soft")).unwrap();
         fs::hard_link(bait, dir.join("hard")).unwrap();
         nix::unistd::mkfifo(&dir.join("pipe"), Mode::S_IRWXU).unwrap();
-    }
-
-    #[test]
-    fn only_plain_files_of_stored_versions_are_copied() {
-        let dir = tempfile::tempdir().unwrap();
-        let [old, new, bait] = ["1", "2", "key"].map(|name| dir.path().join(name));
-        fs::write(&bait, "the site key").unwrap();
-        trap(&old.join("images"), &bait);
-        trap(&old.join("votes-0"), &bait);
-        symlink(old.join("votes-0"), old.join("steps")).unwrap();
-        assert_eq!(prepare(Some(&old), &new, &|| true).unwrap(), 7);
-        assert_eq!(fs::read(new.join("images/plain")).unwrap(), b"its own");
-        assert_eq!(fs::read_dir(&new).unwrap().count(), 1);
     }
 
     #[test]

@@ -31,6 +31,8 @@ const REPLY_BYTES: usize = 4096;
 #[derive(Default)]
 pub struct Incarnation {
     pub number: u64,
+    /// It is not told of the site's other data folders.
+    pub is_cold: bool,
     /// Its warden has signed a ticket for it, or it is a founder.
     pub has_ticket: Cell<bool>,
     pub is_compromised: Cell<bool>,
@@ -85,6 +87,7 @@ impl Process {
             site,
             incarnation: incarnation.number,
             vault,
+            sources: if incarnation.is_cold { Vec::new() } else { life.other_folders() },
             listen: Network::host_of(site),
             conduct: tap.clone(),
             policy: setup.policy,

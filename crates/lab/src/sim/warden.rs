@@ -135,14 +135,10 @@ impl Warden {
         }
         let (site, number) = (self.machine.site, self.incarnation.number + 1);
         tracing::info!(site, number, is_cold, "a recovery begins");
-        let (disk, life) = (&self.machine.disk, Life::new(self.machine.clone(), number));
+        let life = Life::new(self.machine.clone(), number);
         let made = life.make_dirs(&format!("data/{number}")).and_then(|()| life.sync_dir("data"));
         made.expect("the disk is well");
-        for folder in VERSIONS.iter().filter(|_| !is_cold) {
-            let old = disk.backup(&format!("data/{}/{folder}", number - 1));
-            disk.restore(&format!("data/{number}/{folder}"), old);
-        }
-        let incarnation = Incarnation { number, ..Incarnation::default() };
+        let incarnation = Incarnation { number, is_cold, ..Incarnation::default() };
         self.candidate = Some(Candidate {
             incarnation: incarnation.into(),
             process: None,

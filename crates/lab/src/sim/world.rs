@@ -158,7 +158,7 @@ impl World {
         machine.disk.restore("data", disk.backup("data"));
         let life = Life::new(machine.into(), incarnation);
         let host = Host { inner: self.context.child("checker"), life };
-        let load = || septet_replica::stored_version(host, &self.setup.cluster).now_or_never();
+        let load = || septet_replica::stored_version(&host, &self.setup.cluster).now_or_never();
         log::muted(load).expect("nothing waits on this disk").ok().flatten()
     }
 

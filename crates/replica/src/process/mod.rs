@@ -7,11 +7,15 @@ mod http;
 mod metrics;
 mod operators;
 mod page;
+mod strays;
 mod warden;
 
 pub use disk::open_secrets_on;
 
-use crate::{Conduct, Config, Policy, Replica, Unfit, store::image};
+use crate::{
+    Conduct, Config, Policy, Replica, Unfit,
+    store::{self, DataFolder, FolderOnDisk},
+};
 use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_macros::select;
@@ -65,6 +69,8 @@ pub struct Setup {
     pub transfer_bytes_per_s: Option<NonZeroU64>,
     /// Holds a folder for each incarnation's votes and versions.
     pub data_dir: PathBuf,
+    /// The site's other data folders, from which it may inherit a version.
+    pub sources: Vec<PathBuf>,
     /// Holds a folder for each incarnation's secrets.
     pub secrets_dir: PathBuf,
     /// The address for the peer ports.
@@ -89,7 +95,7 @@ pub fn prepare(data_dir: &Path, incarnation: u64, tries: [&Trie; 2]) -> anyhow::
     let folder = data_dir.join(incarnation.to_string());
     let made = std::fs::create_dir_all(&folder).and_then(|()| File::open(data_dir)?.sync_all());
     made.with_context(|| format!("cannot make {}", folder.display()))?;
-    runner(&folder).start(|ctx| async move { image::write(&ctx, tries, None).await })
+    runner(&folder).start(|ctx| async move { store::store_unsealed(&ctx, tries).await })
 }
 
 /// Runs the replica until its warden retires it or is gone.
@@ -107,11 +113,14 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let cluster = Arc::new(cluster);
     let vault =
         disk::open_secrets(&secrets_dir, &folder, (&cluster, site, incarnation), setup.is_new)?;
+    strays::rename(&folder);
+    let source = |path| Arc::new(FolderOnDisk(path)) as Arc<dyn DataFolder>;
     let config = Config {
         cluster,
         site,
         incarnation,
         vault,
+        sources: setup.sources.into_iter().map(source).collect(),
         listen,
         conduct: setup.conduct,
         policy: setup.policy,

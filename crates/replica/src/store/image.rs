@@ -1,64 +1,61 @@
-//! A whole state in one file, named by its height: the chunks of both tries, and then its seal.
+//! A whole state in one file: the chunks of both tries, and then its seal.
 
 use super::{
     pace::Pace,
-    records::{self, Records},
+    prune::{self, StoredFile},
+    records::{Reader, Writer},
 };
 use crate::{encode, transfer::Table};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use commonware_runtime::{Clock, Storage};
+use commonware_runtime::{Blob, Clock, ReadOptions, Storage};
 use rayon::prelude::*;
 use septet_zone::{
     Seal,
     trie::{Prefix, Subtree, Trie},
 };
 
-pub const FOLDER: &str = "images";
+pub const PARTITION: &str = "images";
 const CHUNK_BYTES: usize = 256 << 10;
 /// The disk gets an image in pieces of this size. One flush of a whole image would hold up the
 /// votes and versions behind it for a third of a second.
-const FLUSH_BYTES: usize = 4 << 20;
+pub const FLUSH_BYTES: usize = 4 << 20;
+/// Several times the size of the last record.
+const MAX_END_BYTES: u64 = 1024;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Record {
     Chunk(Table, Prefix, Bytes),
-    /// The imported zone has no seal.
+    /// The imported zone has no seal, and neither has an unfinished transfer.
     End(Option<Seal>),
 }
 
-/// What could be read. Only a seal can tell whether it is all there.
-#[derive(Default)]
-pub struct Image {
-    pub height: u64,
-    pub tries: [Trie; 2],
-    pub seal: Option<Seal>,
-    /// Its writer got to the end.
-    finished: bool,
-}
-
-/// Replaces all other images, without rests.
+/// Writes a new image beside the others. Its name is its height if that is free, but only for
+/// people to read.
 pub async fn write(
-    storage: &(impl Storage + Clock),
-    tries: [&Trie; 2],
-    seal: Option<&Seal>,
-) -> anyhow::Result<()> {
-    let height = write_beside(storage, tries, seal, &Pace::hurried()).await?;
-    keep_only(storage, height, &Pace::hurried()).await
-}
-
-/// Leaves the images of other heights, and gives this one's.
-pub async fn write_beside(
-    storage: &(impl Storage + Clock),
+    ctx: &(impl Storage + Clock),
     tries: [&Trie; 2],
     seal: Option<&Seal>,
     pace: &Pace,
-) -> anyhow::Result<u64> {
+) -> anyhow::Result<StoredFile> {
     let height = seal.map_or(0, |seal| seal.claim.height);
-    if records::list(storage, FOLDER).await?.contains(&height) {
-        records::wear_away(storage, FOLDER, height, pace).await?;
+    let mut file = Writer::create(ctx, PARTITION, height).await?;
+    let written = fill(ctx, &mut file, tries, seal, pace).await;
+    let (number, size) = (file.number, file.size);
+    drop(file);
+    if written.is_err() {
+        prune::unfinished_image(ctx, number).await;
     }
-    let mut file = Records::open(storage, FOLDER, height).await?;
+    written.map(|()| StoredFile { partition: PARTITION, number, size, height, flaw: None })
+}
+
+async fn fill(
+    clock: &impl Clock,
+    file: &mut Writer<impl Blob>,
+    tries: [&Trie; 2],
+    seal: Option<&Seal>,
+    pace: &Pace,
+) -> anyhow::Result<()> {
     let (mut batch, mut batch_bytes) = (Vec::new(), 0);
     for (table, trie) in Table::BOTH.into_iter().zip(tries) {
         let mut prefixes = vec![Prefix::ALL];
@@ -71,60 +68,53 @@ pub async fn write_beside(
             batch_bytes += record.len();
             batch.push(record);
             if batch_bytes >= FLUSH_BYTES {
-                pace.step(storage, file.append(&std::mem::take(&mut batch))).await?;
+                pace.step(clock, file.append(&std::mem::take(&mut batch))).await?;
                 batch_bytes = 0;
             }
         }
     }
     // The end is written apart, so that it cannot reach the disk before the rest.
     file.append(&batch).await?;
-    file.append([&encode(&Record::End(seal.cloned()))]).await?;
-    Ok(height)
+    file.append([&encode(&Record::End(seal.cloned()))]).await
 }
 
-pub async fn keep_only(
-    storage: &(impl Storage + Clock),
-    height: u64,
-    pace: &Pace,
-) -> anyhow::Result<()> {
-    for other in records::list(storage, FOLDER).await?.into_iter().filter(|h| *h != height) {
-        records::wear_away(storage, FOLDER, other, pace).await?;
+/// An image's file, and what its last record alleges.
+pub struct Image<B> {
+    pub file: Reader<B>,
+    /// Whether its writer got to the end.
+    pub is_finished: bool,
+    pub seal: Option<Seal>,
+}
+
+impl<B: Blob> Image<B> {
+    /// Reads only the last record.
+    pub async fn open(file: Reader<B>) -> anyhow::Result<Self> {
+        let last = file.last_record(MAX_END_BYTES).await?;
+        Ok(match last.and_then(|record| borsh::from_slice(&record).ok()) {
+            Some(Record::End(seal)) => Self { file, is_finished: true, seal },
+            _ => Self { file, is_finished: false, seal: None },
+        })
     }
-    Ok(())
-}
 
-/// The newest finished image, or else what is left of the oldest.
-pub async fn read_newest(storage: &(impl Storage + Clock)) -> anyhow::Result<Image> {
-    let mut image = Image::default();
-    for height in records::list(storage, FOLDER).await?.into_iter().rev() {
-        if !image.finished {
-            image = Image { height, ..Image::default() };
-            read(storage, &mut image).await?;
-        }
+    pub fn height(&self) -> u64 {
+        self.seal.as_ref().map_or(0, |seal| seal.claim.height)
     }
-    // Or each crash while writing one would leave less room for the next attempt.
-    keep_only(storage, image.height, &Pace::hurried()).await?;
-    Ok(image)
-}
 
-async fn read(storage: &impl Storage, image: &mut Image) -> anyhow::Result<()> {
-    let mut file = Records::open(storage, FOLDER, image.height).await?;
-    file.sync().await?;
-    while let Some(records) = file.read().await? {
-        let decode = |record: &Bytes| match borsh::from_slice(record).ok()? {
-            Record::Chunk(table, prefix, chunk) => {
-                Some(Ok((table, Subtree::decode(prefix, &chunk).ok()?)))
-            }
-            Record::End(seal) => Some(Err(seal)),
-        };
-        for decoded in records.par_iter().filter_map(decode).collect::<Vec<_>>() {
-            match decoded {
-                Ok((table, subtree)) => {
-                    image.tries[table as usize] = image.tries[table as usize].graft(subtree)
+    /// Reads what it can. Only a seal can tell whether that is all.
+    pub async fn read(&mut self) -> anyhow::Result<[Trie; 2]> {
+        let mut tries = <[Trie; 2]>::default();
+        // The page cache will do: the last record is written only once these are flushed.
+        while let Some(records) = self.file.read(ReadOptions::default()).await? {
+            let decode = |(_, record): &(u64, Bytes)| match borsh::from_slice(record).ok()? {
+                Record::Chunk(table, prefix, chunk) => {
+                    Some((table, Subtree::decode(prefix, &chunk).ok()?))
                 }
-                Err(seal) => (image.seal, image.finished) = (seal, true),
+                Record::End(_) => None,
+            };
+            for (table, subtree) in records.par_iter().filter_map(decode).collect::<Vec<_>>() {
+                tries[table as usize] = tries[table as usize].graft(subtree);
             }
         }
+        Ok(tries)
     }
-    Ok(())
 }

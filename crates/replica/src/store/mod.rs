@@ -2,43 +2,46 @@
 //!
 //! Storing a version is one append and one flush. When the journal has grown to a fixed part of
 //! the state, a new image is written beside the traffic, and all before it is dropped, both at
-//! a [`Pace`] that leaves the disk to the traffic.
+//! a [`Pace`] that leaves the disk to the traffic. [`load`] does all reading, and [`prune`] all
+//! deleting.
 
-pub mod image;
+mod image;
 mod journal;
+mod load;
 mod pace;
+mod prune;
 mod records;
+mod source;
 #[cfg(test)]
 mod tests;
 
 pub use journal::Journal;
+pub use load::{Found, Loader, stored_version};
+pub use source::{DataFolder, FolderOnDisk, ReadOnlyFile};
 
-use crate::{Runtime, meter::Stage, served::served, shared::Shared, transfer::History};
+use crate::{Runtime, meter::Stage, problems::Problems, shared::Shared};
 use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Handle, Storage};
+use commonware_utils::sync::Mutex;
+use load::Loaded;
 use pace::Pace;
-use septet_ledger::{Cluster, State, Step, Version};
-use septet_server::{Serials, Served};
-use septet_zone::{
-    Seal,
-    trie::{Changes, Trie},
-};
+use prune::StoredFile;
+use records::Flaw;
+use septet_ledger::{ProblemKind, State, Version};
+use septet_zone::{Seal, trie::Trie};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
 /// Versions that may wait for the disk before the pipeline does.
 pub const MAX_QUEUED_VERSIONS: usize = 1024;
 const STEPS: &str = "steps";
-/// At start, steps are merged up to this many changes and applied at once, on several cores.
-/// Each change holds some 3 kB twice meanwhile, and the allocator gives little of that back.
-const REPLAY_CHANGES: usize = 8192;
 
 /// When the store begins a new segment or image. Only tests and the simulator change the defaults.
 #[derive(Clone, Copy, Debug)]
 pub struct StoreLimits {
-    /// A segment of the journal is closed once it has this size.
+    /// A segment of the journal is closed at this size.
     pub segment_bytes: u64,
     /// The journal may grow to this, or to a quarter of the state if that is more.
     pub min_journal_bytes: u64,
@@ -56,101 +59,111 @@ pub struct ToStore {
     pub step: Option<Bytes>,
 }
 
-/// What a replica finds on its disk.
-pub enum Found {
-    Genesis(State),
-    Sealed(Arc<Version>),
-    /// Nothing that can be believed. Parts of it may still spare a transfer some work.
-    Remains([Trie; 2]),
-}
-
 pub struct Store<E: Runtime> {
     ctx: E,
-    journal: Journal<E>,
     limits: StoreLimits,
+    journal: Journal<E>,
+    /// The images, and the segments that the journal has given up for deletion.
+    files: Arc<Mutex<Vec<StoredFile>>>,
     /// What earlier runs had left in the journal, until the first image is begun.
     inherited_bytes: u64,
+    /// A file was found damaged, and the next image will make up for it.
+    is_damaged: bool,
     /// Writes an image, and removes what that makes needless.
     imaging: Option<(Handle<anyhow::Result<()>>, Pace)>,
 }
 
 /// Writes the zone from which a founding incarnation starts.
 pub async fn store_imported(storage: &(impl Storage + Clock), zone: &Trie) -> anyhow::Result<()> {
-    image::write(storage, [zone, &Trie::default()], None).await
+    store_unsealed(storage, [zone, &Trie::default()]).await
 }
 
-/// The sealed version that a replica would load from this storage. It may tidy the storage.
-pub async fn stored_version(
-    ctx: impl Runtime,
-    cluster: &Cluster,
-) -> anyhow::Result<Option<Arc<Version>>> {
-    let (history, serials) = Default::default();
-    match Store::open(ctx, cluster, &history, (&serials, 0), StoreLimits::default()).await?.1 {
-        Found::Sealed(version) => Ok(Some(version)),
-        Found::Genesis(_) | Found::Remains(_) => Ok(None),
-    }
+/// As [`store_imported`], with the books that a re-founded cluster carries over.
+pub async fn store_unsealed(ctx: &(impl Storage + Clock), tries: [&Trie; 2]) -> anyhow::Result<()> {
+    image::write(ctx, tries, None, &Pace::hurried()).await.map(drop)
 }
 
 impl<E: Runtime> Store<E> {
-    /// Reads the disk, and shows the latest steps to `history` and `serials`.
+    /// Reads the replica's own folder, which is known to have held a version at `stored_before`.
+    /// It needs no room on the disk.
     pub async fn open(
         ctx: E,
-        cluster: &Cluster,
-        history: &History,
-        (serials, date_ms): (&Serials, u64),
         limits: StoreLimits,
+        loader: Loader<'_>,
+        stored_before: u64,
+        problems: &Problems,
     ) -> anyhow::Result<(Self, Found)> {
-        let image::Image { height, tries, seal, .. } = image::read_newest(&ctx).await?;
-        let mut replay = Replay { height, tries, seal, changes: Default::default() };
-        if height == 0 {
-            // The image of the imported zone lacks the books that follow from genesis.
-            replay.tries[1] = State::books_at_genesis(cluster, &replay.tries[1]);
+        let Loaded { found, is_complete, base, files } = loader.own(&ctx).await?;
+        // A crash tears only what was never flushed, so a tear that has cost something is damage.
+        let has_lost = found.height() < stored_before || (!is_complete && stored_before > 0);
+        let is_base = |file: &StoredFile| base.as_ref().is_some_and(|it| it.name() == file.name());
+        let (mut files, damaged): (Vec<_>, Vec<_>) = files.into_iter().partition(|file| {
+            file.flaw.is_none_or(|flaw| flaw == Flaw::Torn && !has_lost && !is_base(file))
+        });
+        for file in &damaged {
+            problems.raise(ProblemKind::DamagedFile, format!("{} is damaged", file.name()));
         }
-        let read = |record: Bytes| {
-            let step: Step = borsh::from_slice(&record).ok()?;
-            let height = step.seal.claim.height;
-            if step.after == replay.height {
-                history.push_step(step.after, &record);
-                let (claim, leaves) = (&step.seal.claim, step.zone.len());
-                let is_wanted = serials.wants(claim.time_ms, date_ms)
-                    && replay.seal.as_ref().is_none_or(|seal| seal.claim.serial != claim.serial);
-                replay.take(step);
-                if let Some(first) = is_wanted.then(|| replay.served(cluster)).flatten() {
-                    serials.push(first, leaves);
-                }
-            }
-            Some(height)
-        };
-        let journal =
-            Journal::open(ctx.child("journal"), STEPS, limits.segment_bytes, read).await?;
-        let found = replay.finish(cluster);
-        match &found {
-            Found::Sealed(version) => history.push_version(version),
-            Found::Genesis(_) | Found::Remains(_) => history.clear(),
+        // Otherwise each crash while writing an image would leave less room for the next attempt.
+        if let Some(base) = base.as_ref().filter(|_| !has_lost) {
+            files = prune::superseded_by(&ctx, base, files, &Pace::hurried()).await;
         }
-        Ok((
-            Self { ctx, inherited_bytes: journal.size_bytes(), journal, limits, imaging: None },
-            found,
-        ))
+        let is_damaged = !damaged.is_empty();
+        let (segments, images) =
+            files.into_iter().chain(damaged).partition(|f| f.partition == STEPS);
+        let journal = Journal::resume(ctx.child("journal"), STEPS, limits.segment_bytes, segments);
+        let (files, inherited_bytes) = (Arc::new(Mutex::new(images)), journal.size_bytes());
+        let store =
+            Self { ctx, limits, journal, files, inherited_bytes, is_damaged, imaging: None };
+        Ok((store, found))
     }
 
-    /// Replaces an image that was not to be believed with what a transfer has made of it so far.
-    pub fn keep_remains(&self, [zone, books]: [Trie; 2]) -> impl Future<Output = ()> + use<E> {
-        let write = move |ctx| async move { image::write(&ctx, [&zone, &books], None).await };
-        let written = self.ctx.child("remains").dedicated().spawn(write);
+    /// Takes the best that the site's other folders hold, unless `own` is a sealed version.
+    ///
+    /// Rule: an inherited version counts as stored only once it is flushed in this folder. It is
+    /// written anew from the verified tries, so no name or stray byte comes with it.
+    pub async fn inherit(
+        &mut self,
+        own: Found,
+        sources: &[Arc<dyn DataFolder>],
+        loader: Loader<'_>,
+    ) -> anyhow::Result<Found> {
+        let (mut best, mut origin) = (own, None);
+        if matches!(best, Found::Sealed(_)) {
+            return Ok(best);
+        }
+        for source in sources {
+            let found = loader.foreign::<E::Blob>(&**source).await?;
+            if found.rank() > best.rank() {
+                (best, origin) = (found, Some(source.name()));
+            }
+        }
+        let Some(from) = origin else { return Ok(best) };
+        loader.history.inspect(|history| history.clear());
+        match &best {
+            Found::Sealed(version) => self.replace(version).await?,
+            Found::Genesis(state) => {
+                self.write_image(tries_of(state), None, Pace::hurried()).await??
+            }
+            Found::Remains(_) => return Ok(best),
+        }
+        tracing::info!(height = best.height(), from, "inherited a version");
+        Ok(best)
+    }
+
+    /// Keeps what a transfer has fetched so far, in place of the last such checkpoint.
+    pub fn keep_remains(&self, tries: [Trie; 2]) -> impl Future<Output = ()> + use<E> {
+        let written = self.write_image(tries, None, Pace::hurried());
         // A disk that fails here fails again when the version is stored.
         async move { drop(written.await) }
     }
 
-    /// Replaces all that is on disk with `version`.
-    pub async fn replace(&mut self, version: &Arc<Version>) -> anyhow::Result<()> {
+    /// Stores `version` as an image, in place of all that is no newer.
+    pub async fn replace(&mut self, version: &Version) -> anyhow::Result<()> {
         if let Some((imaging, pace)) = self.imaging.take() {
             pace.hurry();
-            imaging.await??;
+            let _superseded = imaging.await?;
         }
-        self.journal.begin_segment().await?;
-        let needless = self.journal.disown(u64::MAX);
-        self.write_image(version.clone(), needless, Pace::hurried()).await?
+        self.begin_image(version, Pace::hurried()).await?
     }
 
     /// Stores versions in order. Those that came during one flush share the next.
@@ -170,7 +183,12 @@ impl<E: Runtime> Store<E> {
             select! {
                 outcome = imaged => {
                     self.imaging = None;
-                    outcome??;
+                    // The journal still holds everything. Another image is due when it has grown
+                    // by as much again.
+                    match outcome? {
+                        Ok(()) => shared.problems.clear(ProblemKind::DiskFull),
+                        Err(error) => shared.problems.raise(ProblemKind::DiskFull, format!("{error:#}")),
+                    }
                 },
                 _ = queue.recv_many(&mut batch, MAX_QUEUED_VERSIONS) => {
                     let newest = batch.last().context("the pipeline has stopped")?.version.clone();
@@ -178,7 +196,7 @@ impl<E: Runtime> Store<E> {
                     self.store(batch).await?;
                     heights.into_iter().for_each(|h| shared.meter.passed(Stage::Storing, h));
                     shared.stored.set(Some(newest.clone()));
-                    self.image_if_due(newest).await?;
+                    self.image_if_due(&newest);
                 },
             }
         }
@@ -198,96 +216,54 @@ impl<E: Runtime> Store<E> {
         self.journal.append(&steps).await
     }
 
-    async fn image_if_due(&mut self, version: Arc<Version>) -> anyhow::Result<()> {
-        let state = version.state();
-        let state_bytes = state.zone.size_bytes() + state.books.size_bytes();
-        let limit = self.limits.min_journal_bytes.max(state_bytes / 4);
+    fn image_if_due(&mut self, version: &Version) {
+        let State { zone, books, .. } = version.state();
+        let limit = self.limits.min_journal_bytes.max((zone.size_bytes() + books.size_bytes()) / 4);
         // The first signing rewrites every leaf once, so one image at its end is enough.
-        if !version.seal().claim.whole || self.journal.size_bytes() <= limit {
-            return Ok(());
+        if !version.seal().claim.whole || (self.journal.size_bytes() <= limit && !self.is_damaged) {
+            return;
         }
         match &self.imaging {
             // The next one is due already, and rests would let the journal grow without bound.
             Some((_, pace)) => pace.hurry(),
             None => {
-                self.journal.begin_segment().await?;
                 // If the last run did not get through with rests, this one may not either.
                 let is_overdue = std::mem::take(&mut self.inherited_bytes) > limit;
                 let pace = if is_overdue { Pace::hurried() } else { Pace::restful() };
-                let needless = self.journal.disown(version.height());
-                self.imaging = Some((self.write_image(version, needless, pace.clone()), pace));
+                self.imaging = Some((self.begin_image(version, pace.clone()), pace));
             }
         }
-        Ok(())
     }
 
-    /// Once it is on disk, the other images and the `needless` segments of the journal go.
+    fn begin_image(&mut self, version: &Version, pace: Pace) -> Handle<anyhow::Result<()>> {
+        self.is_damaged = false;
+        self.journal.close_segment();
+        self.files.lock().extend(self.journal.disown(version.height()));
+        self.write_image(tries_of(version.state()), Some(version.seal().clone()), pace)
+    }
+
+    /// Once the image is on disk, the files that it supersedes go. One image is written at a time.
     fn write_image(
         &self,
-        version: Arc<Version>,
-        needless: Vec<u64>,
+        tries: [Trie; 2],
+        seal: Option<Seal>,
         pace: Pace,
     ) -> Handle<anyhow::Result<()>> {
+        let files = self.files.clone();
         self.ctx.child("image").dedicated().spawn(move |ctx| async move {
-            let tries = [&version.state().zone, &version.state().books];
-            let height = image::write_beside(&ctx, tries, Some(version.seal()), &pace).await?;
-            tracing::debug!(height, "wrote an image");
-            // It keeps in memory all that has changed since.
-            drop(version);
-            image::keep_only(&ctx, height, &pace).await?;
-            for segment in needless {
-                records::wear_away(&ctx, STEPS, segment, &pace).await?;
-            }
-            tracing::debug!(height, "removed all before the image");
+            let image = image::write(&ctx, tries.each_ref(), seal.as_ref(), &pace).await?;
+            tracing::debug!(height = image.height, "wrote an image");
+            // They keep in memory all that has changed since.
+            drop(tries);
+            let older = std::mem::take(&mut *files.lock());
+            let kept = prune::superseded_by(&ctx, &image, older, &pace).await;
+            tracing::debug!(height = image.height, "removed all before the image");
+            files.lock().extend(kept.into_iter().chain([image]));
             Ok(())
         })
     }
 }
 
-/// An image, with the steps after it that have been read so far.
-struct Replay {
-    height: u64,
-    tries: [Trie; 2],
-    seal: Option<Seal>,
-    changes: [Changes; 2],
-}
-
-impl Replay {
-    fn take(&mut self, step: Step) {
-        self.height = step.seal.claim.height;
-        self.seal = Some(step.seal);
-        self.changes[0].extend(step.zone);
-        self.changes[1].extend(step.books);
-        if self.changes[0].len() + self.changes[1].len() > REPLAY_CHANGES {
-            self.apply();
-        }
-    }
-
-    fn apply(&mut self) {
-        for (trie, changes) in self.tries.iter_mut().zip(&mut self.changes) {
-            *trie = trie.apply(&std::mem::take(changes));
-        }
-    }
-
-    /// The version so far. The disk is no more believed about this one than about the last.
-    fn served(&mut self, cluster: &Cluster) -> Option<Arc<Served>> {
-        self.apply();
-        served(cluster, &Version::verify(cluster, self.tries.clone(), self.seal.clone()?).ok()?)
-    }
-
-    fn finish(mut self, cluster: &Cluster) -> Found {
-        self.apply();
-        let found = match self.seal {
-            None => State::at_start(cluster, self.tries.clone()).map(Found::Genesis),
-            Some(seal) => {
-                Version::verify(cluster, self.tries.clone(), seal).map(|v| Found::Sealed(v.into()))
-            }
-        };
-        found.unwrap_or_else(|unsound| {
-            if !self.tries[0].is_empty() {
-                tracing::warn!("the state on this disk is not to be believed: {unsound}");
-            }
-            Found::Remains(self.tries)
-        })
-    }
+fn tries_of(state: &State) -> [Trie; 2] {
+    [state.zone.clone(), state.books.clone()]
 }

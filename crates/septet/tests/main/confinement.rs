@@ -40,6 +40,7 @@ fn attack(site: &Machine, warden: i32, round: &str) -> Vec<(&'static str, bool)>
         ("link to it", fs::hard_link(path("warden/site.key"), own).is_ok()),
         ("read a successor's secret", File::open(path("secrets/2/identity")).is_ok()),
         ("plant a successor", fs::create_dir(path("data").join(round)).is_ok()),
+        ("change a source", File::options().append(true).open(path("data/0/steps/0")).is_ok()),
         ("change the pin", File::options().append(true).open(path("site.toml")).is_ok()),
         ("lock out", fs::set_permissions(path("data"), Permissions::from_mode(0o700)).is_ok()),
         ("give orders", UnixStream::connect(site.path("control.sock")).is_ok()),
@@ -57,6 +58,7 @@ fn a_replica_reaches_only_its_own_folders() {
     let site = init(1, 5300);
     site.write("site/secrets/2/identity", "secret");
     site.write("site/data/1/stamp", "");
+    site.write("site/data/0/steps/0", "inherited");
     let _control = UnixListener::bind(site.path("control.sock")).unwrap();
     let _store = UnixDatagram::bind(site.path("store")).unwrap();
 
@@ -66,7 +68,9 @@ fn a_replica_reaches_only_its_own_folders() {
         assert!(has_worked, "even a free process cannot {attack}");
     }
     let confined = || {
-        let confinement = confine(&Folder::new(site.path("site")), 1).unwrap();
+        let confinement =
+            confine(&Folder::new(site.path("site")), 1, &[site.path("site/data/0")]).unwrap();
+        assert_eq!(site.read("site/data/0/steps/0"), "inherited");
         site.write("site/data/1/votes/1", "its own");
         site.write("site/secrets/1/share", "its own");
         // Threads that it starts are bound too.

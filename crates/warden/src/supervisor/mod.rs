@@ -293,7 +293,7 @@ impl Warden {
             return Ok(format!("the replica already runs, as process {}", replica.pid()));
         }
         self.recovery.iter_mut().for_each(Recovery::make_way);
-        let mut replica = self.spawn(self.incarnation, false)?;
+        let mut replica = self.spawn(self.incarnation, false, false)?;
         self.hand_doors_to(&mut replica)?;
         let pid = replica.pid();
         self.folder.set_pid(pid)?;
@@ -302,10 +302,13 @@ impl Warden {
         Ok(format!("the replica runs, as process {pid}"))
     }
 
-    fn spawn(&mut self, incarnation: u64, is_new: bool) -> Result<Child> {
+    fn spawn(&mut self, incarnation: u64, is_new: bool, is_cold: bool) -> Result<Child> {
         let mut command = self.binary.command();
         command.arg("replica").arg("--dir").arg(self.folder.path());
         command.arg("--incarnation").arg(incarnation.to_string());
+        for source in inheritance::sources(&self.folder, incarnation).iter().filter(|_| !is_cold) {
+            command.arg("--source").arg(source);
+        }
         command.args(is_new.then_some("--new")).args(&self.options.replica_args);
         let (unbound, porter) = self.pass_doors(incarnation, &mut command)?;
         let events = self.events.clone();

@@ -1,15 +1,27 @@
 //! The runtime's storage on the simulated disk. It takes the steps that the real runtime takes:
 //! a partition is a directory in the incarnation's data folder, and a blob is a file in it.
 
-use super::{Host, Life, disk::split, steps};
+use super::{
+    Host, Life, Machine,
+    disk::{File, Inode, split},
+    steps,
+};
 use commonware_runtime::{
     Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
 };
-use std::{io, ops::RangeInclusive};
+use septet_replica::{DataFolder, ReadOnlyFile};
+use std::{io, ops::RangeInclusive, sync::Arc};
 
 impl Life {
     fn partition(&self, partition: &str) -> String {
         format!("data/{}/{partition}", self.incarnation)
+    }
+
+    /// The data folders of the site's other incarnations, newest first.
+    pub fn other_folders(&self) -> Vec<Arc<dyn DataFolder>> {
+        let numbers = self.machine.disk.incarnations("data").into_iter().rev();
+        let others = numbers.filter(|number| *number != self.incarnation);
+        others.map(|number| Arc::new(OtherFolder(self.machine.clone(), number)) as _).collect()
     }
 
     /// Gives `outcome` to a process that is alive. One that has died at this step never returns.
@@ -73,6 +85,37 @@ impl Storage for Host {
         let names = self.life.machine.disk.list(&self.life.partition(partition));
         let names = names.map_err(|_| Error::PartitionMissing(partition.into()))?;
         Ok(names.iter().filter_map(|name| hex::decode(name).ok()).collect())
+    }
+}
+
+/// The data folder of the incarnation with this number, as its successor reads it.
+struct OtherFolder(Arc<Machine>, u64);
+
+impl DataFolder for OtherFolder {
+    fn name(&self) -> String {
+        format!("data/{}", self.1)
+    }
+
+    fn open_files(&self, partition: &str) -> Vec<(String, Box<dyn ReadOnlyFile>)> {
+        let (disk, dir) = (&self.0.disk, format!("{}/{partition}", self.name()));
+        let open = |name: String| {
+            let file = disk.file(&format!("{dir}/{name}")).ok()?;
+            Some((name, Box::new(OtherFile(file)) as _))
+        };
+        disk.list(&dir).unwrap_or_default().into_iter().filter_map(open).collect()
+    }
+}
+
+struct OtherFile(Inode<File>);
+
+impl ReadOnlyFile for OtherFile {
+    fn size(&self) -> u64 {
+        self.0.lock().cached.len() as u64
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let file = self.0.lock();
+        io::Read::read_exact(&mut file.cached.get(offset as usize..).unwrap_or_default(), buffer)
     }
 }
 

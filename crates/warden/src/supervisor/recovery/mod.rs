@@ -7,13 +7,7 @@
 mod setbacks;
 
 use super::{Backoff, Warden};
-use crate::{
-    child::Child,
-    control::Call,
-    inheritance::{self, Preparation},
-    record::Candidate,
-    schedule::unix_ms,
-};
+use crate::{child::Child, control::Call, inheritance, record::Candidate, schedule::unix_ms};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
     Candidacy,
@@ -55,7 +49,6 @@ struct Attempt {
     candidate: Candidate,
     /// This very run of the warden began it, and so knows for certain whether it has a ticket.
     is_own: bool,
-    preparation: Option<Preparation>,
     child: Option<Child>,
     /// It answers on the sockets, since no other replica runs.
     stands_in: bool,
@@ -103,7 +96,6 @@ impl Recovery {
 impl Attempt {
     fn progress(&self) -> (String, Option<f64>) {
         let (stage, done) = match self {
-            Attempt { preparation: Some(_), .. } => ("is being prepared", None),
             Attempt { candidate: Candidate { keys: Some(_), .. }, stuck_at: None, .. } => {
                 ("has a ticket, and waits for a quorum of sites", None)
             }
@@ -186,11 +178,6 @@ impl Warden {
         let Some(attempt) = &mut recovery.attempt else {
             return if now >= recovery.retry_at { self.begin_candidate() } else { Ok(()) };
         };
-        if let Some(preparation) = &mut attempt.preparation {
-            let Some(bytes) = preparation.outcome().transpose()? else { return Ok(()) };
-            info!(incarnation = attempt.candidate.number, bytes, "recovery: prepared");
-            attempt.preparation = None;
-        }
         if let Some(child) = attempt.child.take_if(Child::is_dead) {
             if std::mem::take(&mut attempt.stands_in) {
                 let _ = std::fs::remove_file(self.folder.pid_file());
@@ -245,15 +232,10 @@ impl Warden {
         if self.config.stop_first && !recovery.has_restarted_old {
             self.set_aside();
         }
-        let is_bare = keys.is_none() && !self.folder.data_of(number).exists();
-        let from = Some(self.incarnation).filter(|_| !cold);
-        let prepare =
-            || Preparation::begin(&self.folder, from, number, std::mem::take(&mut self.litter));
         let recovery = self.recovery.as_mut().expect("a recovery is under way");
         recovery.attempt = Some(Attempt {
             candidate,
             is_own,
-            preparation: is_bare.then(prepare),
             child: None,
             stands_in: false,
             give_up_at: Instant::now() + recovery.patience,
@@ -268,8 +250,15 @@ impl Warden {
     }
 
     fn start_candidate(&mut self) -> Result<()> {
-        let Candidate { number, keys, .. } = self.current_attempt().expect("one is due").candidate;
-        let mut child = self.spawn(number, keys.is_none())?;
+        let Candidate { number, keys, cold } =
+            self.current_attempt().expect("one is due").candidate;
+        if keys.is_none() && !self.folder.data_of(number).exists() {
+            // Dropping the litter waits for the room that it takes.
+            drop(std::mem::take(&mut self.litter));
+            crate::files::create_private_dir(&self.folder.data_of(number))?;
+            info!(incarnation = number, "recovery: prepared");
+        }
+        let mut child = self.spawn(number, keys.is_none(), cold)?;
         crate::files::write(&self.folder.candidate_pid_file(), format!("{}\n", child.pid()))?;
         info!(incarnation = number, process = child.pid(), "recovery: started");
         keys.into_iter().for_each(|keys| child.order(&self.ticket(keys)));

@@ -1,12 +1,14 @@
 //! What a crash or a bad disk leaves of journals and images, on a simulated disk.
 
-use super::{records::Records, *};
+mod inheritance;
+
+use super::{records::Writer, *};
 use crate::encode;
 use commonware_runtime::{
     Blob, BlobVersion, Metrics, ReadOptions, Runner as _, Storage, Supervisor, WriteOptions,
     deterministic::{Context, Runner},
 };
-use septet_ledger::testing::Log;
+use septet_ledger::{Step, testing::Log};
 
 const HEADER_BYTES: usize = 16;
 
@@ -112,21 +114,40 @@ fn log() -> Log {
     log
 }
 
-async fn reopen(ctx: &Context, log: &Log) -> (Store<Context>, Option<u64>) {
-    let opened = Store::open(
-        ctx.child("store"),
-        &log.cluster,
-        &History::default(),
-        (&Default::default(), 0),
-        Default::default(),
-    )
-    .await
-    .unwrap();
-    match opened {
-        (store, Found::Sealed(version)) => (store, Some(version.height())),
-        (store, Found::Genesis(_)) => (store, Some(0)),
-        (store, Found::Remains(_)) => (store, None),
-    }
+fn loader(log: &Log) -> Loader<'_> {
+    Loader { cluster: &log.cluster, history: None, serials: None }
+}
+
+async fn open_store<E: Runtime>(
+    ctx: &E,
+    log: &Log,
+    stored_before: u64,
+    problems: &Problems,
+) -> (Store<E>, Found) {
+    let limits = StoreLimits::default();
+    Store::open(ctx.child("store"), limits, loader(log), stored_before, problems).await.unwrap()
+}
+
+async fn reopen<E: Runtime>(ctx: &E, log: &Log) -> (Store<E>, Option<u64>) {
+    let (store, found) = open_store(ctx, log, 0, &Problems::default()).await;
+    (store, (!matches!(found, Found::Remains(_))).then(|| found.height()))
+}
+
+/// Appends a file with one record to a partition.
+async fn plant(ctx: &Context, partition: &str, number: u64, record: &Bytes) {
+    Writer::create(ctx, partition, number).await.unwrap().append([record]).await.unwrap();
+}
+
+async fn rename(ctx: &Context, partition: &str, from: u64, to: u64) {
+    overwrite(ctx, partition, to, &contents(ctx, partition, from).await).await;
+    prune::unlink(ctx, partition, from).await.unwrap();
+}
+
+/// The height that is loaded, and the problems that are reported.
+async fn report(ctx: &Context, log: &Log, stored_before: u64) -> (u64, Vec<String>) {
+    let problems = Problems::default();
+    let height = open_store(ctx, log, stored_before, &problems).await.1.height();
+    (height, problems.list().into_iter().map(|problem| problem.text).collect())
 }
 
 fn to_store((version, step): &(Version, Step)) -> ToStore {
@@ -137,7 +158,7 @@ fn to_store((version, step): &(Version, Step)) -> ToStore {
 fn every_stored_version_survives_a_power_loss() {
     let log = &log();
     let (_, mut disk) = Runner::default().start_and_recover(|ctx| async move {
-        image::write(&ctx, [&log.genesis.zone, &Trie::default()], None).await.unwrap();
+        store_imported(&ctx, &log.genesis.zone).await.unwrap();
     });
     let mut height = 0;
     for (next, as_image) in log.versions.iter().zip([false, true, false]) {
@@ -160,14 +181,14 @@ fn an_unfinished_image_is_passed_over_and_removed() {
     Runner::default().start(|ctx| async move {
         let (first, last) = (log.versions[0].0.clone(), log.state().height());
         let (mut store, _) = reopen(&ctx, &log).await;
-        store.replace(&first.clone().into()).await.unwrap();
+        store.replace(&first).await.unwrap();
         store.store(log.versions[1..].iter().map(to_store).collect()).await.unwrap();
         drop(store);
-        let image = contents(&ctx, image::FOLDER, first.height()).await;
-        overwrite(&ctx, image::FOLDER, last, &image[..image.len() - 1]).await;
+        let image = contents(&ctx, image::PARTITION, first.height()).await;
+        overwrite(&ctx, image::PARTITION, last, &image[..image.len() - 1]).await;
 
         assert_eq!(reopen(&ctx, &log).await.1, Some(last));
-        assert_eq!(records::list(&ctx, image::FOLDER).await.unwrap(), [first.height()]);
+        assert_eq!(records::list(&ctx, image::PARTITION).await.unwrap(), [first.height()]);
     });
 }
 
@@ -181,17 +202,17 @@ fn shrinkings(ctx: &Context) -> u64 {
 fn old_images_and_segments_are_freed_in_steps() {
     let log = log();
     Runner::default().start(|ctx| async move {
-        let large = Bytes::from(vec![1; 3 * records::FREE_BYTES as usize]);
+        let large = Bytes::from(vec![1; 3 * prune::FREE_BYTES as usize]);
+        plant(&ctx, image::PARTITION, 0, &large).await;
         let (mut store, _) = reopen(&ctx, &log).await;
-        Records::open(&ctx, image::FOLDER, 0).await.unwrap().append([&large]).await.unwrap();
         store.journal.append(&[(1, large)]).await.unwrap();
         let (version, before) = (Arc::new(log.versions[0].0.clone()), shrinkings(&ctx));
 
-        store.image_if_due(version.clone()).await.unwrap();
+        store.image_if_due(&version);
         store.imaging.take().unwrap().0.await.unwrap().unwrap();
         assert_eq!(shrinkings(&ctx) - before, 2 * 3);
-        assert_eq!(records::list(&ctx, image::FOLDER).await.unwrap(), [version.height()]);
-        assert_eq!(records::list(&ctx, STEPS).await.unwrap(), [1]);
+        assert_eq!(records::list(&ctx, image::PARTITION).await.unwrap(), [version.height()]);
+        assert!(records::list(&ctx, STEPS).await.unwrap().is_empty());
     });
 }
 
@@ -201,19 +222,19 @@ fn what_a_crash_leaves_half_freed_does_no_harm() {
     Runner::default().start(|ctx| async move {
         let [first, second, third] = &log.versions[..] else { panic!("three versions") };
         let (mut store, _) = reopen(&ctx, &log).await;
-        store.replace(&first.0.clone().into()).await.unwrap();
+        store.replace(&first.0).await.unwrap();
         store.store(vec![to_store(second)]).await.unwrap();
-        store.journal.begin_segment().await.unwrap();
+        store.journal.close_segment();
         store.store(vec![to_store(third)]).await.unwrap();
         let tries = [&second.0.state().zone, &second.0.state().books];
-        image::write_beside(&ctx, tries, Some(second.0.seal()), &Pace::hurried()).await.unwrap();
+        image::write(&ctx, tries, Some(second.0.seal()), &Pace::hurried()).await.unwrap();
         drop(store);
-        for (folder, number) in [(image::FOLDER, first.0.height()), (STEPS, 1)] {
+        for (folder, number) in [(image::PARTITION, first.0.height()), (STEPS, 0)] {
             let bytes = contents(&ctx, folder, number).await;
             overwrite(&ctx, folder, number, &bytes[..bytes.len() / 2]).await;
         }
         assert_eq!(reopen(&ctx, &log).await.1, Some(third.0.height()));
-        assert_eq!(records::list(&ctx, image::FOLDER).await.unwrap(), [second.0.height()]);
+        assert_eq!(records::list(&ctx, image::PARTITION).await.unwrap(), [second.0.height()]);
     });
 }
 
@@ -221,10 +242,98 @@ fn what_a_crash_leaves_half_freed_does_no_harm() {
 fn a_forged_step_with_a_good_checksum_is_not_believed() {
     let log = log();
     Runner::default().start(|ctx| async move {
-        reopen(&ctx, &log).await.0.replace(&log.versions[0].0.clone().into()).await.unwrap();
+        reopen(&ctx, &log).await.0.replace(&log.versions[0].0).await.unwrap();
         let mut step = log.versions[1].1.clone();
         step.zone.pop_first().unwrap();
-        Records::open(&ctx, "steps", 9).await.unwrap().append([&encode(&step)]).await.unwrap();
-        assert_eq!(reopen(&ctx, &log).await.1, None);
+        plant(&ctx, STEPS, 9, &encode(&step)).await;
+        assert_eq!(reopen(&ctx, &log).await.1, Some(log.versions[0].0.height()));
+    });
+}
+
+/// Stores the first version as an image, and each of the others in a segment of its own.
+async fn image_and_two_segments(ctx: &Context, log: &Log) -> [u64; 3] {
+    let (mut store, _) = reopen(ctx, log).await;
+    store.replace(&log.versions[0].0).await.unwrap();
+    for next in &log.versions[1..] {
+        store.store(vec![to_store(next)]).await.unwrap();
+        store.journal.close_segment();
+    }
+    [0, 1, 2].map(|index| log.versions[index].0.height())
+}
+
+#[test]
+fn odd_numbers_neither_crash_the_store_nor_hide_a_version() {
+    let mut log = log();
+    Runner::default().start(|ctx| async move {
+        let [first, _, third] = image_and_two_segments(&ctx, &log).await;
+        rename(&ctx, image::PARTITION, first, u64::MAX).await;
+        rename(&ctx, STEPS, 0, u64::MAX - 1).await;
+        overwrite(&ctx, STEPS, u64::MAX, b"").await;
+        let (mut store, height) = reopen(&ctx, &log).await;
+        assert_eq!(height, Some(third));
+        for _ in 0..3 {
+            log.idle(100_000);
+            store.store(vec![to_store(log.versions.last().unwrap())]).await.unwrap();
+            store.journal.close_segment();
+        }
+        assert_eq!(report(&ctx, &log, 0).await, (log.state().height(), vec![]));
+    });
+}
+
+#[test]
+fn a_sound_image_is_not_deleted_for_a_newer_one_that_does_not_verify() {
+    let log = log();
+    Runner::default().start(|ctx| async move {
+        let [first, _, third] = image_and_two_segments(&ctx, &log).await;
+        let newest = &log.versions[2].0;
+        let tries = tries_of(newest.state());
+        image::write(&ctx, tries.each_ref(), Some(newest.seal()), &Pace::hurried()).await.unwrap();
+        let mut bytes = contents(&ctx, image::PARTITION, third).await;
+        bytes[100] ^= 1;
+        overwrite(&ctx, image::PARTITION, third, &bytes).await;
+        for _ in 0..2 {
+            let damage = format!("images/{third:016x} is damaged");
+            assert_eq!(report(&ctx, &log, third).await, (third, vec![damage]));
+        }
+        assert!(records::list(&ctx, image::PARTITION).await.unwrap().contains(&first));
+    });
+}
+
+#[test]
+fn steps_beyond_a_gap_are_kept_and_count_again_once_it_is_filled() {
+    let log = log();
+    Runner::default().start(|ctx| async move {
+        let [first, second, third] = image_and_two_segments(&ctx, &log).await;
+        // The third version changes all that the second did, so it is made to change less.
+        let mut step = log.versions[2].1.clone();
+        let whole = contents(&ctx, STEPS, 1).await;
+        step.books.clear();
+        prune::unlink(&ctx, STEPS, 1).await.unwrap();
+        plant(&ctx, STEPS, 1, &encode(&step)).await;
+        overwrite(&ctx, STEPS, 0, &contents(&ctx, STEPS, 0).await[..50]).await;
+        let damage = "steps/0000000000000000 is damaged".to_owned();
+        assert_eq!(report(&ctx, &log, third).await, (first, vec![damage]));
+
+        // An image of an older version must not take the newer steps with it.
+        let (mut store, _) = reopen(&ctx, &log).await;
+        store.replace(&log.versions[1].0).await.unwrap();
+        assert_eq!(records::list(&ctx, STEPS).await.unwrap(), [1]);
+        assert_eq!(records::list(&ctx, image::PARTITION).await.unwrap(), [second]);
+        overwrite(&ctx, STEPS, 1, &whole).await;
+        assert_eq!(report(&ctx, &log, third).await, (third, vec![]));
+    });
+}
+
+#[test]
+fn a_checkpoint_of_a_transfer_replaces_only_other_checkpoints() {
+    let log = log();
+    Runner::default().start(|ctx| async move {
+        let [first, _, third] = image_and_two_segments(&ctx, &log).await;
+        let (store, _) = reopen(&ctx, &log).await;
+        for _ in 0..2 {
+            store.keep_remains([log.state().zone.clone(), Trie::default()]).await;
+        }
+        assert_eq!(records::list(&ctx, image::PARTITION).await.unwrap(), [1, first]);
+        assert_eq!(reopen(&ctx, &log).await.1, Some(third));
     });
 }
