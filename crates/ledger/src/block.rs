@@ -15,8 +15,11 @@ pub struct Block {
     pub height: u64,
     /// The digest of the block before it, or of the genesis file.
     pub parent: Hash,
-    /// Later than its parent's, and close to the clocks of those who voted for it.
+    /// Its date: close to the wall clocks of those who voted for it, and so perhaps before its
+    /// parent's.
     pub time_ms: u64,
+    /// Its leader's uptime, on that leader's word.
+    pub uptime_ms: u64,
     /// Who proposed it.
     pub leader: Site,
     /// The leader has room for another batch of the zone's first signing.

@@ -3,7 +3,9 @@
 //! A key's first byte says what it holds. Values are borsh. Because the books are a trie like
 //! the zone, they are sealed, stored and transferred by the same code.
 
-use crate::{Affairs, Registrar, Renewal, operators::Proposal, update::Refusal, update::Request};
+use crate::{
+    Affairs, Clock, Registrar, Renewal, operators::Proposal, update::Refusal, update::Request,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_zone::{
@@ -20,6 +22,7 @@ const CHARTER: Key = key(0x40);
 const SCHEDULE: Key = key(0x48);
 pub(crate) const REGISTRARS: Key = key(0x50);
 pub(crate) const OUTCOMES: Key = key(0x60);
+pub(crate) const REPLAY_FLOORS: Key = key(0x68);
 pub(crate) const DECISIONS: Key = key(0x70);
 /// Present while updates are frozen.
 pub(crate) const FROZEN: Key = key(0x78);
@@ -40,8 +43,10 @@ pub struct Progress {
     pub height: u64,
     /// Its digest.
     pub digest: Hash,
-    /// Its time, since 1970.
+    /// Its date, since 1970. It can go back, so no timeout runs on it.
     pub time_ms: u64,
+    /// The steady time, and what uptime says of the date.
+    pub clock: Clock,
     /// The consensus epoch of the next block.
     pub epoch: u64,
     /// The digest of the block from which that epoch starts.
@@ -96,7 +101,7 @@ pub(crate) fn name_key(kind: Key, purpose: &str, name: &Name) -> Key {
     key
 }
 
-/// Outcomes and decisions sort by expiry, so those to forget are always the first.
+/// Outcomes sort by expiry, so those to forget are among the first.
 pub(crate) fn expiring_from(kind: Key, expiration: u32) -> Key {
     let mut key = kind;
     key[1..5].copy_from_slice(&expiration.to_be_bytes());

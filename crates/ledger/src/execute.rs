@@ -4,34 +4,28 @@
 //! signature that is still being made, so it runs ahead of signing by as many versions as it likes.
 
 use crate::{
-    Account, Affairs, Block, Cluster, Finalized, Outcome, Period, Progress, Roster, State, books,
+    Account, Affairs, Block, Cluster, Finalized, MAX_UPDATE_LIFETIME_S, Outcome, Period, Progress,
+    Roster, State, books,
     history::{self, Author},
     operators::{Mandate, Office},
+    outcomes,
     update::{Refusal, Request, UpdateId, Verified},
 };
 use bytes::Bytes;
 use septet_zone::{
-    Claim, Draft, Unsigned, Validity, ZoneKey,
-    trie::{Changes, Hash, Key, Overlay},
+    Claim, Draft, Unsigned, ZoneKey,
+    trie::{Changes, Hash, Overlay},
 };
 use std::sync::Arc;
 
-/// An update whose signature outlives this is not executed yet, since its outcome would have to
-/// be remembered for as long.
-pub const MAX_UPDATE_LIFETIME_S: u64 = 86_400;
-
-/// An idle zone is sealed anew after this time, or this many blocks if a leader has pushed the
-/// time ahead.
+/// An idle zone is sealed anew once the date has moved this far either way, or after this many
+/// blocks if a leader has pushed the date ahead.
 const RESEAL_MS: u64 = 2_000;
 const RESEAL_BLOCKS: u64 = 32;
 /// What one block may cause. A unit is a changed leaf, an update, or so many bytes of one: each
 /// takes up to about 0.1 ms to execute or sign.
 const MAX_BLOCK_WORK: usize = 8192;
 const BYTES_PER_WORK: usize = 64;
-/// RRSIGs start this long ago, for validators with slow clocks.
-const BACKDATE_S: u64 = 3_600;
-/// The most outcomes forgotten in one version. It exceeds what one block can add.
-const MAX_FORGOTTEN: usize = 2 * Block::MAX_UPDATES;
 
 /// The state after the last executed block, signed or not.
 #[derive(Clone)]
@@ -171,14 +165,16 @@ impl Ledger {
         assert_eq!((block.parent, block.epoch), (self.progress.digest, self.progress.epoch));
         self.progress.height = block.height;
         self.progress.digest = digest;
-        self.progress.time_ms = block.time_ms;
+        let parent_ms = std::mem::replace(&mut self.progress.time_ms, block.time_ms);
+        self.progress.clock.advance(block, parent_ms, self.cluster.faults());
+        let steady_ms = self.progress.clock.steady_ms;
 
         for notice in &block.notices {
-            self.affairs.take(&self.cluster, notice, block.time_ms);
+            self.affairs.take(&self.cluster, notice, steady_ms);
         }
-        self.affairs.tick(&self.cluster, block.height, block.time_ms);
+        self.affairs.tick(&self.cluster, block.height, steady_ms);
         if self.progress.renewal.whole
-            && let Some(schedule) = self.affairs.schedule.after(&self.cluster, block)
+            && let Some(schedule) = self.affairs.schedule.after(&self.cluster, block, steady_ms)
         {
             self.affairs.schedule = Arc::new(schedule);
         }
@@ -186,6 +182,11 @@ impl Ledger {
             // What the old epoch goes on to finalize after this block is void.
             self.progress.epoch += 1;
             self.progress.anchor = digest;
+            for (old, new) in before.roster.sites.iter().zip(&self.affairs.roster.sites) {
+                if old.member.identity != new.member.identity {
+                    self.progress.clock.forget_uptime(new.id);
+                }
+            }
             let Affairs { schedule, roster, .. } = &mut self.affairs;
             let rosters = [&*before.roster, &**roster];
             Arc::make_mut(schedule).begin_epoch(self.cluster.faults(), block.leader, rosters);
@@ -203,7 +204,7 @@ impl Ledger {
             decided = self.run_updates(&block.updates, checked);
             changed |= !decided.is_empty();
         } else if block.sign_more {
-            self.progress.renewal.sign_first(&mut self.zone, block.time_ms);
+            self.progress.renewal.sign_first(&mut self.zone, self.progress.clock.signing_ms);
             changed = true;
         }
         let affairs = self.affairs.changes(Some(&self.written.1));
@@ -212,7 +213,7 @@ impl Ledger {
         }
         if whole {
             let settings = &self.cluster.genesis.settings;
-            self.progress.renewal.renew(&mut self.zone, settings, block.time_ms);
+            self.progress.renewal.renew(&mut self.zone, settings, self.progress.clock.signing_ms);
         }
         Some(Executed { decided, ..self.finish(key, period, before.roster, affairs, whole) })
     }
@@ -220,7 +221,8 @@ impl Ledger {
     /// True if any was decided.
     fn run_mandates(&mut self, mandates: &[Mandate]) -> bool {
         let Self { cluster, zone, books, affairs, progress, .. } = self;
-        let mut office = Office { cluster, zone, books, affairs, time_ms: progress.time_ms };
+        let mut office =
+            Office { cluster, zone, books, affairs, time_ms: progress.time_ms, progress };
         mandates.iter().filter(|mandate| office.take(mandate)).count() > 0
     }
 
@@ -245,7 +247,7 @@ impl Ledger {
         decided
     }
 
-    /// Gives nothing for an update that is expired or known, and fails for one that no registrar signed.
+    /// Gives nothing for an update that is too long-lived or known, and fails for one that no registrar signed.
     fn run_update(
         &mut self,
         bytes: &Bytes,
@@ -257,16 +259,15 @@ impl Ledger {
             None => Request::parse(bytes.clone(), &self.cluster.origin)?,
         };
         let (validity, now_s) = (request.validity(), self.progress.time_ms / 1000);
-        let outcome_key = books::outcome_key(&request);
-        let live = (now_s..=now_s + MAX_UPDATE_LIFETIME_S).contains(&validity.expiration.into());
-        if !live || self.books.get(&outcome_key).is_some() {
+        if u64::from(validity.expiration) > now_s + MAX_UPDATE_LIFETIME_S {
             return Ok(None);
         }
         let account: Account = books::decode(
             self.books.get(&books::account_key(request.signer())).ok_or(Refusal::UnknownKey)?,
         );
         // An honest leader may not know yet that the key has changed, so this is no forgery.
-        if account.postdates(&request) {
+        if account.postdates(&request) || outcomes::is_replay(&self.books, account.owner, &request)
+        {
             return Ok(None);
         }
         let key = &account.registrar.public_key;
@@ -275,14 +276,19 @@ impl Ledger {
             None => request.verify(key)?,
         };
         let outcome = self.apply(&update, &account);
-        self.books.put(outcome_key, Some(books::encode(&outcome)));
+        let decided = (account.owner, update.request());
+        outcomes::remember(&mut self.books, &self.progress, decided, outcome);
         Ok(Some(update.request().id()))
     }
 
     fn apply(&mut self, update: &Verified, account: &Account) -> Outcome {
         let (time_ms, author) = (self.progress.time_ms, Author::Registrar(account.owner));
-        let inception_s = u64::from(update.request().validity().inception);
-        Refusal::NotYetValid.unless(inception_s <= (time_ms + crate::MAX_CLOCK_SKEW_MS) / 1000)?;
+        // Rule: a refusal is final. The date can go back, so one that rests on it is remembered too.
+        let (validity, expected_ms) =
+            (update.request().validity(), self.progress.clock.expected_ms);
+        let latest_s = (time_ms.max(expected_ms) + crate::MAX_CLOCK_SKEW_MS) / 1000;
+        Refusal::Expired.unless(u64::from(validity.expiration) >= time_ms / 1000)?;
+        Refusal::NotYetValid.unless(u64::from(validity.inception) <= latest_s)?;
         Refusal::Suspended.unless(!account.suspended)?;
         Refusal::Frozen.unless(self.books.get(&books::FROZEN).is_none())?;
         update.apply_noting(account.owner, &mut self.zone, |name, change| {
@@ -293,17 +299,8 @@ impl Ledger {
     fn is_seal_due(&self) -> bool {
         let (now, last) = (&self.progress, &self.written.0);
         now.renewal.behind
-            || now.time_ms >= last.time_ms + RESEAL_MS
+            || now.time_ms.abs_diff(last.time_ms) >= RESEAL_MS
             || now.height >= last.height + RESEAL_BLOCKS
-    }
-
-    fn forget_expired(&mut self, kind: Key) {
-        let end = books::expiring_from(kind, (self.progress.time_ms / 1000) as u32);
-        let keys = self.books.iter_from(&kind).map(|(key, _)| *key);
-        let expired: Vec<Key> = keys.take_while(|key| *key < end).take(MAX_FORGOTTEN).collect();
-        for key in expired {
-            self.books.put(key, None);
-        }
     }
 
     fn finish(
@@ -314,16 +311,15 @@ impl Ledger {
         affairs: Changes,
         bump_serial: bool,
     ) -> Executed {
-        self.forget_expired(books::OUTCOMES);
-        self.forget_expired(books::DECISIONS);
+        outcomes::forget_expired(&mut self.books, &self.progress);
         for (key, value) in affairs {
             self.books.put(key, value);
         }
         self.books.put(books::PROGRESS, Some(books::encode(&self.progress)));
         self.written = (self.progress, self.affairs.clone());
 
-        let Progress { height, time_ms, renewal, .. } = self.progress;
-        let validity = validity_at(time_ms / 1000, &self.cluster.genesis.settings);
+        let Progress { height, time_ms, clock, renewal, .. } = self.progress;
+        let validity = clock.validity(time_ms, &self.cluster.genesis.settings);
         let zone = self.zone.finish(height, &key, validity, bump_serial);
         let claim = Claim {
             height,
@@ -337,13 +333,5 @@ impl Ledger {
         let (books, affairs) = (self.books.commit(height), self.affairs.clone());
         let (progress, decided) = (self.progress, Vec::new());
         Executed { period, signers, zone, decided, books, progress, affairs, claim, key }
-    }
-}
-
-/// That of a signature made at the Unix time `now_s`.
-pub(crate) fn validity_at(now_s: u64, settings: &crate::Settings) -> Validity {
-    Validity {
-        inception: now_s.saturating_sub(BACKDATE_S) as u32,
-        expiration: (now_s + u64::from(settings.signature_lifetime_s)) as u32,
     }
 }

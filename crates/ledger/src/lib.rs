@@ -8,6 +8,7 @@ mod affairs;
 mod block;
 mod books;
 mod charter;
+mod clock;
 mod cluster;
 mod execute;
 mod genesis;
@@ -15,6 +16,7 @@ pub mod handover;
 pub mod history;
 mod notice;
 pub mod operators;
+mod outcomes;
 mod problem;
 mod renewal;
 pub mod rescue;
@@ -30,19 +32,18 @@ pub use affairs::{Affairs, OpenResharing, Period};
 pub use block::{Block, Finalized};
 pub use books::{Account, Outcome, Progress};
 pub use charter::Charter;
+pub use clock::{Clock, DateRange, MAX_CLOCK_SKEW_MS, MAX_DATE_STEP_MS};
 pub use cluster::Cluster;
-pub use execute::{Executed, Ledger, MAX_UPDATE_LIFETIME_S, Rehearsal};
+pub use execute::{Executed, Ledger, Rehearsal};
 pub use genesis::{Genesis, InvalidGenesis, Registrar, Settings, SiteCard};
 pub use notice::{Candidacy, Notice, Statement};
+pub use outcomes::MAX_UPDATE_LIFETIME_S;
 pub use problem::{CannotVote, Problem, ProblemKind};
 pub use renewal::Renewal;
 pub use roster::{Member, Roster, Site};
 pub use schedule::{Gravity, Schedule};
 pub use status::{Phase, Status, Traffic};
 pub use version::{State, Step, Summary, Unsealed, Unsound, Version};
-
-/// How far a block's time may lie from the clock of a replica that votes for it.
-pub const MAX_CLOCK_SKEW_MS: u64 = 10_000;
 
 /// Hashes the encoding of `value`, apart from every other `purpose`.
 fn digest(purpose: &str, value: &impl borsh::BorshSerialize) -> [u8; 32] {

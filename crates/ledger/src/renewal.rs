@@ -62,6 +62,12 @@ impl Renewal {
         });
     }
 
+    /// Makes every leaf due at `time_ms`, as after a stop that has outlasted all signatures.
+    pub(crate) fn start_over(&mut self, settings: &Settings, time_ms: u64) {
+        let lap_ms = time_ms.saturating_sub(3 * lap_length_ms(settings));
+        *self = Self { whole: self.whole, lap_ms, ..Self::default() };
+    }
+
     /// How much of this lap is done, from 0 to 1.
     pub fn fraction(&self) -> f64 {
         self.position() as f64 / u64::MAX as f64

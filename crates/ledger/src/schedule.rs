@@ -63,7 +63,7 @@ impl Schedule {
     }
 
     /// The schedule after `block`, if it differs.
-    pub(crate) fn after(&self, cluster: &Cluster, block: &Block) -> Option<Self> {
+    pub(crate) fn after(&self, cluster: &Cluster, block: &Block, steady_ms: u64) -> Option<Self> {
         let mut next = self.clone();
         let is_leading =
             |site: &Site| cluster.group.contains(*site) && !self.out.contains_key(site);
@@ -71,14 +71,14 @@ impl Schedule {
         next.accusations
             .insert(block.leader, said.map(|(site, gravity)| (*site, *gravity)).collect());
         next.accusations.retain(|_, accused| !accused.is_empty());
-        next.out.retain(|site, _| self.terms[site].until_ms > block.time_ms);
+        next.out.retain(|site, _| self.terms[site].until_ms > steady_ms);
 
         for site in cluster.group.sites().filter(is_leading) {
             let mut gravities: Vec<_> =
                 next.accusations.values().filter_map(|a| a.get(&site).copied()).collect();
             gravities.sort_unstable();
             if let Some(gravity) = gravities.into_iter().nth_back(cluster.faults()) {
-                next.put_out(site, gravity, cluster.faults(), block.time_ms);
+                next.put_out(site, gravity, cluster.faults(), steady_ms);
             }
         }
         if !next.out().eq(self.out()) {

@@ -13,7 +13,10 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 use septet_threshold::{Batch, Committed, OneTimeSecret, Share};
 use septet_zone::{Owner, ZoneKey, import};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// The key of registrar `r1`, who owns the delegations `d0.quill.`, `d1.quill.` and so on.
 pub fn registrar_key() -> SigningKey {
@@ -169,6 +172,7 @@ impl Log {
             height: last.height + 1,
             parent: last.digest,
             time_ms: self.time_ms,
+            uptime_ms: self.time_ms,
             leader: 1,
             ..Block::default()
         };
@@ -185,9 +189,18 @@ impl Log {
         Some(executed)
     }
 
-    /// Lets time pass, and finalizes an empty block.
+    /// Lets time pass, and finalizes an empty block. Once f + 1 sites have led, the steady time
+    /// needs the uptimes of so many, and f further blocks come first.
     pub fn idle(&mut self, duration_ms: u64) -> Option<Executed> {
-        self.time_ms += duration_ms;
+        let leaders: BTreeSet<Site> = self.blocks.iter().map(|it| it.block().leader).collect();
+        let (before_ms, faults) = (self.time_ms, self.cluster.faults());
+        if leaders.len() > faults {
+            for leader in leaders.into_iter().rev().take(faults) {
+                let uptime_ms = before_ms + duration_ms + 10;
+                self.append(|block| (block.leader, block.uptime_ms) = (leader, uptime_ms));
+            }
+        }
+        self.time_ms = before_ms + duration_ms;
         self.append(|_| {})
     }
 

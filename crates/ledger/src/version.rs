@@ -1,8 +1,6 @@
 //! The replicated state, and the only ways to come by a sealed one.
 
-use crate::{
-    Account, Affairs, Charter, Cluster, Executed, Outcome, Progress, books, rescue, update::Request,
-};
+use crate::{Account, Affairs, Charter, Clock, Cluster, Executed, Progress, books, rescue};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
     Claim, Draft, Name, Owner, Seal, ZoneKey, seal,
@@ -104,10 +102,10 @@ impl State {
     /// The books before the first block, given those that are `carried` over, if any.
     pub fn books_at_genesis(cluster: &Cluster, carried: &Trie) -> Trie {
         let heritage = cluster.genesis.heritage.as_ref();
-        let (height, time_ms) = heritage.map_or((0, 0), |it| (it.height, it.time_ms));
+        let (height, steady_ms) = heritage.map_or((0, 0), |it| (it.height, it.steady_ms));
         let progress = Progress {
             height,
-            time_ms,
+            clock: Clock::starting_at(steady_ms),
             digest: cluster.id,
             anchor: cluster.id,
             ..Progress::default()
@@ -147,11 +145,6 @@ impl State {
     /// Whether the operators have frozen updates.
     pub fn is_frozen(&self) -> bool {
         self.books.get(&books::FROZEN).is_some()
-    }
-
-    /// What became of `request`, if it has been executed and has not expired since.
-    pub fn outcome(&self, request: &Request) -> Option<Outcome> {
-        self.books.get(&books::outcome_key(request)).map(books::decode)
     }
 
     /// The next version, given the signatures of its messages.

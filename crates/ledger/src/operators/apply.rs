@@ -2,8 +2,9 @@
 
 use super::{Action, Decision, Mandate, Objection, records};
 use crate::{
-    Account, Affairs, Cluster, MAX_CLOCK_SKEW_MS, Member, Registrar, SiteCard, books,
+    Account, Affairs, Cluster, MAX_CLOCK_SKEW_MS, Member, Progress, Registrar, SiteCard, books,
     history::{self, Author, Change},
+    outcomes,
 };
 use bytes::Bytes;
 use ed25519_dalek::VerifyingKey;
@@ -17,6 +18,7 @@ pub(crate) struct Office<'a> {
     pub books: &'a mut Overlay,
     pub affairs: &'a mut Affairs,
     pub time_ms: u64,
+    pub progress: &'a mut Progress,
 }
 
 impl Office<'_> {
@@ -55,8 +57,16 @@ impl Office<'_> {
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),
             Action::ReplaceSite(card) => self.replace_site(card)?,
+            Action::TakeDateBack { .. } => self.take_date_back(mandate)?,
             Action::Renew { .. } | Action::Refound { .. } => Err(Objection::NotForTheLog)?,
         }
+        Ok(())
+    }
+
+    fn take_date_back(&mut self, mandate: &Mandate) -> Decision {
+        Objection::Invalid.unless(mandate.takes_date_back_to(self.time_ms))?;
+        self.progress.clock.set_date(self.time_ms);
+        self.progress.renewal.start_over(&self.cluster.genesis.settings, self.time_ms);
         Ok(())
     }
 
@@ -76,7 +86,7 @@ impl Office<'_> {
     /// Rule: a refusal is final. Replicas refuse what no known key has signed without asking the
     /// log, if it is valid by then. So a new key takes only what becomes valid after now.
     fn first_inception_s(&self) -> u64 {
-        (self.time_ms + MAX_CLOCK_SKEW_MS) / 1000 + 1
+        (self.time_ms.max(self.progress.clock.expected_ms) + MAX_CLOCK_SKEW_MS) / 1000 + 1
     }
 
     fn add(&mut self, new: &Registrar) -> Decision {
@@ -97,6 +107,7 @@ impl Office<'_> {
         Objection::Invalid.unless(keeps_name && is_key(&new.public_key))?;
         Objection::KeyInUse.unless(old.registrar.public_key != new.public_key)?;
         let first_inception_s = self.first_inception_s();
+        outcomes::lower_floor(self.books, old.owner, (self.time_ms / 1000) as u32);
         self.write(Account { registrar: new.clone(), first_inception_s, ..old });
         Ok(())
     }

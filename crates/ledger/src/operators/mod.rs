@@ -73,6 +73,9 @@ pub enum Action {
         sites: Vec<SiteCard>,
         operators: Vec<Operator>,
     },
+    /// Sets the log's date to that of the sites, however far back that is, and renews every
+    /// signature. The sites' date must not be before the Unix time `not_before_s`.
+    TakeDateBack { not_before_s: u32 },
 }
 
 /// All that an approval covers.
@@ -130,7 +133,8 @@ pub enum Void {
     TooLongLived,
 }
 
-/// What the log made of a mandate, or why it refused. Remembered until the mandate expires.
+/// What the log made of a mandate, or why it refused. Rule: it is remembered for good, so that no
+/// date, right or wrong, lets a mandate take effect twice.
 pub type Decision = Result<(), Objection>;
 
 /// Why the log refused a mandate. The order is part of the replicated state.
@@ -171,7 +175,7 @@ impl Proposal {
 impl Mandate {
     /// The longest encoding.
     pub const MAX_BYTES: usize = 16 << 10;
-    /// Its decision must be remembered for as long as it lasts.
+    /// How long an approval may wait to be used.
     pub const MAX_LIFETIME_S: u64 = 7 * 86_400;
 
     /// Adds the approval of `operator`, in place of any earlier one.
@@ -194,6 +198,13 @@ impl Mandate {
             Some(left_s) if left_s > Self::MAX_LIFETIME_S => Err(Void::TooLongLived),
             Some(_) => Ok(()),
         }
+    }
+
+    /// Whether it is an order to take the log's date back, and allows `date_ms` as the new one.
+    pub fn takes_date_back_to(&self, date_ms: u64) -> bool {
+        let Action::TakeDateBack { not_before_s } = self.proposal.action else { return false };
+        (date_ms + crate::MAX_CLOCK_SKEW_MS) / 1000 >= u64::from(not_before_s)
+            && self.check_time(date_ms / 1000).is_ok()
     }
 
     /// Whether enough operators approved it. At most three signatures are checked.

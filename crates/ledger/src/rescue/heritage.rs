@@ -32,8 +32,9 @@ pub struct Heritage {
     pub step: u32,
     /// The first block's height follows this.
     pub height: u64,
-    /// The first block's time is later than this, so no forgotten update comes to life again.
-    pub time_ms: u64,
+    /// The steady time goes on from this. The date is not carried over, since it may be wrong: the
+    /// replay floors in the books keep forgotten updates from coming to life again.
+    pub steady_ms: u64,
     /// The root of the books that are carried over.
     #[serde(with = "hex")]
     pub books_digest: Hash,
@@ -56,7 +57,7 @@ impl Estate {
             estate: self.id(),
             step,
             height: state.height() + u64::from(step),
-            time_ms: state.progress.time_ms,
+            steady_ms: state.progress.clock.steady_ms,
             books_digest: carried(&state.books).root(),
             period: period.number,
             sharing: period.sharing.clone(),

@@ -3,7 +3,7 @@
 //! Every signer derives the messages from its own estate, so none signs on another's word.
 
 use super::{Estate, estate::advanced};
-use crate::{Progress, State, Unsealed, books, execute::validity_at};
+use crate::{Progress, State, Unsealed, books, clock::validity_at};
 use septet_zone::{
     Claim, Draft, Unsigned, Validity, seal,
     trie::{Changes, Key, Trie},

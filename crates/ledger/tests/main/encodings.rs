@@ -32,13 +32,17 @@ fn a_block_is_pinned() {
         height: 2,
         parent: [0xaa; 32],
         time_ms: 3,
+        uptime_ms: 5,
         leader: 4,
         sign_more: true,
         notices: vec![Notice { site: 6, statement, signature: [0xbb; 64] }],
         mandates: Vec::new(),
         updates: vec![Bytes::from_static(b"\xcc")],
     };
-    let head = format!("01000000000000000200000000000000{}03000000000000000401", "aa".repeat(32));
+    let head = format!(
+        "01000000000000000200000000000000{}030000000000000005000000000000000401",
+        "aa".repeat(32)
+    );
     let notices = format!(
         "01000000060801000000{}010000000603090000000000000005{}",
         "07".repeat(16),
@@ -59,5 +63,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "eee7b2f6f58bcf2129cc1b4f2194c6bb");
+    assert_eq!(&digest.to_hex()[..32], "47299e7ac377fb4334b39cee3afc7d34");
 }

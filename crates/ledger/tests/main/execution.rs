@@ -34,7 +34,7 @@ pub fn validity(log: &Log, from_s: i64, until_s: i64) -> Validity {
     Validity { inception: at(from_s), expiration: at(until_s) }
 }
 
-fn signed(message: Vec<u8>, validity: Validity) -> Bytes {
+pub fn signed(message: Vec<u8>, validity: Validity) -> Bytes {
     update::sign(message, &name("r1."), &registrar_key(), validity).into()
 }
 
@@ -51,7 +51,7 @@ pub fn run(log: &mut Log, updates: &[&Bytes]) -> bool {
     log.append(|block| block.updates.extend(updates.iter().copied().cloned())).is_some()
 }
 
-fn request(update: &Bytes) -> Request {
+pub fn request(update: &Bytes) -> Request {
     Request::parse(update.clone(), &name("quill.")).unwrap()
 }
 
@@ -97,7 +97,7 @@ fn an_update_applies_once_and_is_forgotten_only_when_it_has_expired() {
         assert_eq!(outcome(&log, &first), is_live.then_some(Ok(())));
     }
     log.idle(70_000);
-    assert_eq!(log.state().books.len(), books + 3, "only the history of one name stays");
+    assert_eq!(log.state().books.len(), books + 4, "only one history and a replay floor stay");
 }
 
 #[test]
@@ -140,12 +140,11 @@ fn what_no_registrar_signed_for_this_time_leaves_no_trace() {
     let stranger = RegistrarKey::generate(name("r2."));
     let script = script::parse("update delete d0.quill.\nsend", &name("quill.")).unwrap();
     let time = UNIX_EPOCH + Duration::from_millis(log.time_ms);
-    let void: [Bytes; 6] = [
+    let void: [Bytes; 5] = [
         Bytes::new(),
         message().into(),
         update::sign(message(), &name("r1."), &SigningKey::from_bytes(&[2; 32]), now).into(),
         script[0].sign(&stranger, time, Duration::from_secs(60)).bytes().clone(),
-        signed(message(), validity(&log, -60, -1)),
         signed(message(), validity(&log, -10, too_long_s)),
     ];
     assert!(!run(&mut log, &void.each_ref()));

@@ -1,5 +1,6 @@
 //! The ledger, through its public interface.
 
+mod dates;
 mod encodings;
 mod execution;
 mod genesis;

@@ -66,16 +66,17 @@ fn only_two_different_operators_of_this_cluster_in_time_are_obeyed() {
 }
 
 #[test]
-fn a_mandate_works_once_and_is_forgotten_when_it_has_expired() {
+fn a_mandate_works_once_even_if_the_date_goes_back() {
     let mut log = Log::serving(1, 1);
-    let (entries, freeze) = (log.state().books.len(), log.mandate(Action::Freeze));
+    let freeze = log.mandate(Action::Freeze);
     post(&mut log, &freeze);
     order(&mut log, Action::Thaw).unwrap();
     assert_eq!(post(&mut log, &freeze), Some(Ok(())));
     assert!(!log.state().is_frozen());
     log.idle(62_000);
-    assert_eq!(post(&mut log, &freeze), None);
-    assert_eq!(log.state().books.len(), entries);
+    log.time_ms -= 62_000;
+    assert_eq!(post(&mut log, &freeze), Some(Ok(())));
+    assert!(!log.state().is_frozen());
 }
 
 #[test]

@@ -121,7 +121,11 @@ impl Pool {
         let accounts_differ = accounts != Some(exposed.state().accounts_digest());
         let answer = |pending: &Pending| match judge(exposed, pending.update.request()) {
             // It may have taken effect in a version that this replica skipped.
-            Some(Ok(Err(Refusal::Expired))) => Some(Err(Unknown::NoQuorum)),
+            Some(Ok(Err(Refusal::Expired)))
+                if exposed.state().outcome(pending.update.request()).is_none() =>
+            {
+                Some(Err(Unknown::NoQuorum))
+            }
             // Left here, it would look like a forgery in this replica's blocks.
             None if accounts_differ && has_lost_key(exposed, &pending.update) => {
                 Some(Err(Unknown::NoQuorum))
@@ -145,7 +149,7 @@ impl Pool {
 
     /// The arrivals that the blocks up to `new` have decided, so that a version costs no more
     /// for a backlog. Nothing, if it may concern others: because a block was not executed here,
-    /// or because a second has passed, with which signatures expire.
+    /// or because a second has passed, with which replay floors rise.
     fn decided_by(&mut self, new: &Version) -> Option<Vec<u64>> {
         let later = self.decided.split_off(&(new.height() + 1));
         let (decided, old) = (std::mem::replace(&mut self.decided, later), self.exposed.as_ref()?);

@@ -24,8 +24,10 @@ pub fn judge(exposed: &Version, request: &Request) -> Option<Answer> {
     let now_s = exposed.state().progress.time_ms / 1000;
     match (exposed.state().outcome(request), u64::from(request.validity().expiration)) {
         (Some(outcome), _) => Some(Ok(outcome)),
-        // Block times only rise, so this is final.
-        (None, expiration) if expiration < now_s => Some(Ok(Err(Refusal::Expired))),
+        // The date can go back, so only the floor makes expiry final. The log refuses the rest.
+        (None, _) if exposed.state().is_below_replay_floor(request) => {
+            Some(Ok(Err(Refusal::Expired)))
+        }
         (None, expiration) if expiration > now_s + MAX_UPDATE_LIFETIME_S => {
             Some(Err(Unknown::TooLongLived))
         }
@@ -36,7 +38,8 @@ pub fn judge(exposed: &Version, request: &Request) -> Option<Answer> {
 /// The answer to an update that no registrar's present key has signed. Operators may yet admit
 /// the key that did, but only for updates that become valid after that.
 pub fn judge_unsigned(exposed: &Version, request: &Request, refusal: Refusal) -> Answer {
-    let latest_s = (exposed.state().progress.time_ms + MAX_CLOCK_SKEW_MS) / 1000;
+    // The expected date only rises, and no new key starts before it.
+    let latest_s = (exposed.state().progress.clock.expected_ms + MAX_CLOCK_SKEW_MS) / 1000;
     match u64::from(request.validity().inception) <= latest_s {
         true => Ok(Err(refusal)),
         false => Err(Unknown::KeyMayCome),

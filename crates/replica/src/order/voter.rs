@@ -145,6 +145,7 @@ impl<E: Runtime> Inner<E> {
             }
         }
         block.time_ms = self.shared.date_ms().max(parent_time_ms + 1);
+        block.uptime_ms = self.shared.meter.now().as_millis() as u64;
         self.shared.conduct.propose(&mut block);
         let held = Held::new(Arc::new(block));
         self.blocks.keep(&held);

@@ -31,6 +31,7 @@ const MAX_GAPS: usize = 64;
 const MAX_READINGS: usize = 3;
 
 /// What a data folder holds.
+#[allow(clippy::large_enum_variant, reason = "there is one for each start")]
 pub enum Found {
     /// Nothing that can be believed. Parts of it may still spare a transfer some work.
     Remains([Trie; 2]),

@@ -45,6 +45,10 @@ impl Recent {
     }
 }
 
+fn steady_ms(version: &Version) -> u64 {
+    version.state().progress.clock.steady_ms
+}
+
 impl History {
     /// `step` leads to `version` from the one at height `after`.
     pub fn push(&self, after: u64, version: &Arc<Version>, step: Option<Bytes>) {
@@ -68,16 +72,14 @@ impl History {
     pub fn push_version(&self, version: &Arc<Version>) {
         let mut recent = self.0.lock();
         let zone_bytes = version.state().zone.size_bytes() as usize;
-        if recent.held_until_ms > version.seal().claim.time_ms {
+        if recent.held_until_ms > steady_ms(version) {
             recent.trim_steps(zone_bytes.clamp(*HELD_STEP_BYTES.start(), *HELD_STEP_BYTES.end()));
         } else {
             recent.held_until_ms = 0;
             recent.trim_steps((zone_bytes / 4).clamp(MIN_STEP_BYTES, MAX_STEP_BYTES));
         }
         recent.versions.push_back(version.clone());
-        let is_old = |old: &Version| {
-            old.seal().claim.time_ms + VERSION_AGE_MS < version.seal().claim.time_ms
-        };
+        let is_old = |old: &Version| steady_ms(old) + VERSION_AGE_MS < steady_ms(version);
         while recent.versions.len() > MAX_VERSIONS
             || (recent.versions.len() > MIN_VERSIONS && is_old(&recent.versions[0]))
         {
@@ -88,7 +90,7 @@ impl History {
     pub fn hold(&self) {
         let mut recent = self.0.lock();
         if let Some(newest) = recent.versions.back() {
-            recent.held_until_ms = newest.seal().claim.time_ms + HOLD_MS;
+            recent.held_until_ms = steady_ms(newest) + HOLD_MS;
         }
     }
 

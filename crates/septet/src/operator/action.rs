@@ -2,7 +2,7 @@
 
 use crate::text::{date, printable};
 
-use crate::{import, registrar};
+use crate::{import, process::now_s, registrar};
 use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
 use septet_ledger::{
@@ -67,6 +67,8 @@ pub enum Wish {
         /// The card.json that `septet site init` made there
         card: PathBuf,
     },
+    /// Take a log whose date is ahead back to the sites' date, and renew all signatures
+    TakeDateBack,
 }
 
 impl Wish {
@@ -88,6 +90,7 @@ impl Wish {
             }
             Self::Freeze => Action::Freeze,
             Self::Thaw => Action::Thaw,
+            Self::TakeDateBack => Action::TakeDateBack { not_before_s: now_s().try_into()? },
             Self::ReplaceSite { card } => Action::ReplaceSite(files::read_json(&card)?),
         })
     }
@@ -116,6 +119,10 @@ pub(super) fn describe(action: &Action) -> String {
         }
         Action::Freeze => "freeze all updates".into(),
         Action::Thaw => "thaw updates".into(),
+        Action::TakeDateBack { not_before_s } => format!(
+            "take the log back to the sites' date, which must be {} or later, and sign the zone anew",
+            date((*not_before_s).into())
+        ),
         Action::ReplaceSite(card) => format!("replace {}", site(card)),
         Action::Renew { estate, step, signed_at_s, signers } => format!(
             "have sites {signers:?} sign all of estate {} anew, as of {} (step {step})",

@@ -92,12 +92,13 @@ fn forged_updates_take_no_effect_and_hide_no_real_one() {
 #[test]
 fn false_block_times_move_the_clock_by_seconds_at_most() {
     let siege = Siege::by(NEIGHBOURS, "false-time");
-    // A signature starts an hour before its block.
+    // A signature ends a lifetime after the latest date that the log has had.
     let ahead_s = || {
         let reply = siege.cluster.query(1, "quill.", Rtype::SOA);
-        let inception = reply.records(Rtype::RRSIG).next()?.rdata[12..16].try_into().unwrap();
+        let expiration = reply.records(Rtype::RRSIG).next()?.rdata[8..12].try_into().unwrap();
         let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();
-        let ahead_s = i64::from(u32::from_be_bytes(inception)) + 3600 - now_s as i64;
+        let lifetime_s = septet_ledger::Settings::default().signature_lifetime_s;
+        let ahead_s = i64::from(u32::from_be_bytes(expiration) - lifetime_s) - now_s as i64;
         assert!((-1800..=1 + MAX_CLOCK_SKEW_MS as i64 / 1000).contains(&ahead_s), "{ahead_s} s");
         Some(ahead_s)
     };

@@ -1,0 +1,109 @@
+//! Remembers what became of each update, so that none takes effect twice.
+//!
+//! An outcome is forgotten once the update's lifetime has passed by both the date and the steady
+//! time. The date can go back, so expiry alone does not keep a replay out. Rule: each registrar has
+//! a *replay floor*, the latest expiry among its forgotten outcomes, and no update that expires at
+//! or before it is executed.
+
+use crate::{
+    Block, Outcome, Progress, State,
+    books::{self, OUTCOMES, REPLAY_FLOORS},
+    update::Request,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_zone::{
+    Owner,
+    trie::{Key, Overlay},
+};
+use std::collections::BTreeMap;
+
+/// An update whose signature outlives this is not executed yet, since its outcome would have to
+/// be remembered for as long.
+pub const MAX_UPDATE_LIFETIME_S: u64 = 86_400;
+/// The most outcomes forgotten in one version. It exceeds what one block can add.
+const MAX_FORGOTTEN: usize = 2 * Block::MAX_UPDATES;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Entry {
+    outcome: Outcome,
+    owner: Owner,
+    /// The steady time, in seconds, at which the update's lifetime has passed.
+    keep_until_s: u32,
+}
+
+fn floor_key(owner: Owner) -> Key {
+    let mut key = REPLAY_FLOORS;
+    key[1..5].copy_from_slice(&owner.0.to_be_bytes());
+    key
+}
+
+fn floor(books: &Overlay, owner: Owner) -> Option<u32> {
+    books.get(&floor_key(owner)).map(books::decode)
+}
+
+/// Whether `request`, which is `owner`'s, has an outcome or may have had one.
+pub(crate) fn is_replay(books: &Overlay, owner: Owner, request: &Request) -> bool {
+    books.get(&books::outcome_key(request)).is_some()
+        || floor(books, owner) >= Some(request.validity().expiration)
+}
+
+pub(crate) fn remember(
+    books: &mut Overlay,
+    progress: &Progress,
+    (owner, request): (Owner, &Request),
+    outcome: Outcome,
+) {
+    let (validity, date_s) = (request.validity(), progress.time_ms / 1000);
+    let (inception, expiration) = (u64::from(validity.inception), u64::from(validity.expiration));
+    // If the update has expired, it may be the log's date that is wrong.
+    let from_s = if date_s > expiration { inception } else { inception.max(date_s) };
+    let left_s = expiration.saturating_sub(from_s).min(MAX_UPDATE_LIFETIME_S);
+    let keep_until_s = (progress.clock.steady_ms / 1000 + left_s) as u32;
+    let entry = Entry { outcome, owner, keep_until_s };
+    books.put(books::outcome_key(request), Some(books::encode(&entry)));
+}
+
+pub(crate) fn forget_expired(books: &mut Overlay, progress: &Progress) {
+    let end = books::expiring_from(OUTCOMES, (progress.time_ms / 1000) as u32);
+    let by_date = books.iter_from(&OUTCOMES).take_while(|(key, _)| **key < end).take(MAX_FORGOTTEN);
+    let expired: Vec<(Key, Owner)> = by_date
+        .map(|(key, value)| (*key, books::decode::<Entry>(value)))
+        .filter(|(_, entry)| u64::from(entry.keep_until_s) <= progress.clock.steady_ms / 1000)
+        .map(|(key, entry)| (key, entry.owner))
+        .collect();
+    // The keys rise with their expiry, so each registrar's last one stays here.
+    let mut latest = BTreeMap::new();
+    for (key, owner) in expired {
+        books.put(key, None);
+        latest.insert(owner.0, u32::from_be_bytes([key[1], key[2], key[3], key[4]]));
+    }
+    for (owner, expiration) in latest {
+        if floor(books, Owner(owner)) < Some(expiration) {
+            books.put(floor_key(Owner(owner)), Some(books::encode(&expiration)));
+        }
+    }
+}
+
+/// Brings a floor that a wrong date has left in the future down to `date_s`. That is safe only
+/// when `owner` gets a new key, which has signed none of the forgotten updates.
+pub(crate) fn lower_floor(books: &mut Overlay, owner: Owner, date_s: u32) {
+    if floor(books, owner) > Some(date_s) {
+        books.put(floor_key(owner), Some(books::encode(&date_s)));
+    }
+}
+
+impl State {
+    /// What became of `request`, if it has been executed and has not been forgotten since.
+    pub fn outcome(&self, request: &Request) -> Option<Outcome> {
+        let entry = self.books.get(&books::outcome_key(request));
+        entry.map(|entry| books::decode::<Entry>(entry).outcome)
+    }
+
+    /// Whether `request` expires at or before its registrar's replay floor. It may have taken
+    /// effect, and it never will again.
+    pub fn is_below_replay_floor(&self, request: &Request) -> bool {
+        let floor = |owner| self.books.get(&floor_key(owner)).map(books::decode::<u32>);
+        self.account(request.signer()).and_then(|account| floor(account.owner))
+            >= Some(request.validity().expiration)
+    }
+}
