@@ -85,7 +85,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Zone { size } => Zone::new(size).write(io::stdout().lock())?,
         Command::Client => bench::client::serve()?,
         Command::Sim(options) => {
-            if !sim::run(*options) {
+            if !sim::run(*options)? {
                 return Ok(ExitCode::FAILURE);
             }
         }

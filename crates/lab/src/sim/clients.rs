@@ -20,10 +20,8 @@ use rand::RngExt;
 use septet_ledger::Site;
 use std::time::Duration;
 
-const MAX_THINKING: Duration = Duration::from_millis(500);
 const MAX_WAY_TO_SITE: Duration = Duration::from_millis(25);
 const RESEND: Duration = Duration::from_millis(200);
-const POLL: Duration = Duration::from_millis(50);
 /// After the last fault. A resharing that was broken off is given up after 30 s.
 const HEALING_LIMIT: Duration = Duration::from_secs(45);
 
@@ -56,7 +54,7 @@ fn ask_all(world: &World, first: Site, question: Question, queries: &Queries) {
 async fn poll(world: &World, queries: &Queries) -> Result<(), Violation> {
     let mut dice = dice(world.seed, b'q', 0);
     loop {
-        world.time.sleep(dice.random_range(Duration::ZERO..2 * POLL)).await;
+        world.time.sleep(dice.random_range(Duration::ZERO..2 * world.script.poll)).await;
         let writer = dice.random_range(0..WRITERS);
         let newest = Question::Name(writer, world.progress.sent[writer].get().max(1));
         let question = [Question::Serial, Question::Count(writer), newest][dice.random_range(0..3)];
@@ -67,7 +65,7 @@ async fn poll(world: &World, queries: &Queries) -> Result<(), Violation> {
 async fn write(world: &World, writer: usize, queries: &Queries) -> Result<(), Violation> {
     let mut dice = dice(world.seed, b'u', writer as u32);
     for count in 1.. {
-        world.time.sleep(dice.random_range(Duration::ZERO..MAX_THINKING)).await;
+        world.time.sleep(dice.random_range(Duration::ZERO..world.script.max_thinking)).await;
         world.progress.sent[writer].set(count);
         world.checkers.borrow_mut().live.waiting_since[writer] = Some(world.time.now());
         save(world, (writer, count), &mut dice, queries).await?;
@@ -144,7 +142,8 @@ async fn intrude(world: &World) -> Result<(), Violation> {
     }
 }
 
-/// Every writer saves one more update, and then every honest site serves it.
+/// Every writer saves one more update, and then every honest site serves it, with one
+/// incarnation left on its disk.
 pub async fn wait_until_all_is_well(world: &World) -> Result<(), Violation> {
     let deadline = world.time.now() + HEALING_LIMIT;
     let goals = world.progress.sent.each_ref().map(|sent| sent.get() + 1);
@@ -152,7 +151,7 @@ pub async fn wait_until_all_is_well(world: &World) -> Result<(), Violation> {
     let lags = |site: &Site| {
         let (warden, checkers) = (world.warden(*site), world.checkers.borrow());
         let serves = checkers.saved.has_served(*site, goals);
-        warden.is_recovering() || !(serves || warden.incarnation().is_compromised.get())
+        !warden.is_settled() || !(serves || warden.incarnation().is_compromised.get())
     };
     while !is_saved() || world.sites().any(|site| lags(&site)) {
         if world.time.now() > deadline {
@@ -163,7 +162,13 @@ pub async fn wait_until_all_is_well(world: &World) -> Result<(), Violation> {
             let problem = format!("{HEALING_LIMIT:?} after the faults, {saving} and {sites:?} lag");
             return Err(Violation { promise: Promise::Live, problem });
         }
-        world.time.sleep(POLL).await;
+        // A replica need not notice that it has lost votes. Its site's turn is brought forward.
+        for mut warden in world.sites().map(|site| world.warden(site)) {
+            if warden.incarnation().has_lost_votes.get() && warden.is_settled() {
+                warden.recover(false);
+            }
+        }
+        world.time.sleep(5 * TICK).await;
     }
     Ok(())
 }

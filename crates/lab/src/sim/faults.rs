@@ -21,7 +21,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 use septet_ledger::{MAX_CLOCK_SKEW_MS, Site};
-use std::{cell::Cell, collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 /// A run whose founding takes longer goes on, and fails at its end.
 const FOUNDING_LIMIT: Duration = Duration::from_secs(30);
@@ -82,6 +82,13 @@ pub async fn strike(world: &World) {
         blows.push(time.sleep(after).then(move |()| blow.deal(fault)).boxed_local());
         after += dice.random_range(Duration::ZERO..2 * script.mean_gap);
     }
+    let dice = &mut crate::zone::dice(world.seed, b'd', 1);
+    let mut after = dice.random_range(Duration::ZERO..script.mean_gap);
+    while let Some(&fault) = script.disk_faults.choose(dice).filter(|_| after < script.length) {
+        let blow = Blow { world, dice: crate::zone::dice(dice.random(), b'b', 0) };
+        blows.push(time.sleep(after).then(move |()| fault.deal(blow)).boxed_local());
+        after += dice.random_range(Duration::ZERO..4 * script.mean_gap);
+    }
     blows.push(step_clocks(world).boxed_local());
     blows.count().await;
 }
@@ -111,7 +118,7 @@ fn data_of(incarnation: u64, with_votes: bool) -> Vec<String> {
     }
 }
 
-fn is_founded(world: &World) -> bool {
+pub fn is_founded(world: &World) -> bool {
     world.checkers.borrow().is_founded()
 }
 
@@ -201,7 +208,7 @@ impl Blow<'_> {
     }
 
     /// From less than a message takes to longer than any timeout.
-    fn length(&mut self) -> Duration {
+    pub fn length(&mut self) -> Duration {
         Duration::from_secs_f64(0.05 * 100_f64.powf(self.dice.random()))
     }
 
@@ -213,10 +220,10 @@ impl Blow<'_> {
     pub fn kill(&mut self, site: Site, until: Duration) {
         let (mut warden, which) = (self.world.warden(site), self.dice.random_range(0..3));
         if which > 0 || !warden.is_recovering() {
-            warden.kill_replica(until);
+            warden.kill(true, until);
         }
         if which < 2 {
-            warden.kill_candidate(until);
+            warden.kill(false, until);
         }
     }
 
@@ -282,12 +289,10 @@ impl Blow<'_> {
     }
 
     /// Whether lasting harm to `site` leaves no more than f such sites.
-    fn may_ruin(&self, site: Site) -> bool {
+    pub fn may_ruin(&self, site: Site) -> bool {
         let is_ruined = |site: &Site| {
-            let incarnation = self.world.warden(*site).incarnation();
-            [&incarnation.is_compromised, &incarnation.is_tampered, &incarnation.has_lost_votes]
-                .into_iter()
-                .any(Cell::get)
+            let warden = self.world.warden(*site);
+            warden.incarnation().is_compromised.get() || warden.is_damaged()
         };
         let ruined = self.world.sites().filter(is_ruined).count();
         !is_ruined(&site) && ruined < self.world.setup.cluster.faults()
@@ -340,6 +345,7 @@ impl Blow<'_> {
         for path in data_of(warden.incarnation().number, with_votes) {
             warden.machine.disk.restore(&path, None);
         }
+        warden.incarnation().has_lost_votes.set(with_votes);
     }
 
     pub fn recover(&mut self, site: Site) {

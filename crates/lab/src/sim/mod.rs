@@ -5,16 +5,19 @@
 //! | `script`   | draws the size of the cluster and the kinds of fault |
 //! | `machine`  | gives each site clocks, a disk and a network |
 //! | `process`  | runs one replica there, and `tap` watches it |
-//! | `warden`   | starts, restarts and replaces a site's replica |
+//! | `warden`   | drives the real warden's state machine, and `site_dir` does its work on the disk |
 //! | `clients`  | send the updates and queries of `workload` |
-//! | `faults`   | strikes, and `outage` may strike once more |
+//! | `faults`   | strikes at random, with `disk_faults`, and `outage` may strike once more |
+//! | `aim`      | strikes instead at each step of the disks in turn |
 //! | `check`    | holds all that happens against the promises |
 //!
 //! Computing takes no simulated time, so a run says nothing about speed or floods.
 
+pub mod aim;
 mod check;
 mod clients;
 mod command;
+mod disk_faults;
 mod faults;
 mod log;
 mod machine;
@@ -22,6 +25,7 @@ mod outage;
 mod planted;
 mod process;
 mod script;
+mod site_dir;
 mod tap;
 mod warden;
 mod workload;
@@ -35,7 +39,7 @@ pub use planted::Bug;
 use commonware_runtime::{Runner as _, deterministic};
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::Mutex,
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, SystemTime},
 };
@@ -60,8 +64,18 @@ pub struct Outcome {
     pub tally: Tally,
 }
 
+/// Where a run's faults come from.
+enum Plot {
+    Random,
+    Aimed(Arc<aim::Aim>),
+}
+
 /// Runs one seed, and prints the log that `shown` selects.
 pub fn simulate(seed: u64, bug: Option<Bug>, shown: Option<Targets>) -> Outcome {
+    play(seed, Plot::Random, bug, shown)
+}
+
+fn play(seed: u64, plot: Plot, bug: Option<Bug>, shown: Option<Targets>) -> Outcome {
     let play = move || {
         let config = deterministic::Config::new()
             .with_seed(seed)
@@ -69,8 +83,9 @@ pub fn simulate(seed: u64, bug: Option<Bug>, shown: Option<Targets>) -> Outcome 
             .with_start_time(SystemTime::UNIX_EPOCH + machine::BEGINNING);
         deterministic::Runner::new(config).start(|context| async move {
             let auditor = context.auditor();
-            let world = World::found(context, seed, bug).await.expect("a script can be played");
-            let violation = world.run().await.err();
+            let world =
+                World::found(context, seed, &plot, bug).await.expect("a script can be played");
+            let violation = world.run(&plot).await.err();
             let (length, mut fingerprint) = (world.time.now(), world.network.fingerprint());
             fingerprint.add(length, auditor.state().as_bytes());
             (violation, length, fingerprint)
@@ -96,13 +111,22 @@ pub fn sweep(
     bug: Option<Bug>,
     each: impl FnMut(Outcome) -> bool + Send,
 ) {
-    let (seeds, each) = (Mutex::new(Some(seeds)), Mutex::new(each));
-    let next = || seeds.lock().ok()?.as_mut()?.next();
+    in_parallel(seeds, |seed| simulate(seed, bug, None), each);
+}
+
+/// Does `jobs` on all cores, and shows each result to `each` until that returns false.
+fn in_parallel<Job, Done>(
+    jobs: impl Iterator<Item = Job> + Send,
+    run: impl Fn(Job) -> Done + Sync,
+    each: impl FnMut(Done) -> bool + Send,
+) {
+    let (jobs, each) = (Mutex::new(Some(jobs)), Mutex::new(each));
+    let next = || jobs.lock().ok()?.as_mut()?.next();
     let work = || {
-        while let Some(seed) = next() {
-            let outcome = simulate(seed, bug, None);
-            if !each.lock().is_ok_and(|mut each| each(outcome)) {
-                let _ = seeds.lock().map(|mut seeds| seeds.take());
+        while let Some(job) = next() {
+            let done = run(job);
+            if !each.lock().is_ok_and(|mut each| each(done)) {
+                let _ = jobs.lock().map(|mut jobs| jobs.take());
             }
         }
     };

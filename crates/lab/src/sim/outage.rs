@@ -6,6 +6,7 @@
 use super::{
     check::{Promise, Violation},
     clients,
+    disk_faults::DiskFault,
     faults::{Blow, take_over},
     world::{TICK, World},
 };
@@ -19,6 +20,8 @@ use std::{ops::Range, time::Duration};
 
 /// It may end on either side of a warden's patience with a handover.
 const LENGTH: Range<Duration> = Duration::from_secs(6)..Duration::from_secs(26);
+/// Some outages are this much longer, so that recoveries become overdue.
+const EXTENSION: Duration = Duration::from_secs(55);
 /// As in `docs/promises.md`: a site is correct 5 s after its fault, and an update then has 2 s.
 const RESUMING_LIMIT: Duration = Duration::from_secs(7);
 /// About as long as a recovery takes, so that the outage meets each of its steps.
@@ -48,9 +51,17 @@ pub async fn strike(world: &World) -> Result<(), Violation> {
     world.time.sleep(blow.dice.random_range(Duration::ZERO..MAX_LEAD)).await;
 
     let (victims, length) = (blow.some_sites(), blow.dice.random_range(LENGTH));
+    let disk_dice = &mut dice(world.seed, b'd', 2);
+    let length = if disk_dice.random_ratio(1, 8) { length + EXTENSION } else { length };
     let end = world.time.now() + length;
     tracing::info!(?victims, ?length, "fault: a long outage");
     take_down(&mut blow, &victims, end);
+    if disk_dice.random_ratio(1, 3) {
+        let fault = [DiskFault::Full, DiskFault::FailedFlush][disk_dice.random_range(0..2)];
+        let blow = &mut Blow { world, dice: disk_dice.clone() };
+        let sites = blow.some_sites();
+        fault.strike(blow, &sites, end);
+    }
     world.time.sleep(blow.dice.random_range(Duration::ZERO..length)).await;
     recover_some(&mut blow);
     world.time.until(end).await;

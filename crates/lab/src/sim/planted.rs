@@ -1,13 +1,15 @@
-//! Bugs that the checkers must catch, planted from outside a replica.
+//! Bugs that the checkers must catch, planted from outside the replica and the warden.
 //!
 //! `experiments/planted-bugs` plants the same ones in a copy of the source.
 
+use super::{site_dir::Chore, warden::Warden, world::World};
 use clap::ValueEnum;
 use septet_server::{Served, View};
+use septet_warden::machine::{Event, Exit, Report};
 use septet_zone::Snapshot;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-/// Each has the effect of a mistake in the replica.
+/// Each has the effect of a mistake in the replica or the warden.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Bug {
     /// Acknowledges before the flush: each flush of stored versions leaves the last write out
@@ -18,9 +20,54 @@ pub enum Bug {
     NoFence,
     /// A leaf is served as `bad-chunks` sent it, with its last bit flipped
     UncheckedChunk,
+    /// A ticketed candidate that fails loses its versions, and if the roster then names it, all
+    /// other incarnations are erased for it
+    EmptiedCandidate,
+    /// A fetch fails if no more than f peers hold the version, since the others count as dropouts
+    StalledFetch,
+    /// A ticketed candidate that fails is not started again
+    NeglectedCandidate,
 }
 
 impl Bug {
+    /// What a warden with this bug does about `event`, besides what the real one does.
+    pub(super) fn mislead(self, event: Event, warden: &Warden) -> Vec<Chore> {
+        let active = warden.incarnation().number;
+        let ticketed =
+            |number| warden.known(number).filter(|it| number > active && it.has_ticket.get());
+        match (self, event) {
+            (Self::EmptiedCandidate, Event::Exited(number, Exit::Failed)) => {
+                let emptied = ticketed(number).filter(|it| !it.is_emptied.replace(true));
+                emptied.map(|_| Chore::DropVersions(number)).into_iter().collect()
+            }
+            (Self::EmptiedCandidate, Event::Report(_, Report::ActiveIs(named)))
+                if ticketed(named).is_some_and(|it| it.is_emptied.get()) =>
+            {
+                vec![Chore::DeleteData(active), Chore::EraseSecrets(active)]
+            }
+            (Self::NeglectedCandidate, Event::Exited(number, Exit::Failed)) => {
+                ticketed(number).inspect(|it| it.is_neglected.set(true));
+                Vec::new()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Lets each source drop out of a fetch if too few others are as far as it is.
+    pub(super) fn hinder_fetches(self, world: &World) {
+        let stored = |site| {
+            let process = world.warden(site).replica()?.clone();
+            Some((process.replica.stored()?.height(), process))
+        };
+        let sites = world.sites().filter(|_| self == Self::StalledFetch);
+        let sources: Vec<_> = sites.filter_map(stored).collect();
+        for (height, process) in &sources {
+            let holders = sources.iter().filter(|other| other.0 >= *height).count();
+            let are_few = holders <= world.setup.cluster.faults() && holders < sources.len();
+            process.tap.drops_out.store(are_few, Relaxed);
+        }
+    }
+
     /// The view of a replica that has this bug.
     pub(super) fn spoil(self, view: View) -> View {
         match (self, &view.exposed) {

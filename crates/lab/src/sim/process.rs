@@ -1,7 +1,7 @@
 //! One run of one incarnation: the real replica, behind the server's real decision on each query.
 
 use super::{
-    machine::{Files, Host, Network},
+    machine::{Files, Host, Life, Network},
     planted::Bug,
     tap::Tap,
 };
@@ -40,8 +40,19 @@ pub struct Incarnation {
     pub is_tampered: Cell<bool>,
     /// It may vote twice, even if it does not find itself unfit.
     pub has_lost_votes: Cell<bool>,
+    /// Its warden has begun to erase its secrets.
+    pub is_erased: Cell<bool>,
+    /// A planted bug has dropped its versions, or keeps it from being started again.
+    pub is_emptied: Cell<bool>,
+    pub is_neglected: Cell<bool>,
     /// The height of the newest version from which it has acknowledged or answered.
     pub exposed_height: Cell<u64>,
+}
+
+impl Incarnation {
+    pub fn is_damaged(&self) -> bool {
+        self.is_tampered.get() || self.has_lost_votes.get()
+    }
 }
 
 /// What all replicas of a run are given.
@@ -129,6 +140,10 @@ impl Process {
 
     pub fn has_ended(&self) -> bool {
         self.host.life.has_ended.load(Relaxed)
+    }
+
+    pub fn life(&self) -> &Life {
+        &self.host.life
     }
 
     pub fn hear(&self) -> Vec<Result<Report>> {

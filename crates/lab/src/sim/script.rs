@@ -3,7 +3,7 @@
 //! Each run has only some kinds of fault, so that one kind can strike again and again without
 //! the others getting in its way.
 
-use super::{faults::Fault, planted::Bug};
+use super::{disk_faults::DiskFault, faults::Fault, planted::Bug};
 use crate::zone::{Dice, dice};
 use rand::{RngExt, seq::IndexedRandom};
 use septet_ledger::{Settings, Site};
@@ -26,16 +26,24 @@ pub struct Script {
     /// How far a healthy wall clock may be off, either way.
     pub skew_ms: i64,
     pub faults: Vec<Fault>,
+    /// Half of the runs have none.
+    pub disk_faults: Vec<DiskFault>,
     /// Faults begin with key generation, and not with the first seal.
     pub strikes_early: bool,
     pub mean_gap: Duration,
     /// For how long faults strike.
     pub length: Duration,
+    /// The mean time between two rounds of queries to all sites.
+    pub poll: Duration,
+    /// The most that a writer waits between two updates.
+    pub max_thinking: Duration,
 }
 
 impl Script {
     pub fn draw(seed: u64, bug: Option<Bug>) -> Self {
-        let dice = &mut dice(seed, b's', 0);
+        let (disk_dice, dice) = (&mut dice(seed, b'd', 0), &mut dice(seed, b's', 0));
+        let disk_share = if disk_dice.random() { disk_dice.random_range(0.3..0.8) } else { 0.0 };
+        let disk_faults = DiskFault::ALL.into_iter().filter(|_| disk_dice.random_bool(disk_share));
         let share = dice.random_range(0.15..0.6);
         let mut faults: Vec<_> =
             Fault::ALL.into_iter().filter(|_| dice.random_bool(share)).collect();
@@ -48,6 +56,9 @@ impl Script {
             policy: Policy { refuse_stale: false, hold_negative: dice.random_ratio(1, 4) },
             skew_ms: *[0, 20, 200].choose(dice).expect("it is not empty"),
             faults,
+            disk_faults: disk_faults.collect(),
+            poll: Duration::from_millis(50),
+            max_thinking: Duration::from_millis(500),
             strikes_early: dice.random_ratio(1, 5),
             mean_gap: Duration::from_millis(dice.random_range(300..1_500)),
             length: Duration::from_millis(dice.random_range(4_000..12_000)),
@@ -55,8 +66,31 @@ impl Script {
         };
         match bug {
             // Real attackers would make it more than one site too many.
-            Some(Bug::SmallQuorum) => Self { faults: vec![Fault::Partition, Fault::Lag], ..script },
+            Some(Bug::SmallQuorum) => Self {
+                faults: vec![Fault::Partition, Fault::Lag],
+                disk_faults: Vec::new(),
+                ..script
+            },
             _ => script,
+        }
+    }
+
+    /// For an aimed run: a small zone, light traffic, and no random fault.
+    pub fn quiet(sites: Site) -> Self {
+        Self {
+            sites,
+            delegations: 8,
+            lifetime_s: 86_400,
+            policy: Policy::default(),
+            store_limits: StoreLimits::default(),
+            skew_ms: 20,
+            faults: Vec::new(),
+            disk_faults: Vec::new(),
+            strikes_early: false,
+            mean_gap: Duration::ZERO,
+            length: Duration::ZERO,
+            poll: Duration::from_millis(150),
+            max_thinking: Duration::from_millis(800),
         }
     }
 

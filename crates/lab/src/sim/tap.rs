@@ -12,7 +12,10 @@ use septet_replica::{
 };
 use septet_server::{Served, View};
 use septet_threshold::Share;
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 use tokio::sync::Notify;
 
 /// Something that a replica did.
@@ -30,6 +33,8 @@ pub enum Sight {
 pub struct Tap {
     pub hostile: Arc<Hostile>,
     pub published: Notify,
+    /// A planted bug: it says that it lacks each part of a version that a peer fetches.
+    pub drops_out: AtomicBool,
     bug: Option<Bug>,
     seen: Mutex<Seen>,
 }
@@ -43,7 +48,8 @@ struct Seen {
 
 impl Tap {
     pub fn new(site: Site, bug: Option<Bug>) -> Self {
-        Self { hostile: Hostile::new(site), published: Notify::new(), bug, seen: Mutex::default() }
+        let (published, drops_out, seen) = Default::default();
+        Self { hostile: Hostile::new(site), published, drops_out, bug, seen }
     }
 
     pub fn take_sights(&self) -> Vec<Sight> {
@@ -81,7 +87,12 @@ impl Conduct for Tap {
     }
 
     fn transfer(&self, reply: Reply) -> Option<Reply> {
-        self.hostile.transfer(reply)
+        match reply {
+            Reply::Chunk(_) | Reply::Outline(_) if self.drops_out.load(Relaxed) => {
+                Some(Reply::Lacking)
+            }
+            reply => self.hostile.transfer(reply),
+        }
     }
 
     fn publish(&self, mut view: View) -> View {

@@ -1,26 +1,37 @@
-//! A site's warden, with its processes, files and clock replaced by simulated ones.
+//! Drives the warden's real state machine with simulated processes, files and time.
 //!
-//! It takes the steps of `septet_warden`'s supervisor, on the same reports. It never gives up a
-//! candidate, since no run lasts that long.
+//! This module decides nothing. It turns reports and exits into events, carries out the actions,
+//! and keeps for the checkers what the simulator knows of each incarnation.
 
 use super::{
-    machine::{Crash, Life, Machine},
+    machine::{Crash, Life, Machine, WARDEN},
     process::{Incarnation, Process},
+    site_dir::{self, Chore},
     world::World,
 };
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Result, ensure};
 use ed25519_dalek::SigningKey;
 use rand::RngExt;
-use septet_ledger::{Notice, Statement, handover::Report};
+use septet_ledger::{Candidacy, Notice, Statement, handover};
 use septet_replica::Unfit;
-use std::{rc::Rc, sync::Arc, time::Duration};
+use septet_warden::machine::{self as warden, Action, Event, Exit, Folders, Policy, Report};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(20);
+/// No turn comes by itself, since the faults ask for recoveries. The period only says when one is
+/// overdue, and this is the shortest that the warden goes by.
+const POLICY: Policy =
+    Policy { restart: true, stop_first: false, refresh: Some(Duration::from_secs(60)) };
 /// How long a retiring replica may go on answering, and its last message takes to leave.
 const STOP_LIMIT: Duration = Duration::from_millis(80);
 const SENDING_TIME: Duration = Duration::from_millis(10);
+const CHORE_RETRY: Duration = Duration::from_secs(1);
 
-/// The folders of stored versions, which pass from one incarnation to the next.
+/// The folders of stored versions.
 pub const VERSIONS: [&str; 2] = ["images", "steps"];
 
 pub fn holds_versions(folder: &str) -> bool {
@@ -30,96 +41,141 @@ pub fn holds_versions(folder: &str) -> bool {
 pub struct Warden {
     pub machine: Arc<Machine>,
     key: SigningKey,
-    incarnation: Rc<Incarnation>,
-    replica: Option<Rc<Process>>,
-    /// The incarnation is unfit, and is not started again.
-    is_set_aside: bool,
-    candidate: Option<Candidate>,
-    retiring: Option<Retiring>,
-    /// Nothing is started before then.
+    run: Option<Run>,
+    /// What the simulator knows. The warden itself remembers nothing from one run to the next.
+    incarnations: BTreeMap<u64, Rc<Incarnation>>,
+    active: u64,
+    /// An operator who finds the warden down asks again when it is back.
+    requests: Vec<Event>,
+    /// No process starts before then, the warden included.
     down_until: Duration,
 }
 
-pub struct Candidate {
-    incarnation: Rc<Incarnation>,
-    process: Option<Rc<Process>>,
-    ticket: Option<Notice>,
-    /// In this run it has said that it follows its peers closely.
-    is_ready: bool,
-    stuck_at: Option<Duration>,
+/// One process of the warden.
+struct Run {
+    state: warden::Machine,
+    life: Arc<Life>,
+    children: BTreeMap<u64, Child>,
+    events: VecDeque<Event>,
+    /// The real warden deletes in the background, so these are done one to a tick.
+    chores: VecDeque<Chore>,
+    /// After a chore has failed, the next attempt waits until then.
+    chores_at: Duration,
+    ticked_at: Duration,
 }
 
-struct Retiring {
-    process: Rc<Process>,
+#[derive(Default)]
+struct Child {
+    /// It begins at a later tick than its `Start`, since a killed process frees its ports late.
+    process: Option<Rc<Process>>,
+    is_new: bool,
+    is_cold: bool,
+    is_alone: bool,
+    /// What it has asked a ticket for in this run.
+    candidacy: Option<Candidacy>,
+    /// When it gives its leases back.
     stops_at: Option<Duration>,
-    ends_at: Duration,
+    ends_at: Option<Duration>,
 }
 
 impl Warden {
     pub fn new(machine: Arc<Machine>, key: SigningKey) -> Self {
-        let incarnation =
-            Incarnation { number: 1, has_ticket: true.into(), ..Default::default() }.into();
-        let (replica, is_set_aside, candidate, retiring, down_until) = Default::default();
-        Self { machine, key, incarnation, replica, is_set_aside, candidate, retiring, down_until }
+        let founder = Incarnation { number: 1, has_ticket: true.into(), ..Incarnation::default() };
+        let (run, requests, down_until) = Default::default();
+        let incarnations = [(1, founder.into())].into();
+        Self { machine, key, run, incarnations, active: 1, requests, down_until }
     }
 
-    /// The incarnation that the warden takes to be active.
+    /// The incarnation that the warden takes to be active, or did when it last ran.
     pub fn incarnation(&self) -> Rc<Incarnation> {
-        self.incarnation.clone()
+        self.incarnations[&self.active].clone()
     }
 
-    /// The process of that incarnation.
+    fn child(&self, number: u64) -> Option<&Child> {
+        self.run.as_ref()?.children.get(&number).filter(|child| child.ends_at.is_none())
+    }
+
+    /// The process of the active incarnation.
     pub fn replica(&self) -> Option<&Rc<Process>> {
-        self.replica.as_ref()
-    }
-
-    pub fn is_recovering(&self) -> bool {
-        self.candidate.is_some()
-    }
-
-    pub fn has_ticket(&self, number: u64) -> bool {
-        let has_ticket = |new: &Candidate| new.incarnation.has_ticket.get();
-        number <= self.incarnation.number || self.candidate.as_ref().is_some_and(has_ticket)
-    }
-
-    pub fn is_tampered(&self, number: u64) -> bool {
-        number == self.incarnation.number && self.incarnation.is_tampered.get()
-    }
-
-    pub fn processes(&self) -> impl Iterator<Item = &Rc<Process>> {
-        let retiring = self.retiring.as_ref().map(|retiring| &retiring.process);
-        let candidate = self.candidate.as_ref().and_then(|new| new.process.as_ref());
-        self.replica.iter().chain(candidate).chain(retiring)
+        self.child(self.active)?.process.as_ref()
     }
 
     /// The process that reads the site's sockets.
     pub fn answering(&self) -> Option<Rc<Process>> {
-        let stand_in = || self.candidate.as_ref().filter(|_| self.is_set_aside)?.process.clone();
-        self.replica.clone().or_else(stand_in)
+        self.child(self.run.as_ref()?.state.serving()?)?.process.clone()
+    }
+
+    pub fn processes(&self) -> impl Iterator<Item = &Rc<Process>> {
+        self.run.iter().flat_map(|run| run.children.values()).flat_map(|child| &child.process)
+    }
+
+    /// Whether no fault keeps it from running its replicas.
+    pub fn is_up(&self) -> bool {
+        self.machine.time.now() >= self.down_until && self.machine.is_well()
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        let is_newest = self.machine.disk.incarnations("secrets").last() <= Some(&self.active);
+        self.run.as_ref().map_or(!is_newest, |run| run.state.stage().is_some())
+    }
+
+    /// Whether nothing is under way, and no folder is left but those of the active incarnation.
+    pub fn is_settled(&self) -> bool {
+        let is_tidy = |dir| self.machine.disk.incarnations(dir) == [self.active];
+        !self.is_recovering() && self.requests.is_empty() && is_tidy("data") && is_tidy("secrets")
     }
 
     /// Whether an incarnation that may come into force at any moment is not there for it.
     pub fn lacks_its_candidate(&self) -> bool {
-        self.candidate.as_ref().is_some_and(|new| new.ticket.is_some() && !new.is_ready)
+        let is_ready = |number| self.child(number).is_some_and(|child| child.candidacy.is_some());
+        let mut later = self.incarnations.range(self.active + 1..).map(|(_, later)| later);
+        later.any(|new| new.has_ticket.get() && !is_ready(new.number))
     }
 
-    pub fn kill_replica(&mut self, until: Duration) {
-        self.replica.take().inspect(|replica| replica.kill());
-        self.down_until = self.down_until.max(until);
+    pub fn known(&self, number: u64) -> Option<&Incarnation> {
+        self.incarnations.get(&number).map(Rc::as_ref)
     }
 
-    pub fn kill_candidate(&mut self, until: Duration) {
-        if let Some(candidate) = &mut self.candidate {
-            candidate.process.take().inspect(|process| process.kill());
-            candidate.is_ready = false;
+    pub fn has_ticket(&self, number: u64) -> bool {
+        self.known(number).is_some_and(|known| known.has_ticket.get())
+    }
+
+    /// Whether the simulator has changed the folders of an incarnation that may still be needed.
+    pub fn is_damaged(&self) -> bool {
+        self.incarnations.range(self.active..).any(|(_, known)| known.is_damaged())
+    }
+
+    /// The simulator has damaged the disk. A replica need not notice that it has lost votes, so
+    /// such a site counts as faulty until it has been handed over.
+    pub fn note_damage(&mut self, spares_votes: bool) {
+        for incarnation in self.incarnations.values() {
+            incarnation.is_tampered.set(true);
+            incarnation.has_lost_votes.update(|has| has || !spares_votes);
+        }
+    }
+
+    /// Begins a recovery. A warm one is the site's turn, which is skipped during another recovery.
+    pub fn recover(&mut self, cold: bool) {
+        tracing::info!(site = self.machine.site, cold, "a recovery is asked for");
+        self.requests.push(if cold { Event::Recover { cold } } else { Event::Turn });
+    }
+
+    /// Kills the active replica or the other processes. Their next start takes until `until`.
+    pub fn kill(&mut self, the_active: bool, until: Duration) {
+        let Some(run) = &mut self.run else { return };
+        let numbers = run.children.keys().filter(|number| (**number == self.active) == the_active);
+        for number in numbers.copied().collect::<Vec<_>>() {
+            run.reap(number, Exit::Killed);
             self.down_until = self.down_until.max(until);
         }
     }
 
+    /// Ends the warden and all its replicas, and with them all that was only in memory.
     pub fn crash(&mut self, crash: Crash, until: Duration) {
-        self.retiring.take().inspect(|retiring| retiring.process.kill());
-        self.kill_replica(until);
-        self.kill_candidate(until);
+        self.processes().for_each(|process| process.kill());
+        self.run.take().inspect(|run| run.life.has_ended.store(true, Relaxed));
+        // A file is closed only a moment after its process was killed.
+        self.down_until = self.down_until.max(until).max(self.machine.time.now() + SENDING_TIME);
         let mut condition = self.machine.condition.lock();
         if crash != Crash::Kill {
             condition.booted_at = self.down_until;
@@ -128,141 +184,202 @@ impl Warden {
         }
     }
 
-    /// Begins a recovery, unless one is under way.
-    pub fn recover(&mut self, is_cold: bool) {
-        if self.candidate.is_some() {
-            return;
-        }
-        let (site, number) = (self.machine.site, self.incarnation.number + 1);
-        tracing::info!(site, number, is_cold, "a recovery begins");
-        let life = Life::new(self.machine.clone(), number);
-        let made = life.make_dirs(&format!("data/{number}")).and_then(|()| life.sync_dir("data"));
-        made.expect("the disk is well");
-        let incarnation = Incarnation { number, is_cold, ..Incarnation::default() };
-        self.candidate = Some(Candidate {
-            incarnation: incarnation.into(),
-            process: None,
-            ticket: None,
-            is_ready: false,
-            stuck_at: None,
-        });
-    }
-
     /// Does whatever is due. An error is a replica's that no fault explains.
     pub fn tick(&mut self, world: &World) -> Result<()> {
         let now = world.time.now();
-        if self.machine.paused_until().is_some() {
+        if self.machine.paused_until().is_some() || (self.run.is_none() && now < self.down_until) {
             return Ok(());
         }
-        self.advance_retirement(now);
-        if self.retiring.is_none() {
-            let older = self.machine.disk.incarnations("secrets").into_iter();
-            for number in older.filter(|number| *number < self.incarnation.number) {
-                self.machine.disk.restore(&format!("secrets/{number}"), None);
-                self.machine.disk.restore(&format!("data/{number}"), None);
+        let mut run = self.run.take().unwrap_or_else(|| Run::new(&self.machine));
+        let outcome = self.advance(&mut run, world);
+        self.run = Some(run);
+        outcome
+    }
+
+    fn advance(&mut self, run: &mut Run, world: &World) -> Result<()> {
+        let now = world.time.now();
+        run.events.push_back(Event::Elapsed(now - std::mem::replace(&mut run.ticked_at, now)));
+        run.events.extend(self.requests.drain(..));
+        for number in run.children.keys().copied().collect::<Vec<_>>() {
+            self.tend(run, number, world)?;
+        }
+        if let Some(chore) = run.chores.front().filter(|_| now >= run.chores_at) {
+            match chore.carry_out(&run.life) {
+                true => _ = run.chores.pop_front(),
+                false => run.chores_at = now + CHORE_RETRY,
             }
         }
-        // A port is free, and a file closed, only a moment after its process was killed.
-        if now >= self.down_until && self.retiring.is_none() {
-            self.start_what_is_missing(world)?;
-        }
-        for heard in self.replica.iter().flat_map(|replica| replica.hear()).collect::<Vec<_>>() {
-            self.hear_replica(heard, now)?;
-        }
-        let candidate = self.candidate.as_ref().and_then(|new| new.process.clone());
-        for heard in candidate.iter().flat_map(|process| process.hear()) {
-            match heard {
-                // It has just been handed the site.
-                heard if self.candidate.is_none() => self.hear_replica(heard, now)?,
-                heard => self.hear_candidate(heard.context("a candidate has failed")?, world),
+        while let Some(event) = run.events.pop_front().filter(|_| !run.life.is_dead()) {
+            let actions = run.state.step(event);
+            if let Some(bug) = world.setup.bug {
+                run.chores.extend(bug.mislead(event, self));
             }
-        }
-        let is_stuck = |new: &mut Candidate| new.stuck_at.take_if(|at| now >= *at).is_some();
-        if self.candidate.as_mut().is_some_and(is_stuck) {
-            tracing::info!(site = self.machine.site, "a handover is held up");
-            self.kill_replica(now + SENDING_TIME);
+            self.follow(run);
+            actions.into_iter().for_each(|action| self.act(run, action, world));
         }
         Ok(())
     }
 
-    fn start_what_is_missing(&mut self, world: &World) -> Result<()> {
-        if self.replica.is_none() && !self.is_set_aside {
-            let life = Life::new(self.machine.clone(), self.incarnation.number);
-            match world.start(life, &self.incarnation, false) {
-                Ok(replica) => self.replica.insert(replica).replica.alone(),
-                Err(error) => self.hear_replica(Err(error), world.time.now())?,
-            }
+    /// Notes which incarnation the machine now takes to be active.
+    fn follow(&mut self, run: &Run) {
+        let (old, new) = (self.incarnation(), run.state.active());
+        if std::mem::replace(&mut self.active, new) == new {
+            return;
         }
-        if let Some(new) = self.candidate.as_mut().filter(|new| new.process.is_none()) {
-            let life = Life::new(self.machine.clone(), new.incarnation.number);
-            let process = world.start(life, &new.incarnation, new.ticket.is_none())?;
-            new.ticket.iter().for_each(|ticket| process.present(ticket.clone()));
-            new.process = Some(process);
-        }
-        Ok(())
-    }
-
-    fn hear_replica(&mut self, heard: Result<Report>, now: Duration) -> Result<()> {
-        let Err(error) = heard else { return Ok(()) };
-        let is_explained = error.is::<Unfit>() && self.incarnation.is_tampered.get();
-        ensure!(is_explained, "a replica has stopped: {error:#}");
-        tracing::info!(site = self.machine.site, "a replica finds itself unfit");
-        self.kill_replica(now);
-        self.is_set_aside = true;
-        self.recover(false);
-        Ok(())
-    }
-
-    fn hear_candidate(&mut self, report: Report, world: &World) {
-        let Some(Candidate { process: Some(process), ticket, is_ready, stuck_at, .. }) =
-            &mut self.candidate
-        else {
+        self.know(new);
+        let Some(Child { process: Some(process), candidacy, .. }) = run.children.get(&new) else {
             return;
         };
-        match report {
-            Report::Ready(keys) => {
-                *is_ready = true;
-                if ticket.is_none() {
-                    let (cluster, site) = (&world.setup.cluster.id, self.machine.site);
-                    let signed = Notice::sign(cluster, site, Statement::Ticket(keys), &self.key);
-                    tracing::info!(site, "a ticket is signed");
-                    process.incarnation.has_ticket.set(true);
-                    process.present(ticket.insert(signed).clone());
-                    *stuck_at = Some(world.time.now() + HANDOVER_PATIENCE);
-                }
-            }
-            Report::Stranded => *stuck_at = stuck_at.map(|_| world.time.now() + HANDOVER_PATIENCE),
-            Report::Active => self.hand_over(world.time.now()),
-            _ => {}
-        }
-    }
-
-    /// The new one answers before the old one stops, and grants leases only once that has ended.
-    fn hand_over(&mut self, now: Duration) {
-        let Candidate { incarnation, process, is_ready, .. } =
-            self.candidate.take().expect("it has reported");
-        let new = process.expect("it has reported");
         tracing::info!(site = self.machine.site, "a site is handed over");
-        if !self.replica.as_ref().is_none_or(|old| old.is_honest()) {
+        let was_running = run.children.get(&old.number).is_some_and(|old| old.process.is_some());
+        if was_running && old.is_compromised.get() {
             tracing::info!(site = self.machine.site, "an attacker is put out");
         }
-        (self.incarnation, self.is_set_aside) = (incarnation, false);
-        new.has_served.set(is_ready && self.replica.is_some());
-        let Some(old) = self.replica.replace(new.clone()) else { return new.replica.alone() };
-        let stop = self.machine.condition.lock().dice.random_range(Duration::ZERO..STOP_LIMIT);
-        let stops_at = old.is_honest().then_some(now + stop);
-        self.retiring =
-            Some(Retiring { process: old, stops_at, ends_at: now + stop + SENDING_TIME });
+        process.has_served.set(candidacy.is_some() && was_running);
     }
 
-    fn advance_retirement(&mut self, now: Duration) {
-        let Some(old) = &mut self.retiring else { return };
-        if old.stops_at.take_if(|at| now >= *at).is_some() {
-            old.process.surrender();
-        } else if now >= old.ends_at {
-            old.process.kill();
-            self.retiring = None;
-            self.replica.iter().for_each(|new| new.replica.alone());
+    /// After the loss of a disk the warden may try an incarnation that never was.
+    fn know(&mut self, number: u64) -> Rc<Incarnation> {
+        let ghost = || Incarnation { number, has_lost_votes: true.into(), ..Default::default() };
+        self.incarnations.entry(number).or_insert_with(|| ghost().into()).clone()
+    }
+
+    fn act(&mut self, run: &mut Run, action: Action, world: &World) {
+        let (site, now) = (self.machine.site, world.time.now());
+        tracing::debug!(site, ?action, "the warden acts");
+        match action {
+            Action::Start { number, is_new, is_cold, .. } => {
+                if is_new && self.machine.disk.node(&format!("secrets/{number}")).is_err() {
+                    self.incarnations
+                        .insert(number, Incarnation { number, ..Default::default() }.into());
+                }
+                run.children.insert(number, Child { is_new, is_cold, ..Child::default() });
+            }
+            // Clients ask the machine who has the sockets.
+            Action::Serve(_) | Action::Recovered(_) => {}
+            Action::Retire(number) | Action::Kill(number) => {
+                let Some(child) = run.children.get_mut(&number) else { return };
+                let dice = &mut self.machine.condition.lock().dice;
+                let stops_at = now + dice.random_range(Duration::ZERO..STOP_LIMIT);
+                match child.process.as_ref().filter(|_| action == Action::Retire(number)) {
+                    Some(process) => {
+                        child.stops_at = process.is_honest().then_some(stops_at);
+                        child.ends_at = Some(stops_at + SENDING_TIME);
+                    }
+                    None => run.reap(number, Exit::Killed),
+                }
+            }
+            Action::Alone(number) => {
+                let Some(child) = run.children.get_mut(&number) else { return };
+                child.is_alone = true;
+                child.process.iter().for_each(|process| process.replica.alone());
+            }
+            Action::Ticket(number) => {
+                let Some(Child { process: Some(process), candidacy: Some(keys), .. }) =
+                    run.children.get(&number)
+                else {
+                    return;
+                };
+                tracing::info!(site, "a ticket is signed");
+                process.incarnation.has_ticket.set(true);
+                let (cluster, ticket) = (&world.setup.cluster.id, Statement::Ticket(*keys));
+                process.present(Notice::sign(cluster, site, ticket, &self.key));
+            }
+            Action::MarkActive(number) => _ = Chore::MarkActive(number).carry_out(&run.life),
+            Action::EraseSecrets(number) => {
+                self.know(number).is_erased.set(true);
+                run.chores.push_back(Chore::EraseSecrets(number));
+            }
+            Action::DeleteData(number) => run.chores.push_back(Chore::DeleteData(number)),
         }
     }
+
+    /// Starts a child, hears it, or ends it.
+    fn tend(&mut self, run: &mut Run, number: u64, world: &World) -> Result<()> {
+        let (now, incarnation) = (world.time.now(), self.know(number));
+        let child = run.children.get_mut(&number).expect("only its own turn removes a child");
+        let Some(process) = child.process.clone() else {
+            if now < self.down_until || run.life.is_dead() || incarnation.is_neglected.get() {
+                return Ok(());
+            }
+            let life = Life::new(self.machine.clone(), number);
+            if child.is_new && site_dir::make_folders(&run.life, number).is_err() {
+                run.reap(number, Exit::Failed);
+                return Ok(());
+            }
+            let has_secrets = self.machine.disk.node(&format!("secrets/{number}")).is_ok();
+            let start = || world.start(life.clone(), &incarnation, child.is_new, child.is_cold);
+            match if has_secrets { start() } else { Err(Unfit.into()) } {
+                Ok(process) if child.is_alone => child.process.insert(process).replica.alone(),
+                Ok(process) => child.process = Some(process),
+                Err(_) if life.is_dead() => {}
+                // A crash may have come before it had made its keys.
+                Err(error) if error.is::<Unfit>() && !incarnation.has_ticket.get() => {
+                    run.reap(number, Exit::Unfit)
+                }
+                Err(error) => run.reap(number, judge(&error, &incarnation, &life)?),
+            }
+            return Ok(());
+        };
+        for heard in process.hear() {
+            match heard {
+                Ok(report) => {
+                    if let handover::Report::Ready(keys) = report {
+                        child.candidacy = Some(keys);
+                    }
+                    run.events.extend(Report::of(&report).map(|it| Event::Report(number, it)));
+                }
+                Err(error) => {
+                    run.reap(number, judge(&error, &incarnation, process.life())?);
+                    return Ok(());
+                }
+            }
+        }
+        if child.stops_at.take_if(|at| now >= *at).is_some() {
+            process.surrender();
+        } else if child.ends_at.is_some_and(|at| now >= at) {
+            run.reap(number, Exit::Killed);
+        }
+        Ok(())
+    }
+}
+
+impl Run {
+    fn new(machine: &Arc<Machine>) -> Self {
+        let numbers = |dir| machine.disk.incarnations(dir).into_iter().collect();
+        let folders = Folders::new(numbers("secrets"), numbers("data"), site_dir::marked(machine));
+        Self {
+            state: warden::Machine::new(POLICY, folders),
+            life: Life::new(machine.clone(), WARDEN),
+            children: BTreeMap::new(),
+            events: [Event::Start].into(),
+            chores: VecDeque::new(),
+            chores_at: Duration::ZERO,
+            ticked_at: machine.time.now(),
+        }
+    }
+
+    fn reap(&mut self, number: u64, exit: Exit) {
+        let child = self.children.remove(&number);
+        child.and_then(|child| child.process).inspect(|process| process.kill());
+        self.events.push_back(Event::Exited(number, exit));
+    }
+}
+
+/// A replica may stop when its disk fails, but a fault that passes must never make it unfit: that
+/// could happen at all sites at once.
+fn judge(error: &anyhow::Error, incarnation: &Incarnation, life: &Life) -> Result<Exit> {
+    let (site, is_unfit) = (life.machine.site, error.is::<Unfit>());
+    let is_explained = match is_unfit {
+        true => incarnation.is_damaged() || incarnation.is_erased.get(),
+        false => life.has_met_disk_error.load(Relaxed),
+    };
+    ensure!(is_explained, "incarnation {} has stopped: {error:#}", incarnation.number);
+    let error = format!("{error:#}");
+    if is_unfit {
+        tracing::info!(site, error, "a replica finds itself unfit");
+        return Ok(Exit::Unfit);
+    }
+    tracing::info!(site, error, "a replica stops on a disk error");
+    Ok(Exit::Failed)
 }

@@ -1,6 +1,7 @@
 //! One run: founds a cluster, harms it under load, leaves it in peace, and checks all the while.
 
 use super::{
+    Plot,
     check::{Checkers, Promise, Violation},
     clients, faults, log,
     machine::{Disk, Files, Host, Life, Machine, Network, Time},
@@ -33,6 +34,7 @@ use std::{
 
 /// How often wardens act and checkers look.
 pub const TICK: Duration = Duration::from_millis(10);
+const WAITING_LIMIT: Duration = Duration::from_secs(20);
 
 pub struct World {
     pub seed: u64,
@@ -57,8 +59,12 @@ pub fn key_maker(dice: &mut Dice) -> StdRng {
 }
 
 impl World {
-    pub async fn found(context: Context, seed: u64, bug: Option<Bug>) -> Result<Self> {
-        let (script, time) = (Script::draw(seed, bug), Time::new(context.child("time")));
+    pub async fn found(context: Context, seed: u64, plot: &Plot, bug: Option<Bug>) -> Result<Self> {
+        let script = match plot {
+            Plot::Random => Script::draw(seed, bug),
+            Plot::Aimed(aim) => aim.script(),
+        };
+        let time = Time::new(context.child("time"));
         tracing::info!(?script, "a run begins");
         let network = Arc::new(Network::new(time.clone(), dice(seed, b'n', 0)));
         let (zone, mut dice) = (workload::zone(script.delegations)?, dice(seed, b'w', 0));
@@ -110,8 +116,11 @@ impl World {
         Ok(world)
     }
 
-    pub async fn run(&self) -> Result<(), Violation> {
+    pub async fn run(&self, plot: &Plot) -> Result<(), Violation> {
         let story = async {
+            if let Plot::Aimed(aim) = plot {
+                return aim.tell(self).await;
+            }
             faults::strike(self).await;
             tracing::info!("the faults are over");
             clients::wait_until_all_is_well(self).await?;
@@ -122,6 +131,19 @@ impl World {
             violation = clients::run(self) => Err(violation),
             ending = story => ending,
         }
+    }
+
+    /// Fails if `what` has not come about within [`WAITING_LIMIT`].
+    pub async fn wait_for(&self, what: &str, has_come: impl Fn() -> bool) -> Result<(), Violation> {
+        let deadline = self.time.now() + WAITING_LIMIT;
+        while !has_come() {
+            if self.time.now() > deadline {
+                let problem = format!("{what} has not come within {WAITING_LIMIT:?}");
+                return Err(Violation { promise: Promise::Live, problem });
+            }
+            self.time.sleep(TICK).await;
+        }
+        Ok(())
     }
 
     pub fn sites(&self) -> RangeInclusive<Site> {
@@ -137,10 +159,12 @@ impl World {
         life: Arc<Life>,
         incarnation: &Rc<Incarnation>,
         is_new: bool,
+        is_cold: bool,
     ) -> Result<Rc<Process>> {
         self.starts.update(|starts| starts + 1);
         let context = self.context.child("process").with_attribute("run", self.starts.get());
         let (site, host) = (life.machine.site, Host { inner: context, life });
+        tracing::info!(site, incarnation.number, is_new, is_cold, "a replica is started");
         let start = || Process::start(host, &self.setup, incarnation.clone(), is_new);
         let process = log::at(site, incarnation.number, start)?;
         if incarnation.is_compromised.get() {
@@ -183,6 +207,7 @@ impl World {
             crash.into_iter().for_each(|(crash, until)| faults::crash(self, site, crash, until));
             Promise::Live.at(site, self.warden(site).tick(self))?;
         }
+        self.setup.bug.inspect(|bug| bug.hinder_fetches(self));
         checkers.look_over(self)
     }
 }

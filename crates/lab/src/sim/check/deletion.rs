@@ -97,7 +97,7 @@ impl Deletions {
                 return Ok(());
             }
             // What the simulator has damaged may have been the seal that allowed the deletion.
-            _ if warden.is_tampered(owner) => {}
+            _ if warden.known(owner).is_some_and(|it| it.is_damaged()) => {}
             Content::Share { period } => ensure!(
                 affairs.and_then(|a| a.period.as_ref()).is_some_and(|new| new.number > period),
                 "{who} erases {path} before a seal of a later period is stored"

@@ -4,6 +4,9 @@
 //! The time runs for each set of 2f + 1 sites on its own, whatever the others do. It begins when
 //! all are correct, their links are well, and each has stored what any replica had stored when
 //! that came to be so. A handover does not stop it.
+//!
+//! A second limit excuses nothing that a site does or fails to do: once the faults of 2f + 1 sites
+//! have ended, updates are saved again within 10 s. Loading the zone takes no simulated time.
 
 use crate::sim::{machine::HARMLESS_SKEW_MS, process::Process, workload::WRITERS, world::World};
 use anyhow::{Result, ensure};
@@ -14,17 +17,25 @@ use std::{
 };
 
 const UPDATE_LIMIT: Duration = Duration::from_secs(2);
+const RESUMING_LIMIT: Duration = Duration::from_secs(10);
 /// A replica refuses while it catches up, and its view may trail its status by a moment.
 const REFUSAL_LIMIT: Duration = Duration::from_millis(500);
 
 pub struct Live {
     /// For each writer whose last update is not saved: when it was sent.
     pub waiting_since: [Option<Duration>; WRITERS],
-    quorums: Vec<(Vec<Site>, Standing)>,
+    quorums: Vec<Quorum>,
     /// Since when a site has refused every query, without catching up.
     refusing_since: BTreeMap<Site, Duration>,
     /// Only for the log: the sites that have ever lost their turns.
     benched: BTreeSet<Site>,
+}
+
+struct Quorum {
+    members: Vec<Site>,
+    standing: Standing,
+    /// Since when no fault has touched its members or their links.
+    sound_since: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -40,14 +51,20 @@ impl Live {
         let sites = cluster.genesis.sites.len() as Site;
         let members = |set: u32| (1..=sites).filter(|site| set >> (site - 1) & 1 == 1).collect();
         let sets = (0..1_u32 << sites).filter(|set| set.count_ones() as usize == cluster.quorum());
-        let quorums = sets.map(|set| (members(set), Standing::Apart)).collect();
+        let quorums = sets
+            .map(|set| Quorum {
+                members: members(set),
+                standing: Standing::Apart,
+                sound_since: None,
+            })
+            .collect();
         let (waiting_since, refusing_since, benched) = Default::default();
         Self { waiting_since, quorums, refusing_since, benched }
     }
 
     /// These sites have lost touch with each other for a moment.
     pub fn disturb(&mut self, sites: &[Site]) {
-        for (members, standing) in &mut self.quorums {
+        for Quorum { members, standing, .. } in &mut self.quorums {
             if sites.iter().all(|site| members.contains(site)) {
                 *standing = Standing::Apart;
             }
@@ -101,7 +118,9 @@ impl Live {
         let ill: Vec<_> = links.filter(is_ill).collect();
         let oldest = self.waiting_since.iter().flatten().min();
 
-        for (members, standing) in &mut self.quorums {
+        let sound: Vec<Site> = world.sites().filter(|site| is_sound(*site, world)).collect();
+
+        for Quorum { members, standing, sound_since } in &mut self.quorums {
             let lowest = members.iter().map(|site| correct.get(site).copied()).min().flatten();
             let is_linked = !ill.iter().any(|(a, b)| members.contains(a) && members.contains(b));
             *standing = match (*standing, lowest.filter(|_| is_linked)) {
@@ -115,6 +134,14 @@ impl Live {
                 let is_in_time = now - since <= UPDATE_LIMIT;
                 ensure!(is_in_time, "an update has waited since {since:.3?} for sites {members:?}");
             }
+            let is_sound = is_linked && members.iter().all(|site| sound.contains(site));
+            *sound_since = sound_since.or(Some(now)).filter(|_| is_sound);
+            if let (Some(sound), Some(sent)) = (*sound_since, oldest) {
+                ensure!(
+                    now - sound.max(*sent) <= RESUMING_LIMIT,
+                    "an update of {sent:.3?} waits, though {members:?} are sound since {sound:.3?}"
+                );
+            }
         }
         Ok(())
     }
@@ -123,6 +150,16 @@ impl Live {
 fn has_its_zone(process: &Process) -> bool {
     matches!(process.replica.status().state, Phase::Serving | Phase::CutOff)
         && process.replica.stored().is_some_and(|version| version.seal().claim.whole)
+}
+
+/// Whether no fault lasts at the site, whatever its warden and replicas have made of those past.
+fn is_sound(site: Site, world: &World) -> bool {
+    let warden = world.warden(site);
+    let skew_ms = warden.machine.condition.lock().skew_ms;
+    warden.is_up()
+        && !warden.is_damaged()
+        && !warden.incarnation().is_compromised.get()
+        && skew_ms.abs() <= HARMLESS_SKEW_MS
 }
 
 pub fn is_correct(site: Site, world: &World) -> bool {

@@ -69,6 +69,10 @@ pub enum FlushFailure {
     OnlyCached,
 }
 
+impl FlushFailure {
+    pub const ALL: [Self; 3] = [Self::Retried, Self::Dropped, Self::OnlyCached];
+}
+
 impl Edit {
     fn apply(&self, bytes: &mut Vec<u8>) {
         match self {

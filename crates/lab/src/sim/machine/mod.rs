@@ -1,6 +1,5 @@
 //! What a site's replicas run on: clocks, a disk and a network, each of which can fail.
 
-#[allow(dead_code)]
 mod disk;
 mod host;
 mod network;
@@ -10,7 +9,7 @@ mod storage;
 pub use disk::{Disk, FlushFailure};
 pub use host::{Host, Life, WARDEN};
 pub use network::Network;
-pub use steps::{Deletion, Files, Trigger};
+pub use steps::{Deletion, Files, Op, Trigger};
 
 use crate::zone::Dice;
 use commonware_runtime::{Clock, deterministic::Context};
@@ -90,7 +89,6 @@ pub struct Condition {
 
 /// How all of a site's processes end at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(dead_code)]
 pub enum Crash {
     /// What they wrote stays in the cache.
     Kill,

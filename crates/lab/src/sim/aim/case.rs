@@ -1,0 +1,168 @@
+//! What a case of the aimed search consists of, and its name on the command line.
+
+use super::trap::Step;
+use crate::sim::machine::Op;
+use anyhow::{Context, Result, anyhow};
+use clap::ValueEnum;
+use septet_ledger::Site;
+use std::{fmt, str::FromStr};
+
+/// The operation during which the fault strikes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Scenario {
+    /// From the first start to the first saved update
+    Founding,
+    /// Site 1 replaces its replica
+    Handover,
+    /// A quorum of sites replace theirs in one resharing
+    Handovers,
+    /// Site 1 deals, receives and erases shares for another site's handover
+    Resharing,
+    /// An image is written, and the journal before it is dropped
+    Image,
+    /// The journals of versions and of votes each begin a new file
+    Rotation,
+}
+
+/// The sites that the fault strikes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Victims {
+    /// One of four
+    One,
+    /// Five of seven, each when it comes to the step
+    Five,
+    /// All four, each when it comes to the step
+    All,
+    /// All four, in the instant when site 1 comes to the step
+    AllAtOnce,
+}
+
+/// The fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Harm {
+    /// Power is lost before the step, and with it all that was not flushed
+    PowerLoss,
+    /// The warden and its replicas are killed before the step, and the cache stays
+    Kill,
+    /// The disk is full from this step on, for a while
+    FullDisk,
+    /// This flush fails, and so may those that follow for a while
+    FailedFlush,
+}
+
+/// What follows the fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Sequel {
+    /// Nothing
+    Peace,
+    /// A second fault, at a step of the recovery from the first
+    SecondFault,
+    /// All sites lose power, and as many as may be faulty lose or damage their disks
+    LostDisks,
+    /// The fault lasts until the wardens' deadlines have passed, and a second one follows
+    LongOutage,
+}
+
+/// One run of the search. Its name reads like `handover/five/power-loss/120/peace`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Case {
+    /// During what.
+    pub scenario: Scenario,
+    /// Where.
+    pub victims: Victims,
+    /// What.
+    pub harm: Harm,
+    /// At which of the steps that site 1 takes in the scenario, counted from 0.
+    pub step: usize,
+    /// And then.
+    pub sequel: Sequel,
+}
+
+impl Victims {
+    /// The size of the cluster. Four sites show the same as seven, at a third of the cost.
+    pub(super) fn sites(self) -> Site {
+        if self == Self::Five { 7 } else { 4 }
+    }
+
+    /// The victims are the sites from 1 to this.
+    pub(super) fn last(self) -> Site {
+        match self {
+            Self::One => 1,
+            Self::Five => 5,
+            Self::All | Self::AllAtOnce => 4,
+        }
+    }
+}
+
+impl Harm {
+    pub(super) fn can_strike(self, op: Op) -> bool {
+        match self {
+            Self::PowerLoss | Self::Kill => true,
+            Self::FullDisk => op.needs_room(),
+            Self::FailedFlush => op.is_flush(),
+        }
+    }
+}
+
+impl Case {
+    /// Whether the full search has this case. Any other can be run by its name.
+    ///
+    /// Every step gets a loss of power, and a full disk or a failed flush. Most steps are those of
+    /// the journals of votes and blocks, which repeat in every view, so only some of those get
+    /// each sequel as well.
+    pub(super) fn is_searched(&self, target: &Step) -> bool {
+        let one_in = |count: usize| (self.step + self.harm as usize).is_multiple_of(count);
+        let is_plain = self.sequel == Sequel::Peace;
+        let is_wanted = match (self.victims, self.harm, self.sequel) {
+            (Victims::AllAtOnce, harm, _) => harm == Harm::PowerLoss && is_plain,
+            // A kill differs from a loss of power only by what a later fault finds unflushed.
+            (_, Harm::Kill, sequel) => sequel == Sequel::SecondFault,
+            (Victims::One, _, Sequel::LostDisks | Sequel::LongOutage) => false,
+            (_, _, Sequel::LongOutage) => one_in(7),
+            _ => true,
+        };
+        let is_routine = target.is_routine() && self.scenario != Scenario::Rotation;
+        is_wanted && self.harm.can_strike(target.op) && (is_plain || !is_routine || one_in(11))
+    }
+}
+
+fn name(value: impl ValueEnum) -> String {
+    value.to_possible_value().expect("no variant is hidden").get_name().into()
+}
+
+fn value<T: ValueEnum>(name: &str) -> Result<T> {
+    T::from_str(name, false).map_err(|_| {
+        let names: Vec<_> = T::value_variants().iter().cloned().map(self::name).collect();
+        anyhow!("{name} is none of {}", names.join(", "))
+    })
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&name(*self))
+    }
+}
+
+impl fmt::Display for Case {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { scenario, victims, harm, step, sequel } = *self;
+        write!(f, "{scenario}/{}/{}/{step}/{}", name(victims), name(harm), name(sequel))
+    }
+}
+
+impl FromStr for Case {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parts = <[&str; 5]>::try_from(Vec::from_iter(text.split('/'))).ok();
+        let [scenario, victims, harm, step, sequel] =
+            parts.context("write it like handover/five/power-loss/120/peace")?;
+        Ok(Self {
+            scenario: value(scenario)?,
+            victims: value(victims)?,
+            harm: value(harm)?,
+            step: step.parse()?,
+            sequel: value(sequel)?,
+        })
+    }
+}
