@@ -24,10 +24,16 @@ pub(crate) fn ask_all<T: DeserializeOwned + Send>(
     path: &str,
     max_bytes: u64,
 ) -> Vec<Option<T>> {
+    let replies = get_all(cluster, path, max_bytes).into_iter();
+    replies.map(|json| serde_json::from_slice(&json?).ok()).collect()
+}
+
+/// The body at `path` of each replica that answers. Asks all at once.
+pub(crate) fn get_all(cluster: &Cluster, path: &str, max_bytes: u64) -> Vec<Option<Vec<u8>>> {
     let ask = |replica| {
-        let mut json = Vec::new();
-        get(replica, path, REQUEST_TIMEOUT, max_bytes).ok()?.read_to_end(&mut json).ok()?;
-        serde_json::from_slice(&json).ok()
+        let mut body = Vec::new();
+        get(replica, path, REQUEST_TIMEOUT, max_bytes).ok()?.read_to_end(&mut body).ok()?;
+        Some(body)
     };
     thread::scope(|scope| {
         let threads: Vec<_> =

@@ -1,8 +1,8 @@
-//! What operators ask of the HTTP ports. Both calls block, and trust no single site.
+//! What operators ask of the HTTP ports. All calls block, and trust no single site.
 
 use crate::{Cluster, ReplicaEntry, http};
 use septet_ledger::{
-    Site,
+    RosterProof, Site,
     history::{Event, History},
     operators::{Decision, Mandate, SealedDecision},
 };
@@ -16,6 +16,7 @@ use std::{
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 const MAX_DECISION_BYTES: u64 = 16 << 10;
+const MAX_ROSTER_BYTES: u64 = 256 << 10;
 const MAX_HISTORY_BYTES: u64 = 1 << 20;
 
 /// Hands `mandate` to every site until f + 1 show a decision that `key` has sealed, and gives that
@@ -57,6 +58,13 @@ fn post(replica: &ReplicaEntry, mandate: &Mandate) -> Option<SealedDecision> {
     let request = http::agent(http::REQUEST_TIMEOUT).post(http::url(replica, "/mandate"));
     let body = request.send(borsh::to_vec(mandate).ok()?).ok()?.into_body();
     borsh::from_slice(&body.into_with_config().limit(MAX_DECISION_BYTES).read_to_vec().ok()?).ok()
+}
+
+/// The roster that each of the `sites` has stored, if it answers with one that `cluster` has sealed.
+pub fn rosters(sites: &Cluster, cluster: &septet_ledger::Cluster) -> Vec<Option<RosterProof>> {
+    let replies = http::get_all(sites, "/roster", MAX_ROSTER_BYTES).into_iter();
+    let proofs = replies.map(|reply| borsh::from_slice::<RosterProof>(&reply?).ok());
+    proofs.map(|proof| proof.filter(|proof| proof.verify(cluster).is_some())).collect()
 }
 
 /// The changes of `name` that f + 1 sites tell alike. `None` if fewer answer at all.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use septet_ledger::operators::{Action, Mandate};
-use septet_ledger::testing::{Log, operator_key, site_key};
+use septet_ledger::testing::{self, Log, site_key};
 use septet_ledger::{Affairs, Block, Finalized, Ledger, Notice, Registrar, State, Statement};
 use septet_zone::Validity;
 
@@ -70,8 +70,7 @@ impl Replicas {
         for mandate in block.mandates.iter_mut().filter(|it| it.approvals.is_empty()) {
             mandate.proposal.cluster = log.cluster.id;
             mandate.proposal.expires_s = now_s + mandate.proposal.expires_s % 1_000_000;
-            mandate.approve("o1", &operator_key(1));
-            mandate.approve("o2", &operator_key(2));
+            testing::approve(mandate);
         }
         let digest = block.digest();
         Finalized::by_consensus(block.into(), digest)
@@ -172,6 +171,8 @@ fn actions() -> Vec<Action> {
         Action::Freeze,
         Action::Thaw,
         Action::ReplaceSite(septet_ledger::SiteCard { site_key: public_key, ..card }),
+        Action::CancelReplacement { site: 3 },
+        Action::ChangeAdministrator { site: 3, public_key },
     ]
 }
 

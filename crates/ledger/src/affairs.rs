@@ -67,8 +67,7 @@ pub struct OpenResharing {
 impl Affairs {
     /// As they are before the first block.
     pub fn at_genesis(cluster: &Cluster) -> Self {
-        let sites = cluster.genesis.sites.clone();
-        let roster = Roster { sites, waiting: BTreeMap::new(), waiting_since_ms: 0 };
+        let roster = Roster::at_genesis(&cluster.genesis);
         let key = cluster.genesis.heritage.as_ref().map(|heritage| heritage.key());
         Self {
             roster: Arc::new(roster),
@@ -127,10 +126,11 @@ impl Affairs {
                 self.zone_key(cluster)?;
                 // Rule: quorums count sites, so no key may stand for two of them.
                 let newest = self.incarnations().all(|(other, known)| {
+                    let is_rival = other == site && !self.roster.is_outgoing(known);
                     known.identity != new.identity
-                        && (other != site || known.incarnation < new.incarnation)
+                        && (!is_rival || known.incarnation < new.incarnation)
                 });
-                newest.then_some(card.site_key)
+                self.roster.ticket_key(site).filter(|_| newest)
             }
             Statement::OneTimeKey { replaces, key } => {
                 let due = self.needs_one_time_key(site) && *replaces == card.member.one_time_key;

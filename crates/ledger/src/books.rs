@@ -15,7 +15,7 @@ use septet_zone::{
 use std::sync::Arc;
 
 pub(crate) const PROGRESS: Key = key(0x00);
-const ROSTER: Key = key(0x10);
+pub(crate) const ROSTER: Key = key(0x10);
 const PERIOD: Key = key(0x20);
 const OPEN: Key = key(0x30);
 const CHARTER: Key = key(0x40);

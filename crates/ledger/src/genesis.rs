@@ -54,6 +54,9 @@ pub struct SiteCard {
     /// The warden's Ed25519 key.
     #[serde(with = "hex")]
     pub site_key: [u8; 32],
+    /// The Ed25519 key of the site's administrator, whose secret half stays off the machine.
+    #[serde(with = "hex")]
+    pub administrator: [u8; 32],
     /// The site's replica.
     pub member: Member,
 }
@@ -100,7 +103,7 @@ fn current_format() -> u32 {
 
 impl Genesis {
     /// The version of this file, and of the protocols that follow from it.
-    pub const FORMAT: u32 = 2;
+    pub const FORMAT: u32 = 3;
 
     /// Names the cluster. Every signature and handshake between its sites is bound to it.
     pub fn digest(&self) -> [u8; 32] {
@@ -109,10 +112,11 @@ impl Genesis {
 
     /// Checks what no type can.
     pub fn check(&self) -> Result<(), InvalidGenesis> {
-        ensure(self.format == Self::FORMAT, "its format is not 2: use the release that wrote it")?;
+        ensure(self.format == Self::FORMAT, "its format is not 3: use the release that wrote it")?;
         self.check_sites()?;
         self.check_registrars()?;
         self.check_operators()?;
+        self.check_administrators()?;
         self.settings.check()
     }
 
@@ -154,6 +158,17 @@ impl Genesis {
             [self.operators.len(), names.len(), keys.collect::<BTreeSet<_>>().len()]
                 == [OPERATORS; 3],
             "a cluster has three operators, each with a name and a valid key of their own",
+        )
+    }
+
+    fn check_administrators(&self) -> Result<(), InvalidGenesis> {
+        let operators = self.operators.iter().map(|operator| operator.public_key);
+        let mut keys: BTreeSet<_> =
+            self.sites.iter().map(|c| c.site_key).chain(operators).collect();
+        let is_own = |key| operators::is_key(&key) && keys.insert(key);
+        ensure(
+            self.sites.iter().map(|card| card.administrator).all(is_own),
+            "each site needs an administrator with a valid key that is no other's, and no operator's",
         )
     }
 }

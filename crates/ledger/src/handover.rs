@@ -36,10 +36,13 @@ pub enum Report {
     Loaded,
     /// It follows its peers closely, and wants a ticket for these keys.
     Ready(Candidacy),
-    /// The roster of its stored version names this other incarnation of the site.
+    /// The roster of its stored version names this other incarnation on this machine. A pending
+    /// machine has none, and reports 0.
     ActiveIs(u64),
     /// That roster names this very one.
     Active,
+    /// That roster has another machine for the site, and this one is not pending either.
+    Replaced,
     /// Fewer than 2f other sites are in reach, so no vote of this site could finish a handover.
     Stranded,
     /// The log knows another incarnation of the site with this number, which is not below its own.

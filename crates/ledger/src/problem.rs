@@ -39,6 +39,8 @@ pub enum ProblemKind {
     DiskFull,
     /// The replica should have been replaced by now.
     RecoveryOverdue,
+    /// Another machine now stands for the site, or this one's order to take over was cancelled.
+    Replaced,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -52,6 +54,7 @@ impl ProblemKind {
         Self::DamagedFile,
         Self::DiskFull,
         Self::RecoveryOverdue,
+        Self::Replaced,
         Self::Other,
     ];
 }

@@ -1,6 +1,6 @@
 //! Who is in force.
 
-use crate::SiteCard;
+use crate::{Genesis, Pending, SiteCard, operators::Operator};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -33,9 +33,24 @@ pub struct Roster {
     pub waiting: BTreeMap<Site, Member>,
     /// The block time since which a resharing has been wanted and none was open.
     pub waiting_since_ms: u64,
+    /// The machine that is to replace one of the sites.
+    pub pending: Option<Pending>,
+    /// The operators, with their present keys.
+    pub operators: Vec<Operator>,
 }
 
 impl Roster {
+    /// The roster before the first block.
+    pub fn at_genesis(genesis: &Genesis) -> Self {
+        Self {
+            sites: genesis.sites.clone(),
+            waiting: BTreeMap::new(),
+            waiting_since_ms: 0,
+            pending: None,
+            operators: genesis.operators.clone(),
+        }
+    }
+
     /// The card of `site`, if there is such a site.
     pub fn card(&self, site: Site) -> Option<&SiteCard> {
         self.sites.get(usize::from(site).checked_sub(1)?)

@@ -33,10 +33,23 @@ pub fn operator_key(number: u8) -> SigningKey {
     SigningKey::from_bytes(&[200 + number; 32])
 }
 
+/// The key of a site's administrator.
+pub fn administrator_key(site: Site) -> SigningKey {
+    SigningKey::from_bytes(&[150 + site; 32])
+}
+
 /// Three operators for a genesis file.
 pub fn operators() -> Vec<Operator> {
     let public_key = |number| operator_key(number).verifying_key().to_bytes();
     (1..=3).map(|k| Operator { name: format!("o{k}"), public_key: public_key(k) }).collect()
+}
+
+/// Adds the approvals that `mandate` needs: of the first operators and administrators.
+pub fn approve(mandate: &mut Mandate) {
+    (1..=2).for_each(|number| mandate.approve(&operator_key(number)));
+    if mandate.proposal.action.needs_administrators() {
+        (1..=3).for_each(|site| mandate.approve(&administrator_key(site)));
+    }
 }
 
 /// The private keys of all incarnations, by their public halves.
@@ -118,6 +131,7 @@ impl Log {
             http_port: 80,
             peer_port: 5320,
             site_key: site_key(id).verifying_key().to_bytes(),
+            administrator: administrator_key(id).verifying_key().to_bytes(),
             member,
         };
         let public_key = registrar_key().verifying_key().to_bytes();
@@ -231,14 +245,13 @@ impl Log {
         Candidacy::sign(&self.cluster.id, site, member, &identity.unwrap_or(site_key(site)))
     }
 
-    /// Approved by `o1` and `o2`, for a minute.
+    /// Approved by `o1` and `o2`, and if need be by the administrators of sites 1 to 3, for a minute.
     pub fn mandate(&self, action: Action) -> Mandate {
         let (cluster, expires_s) = (self.cluster.id, (self.time_ms / 1000 + 60) as u32);
         let nonce = (self.blocks.len() as u128).to_be_bytes();
         let proposal = Proposal { action, cluster, expires_s, nonce };
         let mut mandate = Mandate { proposal, approvals: Vec::new() };
-        mandate.approve("o1", &operator_key(1));
-        mandate.approve("o2", &operator_key(2));
+        approve(&mut mandate);
         mandate
     }
 

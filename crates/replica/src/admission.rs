@@ -84,12 +84,14 @@ pub async fn follow_rosters(
 fn named(shared: &Shared) -> Peers {
     let (head, stored) = (shared.head.get(), shared.stored.get());
     let in_force_on_disk = stored.iter().flat_map(|v| &v.state().affairs.roster.sites);
-    let incarnations = in_force_on_disk.map(|card| (card.id, &card.member));
-    incarnations
-        .chain(head.affairs.incarnations())
-        .filter_map(|(site, member)| {
-            let address = head.affairs.roster.card(site)?.link_address(member.incarnation);
-            Some((member.identity, (site, shared.conduct.route(address))))
+    let at_head = head
+        .affairs
+        .incarnations()
+        .filter_map(|(site, member)| Some((head.affairs.roster.machine_of(site, member)?, member)));
+    (in_force_on_disk.map(|card| (card, &card.member)).chain(at_head))
+        .map(|(card, member)| {
+            let address = card.link_address(member.incarnation);
+            (member.identity, (card.id, shared.conduct.route(address)))
         })
         .collect()
 }

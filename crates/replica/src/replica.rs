@@ -20,13 +20,15 @@ use crate::{
     transfer::{History, fetch, follow::Follower, serve},
     watched::Watched,
 };
-use anyhow::{Context as _, anyhow};
+use anyhow::anyhow;
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_cryptography::ed25519::PrivateKey;
 use commonware_runtime::Handle;
 use futures::future::select_all;
-use septet_ledger::{Affairs, Cluster, Phase, ProblemKind, Progress, Site, State, Status, Version};
+use septet_ledger::{
+    Affairs, Cluster, Phase, ProblemKind, Progress, Site, SiteCard, State, Status, Version,
+};
 use septet_server::{Exposed, Serials, Verdict};
 use std::{net::IpAddr, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -102,8 +104,10 @@ impl Replica {
         anyhow::ensure!(cluster.group.contains(site), "the genesis file has no site {site}");
         let keyring = Arc::new(Keyring::open(vault)?);
         let affairs = Affairs::at_genesis(&cluster);
+        let card = affairs.roster.card(site).expect("checked above").clone();
         let shared = Arc::new(Shared {
             site,
+            card: card.into(),
             incarnation,
             identity: keyring.identity().verifying_key().to_bytes(),
             timing: Timing::new(&cluster.genesis.settings),
@@ -143,6 +147,19 @@ impl Replica {
             store_limits,
             sources,
         })
+    }
+
+    /// Replaces the cards of the genesis file with newer ones, before the replica runs. Its own
+    /// site's says which machine this is. The others say where to fetch a first version.
+    pub fn use_cards(&self, cards: &[SiteCard]) {
+        self.shared.head.update(|head| {
+            for card in &mut Arc::make_mut(&mut head.affairs.roster).sites {
+                *card = cards.iter().find(|new| new.id == card.id).unwrap_or(card).clone();
+            }
+        });
+        if let Some(own) = cards.iter().find(|card| card.id == self.shared.site) {
+            *self.shared.card.lock() = own.clone();
+        }
     }
 
     /// What queries see.
@@ -213,7 +230,7 @@ impl Replica {
             state,
             has_lease,
             cannot_vote: shared.cannot_vote(),
-            problems: shared.problems.list(),
+            problems: shared.problems.list().into_iter().chain(shared.replaced()).collect(),
             serial: view
                 .exposed
                 .as_ref()
@@ -299,7 +316,7 @@ impl Replica {
         let (store, state) = self.load(ctx, &history).await?;
         shared.head.set(Head::of(&state));
 
-        let card = state.affairs.roster.card(shared.site).context("no such site")?;
+        let card = shared.card();
         let link_address = (*listen, card.link_address(shared.incarnation).port()).into();
         let transfer_address = (*listen, card.transfer_address(shared.incarnation).port()).into();
         let key =

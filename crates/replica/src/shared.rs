@@ -9,7 +9,10 @@ use crate::{
     watched::Watched,
 };
 use commonware_utils::sync::Mutex;
-use septet_ledger::{Affairs, CannotVote, Cluster, Progress, Roster, Site, State, Version};
+use septet_ledger::{
+    Affairs, CannotVote, Cluster, Problem, ProblemKind, Progress, Roster, Site, SiteCard, State,
+    Tenure, Version,
+};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The public key of one incarnation.
@@ -18,6 +21,8 @@ pub type Identity = [u8; 32];
 pub struct Shared {
     pub cluster: Arc<Cluster>,
     pub site: Site,
+    /// The card of this machine, which may not be in the roster yet, or any more.
+    pub card: Mutex<SiteCard>,
     pub incarnation: u64,
     pub identity: Identity,
     pub timing: Timing,
@@ -91,6 +96,19 @@ impl Milestone {
 impl Shared {
     pub fn date_ms(&self) -> u64 {
         as_ms((self.date)())
+    }
+
+    pub fn card(&self) -> SiteCard {
+        self.card.lock().clone()
+    }
+
+    /// The problem to report if the newest stored roster has no place for this machine.
+    pub fn replaced(&self) -> Option<Problem> {
+        let stored = self.stored.get().filter(|_| self.caught_up.get())?;
+        let tenure = stored.state().affairs.roster.tenure(&self.card().site_key);
+        let text =
+            format!("another machine stands for site {}: this one can be stopped", self.site);
+        (tenure == Tenure::Absent).then_some(Problem { kind: ProblemKind::Replaced, text })
     }
 
     pub fn is_in(&self, roster: &Roster) -> bool {

@@ -10,7 +10,7 @@ use crate::{
 };
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
-use septet_ledger::{Affairs, Candidacy, Notice, handover::Report};
+use septet_ledger::{Affairs, Candidacy, Notice, Tenure, handover::Report};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -125,12 +125,16 @@ fn is_known(shared: &Shared, affairs: &Affairs) -> bool {
 }
 
 fn standing(shared: &Shared, affairs: &Affairs) -> Vec<Report> {
-    let of_site = || affairs.incarnations().filter(|(site, _)| *site == shared.site);
-    let mut numbers = of_site().map(|(_, member)| member.incarnation);
-    let in_force = numbers.next().expect("a roster names every site, and comes first");
+    // Each machine numbers its own incarnations, and a pending one has none in force.
+    let site_key = shared.card().site_key;
+    let card = affairs.roster.card(shared.site).filter(|card| card.site_key == site_key);
+    let in_force = card.map_or(0, |card| card.member.incarnation);
+    let numbers = affairs.incarnations_of(&site_key).map(|member| member.incarnation);
     let newest = numbers.fold(in_force, u64::max);
     if shared.is_in(&affairs.roster) {
         vec![Report::Active]
+    } else if affairs.roster.tenure(&site_key) == Tenure::Absent {
+        vec![Report::Replaced]
     } else if newest >= shared.incarnation && !is_known(shared, affairs) {
         vec![Report::ActiveIs(in_force), Report::Superseded(newest)]
     } else {

@@ -4,10 +4,11 @@ use crate::{
     genesis, import,
     process::{note, say},
     progress::Progress,
+    roster::{self, entry},
 };
-use anyhow::{Result, ensure};
-use septet_client::{Cluster, ReplicaEntry};
-use septet_ledger::{Genesis, SiteCard, Status};
+use anyhow::{Context, Result, ensure};
+use septet_client::Cluster;
+use septet_ledger::{Genesis, Status};
 use septet_warden::files;
 use septet_zone::ZoneKey;
 use std::{
@@ -24,10 +25,7 @@ pub struct Options {
     /// The file that `septet genesis` wrote
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
-    /// The approved files that have replaced sites since, oldest first
-    #[arg(long, value_name = "FILE", num_args = 1..)]
-    replaced: Vec<PathBuf>,
-    /// Where to write it
+    /// Where to write it. If an earlier one is there, the sites are looked for where that says
     #[arg(long, value_name = "FILE", default_value = "cluster.json")]
     out: PathBuf,
     /// How long to wait for the sites to make the key
@@ -39,20 +37,30 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     let founded = genesis::load_cluster(&options.genesis)?;
     let mut cluster = without_key(&founded.genesis)?;
-    for path in &options.replaced {
-        let card = septet_warden::replacement(&founded, path)?;
-        cluster.replicas[usize::from(card.id) - 1] = entry(&card);
+    if options.out.exists() {
+        let earlier = Cluster::load(&options.out).context("it is not overwritten")?;
+        // A cluster that was founded again has the old key, and other addresses.
+        if roster::fetch(&founded, &earlier).is_some() {
+            cluster.replicas = earlier.replicas;
+        }
     }
-    wait_for_key(&mut cluster, *options.timeout)?;
+    wait_for_key(&founded, &mut cluster, *options.timeout)?;
     files::write_json(&options.out, &cluster)?;
     note(format_args!("wrote {}. The parent zone needs this record:", options.out.display()));
     say(cluster.zone_key()?.ds_text(&cluster.origin));
     Ok(())
 }
 
-fn wait_for_key(cluster: &mut Cluster, timeout: Duration) -> Result<()> {
+fn wait_for_key(
+    founded: &septet_ledger::Cluster,
+    cluster: &mut Cluster,
+    timeout: Duration,
+) -> Result<()> {
     let (started, mut progress) = (Instant::now(), Progress::new());
     loop {
+        if let Some((roster, _)) = roster::fetch(founded, cluster) {
+            cluster.replicas = roster.sites.iter().map(entry).collect();
+        }
         let reports = septet_client::status(cluster);
         if learn_key(cluster, &reports) {
             return Ok(());
@@ -68,10 +76,6 @@ fn wait_for_key(cluster: &mut Cluster, timeout: Duration) -> Result<()> {
         progress.show(&format!("waiting for the zone key: {answer}"), None);
         thread::sleep(POLL_INTERVAL);
     }
-}
-
-fn entry(card: &SiteCard) -> ReplicaEntry {
-    ReplicaEntry::remote(card.id, card.host, card.dns_port, card.http_port)
 }
 
 /// What the genesis alone tells clients.
@@ -97,7 +101,7 @@ pub(crate) fn learn_key(cluster: &mut Cluster, reports: &[Option<Status>]) -> bo
 #[cfg(test)]
 mod tests {
     use super::*;
-    use septet_client::RegistrarKey;
+    use septet_client::{RegistrarKey, ReplicaEntry};
     use septet_zone::Name;
 
     #[test]

@@ -20,6 +20,7 @@ pub mod receipt;
 pub mod registrar;
 pub mod replica;
 pub mod rescue;
+mod roster;
 pub mod site;
 pub mod status;
 mod text;

@@ -107,7 +107,7 @@ mod tests {
         while let Some(command) = commands.pop() {
             let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
             assert!(help.contains("Examples:"), "add `{command}` to examples.txt");
-            commands.extend(command.get_subcommands());
+            commands.extend(command.get_subcommands().filter(|c| !c.is_hide_set()));
         }
     }
 }

@@ -1,7 +1,10 @@
 //! What every process of Septet does first and last, and how it speaks to people.
 
 use anyhow::Result;
-use nix::sys::resource::{Resource, setrlimit};
+use nix::sys::{
+    resource::{Resource, setrlimit},
+    stat::{Mode, umask},
+};
 use septet_warden::{Log, LogFormat, tether};
 use std::{
     backtrace::{Backtrace, BacktraceStatus},
@@ -33,6 +36,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
     abort_on_panic();
     leave_no_core_dump();
+    // No umask may keep a file's owner from what Septet writes for it.
+    umask(umask(Mode::S_IRWXG | Mode::S_IRWXO) - Mode::S_IRWXU);
     // With a handler, a write past `ulimit -f` fails with an error and does not kill silently.
     let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
     tether::fasten().and(LogFormat::chosen()).and_then(|_| command()).unwrap_or_else(|error| {

@@ -93,6 +93,14 @@ pub fn confine_to_reading(public: PathBuf) -> Result<Confinement> {
     limit(&[(&[public], AccessFs::ReadFile.into())])
 }
 
+/// As [`confine`], for a command that parses what replicas or other sites have written.
+pub fn confine_to(writable: &[PathBuf], readable: &[PathBuf]) -> Result<Confinement> {
+    limit(&[
+        (writable, AccessFs::from_all(LANDLOCK) & !AccessFs::Execute),
+        (readable, AccessFs::ReadFile.into()),
+    ])
+}
+
 /// Some folders, and what may be done under them.
 type Grant<'a> = (&'a [PathBuf], BitFlags<AccessFs>);
 

@@ -1,13 +1,17 @@
 //! Small files that must be whole after a crash, and locks that end with their process.
+//!
+//! Rule: whatever is written into a site's folder belongs to that folder's owner, who runs the site,
+//! even if root runs the command.
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::unistd::{Gid, Uid, geteuid, setfsgid, setfsuid};
 use septet_ledger::Genesis;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 use std::{
     fs::{self, DirBuilder, File, OpenOptions, TryLockError},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -34,14 +38,58 @@ pub fn write_secret(path: &Path, content: &[u8]) -> Result<()> {
 fn replace(path: &Path, mode: u32, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<()> {
     let draft = path.with_added_extension("new");
     let attempt = || -> io::Result<()> {
-        let mut file =
-            OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+        // A draft that was left behind may have another owner, or another mode.
+        let _ = fs::remove_file(&draft);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
         fill(&mut file)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
         sync_entry(path)
     };
+    let _owner = AsOwner::of_site_holding(path)?;
     attempt().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// While this lasts, this thread and those that it starts open and create files as the owner of a
+/// site's folder: see setfsuid(2). Changing the owner afterwards would leave a gap for a crash.
+#[must_use]
+pub struct AsOwner(Option<(Uid, Gid)>);
+
+impl AsOwner {
+    /// Fails unless this process is the owner's, or root's.
+    pub fn of(folder: &Path) -> Result<Self> {
+        let Some((user, group)) = other_owner(folder)? else { return Ok(Self(None)) };
+        ensure!(
+            geteuid().is_root(),
+            "{} belongs to user {user}: run this as that user, or as root",
+            folder.display()
+        );
+        Ok(Self(Some((setfsuid(user), setfsgid(group)))))
+    }
+
+    fn of_site_holding(path: &Path) -> Result<Self> {
+        // No path that a site writes is deeper than `rescue/signatures/1`.
+        let mut folders =
+            path.ancestors().skip(1).take(3).map(|folder| Path::new(".").join(folder));
+        let site = folders.find(|folder| crate::Folder::new(folder).config_file().exists());
+        site.map_or(Ok(Self(None)), |site| Self::of(&site))
+    }
+}
+
+impl Drop for AsOwner {
+    fn drop(&mut self) {
+        if let Some((user, group)) = self.0 {
+            setfsuid(user);
+            setfsgid(group);
+        }
+    }
+}
+
+/// The user and group of `folder`, unless it belongs to the user of this process.
+pub fn other_owner(folder: &Path) -> Result<Option<(Uid, Gid)>> {
+    let about =
+        fs::metadata(folder).with_context(|| format!("cannot read {}", folder.display()))?;
+    Ok(Some((about.uid().into(), about.gid().into())).filter(|(user, _)| *user != geteuid()))
 }
 
 /// Makes the creation or renaming of `path` survive a power loss.
@@ -94,6 +142,7 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// Makes a folder that only its owner can enter.
 pub fn create_private_dir(path: &Path) -> Result<()> {
+    let _owner = AsOwner::of_site_holding(path)?;
     let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
     created
         .and_then(|()| sync_entry(path))

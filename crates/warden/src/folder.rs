@@ -2,10 +2,7 @@
 
 use crate::files::{self, Lock};
 use anyhow::{Context, Result, ensure};
-use septet_ledger::{
-    Charter, Cluster, Genesis, SiteCard,
-    operators::{Action, Mandate},
-};
+use septet_ledger::{Charter, Cluster, Genesis, Roster, RosterProof, SiteCard};
 use septet_zone::ZoneKey;
 use std::path::{Path, PathBuf};
 
@@ -112,7 +109,7 @@ impl Folder {
     }
 
     /// Holds the zone's DNSKEY record, from when the site first learned it.
-    pub(crate) fn zone_key_file(&self) -> PathBuf {
+    pub fn zone_key_file(&self) -> PathBuf {
         self.0.join("zone.key")
     }
 
@@ -153,16 +150,46 @@ impl Folder {
         self.warden_dir().join("withdrawn")
     }
 
-    /// Holds the mandate that last replaced site `id`, if this site has been told of one.
-    pub fn replacement_file(&self, id: u8) -> PathBuf {
-        self.0.join(format!("replaced-{id}.json"))
+    /// Holds the newest sealed roster that `septet site replace` has fetched, if any.
+    fn roster_file(&self) -> PathBuf {
+        self.0.join("roster.sealed")
     }
 
-    /// The cards that the operators have put in place of those in `genesis`.
+    /// The roster in that file, and its height.
+    pub fn roster(&self, cluster: &Cluster) -> Result<Option<(Roster, u64)>> {
+        let path = self.roster_file();
+        let read = || {
+            let bytes = hex::decode(files::read(&path)?.trim()).unwrap_or_default();
+            let verified =
+                |proof: RosterProof| Some((proof.verify(cluster)?.clone(), proof.height()));
+            borsh::from_slice(&bytes).ok().and_then(verified).with_context(|| {
+                format!("{} is damaged: run `septet site replace` again", path.display())
+            })
+        };
+        path.exists().then(read).transpose()
+    }
+
+    /// Stores a verified roster, and pins the zone key that sealed it unless one is pinned.
+    pub fn set_roster(&self, cluster: &Cluster, proof: &RosterProof) -> Result<()> {
+        self.pin_zone_key(cluster, &borsh::to_vec(&proof.summary.charter)?)?;
+        files::write(&self.roster_file(), hex::encode(borsh::to_vec(proof)?) + "\n")
+    }
+
+    /// The cards that take the place of those in `genesis`: the stored roster's, and this machine's
+    /// own if that roster has it pending.
     pub fn replaced(&self, genesis: &Genesis) -> Result<Vec<SiteCard>> {
-        let cluster = Cluster::new(genesis.clone())?;
-        let paths = genesis.sites.iter().map(|card| self.replacement_file(card.id));
-        paths.filter(|path| path.exists()).map(|path| replacement(&cluster, &path)).collect()
+        let Some((Roster { mut sites, pending, .. }, _)) =
+            self.roster(&Cluster::new(genesis.clone())?)?
+        else {
+            return Ok(Vec::new());
+        };
+        if let Some(pending) = pending
+            && files::read_json::<SiteCard>(&self.card_file()).is_ok_and(|own| own == pending.card)
+        {
+            let index = usize::from(pending.card.id) - 1;
+            sites[index] = pending.card;
+        }
+        Ok(sites)
     }
 
     /// The number of the incarnation in force.
@@ -179,15 +206,5 @@ impl Folder {
 
     fn incarnation_file(&self) -> PathBuf {
         self.warden_dir().join("incarnation")
-    }
-}
-
-/// The card in a file in which the operators of `cluster` have approved a site's replacement.
-pub fn replacement(cluster: &Cluster, path: &Path) -> Result<SiteCard> {
-    let mandate: Mandate = files::read_json(path)?;
-    mandate.check_approvals(cluster).with_context(|| format!("{} is void", path.display()))?;
-    match mandate.proposal.action {
-        Action::ReplaceSite(card) if cluster.group.contains(card.id) => Ok(card),
-        _ => anyhow::bail!("{} replaces no site", path.display()),
     }
 }

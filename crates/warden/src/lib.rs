@@ -26,8 +26,8 @@ pub mod tether;
 
 pub use check::check;
 pub use config::{Config, Pin};
-pub use confine::{Confinement, confine, confine_to_reading};
-pub use folder::{Folder, replacement};
+pub use confine::{Confinement, confine, confine_to, confine_to_reading};
+pub use folder::Folder;
 pub use listeners::{Listeners, retry_while_replica_dies};
 pub use log::{Log, LogFormat};
 pub use site_key::SiteKey;

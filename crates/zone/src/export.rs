@@ -50,17 +50,29 @@ pub fn export(snapshot: &Snapshot, mut out: impl Write) -> io::Result<()> {
     out.flush()
 }
 
+/// The record's data as [`export`] writes it, with every name in full.
+pub fn rdata_text(record: &Record) -> String {
+    let mut text = String::new();
+    write_any_rdata(&mut text, record).expect("a string takes any input");
+    text.trim_end().into()
+}
+
 fn line(out: &mut String, record: &Record) -> fmt::Result {
-    let Record { ref name, rtype, ttl, ref rdata } = *record;
+    let Record { ref name, rtype, ttl, .. } = *record;
     write_name(out, &mut name.as_slice())?;
     write!(out, "\t{ttl}\tIN\t{}\t", Mnemonic(rtype))?;
+    write_any_rdata(out, record)?;
+    out.truncate(out.trim_end().len());
+    out.write_char('\n')
+}
+
+fn write_any_rdata(out: &mut String, Record { rtype, rdata, .. }: &Record) -> fmt::Result {
     let start = out.len();
-    if write_rdata(out, rtype, rdata).is_err() {
+    if write_rdata(out, *rtype, rdata).is_err() {
         out.truncate(start);
         write!(out, "\\# {} {}", rdata.len(), hex::encode_upper(rdata))?;
     }
-    out.truncate(out.trim_end().len());
-    out.write_char('\n')
+    Ok(())
 }
 
 /// A type by name only if every reader knows that name.

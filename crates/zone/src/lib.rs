@@ -24,7 +24,7 @@ pub mod trie;
 
 pub use answer::Snapshot;
 pub use draft::{Delegation, Draft, Place, Unsigned, touched};
-pub use export::export;
+pub use export::{export, rdata_text};
 pub use import::{ImportError, Imported, import};
 pub use key::{Validity, ZoneKey};
 pub use leaf::{Leaf, Node, Owner, Record};

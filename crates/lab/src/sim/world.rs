@@ -89,6 +89,7 @@ impl World {
                 http_port: 80,
                 peer_port: 5320,
                 site_key: key.verifying_key().to_bytes(),
+                administrator: SigningKey::from_bytes(&[150 + site; 32]).verifying_key().to_bytes(),
                 member: secrets::create_in(&vault, 1, &mut key_maker(&mut dice))?,
             });
             machine.disk.node("")?.flush_all();

@@ -1,15 +1,14 @@
 //! Carries out the mandates of a finalized block.
 
-use super::{Action, Decision, Mandate, Objection, records};
+use super::{Action, Decision, Mandate, Objection, membership, records};
 use crate::{
-    Account, Affairs, Cluster, MAX_CLOCK_SKEW_MS, Member, Progress, Registrar, SiteCard, books,
+    Account, Affairs, Cluster, MAX_CLOCK_SKEW_MS, Progress, Registrar, books,
     history::{self, Author, Change},
     outcomes,
 };
 use bytes::Bytes;
 use ed25519_dalek::VerifyingKey;
 use septet_zone::{Delegation, Draft, Name, Owner, Place, trie::Overlay};
-use std::sync::Arc;
 
 /// All that a mandate may change.
 pub(crate) struct Office<'a> {
@@ -26,7 +25,7 @@ impl Office<'_> {
     pub fn take(&mut self, mandate: &Mandate) -> bool {
         let key = books::decision_key(&mandate.proposal);
         let is_due = self.books.get(&key).is_none()
-            && mandate.check(self.cluster, self.time_ms / 1000).is_ok();
+            && mandate.check(self.cluster, &self.affairs.roster, self.time_ms / 1000).is_ok();
         if is_due {
             let decision = self.act(mandate);
             self.books.put(key, Some(books::encode(&decision)));
@@ -56,8 +55,17 @@ impl Office<'_> {
             }
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),
-            Action::ReplaceSite(card) => self.replace_site(card)?,
             Action::TakeDateBack { .. } => self.take_date_back(mandate)?,
+            Action::ReplaceSite(card) => membership::replace_site(self.affairs, card)?,
+            Action::CancelReplacement { site } => {
+                membership::cancel_replacement(self.affairs, *site)?
+            }
+            Action::ChangeOperator(operator) => {
+                membership::change_operator(self.affairs, operator)?
+            }
+            Action::ChangeAdministrator { site, public_key } => {
+                membership::change_administrator(self.affairs, *site, public_key)?;
+            }
             Action::Renew { .. } | Action::Refound { .. } => Err(Objection::NotForTheLog)?,
         }
         Ok(())
@@ -121,26 +129,6 @@ impl Office<'_> {
             }
             _ => Err(Objection::NoSuchDelegation),
         }
-    }
-
-    /// The old incarnation keeps its vote and its share until the new warden's ticket has led to
-    /// a resharing. All that the old warden has asked for and not yet got is dropped.
-    fn replace_site(&mut self, new: &SiteCard) -> Decision {
-        let roster = &self.affairs.roster;
-        let old = roster.card(new.id).ok_or(Objection::Invalid)?.member;
-        let has_ports = (1..=u16::MAX - 3).contains(&new.peer_port);
-        Objection::Invalid.unless(has_ports && is_key(&new.site_key))?;
-        Objection::KeyInUse.unless(roster.sites.iter().all(|c| c.site_key != new.site_key))?;
-
-        let roster = Arc::make_mut(&mut self.affairs.roster);
-        // The count starts again, since the old warden may have used up the numbers.
-        let member = Member { incarnation: 1, ..old };
-        *roster.card_mut(new.id) = SiteCard { member, ..new.clone() };
-        roster.waiting.remove(&new.id);
-        // An open resharing has pinned either a void ticket or the old count. Others' tickets
-        // still wait, and open another.
-        self.affairs.open = None;
-        Ok(())
     }
 
     fn note(&mut self, mandate: &Mandate, name: &Name, change: Change) {

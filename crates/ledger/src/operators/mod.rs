@@ -1,15 +1,18 @@
-//! What the registry's operators may order, and how two of the three approve it.
+//! What the registry's operators may order, and how two of the three approve it. An order that
+//! changes who holds the zone key, or whose approvals count, also needs the administrators of f + 1
+//! sites, so that one who is honest has approved it even if two operators' keys are stolen.
 //!
 //! A [`Mandate`] is a file that people read, approve on their own machines and pass on. Most go
 //! through the log, which applies each once. Those of a rescue are for sites that have no log any
 //! more, and each site checks them for itself.
 
 mod apply;
+mod membership;
 mod records;
 
 pub(crate) use apply::{Office, is_key};
 
-use crate::{Cluster, Registrar, Site, SiteCard, books};
+use crate::{Cluster, Registrar, Roster, Site, SiteCard, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use septet_zone::{
@@ -55,8 +58,18 @@ pub enum Action {
     Freeze,
     /// Ends a freeze.
     Thaw,
-    /// Gives a site another warden and address. The card's `member` is not used.
+    /// Gives a site another machine, once that has caught up. The card's `member` is not used.
     ReplaceSite(SiteCard),
+    /// Takes back a replacement that is still pending.
+    CancelReplacement { site: Site },
+    /// Gives the operator of this name another key. The old one is void at once.
+    ChangeOperator(Operator),
+    /// Gives a site's administrator another key. The old one is void at once.
+    ChangeAdministrator {
+        site: Site,
+        #[serde(with = "hex")]
+        public_key: [u8; 32],
+    },
     /// Has `signers` sign all of an estate anew, as of `signed_at_s`.
     Renew {
         #[serde(with = "hex")]
@@ -94,12 +107,13 @@ pub struct Proposal {
     pub nonce: [u8; 16],
 }
 
-/// One operator's signature.
+/// The signature of one operator or administrator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Approval {
-    /// As in the genesis file.
-    pub operator: String,
+    /// The signer's key.
+    #[serde(with = "hex")]
+    pub public_key: [u8; 32],
     /// Over the proposal's id.
     #[serde(with = "hex")]
     pub signature: [u8; 64],
@@ -125,7 +139,9 @@ pub enum Void {
     TooLarge,
     #[error("it needs the approval of {APPROVALS} different operators")]
     TooFewApprovals,
-    #[error("an approval is not by this cluster's operators, or the file was changed after it")]
+    #[error("it also needs the approval of the administrators of {0} different sites")]
+    TooFewAdministrators(usize),
+    #[error("an approval does not verify: the file was changed after it")]
     BadApproval,
     #[error("it has expired, so if it has not taken effect by now it never will")]
     Expired,
@@ -163,6 +179,26 @@ pub enum Objection {
     KeyInUse,
     #[error("it is for `septet rescue`, and not for the log")]
     NotForTheLog,
+    #[error("a replacement is pending: wait until it is done, or order cancel-replacement")]
+    ReplacementPending,
+    #[error("no replacement of that site is pending")]
+    NoReplacementPending,
+    #[error("there is no operator of that name")]
+    NoSuchOperator,
+}
+
+impl Action {
+    /// Rule: whatever changes who holds the zone key, or whose approvals count, also needs f + 1
+    /// sites' administrators. A limit on the rate would not do: f hostile sites need one share.
+    pub fn needs_administrators(&self) -> bool {
+        matches!(
+            self,
+            Self::ReplaceSite(_)
+                | Self::ChangeOperator(_)
+                | Self::ChangeAdministrator { .. }
+                | Self::Refound { .. }
+        )
+    }
 }
 
 impl Proposal {
@@ -178,17 +214,18 @@ impl Mandate {
     /// How long an approval may wait to be used.
     pub const MAX_LIFETIME_S: u64 = 7 * 86_400;
 
-    /// Adds the approval of `operator`, in place of any earlier one.
-    pub fn approve(&mut self, operator: &str, key: &SigningKey) {
+    /// Adds the approval of `key`, in place of any earlier one.
+    pub fn approve(&mut self, key: &SigningKey) {
+        let public_key = key.verifying_key().to_bytes();
         let signature = key.sign(&self.proposal.id()).to_bytes();
-        self.approvals.retain(|approval| approval.operator != operator);
-        self.approvals.push(Approval { operator: operator.into(), signature });
+        self.approvals.retain(|approval| approval.public_key != public_key);
+        self.approvals.push(Approval { public_key, signature });
     }
 
-    /// Whether it is in force at the Unix time `now_s`.
-    pub fn check(&self, cluster: &Cluster, now_s: u64) -> Result<(), Void> {
+    /// Whether it is in force at the Unix time `now_s`, when `roster` says who may approve.
+    pub fn check(&self, cluster: &Cluster, roster: &Roster, now_s: u64) -> Result<(), Void> {
         self.check_time(now_s)?;
-        self.check_approvals(cluster)
+        self.check_approvals(cluster, roster)
     }
 
     /// The part of [`Self::check`] that costs nothing.
@@ -207,22 +244,29 @@ impl Mandate {
             && self.check_time(date_ms / 1000).is_ok()
     }
 
-    /// Whether enough operators approved it. At most three signatures are checked.
-    pub fn check_approvals(&self, cluster: &Cluster) -> Result<(), Void> {
+    /// Whether enough of the operators and administrators in `roster` have approved it.
+    pub fn check_approvals(&self, cluster: &Cluster, roster: &Roster) -> Result<(), Void> {
         Void::OtherCluster.unless(self.proposal.cluster == cluster.id)?;
         Void::TooLarge.unless(self.is_within_limits())?;
-        let (id, mut approved) = (self.proposal.id(), 0);
-        for operator in &cluster.genesis.operators {
-            if let Some(approval) = self.approvals.iter().find(|a| a.operator == operator.name) {
-                Void::BadApproval.unless(crate::verifies(
-                    &operator.public_key,
-                    &id,
-                    &approval.signature,
-                ))?;
-                approved += 1;
-            }
+        let operators = roster.operators.iter().map(|operator| &operator.public_key);
+        Void::TooFewApprovals.unless(self.count_approvals(operators)? >= APPROVALS)?;
+        if !self.proposal.action.needs_administrators() {
+            return Ok(());
         }
-        Void::TooFewApprovals.unless(approved >= APPROVALS)
+        // The pending card's administrator has no say yet.
+        let administrators = roster.sites.iter().map(|card| &card.administrator);
+        let needed = cluster.faults() + 1;
+        Void::TooFewAdministrators(needed).unless(self.count_approvals(administrators)? >= needed)
+    }
+
+    /// How many of `keys` have approved. At most one signature is checked for each.
+    fn count_approvals<'a>(&self, keys: impl Iterator<Item = &'a [u8; 32]>) -> Result<usize, Void> {
+        let id = self.proposal.id();
+        let mut given = keys.filter_map(|key| self.approvals.iter().find(|a| a.public_key == *key));
+        given.try_fold(0, |count, Approval { public_key, signature }| {
+            Void::BadApproval.unless(crate::verifies(public_key, &id, signature))?;
+            Ok(count + 1)
+        })
     }
 
     pub(crate) fn is_within_limits(&self) -> bool {

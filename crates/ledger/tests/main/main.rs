@@ -6,6 +6,7 @@ mod execution;
 mod genesis;
 mod operators;
 mod renewal;
+mod replacement;
 mod rescue;
 mod resharing;
 mod schedule;

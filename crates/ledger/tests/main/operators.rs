@@ -5,7 +5,7 @@ use bytes::Bytes;
 use domain::base::iana::Rtype;
 use ed25519_dalek::SigningKey;
 use septet_ledger::{
-    Notice, Registrar, SiteCard, Statement,
+    Registrar,
     history::History,
     operators::{Action, Decision, Mandate, Objection, SealedDecision},
     testing::{Log, operator_key},
@@ -13,14 +13,14 @@ use septet_ledger::{
 };
 use septet_zone::{Draft, Place};
 
-fn post(log: &mut Log, mandate: &Mandate) -> Option<Decision> {
+pub fn post(log: &mut Log, mandate: &Mandate) -> Option<Decision> {
     log.append(|block| block.mandates.push(mandate.clone()));
     let version = &log.versions.last().unwrap().0;
     let sealed = SealedDecision::of(version, &mandate.proposal)?;
     Some(sealed.verify(&mandate.proposal, &log.cluster.origin, &version.key()).unwrap())
 }
 
-fn order(log: &mut Log, action: Action) -> Decision {
+pub fn order(log: &mut Log, action: Action) -> Decision {
     post(log, &log.mandate(action)).unwrap()
 }
 
@@ -43,9 +43,9 @@ fn set(log: &mut Log, name: &str, rtype: &str, data: &[&str]) -> Decision {
 fn only_two_different_operators_of_this_cluster_in_time_are_obeyed() {
     let mut log = Log::serving(1, 1);
     let spoilers: [fn(&mut Mandate); 7] = [
-        |m| drop(m.approvals.pop()),
+        |m| m.approvals.truncate(1),
         |m| m.approvals[1] = m.approvals[0].clone(),
-        |m| m.approve("o2", &operator_key(1)),
+        |m| m.approvals[1].signature = m.approvals[0].signature,
         |m| m.proposal.nonce[0] ^= 1,
         |m| reapproved(m, |m| m.proposal.cluster[0] ^= 1),
         |m| reapproved(m, |m| m.proposal.expires_s -= 62),
@@ -53,7 +53,7 @@ fn only_two_different_operators_of_this_cluster_in_time_are_obeyed() {
     ];
     fn reapproved(mandate: &mut Mandate, change: fn(&mut Mandate)) {
         change(mandate);
-        (1..=2).for_each(|k| mandate.approve(&format!("o{k}"), &operator_key(k)));
+        (1..=2).for_each(|k| mandate.approve(&operator_key(k)));
     }
     for (spoil, number) in spoilers.into_iter().zip(1..) {
         let mut mandate = log.mandate(Action::Freeze);
@@ -168,38 +168,4 @@ fn the_registry_changes_only_its_own_records_and_keeps_the_zone_whole() {
     let history = History::of(log.state(), &name("d0.quill."));
     let told: Vec<_> = history.events.iter().map(|event| &event.what).collect();
     assert_eq!(told, ["moved to the registry", "deleted"]);
-}
-
-#[test]
-fn a_replaced_wardens_tickets_are_void_even_those_that_wait() {
-    let (mut log, key) = (Log::serving(1, 1), SigningKey::from_bytes(&[77; 32]));
-    let greedy = log.keys.member(u64::MAX);
-    log.post([log.ticket(3, greedy)]);
-    log.idle(5_000);
-    log.finish_resharing();
-    let other = log.open_refresh(5);
-    let waiting = log.keys.member(9);
-    log.post([log.ticket(4, waiting)]);
-
-    let mut replace = |site: u8, key: &SigningKey| {
-        let old = log.affairs().roster.card(site).unwrap().clone();
-        let site_key = key.verifying_key().to_bytes();
-        order(
-            &mut log,
-            Action::ReplaceSite(SiteCard { site_key, host: [10, 0, 0, site].into(), ..old }),
-        )
-    };
-    assert_eq!(replace(3, &key), Ok(()));
-    assert_eq!(replace(4, &key), Err(Objection::KeyInUse));
-    assert_eq!(replace(4, &SigningKey::from_bytes(&[78; 32])), Ok(()));
-    let (new, late) = (log.keys.member(2), log.keys.member(3));
-    let ticket = Notice::sign(&log.cluster.id, 3, Statement::Ticket(log.candidacy(3, new)), &key);
-    log.post([ticket, log.ticket(3, late), log.ticket(4, waiting)]);
-    log.idle(5_000);
-    log.finish_resharing();
-
-    let roster = &log.affairs().roster;
-    assert_eq!([3, 5].map(|site| roster.card(site).unwrap().member), [new, other]);
-    assert_eq!(roster.card(4).unwrap().member.incarnation, 1);
-    assert!(roster.waiting.is_empty());
 }

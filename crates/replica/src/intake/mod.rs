@@ -21,7 +21,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use pool::{Pending, Pool};
 use septet_ledger::{
-    Block, Notice, Site, Version,
+    Block, Notice, Site, Tenure, Version,
     operators::Mandate,
     update::{Refusal, Request, UpdateId, Verified, acknowledgment},
 };
@@ -167,13 +167,15 @@ impl Intake {
     /// Holds `notice` for a leader, if the log has use for it. True if so.
     pub fn post(&self, shared: &Shared, notice: Notice) -> bool {
         let (affairs, cluster) = (shared.head.with(|head| head.affairs.clone()), &shared.cluster);
-        let signer = affairs.expects(cluster, notice.site, &notice.statement);
+        let signer = affairs.signer_of(cluster, &notice);
         let fits = borsh::object_length(&notice).is_ok_and(|bytes| bytes <= NOTICE_BYTES);
         let genuine = fits && signer.is_some_and(|key| notice.is_signed_by(cluster, &key));
         if genuine {
+            // A flood of tickets from a site's old machine must not displace its new machine's.
+            let is_new = signer.is_some_and(|key| affairs.roster.tenure(&key) == Tenure::Pending);
             self.0.update(|pool| {
                 pool.arrivals += 1;
-                pool.notices.insert((notice.site, notice.statement.topic()), notice);
+                pool.notices.insert((notice.site, notice.statement.topic(), is_new), notice);
             });
         }
         genuine
@@ -227,8 +229,7 @@ impl Intake {
     ) -> u64 {
         let affairs = shared.head.with(|head| head.affairs.clone());
         self.0.with(|pool| {
-            pool.notices
-                .retain(|_, n| affairs.expects(&shared.cluster, n.site, &n.statement).is_some());
+            pool.notices.retain(|_, n| affairs.signer_of(&shared.cluster, n).is_some());
             let notices =
                 pool.notices.values().filter(|n| !proposed.contains(&notice_fingerprint(n)));
             block.notices = up_to(notices.cloned(), Block::MAX_NOTICES, NOTICE_BYTES);

@@ -45,7 +45,8 @@ pub struct Pool {
     pub arrivals: u64,
     pending_bytes: usize,
     pub crowd: Crowd,
-    pub notices: BTreeMap<(Site, (u8, Site)), Notice>,
+    /// By site, topic, and whether the sender is the site's pending machine.
+    pub notices: BTreeMap<(Site, (u8, Site), bool), Notice>,
     pub hellos: BTreeMap<Site, Run>,
     pub mandates: Vec<Mandate>,
 }

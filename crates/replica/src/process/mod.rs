@@ -130,13 +130,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
         store_limits: Default::default(),
     };
     let replica = Arc::new(Replica::new(config)?);
-    // Until it has a version, these are the only addresses at which it can look for one.
-    replica.shared.head.update(|head| {
-        for card in &mut Arc::make_mut(&mut head.affairs.roster).sites {
-            let new = setup.replaced.iter().find(|new| new.id == card.id);
-            *card = new.unwrap_or(card).clone();
-        }
-    });
+    replica.use_cards(&setup.replaced);
     replica.shared.allowance.limit(setup.transfer_bytes_per_s, lower_priority);
     start_bulk_threads(setup.is_new)?;
 

@@ -1,4 +1,4 @@
-//! The operators' part of the HTTP port: their mandates, and the history of a name.
+//! The operators' part of the HTTP port: their mandates, the roster, and the history of a name.
 
 use super::http::{NOT_FOR_STRANGERS, is_trusted};
 use crate::{Replica, encode};
@@ -11,6 +11,7 @@ use axum::{
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use septet_ledger::{
+    RosterProof,
     history::History,
     operators::{Mandate, SealedDecision},
 };
@@ -37,6 +38,7 @@ pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>) -> Router {
     let next_stranger = Mutex::new(Instant::now());
     Router::new()
         .route("/mandate", post(mandate).layer(DefaultBodyLimit::max(Mandate::MAX_BYTES)))
+        .route("/roster", get(roster))
         .route("/history/{name}", get(history))
         .with_state(Arc::new(Desk { replica, export_to, next_stranger }))
 }
@@ -57,10 +59,15 @@ async fn mandate(
     if let Some(decision) = SealedDecision::of(&exposed, &mandate.proposal) {
         return Ok((StatusCode::OK, encode(&decision)));
     }
-    let now_s = exposed.state().progress.time_ms / 1000;
-    mandate.check(&replica.shared.cluster, now_s).map_err(|_| void)?;
+    let (roster, now_s) =
+        (&exposed.state().affairs.roster, exposed.state().progress.time_ms / 1000);
+    mandate.check(&replica.shared.cluster, roster, now_s).map_err(|_| void)?;
     replica.intake.order(&mandate);
     Ok((StatusCode::ACCEPTED, Bytes::new()))
+}
+
+async fn roster(State(desk): State<Arc<Desk>>) -> Result<Bytes, Failure> {
+    Ok(encode(&RosterProof::of(&*desk.replica.stored().ok_or(NOT_READY)?)))
 }
 
 impl Desk {

@@ -81,7 +81,7 @@ impl Server {
     /// The zone is not for strangers, and one site cannot use up another's connections.
     fn places(&self, from: IpAddr) -> Option<Share> {
         let (from, roster) = (from.to_canonical(), self.shared.head.get().affairs.roster);
-        let there = roster.sites.iter().filter(|card| card.host == from).count();
+        let there = roster.cards().filter(|card| card.host == from).count();
         // On one machine a site may call from any loopback address.
         let is_local = from.is_loopback() && roster.sites.iter().any(|c| c.host.is_loopback());
         let sites = there.max(is_local.into());

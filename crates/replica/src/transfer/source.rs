@@ -51,11 +51,8 @@ impl<E: Runtime> Source<E> {
     /// next. The head may already name its successor, which waits for that very seal.
     fn address(&self, other_port: bool) -> Option<SocketAddr> {
         let card_in = |affairs: &Affairs| affairs.roster.card(self.site).cloned();
-        let newest = self.shared.head.with(|head| card_in(&head.affairs))?;
         let sealed = self.shared.sealed.get().and_then(|version| card_in(&version.state().affairs));
-        // A site that has moved is looked for at its new place.
-        let sealed = sealed.filter(|card| card.transfer_address(0) == newest.transfer_address(0));
-        let card = sealed.unwrap_or(newest);
+        let card = sealed.or_else(|| self.shared.head.with(|head| card_in(&head.affairs)))?;
         Some(card.transfer_address(card.member.incarnation ^ u64::from(other_port)))
     }
 

@@ -6,7 +6,7 @@ use crate::{import, process::now_s, registrar};
 use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
 use septet_ledger::{
-    SiteCard,
+    Site, SiteCard,
     operators::{Action, Operator},
 };
 use septet_warden::files;
@@ -53,7 +53,8 @@ pub enum Wish {
         name: Name,
         #[arg(value_name = "TYPE")]
         rtype: String,
-        /// Each record's data, as one argument, as in a zone file. An SOA's serial is ignored
+        /// Each record's data, as one argument, as in a zone file, but with every name in full.
+        /// An SOA's serial is ignored
         data: Vec<String>,
         #[arg(long, default_value_t = 3600)]
         ttl: u32,
@@ -62,13 +63,30 @@ pub enum Wish {
     Freeze,
     /// End a freeze
     Thaw,
-    /// Give a lost site another machine
+    /// Give a site another machine, once that has caught up
     ReplaceSite {
         /// The card.json that `septet site init` made there
         card: PathBuf,
     },
     /// Take a log whose date is ahead back to the sites' date, and renew all signatures
     TakeDateBack,
+    /// Take back a replacement whose new machine has not taken over yet
+    CancelReplacement {
+        /// The site's number
+        site: Site,
+    },
+    /// Give an operator another key. The old one is void at once
+    ChangeOperator {
+        /// The new .operator file, made under the same name
+        key: PathBuf,
+    },
+    /// Give a site's administrator another key. The old one is void at once
+    ChangeAdministrator {
+        /// The site's number
+        site: Site,
+        /// The new .administrator file
+        key: PathBuf,
+    },
 }
 
 impl Wish {
@@ -83,21 +101,51 @@ impl Wish {
             Self::Move { delegation, to, .. } => Action::Move { delegation: text(&delegation), to },
             Self::SetRecords { name, rtype, data, ttl } => {
                 let rtype: Rtype = rtype.parse().ok().context("that is no record type")?;
-                for data in &data {
-                    septet_zone::import::record(origin, &name, ttl, rtype, data)?;
-                }
+                let as_served = |data: &String| as_served(origin, &name, ttl, rtype, data);
+                let data = data.iter().map(as_served).collect::<Result<_>>()?;
                 Action::SetRecords { name: text(&name), rtype: rtype.to_string(), ttl, data }
             }
             Self::Freeze => Action::Freeze,
             Self::Thaw => Action::Thaw,
             Self::TakeDateBack => Action::TakeDateBack { not_before_s: now_s().try_into()? },
             Self::ReplaceSite { card } => Action::ReplaceSite(files::read_json(&card)?),
+            Self::CancelReplacement { site } => Action::CancelReplacement { site },
+            Self::ChangeOperator { key } => Action::ChangeOperator(files::read_json(&key)?),
+            Self::ChangeAdministrator { site, key } => {
+                let Operator { public_key, .. } = files::read_json(&key)?;
+                Action::ChangeAdministrator { site, public_key }
+            }
         })
     }
 }
 
+/// A record's data, read as the log will read it, and written as an export will write it.
+fn as_served(origin: &Name, name: &Name, ttl: u32, rtype: Rtype, data: &str) -> Result<String> {
+    Ok(septet_zone::rdata_text(&septet_zone::import::record(origin, name, ttl, rtype, data)?))
+}
+
+/// The records of an order, one a line. Its file may have been written by hand, so its text is
+/// never shown in their place.
+fn records(origin: &Name, name: &str, rtype: &str, ttl: u32, data: &[String]) -> Result<String> {
+    let name = import::parse_name(name)?;
+    let rtype: Rtype = rtype.parse().ok().context("that is no record type")?;
+    let owner = printable(&name.fmt_with_dot().to_string());
+    let mut words = match data {
+        [] => format!("delete the {rtype} records of {owner}"),
+        _ => format!("make these the only {rtype} records of {owner}"),
+    };
+    for data in data {
+        let data = as_served(origin, &name, ttl, rtype, data)?;
+        words += &format!("\n    {owner} {ttl} IN {rtype} {data}");
+    }
+    if rtype == Rtype::SOA {
+        words += "\n    but with the zone's own next serial";
+    }
+    Ok(words)
+}
+
 /// All of an action, for one who is to approve it. Its author must not steer the terminal.
-pub(super) fn describe(action: &Action) -> String {
+pub(super) fn describe(action: &Action, origin: &Name) -> String {
     let keyed = |r: &septet_ledger::Registrar| {
         format!("{}, who signs as {}, the key {}", r.name, r.sig0_name, hex::encode(r.public_key))
     };
@@ -108,14 +156,11 @@ pub(super) fn describe(action: &Action) -> String {
         Action::Reinstate { registrar } => format!("reinstate registrar {registrar}"),
         Action::Move { delegation, to: None } => format!("move {delegation} to the registry"),
         Action::Move { delegation, to: Some(to) } => format!("move {delegation} to registrar {to}"),
-        Action::SetRecords { name, rtype, data, .. } if data.is_empty() => {
-            format!("delete the {rtype} records of {name}")
-        }
         Action::SetRecords { name, rtype, ttl, data } => {
-            format!(
-                "make these the {rtype} records of {name}, with TTL {ttl}: {}",
-                data.join(" | ")
-            )
+            match records(origin, name, rtype, *ttl, data) {
+                Ok(words) => return words,
+                Err(error) => format!("set records that the log will refuse: {error:#}"),
+            }
         }
         Action::Freeze => "freeze all updates".into(),
         Action::Thaw => "thaw updates".into(),
@@ -123,7 +168,17 @@ pub(super) fn describe(action: &Action) -> String {
             "take the log back to the sites' date, which must be {} or later, and sign the zone anew",
             date((*not_before_s).into())
         ),
-        Action::ReplaceSite(card) => format!("replace {}", site(card)),
+        Action::ReplaceSite(card) => {
+            format!("give a share of the zone key to a new {}", site(card))
+        }
+        Action::CancelReplacement { site } => format!("cancel the replacement of site {site}"),
+        Action::ChangeOperator(Operator { name, public_key }) => {
+            format!("void the key of operator {name}, and trust {}", hex::encode(public_key))
+        }
+        Action::ChangeAdministrator { site, public_key } => format!(
+            "void the key of site {site}'s administrator, and trust {}",
+            hex::encode(public_key)
+        ),
         Action::Renew { estate, step, signed_at_s, signers } => format!(
             "have sites {signers:?} sign all of estate {} anew, as of {} (step {step})",
             hex::encode(estate),

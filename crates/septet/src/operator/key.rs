@@ -1,20 +1,42 @@
-//! An operator's two files: `NAME.secret` stays on their machine, and `NAME.operator` is public.
+//! The two files of one who approves orders. `NAME.secret` stays on their own machine, and
+//! `NAME.operator` or `NAME.administrator` is public.
 
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::SigningKey;
 use rand::Rng;
 use septet_ledger::operators::Operator;
 use septet_warden::files;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
 
 /// What a secret file starts with. The seed follows, in hex.
 const HEADING: &str = "septet operator key 1: ";
 
-/// Makes a key in `dir`, and gives its entry for the genesis.
-pub(crate) fn create(name: &str, dir: &Path) -> Result<Operator> {
-    let secret_file = dir.join(format!("{name}.secret"));
-    ensure!(!secret_file.exists(), "{} exists: choose another name", secret_file.display());
+/// For whom a key approves.
+#[derive(Clone, Copy)]
+pub(crate) enum Role {
+    /// The registry.
+    Operator,
+    /// One site.
+    Administrator,
+}
+
+impl Role {
+    pub fn public_file(self, name: &str, dir: &Path) -> PathBuf {
+        dir.join(match self {
+            Self::Operator => format!("{name}.operator"),
+            Self::Administrator => format!("{name}.administrator"),
+        })
+    }
+}
+
+/// Makes a key in `dir`, never over an earlier one's files, and gives its public half.
+pub(crate) fn create(name: &str, role: Role, dir: &Path) -> Result<Operator> {
+    let (secret_file, public_file) =
+        (dir.join(format!("{name}.secret")), role.public_file(name, dir));
+    for path in [&secret_file, &public_file] {
+        ensure!(!path.exists(), "{} exists: choose another name, or --dir", path.display());
+    }
     let mut seed = Zeroizing::new([0; 32]);
     rand::rng().fill_bytes(&mut *seed);
     let digits = Zeroizing::new(hex::encode(&seed[..]));
@@ -24,15 +46,15 @@ pub(crate) fn create(name: &str, dir: &Path) -> Result<Operator> {
     )?;
     let public_key = SigningKey::from_bytes(&seed).verifying_key().to_bytes();
     let operator = Operator { name: name.into(), public_key };
-    files::write_json(&dir.join(format!("{name}.operator")), &operator)?;
+    files::write_json(&public_file, &operator)?;
     Ok(operator)
 }
 
 pub(super) fn load(path: &Path) -> Result<SigningKey> {
     let (text, mut seed) = (Zeroizing::new(files::read(path)?), Zeroizing::new([0; 32]));
     let digits = text.trim_end().strip_prefix(HEADING);
-    digits
-        .and_then(|digits| hex::decode_to_slice(digits, &mut *seed).ok())
-        .with_context(|| format!("{} is no operator's .secret file", path.display()))?;
+    digits.and_then(|digits| hex::decode_to_slice(digits, &mut *seed).ok()).with_context(|| {
+        format!("{} is no .secret file of an operator or administrator", path.display())
+    })?;
     Ok(SigningKey::from_bytes(&seed))
 }

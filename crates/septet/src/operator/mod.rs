@@ -1,21 +1,21 @@
-//! `septet operator`: one proposes, two approve on their own machines, and anyone submits.
+//! `septet operator`: one proposes, others approve on their own machines, and anyone submits.
 
 mod action;
 mod key;
 
-pub(crate) use key::create;
+pub(crate) use key::{Role, create};
 
 use crate::{
     genesis, paths,
     process::{now_s, say},
-    registrar,
-    text::{date, list},
+    registrar, roster,
+    text::{date, list, printable},
     update::{REFUSED, SAVED, UNKNOWN},
 };
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
-    Cluster,
-    operators::{APPROVALS, Action, Mandate, Proposal},
+    Cluster, Roster,
+    operators::{Action, Mandate, Proposal},
 };
 use septet_warden::files;
 use std::{
@@ -25,14 +25,20 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// How long `submit` looks for an earlier decision on an order whose approvals no longer suffice.
+const EARLIER_DECISION_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// What an operator can do.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Make an operator's key
+    /// Make the key of an operator, or of a site's administrator
     Keygen {
         /// What the genesis file is to call the operator
         #[arg(value_parser = registrar::parse_name)]
         name: String,
+        /// The key is for a site's administrator, who hands its public file to `site init`
+        #[arg(long)]
+        administrator: bool,
         /// Where to put the files
         #[arg(long, default_value = ".")]
         dir: PathBuf,
@@ -93,11 +99,12 @@ pub struct Terms {
 /// Runs the command, and returns its exit status.
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Keygen { name, dir } => {
+        Command::Keygen { name, administrator, dir } => {
+            let role = if administrator { Role::Administrator } else { Role::Operator };
             paths::create_dir(&dir)?;
-            create(&name, &dir)?;
-            say(format_args!("keep secret:           {}.secret", dir.join(&name).display()));
-            say(format_args!("hand to the founder:   {}.operator", dir.join(&name).display()));
+            create(&name, role, &dir)?;
+            say(format_args!("keep secret:   {}.secret", dir.join(&name).display()));
+            say(format_args!("hand on:       {}", role.public_file(&name, &dir).display()));
         }
         Command::Propose { genesis, terms, wish } => {
             let cluster = genesis::load_cluster(&genesis)?;
@@ -122,17 +129,21 @@ impl Terms {
         let expires_s = (now_s() + lifetime_s).try_into()?;
         let proposal = Proposal { action, cluster: cluster.id, expires_s, nonce: rand::random() };
         show(cluster, &proposal);
+        let approvers = match proposal.action.needs_administrators() {
+            true => {
+                format!("two operators and the administrators of {} sites", cluster.faults() + 1)
+            }
+            false => "two operators".into(),
+        };
         files::write_json(&self.out, &Mandate { proposal, approvals: Vec::new() })?;
-        say(format_args!(
-            "next, by two operators in turn: septet operator approve {out} --key ..."
-        ));
+        say(format_args!("next, by {approvers} in turn: septet operator approve {out} --key ..."));
         Ok(())
     }
 }
 
 fn show(cluster: &Cluster, proposal: &Proposal) {
     say(format_args!("proposal {} for {}", hex::encode(&proposal.id()[..8]), cluster.origin));
-    say(format_args!("  to {}", action::describe(&proposal.action)));
+    say(format_args!("  to {}", action::describe(&proposal.action, &cluster.origin)));
     say(format_args!("  void after {}", date(proposal.expires_s.into())));
 }
 
@@ -140,40 +151,51 @@ fn approve(cluster: &Cluster, file: &Path, key_file: &Path, yes: bool) -> Result
     let (mut mandate, key): (Mandate, _) = (files::read_json(file)?, key::load(key_file)?);
     ensure!(mandate.proposal.cluster == cluster.id, "it is for another cluster's genesis file");
     mandate.check_time(now_s())?;
-    let mut operators = cluster.genesis.operators.iter();
-    let operator = operators.find(|operator| operator.public_key == key.verifying_key().to_bytes());
-    let operator = operator.context("that key is not one of this cluster's operators'")?;
+    let founders = Roster::at_genesis(&cluster.genesis);
+    let signer = signer(&founders, key.verifying_key().as_bytes());
     show(cluster, &mandate.proposal);
     if !yes {
         ensure!(io::stdin().is_terminal(), "read the above, and run this again with --yes");
-        say(format_args!("type yes to approve it as {}", operator.name));
+        say(format_args!("type yes to approve it as {signer}"));
         let answer = io::stdin().lines().next().transpose()?;
         ensure!(answer.is_some_and(|answer| answer.trim() == "yes"), "it is not approved");
     }
-    mandate.approve(&operator.name, &key);
+    mandate.approve(&key);
     files::write_json(file, &mandate)?;
-    match mandate.approvals.len() < APPROVALS {
-        true => say("approved; next, pass the file to another operator"),
-        false => {
-            mandate.check_approvals(cluster).context("approved, but it is void")?;
-            say("approved; it now has all the approvals that it needs");
-        }
+    say(format_args!("approved as {signer}"));
+    match mandate.check_approvals(cluster, &founders) {
+        Ok(()) => say("it now has all the approvals that it needs"),
+        Err(void) => say(format_args!("by the keys in the genesis file, {void}")),
     }
     Ok(())
 }
 
-/// The mandate in `file`, if it is in force now.
-pub(crate) fn load_approved(cluster: &Cluster, file: &Path) -> Result<Mandate> {
-    let mandate: Mandate = files::read_json(file)?;
-    mandate.check(cluster, now_s()).with_context(|| format!("{} is void", file.display()))?;
-    Ok(mandate)
+/// Who has `key`, as far as `roster` knows. An approver may be offline, and know only the founders.
+fn signer(roster: &Roster, key: &[u8; 32]) -> String {
+    let operator = roster.operators.iter().find(|operator| operator.public_key == *key);
+    match (operator, roster.sites.iter().find(|card| card.administrator == *key)) {
+        (Some(operator), _) => format!("operator {}", printable(&operator.name)),
+        (None, Some(card)) => format!("the administrator of site {}", card.id),
+        (None, None) => "someone whose key counts only if an order has brought it in".into(),
+    }
 }
 
 fn submit(cluster: &Cluster, sites: &Path, file: &Path, timeout: Duration) -> Result<ExitCode> {
-    let (mandate, sites) = (load_approved(cluster, file)?, septet_client::Cluster::load(sites)?);
+    let (mandate, sites): (Mandate, _) =
+        (files::read_json(file)?, septet_client::Cluster::load(sites)?);
+    let (key, is_void) = (sites.zone_key()?, || format!("{} is void", file.display()));
+    ensure!(mandate.proposal.cluster == cluster.id, "it is for another cluster's genesis file");
+    mandate.check_time(now_s()).with_context(is_void)?;
     show(cluster, &mandate.proposal);
+    let approved = roster::fetch(cluster, &sites)
+        .map_or(Ok(()), |(roster, _)| mandate.check_approvals(cluster, &roster));
+    // An order that has taken effect may itself have voided a key that approved it.
+    let timeout = if approved.is_ok() { timeout } else { EARLIER_DECISION_TIMEOUT };
     let deadline = Instant::now().checked_add(timeout).context("--timeout is too long")?;
-    let outcome = septet_client::operators::submit(&sites, sites.zone_key()?, &mandate, deadline);
+    let outcome = septet_client::operators::submit(&sites, key, &mandate, deadline);
+    if outcome.is_none() {
+        approved.with_context(is_void)?;
+    }
     let (status, words) = match outcome {
         Some((Ok(()), by)) => (SAVED, format!("done: sealed, and saved at sites {}", list(&by))),
         Some((Err(objection), _)) => (REFUSED, format!("refused: {objection}")),

@@ -7,7 +7,7 @@ use septet_warden::files;
 use septet_zone::Trie;
 use std::{
     fs::File,
-    io::{BufReader, BufWriter, Read, Write},
+    io::{self, BufReader, BufWriter, Read, Write},
     path::{Path, PathBuf},
 };
 
@@ -17,14 +17,22 @@ fn first_line(kind: &str) -> String {
 
 /// Replaces `path` durably.
 pub fn write(path: &Path, kind: &str, head: &impl BorshSerialize, state: &State) -> Result<()> {
-    files::write_with(path, |file| {
-        let mut out = BufWriter::new(file);
-        out.write_all(first_line(kind).as_bytes())?;
-        head.serialize(&mut out)?;
-        state.zone.write_to(&mut out)?;
-        state.books.write_to(&mut out)?;
-        out.flush()
-    })
+    files::write_with(path, |file| write_to(file, kind, head, state))
+}
+
+/// As [`write()`], to a file that is open.
+pub fn write_to(
+    file: &mut File,
+    kind: &str,
+    head: &impl BorshSerialize,
+    state: &State,
+) -> io::Result<()> {
+    let mut out = BufWriter::new(file);
+    out.write_all(first_line(kind).as_bytes())?;
+    head.serialize(&mut out)?;
+    state.zone.write_to(&mut out)?;
+    state.books.write_to(&mut out)?;
+    out.flush()
 }
 
 /// The part of a file that has not been read yet.

@@ -7,33 +7,47 @@ mod bundle;
 mod mesh;
 mod refound;
 mod renew;
+mod safety;
 mod serve;
 mod survivor;
 mod testimony;
+mod withdraw;
 
 pub(crate) use serve::serve;
 
-use crate::{operator::Terms, process::say};
+use crate::{genesis, operator::Terms, process::say};
 use anyhow::Result;
+use safety::Losses;
 use septet_ledger::Site;
-use std::path::PathBuf;
+use septet_warden::files::AsOwner;
+use std::path::{Path, PathBuf};
 use survivor::Survivor;
 
 /// The steps of a rescue, in their order.
 #[derive(Debug, clap::Subcommand)]
 #[command(after_help = "Follow docs/runbooks/renew-signatures.md and docs/runbooks/refound.md.")]
-#[allow(missing_docs, reason = "`at` and `terms` explain themselves")]
+#[allow(missing_docs, reason = "`at`, `losses` and `terms` explain themselves")]
 pub enum Command {
-    /// Leave the cluster for good, and write down all that this site holds
+    /// Leave a cluster that can never have a quorum again, and write down all that this site holds
     Withdraw {
         #[command(flatten)]
         at: At,
         /// Where to write the testimony
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        #[command(flatten)]
+        losses: Losses,
         /// Confirms that this site will never vote in this cluster again
         #[arg(long, required = true)]
         for_good: bool,
+    },
+    /// Print an unsigned testimony. Only `withdraw` does this
+    #[command(hide = true)]
+    Examine {
+        #[command(flatten)]
+        at: At,
+        #[command(flatten)]
+        losses: Losses,
     },
     /// Work out the cluster's last state, its estate, from all survivors' testimonies
     Settle {
@@ -107,7 +121,10 @@ pub enum Command {
     Erase {
         #[command(flatten)]
         at: At,
-        /// Confirms that the new cluster serves, and has saved an update
+        /// The new cluster's genesis file. Its sites are asked whether they hold the key
+        #[arg(long, value_name = "FILE")]
+        genesis: PathBuf,
+        /// Confirms that this cannot be undone
         #[arg(long, required = true)]
         for_good: bool,
     },
@@ -125,7 +142,8 @@ pub struct At {
 pub fn run(command: Command) -> Result<()> {
     let survivor = |at: At| Survivor::open(&at.dir);
     match command {
-        Command::Withdraw { at, out, .. } => testimony::withdraw(&at.dir, &out),
+        Command::Withdraw { at, out, losses, .. } => withdraw::run(&at.dir, &out, &losses),
+        Command::Examine { at, losses } => withdraw::examine(&at.dir, &losses),
         Command::Settle { at, testimonies } => testimony::settle(&survivor(at)?, &testimonies),
         Command::ProposeRenewal { at, signers, terms } => {
             renew::propose(&survivor(at)?, signers, &terms)
@@ -137,12 +155,17 @@ pub fn run(command: Command) -> Result<()> {
         Command::Deal { at, file, out } => refound::deal(&survivor(at)?, &file, &out),
         Command::Found { dealings, out } => refound::found(&dealings, &out),
         Command::Join { at, genesis, estate } => refound::join(&at.dir, &genesis, &estate),
-        Command::Erase { at, .. } => erase(&survivor(at)?),
+        Command::Erase { at, genesis, .. } => erase(&at.dir, &genesis),
     }
 }
 
-fn erase(survivor: &Survivor) -> Result<()> {
-    septet_replica::remains::erase(&survivor.folder.secrets_dir())?;
-    say(format_args!("site {} holds no part of the zone key any more", survivor.config.id));
+/// Also for a lost site that has turned up, and never withdrew.
+fn erase(dir: &Path, successor: &Path) -> Result<()> {
+    let Survivor { folder, config, cluster } = Survivor::before_withdrawal(dir)?;
+    safety::check_successor(&cluster, &genesis::load_cluster(successor)?)?;
+    let _lock = (!folder.has_withdrawn()).then(|| folder.lock()).transpose()?;
+    let _owner = AsOwner::of(folder.path())?;
+    septet_replica::remains::erase(&folder.secrets_dir())?;
+    say(format_args!("site {} holds no part of the zone key any more", config.id));
     Ok(())
 }

@@ -9,12 +9,17 @@ use super::{
 };
 use crate::{
     genesis,
-    operator::{self, Terms},
+    operator::Terms,
     paths::{self, read_all},
     process::say,
+    site,
 };
 use anyhow::{Context, Result, bail, ensure};
-use septet_ledger::{Cluster, Genesis, SiteCard, State, operators::Action, rescue::Heritage};
+use septet_ledger::{
+    Cluster, Genesis, SiteCard, State, Tenure,
+    operators::{Action, Operator},
+    rescue::{Estate, Heritage},
+};
 use septet_replica::remains;
 use septet_threshold::OneTimeKey;
 use septet_warden::{Folder, files};
@@ -24,38 +29,53 @@ fn heritage(genesis: &mut Genesis) -> Result<&mut Heritage> {
     genesis.heritage.as_mut().context("that file is not of a re-founded cluster")
 }
 
+/// The checked genesis of a successor, without dealings.
+fn draft(
+    estate: &Estate,
+    step: u32,
+    sites: &[SiteCard],
+    operators: &[Operator],
+) -> Result<Genesis> {
+    let old = &estate.state().affairs.roster;
+    ensure!(sites.len() == old.sites.len(), "the new cluster must have {} sites", old.sites.len());
+    let founders = &estate.cluster().genesis.sites;
+    let is_old =
+        |card: &&SiteCard| old.tenure(&card.site_key) == Tenure::InForce || founders.contains(card);
+    if let Some(card) = sites.iter().find(is_old) {
+        bail!("site {}'s card is of the old cluster: make a new one with `site init`", card.id);
+    }
+    let draft = estate.draft(step, sites.to_vec(), operators.to_vec());
+    draft.check().context("cannot found this cluster")?;
+    Ok(draft)
+}
+
 pub fn propose(
     survivor: &Survivor,
     cards: &[PathBuf],
     operators: &[PathBuf],
     terms: &Terms,
 ) -> Result<()> {
-    let (estate, step, old) =
-        (survivor.estate()?, survivor.next_step()?, &survivor.cluster.genesis);
+    let (estate, step) = (survivor.estate()?, survivor.next_step()?);
+    let old = &estate.state().affairs.roster;
     let mut sites: Vec<SiteCard> = read_all(cards)?;
     sites.sort_by_key(|card| card.id);
-    ensure!(sites.len() == old.sites.len(), "the new cluster must have {} sites", old.sites.len());
     let operators = if operators.is_empty() { old.operators.clone() } else { read_all(operators)? };
-    estate
-        .draft(step, sites.clone(), operators.clone())
-        .check()
-        .context("cannot found this cluster")?;
+    draft(&estate, step, &sites, &operators)?;
     terms
         .propose(&survivor.cluster, Action::Refound { estate: estate.id(), step, sites, operators })
 }
 
 pub fn deal(survivor: &Survivor, file: &Path, out: &Path) -> Result<()> {
     paths::ensure_free(out)?;
-    let proposal = operator::load_approved(&survivor.cluster, file)?.proposal;
-    let Action::Refound { estate, step, sites, operators } = proposal.action.clone() else {
+    let (proposal, estate) = survivor.approved(file)?;
+    let Action::Refound { step, sites, operators, .. } = &proposal.action else {
         bail!("{} orders no founding", file.display())
     };
-    let (estate, me) = (survivor.estate_named(&estate)?, survivor.config.id);
-    let (mut draft, share) = (estate.draft(step, sites, operators), survivor.share(&estate)?);
-    draft.check().context("cannot found this cluster")?;
+    let me = survivor.config.id;
+    let (mut draft, share) = (draft(&estate, *step, sites, operators)?, survivor.share(&estate)?);
     let resharing = draft.first_resharing().context("a draft has a heritage")?;
     heritage(&mut draft)?.dealings.push((me, resharing.deal(me, Some(&share), &mut rand::rng())?));
-    survivor.take_step(step, &proposal, true)?;
+    survivor.take_step(*step, &proposal, sites)?;
     files::write_json(out, &draft)?;
     say(format_args!("site {me} has dealt: send {} to whoever runs `rescue found`", out.display()));
     Ok(())
@@ -82,6 +102,7 @@ pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
     let folder = Folder::open(dir)?;
     let _lock = folder.lock()?;
     ensure!(!folder.genesis_file().exists(), "{} has already joined a cluster", dir.display());
+    site::ensure_never_ran(&folder)?;
     let cluster = genesis::load_cluster(genesis_file)?;
     let heritage = cluster.genesis.heritage.as_ref().context("that cluster is not re-founded")?;
     let card: SiteCard = files::read_json(&folder.card_file())?;
@@ -101,8 +122,7 @@ pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
         checked
             .with_context(|| format!("the dealing of survivor {dealer} is bad: tell all sites"))?;
     }
-    septet_replica::process::prepare(&folder.data_dir(), folder.incarnation()?, tries.each_ref())?;
-    files::write_json(&folder.genesis_file(), &cluster.genesis)?;
+    site::install(&folder, &cluster.genesis, tries.each_ref())?;
     say(format_args!(
         "site {} has joined. The parent zone must already have this record:",
         card.id

@@ -5,7 +5,7 @@
 
 use super::{mesh::Mesh, survivor::Survivor};
 use crate::{
-    operator::{self, Terms},
+    operator::Terms,
     process::{note, now_s, say},
     progress::Progress,
     text::date,
@@ -50,19 +50,19 @@ fn addresses(estate: &Estate, signers: &[Site]) -> Result<BTreeMap<Site, SocketA
 }
 
 pub fn run(survivor: &Survivor, file: &Path) -> Result<()> {
-    let proposal = operator::load_approved(&survivor.cluster, file)?.proposal;
-    let Action::Renew { estate, step, signed_at_s, signers } = &proposal.action else {
+    let (proposal, estate) = survivor.approved(file)?;
+    let Action::Renew { step, signed_at_s, signers, .. } = &proposal.action else {
         bail!("{} orders no renewal", file.display())
     };
     // Signatures from the future would outlive the lifetime that the cluster has promised.
     ensure!(*signed_at_s <= now_s() + MAX_CLOCK_SKEW_MS / 1000, "its time is ahead of this clock");
-    let (estate, me) = (survivor.estate_named(estate)?, survivor.config.id);
+    let me = survivor.config.id;
     let signers = addresses(&estate, signers)?;
     let port = signers.get(&me).context("this site is not among its signers")?.port();
     let (share, folder) = (survivor.share(&estate)?, survivor.path("signatures"));
     files::create_private_dir(&folder)?;
     let _lock = files::Lock::take(&folder, "a renewal is already running here")?;
-    survivor.take_step(*step, &proposal, false)?;
+    survivor.take_step(*step, &proposal, &[])?;
 
     note("waiting for the other signers");
     let mesh = Mesh::join(me, (survivor.config.peer_listen, port).into(), &signers, proposal.id())?;

@@ -38,6 +38,8 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     );
     let _lock = folder.lock()?;
     let identities = remains::identities(&folder.secrets_dir());
+    // Loading may outlast systemd's patience, and a confined process cannot reach its socket.
+    septet_warden::systemd::ready(&format!("site {} has withdrawn, and only serves", config.id));
     // Rule: this process faces strangers, beside a share that no refresh will ever make worthless.
     // No thread has been started yet, so this binds them all.
     if let Some(warning) = septet_warden::confine_to_reading(survivor.path(""))?.warning() {

@@ -1,8 +1,16 @@
 //! A site that has withdrawn, and what it keeps under `rescue/`.
 
-use super::bundle;
+use super::{
+    bundle, safety,
+    testimony::{TESTIMONY, Testimony},
+};
+use crate::process::now_s;
 use anyhow::{Context, Result, ensure};
-use septet_ledger::{Cluster, Version, operators::Proposal, rescue::Estate};
+use septet_ledger::{
+    Cluster, SiteCard, Version,
+    operators::{Action, Mandate, Proposal},
+    rescue::Estate,
+};
 use septet_replica::remains;
 use septet_threshold::Share;
 use septet_warden::{Config, Folder, files};
@@ -26,7 +34,8 @@ pub struct Survivor {
 struct Used {
     step: u32,
     proposal: String,
-    has_dealt: bool,
+    /// The sites of the new cluster, if it has dealt to one.
+    dealt_to: Vec<SiteCard>,
 }
 
 impl Survivor {
@@ -47,15 +56,22 @@ impl Survivor {
         self.folder.path().join("rescue").join(name)
     }
 
-    /// What it answers queries from.
+    /// What it answers queries from, once it has renewed the signatures.
     pub fn version_file(&self) -> PathBuf {
         self.path(VERSION)
     }
 
+    /// The renewed version, or else the one in its own testimony.
     pub fn version(&self) -> Result<Version> {
-        let (seal, rest) = bundle::open(&self.version_file(), VERSION)?;
+        let (path, seal, rest) = if self.version_file().exists() {
+            let (seal, rest) = bundle::open(&self.version_file(), VERSION)?;
+            (self.version_file(), seal, rest)
+        } else {
+            let (head, rest) = bundle::open::<Testimony>(&self.path(TESTIMONY), TESTIMONY)?;
+            (self.path(TESTIMONY), head.summary.seal, rest)
+        };
         Version::verify(&self.cluster, rest.tries()?, seal)
-            .with_context(|| format!("{} is not to be believed", self.version_file().display()))
+            .with_context(|| format!("{} is not to be believed", path.display()))
     }
 
     pub fn set_version(&self, version: &Version) -> Result<()> {
@@ -68,11 +84,20 @@ impl Survivor {
         Estate::with_id(self.cluster.clone(), rest.tries()?, &id).context("its estate is damaged")
     }
 
-    /// The estate, if it is the one that the operators have named.
-    pub fn estate_named(&self, id: &[u8; 32]) -> Result<Estate> {
-        let estate = self.estate()?;
-        ensure!(estate.id() == *id, "this site has another estate: did all settle the same files?");
-        Ok(estate)
+    /// The proposal in `file` and this site's estate, if the proposal names that estate, and has
+    /// the approvals that the estate's roster asks for.
+    pub fn approved(&self, file: &Path) -> Result<(Proposal, Estate)> {
+        let (mandate, estate): (Mandate, _) = (files::read_json(file)?, self.estate()?);
+        let checked = mandate.check(&self.cluster, &estate.state().affairs.roster, now_s());
+        checked.with_context(|| format!("{} is void", file.display()))?;
+        let is_named = match mandate.proposal.action {
+            Action::Renew { estate: id, .. } | Action::Refound { estate: id, .. } => {
+                id == estate.id()
+            }
+            _ => anyhow::bail!("{} orders no step of a rescue", file.display()),
+        };
+        ensure!(is_named, "this site has another estate: did all settle the same files?");
+        Ok((mandate.proposal, estate))
     }
 
     /// Once something has been signed or dealt, another estate could take it back.
@@ -83,6 +108,8 @@ impl Survivor {
     }
 
     pub fn share(&self, estate: &Estate) -> Result<Arc<Share>> {
+        // Decrypting a share stores its summands.
+        let _owner = files::AsOwner::of(self.folder.path())?;
         let (site, roster) = (self.config.id, &estate.state().affairs.roster);
         remains::keyring(&self.folder.secrets_dir(), site, roster)?.share(site, estate.period())
     }
@@ -98,16 +125,25 @@ impl Survivor {
 
     /// Notes, before the share is used, that it is used for `proposal`. Steps only rise, so no
     /// serial or height stands for two versions. Once there may be a successor, they are its own.
-    pub fn take_step(&self, step: u32, proposal: &Proposal, deals: bool) -> Result<()> {
+    /// `deals_to` is empty for a renewal.
+    pub fn take_step(&self, step: u32, proposal: &Proposal, deals_to: &[SiteCard]) -> Result<()> {
         let (used, proposal) = (self.used()?, hex::encode(proposal.id()));
         ensure!(
-            deals || !used.has_dealt,
+            !deals_to.is_empty() || used.dealt_to.is_empty(),
             "this site has dealt to a new cluster, and signs no more"
         );
-        ensure!(
-            (used.step + 1..=Estate::MAX_STEP).contains(&step) || used.proposal == proposal,
-            "this site is past step {step}: make a new proposal here"
-        );
-        files::write_json(&self.path("used.json"), &Used { step, proposal, has_dealt: deals })
+        if used.proposal != proposal {
+            ensure!(
+                (used.step + 1..=Estate::MAX_STEP).contains(&step),
+                "this site is past step {step}: make a new proposal here"
+            );
+            ensure!(
+                safety::running(&used.dealt_to).len() < self.cluster.quorum(),
+                "the cluster that this site dealt to before is running, and a second one would \
+                 lack what that has saved"
+            );
+        }
+        let used = Used { step, proposal, dealt_to: deals_to.to_vec() };
+        files::write_json(&self.path("used.json"), &used)
     }
 }

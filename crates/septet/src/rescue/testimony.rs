@@ -1,14 +1,10 @@
-//! `rescue withdraw` and `rescue settle`: from what each survivor holds to one estate.
-//!
-//! Rule: a site testifies only after it has left the cluster for good. Once f + 1 have, the others
-//! are too few to finalize a block, so nothing can be saved that the testimonies lack.
+//! `rescue settle`: from what each survivor holds to one estate.
 
 use super::{
     bundle::{self, Rest},
     survivor::Survivor,
 };
 use crate::{
-    paths,
     process::{note, say},
     text::list,
 };
@@ -16,76 +12,65 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ed25519_dalek::{Signature, VerifyingKey};
-use septet_ledger::{Block, Roster, Site, Summary, Version, rescue::Estate};
-use septet_replica::remains::{self, Remains};
-use septet_warden::{SiteKey, files};
+use septet_ledger::{Block, Roster, Site, SiteCard, Summary, Version, rescue::Estate};
+use septet_replica::remains;
 use std::{
     collections::BTreeSet,
+    fs::File,
+    io::{self, Read},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-const TESTIMONY: &str = "testimony";
+pub const TESTIMONY: &str = "testimony";
 
-/// All of it can be verified. The site's signature adds that it has left, and left nothing out.
+/// The head of a testimony. All of it can be verified. The file ends with the site key's signature
+/// over all that comes before, which adds that the site has left, and has left nothing out.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Testimony {
-    cluster: [u8; 32],
-    site: Site,
+pub struct Testimony {
+    pub cluster: [u8; 32],
+    pub site: Site,
     /// Of the version that follows in the file.
-    summary: Summary,
-    blocks: Vec<Arc<Block>>,
-    certificates: Vec<Bytes>,
+    pub summary: Summary,
+    pub blocks: Vec<Arc<Block>>,
+    pub certificates: Vec<Bytes>,
 }
 
-impl Testimony {
-    fn digest(&self) -> Result<[u8; 32]> {
-        Ok(blake3::derive_key("septet 1 testimony", &borsh::to_vec(self)?))
-    }
-
-    fn check(&self, signature: [u8; 64], roster: &Roster) -> Result<()> {
-        let key =
-            VerifyingKey::from_bytes(&roster.card(self.site).context("no such site")?.site_key)?;
-        key.verify_strict(&self.digest()?, &Signature::from(signature))
-            .with_context(|| format!("the testimony of site {} is not by its warden", self.site))
-    }
+/// What the site key signs of an unsigned testimony.
+pub fn digest(unsigned: impl Read) -> io::Result<[u8; 32]> {
+    Ok(blake3::Hasher::new_derive_key("septet 1 testimony")
+        .update_reader(unsigned)?
+        .finalize()
+        .into())
 }
 
-pub fn withdraw(dir: &Path, out: &Path) -> Result<()> {
-    paths::ensure_free(out)?;
-    let survivor = Survivor::before_withdrawal(dir)?;
-    let Survivor { folder, config, cluster } = &survivor;
-    let _lock = (!folder.has_withdrawn()).then(|| folder.lock()).transpose()?;
-    let key = SiteKey::load(folder)?;
-    let Remains { version, blocks, certificates } = Remains::read(cluster, &folder.data_dir())?;
-    let version = version.filter(|version| version.seal().claim.whole);
-    let version = version.context("this site holds no sealed zone, and so is no survivor")?;
-    if !folder.has_withdrawn() {
-        files::create_private_dir(&survivor.path(""))?;
-        survivor.set_version(&version)?;
-        folder.withdraw()?;
-    }
-    let (site, summary, count) = (config.id, version.summary(), blocks.len());
-    let testimony = Testimony { cluster: cluster.id, site, summary, blocks, certificates };
-    bundle::write(out, TESTIMONY, &(&testimony, key.sign(&testimony.digest()?)), version.state())?;
-    say(format_args!(
-        "site {site} has withdrawn, with serial {} at height {} and {count} later blocks",
-        version.seal().claim.serial,
-        version.height()
-    ));
-    say("next: `septet site run` serves that version; send the testimony to every other survivor");
+/// Fails unless one of the machines with these `cards` has signed the file.
+fn check_signature<'a>(path: &Path, mut cards: impl Iterator<Item = &'a SiteCard>) -> Result<()> {
+    let (mut file, mut signature) = (File::open(path)?, [0; Signature::BYTE_SIZE]);
+    let unsigned_bytes = file.metadata()?.len().saturating_sub(signature.len() as u64);
+    let digest = digest((&mut file).take(unsigned_bytes))?;
+    file.read_exact(&mut signature)?;
+    let has_signed = |card: &SiteCard| {
+        let key = VerifyingKey::from_bytes(&card.site_key);
+        key.and_then(|key| key.verify_strict(&digest, &signature.into())).is_ok()
+    };
+    ensure!(cards.any(has_signed), "{} is damaged, or not by its site's warden", path.display());
     Ok(())
 }
 
 pub fn settle(survivor: &Survivor, paths: &[PathBuf]) -> Result<()> {
     let cluster = &survivor.cluster;
+    // Other sites wrote these files. No thread has been started yet, so this binds them all.
+    let own = [survivor.path(""), survivor.folder.secrets_dir()];
+    if let Some(warning) = septet_warden::confine_to(&own, paths)?.warning() {
+        note(format_args!("warning: {warning}"));
+    }
     let (mut heard, mut bodies) = (Vec::new(), Vec::new());
     for path in paths {
-        let ((testimony, signature), rest): ((Testimony, [u8; 64]), Rest) =
-            bundle::open(path, TESTIMONY)?;
+        let (testimony, rest): (Testimony, Rest) = bundle::open(path, TESTIMONY)?;
         ensure!(testimony.cluster == cluster.id, "{} is of another cluster", path.display());
         bodies.push((testimony.summary.seal.clone(), rest, path));
-        heard.push((testimony, signature));
+        heard.push((testimony, path));
     }
     let sites = Vec::from_iter(BTreeSet::from_iter(heard.iter().map(|(said, _)| said.site)));
     ensure!(sites.contains(&survivor.config.id), "this site's own testimony is not among them");
@@ -101,8 +86,11 @@ pub fn settle(survivor: &Survivor, paths: &[PathBuf]) -> Result<()> {
         heard.iter().flat_map(|(said, _)| said.certificates.clone()).collect();
     let tips = |epoch, roster: &Roster| remains::tips(cluster, &certificates, epoch, roster);
     let (estate, has_gap) = Estate::settle(cluster.clone(), &base, &blocks, tips);
-    for (testimony, signature) in &heard {
-        testimony.check(*signature, &estate.state().affairs.roster)?;
+    for (testimony, path) in &heard {
+        // Until a replacement is sealed, its site's old machine may speak for it.
+        let cards =
+            base.state().affairs.roster.sites.iter().chain(&estate.state().affairs.roster.sites);
+        check_signature(path, cards.filter(|card| card.id == testimony.site))?;
     }
 
     survivor.set_estate(&estate)?;

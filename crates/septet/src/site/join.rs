@@ -1,11 +1,12 @@
 //! `septet site join`: a site checks the genesis for itself, and imports the zone.
 
+use super::init::FIRST_INCARNATION;
 use crate::{genesis, import, process::say};
 use anyhow::{Result, ensure};
 use septet_ledger::{Genesis, SiteCard};
 use septet_warden::{Folder, files};
 use septet_zone::Trie;
-use std::path::PathBuf;
+use std::{fs, path::PathBuf};
 
 /// The public files from which a site starts.
 #[derive(Debug, clap::Args)]
@@ -32,6 +33,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         !folder.genesis_file().exists(),
         "{dir} has already joined a cluster: run it with `septet site run`"
     );
+    ensure_never_ran(&folder)?;
     let genesis = genesis::load(&options.genesis)?;
     let card: SiteCard = files::read_json(&folder.card_file())?;
     ensure!(
@@ -47,19 +49,31 @@ pub(super) fn run(options: Options) -> Result<()> {
         "the zone or its owners differ from those that {genesis_file} names: \
          give the same --zone and --owners that `septet genesis` was given"
     );
-    install(&folder, &genesis, &zone.trie)?;
+    install(&folder, &genesis, [&zone.trie, &Trie::default()])?;
     say(format_args!("site {} has joined {}", card.id, genesis.origin));
     say(genesis::fingerprint(&genesis));
     say(format_args!("next, if every site shows that fingerprint: septet site run --dir {dir}"));
     Ok(())
 }
 
-/// Stores the zone, and then the genesis, whose presence says that the site has joined.
-pub(crate) fn install(folder: &Folder, genesis: &Genesis, zone: &Trie) -> Result<()> {
-    septet_replica::process::prepare(
-        &folder.data_dir(),
-        folder.incarnation()?,
-        [zone, &Trie::default()],
-    )?;
+/// Fails if a replica has run in `folder`. Its genesis file is then only missing, and joining
+/// again would put the first state in place of what it has saved since.
+pub(crate) fn ensure_never_ran(folder: &Folder) -> Result<()> {
+    let first = FIRST_INCARNATION.to_string();
+    let mut secrets = fs::read_dir(folder.secrets_dir()).into_iter().flatten().flatten();
+    let mut data = fs::read_dir(folder.data_dir()).into_iter().flatten();
+    let has_stored = folder.zone_key_file().exists() && data.next().is_some();
+    ensure!(
+        !has_stored && secrets.all(|entry| entry.file_name() == *first),
+        "{} has already run in a cluster: copy genesis.json back into it from another site",
+        folder.path().display()
+    );
+    Ok(())
+}
+
+/// Stores the zone and the books, and then the genesis, whose presence says that the site has joined.
+pub(crate) fn install(folder: &Folder, genesis: &Genesis, tries: [&Trie; 2]) -> Result<()> {
+    let _owner = files::AsOwner::of(folder.path())?;
+    septet_replica::process::prepare(&folder.data_dir(), folder.incarnation()?, tries)?;
     files::write_json(&folder.genesis_file(), genesis)
 }

@@ -6,7 +6,7 @@ mod refresh;
 mod replace;
 
 pub(crate) use init::card_digest;
-pub(crate) use join::install;
+pub(crate) use join::{ensure_never_ran, install};
 pub(crate) use refresh::Refresh;
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use septet_ledger::Site;
-use septet_warden::{Config, Folder, Log, control::Request};
+use septet_warden::{Config, Folder, Log, control::Request, files};
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
@@ -29,7 +29,7 @@ pub enum Command {
     Init(init::Options),
     /// Check a genesis file, and import the zone that it names
     Join(join::Options),
-    /// Note that the operators have replaced a site. On its new machine, this takes the place of `join`
+    /// Learn where the sites are, after one was replaced. On its new machine, this takes the place of `join`
     Replace(replace::Options),
     /// Check a site's settings, keys and machine. It may be running
     Check {
@@ -102,7 +102,9 @@ pub fn run(command: Command) -> Result<()> {
 }
 
 fn check(folder: &Folder) -> Result<()> {
-    for warning in septet_warden::check(folder)? {
+    // What root can read, the service may not.
+    let _owner = files::AsOwner::of(folder.path())?;
+    for warning in septet_warden::check(folder)?.into_iter().chain(init::stray_secret(folder)) {
         process::note(format_args!("warning: {warning}"));
     }
     say(format_args!("{} is valid, and the site can run", folder.config_file().display()));
@@ -112,9 +114,17 @@ fn check(folder: &Folder) -> Result<()> {
 fn run_warden(options: RunOptions) -> Result<()> {
     let RunOptions { dir, refresh, no_restart, stopped, quiet, replica_args } = options;
     let folder = Folder::open(dir)?;
+    if let Some((user, _)) = files::other_owner(folder.path())? {
+        bail!(
+            "{} belongs to user {user}, who could not read what this run would write: start the \
+             service, or run this as that user",
+            folder.path().display()
+        );
+    }
     let config = Config::load(&folder)?;
     let log = Arc::new(Log::open(&folder)?);
     process::log_to_file(log.clone(), if quiet { Level::WARN } else { Level::INFO });
+    init::stray_secret(&folder).iter().for_each(|warning| tracing::warn!("{warning}"));
     if folder.has_withdrawn() {
         return crate::rescue::serve(folder.path());
     }

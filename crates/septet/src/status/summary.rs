@@ -271,6 +271,7 @@ fn advice_on(kind: ProblemKind) -> &'static str {
         ProblemKind::RecoveryOverdue => {
             "is overdue for its recovery, which needs a quorum: read its site.log"
         }
+        ProblemKind::Replaced => "has moved: write cluster.json anew with `septet cluster-file`",
         ProblemKind::Other => "reports a problem: read its site.log",
     }
 }

@@ -71,6 +71,10 @@ impl Dir {
         self.path.join("operators")
     }
 
+    pub fn administrators_dir(&self) -> PathBuf {
+        self.path.join("administrators")
+    }
+
     /// `path`, which one of the methods above led to, as cluster.json gives it.
     pub fn relative(&self, path: &Path) -> PathBuf {
         path.strip_prefix(&self.path).unwrap_or(path).into()
@@ -97,9 +101,18 @@ impl Dir {
     /// Clears what an unfinished set-up left, and refuses to go near anything else.
     pub fn make_room(&self) -> Result<()> {
         let sites = (1..=MAX_SITES).map(|id| self.site(id).path().into());
-        let others =
-            [self.genesis_file(), self.cluster_file(), self.registrars_dir(), self.operators_dir()];
+        let others = [
+            self.genesis_file(),
+            self.cluster_file(),
+            self.registrars_dir(),
+            self.operators_dir(),
+            self.administrators_dir(),
+        ];
         let is_ours = self.unfinished_file().exists();
+        // The marker may have come with a copy of another folder.
+        let has_run = (1..=MAX_SITES).any(|id| self.site(id).zone_key_file().exists());
+        let name = self.path.display();
+        ensure!(!has_run, "{name} holds sites that have run, but no up.json: choose another --dir");
         for path in sites.chain(others).filter(|path| path.symlink_metadata().is_ok()) {
             let name = path.display();
             ensure!(is_ours, "{name} was not made by `septet up`: choose another --dir");

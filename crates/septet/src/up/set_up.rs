@@ -7,7 +7,8 @@ use super::{
     sample,
 };
 use crate::{
-    genesis, import, operator,
+    genesis, import,
+    operator::{self, Role},
     owners::{Owners, Strangers},
     progress::Progress,
     registrar, site,
@@ -45,9 +46,11 @@ pub(super) fn run(dir: &Dir, options: &Options, program: &Path) -> Result<(Genes
     let mut progress = Progress::new();
     progress.show("making keys", None);
     let (registrars, private_key_files) = make_registrars(dir, owners.registrars())?;
+    files::create_private_dir(&dir.administrators_dir())?;
     let cards = ids.map(|id| make_site(dir, id, port, program)).collect::<Result<_>>()?;
     files::create_private_dir(&dir.operators_dir())?;
-    let operators = ["o1", "o2", "o3"].map(|name| operator::create(name, &dir.operators_dir()));
+    let operators =
+        ["o1", "o2", "o3"].map(|name| operator::create(name, Role::Operator, &dir.operators_dir()));
     let operators = operators.into_iter().collect::<Result<_>>()?;
     let genesis = genesis::assemble(&origin, cards, registrars, operators, &options.timing)?;
     let genesis = Genesis { zone_digest: zone.trie.root(), ..genesis };
@@ -69,11 +72,15 @@ fn make_registrars(dir: &Dir, names: &[String]) -> Result<(Vec<Registrar>, Vec<P
 /// A process of its own makes each site's keys, so that no process ever holds those of two.
 fn make_site(dir: &Dir, id: Site, port: u16, program: &Path) -> Result<SiteCard> {
     let (folder, ports) = (dir.site(id), Ports::of(id, port));
+    let (name, administrators) = (format!("site-{id}"), dir.administrators_dir());
+    operator::create(&name, Role::Administrator, &administrators)?;
     let status = tether::command(program)
         .args(["site", "init", &id.to_string(), "--host", &HOST.to_string()])
         .args(["--dns-port", &ports.dns.to_string(), "--http-port", &ports.http.to_string()])
         .args(["--peer-port", &ports.first_peer.to_string(), "--dir"])
         .arg(folder.path())
+        .arg("--administrator")
+        .arg(Role::Administrator.public_file(&name, &administrators))
         .stdout(Stdio::null())
         .status()
         .with_context(|| format!("cannot run {}", program.display()))?;
@@ -85,7 +92,7 @@ fn install_everywhere(dir: &Dir, genesis: &Genesis, zone: &Trie) -> Result<()> {
     thread::scope(|scope| {
         let install = |card: &SiteCard| {
             let folder = dir.site(card.id);
-            scope.spawn(move || site::install(&folder, genesis, zone))
+            scope.spawn(move || site::install(&folder, genesis, [zone, &Trie::default()]))
         };
         let installs: Vec<_> = genesis.sites.iter().map(install).collect();
         installs.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))

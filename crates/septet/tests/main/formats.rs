@@ -20,12 +20,12 @@ fn an_unknown_format_or_a_bad_setting_is_a_clear_error() {
     };
     let (first, later) = (r#""format": 1"#, r#""format": 2, "novelty": true"#);
     spoil("site/card.json", first, later, &join, "card.json is in format 2");
-    let (current, third) = (r#""format": 2"#, r#""format": 3, "novelty": true"#);
-    spoil("genesis.json", current, third, &join, "genesis.json is in format 3");
+    let (current, next) = (r#""format": 3"#, r#""format": 4, "novelty": true"#);
+    spoil("genesis.json", current, next, &join, "genesis.json is in format 4");
     site.fail(check, "has not joined");
     site.succeed(&join);
     site.succeed(check);
-    spoil("site/genesis.json", current, third, "site run --dir site", "is in format 3");
+    spoil("site/genesis.json", current, next, "site run --dir site", "is in format 4");
     spoil("site/genesis.json", current, first, "site run --dir site", "is in format 1");
     site.write("cluster.json", &format!("{{{later}}}"));
     site.fail("export --cluster cluster.json", "is in format 2");

@@ -17,7 +17,7 @@ use std::{
 const SERVICE_UID: &str = "SERVICE_UID";
 /// What the guide says to send.
 const PUBLIC: &str =
-    "card-*.json K*.key *.operator genesis.json quill.zone owners.txt cluster.json";
+    "card-*.json K*.key *.operator *.administrator genesis.json quill.zone owners.txt cluster.json";
 const NET_BIND_SERVICE_ONLY: &str = "CapEff:\t0000000000000400";
 
 struct Host {
@@ -109,7 +109,12 @@ fn follow_guide(hosts: &[Host]) {
         assert!(hosts.iter().any(|host| host.role == role), "nobody is a {role}");
         for host in hosts.iter().filter(|host| host.role == role) {
             host.home.shell(&format!("cp {post_path}* ."));
-            host.run(script);
+            if role == "administrator" {
+                // One machine stands in for those of all seven.
+                host.run(&format!("for N in 1 2 3 4 5 6 7; do {script} done"));
+            } else {
+                host.run(script);
+            }
             if script.contains("systemctl") {
                 host.wait_until_notified();
             }
@@ -125,12 +130,13 @@ fn seven_empty_machines_come_to_a_ds_record_and_are_upgraded() {
     }
     shell("ip link add lan up type bridge; ip address add 192.0.2.254/24 dev lan");
     let people = [("operator", "ann"), ("operator", "bo"), ("operator", "cy")];
+    let people = people.into_iter().chain([("administrator", "")]);
     let others = [("registrar", "acme"), ("founder", "ann"), ("resolver", "isp")];
     let roles = [("site", "nic"); 7].into_iter().chain(people).chain(others);
     let hosts: Vec<_> = roles.zip(1..).map(|((role, name), n)| Host::boot(role, name, n)).collect();
     follow_guide(&hosts);
 
-    let [sites @ .., _, _, _, _, founder, resolver] = &hosts[..] else { unreachable!() };
+    let [sites @ .., _, _, _, _, _, founder, resolver] = &hosts[..] else { unreachable!() };
     let ds = founder.home.read("quill.ds");
     let digest = ds.split_whitespace().last().unwrap().to_uppercase();
     for site in sites {

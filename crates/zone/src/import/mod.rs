@@ -57,6 +57,7 @@ pub fn import(
 }
 
 /// One record of the zone `origin`, with its `data` read and judged as that of a zone file is.
+/// Every name in `data` is absolute, with or without its final dot, as in `nsupdate`.
 pub fn record(
     origin: &Name,
     name: &Name,
@@ -67,7 +68,7 @@ pub fn record(
     if data.contains(['\n', '\r']) {
         return Err(Reason::syntax("a record's data must be on one line"));
     }
-    let line = format!("{} {ttl} IN {rtype} {data}\n", name.fmt_with_dot());
+    let line = format!("$ORIGIN .\n{} {ttl} IN {rtype} {data}\n", name.fmt_with_dot());
     let mut table = reader::read(origin, line.as_bytes()).map_err(|fault| fault.reason)?;
     let run = table.sorted_runs().pop().ok_or(Reason::Type(rtype))?;
     let row = table.rows(&run).next().ok_or(Reason::Type(rtype))?;

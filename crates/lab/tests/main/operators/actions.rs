@@ -142,3 +142,42 @@ fn moves_and_the_registrys_own_records_validate_and_are_in_the_history() {
         "{told}"
     );
 }
+
+#[test]
+fn approvers_see_the_records_that_will_be_served() {
+    let cluster = cluster();
+    let (shell, file) = (Shell::of(&cluster), cluster.dir().join("proposal.json"));
+    shell.succeed("operator propose set-records quill NS a.nic.quill --ttl 60");
+    // Whoever proposes can also write the file by hand.
+    let by_hand =
+        fs::read_to_string(&file).unwrap().replace("a.nic.quill.", "\\\\098.nic.quill ; ok");
+    fs::write(file, by_hand).unwrap();
+    for operator in ["o1", "o2"] {
+        let approve =
+            format!("operator approve proposal.json --key operators/{operator}.secret --yes");
+        let shown = shell.succeed(&approve);
+        assert!(shown.contains("quill. 60 IN NS b.nic.quill.\n"), "{shown}");
+    }
+    shell.succeed("operator submit proposal.json");
+    wait_until("the record is served as it was shown", || {
+        let reply = cluster.query(1, "quill.", Rtype::NS);
+        reply.records(Rtype::NS).map(|record| &record.rdata[..]).eq([b"\x01b\x03nic\x05quill\0"])
+    });
+}
+
+#[test]
+fn an_operators_key_is_changed_with_administrators_approval() {
+    let cluster = cluster();
+    let (shell, approve) = (Shell::of(&cluster), step(GUIDE, "operator approve"));
+    shell.succeed("operator keygen o3 --dir new");
+    let (code, printed) = try_order(&shell, "change-operator new/o3.operator");
+    assert!(code == Some(1) && printed.contains("administrators of 2 different"), "{printed}");
+    shell.approve_for_sites(&approve, &[1, 4]);
+    shell.succeed("operator submit proposal.json");
+    shell.succeed("operator submit proposal.json");
+
+    let (code, printed) = try_order(&shell, "freeze");
+    assert!(code == Some(1) && printed.contains("2 different operators"), "{printed}");
+    shell.approve(&approve, "../new/o3");
+    shell.succeed("operator submit proposal.json");
+}

@@ -1,6 +1,7 @@
 //! What operators do, by the very commands of their documents.
 
 mod actions;
+mod folders;
 mod replace;
 mod rescue;
 
@@ -64,7 +65,7 @@ impl Shell {
         let mut command = Command::new("sh");
         command
             .arg("-c")
-            .arg(format!("exec \"$0\" {arguments}"))
+            .arg(format!("umask ${{UMASK:-022}}; exec \"$0\" {arguments}"))
             .arg(executable("septet").unwrap());
         command.current_dir(&self.folder).envs(self.variables.clone()).stdin(Stdio::null());
         tether::tie(&mut command);
@@ -103,6 +104,13 @@ impl Shell {
     fn approve(&self, command: &str, operator: &str) {
         self.with("KEY", format!("operators/{operator}.secret"))
             .succeed(&format!("{command} --yes"));
+    }
+
+    /// As [`Self::approve`], as the administrator of each of `sites`.
+    fn approve_for_sites(&self, command: &str, sites: &[Site]) {
+        sites
+            .iter()
+            .for_each(|site| self.approve(command, &format!("../administrators/site-{site}")));
     }
 
     /// Runs a runbook's `site init` at an address of its own. Gives where it will take queries.

@@ -1,8 +1,42 @@
-//! docs/runbooks/replace-a-site.md.
+//! docs/runbooks/replace-a-site.md, and the mistakes that can be made in following it.
 
 use super::*;
+use septet_ledger::ProblemKind;
 
 const RUNBOOK: &str = include_str!("../../../../../docs/runbooks/replace-a-site.md");
+
+/// Steps 1 and 2 as far as the proposal. Gives the new machine's shell, and its DNS address.
+fn propose(shell: &Shell, site: Site, ports: &Ports) -> (Shell, SocketAddr) {
+    let new = shell.with("N", site).with("DIR", format!("new-{site}"));
+    let new = new.with("ADMINISTRATOR", format!("administrators/site-{site}.administrator"));
+    let address = new.init(&step(RUNBOOK, "site init"), site, ports);
+    shell.copy(&format!("new-{site}/card.json"), "card.json");
+    new.succeed(&step(RUNBOOK, "operator propose"));
+    (new, address)
+}
+
+/// Steps 1 and 2, with all approvals. Gives the new machine's shell.
+pub fn approved(shell: &Shell, site: Site, ports: &Ports) -> Shell {
+    let (new, approve) = (propose(shell, site, ports).0, step(RUNBOOK, "operator approve"));
+    ["o1", "o2"].iter().for_each(|operator| new.approve(&approve, operator));
+    new.approve_for_sites(&approve, &[1, 2, 3]);
+    new
+}
+
+pub fn submit() -> String {
+    step(RUNBOOK, "operator submit")
+}
+
+/// Step 4. Gives the new warden, once its replica is in force.
+pub fn move_in(new: &Shell, site: Site) -> Running {
+    new.succeed(&step(RUNBOOK, "site replace"));
+    let warden = new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"));
+    let log = || fs::read_to_string(new.folder.join(format!("new-{site}/site.log")));
+    wait_until("the new machine is in force", || {
+        log().is_ok_and(|it| it.contains("recovery: done"))
+    });
+    warden
+}
 
 #[test]
 fn a_lost_site_is_replaced_by_a_machine_with_another_key_and_address() {
@@ -13,28 +47,24 @@ fn a_lost_site_is_replaced_by_a_machine_with_another_key_and_address() {
     cluster.save("r1", &add("before"));
     cluster.stop(7);
 
-    let new = shell.with("N", 7).with("DIR", "new-7");
-    let address = new.init(&step(RUNBOOK, "site init"), 7, &ports);
-    shell.copy("new-7/card.json", "card.json");
-    new.succeed(&step(RUNBOOK, "operator propose"));
-    new.approve(&step(RUNBOOK, "operator approve"), "o1");
-    new.approve(&step(RUNBOOK, "operator approve"), "o1");
-    new.fail(&step(RUNBOOK, "operator submit"), "2 different operators");
-    new.fail(&step(RUNBOOK, "site replace"), "2 different operators");
-    new.approve(&step(RUNBOOK, "operator approve"), "o3");
-    new.succeed(&step(RUNBOOK, "operator submit"));
+    let ((new, address), approve) = (propose(&shell, 7, &ports), step(RUNBOOK, "operator approve"));
+    new.approve(&approve, "o1");
+    new.approve(&approve, "o1");
+    new.fail(&submit(), "2 different operators");
+    new.approve(&approve, "o3");
+    new.approve_for_sites(&approve, &[6, 7, 7]);
+    new.fail(&submit(), "administrators of 3 different sites");
+    new.approve_for_sites(&approve, &[2]);
+    new.fail(&step(RUNBOOK, "site replace"), "does not have this machine's card");
+    new.succeed(&submit());
 
-    new.succeed(&step(RUNBOOK, "site replace"));
-    let run = step(RUNBOOK, "site run") + " --refresh off";
-    let warden = new.spawn(&run);
-    let log = || fs::read_to_string(cluster.dir().join("new-7/site.log")).unwrap_or_default();
-    wait_until("the new machine is in force", || log().contains("recovery: done"));
+    let warden = move_in(&new, 7);
     for site in 1..=6 {
-        shell.at(site).with("N", 7).succeed(&nth_step(RUNBOOK, "site replace", 1));
+        shell.at(site).succeed(&nth_step(RUNBOOK, "site replace", 1));
     }
     shell.succeed(&(step(RUNBOOK, "cluster-file") + " --out clients.json"));
     drop(warden);
-    let _warden = new.spawn(&run);
+    let _warden = new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"));
     let sites = shell.wait_until_all_serve("clients.json");
     assert_eq!(sites.replicas[6].dns_address(), address);
 
@@ -45,4 +75,35 @@ fn a_lost_site_is_replaced_by_a_machine_with_another_key_and_address() {
     let (code, printed) = shell.update("clients.json", &cluster.key_file("r1"), &add("after"));
     assert_eq!(code, Some(0), "{printed}");
     assert_validates(&Unbound::start(anchor, &[address], ""), &["before", "after"]);
+}
+
+#[test]
+fn orders_for_all_sites_at_once_or_for_the_wrong_one_stop_nothing() {
+    let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
+    // From here on the cluster needs every other site.
+    cluster.stop(4);
+    let new = [1, 2, 3, 4].map(|site| approved(&shell, site, &ports));
+    new[0].succeed(&submit());
+    new[2..].iter().for_each(|new| new.fail(&submit(), "a replacement is pending"));
+    shell.succeed("site recover 1 --dir .");
+    cluster.save("r1", &add("while-pending"));
+
+    new[0].succeed(&nth_step(RUNBOOK, "operator propose", 1));
+    for operator in ["o2", "o3"] {
+        shell.approve("operator approve cancel-1.json --key $KEY", operator);
+    }
+    shell.succeed("operator submit cancel-1.json");
+    new[0].fail(&step(RUNBOOK, "site replace"), "does not have this machine's card");
+
+    // The machine that was meant for site 4 was given the number of a sound site.
+    new[1].succeed(&submit());
+    let _warden = move_in(&new[1], 2);
+    wait_until("the old machine knows that it has been replaced", || {
+        let problems = cluster.status().swap_remove(1).map(|status| status.problems);
+        problems.iter().flatten().any(|problem| problem.kind == ProblemKind::Replaced)
+    });
+    shell.at(2).fail(&nth_step(RUNBOOK, "site replace", 1), "given to another machine");
+    cluster.stop(2);
+    cluster.save("r1", &add("after"));
 }

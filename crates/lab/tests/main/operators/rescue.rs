@@ -56,6 +56,7 @@ fn disaster(cluster: &mut Cluster) -> (u64, u32) {
 
 /// Steps 1 and 2. Gives the survivors' servers.
 fn settle(shell: &Shell) -> [Running; 3] {
+    let shell = shell.with("LOST", "1,3,4,6");
     let servers = SURVIVORS.map(|site| {
         shell.at(site).succeed(&step(RENEW, "rescue withdraw"));
         if site == SURVIVORS[1] {
@@ -90,7 +91,13 @@ fn renew(shell: &Shell) {
 
 /// Steps 1 to 6. Gives the new wardens.
 fn refound(shell: &Shell, ports: &Ports) -> Vec<Running> {
-    let new = |site| shell.with("N", site).with("NEW", format!("new-{site}"));
+    let new = |site| {
+        let administrator = format!("administrators/site-{site}.administrator");
+        shell
+            .with("N", site)
+            .with("NEW", format!("new-{site}"))
+            .with("ADMINISTRATOR", administrator)
+    };
     for site in 1..=7 {
         new(site).init(&step(REFOUND, "site init"), site, ports);
         shell.copy(&format!("new-{site}/card.json"), &format!("card-{site}.json"));
@@ -99,12 +106,20 @@ fn refound(shell: &Shell, ports: &Ports) -> Vec<Running> {
     shell.approve(&step(REFOUND, "operator approve"), "o2");
     shell.at(5).fail(&step(REFOUND, "rescue deal"), "2 different operators");
     shell.approve(&step(REFOUND, "operator approve"), "o3");
+    shell.approve_for_sites(&step(REFOUND, "operator approve"), &[2, 5]);
+    shell.at(5).fail(&step(REFOUND, "rescue deal"), "administrators of 3 different sites");
+    // A runbook that is pasted into a shell goes on after a step has failed.
+    let erase = step(REFOUND, "rescue erase");
+    shell.at(5).fail(&erase, "new-genesis.json");
+    shell.at(5).fail(&erase.replace("new-genesis", "genesis"), "founded on this one's estate");
+    shell.approve_for_sites(&step(REFOUND, "operator approve"), &[7]);
     for site in SURVIVORS {
         shell.at(site).succeed(&step(REFOUND, "rescue deal"));
     }
     shell.at(2).fail(&step(RENEW, "rescue renew"), "signs no more");
     shell.succeed(&step(REFOUND, "rescue found"));
     shell.copy("site-7/rescue/estate", "estate");
+    shell.at(5).fail(&erase, "nothing was erased");
     let start = |site| {
         new(site).succeed(&step(REFOUND, "rescue join"));
         new(site).spawn(&(step(REFOUND, "site run") + " --refresh off"))
@@ -128,6 +143,10 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     let replayed = replayed[0].sign(&key, SystemTime::now(), Duration::from_secs(3_600));
     assert!(matches!(submit(&old, &replayed), Outcome::Saved { .. }));
     cluster.save("r1", "update delete gone.quill.");
+    // A survivor testifies although its replacement has been ordered.
+    let unused = Ports::reserve().unwrap();
+    replace::approved(&shell, 2, &unused).succeed(&replace::submit());
+    fs::remove_dir_all(cluster.dir().join("new-2")).unwrap();
     let before = disaster(&mut cluster);
     let lost_s = now_s();
 
@@ -157,6 +176,14 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     let servers: Vec<_> = new.replicas.iter().map(|replica| replica.dns_address()).collect();
     let founded = standing(servers[0]).unwrap();
     assert!(founded.0 > renewed.0 && founded.1 > renewed.1, "{founded:?} after {renewed:?}");
+    let (approve, deal) = (step(REFOUND, "operator approve"), step(REFOUND, "rescue deal"));
+    let second = |command: &str| {
+        command.replace("founding.json", "second.json").replace("dealing-", "second-")
+    };
+    shell.at(5).succeed(&second(&step(REFOUND, "rescue propose-founding")));
+    ["o1", "o2"].iter().for_each(|operator| shell.approve(&second(&approve), operator));
+    shell.approve_for_sites(&second(&approve), &SURVIVORS);
+    shell.at(5).fail(&second(&deal), "dealt to before is running");
     for site in SURVIVORS {
         shell.at(site).succeed(&step(REFOUND, "rescue erase"));
         shell.at(site).fail("rescue deal --dir $DIR founding.json --out again", "secrets");

@@ -1,0 +1,130 @@
+//! Commands that are run on a site's folder by root, at the wrong time, or after a break-in.
+
+use super::*;
+use std::os::unix::{
+    fs::{MetadataExt, PermissionsExt, symlink},
+    net::UnixDatagram,
+    process::CommandExt,
+};
+
+const SERVICE_USER: u32 = 65_534;
+const WITHDRAW: &str = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost 3,4";
+
+fn cluster() -> Cluster {
+    Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start()
+}
+
+/// `path`, and all that lies under it.
+fn tree(path: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    entries.flat_map(|entry| tree(&entry.path())).chain([path.into()]).collect()
+}
+
+#[test]
+fn what_root_writes_in_a_sites_folder_is_for_the_service_to_read() {
+    if fs::metadata("/proc/self").unwrap().uid() != 0 {
+        return eprintln!("skipped: only root can act for another user");
+    }
+    let mut cluster = cluster();
+    let (shell, site) = (Shell::of(&cluster).with("UMASK", "077"), cluster.site_dir(1));
+    cluster.stop(1);
+    let hand_over =
+        |path: PathBuf| std::os::unix::fs::lchown(path, Some(SERVICE_USER), None).unwrap();
+    let new = cluster.dir().join("new");
+    fs::create_dir(&new).unwrap();
+    fs::set_permissions(cluster.dir(), fs::Permissions::from_mode(0o755)).unwrap();
+    tree(&site).into_iter().chain([new.clone()]).for_each(hand_over);
+    let assert_handed_over = |folder: &Path| {
+        for path in tree(folder) {
+            assert_eq!(path.symlink_metadata().unwrap().uid(), SERVICE_USER, "{path:?}");
+        }
+    };
+
+    shell.succeed("site init 1 --dir new --host 127.0.0.1");
+    assert_handed_over(&new);
+    shell.succeed("site replace --dir site-1");
+    cluster.terminate();
+    shell.fail("site run --dir site-1", "belongs to user 65534");
+    for site in [2, 1] {
+        shell.at(site).succeed(WITHDRAW);
+    }
+    shell.at(1).succeed("rescue settle --dir $DIR testimony-1 testimony-2");
+    assert_handed_over(&site);
+
+    // The service starts, tells systemd so, and answers.
+    let (socket, program) = (cluster.dir().join("notify"), cluster.dir().join("septet"));
+    let systemd = UnixDatagram::bind(&socket).unwrap();
+    systemd.set_read_timeout(Some(septet_lab::cluster::PATIENCE)).unwrap();
+    hand_over(socket.clone());
+    let installed =
+        Command::new("install").arg(executable("septet").unwrap()).arg(&program).status();
+    assert!(installed.unwrap().success());
+    let mut service = Command::new(program);
+    service.args(["site", "run", "--dir"]).arg(&site).env("NOTIFY_SOCKET", socket);
+    let _service =
+        Running(tether::tie(service.uid(SERVICE_USER).gid(SERVICE_USER)).spawn().unwrap());
+    let mut message = [0; 128];
+    systemd.recv(&mut message).unwrap();
+    assert!(message.starts_with(b"READY=1\n"));
+    wait_until("the withdrawn site answers", || cluster.serial(1).is_some());
+}
+
+#[test]
+fn a_site_withdraws_only_from_a_cluster_that_cannot_come_back() {
+    let mut cluster = cluster();
+    let shell = Shell::of(&cluster).at(1);
+    cluster.terminate();
+    let run = |site| shell.spawn(&format!("site run --dir site-{site} --refresh off"));
+    let is_up =
+        |site: usize| cluster.status()[site - 1].as_ref().is_some_and(|it| it.serial.is_some());
+    let unnamed = WITHDRAW.replace(" --lost 3,4", "");
+    shell.fail(&unnamed, "when enough of sites 2, 3, 4 are back");
+    shell.fail(&format!("{unnamed} --lost 4"), "when enough of sites 2, 3 are back");
+    shell.fail(&format!("{unnamed} --lost 1,4"), "only the other sites");
+    shell.fail(&format!("{unnamed} --lost 2,3,4"), "a rescue takes 2 survivors");
+
+    let _third = run(3);
+    wait_until("site 3 runs", || is_up(3));
+    shell.fail(WITHDRAW, "site 3 is not lost");
+    let _second = run(2);
+    wait_until("site 2 runs", || is_up(2));
+    shell.fail(WITHDRAW, "the cluster is alive");
+
+    let _first = run(1);
+    wait_until("an update is saved", || cluster.update("r1", &add("after")).status.success());
+}
+
+#[test]
+fn what_a_replica_left_cannot_lead_a_withdrawal_to_other_files() {
+    let mut cluster = cluster();
+    cluster.terminate();
+    // The journal's reader would cut off what it takes for a torn record.
+    let key_file = cluster.site_dir(1).join("warden/site.key");
+    let outside = cluster.dir().join("outside");
+    let (key, blocks) = (fs::read(&key_file).unwrap(), cluster.site_dir(1).join("data/1/blocks"));
+    fs::rename(&blocks, &outside).unwrap();
+    symlink(&outside, blocks).unwrap();
+    for file in tree(&outside).into_iter().filter(|path| path.is_file()) {
+        fs::remove_file(&file).unwrap();
+        fs::hard_link(&key_file, file).unwrap();
+    }
+    let (code, printed) = Shell::of(&cluster).at(1).run(WITHDRAW);
+    assert!(code == Some(1) && printed.contains("has not withdrawn"), "{printed}");
+    assert_eq!(fs::read(key_file).unwrap(), key);
+}
+
+#[test]
+fn no_command_writes_over_a_site_that_has_run_or_over_a_key() {
+    let mut cluster = cluster();
+    let shell = Shell::of(&cluster);
+    shell.fail("cluster-file --genesis genesis.json --out operators/o1.secret", "not overwritten");
+    fs::remove_file(cluster.dir().join("operators/o2.secret")).unwrap();
+    shell.fail("operator keygen o2 --dir operators", "o2.operator exists");
+    cluster.terminate();
+
+    fs::remove_file(cluster.site_dir(1).join("genesis.json")).unwrap();
+    shell.fail("site join --dir site-1 --genesis genesis.json --zone any", "has already run");
+    shell.fail("rescue join --dir site-1 --genesis genesis.json --estate any", "has already run");
+    fs::rename(cluster.dir().join("up.json"), cluster.dir().join("up.unfinished")).unwrap();
+    shell.fail("up --dir . --zone none", "holds sites that have run");
+}

@@ -1,0 +1,37 @@
+//! The roster with a proof, for those who hold no state: where the sites are, and who may approve.
+
+use crate::{Cluster, Roster, Summary, Version, books};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_zone::trie::Path;
+
+/// A roster, and its Merkle path to a seal. No site need be trusted for it, but it may be old.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RosterProof {
+    roster: Roster,
+    path: Path,
+    /// The seal, and the zone key.
+    pub summary: Summary,
+}
+
+impl RosterProof {
+    /// The proof of the roster of `version`.
+    pub fn of(version: &Version) -> Self {
+        let state = version.state();
+        let path = state.books.prove(&books::ROSTER).expect("sealed books have a roster");
+        Self { roster: Roster::clone(&state.affairs.roster), path, summary: version.summary() }
+    }
+
+    /// The height of the version that has this roster.
+    pub fn height(&self) -> u64 {
+        self.summary.seal.claim.height
+    }
+
+    /// The roster, if `cluster` has sealed it.
+    pub fn verify(&self, cluster: &Cluster) -> Option<&Roster> {
+        // A re-founded cluster shares its key with its predecessor, but none of its heights.
+        let is_own = cluster.genesis.heritage.as_ref().is_none_or(|it| self.height() > it.height);
+        let books = self.path.root(&books::ROSTER, &books::encode(&self.roster));
+        let is_sealed = books == self.summary.roots[1] && self.summary.verify(cluster).is_ok();
+        (is_own && is_sealed).then_some(&self.roster)
+    }
+}

@@ -1,0 +1,91 @@
+//! What the steps of a rescue that cannot be undone check first.
+
+use crate::{roster, text::list};
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use septet_ledger::{Cluster, Roster, Site, SiteCard};
+use std::{collections::BTreeSet, net::TcpStream, time::Duration};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The sites that a survivor's administrator has given up.
+#[derive(Debug, clap::Args)]
+pub struct Losses {
+    /// The sites whose disks are gone for good. Name none that is only down, or out of reach
+    #[arg(long, value_name = "ID,ID,ID", value_delimiter = ',')]
+    pub lost: Vec<Site>,
+    /// Sites that still run, but that an attacker holds for good
+    #[arg(long, value_name = "ID,ID", value_delimiter = ',')]
+    pub hostile: Vec<Site>,
+}
+
+/// The sites at which a replica listens. This asks the peer ports, which are open to every site.
+pub fn running(cards: &[SiteCard]) -> Vec<Site> {
+    let listens = |card: &&SiteCard| {
+        let ports = [0, 1].map(|incarnation| card.transfer_address(incarnation));
+        ports.par_iter().any(|port| TcpStream::connect_timeout(port, CONNECT_TIMEOUT).is_ok())
+    };
+    cards.par_iter().filter(listens).map(|card| card.id).collect()
+}
+
+/// Fails unless the cluster can never again have a quorum, as far as site `me` can find out. A
+/// silent site may be lost or merely down, and only its administrator can say which.
+pub fn check_withdrawal(
+    cluster: &Cluster,
+    roster: &Roster,
+    me: Site,
+    losses: &Losses,
+) -> Result<()> {
+    let others: Vec<_> = roster.sites.iter().filter(|card| card.id != me).cloned().collect();
+    let (running, faults) = (running(&others), cluster.faults());
+    let Losses { lost, hostile } = losses;
+    let given_up: BTreeSet<Site> = lost.iter().chain(hostile).copied().collect();
+    let is_other = |site: &Site| others.iter().any(|card| card.id == *site);
+    ensure!(given_up.iter().all(is_other), "--lost and --hostile can name only the other sites");
+    ensure!(hostile.len() <= faults, "with more than {faults} hostile sites the key is theirs");
+
+    let alive: Vec<_> = running.iter().copied().filter(|site| !hostile.contains(site)).collect();
+    ensure!(
+        alive.len() + 1 < cluster.quorum(),
+        "the cluster is alive: sites {} run, and with this one they are a quorum",
+        list(&alive)
+    );
+    if let Some(site) = lost.iter().find(|site| running.contains(site)) {
+        anyhow::bail!("site {site} is not lost: its replica is running");
+    }
+    let is_silent = |site: &Site| !running.contains(site) && !given_up.contains(site);
+    let silent: Vec<_> = others.iter().map(|card| card.id).filter(is_silent).collect();
+    ensure!(
+        given_up.len() > faults,
+        "the cluster goes on by itself when enough of sites {} are back, so wait for them. Only if \
+         {} sites are gone for good, disks included, name those with --lost",
+        list(&silent),
+        faults + 1
+    );
+    ensure!(
+        roster.sites.len() - given_up.len() > faults,
+        "a rescue takes {} survivors, and withdrawing with fewer would gain nothing",
+        faults + 1
+    );
+    Ok(())
+}
+
+/// Fails unless a quorum of the sites of `successor`, which was founded on what `old` left, show
+/// the whole zone sealed. They then hold the zone key, and every saved update.
+pub fn check_successor(old: &Cluster, successor: &Cluster) -> Result<()> {
+    let heritage = successor.genesis.heritage.as_ref().filter(|it| it.predecessor == old.id);
+    heritage.context("that is not the genesis file of a cluster founded on this one's estate")?;
+    let mut sites = roster::sites_at(successor, &successor.genesis.sites);
+    if let Some((roster, _)) = roster::fetch(successor, &sites) {
+        sites = roster::sites_at(successor, &roster.sites);
+    }
+    let proofs = septet_client::operators::rosters(&sites, successor).into_iter().flatten();
+    let count = proofs.filter(|proof| proof.summary.seal.claim.whole).count();
+    ensure!(
+        count >= successor.quorum(),
+        "only {count} of the new cluster's sites show a sealed zone, and it takes {}: until then \
+         this share may be needed, so nothing was erased",
+        successor.quorum()
+    );
+    Ok(())
+}
