@@ -44,7 +44,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: "Updates have stopped, and answers are marked: bring sites back."
+              summary: "Updates have stopped: bring sites back, with their folders as they are."
 
   - name: a site that serves but cannot vote is a fault, and a problem has its kind
     interval: 1m
@@ -126,7 +126,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: "Signatures are not being renewed: see docs/runbooks/renew-signatures.md."
+              summary: "Signatures are not being renewed: bring back a quorum, and run septet status."
       - eval_time: 35m
         alertname: SeptetUpdatesFrozen
       - eval_time: 75m
@@ -143,6 +143,43 @@ tests:
           - exp_labels: { severity: warning, site: "4" }
             exp_annotations:
               summary: "Site 4 has kept its keys for an hour: read its site.log."
+
+  - name: expired signatures that are being renewed call for waiting, until the quorum is lost
+    interval: 1m
+    input_series:
+      - { series: 'up{job="septet",instance="a"}', values: 1x30 }
+      - { series: 'septet_state{state="serving",instance="a"}', values: 1x9 0x20 }
+      - { series: 'septet_earliest_expiry_timestamp_seconds{instance="a"}', values: 0x30 }
+      - { series: 'septet_signature_lifetime_seconds{instance="a"}', values: 6000x30 }
+      - { series: 'septet_renewal_done_ratio{instance="a"}', values: 0.25x30 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: SeptetSignaturesExpiring }
+      - eval_time: 5m
+        alertname: SeptetRenewalCatchingUp
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "Old signatures are being renewed, 25% so far: wait."
+      - { eval_time: 20m, alertname: SeptetRenewalCatchingUp }
+      - eval_time: 20m
+        alertname: SeptetSignaturesExpiring
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "Signatures are not being renewed: bring back a quorum, and run septet status."
+
+  - name: a guard finds a rollback
+    interval: 1m
+    input_series:
+      - { series: 'septet_guard_rolled_back{instance="g"}', values: 0x9 1x10 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: SeptetRolledBack }
+      - eval_time: 15m
+        alertname: SeptetRolledBack
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: "g" }
+            exp_annotations:
+              summary: "g finds the cluster rolled back: keep every disk, and see docs/runbooks/rollback.md."
 
   - name: updates become slow
     interval: 1m

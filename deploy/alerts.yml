@@ -14,6 +14,11 @@ groups:
       # A site that cannot vote is a fault, even while it answers queries.
       - record: septet:sound
         expr: septet:serving unless min by (instance) (septet_can_vote) == 0 or 0 * septet:serving
+      # Without a quorum no renewal is under way, however far it had come.
+      - record: septet:renewal_done:ratio
+        expr: >
+          quantile(0.5, max by (instance) (septet_renewal_done_ratio))
+          unless count(septet:sound == 0) > septet:faults_tolerated
       - record: septet:signature_lifetime_left:ratio
         expr: >
           (quantile(0.5, max by (instance) (septet_earliest_expiry_timestamp_seconds)) - time())
@@ -47,7 +52,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Updates have stopped, and answers are marked: bring sites back."
+          summary: "Updates have stopped: bring sites back, with their folders as they are."
       - alert: SeptetSiteLying
         expr: >
           count by (site) (max by (site, instance) (increase(septet_lies_total[10m])) > 0)
@@ -87,7 +92,18 @@ groups:
           summary: "Updates are still frozen: propose a thaw when it is time."
       # Renewal keeps about half of the lifetime in hand.
       - alert: SeptetSignaturesExpiring
-        expr: septet:signature_lifetime_left:ratio < 1 / 3
+        expr: septet:signature_lifetime_left:ratio < 1 / 3 unless septet:renewal_done:ratio < 1
         labels: { severity: critical }
         annotations:
-          summary: "Signatures are not being renewed: see docs/runbooks/renew-signatures.md."
+          summary: "Signatures are not being renewed: bring back a quorum, and run septet status."
+      - alert: SeptetRenewalCatchingUp
+        expr: septet:renewal_done:ratio < 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Old signatures are being renewed, {{ $value | humanizePercentage }} so far: wait."
+      # From the guards' --metrics. Only a client can know what the cluster has lost.
+      - alert: SeptetRolledBack
+        expr: septet_guard_rolled_back == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} finds the cluster rolled back: keep every disk, and see docs/runbooks/rollback.md."

@@ -42,6 +42,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [leases](leases.md): what the design's freshness rule left open.
 - [waiting-room](waiting-room.md): where queries wait, and what the check costs.
 - [bounded-waits](bounded-waits.md): one limit on all of a query's waiting, and the marks at a handover.
+- [long-stops](long-stops.md): renewing an expired zone, and what is answered meanwhile.
+- [rollback](rollback.md): how a client finds out that the whole cluster was restored.
 - [guard-modes](guard-modes.md): `fresh` against `nearest`.
 - [acknowledgments](acknowledgments.md): signed verdicts, and whose signature counts.
 - [forged-datagrams](forged-datagrams.md): whose update is checked next.

@@ -1,7 +1,7 @@
 //! Asking the replicas' HTTP ports.
 
 use crate::{Cluster, ReplicaEntry};
-use septet_ledger::Status;
+use septet_ledger::{PausesProof, SealedPauses, Site, Status};
 use serde::de::DeserializeOwned;
 use std::{io::Read, thread, time::Duration};
 
@@ -16,6 +16,17 @@ const MAX_STATUS_BYTES: u64 = 64 * 1024;
 /// does not answer. Asks all at once, and blocks for three seconds at most.
 pub fn status(cluster: &Cluster) -> Vec<Option<Status>> {
     ask_all(cluster, "/status", MAX_STATUS_BYTES)
+}
+
+/// The newest seal of each replica that shows a genuine one. It asks as [`status`] does.
+pub fn seals(cluster: &Cluster) -> Vec<(Site, SealedPauses)> {
+    let Ok(key) = cluster.zone_key() else { return Vec::new() };
+    let verified = |(replica, reply): (&ReplicaEntry, Option<String>)| {
+        let proof: PausesProof = borsh::from_slice(&hex::decode(reply?).ok()?).ok()?;
+        Some((replica.id, proof.verify(&cluster.origin, &key)?))
+    };
+    let replies = ask_all(cluster, "/seal", MAX_STATUS_BYTES);
+    cluster.replicas.iter().zip(replies).filter_map(verified).collect()
 }
 
 /// The JSON at `path` of each replica, as [`status`] gives it.

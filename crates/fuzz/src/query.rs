@@ -47,7 +47,12 @@ static WORLD: LazyLock<World> = LazyLock::new(|| {
     let zone = signer.sign_zone(&origin(), &text);
     let claim = Claim { roster: roster_digest(&ROSTER), ..signer.seal(&origin(), &zone, 5).claim };
     let snapshot = Snapshot::new(origin(), signer.key(), zone, seal(claim));
-    let view = View::settled(Served { snapshot, books_root: [0; 32], roster: ROSTER.into() });
+    let view = View::settled(Served {
+        snapshot,
+        books_root: [0; 32],
+        roster: ROSTER.into(),
+        pauses: None,
+    });
     World {
         server: Socketless::new(&serde_json::from_str(SETTINGS).unwrap()).unwrap(),
         served: view.exposed.clone().unwrap(),

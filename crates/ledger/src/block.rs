@@ -22,7 +22,7 @@ pub struct Block {
     pub uptime_ms: u64,
     /// Who proposed it.
     pub leader: Site,
-    /// The leader has room for another batch of the zone's first signing.
+    /// The leader has room for another batch of the first signing, or of an urgent renewal.
     pub sign_more: bool,
     /// The other leaders that its leader has seen waste time.
     pub accusations: BTreeMap<Site, Gravity>,

@@ -29,6 +29,8 @@ pub(crate) const FROZEN: Key = key(0x78);
 pub(crate) const HISTORY: Key = key(0x80);
 pub(crate) const HISTORY_QUEUE: Key = key(0x88);
 pub(crate) const HISTORY_PAGES: Key = key(0x90);
+/// A re-founded cluster carries it over, so that its seals agree with its predecessor's.
+pub(crate) const PAUSES: Key = key(0xc0);
 
 const fn key(tag: u8) -> Key {
     let mut key = [0; 20];

@@ -4,8 +4,8 @@
 //! signature that is still being made, so it runs ahead of signing by as many versions as it likes.
 
 use crate::{
-    Account, Affairs, Block, Cluster, Finalized, MAX_UPDATE_LIFETIME_S, Outcome, Period, Progress,
-    Roster, State, books,
+    Account, Affairs, Block, Cluster, Finalized, MAX_UPDATE_LIFETIME_S, Outcome, Pauses, Period,
+    Progress, Roster, State, books,
     history::{self, Author},
     operators::{Mandate, Office},
     outcomes,
@@ -167,6 +167,7 @@ impl Ledger {
         self.progress.digest = digest;
         let parent_ms = std::mem::replace(&mut self.progress.time_ms, block.time_ms);
         self.progress.clock.advance(block, parent_ms, self.cluster.faults());
+        Pauses::note_in(&mut self.books, block.height, block.time_ms.abs_diff(parent_ms));
         let steady_ms = self.progress.clock.steady_ms;
 
         for notice in &block.notices {
@@ -213,7 +214,8 @@ impl Ledger {
         }
         if whole {
             let settings = &self.cluster.genesis.settings;
-            self.progress.renewal.renew(&mut self.zone, settings, self.progress.clock.signing_ms);
+            let time_ms = self.progress.clock.signing_ms;
+            self.progress.renewal.renew(&mut self.zone, settings, time_ms, block.sign_more);
         }
         Some(Executed { decided, ..self.finish(key, period, before.roster, affairs, whole) })
     }

@@ -1,17 +1,24 @@
-//! Signs the zone for the first time, and then keeps its signatures young.
+//! Signs the zone for the first time, and then renews its signatures before they expire.
 //!
 //! Both are one walk through the trie. NSEC3 hashes are uniform, so a cursor that crosses the key
 //! space at a steady pace renews signatures at a steady rate, with no index of expiry times.
 //! A lap takes half a signature's lifetime: the other half is the operators' time to react.
+//!
+//! After a short outage the walk catches up in small steps, which delay no update. After a long one
+//! it is *urgent*: every version renews the apex, and leaders ask for batches as large as those of
+//! the first signing.
 
 use crate::Settings;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{Draft, trie::Key};
 
-/// Leaves in one batch of the first signing: about a fifth of a CPU-second.
-const FIRST_SIGNING_LEAVES: usize = 2048;
-/// The most leaves renewed in one version, so that catching up after an outage delays no update.
-const RENEWAL_LEAVES: usize = 256;
+/// Leaves in one batch of the first signing or of an urgent renewal: about a fifth of a CPU-second.
+const BATCH_LEAVES: usize = 2048;
+/// The most leaves renewed in a version whose block asks for no batch.
+const STEP_LEAVES: usize = 256;
+/// Renewal becomes urgent when it is overdue by this part of a lap. A third of the oldest
+/// signature's lifetime is then left.
+const URGENT_AT_PART_OF_LAP: u64 = 3;
 
 /// Where the walk stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -25,27 +32,58 @@ pub struct Renewal {
     lap_ms: u64,
     /// How far outages have put the lap off since the walk was last on time.
     put_off_ms: u64,
+    /// Present from when renewal becomes urgent until the walk is on time again.
+    urgent: Option<Backlog>,
+}
+
+/// How far the cursor trails its schedule.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Backlog {
+    at_worst_ms: u64,
+    left_ms: u64,
 }
 
 impl Renewal {
+    /// Whether leaders should set [`Block::sign_more`](crate::Block::sign_more).
+    pub fn wants_batches(&self) -> bool {
+        !self.whole || self.urgent.is_some()
+    }
+
     /// Marks the next batch of the first signing.
     pub(crate) fn sign_first(&mut self, zone: &mut Draft, time_ms: u64) {
         if self.lap_ms == 0 {
             self.lap_ms = time_ms;
         }
-        let next = zone.renew(&self.cursor, None, FIRST_SIGNING_LEAVES);
+        let next = zone.renew(&self.cursor, None, BATCH_LEAVES);
         self.whole = next.is_none();
         self.cursor = next.unwrap_or_default();
     }
 
-    /// Marks the leaves that are due at `time_ms`.
-    pub(crate) fn renew(&mut self, zone: &mut Draft, settings: &Settings, time_ms: u64) {
+    /// Makes every signature due at `time_ms`, so that the whole zone is renewed urgently.
+    pub fn start_over(&mut self, settings: &Settings, time_ms: u64) {
+        let into_lap_ms = self.cursor_due_ms(settings) - self.lap_ms;
+        self.lap_ms = time_ms.saturating_sub(lap_length_ms(settings) + into_lap_ms);
+        self.behind = true;
+    }
+
+    /// Marks the leaves that are due at `time_ms`. `has_room` is the leader's offer of a batch.
+    pub(crate) fn renew(
+        &mut self,
+        zone: &mut Draft,
+        settings: &Settings,
+        time_ms: u64,
+        has_room: bool,
+    ) {
         let lap_length_ms = lap_length_ms(settings);
         // However long an outage was, one lap makes up for it.
-        let overdue_ms = time_ms.saturating_sub(self.cursor_due_ms(settings));
-        let excess_ms = overdue_ms.saturating_sub(lap_length_ms);
+        let excess_ms = self.overdue_ms(settings, time_ms).saturating_sub(lap_length_ms);
         self.lap_ms += excess_ms;
 
+        let overdue_ms = self.overdue_ms(settings, time_ms);
+        let is_urgent = self.urgent.is_some() || overdue_ms > lap_length_ms / URGENT_AT_PART_OF_LAP;
+        if is_urgent {
+            zone.renew_apex();
+        }
         let elapsed_ms = time_ms.saturating_sub(self.lap_ms);
         let until = (elapsed_ms < lap_length_ms).then(|| {
             let position = (u128::from(elapsed_ms) << 64) / u128::from(lap_length_ms);
@@ -53,24 +91,28 @@ impl Renewal {
             key[..8].copy_from_slice(&(position as u64).to_be_bytes());
             key.max(self.cursor)
         });
-        let stopped_at = zone.renew(&self.cursor, until.as_ref(), RENEWAL_LEAVES);
+        let max_leaves = if is_urgent && has_room { BATCH_LEAVES } else { STEP_LEAVES };
+        let stopped_at = zone.renew(&self.cursor, until.as_ref(), max_leaves);
         self.behind = stopped_at.is_some() || until.is_none();
         self.put_off_ms = if self.behind { self.put_off_ms + excess_ms } else { 0 };
         self.cursor = stopped_at.or(until).unwrap_or_else(|| {
             self.lap_ms += lap_length_ms;
             Key::default()
         });
-    }
-
-    /// Makes every leaf due at `time_ms`, as after a stop that has outlasted all signatures.
-    pub(crate) fn start_over(&mut self, settings: &Settings, time_ms: u64) {
-        let lap_ms = time_ms.saturating_sub(3 * lap_length_ms(settings));
-        *self = Self { whole: self.whole, lap_ms, ..Self::default() };
+        self.urgent = (is_urgent && self.behind).then(|| Backlog {
+            at_worst_ms: self.urgent.map_or(0, |backlog| backlog.at_worst_ms).max(overdue_ms),
+            left_ms: self.overdue_ms(settings, time_ms),
+        });
     }
 
     /// How much of this lap is done, from 0 to 1.
     pub fn fraction(&self) -> f64 {
         self.position() as f64 / u64::MAX as f64
+    }
+
+    /// How much of an urgent renewal is done, from 0 to 1, while there is one.
+    pub fn urgent_fraction(&self) -> Option<f64> {
+        self.urgent.map(|backlog| 1.0 - backlog.left_ms as f64 / backlog.at_worst_ms as f64)
     }
 
     /// No signature expires before this Unix time.
@@ -82,6 +124,10 @@ impl Renewal {
 
     fn position(&self) -> u64 {
         u64::from_be_bytes(*self.cursor.first_chunk().expect("a key has 20 bytes"))
+    }
+
+    fn overdue_ms(&self, settings: &Settings, time_ms: u64) -> u64 {
+        time_ms.saturating_sub(self.cursor_due_ms(settings))
     }
 
     fn cursor_due_ms(&self, settings: &Settings) -> u64 {

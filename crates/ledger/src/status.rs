@@ -29,6 +29,8 @@ pub struct Status {
     pub dnskey: Option<String>,
     /// How far the first signing or a transfer has come, from 0 to 1.
     pub progress: Option<f64>,
+    /// How far an urgent renewal of the signatures has come, from 0 to 1, while there is one.
+    pub renewal: Option<f64>,
     /// No signature of the zone expires before this Unix time.
     pub earliest_expiry_s: Option<u64>,
     /// The sites that have lost their turns as leader.

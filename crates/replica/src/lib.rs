@@ -59,6 +59,7 @@ pub use inside::Inside;
 pub use lane::Lane;
 pub use links::Peer;
 pub use replica::{Config, Replica};
+pub use served::served;
 pub use store::{DataFolder, ReadOnlyFile, StoreLimits, store_imported, stored_version};
 pub use timing::Timing;
 

@@ -126,6 +126,7 @@ impl Replica {
             silent: Default::default(),
             budgets: Budgets::new(cluster.faults()),
             meter: Meter::new(uptime.clone()),
+            peers_seal: Default::default(),
             problems: Default::default(),
             transferred_bytes: Default::default(),
             lies: Default::default(),
@@ -235,7 +236,7 @@ impl Replica {
                 .exposed
                 .as_ref()
                 .filter(|_| !view.cut_off)
-                .or(view.fallback.as_ref())
+                .or(view.fallback.as_ref().filter(|_| !view.is_catching_up))
                 .map(|served| served.snapshot.seal().claim.serial),
             height: shared.stored.height(),
             not_leading: affairs.schedule.out().collect(),
@@ -248,10 +249,10 @@ impl Replica {
             key_period: affairs.period.map_or(0, |period| period.number),
             dnskey: key.map(|key| key.dnskey_text(&shared.cluster.origin)),
             progress: fraction,
-            earliest_expiry_s: progress
-                .renewal
-                .whole
-                .then(|| progress.renewal.earliest_expiry_s(settings)),
+            renewal: self.stored().and_then(|v| v.state().progress.renewal.urgent_fraction()),
+            earliest_expiry_s: (self.stored().map(|version| version.state().progress.renewal))
+                .filter(|renewal| renewal.whole)
+                .map(|renewal| renewal.earliest_expiry_s(settings)),
             state_bytes: self.stored().map_or(0, |version| {
                 version.state().zone.size_bytes() + version.state().books.size_bytes()
             }),

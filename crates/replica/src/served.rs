@@ -1,8 +1,8 @@
 //! A version as the server takes it.
 
-use septet_ledger::{Cluster, Version};
+use septet_ledger::{Cluster, Pauses, Version};
 use septet_server::Served;
-use septet_zone::Snapshot;
+use septet_zone::{Snapshot, proof::ProvenLeaf};
 use std::sync::Arc;
 
 /// A zone that is not yet whole is never served.
@@ -11,6 +11,7 @@ pub fn served(cluster: &Cluster, version: &Version) -> Option<Arc<Served>> {
     let served = || Served {
         snapshot: Snapshot::new(origin, version.key(), state.zone.clone(), seal.clone()),
         roster: state.affairs.roster.identities(),
+        pauses: ProvenLeaf::of(&state.books, &Pauses::KEY),
         books_root: state.books.root(),
     };
     seal.claim.whole.then(served).map(Arc::new)

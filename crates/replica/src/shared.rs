@@ -13,6 +13,7 @@ use septet_ledger::{
     Affairs, CannotVote, Cluster, Problem, ProblemKind, Progress, Roster, Site, SiteCard, State,
     Tenure, Version,
 };
+use septet_zone::Claim;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The public key of one incarnation.
@@ -37,6 +38,8 @@ pub struct Shared {
     pub sealed: Milestone,
     /// The newest version on this replica's disk.
     pub stored: Milestone,
+    /// The highest verified seal that a peer has shown it.
+    pub peers_seal: Mutex<Option<Claim>>,
     /// Recent sealed versions, for the secondaries.
     pub serials: Arc<septet_server::Serials>,
     /// It has what its peers had when it started, and so may vote.
@@ -128,6 +131,22 @@ impl Shared {
             _ if !self.is_in_force() => Some(CannotVote::NotInRoster),
             _ => None,
         }
+    }
+
+    /// Notes a verified seal from a peer.
+    pub fn note_seal(&self, claim: Claim) {
+        let mut highest = self.peers_seal.lock();
+        *highest = Some(highest.filter(|known| known.height > claim.height).unwrap_or(claim));
+    }
+
+    /// The time by which it judges whether a signature has expired: that of the highest seal that
+    /// it has made or seen. Until it has caught up with the peers in reach, it assumes that they
+    /// have a seal of today.
+    pub fn expiry_time_s(&self) -> Option<u32> {
+        let own = self.sealed.with(|version| version.as_ref().map(|version| version.seal().claim));
+        let newest = own.into_iter().chain(*self.peers_seal.lock()).max_by_key(|c| c.height)?;
+        let assumed_ms = if self.caught_up.get() { 0 } else { self.date_ms() };
+        Some(Claim { time_ms: newest.time_ms.max(assumed_ms), ..newest }.time_s())
     }
 
     /// The other sites' numbers.

@@ -52,6 +52,8 @@ pub struct Options {
     /// Query threads [default: one for each core, up to 4]
     #[arg(long, value_name = "N")]
     workers: Option<NonZeroUsize>,
+    #[command(flatten)]
+    rollback: crate::rollback::Options,
 }
 
 /// Runs until SIGINT or SIGTERM.
@@ -59,8 +61,17 @@ pub fn run(options: Options) -> Result<()> {
     ensure!(*options.max_age <= RECENT, "--max-age can be {RECENT:?} at most");
     log_to_stderr();
     let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let cluster = Cluster::load(&options.cluster)?;
+    let (rollbacks, opened) = options.rollback.open(&cluster);
+    if let Err(error) = opened {
+        tracing::warn!("no seal is remembered, so an earlier rollback would be missed: {error}");
+    }
+    if let Some(outcome) = options.rollback.accept(&rollbacks) {
+        tracing::warn!("{outcome}");
+    }
     let config = Config {
-        cluster: Cluster::load(&options.cluster)?,
+        cluster,
+        rollbacks,
         listen: options.listen,
         mode: match options.mode {
             Mode::Fresh => guard::Mode::Fresh,

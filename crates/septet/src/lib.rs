@@ -20,6 +20,7 @@ pub mod receipt;
 pub mod registrar;
 pub mod replica;
 pub mod rescue;
+mod rollback;
 mod roster;
 pub mod site;
 pub mod status;

@@ -46,7 +46,7 @@ fn version() -> Served {
     let trie = signer.sign_zone(&origin, &text);
     let seal = signer.seal(&origin, &trie, 1);
     let snapshot = Snapshot::new(origin, signer.key(), trie, seal);
-    Served { snapshot, books_root: [0; 32], roster: vec![] }
+    Served { snapshot, books_root: [0; 32], roster: vec![], pauses: None }
 }
 
 /// With DO. Every fifth name does not exist.

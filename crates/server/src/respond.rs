@@ -89,6 +89,7 @@ impl View {
     #[inline]
     pub(crate) fn decide(&self, out: &mut Out, wait: &mut Wait, now: Duration) -> Response {
         let is_new = now == wait.arrived;
+        out.newest_seal_s = self.newest_seal_s;
         match out.query.kind() {
             Kind::Update => Response::Update,
             Kind::Error(rcode) => {
@@ -164,8 +165,12 @@ impl View {
     /// Without EDNS there is no way to mark an answer.
     #[cold]
     pub(crate) fn marked(&self, out: &mut Out) -> usize {
+        out.newest_seal_s = self.newest_seal_s;
+        let may_mark = out.query.edns().is_some_and(|edns| {
+            !self.is_catching_up || !(edns.dnssec_ok || out.query.ask().is_some())
+        });
         match &self.fallback {
-            Some(fallback) if out.query.edns().is_some() => out.answer(fallback, None, true).length,
+            Some(fallback) if may_mark => out.answer(fallback, None, true).length,
             _ => out.fail(OptRcode::SERVFAIL, Some((ExtendedErrorCode::NOT_READY, ""))),
         }
     }
@@ -180,6 +185,8 @@ pub(crate) struct Out<'a> {
     pub options: &'a [u8],
     /// The code of a failure that the header has no room for.
     extended_rcode: Option<OptRcode>,
+    /// See [`View::newest_seal_s`].
+    newest_seal_s: Option<u32>,
 }
 
 /// A reply that has been written, and may yet be held back.
@@ -192,7 +199,7 @@ struct Answer {
 impl<'a> Out<'a> {
     #[inline]
     pub fn new(query: &'a Query<'a>, transport: Transport, buffer: &'a mut [u8]) -> Self {
-        Out { query, transport, buffer, options: &[], extended_rcode: None }
+        Out { query, transport, buffer, options: &[], extended_rcode: None, newest_seal_s: None }
     }
 
     /// The code of the reply that has been written.
@@ -262,6 +269,7 @@ impl<'a> Out<'a> {
     fn reply(&mut self, marked: bool) -> Reply<'_> {
         let mut reply = Reply::new(self.query, self.transport, self.buffer);
         reply.set_options(self.options);
+        reply.set_newest_seal_time(self.newest_seal_s);
         if marked {
             reply.set_extended_error(ExtendedErrorCode::STALE_ANSWER.to_int(), "");
         }
@@ -290,6 +298,7 @@ fn encode(reading: &Reading, from: &Served, wants: Wants) -> Option<Vec<u8>> {
     let body = match wants {
         Wants::Proof => Body::Proof(prove(&[])?),
         Wants::ProofAndRoster => Body::Proof(prove(&from.roster)?),
+        Wants::ProofAndPauses => Body::ProofAndPauses(prove(&from.roster)?, from.pauses.clone()?),
         Wants::Digest => Body::Digest(Witness { height: from.height(), digest: reading.digest() }),
     };
     Some(body.encode()).filter(|bytes| bytes.len() <= ROOM_BYTES)

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use nix::time::{ClockId, clock_gettime};
 use septet_zone::Snapshot;
+use septet_zone::proof::ProvenLeaf;
 use septet_zone::trie::Hash;
 
 use crate::Fences;
@@ -22,6 +23,8 @@ pub struct Served {
     pub books_root: Hash,
     /// The identity keys behind the seal's roster digest, by site.
     pub roster: Vec<[u8; 32]>,
+    /// The entry under `books_root` that lists the log's pauses. Guards need it.
+    pub pauses: Option<ProvenLeaf>,
 }
 
 impl Served {
@@ -44,6 +47,12 @@ pub struct View {
     pub exposed: Option<Arc<Served>>,
     /// The source of marked answers. Without one they are SERVFAIL.
     pub fallback: Option<Arc<Served>>,
+    /// The replica is fetching a newer version than `fallback`. Queries with the DO bit, as those
+    /// of resolvers have it, then get SERVFAIL in place of a marked answer, and go to another site.
+    pub is_catching_up: bool,
+    /// The [time](septet_zone::Claim::time_s) of the newest seal that the replica has seen. No
+    /// signature is sent that has expired by then.
+    pub newest_seal_s: Option<u32>,
     /// The leaves changed by the versions above `exposed`, up to `fenced`.
     pub fences: Fences,
     /// The height of the newest fenced version.

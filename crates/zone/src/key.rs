@@ -114,6 +114,13 @@ pub struct Validity {
 }
 
 impl Validity {
+    /// Whether it ended before `time_s`. Times are compared as serial numbers (RFC 1982).
+    #[inline]
+    pub fn has_expired_by(&self, time_s: u32) -> bool {
+        let age_s = time_s.wrapping_sub(self.inception);
+        age_s > self.expiration.wrapping_sub(self.inception) && age_s.cast_signed() > 0
+    }
+
     /// An RRSIG's rdata before the signer's name. `labels` counts the owner's, without the root.
     pub(crate) fn rrsig_header(
         &self,

@@ -47,6 +47,11 @@ pub struct Claim {
 }
 
 impl Claim {
+    /// Its time as an RRSIG counts it: in seconds, modulo 2³².
+    pub fn time_s(&self) -> u32 {
+        (self.time_ms / 1000) as u32
+    }
+
     /// What the RRSIG of `_seal.<origin> TXT` signs (RFC 4034 §3.1.8.1).
     pub fn message(&self, origin: &Name, key: &ZoneKey) -> Vec<u8> {
         let rdata = self.txt_rdata();

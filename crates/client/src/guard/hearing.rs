@@ -5,7 +5,7 @@ use crate::{
     RECENT,
     trust::{Vouched, age},
 };
-use septet_ledger::update::acknowledgment::SealedRoster;
+use septet_ledger::{Pauses, SealedPauses, update::acknowledgment::SealedRoster};
 use septet_zone::{
     Seal,
     answer::Query,
@@ -42,8 +42,15 @@ impl Core {
         };
         let (word, proof) = match (body, heard.ask.wants) {
             (Body::Digest(witness), Wants::Digest) => (witness, None),
-            (Body::Proof(proof), Wants::ProofAndRoster) => {
+            (Body::ProofAndPauses(proof, entry), Wants::ProofAndPauses) => {
+                let metadata_root = proof.books_root;
                 let proven = self.verify(*proof, query)?;
+                let pauses = Pauses::proven_by(&entry, &metadata_root).ok_or(Lie::BadProof)?;
+                let sealed = SealedPauses { seal: proven.seal().clone(), pauses };
+                if !self.rollbacks.observe(heard.site, sealed) {
+                    return excused(Excuse::OtherHistory, None);
+                }
+                self.learn_roster(&proven)?;
                 let height = proven.seal().claim.height;
                 (Witness { height, digest: proven.digest() }, Some(proven))
             }
@@ -66,19 +73,22 @@ impl Core {
         Ok(Some(Testimony { word: Some(word), proof }))
     }
 
-    /// A sealed roster is news from whomever it comes.
     fn verify(&self, proof: Proof, query: &Query) -> Result<Proven, Lie> {
-        let proven = proof.verify(&self.verifier, query).map_err(|error| match error {
+        proof.verify(&self.verifier, query).map_err(|error| match error {
             ProofError::BadSeal => Lie::BadSeal,
             ProofError::Malformed => Lie::Malformed,
             _ => Lie::BadProof,
-        })?;
+        })
+    }
+
+    /// A sealed roster is news from whomever it comes.
+    fn learn_roster(&self, proven: &Proven) -> Result<(), Lie> {
         let identities = proven.roster().ok_or(Lie::BadProof)?;
         if self.trust.wants(proven.seal()) {
             let seal = proven.seal().clone();
             self.trust.offer(&SealedRoster { seal, identities: identities.to_vec() });
         }
-        Ok(proven)
+        Ok(())
     }
 }
 

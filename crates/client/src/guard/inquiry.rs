@@ -102,7 +102,7 @@ impl<'a> Inquiry<'a> {
 
     /// The next question to send now, if any.
     pub fn next_ask(&mut self) -> Option<(Site, Ask)> {
-        let owes_proof = |source: &Source| source.owes == Some(Wants::ProofAndRoster);
+        let owes_proof = |source: &Source| source.owes == Some(Wants::ProofAndPauses);
         let has_proof = self.proofs.iter().any(|(_, unmarked)| *unmarked);
         let lacks_proof = !has_proof && !self.sources.iter().any(owes_proof);
         if lacks_proof || self.extra_proofs > 0 {
@@ -112,7 +112,7 @@ impl<'a> Inquiry<'a> {
             let provers = self.sources.iter_mut().filter(may_prove);
             let provers = provers.filter(|source| !source.is_out || self.proofs.is_empty());
             if let Some(source) = provers.min_by_key(|source| (source.is_out, source.asks)) {
-                return source.ask(Wants::ProofAndRoster, self.floor);
+                return source.ask(Wants::ProofAndPauses, self.floor);
             }
         }
         let in_play = self.sources.iter().filter(|s| s.asks > 0 && !s.is_out).count();
@@ -131,7 +131,7 @@ impl<'a> Inquiry<'a> {
         self.sources.iter_mut().filter(|s| s.is_free() && !s.is_out).find_map(|source| {
             let [first, _] = source.words?;
             if !source.finds_new_enough(proof) {
-                source.ask(Wants::ProofAndRoster, first.height.max(self.floor))
+                source.ask(Wants::ProofAndPauses, first.height.max(self.floor))
             } else if !source.finds_exposed(proof) && self.sites.height(source.site) < height(proof)
             {
                 source.ask(Wants::Digest, height(proof))

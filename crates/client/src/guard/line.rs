@@ -231,7 +231,7 @@ impl Line {
         let mut message = MessageBuilder::new_vec().question();
         message.push((&core.trust.origin, Rtype::DNSKEY)).expect("a vector has room");
         let query = Query::parse(message.as_slice()).expect("it is a query");
-        let ask = Ask { wants: Wants::ProofAndRoster, min_height: 0 };
+        let ask = Ask { wants: Wants::ProofAndPauses, min_height: 0 };
         let (ear, mut replies) = mpsc::unbounded_channel();
         loop {
             if self.ask(ask, &query, &ear, Instant::now()) {

@@ -19,6 +19,9 @@ impl Guard {
         let mut registry = Registry::with_prefix("septet_guard");
         registry.register("answers", "Queries, by how they were answered", self.answers());
         registry.register("site_in_reach", "1 if every worker can ask it", self.reach());
+        let rolled_back = Gauge::<i64>::default();
+        rolled_back.set(self.rollback().is_some().into());
+        registry.register("rolled_back", "1 if the cluster has lost a version", rolled_back);
         let lies = self.by_site(&Lie::ALL, Self::lies);
         registry.register("lies", "Replies that no honest replica sends", lies);
         let excuses = self.by_site(&Excuse::ALL, Self::excuses);

@@ -17,7 +17,7 @@ mod worker;
 pub use sites::{Excuse, Lie};
 pub use tsig::TsigKey;
 
-use crate::{Cluster, RECENT, RegistrarKey, trust::Trust};
+use crate::{Cluster, RECENT, RegistrarKey, Rollback, RollbackDetector, trust::Trust};
 use gateway::Gateway;
 use septet_ledger::Site;
 use septet_server::Sockets;
@@ -26,12 +26,15 @@ use sites::Sites;
 use std::{
     io,
     net::SocketAddr,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{Arc, atomic::AtomicU64, mpsc},
     thread,
     time::Duration,
 };
 use tokio::sync::watch;
 use worker::Worker;
+
+/// A guard that is killed forgets the seals of this last stretch of time.
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What it takes for an answer to go out unmarked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +59,8 @@ pub struct Config {
     pub key: Option<RegistrarKey>,
     /// What those clients must sign with. Without it, they must be on loopback.
     pub tsig_key: Option<TsigKey>,
+    /// Remembers the newest seal. The guard saves it each second, and when it is dropped.
+    pub rollbacks: RollbackDetector,
 }
 
 /// What the workers share.
@@ -68,9 +73,29 @@ struct Core {
     floor: AtomicU64,
     gateway: Gateway,
     tsig_key: Option<TsigKey>,
+    rollbacks: RollbackDetector,
 }
 
 impl Core {
+    /// Saves the newest seal until `stop` is closed, and logs each change for the worse.
+    fn remember_seals(&self, stop: &mpsc::Receiver<()>) {
+        let (mut was_saved, mut was_rolled_back) = (true, false);
+        loop {
+            let is_last = stop.recv_timeout(SAVE_INTERVAL) != Err(mpsc::RecvTimeoutError::Timeout);
+            let (rollback, saved) = (self.rollbacks.rollback(), self.rollbacks.save());
+            if let Some(error) = saved.as_ref().err().filter(|_| was_saved) {
+                tracing::warn!("cannot remember the newest seal: {error}");
+            }
+            if let Some(rollback) = rollback.as_ref().filter(|_| !was_rolled_back) {
+                tracing::error!("{rollback} Until then all queries get SERVFAIL.");
+            }
+            (was_saved, was_rolled_back) = (saved.is_ok(), rollback.is_some());
+            if is_last {
+                return;
+            }
+        }
+    }
+
     fn max_age(&self) -> Duration {
         match self.mode {
             Mode::Fresh => RECENT,
@@ -85,12 +110,23 @@ pub struct Guard {
     workers: Vec<Arc<Worker>>,
     address: SocketAddr,
     _stop: watch::Sender<()>,
+    /// The thread that saves the newest seal, and what keeps it going.
+    saver: Option<(thread::JoinHandle<()>, mpsc::Sender<()>)>,
+}
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        if let Some((thread, stop)) = self.saver.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
 }
 
 impl Guard {
     /// Queries run on threads of their own, and updates on the caller's tokio runtime.
     pub fn start(config: Config) -> io::Result<Self> {
-        let Config { cluster, listen, mode, workers, key, tsig_key } = config;
+        let Config { cluster, listen, mode, workers, key, tsig_key, rollbacks } = config;
         let no_key = |error| io::Error::other(format!("the cluster file's dnskey: {error}"));
         let trust =
             Arc::new(Trust::new(cluster.origin.clone(), cluster.zone_key().map_err(no_key)?));
@@ -102,6 +138,7 @@ impl Guard {
             gateway: Gateway::new(&cluster, &trust, key, tsig_key.is_some()),
             tsig_key,
             trust,
+            rollbacks,
         });
         let Sockets { udp, tcp, .. } = Sockets::bind(&[listen], workers)?;
         let (address, stop) = (tcp[0].local_addr()?, watch::Sender::new(()));
@@ -120,7 +157,9 @@ impl Guard {
                 .spawn(move || drop(runtime.block_on(stopped.changed())))?;
             workers.push(worker);
         }
-        Ok(Self { core, workers, address, _stop: stop })
+        let (saving, (running, stopped)) = (core.clone(), mpsc::channel());
+        let saver = thread::Builder::new().spawn(move || saving.remember_seals(&stopped))?;
+        Ok(Self { core, workers, address, _stop: stop, saver: Some((saver, running)) })
     }
 
     /// Where it listens.
@@ -139,6 +178,11 @@ impl Guard {
     pub fn in_reach(&self) -> Vec<Site> {
         let everywhere = |site: &Site| self.workers.iter().all(|worker| worker.reaches(*site));
         self.core.sites.numbers().filter(everywhere).collect()
+    }
+
+    /// Present while the sites serve another history than the one that this guard remembers.
+    pub fn rollback(&self) -> Option<Rollback> {
+        self.core.rollbacks.rollback()
     }
 
     /// How often `site` has been caught at `lie`.

@@ -43,6 +43,8 @@ pub enum Excuse {
     Slow,
     /// Its key has just left the roster, or is about to enter it.
     Handover,
+    /// Its seal is of another history than the one that the guard remembers.
+    OtherHistory,
 }
 
 impl Lie {
@@ -60,11 +62,12 @@ impl Lie {
 
 impl Excuse {
     /// Every one, with its name in metrics.
-    pub(super) const ALL: [(Self, &str); 4] = [
+    pub(super) const ALL: [(Self, &str); 5] = [
         (Self::Declined, "declined"),
         (Self::Stale, "stale"),
         (Self::Slow, "slow"),
         (Self::Handover, "handover"),
+        (Self::OtherHistory, "other_history"),
     ];
 }
 

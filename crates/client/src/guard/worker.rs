@@ -101,6 +101,11 @@ impl Worker {
             None => None,
         };
         let reply = match query.kind() {
+            _ if self.core.rollbacks.rollback().is_some() => {
+                self.answers[Answered::Failed as usize].fetch_add(1, Ordering::Relaxed);
+                let reason = (ExtendedErrorCode::OTHER, "the cluster was rolled back");
+                failure(query, OptRcode::SERVFAIL, Some(reason))
+            }
             // Passed on, it would be taken for the guard's own wish for a transfer.
             Kind::Question if matches!(query.qtype(), Rtype::AXFR | Rtype::IXFR) => {
                 let reason = (ExtendedErrorCode::PROHIBITED, TRANSFER_PROHIBITED);
@@ -143,6 +148,9 @@ impl Worker {
         if marked {
             reply.set_extended_error(ExtendedErrorCode::STALE_ANSWER.to_int(), "");
         }
+        let newest = self.core.trust.newest().map(|roster| roster.sealed.seal.claim);
+        let newer = newest.filter(|claim| claim.height > proof.seal().claim.height);
+        reply.set_newest_seal_time(newer.map(|claim| claim.time_s()));
         proof.answer(&mut reply);
         let length = reply.finish();
         buffer.truncate(length);

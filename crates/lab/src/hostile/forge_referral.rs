@@ -57,7 +57,9 @@ fn forge_referral(real: &[u8]) -> Option<Vec<u8>> {
 fn forge_evidence(call: &Call, real: &[u8]) -> Option<Vec<u8>> {
     let mut body = Evidence::parse(real).ok()?.body;
     match &mut body {
-        Body::Proof(proof) => *proof.leaves.first_mut()?.value.last_mut()? ^= 1,
+        Body::Proof(proof) | Body::ProofAndPauses(proof, _) => {
+            *proof.leaves.first_mut()?.value.last_mut()? ^= 1
+        }
         Body::Digest(witness) => witness.digest[0] ^= 1,
     }
     let (query, evidence) = (Query::parse(call.message)?, body.encode());

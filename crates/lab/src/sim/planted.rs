@@ -83,12 +83,17 @@ impl Bug {
 }
 
 fn with_spoiled_leaf(served: &Served) -> Arc<Served> {
-    let Served { snapshot, books_root, roster } = served;
+    let Served { snapshot, books_root, roster, pauses } = served;
     let (key, value) = snapshot.trie().last().expect("a zone has an apex");
     let mut value = value.to_vec();
     *value.last_mut().expect("no leaf is empty") ^= 1;
     let zone = snapshot.trie().apply(&[(*key, Some(value.into()))].into());
     let snapshot =
         Snapshot::new(snapshot.origin().clone(), *snapshot.key(), zone, snapshot.seal().clone());
-    Arc::new(Served { snapshot, books_root: *books_root, roster: roster.clone() })
+    Arc::new(Served {
+        snapshot,
+        books_root: *books_root,
+        roster: roster.clone(),
+        pauses: pauses.clone(),
+    })
 }

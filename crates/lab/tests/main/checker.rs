@@ -57,7 +57,12 @@ impl Honest {
         let (seal, dnskey) = (signer.seal(&origin, &trie, 1), signer.key().dnskey_text(&origin));
         let exposed = Exposed::default();
         let snapshot = Snapshot::new(origin, signer.key(), trie, seal);
-        exposed.publish(View::settled(Served { snapshot, books_root: [0; 32], roster: vec![] }));
+        exposed.publish(View::settled(Served {
+            snapshot,
+            books_root: [0; 32],
+            roster: vec![],
+            pauses: None,
+        }));
 
         let sockets = Sockets::bind(&["127.0.0.1:0".parse().unwrap()], 1).unwrap();
         let (address, runtime) = (sockets.udp[0].local_addr().unwrap(), Runtime::new().unwrap());

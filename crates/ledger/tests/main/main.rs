@@ -5,6 +5,7 @@ mod encodings;
 mod execution;
 mod genesis;
 mod operators;
+mod pauses;
 mod renewal;
 mod replacement;
 mod rescue;

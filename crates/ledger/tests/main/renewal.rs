@@ -1,7 +1,13 @@
 //! The first signing, and the walk that keeps signatures young.
 
+use crate::execution::add;
+use domain::base::{MessageBuilder, Rtype};
 use septet_ledger::testing::Log;
-use septet_zone::leaf::Leaf;
+use septet_zone::{
+    Leaf, Name, Snapshot,
+    answer::{Query, Reply, Transport},
+    nsec3,
+};
 
 const LIFETIME_S: u64 = Log::LIFETIME_S as u64;
 
@@ -60,6 +66,74 @@ fn one_lap_in_small_versions_makes_up_for_any_outage() {
         assert!(reported_expiry_s(&log) <= earliest_expiry_s(&log));
     }
     assert!(earliest_expiry_s(&log) > log.time_ms / 1000 + LIFETIME_S - 10);
+}
+
+/// The rcode of the newest version's answer, with the DO bit set or not.
+fn rcode(log: &Log, name: &str, qtype: Rtype, dnssec_ok: bool) -> u8 {
+    let version = &log.versions.last().unwrap().0;
+    let (origin, zone) = (log.cluster.origin.clone(), version.state().zone.clone());
+    let snapshot = Snapshot::new(origin, version.key(), zone, version.seal().clone());
+    let mut message = MessageBuilder::new_vec().question();
+    message.push((name.parse::<Name>().unwrap(), qtype)).unwrap();
+    let mut message = message.additional();
+    message
+        .opt(|opt| {
+            opt.set_dnssec_ok(dnssec_ok);
+            Ok(())
+        })
+        .unwrap();
+    let (query, mut buffer) = (Query::parse(message.as_slice()).unwrap(), [0; 4096]);
+    let mut reply = Reply::new(&query, Transport::Tcp, &mut buffer);
+    snapshot.answer(&mut reply);
+    reply.finish();
+    buffer[3] & 0xf
+}
+
+#[test]
+fn after_a_long_stop_the_apex_comes_first_and_the_rest_in_batches_beside_updates() {
+    const SERVFAIL: u8 = 2;
+    let mut log = Log::serving(1, 5_000);
+    log.idle(20 * LIFETIME_S * 1000);
+    let now_s = log.time_ms / 1000;
+    let apex = Leaf::new(log.state().zone.get(&nsec3::hash(b"\x05quill\0")).unwrap());
+    assert!(apex.rrsets().all(|it| u64::from(it.signature().unwrap().validity.expiration) > now_s));
+    for (name, qtype) in
+        [("quill.", Rtype::DNSKEY), ("quill.", Rtype::A), ("_seal.quill.", Rtype::A)]
+    {
+        assert_eq!(rcode(&log, name, qtype, true), 0, "{name} {qtype}");
+    }
+    let wildcard = log.state().zone.at_or_before(&nsec3::hash(b"\x01*\x05quill\0")).unwrap();
+    assert!(
+        u64::from(Leaf::new(wildcard.1).nsec3_signature().unwrap().validity.expiration) > now_s
+    );
+
+    let failures = |log: &Log, dnssec_ok| {
+        let names = (0..100).map(|k| format!("d{k}.quill."));
+        names.filter(|name| rcode(log, name, Rtype::NS, dnssec_ok) == SERVFAIL).count()
+    };
+    assert!(failures(&log, true) > 80 && failures(&log, false) == 0);
+
+    let mut fractions = Vec::new();
+    while let Some(fraction) = log.state().progress.renewal.urgent_fraction() {
+        let update = add(&log, &format!("new{}", fractions.len()));
+        let executed = log.append(|block| {
+            block.sign_more = true;
+            block.updates.push(update);
+        });
+        assert_eq!(executed.unwrap().decided.len(), 1);
+        fractions.push(fraction);
+    }
+    assert!(fractions.len() <= 4 && fractions.is_sorted() && fractions[0] < 0.1, "{fractions:?}");
+    assert!(earliest_expiry_s(&log) >= now_s + LIFETIME_S && failures(&log, true) == 0);
+}
+
+#[test]
+fn a_leader_gets_no_large_batch_after_a_short_stop() {
+    let mut log = Log::serving(1, 2_000);
+    log.time_ms += LIFETIME_S * 1000 / 8;
+    let executed = log.append(|block| block.sign_more = true).unwrap();
+    let renewal = log.state().progress.renewal;
+    assert!(executed.zone.messages().len() < 300 && renewal.behind && !renewal.wants_batches());
 }
 
 #[test]

@@ -274,10 +274,10 @@ impl Exposer {
         view.cut_off = leases.is_cut_off() || is_stalled || is_roster_old || newest.is_none();
         let is_unsteady = unexposed.stall.is_unsteady(view.cut_off && view.exposed.is_some());
         view.wait_limit = leases.wait_limit(is_unsteady);
-        // One that knows of a newer version than its own catches up before it answers.
-        let is_behind =
+        view.is_catching_up =
             shared.fetched.lock().is_some() || !(shared.caught_up.get() || view.cut_off);
-        view.fallback = newest.filter(|_| !is_behind && !self.policy.refuse_stale);
+        view.fallback = newest.filter(|_| !self.policy.refuse_stale);
+        view.newest_seal_s = shared.expiry_time_s();
         if newly_exposed.is_some()
             || gist(view) != published
             || self.exposed.view().fenced != view.fenced
@@ -313,9 +313,16 @@ impl Unexposed {
 }
 
 /// What can change in a view while no version is fenced or exposed.
-fn gist(view: &View) -> (Duration, Duration, bool, Option<u64>) {
+fn gist(view: &View) -> impl PartialEq + use<> {
     let fallback = view.fallback.as_ref().map(|served| served.height());
-    (view.lease_until, view.wait_limit, view.cut_off, fallback)
+    (
+        view.lease_until,
+        view.wait_limit,
+        view.cut_off,
+        view.is_catching_up,
+        view.newest_seal_s,
+        fallback,
+    )
 }
 
 fn random(ctx: &mut impl Runtime) -> Run {

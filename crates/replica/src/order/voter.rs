@@ -29,8 +29,8 @@ use tokio::sync::oneshot;
 const MAX_UNSEALED_BLOCKS: u64 = 256;
 /// A leader adds no updates while this many blocks with some are still being signed.
 const MAX_BUSY_BLOCKS: usize = 24;
-/// Batches of the first signing in the pipeline at once.
-const MAX_FIRST_BATCHES: usize = 6;
+/// Batches of the first signing, or of an urgent renewal, in the pipeline at once.
+const MAX_BATCHES: usize = 6;
 
 type View = Context<Digest, PublicKey>;
 
@@ -57,6 +57,8 @@ struct Backlog {
     unexecuted: Vec<Arc<Block>>,
     /// Those with work for the signers, newest first: their heights, and when they were proposed.
     busy: Vec<(u64, Duration)>,
+    /// The heights of those that ask for a batch of signatures.
+    batches: Vec<u64>,
 }
 
 impl<E> Clone for Voter<E> {
@@ -119,11 +121,12 @@ impl<E: Runtime> Inner<E> {
                 (self.shared.head.get().progress.height, self.backlog(parent));
             let sealed = self.shared.sealed.height();
             let busy = &backlog.busy[..backlog.busy.partition_point(|block| block.0 > sealed)];
-            let is_signing_first = self.shared.head.with(|head| {
+            let wants_batches = self.shared.head.with(|head| {
                 head.affairs.zone_key(&self.shared.cluster).is_some()
-                    && !head.progress.renewal.whole
+                    && head.progress.renewal.wants_batches()
             });
-            block.sign_more = is_signing_first && busy.len() < MAX_FIRST_BATCHES;
+            let batches = backlog.batches.iter().filter(|height| **height > sealed).count();
+            block.sign_more = wants_batches && batches < MAX_BATCHES;
             let room = self.room(busy, parent_at);
             let room = room.behind(backlog.unexecuted.iter().flat_map(|block| &block.updates));
             let arrivals = self.intake.fill(
@@ -182,6 +185,7 @@ impl<E: Runtime> Inner<E> {
             backlog.proposed.extend(held.fingerprints[..reached].iter().chain(&held.notices));
             backlog.left_over.extend(&held.fingerprints[reached..]);
             backlog.unexecuted.extend(held.reached.get().is_none().then(|| block.clone()));
+            backlog.batches.extend(block.sign_more.then_some(block.height));
             if block.sign_more || !block.updates.is_empty() {
                 backlog.busy.push((block.height, self.proposed_at(Some(&held), block.time_ms)));
             }

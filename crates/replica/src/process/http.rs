@@ -12,7 +12,7 @@ use axum::{
 };
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
-use septet_ledger::{Phase, Problem, Status, Version};
+use septet_ledger::{PausesProof, Phase, Problem, Status, Version};
 use septet_server::{Entrance, Hatch};
 use std::{
     io::{self, BufWriter, Write},
@@ -70,6 +70,7 @@ pub async fn serve(
         Port { circumstances, replica, export_to, exports: Arc::new(Semaphore::new(MAX_EXPORTS)) };
     let routes = Router::new()
         .route("/status", get(status))
+        .route("/seal", get(seal))
         .route("/healthz", get(health))
         .route("/metrics", get(metrics))
         .route("/zone", get(zone))
@@ -92,6 +93,12 @@ pub fn is_trusted(replica: &Replica, export_to: &[IpAddr], from: SocketAddr) -> 
 /// The status pages of the other sites read this too.
 async fn status(State(port): State<Arc<Port>>) -> impl IntoResponse {
     ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], Json(port.status()))
+}
+
+/// The newest stored seal with the log's pauses, by which `septet status` detects a rollback.
+async fn seal(State(port): State<Arc<Port>>) -> Json<Option<String>> {
+    let proof = port.replica.stored().and_then(|version| PausesProof::of(&version));
+    Json(proof.map(|proof| hex::encode(encode(&proof))))
 }
 
 async fn metrics(State(port): State<Arc<Port>>) -> impl IntoResponse {

@@ -77,6 +77,8 @@ impl Scrape {
         for (name, help, value) in gauges {
             value.map_or(Ok(()), |value| page.one(name, help, &ConstGauge::new(value)))?;
         }
+        let help = "How much of an urgent renewal is done. It is 1 while there is none.";
+        page.one("renewal_done_ratio", help, &ConstGauge::new(status.renewal.unwrap_or(1.0)))?;
         let help = "1 while this site's warden is bringing in a new incarnation.";
         page.one("recovery_running", help, &gauge(status.recovery.is_some()))
     }

@@ -92,6 +92,7 @@ impl<E: Runtime> Source<E> {
         };
         let checked = summary.verify(&self.shared.cluster);
         checked.inspect_err(|unsound| self.shared.blame(self.site, unsound))?;
+        self.shared.note_seal(summary.seal.claim);
         Ok(*summary)
     }
 }

@@ -9,9 +9,8 @@ use domain::base::iana::Rcode;
 use ed25519_dalek::SigningKey;
 use septet_ledger::Version;
 use septet_replica::remains;
-use septet_server::{Exposed, Options, Served, Updates, Verdict, View};
+use septet_server::{Exposed, Options, Updates, Verdict, View};
 use septet_warden::Listeners;
-use septet_zone::Snapshot;
 use std::{fs, future, path::Path, pin::Pin, sync::Arc, thread, time::Duration};
 use tracing::{info, warn};
 
@@ -71,12 +70,8 @@ fn publish(survivor: &Survivor, exposed: &Exposed, version: Version) {
     if exposed.view().fallback.as_ref().is_some_and(|old| old.height() > version.height()) {
         return warn!("the new file holds an older version, which is not served");
     }
-    let (state, seal, origin) = (version.state(), version.seal(), survivor.cluster.origin.clone());
-    info!(serial = seal.claim.serial, "this site has withdrawn, and only answers queries");
-    let served = Served {
-        snapshot: Snapshot::new(origin, version.key(), state.zone.clone(), seal.clone()),
-        roster: state.affairs.roster.identities(),
-        books_root: state.books.root(),
-    };
-    exposed.publish(View { fallback: Some(served.into()), cut_off: true, ..View::default() });
+    let serial = version.seal().claim.serial;
+    info!(serial, "this site has withdrawn, and only answers queries");
+    let fallback = septet_replica::served(&survivor.cluster, &version);
+    exposed.publish(View { fallback, cut_off: true, ..View::default() });
 }

@@ -6,8 +6,9 @@ pub mod summary;
 use crate::process::{note, now_s, say};
 use anyhow::{Result, ensure};
 use septet_client::Cluster;
-use std::{path::PathBuf, process::ExitCode};
-use summary::Summary;
+use septet_ledger::{SealedPauses, Site};
+use std::{path::PathBuf, process::ExitCode, thread};
+use summary::{Health, Summary};
 
 /// What monitoring plugins exit with when they could not check.
 const UNKNOWN: u8 = 3;
@@ -21,6 +22,8 @@ pub struct Options {
     /// Print JSON. The verdict is then in `health`, and the exit status is 0 if any replica answers
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    rollback: crate::rollback::Options,
 }
 
 /// Runs the command.
@@ -32,8 +35,12 @@ pub fn run(options: Options) -> Result<ExitCode> {
             return Ok(UNKNOWN.into());
         }
     };
-    let reports = septet_client::status(&cluster);
-    let summary = Summary::new(&cluster, &reports, now_s());
+    let (reports, seals) = thread::scope(|scope| {
+        let seals = scope.spawn(|| septet_client::seals(&cluster));
+        (septet_client::status(&cluster), seals.join().unwrap_or_default())
+    });
+    let mut summary = Summary::new(&cluster, &reports, now_s());
+    check_for_rollback(&options.rollback, &cluster, seals, &mut summary);
     if !options.json {
         say(&summary);
         return Ok((summary.health as u8).into());
@@ -41,4 +48,29 @@ pub fn run(options: Options) -> Result<ExitCode> {
     say(serde_json::to_string_pretty(&summary)?);
     ensure!(reports.iter().any(Option::is_some), "no replica answers: is the cluster running?");
     Ok(ExitCode::SUCCESS)
+}
+
+/// Compares the sites' seals with the one that an earlier run remembered, and remembers the newest.
+fn check_for_rollback(
+    options: &crate::rollback::Options,
+    cluster: &Cluster,
+    seals: Vec<(Site, SealedPauses)>,
+    summary: &mut Summary,
+) {
+    let (detector, opened) = options.open(cluster);
+    for (site, sealed) in seals {
+        detector.observe(site, sealed);
+    }
+    if let Some(outcome) = options.accept(&detector) {
+        summary.put_first(Health::Ok, outcome);
+    }
+    if let Err(error) = opened.and(detector.save().map_err(Into::into)) {
+        let advice = "Check that file, or choose another folder with --state-dir.";
+        summary
+            .put_first(Health::Warning, format!("A rollback could be missed: {error}. {advice}"));
+    }
+    summary.rollback = detector.rollback();
+    if let Some(rollback) = &summary.rollback {
+        summary.put_first(Health::Critical, rollback.to_string());
+    }
 }

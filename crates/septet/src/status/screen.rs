@@ -18,13 +18,19 @@ impl Display for Summary {
             spare => format!("can take {spare} more faults"),
         };
         let (health, sites) = (format!("{:?}", self.health).to_uppercase(), self.replicas.len());
-        writeln!(f, "{health}: {} has {serving} of {sites} sites serving; {margin}", self.origin)?;
-        let expiry = self.earliest_expiry_s.map(|at_s| span(at_s.saturating_sub(self.now_s)));
+        let (origin, lost) =
+            (&self.origin, self.rollback.as_ref().map_or("", |_| "was ROLLED BACK, and "));
+        writeln!(f, "{health}: {origin} {lost}has {serving} of {sites} sites serving; {margin}")?;
+        let signatures = match self.earliest_expiry_s.map(|at_s| at_s.checked_sub(self.now_s)) {
+            Some(None) => "some signatures may have expired".into(),
+            left_s => format!("signatures good for {}", or_dash(left_s.flatten().map(span))),
+        };
+        let renewal = self.renewal_percent.map(|percent| format!(", renewal {percent}% done"));
         let [serial, period] = [or_dash(self.serial), or_dash(self.key_period)];
         writeln!(
             f,
-            "serial {serial}, key period {period}, signatures good for {}",
-            or_dash(expiry)
+            "serial {serial}, key period {period}, {signatures}{}",
+            renewal.unwrap_or_default()
         )?;
 
         let mut rows = vec![HEADING.map(String::from)];

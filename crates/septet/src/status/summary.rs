@@ -4,7 +4,7 @@
 //! so that liars alone can neither hide a fault nor frame an honest site.
 
 use crate::text::printable;
-use septet_client::{Cluster, ReplicaEntry};
+use septet_client::{Cluster, ReplicaEntry, Rollback};
 use septet_ledger::{CannotVote, Phase, Problem, ProblemKind, Site, Status};
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt, net::SocketAddr};
@@ -21,7 +21,7 @@ pub enum Health {
     Ok = 0,
     /// The promises hold, and something needs doing.
     Warning = 1,
-    /// There are more than f faults, or the signatures are about to expire.
+    /// There are more than f faults, the signatures are about to expire, or history was lost.
     Critical = 2,
 }
 
@@ -34,7 +34,9 @@ pub struct Summary {
     pub serial: Option<u32>,
     pub key_period: Option<u64>,
     pub earliest_expiry_s: Option<u64>,
+    pub renewal_percent: Option<u8>,
     pub frozen: bool,
+    pub rollback: Option<Rollback>,
     /// Negative if there are too many already.
     pub faults_to_spare: i64,
     pub replicas: Vec<Row>,
@@ -126,6 +128,10 @@ impl Summary {
             serial: version.map(|(_, serial)| serial),
             key_period: witnesses.reached(|report| Some(report.key_period)),
             earliest_expiry_s: witnesses.reached(|report| report.earliest_expiry_s),
+            renewal_percent: witnesses
+                .reached(|report| Some((100.0 * report.renewal?) as u8))
+                .map(|percent| percent.min(99)),
+            rollback: None,
             frozen: witnesses.reached(|report| Some(report.frozen)) == Some(true),
             faults_to_spare: cluster.threshold() as i64 - 1 - faults as i64,
             replicas,
@@ -138,6 +144,12 @@ impl Summary {
         summary
     }
 
+    /// Adds a finding that matters more than those so far.
+    pub fn put_first(&mut self, health: Health, advice: String) {
+        self.health = self.health.max(health);
+        self.advice.insert(0, advice);
+    }
+
     fn findings(&self, witnesses: &Witnesses) -> Vec<(Health, String)> {
         if witnesses.reports.is_empty() {
             let advice = "No replica answers: check that the sites run, and that their HTTP ports \
@@ -145,7 +157,8 @@ impl Summary {
             return vec![(Health::Critical, advice.into())];
         }
         let too_many = "There are too many faults, and updates may have stopped: bring back the \
-                        sites below. If they are lost for good, see docs/runbooks/refound.md.";
+                        sites below, with their folders as they are. Waiting loses nothing that \
+                        was saved.";
         let frozen = "Operators have frozen updates: `septet operator propose thaw` ends that.";
         let of_zone = [
             (self.faults_to_spare < 0).then(|| (Health::Critical, too_many.into())),
@@ -155,21 +168,44 @@ impl Summary {
         let of_sites = self.replicas.iter().flat_map(|row| {
             std::iter::once(row.finding(witnesses.threshold, self)).chain(row.problem_findings())
         });
-        of_zone.into_iter().chain(of_sites).flatten().collect()
+        of_zone.into_iter().chain(of_sites).chain([self.last_resort(witnesses)]).flatten().collect()
     }
 
-    /// Renewal keeps about half of the lifetime in hand.
+    /// Routine renewal keeps about half of the lifetime in hand.
     fn expiry(&self, witnesses: &Witnesses) -> Option<(Health, String)> {
         let left_s = self.earliest_expiry_s?.saturating_sub(self.now_s);
         let lifetime_s = witnesses.reached(|report| Some(report.signature_lifetime_s))?;
         let health = match u64::from(lifetime_s) / left_s.max(1) {
-            0..3 => return None,
-            3..8 => Health::Warning,
+            0..3 if self.renewal_percent.is_none() => return None,
+            0..8 => Health::Warning,
             _ => Health::Critical,
         };
-        let advice = "Signatures are not being renewed: restore a quorum, or else follow \
-                      docs/runbooks/renew-signatures.md before they expire.";
-        Some((health, advice.into()))
+        let advice = match self.renewal_percent {
+            _ if self.faults_to_spare < 0 => "Signatures are not being renewed, for lack of a \
+                quorum. With one, renewal goes on by itself, even after they have expired."
+                .into(),
+            Some(percent) => format!(
+                "Signatures are being renewed at full speed, and {percent}% are done: wait. The \
+                 apex is valid already. A name whose signature has expired gets SERVFAIL meanwhile."
+            ),
+            None => "Signatures look old, though the sites have a quorum and renew them by \
+                themselves: compare this machine's date with theirs, and look again in a minute."
+                .into(),
+        };
+        Some((health, advice))
+    }
+
+    /// Rule: a rescue cannot be undone, so it is named only while more than f sites do not answer
+    /// at all. A site that answers has its disk or can fetch one, and waiting will do.
+    fn last_resort(&self, witnesses: &Witnesses) -> Option<(Health, String)> {
+        let is_gone = |row: &&Row| row.state == State::Down && !row.unheard_by.is_empty();
+        let advice = format!(
+            "Only if {} or more sites have lost their disks for good, see \
+             docs/runbooks/renew-signatures.md. That ends this cluster, and cannot be undone.",
+            witnesses.threshold
+        );
+        let gone = self.replicas.iter().filter(is_gone).count();
+        (gone >= witnesses.threshold).then_some((Health::Critical, advice))
     }
 }
 
@@ -221,7 +257,7 @@ impl Row {
         let advice = match self.state {
             _ if self.caught_lying_by.len() >= threshold => format!(
                 "was caught lying: keep its site.log, then run `septet site recover {id} --cold` \
-                 there. If it lies again, see docs/runbooks/replace-a-site.md"
+                 there. If its next incarnation lies too, see docs/runbooks/replace-a-site.md"
             ),
             State::Down if self.unheard_by.is_empty() && summary.faults_to_spare >= 0 => {
                 "does not answer, though no peer misses it: check its HTTP port".into()
@@ -229,8 +265,14 @@ impl Row {
             State::Down => format!(
                 "is down: read its site.log, then start its warden or run `septet site start {id}`"
             ),
+            State::Up(_)
+                if self.is_faulty
+                    && self.problems.iter().any(|p| p.kind == ProblemKind::DiskFull) =>
+            {
+                "cannot write to its disk, and counts as a fault until it can".into()
+            }
             State::Up(Phase::CutOff) => {
-                "has no quorum: check its peer ports, its clock and the others".into()
+                "has no quorum: check its peer ports, its clock and the other sites".into()
             }
             State::Up(state) if state != Phase::Serving => {
                 format!("is not serving yet ({state}): wait, and read its site.log if this lasts")

@@ -112,6 +112,7 @@ impl Machine {
         let append = |file: &NamedTempFile| File::options().append(true).open(file).unwrap();
         let child = septet_warden::tether::command(Path::new(words.next().unwrap()))
             .args(words)
+            .env("STATE_DIRECTORY", self.path("state"))
             .envs(self.1)
             .current_dir(&self.0)
             .stdin(Stdio::piped())

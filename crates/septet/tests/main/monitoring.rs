@@ -56,7 +56,9 @@ fn metrics_status_and_logs_follow_an_update_and_a_recovery() {
     // A rule about a metric that does not exist would never fire.
     let rules = fs::read_to_string(repository().join("deploy/alerts.yml")).unwrap();
     let words = rules.split(|c: char| !c.is_ascii_lowercase() && c != '_');
-    for name in words.filter(|word| word.starts_with("septet_")) {
+    let is_a_replicas =
+        |word: &&str| word.starts_with("septet_") && !word.starts_with("septet_guard_");
+    for name in words.filter(is_a_replicas) {
         assert!(metrics.contains(&format!("\n{name}")), "{name}");
     }
 

@@ -89,6 +89,38 @@ fn liars_can_neither_feign_nor_hide_an_expiry() {
 }
 
 #[test]
+fn an_urgent_renewal_shows_its_progress_and_two_sites_cannot_feign_one() {
+    let renewing =
+        |report: &mut Status| (report.earliest_expiry_s, report.renewal) = (Some(0), Some(0.425));
+    assert_eq!((with(2, renewing).health, with(2, renewing).renewal_percent), (Health::Ok, None));
+    let screen = with(5, renewing).to_string();
+    assert!(screen.starts_with("CRITICAL") && screen.contains("renewal 42% done"), "{screen}");
+}
+
+#[test]
+fn no_runbook_that_ends_the_cluster_is_named_while_waiting_would_do() {
+    let troubles: [fn(&mut Status); 4] = [
+        |report| report.earliest_expiry_s = Some(0),
+        |report| (report.earliest_expiry_s, report.renewal) = (Some(0), Some(0.1)),
+        |report| (report.earliest_expiry_s, report.state) = (Some(0), Phase::CutOff),
+        |report| report.cannot_vote = Some(CannotVote::CatchingUp),
+    ];
+    let mut waiting = Vec::from(troubles.map(|trouble| with(7, trouble)));
+    // These three only have their HTTP ports closed: their peers still hear them.
+    waiting.push(summary(|reports| reports[..3].fill(None)));
+    for summary in waiting {
+        assert_eq!(summary.health, Health::Critical);
+        assert!(!summary.to_string().contains("runbooks/"), "{summary}");
+    }
+    let three_gone = summary(|reports| {
+        reports[..3].fill(None);
+        reports.iter_mut().flatten().for_each(|report| report.silent = vec![1, 2, 3]);
+    });
+    assert!(three_gone.advice[0].contains("Waiting loses nothing"));
+    assert!(three_gone.advice.last().unwrap().contains("cannot be undone"));
+}
+
+#[test]
 fn a_report_cannot_write_to_the_terminal() {
     let text = format!("\x1b[2J\nOK: all is well{}", "!".repeat(9_000));
     let screen = with(1, |report| report.recovery = Some(text.clone())).to_string();

@@ -126,7 +126,7 @@ pub fn snapshot(serial: u32) -> View {
     let trie = signer.sign_zone(&origin, &text);
     let seal = signer.seal(&origin, &trie, 1);
     let snapshot = Snapshot::new(origin, signer.key(), trie, seal);
-    View::settled(Served { snapshot, books_root: [0; 32], roster: vec![] })
+    View::settled(Served { snapshot, books_root: [0; 32], roster: vec![], pauses: None })
 }
 
 pub fn message(id: u16, opcode: u8, qtype: u8) -> Vec<u8> {

@@ -137,6 +137,30 @@ fn what_cannot_be_vouched_for_is_marked_or_refused() {
 }
 
 #[test]
+fn no_signature_is_sent_that_has_expired_by_the_newest_seal() {
+    let with_do = |mut query: Vec<u8>| {
+        let flags = query.len() - 4;
+        query[flags] = 0x80;
+        query
+    };
+    let rcode = |view: &View, query: &[u8]| id_and_rcode(&at_once(view, query).unwrap()).1;
+    let questions = [still(1), query(1, "quill.", Rtype::SOA), query(1, "none.quill.", Rtype::A)];
+    for view in [between(1, 1), View { cut_off: true, ..without_lease() }] {
+        // The zone's signatures hold from 1000 to 2000.
+        let at = |time_s| View { newest_seal_s: Some(time_s), ..view.clone() };
+        for plain in &questions {
+            let (signed, usual) = (with_do(plain.clone()), rcode(&view, plain));
+            let rcodes = [500, 2000, 2001].map(|time_s| rcode(&at(time_s), &signed));
+            assert_eq!(rcodes, [usual, usual, Rcode::SERVFAIL]);
+            assert_eq!(rcode(&at(2001), plain), usual);
+        }
+    }
+    let catching_up = View { cut_off: true, is_catching_up: true, ..without_lease() };
+    assert_eq!(rcode(&catching_up, &with_do(still(1))), Rcode::SERVFAIL);
+    assert!(is_marked(&at_once(&catching_up, &still(1)).unwrap()));
+}
+
+#[test]
 fn fences_hold_their_keys_and_no_others() {
     let mut rng = StdRng::seed_from_u64(1);
     for count in [0, 1, 2, 3, 1000] {

@@ -24,7 +24,7 @@ fn version(serial: u32, height: u64) -> View {
     let trie = signer.sign_zone(&origin, &text);
     let seal = signer.seal(&origin, &trie, height);
     let snapshot = Snapshot::new(origin, signer.key(), trie, seal);
-    View::settled(Served { snapshot, books_root: [0; 32], roster: vec![] })
+    View::settled(Served { snapshot, books_root: [0; 32], roster: vec![], pauses: None })
 }
 
 fn serving(secondaries: Secondaries) -> Fixture {

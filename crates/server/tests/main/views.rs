@@ -27,7 +27,7 @@ pub fn version(height: u64) -> Arc<Served> {
     let trie = signer.sign_zone(&origin, &text);
     let seal = signer.seal(&origin, &trie, height);
     let snapshot = Snapshot::new(origin, signer.key(), trie, seal);
-    Arc::new(Served { snapshot, books_root: [0; 32], roster: vec![] })
+    Arc::new(Served { snapshot, books_root: [0; 32], roster: vec![], pauses: None })
 }
 
 /// Exposes one height and has fenced another, under a lease that never ends.

@@ -68,6 +68,8 @@ pub struct Reply<'a> {
     /// Encoded, and the same whatever the answer.
     options: &'a [u8],
     shows: Shows,
+    /// The time of the newest seal that the server knows, if it has said.
+    pub(super) newest_seal_s: Option<u32>,
 }
 
 impl<'a> Reply<'a> {
@@ -112,6 +114,7 @@ impl<'a> Reply<'a> {
             evidence: None,
             options: &[],
             shows: Shows::Leaves,
+            newest_seal_s: None,
         }
     }
 
@@ -144,6 +147,13 @@ impl<'a> Reply<'a> {
     #[inline]
     pub fn set_options(&mut self, options: &'a [u8]) {
         self.options = options;
+    }
+
+    /// Judges the expiry of signatures by a [time](crate::Claim::time_s) from a newer seal than the
+    /// answer's own. Call it before answering.
+    #[inline]
+    pub fn set_newest_seal_time(&mut self, time_s: Option<u32>) {
+        self.newest_seal_s = time_s;
     }
 
     /// Makes this a reply with no records, which sends the client to TCP (RFC 2181 §9).

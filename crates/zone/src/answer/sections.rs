@@ -1,5 +1,8 @@
 //! Which records make an answer, a referral or a denial (RFC 1034 §4.3.2, RFC 4035 §3.1,
 //! RFC 5155 §7.2).
+//!
+//! Rule: no signature is sent that has expired by the time of the newest known seal. The answer is
+//! SERVFAIL instead, which sends a resolver to another site and stays in no cache for long.
 
 use bytes::Bytes;
 use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
@@ -23,6 +26,7 @@ pub struct Answerer {
     key_tag: u16,
     serial: u32,
     whole: bool,
+    sealed_at_s: u32,
     /// The seal's TXT and signature, encoded as a leaf so that they are served like any others.
     seal_records: Bytes,
 }
@@ -43,6 +47,7 @@ impl Answerer {
             key_tag: key.tag(),
             serial: seal.claim.serial,
             whole: seal.claim.whole,
+            sealed_at_s: seal.claim.time_s(),
             seal_records: node.encode(),
         }
     }
@@ -63,7 +68,13 @@ impl Answerer {
             reply.set_version(label_count(self.origin.as_slice()), self.serial);
         }
         let dnssec = query.edns().is_some_and(|edns| edns.dnssec_ok);
-        if !self.whole || (Sections { zone: self, lookup, dnssec, reply }).fill().is_none() {
+        let now_s = reply.newest_seal_s.unwrap_or(self.sealed_at_s);
+        let mut sections =
+            Sections { zone: self, lookup, dnssec, now_s, has_expired: false, reply };
+        if !self.whole || sections.fill().is_none() {
+            reply.fail(OptRcode::SERVFAIL);
+        } else if sections.has_expired {
+            reply.set_extended_error(ExtendedErrorCode::SIGNATURE_EXPIRED.to_int(), "");
             reply.fail(OptRcode::SERVFAIL);
         }
     }
@@ -74,6 +85,10 @@ struct Sections<'a, 'r, L> {
     zone: &'a Answerer,
     lookup: Lookup<'a, L>,
     dnssec: bool,
+    /// The time by which signatures are judged.
+    now_s: u32,
+    /// A signature in the reply has expired.
+    has_expired: bool,
     reply: &'r mut Reply<'a>,
 }
 
@@ -186,7 +201,7 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
     }
 
     fn put_address(&mut self, found: &Found<'a>, host: &'a [u8], rtype: Rtype) {
-        let before = self.reply.checkpoint();
+        let (before, had_expired) = (self.reply.checkpoint(), self.has_expired);
         match found {
             Found::Name(entry) => {
                 if let Some(rrset) = entry.leaf.rrset(rtype) {
@@ -196,8 +211,10 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
             Found::Cut(cut) => self.put_glue(&cut.leaf, host, rtype),
             Found::Nothing { .. } => {}
         }
-        if !self.reply.fits() {
+        // Addresses are optional, so one that has expired is only left out.
+        if !self.reply.fits() || self.has_expired {
             self.reply.rewind(before);
+            self.has_expired = had_expired;
         }
     }
 
@@ -231,6 +248,7 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
 
     fn put_rrsig(&mut self, section: Section, name: &'a [u8], rrset: &RrsetView, ttl: u32) {
         let Some(Signature { validity, bytes }) = rrset.signature() else { return };
+        self.has_expired |= validity.has_expired_by(self.now_s);
         let labels = label_count(name);
         let header = validity.rrsig_header(rrset.rtype, labels, rrset.ttl, self.zone.key_tag);
         self.reply.wire.put_name(name);
@@ -273,6 +291,7 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
         self.reply.count(Section::Authority);
 
         let Some(Signature { validity, bytes }) = entry.leaf.nsec3_signature() else { return };
+        self.has_expired |= validity.has_expired_by(self.now_s);
         let wire = &mut self.reply.wire;
         if !wire.put_pointer(owner_offset) {
             wire.put(&label);

@@ -23,6 +23,7 @@ use self::unsigned::Signing;
 pub use self::unsigned::{Unsigned, touched};
 use crate::key::DNSKEY_TTL_S;
 use crate::leaf::{Rrset, Signer};
+use crate::seal::SEAL_LABEL;
 use crate::trie::{Key, Overlay, Trie};
 use crate::{Leaf, Name, Node, Owner, Record, Validity, ZoneKey, nsec3};
 
@@ -181,6 +182,20 @@ impl Draft {
         let mut keys = keys.take_while(|key| until.is_none_or(|until| key < until));
         self.renewed.extend(keys.by_ref().take(max_leaves));
         keys.next()
+    }
+
+    /// Renews the leaves that validators need whatever name they ask for: the apex, the denial of
+    /// the wildcard, the seal's leaf, and those of the zone's own name servers.
+    pub fn renew_apex(&mut self) {
+        let below_apex = |label: &[u8]| nsec3::hash(&[label, self.origin.as_slice()].concat());
+        let mut keys = vec![self.apex, below_apex(SEAL_LABEL)];
+        keys.push(self.predecessor(&below_apex(b"\x01*")));
+        let servers = self.apex_node().rrset(Rtype::NS).map(|ns| ns.rdatas.clone());
+        for server in servers.into_iter().flatten().flat_map(Name::from_octets) {
+            keys.extend(server.iter_suffixes().map(|name| key_of(&name)));
+        }
+        keys.retain(|key| self.finished.get(key).is_some());
+        self.renewed.extend(keys);
     }
 
     /// Whether [`finish`](Self::finish) would change the zone. Edits that cancel out do not.

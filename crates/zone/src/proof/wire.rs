@@ -8,7 +8,7 @@ use domain::base::iana::{ExtendedErrorCode, OptionCode, Rtype};
 use super::{Identity, ProofError};
 use crate::Seal;
 use crate::answer::{FLAG_TC, Query, TCP_REPLY_BYTES, UDP_REPLY_BYTES, ZONEVERSION};
-use crate::trie::{Hash, Key, Path, read_at_most};
+use crate::trie::{Hash, Key, Path, Trie, read_at_most};
 
 /// From the range for local use (RFC 6891 §9).
 pub const OPTION_CODE: u16 = 65_207;
@@ -36,6 +36,8 @@ pub enum Wants {
     Digest,
     /// A [`Proof`] with the roster.
     ProofAndRoster,
+    /// A [`Proof`] with the roster, and the log's pauses, by which a guard detects a rollback.
+    ProofAndPauses,
 }
 
 impl Ask {
@@ -78,6 +80,8 @@ pub enum Body {
     Proof(Box<Proof>),
     /// For [`Wants::Digest`].
     Digest(Witness),
+    /// For [`Wants::ProofAndPauses`]. The entry's path leads to [`Proof::books_root`].
+    ProofAndPauses(Box<Proof>, ProvenLeaf),
 }
 
 /// The leaves behind one answer, in one sealed version.
@@ -95,16 +99,23 @@ pub struct Proof {
     pub leaves: Vec<ProvenLeaf>,
 }
 
-/// One entry of the zone's trie.
+/// One entry of a trie.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ProvenLeaf {
-    /// The NSEC3 hash of its name.
+    /// In the zone, the NSEC3 hash of its name.
     pub key: Key,
     /// The leaf. It must not be read before the path is checked.
     #[borsh(deserialize_with = "read_value")]
     pub value: Vec<u8>,
-    /// Leads to the root of the zone's trie.
+    /// Leads to the root of the trie.
     pub path: Path,
+}
+
+impl ProvenLeaf {
+    /// The entry of `trie` under `key`, if it has one.
+    pub fn of(trie: &Trie, key: &Key) -> Option<Self> {
+        Some(Self { key: *key, value: trie.get(key)?.to_vec(), path: trie.prove(key)? })
+    }
 }
 
 /// A replica's word for the leaves behind an answer. Only the channel authenticates it.

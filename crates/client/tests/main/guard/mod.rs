@@ -1,5 +1,6 @@
 //! The guard against replicas that lag, stall and lie.
 
+mod rollback;
 mod stage;
 
 use crate::{
@@ -59,12 +60,12 @@ async fn each_lie_is_discarded_and_counted_against_its_site() {
     let genuine = version(10, 10).snapshot.seal().clone();
     let unsigned = Seal { signature: [1; 64], ..version(11, 666).snapshot.seal().clone() };
     let omit = |body: &mut Body| {
-        if let Body::Proof(proof) = body {
+        if let Body::ProofAndPauses(proof, _) = body {
             proof.leaves.clear();
         }
     };
     let unwhole = |body: &mut Body| {
-        if let Body::Proof(proof) = body {
+        if let Body::ProofAndPauses(proof, _) = body {
             proof.seal = version_with(11, 666, &FIRST, |c| c.whole = false).snapshot.seal().clone();
         }
     };

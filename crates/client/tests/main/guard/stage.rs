@@ -14,11 +14,16 @@ use domain::{
     rdata::{Ns, Soa},
 };
 use futures::future::BoxFuture;
-use septet_client::guard::{Config, Guard, Mode};
+use septet_client::{
+    RollbackDetector,
+    guard::{Config, Guard, Mode},
+};
+use septet_ledger::Pauses;
 use septet_server::{Edge, Exposed, Options, Served, Server, Sockets, Updates, Verdict, View};
 use septet_zone::{
-    Claim, Snapshot, Validity,
+    Claim, Snapshot, Trie, Validity,
     answer::{Query, Transport},
+    proof::ProvenLeaf,
     testing::LocalSigner,
 };
 use std::{
@@ -40,17 +45,32 @@ pub fn version(height: u64, ink: u64) -> Served {
 }
 
 pub fn version_with(height: u64, ink: u64, roster: &[u8], edit: impl Fn(&mut Claim)) -> Served {
+    version_after(&Pauses::default(), height, ink, roster, edit)
+}
+
+/// As [`version_with`], in a history whose log has had these pauses.
+pub fn version_after(
+    pauses: &Pauses,
+    height: u64,
+    ink: u64,
+    roster: &[u8],
+    edit: impl Fn(&mut Claim),
+) -> Served {
     let text = format!(
         "quill. 60 IN SOA ns.example. op.example. {height} 1 1 1 1\nquill. 60 IN NS ns.example.\n\
          ink.quill. 60 IN NS ns{ink}.\n"
     );
     let signer = LocalSigner::new(Validity { inception: 0, expiration: u32::MAX });
     let trie = signer.sign_zone(&origin(), &text);
-    let mut claim = Claim { time_ms: now_ms(), ..signer.seal(&origin(), &trie, height).claim };
+    let metadata = Trie::from_sorted([(Pauses::KEY, borsh::to_vec(pauses).unwrap())]);
+    let root = septet_zone::seal::root(&trie.root(), &metadata.root());
+    let mut claim =
+        Claim { time_ms: now_ms(), root, ..signer.seal(&origin(), &trie, height).claim };
     edit(&mut claim);
     let sealed = seal(roster, claim);
     let snapshot = Snapshot::new(origin(), zone_key(), trie, sealed.seal);
-    Served { snapshot, books_root: [0; 32], roster: sealed.identities }
+    let pauses = ProvenLeaf::of(&metadata, &Pauses::KEY);
+    Served { snapshot, books_root: metadata.root(), roster: sealed.identities, pauses }
 }
 
 /// A replica that answers unmarked, and lets a query wait for a later version.
@@ -130,12 +150,17 @@ impl Stage {
     }
 
     pub async fn guard_of(ports: Vec<u16>, mode: Mode, in_reach: &[u8]) -> Guard {
-        let (cluster, listen) = (cluster(ports), ([127, 0, 0, 1], 0).into());
-        let config = Config { cluster, listen, mode, workers: 1, key: None, tsig_key: None };
-        let guard = Guard::start(config).unwrap();
+        let rollbacks = RollbackDetector::in_memory(&cluster(ports.clone()));
+        let guard = start_guard(ports, mode, rollbacks);
         until("the sites are in reach", async || guard.in_reach() == in_reach).await;
         guard
     }
+}
+
+pub fn start_guard(ports: Vec<u16>, mode: Mode, rollbacks: RollbackDetector) -> Guard {
+    let (cluster, listen) = (cluster(ports), ([127, 0, 0, 1], 0).into());
+    let config = Config { cluster, listen, mode, workers: 1, key: None, tsig_key: None, rollbacks };
+    Guard::start(config).unwrap()
 }
 
 pub async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {

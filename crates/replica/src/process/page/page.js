@@ -56,6 +56,7 @@ function clean(said) {
     born: number(said.born_s),
     expiry: number(said.earliest_expiry_s),
     progress: said.progress <= 1 ? number(said.progress) : undefined,
+    renewal: said.renewal <= 1 ? number(said.renewal) : undefined,
     hasLease: said.has_lease === true,
     frozen: said.frozen === true,
     recovery: text(said.recovery),
@@ -133,15 +134,18 @@ function showZone(sites, reports) {
   const spare = faults - (ids.length - sound);
   const frozen = reports.filter((report) => report?.frozen).length > faults;
   const hasProblems = reports.some((report) => report?.problems.length);
+  const [left, renewal] = [believed("expiry") - Date.now() / 1000, believed("renewal")];
   const margin = spare < 0 ? "too many faults" : `can take ${spare || "no"} more fault${spare === 1 ? "" : "s"}`;
   $("#verdict").textContent = `${sound} of ${ids.length} sites sound · ${margin}${frozen ? " · updates frozen" : ""}`;
-  $("#verdict").className = spare < 0 ? "critical" : spare < faults || frozen || hasProblems ? "warning" : "ok";
+  $("#verdict").className = spare < 0 || left < 0 ? "critical"
+    : spare < faults || frozen || hasProblems || renewal != null ? "warning" : "ok";
   // Serials wrap around, so they are ranked by height.
   const versions = reports.filter((report) => report?.serial != null && report.height != null);
   versions.sort((a, b) => b.height - a.height || b.serial - a.serial);
   $("#serial").textContent = versions[faults]?.serial ?? "–";
   $("#period").textContent = believed("period") ?? "–";
-  $("#expiry").textContent = span(believed("expiry") - Date.now() / 1000);
+  const expiry = left < 0 ? "expired" : span(left);
+  $("#expiry").textContent = renewal == null ? expiry : `${expiry} · ${Math.floor(100 * renewal)}% renewed`;
 }
 
 /** What happened between two rounds of reports. A counter that went back is a new process's. */

@@ -1,0 +1,212 @@
+//! Finds out that a cluster was rolled back as a whole, by remembering its newest seal in a file.
+//!
+//! [`SealedPauses::agrees_with`] tells whether a site's seal is of the remembered history. One that
+//! is not proves a fork, since only the cluster can seal. Even so it takes f + 1 sites to raise the
+//! alarm, or a hostile site could replay a lost history for ever after operators have given it up.
+
+use crate::{Cluster, FileError};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_ledger::{SealedPauses, Site};
+use septet_zone::{Claim, ZoneKey};
+use std::{
+    collections::BTreeMap,
+    fmt, fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::{Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard},
+    time::{Duration, UNIX_EPOCH},
+};
+
+/// The file starts with a hash of the rest. Its context also names the format.
+const CHECKSUM_CONTEXT: &str = "septet remembered seal 1";
+
+/// What a client remembers of one cluster, and what each site has shown it last.
+pub struct RollbackDetector {
+    threshold: usize,
+    state: RwLock<State>,
+    /// The file, and what it is known to hold.
+    file: Option<(PathBuf, Mutex<Memory>)>,
+}
+
+#[derive(Default)]
+struct State {
+    memory: Memory,
+    shown: BTreeMap<Site, SealedPauses>,
+    rollback: Option<Rollback>,
+}
+
+/// The content of the file.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Memory {
+    newest: Option<SealedPauses>,
+    /// The seal of another history that f + 1 sites have shown. Accepting it makes it the newest.
+    rival: Option<SealedPauses>,
+}
+
+/// The finding that f + 1 sites serve a history which lacks the remembered version.
+#[derive(Clone, Debug, PartialEq, serde::Serialize)]
+pub struct Rollback {
+    /// The height of the remembered version. [`RollbackDetector::accept`] asks for it.
+    pub lost_height: u64,
+    /// Its serial.
+    pub lost_serial: u32,
+    /// Its Unix time.
+    pub lost_time_s: u32,
+    /// The sites that have shown the other history.
+    pub sites: Vec<Site>,
+}
+
+impl fmt::Display for Rollback {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { lost_height, lost_serial, lost_time_s, sites } = self;
+        let date = UNIX_EPOCH + Duration::from_secs((*lost_time_s).into());
+        write!(
+            f,
+            "The cluster was rolled back: the history at sites {sites:?} lacks the version that was \
+             seen here before (height {lost_height}, serial {lost_serial}, sealed at {}), so saved \
+             updates may be missing. Keep every disk, and read docs/runbooks/rollback.md. To give \
+             up the lost history, run this command once with --accept-rollback {lost_height}.",
+            humantime::format_rfc3339_seconds(date)
+        )
+    }
+}
+
+impl RollbackDetector {
+    /// One that remembers nothing once it is dropped.
+    pub fn in_memory(cluster: &Cluster) -> Self {
+        Self { threshold: cluster.threshold(), state: RwLock::default(), file: None }
+    }
+
+    /// Reads this cluster's file in `folder`. If that fails, the error is returned beside a
+    /// detector that starts afresh, and a damaged file is kept under another name.
+    pub fn open(folder: &Path, cluster: &Cluster, key: &ZoneKey) -> (Self, Option<FileError>) {
+        // The key outlives a re-founding and every change of address.
+        let path = folder.join(format!("{}.seal", hex::encode(key.0)));
+        let (memory, error) = match Memory::read(&path) {
+            Ok(memory) => (memory, None),
+            Err(error) => (Memory::default(), Some(FileError::new(&path, error))),
+        };
+        let state = RwLock::new(State { memory: memory.clone(), ..State::default() });
+        (Self { state, file: Some((path, memory.into())), ..Self::in_memory(cluster) }, error)
+    }
+
+    /// Takes a verified seal that `site` has shown. False if it is of another history.
+    pub fn observe(&self, site: Site, sealed: SealedPauses) -> bool {
+        let state = self.read();
+        let agrees = state.memory.agrees_with(&sealed);
+        if state.shown.get(&site).is_none_or(|last| last.seal != sealed.seal) {
+            drop(state);
+            let mut state = self.write();
+            state.shown.insert(site, sealed);
+            state.reconsider(self.threshold);
+        }
+        agrees
+    }
+
+    /// Present for as long as f + 1 sites show another history.
+    pub fn rollback(&self) -> Option<Rollback> {
+        self.read().rollback.clone()
+    }
+
+    /// Gives up the remembered history for the one that the sites have shown. False, and nothing
+    /// changes, unless a rollback was found and `lost_height` is the one that it named.
+    pub fn accept(&self, lost_height: u64) -> bool {
+        let state = &mut *self.write();
+        let Memory { newest, rival } = &mut state.memory;
+        let is_named = newest.as_ref().is_some_and(|newest| newest.height() == lost_height);
+        let Some(rival) = rival.take_if(|_| is_named) else { return false };
+        *newest = Some(rival);
+        state.reconsider(self.threshold);
+        true
+    }
+
+    /// Writes the file and flushes it, if there is anything new to remember.
+    pub fn save(&self) -> Result<(), FileError> {
+        let Some((path, saved)) = &self.file else { return Ok(()) };
+        let mut saved = saved.lock().unwrap_or_else(PoisonError::into_inner);
+        let memory = self.read().memory.clone();
+        if memory != *saved {
+            memory.write(path).map_err(|error| FileError::new(path, error))?;
+            *saved = memory;
+        }
+        Ok(())
+    }
+
+    fn read(&self) -> RwLockReadGuard<'_, State> {
+        self.state.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn write(&self) -> RwLockWriteGuard<'_, State> {
+        self.state.write().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    fn reconsider(&mut self, threshold: usize) {
+        let Self { memory, shown, rollback } = self;
+        let (same, other): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            shown.iter().partition(|(_, sealed)| memory.agrees_with(sealed));
+        *rollback = None;
+        let Some(newest) = &memory.newest else {
+            return memory.newest = highest_confirmed(&same, threshold);
+        };
+        if let Some(rival) = highest_confirmed(&other, threshold) {
+            let claim @ Claim { height: lost_height, serial: lost_serial, .. } = newest.seal.claim;
+            let sites = other.into_keys().copied().collect();
+            *rollback =
+                Some(Rollback { lost_height, lost_serial, lost_time_s: claim.time_s(), sites });
+            if memory.rival.as_ref().is_none_or(|known| !known.agrees_with(&rival)) {
+                memory.rival = Some(rival);
+            }
+        } else if let Some(next) = same.into_values().max_by_key(|sealed| sealed.height())
+            && next.height() > newest.height()
+        {
+            *memory = Memory { newest: Some(next.clone()), rival: None };
+        }
+    }
+}
+
+/// The highest seal with which those of `threshold` sites agree, its own included.
+fn highest_confirmed(
+    shown: &BTreeMap<&Site, &SealedPauses>,
+    threshold: usize,
+) -> Option<SealedPauses> {
+    let is_confirmed = |sealed: &&SealedPauses| {
+        shown.values().filter(|other| other.agrees_with(sealed)).count() >= threshold
+    };
+    shown.values().copied().filter(is_confirmed).max_by_key(|sealed| sealed.height()).cloned()
+}
+
+impl Memory {
+    fn agrees_with(&self, sealed: &SealedPauses) -> bool {
+        self.newest.as_ref().is_none_or(|newest| newest.agrees_with(sealed))
+    }
+
+    fn read(path: &Path) -> io::Result<Self> {
+        let bytes = match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
+            bytes => bytes?,
+        };
+        match bytes.split_first_chunk() {
+            Some((sum, body)) if *sum == blake3::derive_key(CHECKSUM_CONTEXT, body) => {
+                borsh::from_slice(body)
+            }
+            _ => {
+                fs::rename(path, path.with_extension("damaged"))?;
+                Err(io::Error::other("its checksum is wrong, so it was renamed to *.damaged"))
+            }
+        }
+    }
+
+    /// Several programs may share the file, so each writes under a temporary name of its own.
+    fn write(&self, path: &Path) -> io::Result<()> {
+        let (folder, body) = (path.parent().unwrap_or(path), borsh::to_vec(self)?);
+        fs::create_dir_all(folder)?;
+        let readable = std::os::unix::fs::PermissionsExt::from_mode(0o644);
+        let mut file = tempfile::Builder::new().permissions(readable).tempfile_in(folder)?;
+        file.write_all(&[&blake3::derive_key(CHECKSUM_CONTEXT, &body)[..], &body].concat())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        fs::File::open(folder)?.sync_all()
+    }
+}

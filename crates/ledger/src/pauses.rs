@@ -1,0 +1,125 @@
+//! The log's longest pauses, by which a client tells whether two seals belong to one history.
+//!
+//! A cluster that is restored from a snapshot goes on from an old block, at today's date. Its log
+//! thus has a pause at the height where it forked, and the history that was lost has none there, or
+//! a shorter one. So every version lists the longest pauses in its log, and two seals are in one
+//! history only if their lists agree up to the lower of their heights.
+//!
+//! Rule: two seals of one history always agree, whatever the leaders and the clocks did. Time only
+//! decides which pauses are listed. The comparison itself reads no clock.
+
+use crate::{Version, books};
+use borsh::{BorshDeserialize, BorshSerialize};
+use septet_zone::{
+    Name, Seal, ZoneKey,
+    proof::ProvenLeaf,
+    seal,
+    trie::{Hash, Overlay},
+};
+
+/// The list travels with each proof to a guard, so it is kept to about 500 bytes.
+const MAX_PAUSES: usize = 32;
+/// An idle log has several blocks in this time, and no cluster is restored so fast.
+const MIN_PAUSE_MS: u64 = 1_000;
+
+/// The time between two consecutive blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Pause {
+    /// The height of the second block.
+    height: u64,
+    length_ms: u64,
+}
+
+/// Every pause of a log that is longer than some limit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pauses {
+    /// That limit. It rises whenever the list overflows.
+    forgotten_ms: u64,
+    /// In order of height.
+    list: Vec<Pause>,
+}
+
+impl Pauses {
+    /// The key of their entry in the metadata trie.
+    pub const KEY: septet_zone::trie::Key = books::PAUSES;
+
+    /// Notes that the block at `height` is dated `length_ms` from its parent, later or earlier.
+    pub fn note(&mut self, height: u64, length_ms: u64) {
+        self.list.push(Pause { height, length_ms });
+        let shortest_ms = self.list.iter().map(|pause| pause.length_ms).min();
+        if self.list.len() > MAX_PAUSES {
+            self.forgotten_ms = self.forgotten_ms.max(shortest_ms.unwrap_or(0));
+        }
+        self.list.retain(|pause| pause.length_ms > self.forgotten_ms);
+    }
+
+    /// As [`Self::note`], in the ledger's state. The first block always makes the entry.
+    pub(crate) fn note_in(metadata: &mut Overlay, height: u64, length_ms: u64) {
+        let entry = metadata.get(&Self::KEY);
+        if length_ms >= MIN_PAUSE_MS || entry.is_none() {
+            let mut pauses: Self = entry.map(books::decode).unwrap_or_default();
+            pauses.note(height, length_ms);
+            metadata.put(Self::KEY, Some(books::encode(&pauses)));
+        }
+    }
+
+    /// Reads them from `entry`, if its path leads to the root of a sealed metadata trie.
+    pub fn proven_by(entry: &ProvenLeaf, metadata_root: &Hash) -> Option<Self> {
+        let is_proven = entry.path.root(&Self::KEY, &entry.value) == *metadata_root;
+        is_proven.then(|| borsh::from_slice(&entry.value).ok())?
+    }
+}
+
+/// A verified seal, with the pauses that it covers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedPauses {
+    /// The seal.
+    pub seal: Seal,
+    /// Those of its version.
+    pub pauses: Pauses,
+}
+
+impl SealedPauses {
+    /// The height of its version.
+    pub fn height(&self) -> u64 {
+        self.seal.claim.height
+    }
+
+    /// False proves that neither version descends from the other.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        let height = self.height().min(other.height());
+        let forgotten_ms = self.pauses.forgotten_ms.max(other.pauses.forgotten_ms);
+        let [ours, theirs] = [self, other].map(|sealed| {
+            let pauses = sealed.pauses.list.iter();
+            pauses.filter(move |pause| pause.height <= height && pause.length_ms > forgotten_ms)
+        });
+        ours.eq(theirs)
+    }
+}
+
+/// All that it takes to check a version's pauses with the zone key alone.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PausesProof {
+    seal: Seal,
+    /// Of the zone and of the metadata.
+    roots: [Hash; 2],
+    entry: ProvenLeaf,
+}
+
+impl PausesProof {
+    /// The proof for `version`.
+    pub fn of(version: &Version) -> Option<Self> {
+        let state = version.state();
+        let entry = ProvenLeaf::of(&state.books, &Pauses::KEY)?;
+        let roots = [state.zone.root(), state.books.root()];
+        Some(Self { seal: version.seal().clone(), roots, entry })
+    }
+
+    /// None unless `key` sealed it.
+    pub fn verify(self, origin: &Name, key: &ZoneKey) -> Option<SealedPauses> {
+        let Self { seal, roots: [zone, metadata], entry } = self;
+        let is_sealed = seal.claim.root == seal::root(&zone, &metadata) && seal.verify(origin, key);
+        let pauses = Pauses::proven_by(&entry, &metadata).filter(|_| is_sealed)?;
+        Some(SealedPauses { seal, pauses })
+    }
+}

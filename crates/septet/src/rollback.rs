@@ -1,0 +1,58 @@
+//! The options with which `septet guard` and `septet status` remember a cluster's newest seal.
+
+use anyhow::{Result, anyhow};
+use septet_client::{Cluster, RollbackDetector};
+use std::{env, path::PathBuf};
+
+/// Where to remember the seal, and whether to give it up.
+#[derive(Debug, clap::Args)]
+#[group(id = "rollback")]
+pub struct Options {
+    /// Where the newest seal is remembered, to detect a rollback of the cluster
+    /// [default: $STATE_DIRECTORY, $XDG_STATE_HOME/septet or ~/.local/state/septet]
+    #[arg(long, value_name = "DIR")]
+    state_dir: Option<PathBuf>,
+    /// Give up the history that a rollback has lost. The report of the rollback names HEIGHT
+    #[arg(long, value_name = "HEIGHT")]
+    accept_rollback: Option<u64>,
+}
+
+impl Options {
+    /// Always gives a detector. The error says why it remembers nothing from earlier runs.
+    pub fn open(&self, cluster: &Cluster) -> (RollbackDetector, Result<()>) {
+        match (cluster.zone_key(), self.folder()) {
+            (Ok(key), Some(folder)) => {
+                let (detector, error) = RollbackDetector::open(&folder, cluster, &key);
+                (detector, error.map_or(Ok(()), |error| Err(error.into())))
+            }
+            (Ok(_), None) => {
+                (RollbackDetector::in_memory(cluster), Err(anyhow!("HOME is not set")))
+            }
+            // Nothing is sealed before the key is made.
+            (Err(_), _) => (RollbackDetector::in_memory(cluster), Ok(())),
+        }
+    }
+
+    /// Carries out `--accept-rollback`, if it was given, and says what came of it.
+    pub fn accept(&self, detector: &RollbackDetector) -> Option<String> {
+        let height = self.accept_rollback?;
+        Some(match detector.accept(height) {
+            true => {
+                format!("Accepted the rollback: the history up to height {height} is given up.")
+            }
+            false => {
+                format!("Ignored --accept-rollback: no rollback from height {height} is known.")
+            }
+        })
+    }
+
+    fn folder(&self) -> Option<PathBuf> {
+        let variable = |name| env::var_os(name).and_then(|dirs| env::split_paths(&dirs).next());
+        let variable = |name| variable(name).filter(|dir| dir.is_absolute());
+        let of_user =
+            || variable("XDG_STATE_HOME").or_else(|| Some(variable("HOME")?.join(".local/state")));
+        (self.state_dir.clone())
+            .or_else(|| variable("STATE_DIRECTORY"))
+            .or_else(|| Some(of_user()?.join("septet")))
+    }
+}

@@ -1,0 +1,81 @@
+//! Stops that outlast the signatures. The cluster first runs under libfaketime, 30 days ago.
+
+use crate::harness::{Machine, Ports, Running, dig, wait_for};
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+/// Founds a cluster in the past with a zone of so many delegations, and stops it.
+fn found_long_ago(machine: &Machine, options: &str, delegations: usize) {
+    let mut zone = "$TTL 60\n@ SOA ns.example. a.example. 1 1 1 1 1\n@ NS ns.example.\n".to_owned();
+    zone.extend((0..delegations).map(|k| format!("d{k} NS ns.example.\n")));
+    machine.write("zone", &zone);
+    let line = format!("up --zone zone --origin quill. {options}");
+    let library = machine.shell("ls /usr/lib/*/faketime/libfaketimeMT.so.1");
+    let past =
+        format!("env LD_PRELOAD={} FAKETIME=-30d FAKETIME_DONT_FAKE_MONOTONIC=1", library.trim());
+    let mut up = machine.spawn_under(&past, &line);
+    wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
+    up.stop(Signal::SIGTERM);
+}
+
+fn start(machine: &Machine, site: u8) -> Running {
+    machine.spawn(&format!("site run --quiet --dir c/site-{site} --refresh off"))
+}
+
+fn status(machine: &Machine) -> Value {
+    serde_json::from_str(&machine.run("status --cluster c/cluster.json --json", "").stdout).unwrap()
+}
+
+/// Whether what `dig` printed has signatures, all of which still hold.
+fn is_signed_for_today(machine: &Machine, reply: &str) -> bool {
+    let now = machine.shell("date -u +%Y%m%d%H%M%S");
+    let records = reply.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    let signatures = records.filter(|words| words.get(3) == Some(&"RRSIG"));
+    let holds = Vec::from_iter(signatures.map(|words| words[8] > now.trim()));
+    !holds.is_empty() && !holds.contains(&false)
+}
+
+#[test]
+fn the_apex_is_valid_from_the_first_seal_and_the_rest_is_renewed_while_updates_are_saved() {
+    let (machine, ports) = (Machine::new(), Ports::claim());
+    let options = format!("--dir c --sites 4 --refresh off --port {}", ports.base);
+    found_long_ago(&machine, &options, 30_000);
+    let _sites = [1, 2, 3, 4].map(|site| start(&machine, site));
+    let ask = |question: &str| dig("127.0.0.1", ports.base + 1, &format!("+dnssec {question}"));
+
+    wait_for("a new seal", || {
+        is_signed_for_today(&machine, &ask("_seal.quill. TXT")).then_some(())
+    });
+    for question in ["quill. DNSKEY", "quill. SOA", "quill. NS", "quill. A", "d7.quill. NS"] {
+        let reply = ask(question);
+        let is_withheld = question.starts_with("d7") && reply.contains("EDE: 7");
+        assert!(is_signed_for_today(&machine, &reply) || is_withheld, "{reply}");
+    }
+    let added = machine.update("c", "r1", "", "update add new.quill. 60 NS ns.example.\nsend\n");
+    assert_eq!(added.code, Some(0), "{added:?}");
+    wait_for("the renewal to end", || {
+        let status = status(&machine);
+        assert!(!status["advice"].to_string().contains("runbooks"), "{status}");
+        (status["health"] == "ok").then_some(())
+    });
+    assert!((0..20).all(|k| is_signed_for_today(&machine, &ask(&format!("d{k}.quill. NS")))));
+}
+
+#[test]
+fn a_site_that_was_away_sends_no_expired_signature_while_it_catches_up() {
+    let (machine, ports) = (Machine::new(), Ports::claim());
+    let options = format!("--dir c --sites 4 --refresh off --port {}", ports.base);
+    found_long_ago(&machine, &options, 5_000);
+    let peers = [1, 2, 3].map(|site| start(&machine, site));
+    let is_renewed =
+        || is_signed_for_today(&machine, &dig("127.0.0.1", ports.base + 1, "+dnssec quill. SOA"));
+    wait_for("a new seal", || is_renewed().then_some(()));
+    let _away = (peers, start(&machine, 4));
+    let port = ports.base + 4;
+    wait_for("site 4 to catch up", || {
+        let reply = dig("127.0.0.1", port, "+dnssec quill. DNSKEY");
+        let is_new = is_signed_for_today(&machine, &reply);
+        assert!(is_new || !reply.contains("RRSIG"), "{reply}");
+        is_new.then_some(())
+    });
+}

@@ -1,0 +1,48 @@
+# Finding out that the whole cluster was rolled back
+
+## The problem
+
+All seven sites were stopped, copied, run, and put back to the copy. The cluster went on, a saved name was gone, the same
+serial named two zones, and `septet status` said OK. No replica can know, since every witness was rolled back with it.
+Only a client that has seen the lost history can. An idle zone is sealed every 2 s, so remembering a height is not enough:
+the restored cluster soon grows past it.
+
+## Options
+
+| | Kept by the cluster | Finds |
+|---|---|---|
+| Remember the height | Nothing | A rollback, until the cluster has grown past it |
+| A Merkle log of all seals, as in Certificate Transparency | 32 bytes or more for each version, for ever: 100 MB a day at 40 versions a second | Every fork |
+| Checkpoints that thin out with age | Some kilobytes | A fork, unless it was short and the client comes back late |
+| A new timeline whenever a replica starts, as in PostgreSQL or Couchbase | An entry for each start. There are 1,000 recoveries a day, and a hostile site can add more | A restore from disk, but not of a running virtual machine |
+| **The log's longest pauses** | 524 bytes at most | A fork whose snapshot is older than the 33rd longest pause |
+
+## The choice
+
+A restored log goes on from an old block at today's date. So it has a pause at the fork, as long as the snapshot was old,
+and the lost history has none there, or a shorter one. The sealed state lists every pause above a limit, as a height and a
+length. The limit starts at 1 s, and rises whenever there would be more than 32. Two seals of one history list the same
+pauses up to the lower of their heights, above the higher of their limits. That comparison is the whole check. It needs no
+ancestry proof, gives the same verdict however late the client comes, and cannot accuse a single history whatever the
+clocks did.
+
+Forgetting the *shortest* pause, and not the oldest, is what makes it safe from hostile leaders. They can make any number of
+pauses, but none longer than voters accept, so they cannot push a real restore off the list.
+
+The list is an entry of the metadata trie, proven by its Merkle path, so the seal's format is unchanged. A guard gets it with
+every proof. Fetching it only when it changes would save those bytes, but would leave the guard unable to judge an answer
+just after each pause.
+
+A disagreement is proof by itself, yet the alarm takes f + 1 sites. Otherwise one hostile site could replay the lost history
+for ever after operators had accepted the new one.
+
+A guard that finds a rollback answers SERVFAIL. Marked answers would keep the zone up, but resolvers ignore the mark, and the
+guard promises that no serial goes back.
+
+## What it misses
+
+- A snapshot that, when it is restored, is younger than the limit.
+- Machines that are restored with their clocks, if those are set right only after the cluster has passed the client's height.
+- A client that has only seen versions from before the snapshot, or from after the restore.
+- A guard that has never seen the cluster can be handed a higher seal of the lost history before three sites have answered.
+  It then follows that seal's roster until the cluster has grown past it, or the guard is restarted.
