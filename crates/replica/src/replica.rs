@@ -288,6 +288,7 @@ impl Replica {
         let loader = Loader { cluster: &shared.cluster, history: Some(history), serials };
         let (mut store, own) =
             Store::open(ctx.child("store"), self.store_limits, loader, 0, &shared.problems).await?;
+        let mut fetcher = fetch::Fetcher::default();
         let version = match store.inherit(own, &self.sources, loader).await? {
             Found::Genesis(state) => return Ok((store, state)),
             Found::Sealed(version) => version,
@@ -295,7 +296,7 @@ impl Replica {
                 *shared.fetched.lock() = Some(0.0);
                 let checkpoint = |tries| store.keep_remains(tries);
                 if let Some(version) =
-                    fetch::newer_than(ctx, shared, 0, &mut tries, checkpoint).await
+                    fetcher.newer_than(ctx, shared, 0, &mut tries, checkpoint).await
                 {
                     store.replace(&version).await?;
                     break version;

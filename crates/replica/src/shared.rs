@@ -179,10 +179,15 @@ impl Shared {
 impl Shared {
     /// That of a replica of site 7 that has not begun to run, and whose uptime stands still.
     pub fn for_test() -> Arc<Self> {
+        Self::for_test_with(0)
+    }
+
+    /// As [`Self::for_test`], in a cluster whose zone has so many delegations.
+    pub fn for_test_with(delegations: usize) -> Arc<Self> {
         let folder = tempfile::tempdir().unwrap();
         crate::secrets::create(folder.path(), 1).unwrap();
         let config = crate::Config {
-            cluster: septet_ledger::testing::Log::new(1, 0).cluster,
+            cluster: septet_ledger::testing::Log::new(1, delegations).cluster,
             site: 7,
             incarnation: 1,
             vault: Arc::new(crate::secrets::Folder::open(folder.path(), 1).unwrap()),

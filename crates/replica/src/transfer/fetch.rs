@@ -3,6 +3,11 @@
 //! It starts from whatever tries the replica has, and descends only where their hashes differ
 //! from the sealed ones. So an old or damaged disk, or a transfer that broke off, is not wasted.
 //! A source that lies or fails is dropped, and a slow one's parts are given to others as well.
+//!
+//! Rule: one correct peer that holds a newer version is enough, whatever the others do. An attempt
+//! has no time limit while more than f sources serve it, since one of them is correct. With fewer
+//! it has one, and the next attempts take each peer's version in turn, with a limit that doubles
+//! in each round. All that has been fetched is kept from one attempt to the next.
 
 use super::{
     Reply, Request,
@@ -13,12 +18,12 @@ use crate::{Runtime, shared::Shared, watched::Watched};
 use anyhow::bail;
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
-use septet_ledger::{Summary, Version};
+use septet_ledger::{Site, Summary, Version};
 use septet_zone::{
     Claim,
     trie::{Hash, Subtree, Trie},
 };
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 /// Each has one request under way, so between distant sites their number sets the speed. Under a
 /// tight limit so many would wait their turn for longer than a source keeps an idle one open.
@@ -33,93 +38,144 @@ const OLD_SEAL_MS: u64 = 10_000;
 const SLOW_RATIO: u64 = 8;
 /// Checkpoints take no more of the disk than this. A transfer that is faster makes none.
 const CHECKPOINT_BYTES_PER_S: u64 = 20 << 20;
+/// The time limit of an attempt with few sources doubles at most so often.
+const MAX_DOUBLINGS: u32 = 6;
+
+type Offer<E> = (Source<E>, Summary);
 
 pub fn part_limit(shared: &Shared) -> Duration {
     PART_LIMIT + shared.timing.certification
 }
 
-/// Asks every peer for its newest version. The answers come newest first.
-pub async fn survey<E: Runtime>(
+/// Asks every peer for its newest version. The answers come newest first, one for each site.
+pub async fn survey<E: Runtime>(ctx: &E, shared: &Arc<Shared>, limit: Duration) -> Vec<Offer<E>> {
+    // With f + 1 answers one is honest.
+    survey_until(ctx, shared, limit, |offers| offers.len() > shared.cluster.faults()).await
+}
+
+/// Asks both ports of each site at once. Slower peers get little more time once it has `enough`.
+async fn survey_until<E: Runtime>(
     ctx: &E,
     shared: &Arc<Shared>,
     limit: Duration,
-) -> Vec<(Source<E>, Summary)> {
-    let ask = |site| async move {
-        let mut source = Source::new(ctx.child("source"), shared.clone(), site);
+    enough: impl Fn(&[Offer<E>]) -> bool,
+) -> Vec<Offer<E>> {
+    let ports = |site| {
+        [Source::new, Source::on_other_port].map(|at| at(ctx.child("source"), shared.clone(), site))
+    };
+    let ask = |mut source: Source<E>| async move {
         source.newest(limit).await.ok().map(|summary| (source, summary))
     };
-    let mut answers: FuturesUnordered<_> = shared.peers().map(ask).collect();
-    let mut offers = Vec::new();
-    let mut deadline = ctx.current() + 2 * limit;
+    let mut answers: FuturesUnordered<_> = shared.peers().flat_map(ports).map(ask).collect();
+    let (mut offers, mut deadline) = (Vec::new(), ctx.current() + limit);
     loop {
         select! {
             answer = answers.next() => match answer {
                 Some(offer) => offers.extend(offer),
-                None => break,
+                None => return offers,
             },
-            _ = ctx.sleep_until(deadline) => break,
+            _ = ctx.sleep_until(deadline) => return offers,
         }
-        // With f + 1 answers one is honest. The version that it names will not stay for long.
-        if offers.len() > shared.cluster.faults() {
+        offers
+            .sort_by_key(|(source, it)| (Reverse(it.seal.claim.height), source.is_on_other_port()));
+        let mut sites = BTreeSet::new();
+        offers.retain(|(source, _)| sites.insert(source.site));
+        if enough(&offers) {
             deadline = deadline.min(ctx.current() + shared.timing.retry);
         }
     }
-    offers.sort_by_key(|(_, summary)| Reverse(summary.seal.claim.height));
-    offers
 }
 
-/// Turns `tries` into a version above `height`, or as nearly as the peers in reach allow. Now and
-/// then during a slow transfer, `checkpoint` is given what has come so far.
-pub async fn newer_than<Kept: Future<Output = ()>>(
-    ctx: &impl Runtime,
-    shared: &Arc<Shared>,
-    height: u64,
-    tries: &mut [Trie; 2],
-    checkpoint: impl Fn([Trie; 2]) -> Kept,
-) -> Option<Arc<Version>> {
-    // Nothing else can help now, so this waits even for a network far slower than its setting.
-    let mut offers = survey(ctx, shared, part_limit(shared)).await;
-    let newer = offers.iter().map(|offer| &offer.1).filter(|s| s.seal.claim.height > height);
-    // Liars can neither choose an old version for us, nor one that only they hold.
-    let summary = newer.take(shared.cluster.faults() + 1).last()?.clone();
-    let Claim { height, time_ms, .. } = summary.seal.claim;
-    for site in shared.peers().filter(|site| offers.iter().all(|offer| offer.0.site != *site)) {
-        shared.pass_over(site, "it offered no version in time");
-    }
-    for (source, _) in
-        offers.extract_if(.., |offer| offer.1.seal.claim.time_ms + OLD_SEAL_MS < time_ms)
-    {
-        shared.pass_over(source.site, "it offered an old seal");
-    }
-    tracing::info!(height, sources = offers.len(), "fetching a version");
+/// What one attempt to fetch a version passes on to the next.
+#[derive(Default)]
+pub struct Fetcher {
+    /// The site whose version was tried last, or zero. Nothing while all goes well.
+    last_tried: Option<Site>,
+    /// How often every peer has had its turn.
+    rounds: u32,
+}
 
-    let mut work = Work::new(std::mem::take(tries), &summary, shared.cluster.faults());
-    work.sources.extend(offers.iter().map(|offer| (offer.0.site, 0)));
-    let job = Arc::new(Job { shared: shared.clone(), height, work: Watched::new(work) });
-    let started = ctx.current();
-    let spawn = |(source, is_spare)| {
-        let job = job.clone();
-        ctx.child("fetch")
-            .dedicated()
-            .spawn(move |ctx| async move { job.draw_on(&ctx, source, is_spare).await })
-    };
-    let is_tight = shared.allowance.bytes_per_s().is_some_and(|limit| limit < TIGHT_BYTES_PER_S);
-    let connections = if is_tight { CONNECTIONS_UNDER_TIGHT_LIMIT } else { CONNECTIONS_PER_SOURCE };
-    let twins = offers.iter().flat_map(|offer| (1..connections).map(|_| (offer.0.twin(), true)));
-    let (twins, sources): (Vec<_>, _) = (twins.collect(), offers.len());
-    let firsts = offers.into_iter().map(|(source, _)| (source, false));
-    let workers: Vec<_> = firsts.chain(twins).map(spawn).collect();
-    job.oversee(ctx, sources, checkpoint).await;
-    workers.iter().for_each(|worker| worker.abort());
-    job.name_the_slow();
-    let bytes;
-    (*tries, bytes) = job.work.with(|work| (work.tries.clone(), work.fetched_bytes));
-    *shared.fetched.lock() = None;
+impl Fetcher {
+    /// Chooses among the `newer` versions, which come newest first.
+    fn choose<E: Runtime>(&mut self, newer: &[Offer<E>], faults: usize) -> Option<Summary> {
+        // Liars can choose neither a version that only they hold, nor an old one while 2f + 1 answer.
+        if let (None, Some((_, summary))) = (self.last_tried, newer.get(faults)) {
+            self.last_tried = Some(0);
+            return Some(summary.clone());
+        }
+        let has_had_turn = |site| Some(site) <= self.last_tried;
+        let (next, summary) =
+            newer.iter().min_by_key(|(it, _)| (has_had_turn(it.site), it.site))?;
+        self.rounds += u32::from(has_had_turn(next.site));
+        self.last_tried = Some(next.site);
+        Some(summary.clone())
+    }
 
-    let version = Version::verify(&shared.cluster, tries.clone(), summary.seal).ok();
-    let elapsed = ctx.current().duration_since(started).unwrap_or_default();
-    tracing::info!(bytes, ?elapsed, complete = version.is_some(), "fetching has ended");
-    version.map(Arc::new)
+    /// Makes one attempt to turn `tries` into a version above `height`. Now and then during a slow
+    /// transfer, `checkpoint` is given what has come so far.
+    pub async fn newer_than<E: Runtime, Kept: Future<Output = ()>>(
+        &mut self,
+        ctx: &E,
+        shared: &Arc<Shared>,
+        height: u64,
+        tries: &mut [Trie; 2],
+        checkpoint: impl Fn([Trie; 2]) -> Kept,
+    ) -> Option<Arc<Version>> {
+        let faults = shared.cluster.faults();
+        let newer =
+            |offers: &[Offer<E>]| offers.partition_point(|it| it.1.seal.claim.height > height);
+        // After a failure, quick peers must not keep the only correct holder from being heard.
+        let needed = if self.last_tried.is_some() { faults + 1 } else { 1 };
+        let enough = |offers: &[Offer<E>]| offers.len() > faults && newer(offers) >= needed;
+        // Nothing else can help now, so this waits even for a network far slower than its setting.
+        let mut offers = survey_until(ctx, shared, part_limit(shared), enough).await;
+        let summary = self.choose(&offers[..newer(&offers)], faults)?;
+        let Claim { height, time_ms, .. } = summary.seal.claim;
+        for site in shared.peers().filter(|site| offers.iter().all(|offer| offer.0.site != *site)) {
+            shared.pass_over(site, "it offered no version in time");
+        }
+        for (source, _) in
+            offers.extract_if(.., |offer| offer.1.seal.claim.time_ms + OLD_SEAL_MS < time_ms)
+        {
+            shared.pass_over(source.site, "it offered an old seal");
+        }
+        tracing::info!(height, sources = offers.len(), "fetching a version");
+
+        let mut work = Work::new(std::mem::take(tries), &summary, faults);
+        work.sources.extend(offers.iter().map(|offer| (offer.0.site, 0)));
+        let job = Arc::new(Job { shared: shared.clone(), height, work: Watched::new(work) });
+        let started = ctx.current();
+        let spawn = |(source, is_spare)| {
+            let job = job.clone();
+            ctx.child("fetch")
+                .dedicated()
+                .spawn(move |ctx| async move { job.draw_on(&ctx, source, is_spare).await })
+        };
+        let is_tight =
+            shared.allowance.bytes_per_s().is_some_and(|limit| limit < TIGHT_BYTES_PER_S);
+        let connections =
+            if is_tight { CONNECTIONS_UNDER_TIGHT_LIMIT } else { CONNECTIONS_PER_SOURCE };
+        let twins =
+            offers.iter().flat_map(|offer| (1..connections).map(|_| (offer.0.twin(), true)));
+        let twins: Vec<_> = twins.collect();
+        let firsts = offers.into_iter().map(|(source, _)| (source, false));
+        let workers: Vec<_> = firsts.chain(twins).map(spawn).collect();
+        let limit = part_limit(shared) * (2 << self.rounds.min(MAX_DOUBLINGS));
+        job.oversee(ctx, limit, checkpoint).await;
+        workers.iter().for_each(|worker| worker.abort());
+        job.name_the_slow();
+        if job.work.with(|work| work.is_done() && work.sources.len() > faults) {
+            *self = Self::default();
+        }
+        let bytes;
+        (*tries, bytes) = job.work.with(|work| (work.tries.clone(), work.fetched_bytes));
+        *shared.fetched.lock() = None;
+
+        let version = Version::verify(&shared.cluster, tries.clone(), summary.seal).ok();
+        let elapsed = ctx.current().duration_since(started).unwrap_or_default();
+        tracing::info!(bytes, ?elapsed, complete = version.is_some(), "fetching has ended");
+        version.map(Arc::new)
+    }
 }
 
 struct Job {
@@ -129,17 +185,21 @@ struct Job {
 }
 
 impl Job {
-    /// Returns when the version is here, or when those that are left of the `sources` may all be
-    /// hostile and could drip for ever. The next attempt asks everyone again.
+    /// Returns when the version is here or no source is left. Sources that may all be hostile
+    /// could drip for ever, so they have only `limit`.
     async fn oversee<Kept: Future<Output = ()>>(
         &self,
         ctx: &impl Runtime,
-        sources: usize,
+        limit: Duration,
         checkpoint: impl Fn([Trie; 2]) -> Kept,
     ) {
-        let too_few = self.shared.cluster.faults().min(sources - 1);
-        let mut kept_at = ctx.current();
+        let (mut kept_at, mut deadline) = (ctx.current(), None);
         loop {
+            if self.work.with(|work| work.sources.len() <= self.shared.cluster.faults())
+                && ctx.current() > *deadline.get_or_insert(ctx.current() + limit)
+            {
+                return;
+            }
             let (fraction, tries) = self.work.with(|work| (work.fraction(), work.tries.clone()));
             *self.shared.fetched.lock() = Some(fraction);
             let interval = Duration::from_secs(1 + tries[0].size_bytes() / CHECKPOINT_BYTES_PER_S);
@@ -148,7 +208,7 @@ impl Job {
                 kept_at = ctx.current();
             }
             select! {
-                _ = self.work.until(|work| work.is_done() || work.sources.len() <= too_few) => return,
+                _ = self.work.until(|work| work.is_done() || work.sources.is_empty()) => return,
                 _ = ctx.sleep(PROGRESS_INTERVAL) => {},
             }
         }

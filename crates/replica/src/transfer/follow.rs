@@ -7,9 +7,9 @@ use super::{Reply, Request, fetch, serve::WAIT_FOR_STEP, source::Source};
 use crate::{Runtime, pipeline::Fetched, shared::Shared, watched::Watched};
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;
-use futures::future::{join, join_all};
+use futures::future::{join_all, join4};
 use septet_ledger::{Site, Step};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
 /// A source is asked at least every so many pauses, however well things seem to go.
@@ -21,8 +21,9 @@ const STEPS_LIMIT: Duration = Duration::from_secs(5);
 pub struct Follower {
     shared: Arc<Shared>,
     pipeline: mpsc::Sender<Fetched>,
-    /// The sources that, when last asked, no longer had the steps that this replica needs.
-    lacking: Watched<BTreeSet<Site>>,
+    /// The sources that, when last asked, no longer had the steps that this replica needs,
+    /// each with the height that it asked from.
+    lacking: Watched<BTreeMap<Site, u64>>,
 }
 
 impl Follower {
@@ -32,7 +33,8 @@ impl Follower {
 
     pub async fn run(&self, ctx: impl Runtime) {
         let following = join_all(self.shared.peers().map(|site| self.follow(&ctx, site)));
-        join(join(self.catch_up(&ctx), following), self.close_gaps(&ctx)).await;
+        let looking = join_all(self.shared.peers().map(|site| self.try_other_port(&ctx, site)));
+        join4(self.catch_up(&ctx), following, looking, self.close_gaps(&ctx)).await;
     }
 
     /// Waits for a height that f + 1 peers have. What fewer have may be a liar's to withhold, and
@@ -49,32 +51,51 @@ impl Follower {
     async fn follow(&self, ctx: &impl Runtime, site: Site) {
         let mut source = Source::new(ctx.child("source"), self.shared.clone(), site);
         loop {
-            // One that is not in force has no blocks to go by, and lives on steps alone.
-            let (after, wait) = (self.shared.sealed.height(), !self.shared.is_in_force());
-            let again =
-                match source.ask(Request::Steps { after, wait }, WAIT_FOR_STEP + STEPS_LIMIT).await
-                {
-                    Ok(Reply::Steps(steps, more)) => {
-                        self.lacking.with(|sites| sites.remove(&site));
-                        match self.offer(steps).await {
-                            Ok(is_further) => is_further && (more || wait),
-                            Err(lie) => {
-                                self.shared.blame(site, lie);
-                                ctx.sleep(REST_AFTER_LIE).await;
-                                false
-                            }
-                        }
-                    }
-                    Ok(_) => {
-                        self.lacking.update(|sites| sites.insert(site));
-                        false
-                    }
-                    Err(_) => false,
-                };
-            if !again {
+            // A candidate takes no part in consensus yet, so it long-polls its peers for steps.
+            if !self.poll(ctx, &mut source, !self.shared.is_in_force()).await {
                 self.pause(ctx).await;
             }
         }
+    }
+
+    /// While no new version comes, also asks the site's other incarnation, which may be the only
+    /// one that holds the next.
+    async fn try_other_port(&self, ctx: &impl Runtime, site: Site) {
+        loop {
+            let before = self.shared.sealed.height();
+            ctx.sleep(self.shared.timing.retry * PAUSES_BETWEEN_POLLS).await;
+            if self.shared.sealed.height() == before {
+                let mut source =
+                    Source::on_other_port(ctx.child("other"), self.shared.clone(), site);
+                while self.poll(ctx, &mut source, false).await {}
+            }
+        }
+    }
+
+    /// Asks for steps once. True if the source is worth asking again at once.
+    async fn poll(
+        &self,
+        ctx: &impl Runtime,
+        source: &mut Source<impl Runtime>,
+        wait: bool,
+    ) -> bool {
+        let (after, site) = (self.shared.sealed.height(), source.site);
+        match source.ask(Request::Steps { after, wait }, WAIT_FOR_STEP + STEPS_LIMIT).await {
+            Ok(Reply::Steps(steps, more)) => {
+                // What one port of the site has just said is not undone by the other's silence.
+                self.lacking.with(|sites| sites.retain(|of, asked| *of != site || *asked == after));
+                match self.offer(steps).await {
+                    Ok(is_further) => return is_further && (more || wait),
+                    Err(lie) => {
+                        self.shared.blame(site, lie);
+                        ctx.sleep(REST_AFTER_LIE).await;
+                    }
+                }
+            }
+            Ok(_) => _ = self.lacking.update(|sites| sites.insert(site, after)),
+            Err(_) => {}
+        }
+        false
     }
 
     /// True if the steps got this replica further.
@@ -110,7 +131,7 @@ impl Follower {
     /// Fetches a whole version when no source's steps help, or when f + 1 lack them. So a liar can
     /// neither cause that much work, nor prevent it by handing out old steps one at a time.
     async fn close_gaps(&self, ctx: &impl Runtime) {
-        let (shared, mut unfinished) = (&self.shared, None);
+        let (shared, mut fetcher, mut unfinished) = (&self.shared, fetch::Fetcher::default(), None);
         loop {
             self.lacking.until(|sites| !sites.is_empty()).await;
             let before = shared.sealed.height();
@@ -123,12 +144,12 @@ impl Follower {
             }
             let own = || Some(shared.sealed.get()?.state().clone()).map(|s| [s.zone, s.books]);
             let mut tries = unfinished.take().or_else(own).unwrap_or_default();
-            match fetch::newer_than(ctx, shared, height, &mut tries, |_| async {}).await {
+            match fetcher.newer_than(ctx, shared, height, &mut tries, |_| async {}).await {
                 Some(version) => {
                     let height = version.height();
                     let _ = self.pipeline.send(Fetched::Whole(version)).await;
                     shared.sealed.after(height - 1).await;
-                    self.lacking.with(BTreeSet::clear);
+                    self.lacking.with(BTreeMap::clear);
                 }
                 None => unfinished = Some(tries),
             }

@@ -12,6 +12,8 @@ pub mod follow;
 mod history;
 pub mod serve;
 mod source;
+#[cfg(test)]
+mod tests;
 mod work;
 
 pub use allowance::Allowance;
@@ -50,7 +52,7 @@ impl Table {
 #[derive(BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum Request {
-    /// The source's newest version.
+    /// The source's newest version, which it pins as for `Part`.
     Newest,
     /// The steps after a height. With `wait`, the source waits a while for one.
     Steps { after: u64, wait: bool },

@@ -126,7 +126,11 @@ impl Server {
     ) -> Option<Reply> {
         let sealed = &self.shared.sealed;
         match request {
-            Request::Newest => Some(Reply::Newest(sealed.get()?.summary().into())),
+            Request::Newest => {
+                let newest = sealed.get()?;
+                *pinned = self.history.version(newest.height());
+                Some(Reply::Newest(newest.summary().into()))
+            }
             Request::Steps { after, wait } => {
                 if wait {
                     select! {

@@ -22,6 +22,15 @@ impl<E: Runtime> Source<E> {
         Self { site, ctx, shared, connection: None, other_port: false }
     }
 
+    /// A source that begins at the site's other port, where its candidate listens if it has one.
+    pub fn on_other_port(ctx: E, shared: Arc<Shared>, site: Site) -> Self {
+        Self { other_port: true, ..Self::new(ctx, shared, site) }
+    }
+
+    pub fn is_on_other_port(&self) -> bool {
+        self.other_port
+    }
+
     /// Another connection to the same incarnation.
     pub fn twin(&self) -> Self {
         let twin = Self::new(self.ctx.child("twin"), self.shared.clone(), self.site);
@@ -56,7 +65,17 @@ impl<E: Runtime> Source<E> {
         Some(card.transfer_address(card.member.incarnation ^ u64::from(other_port)))
     }
 
+    /// A kept connection that fails says nothing about the source, which closes idle ones. So the
+    /// same port is dialled once more. Every request may be repeated.
     async fn exchange(&mut self, request: Request) -> anyhow::Result<Reply> {
+        let was_kept = self.connection.is_some();
+        match self.exchange_once(&request).await {
+            Err(_) if was_kept => self.exchange_once(&request).await,
+            reply => reply,
+        }
+    }
+
+    async fn exchange_once(&mut self, request: &Request) -> anyhow::Result<Reply> {
         // It is taken out, so that an exchange that is cancelled half way leaves none behind.
         let (address, mut sink, mut stream) = match self.connection.take() {
             Some(connection) => connection,
@@ -85,9 +104,9 @@ impl<E: Runtime> Source<E> {
         }
     }
 
-    /// The site's newest version, checked.
+    /// The newest version at this port, checked.
     pub async fn newest(&mut self, limit: Duration) -> anyhow::Result<Summary> {
-        let Reply::Newest(summary) = self.ask_either_port(|| Request::Newest, limit).await? else {
+        let Reply::Newest(summary) = self.ask(Request::Newest, limit).await? else {
             bail!("it has no version")
         };
         let checked = summary.verify(&self.shared.cluster);

@@ -1,0 +1,161 @@
+//! Fetching and following, against peers that the test plays on a simulated network.
+
+use super::{fetch::Fetcher, follow::Follower, *};
+use crate::pipeline::Fetched;
+use commonware_macros::select;
+use commonware_runtime::{
+    Clock, Listener, Network, Runner as _, Spawner, Supervisor,
+    deterministic::{Context, Runner},
+};
+use septet_ledger::{Site, Version, testing::Log};
+use std::time::Duration;
+
+/// What one transfer port does.
+#[derive(Clone, Copy, PartialEq)]
+enum Play {
+    /// It holds the newest version, and no steps.
+    Ahead,
+    /// As `Ahead`, but it has a place for one connection only.
+    Crowded,
+    /// As `Ahead`, but it closes a connection that has been idle for a second.
+    Impatient,
+    /// As `Ahead`, but it is a second away.
+    Distant,
+    /// It holds only the oldest version.
+    Behind,
+    /// It accepts connections, and never answers.
+    Silent,
+    /// It offers the middle version, and answers each request for a part of it just in time with
+    /// an outline that leads nowhere.
+    Stalling,
+}
+
+/// Three versions of a zone that takes several chunks.
+fn versions() -> [Arc<Version>; 3] {
+    let mut log = Log::serving(1, 3000);
+    [(); 3].map(|()| {
+        log.idle(100_000);
+        Arc::new(log.versions.last().unwrap().0.clone())
+    })
+}
+
+fn reply(version: &Version, request: Request, chunk_bytes: usize) -> Reply {
+    match request {
+        Request::Newest => Reply::Newest(version.summary().into()),
+        Request::Steps { after, .. } if after >= version.height() => Reply::Steps(vec![], false),
+        Request::Part { height, table, prefix } if height == version.height() => {
+            let trie = [&version.state().zone, &version.state().books][table as usize];
+            let outline = outline_if_large(trie, prefix, chunk_bytes);
+            outline.map_or_else(|| Reply::Chunk(trie.chunk(prefix).into()), Reply::Outline)
+        }
+        Request::Hold => Reply::Noted,
+        _ => Reply::Lacking,
+    }
+}
+
+async fn converse(
+    ctx: Context,
+    play: Play,
+    version: Arc<Version>,
+    (mut sink, mut stream): (impl Sink, impl Stream),
+) -> anyhow::Result<()> {
+    let seconds = Duration::from_secs;
+    loop {
+        let (_, request): Envelope = select! {
+            request = receive(&mut stream, MAX_REQUEST_BYTES) => request?,
+            _ = ctx.sleep(seconds(if play == Play::Impatient { 1 } else { 10 })) => return Ok(()),
+        };
+        let stalls = play == Play::Stalling && matches!(request, Request::Part { .. });
+        match play {
+            Play::Silent => continue,
+            Play::Distant => ctx.sleep(seconds(1)).await,
+            _ if stalls => ctx.sleep(seconds(5)).await,
+            _ => {}
+        }
+        send(&mut sink, &reply(&version, request, if stalls { 1 } else { CHUNK_BYTES })).await?;
+    }
+}
+
+/// Plays each (site, incarnation), and gives the state of a replica that has the oldest version.
+async fn stage(ctx: &Context, all: &[Arc<Version>; 3], cast: &[(Site, u64, Play)]) -> Arc<Shared> {
+    let shared = Shared::for_test_with(3000);
+    shared.sealed.set(Some(all[0].clone()));
+    for &(site, incarnation, play) in cast {
+        let card = all[0].state().affairs.roster.card(site).unwrap();
+        let mut listener = ctx.bind(card.transfer_address(incarnation)).await.unwrap();
+        let version = match play {
+            Play::Behind => all[0].clone(),
+            Play::Stalling => all[1].clone(),
+            _ => all[2].clone(),
+        };
+        ctx.child("port").spawn(move |ctx| async move {
+            let places = Arc::new(tokio::sync::Semaphore::new(match play {
+                Play::Crowded => 1,
+                _ => 100,
+            }));
+            while let Ok((_, sink, stream)) = listener.accept().await {
+                let Ok(place) = places.clone().try_acquire_owned() else { continue };
+                let version = version.clone();
+                ctx.child("connection").spawn(move |ctx| async move {
+                    let _ended = converse(ctx, play, version, (sink, stream)).await;
+                    drop(place);
+                });
+            }
+        });
+    }
+    shared
+}
+
+/// How many attempts a replica with an empty disk needs to get the newest version.
+fn attempts(cast: &'static [(Site, u64, Play)]) -> usize {
+    let all = versions();
+    Runner::timed(Duration::from_secs(120)).start(|ctx| async move {
+        let (shared, mut fetcher) = (stage(&ctx, &all, cast).await, Fetcher::default());
+        let (height, mut tries) = (all[0].height(), Default::default());
+        for attempt in 1..=10 {
+            let fetched = fetcher.newer_than(&ctx, &shared, height, &mut tries, |_| async {}).await;
+            if fetched.is_some_and(|version| version.height() == all[2].height()) {
+                return attempt;
+            }
+        }
+        panic!("it never got the version");
+    })
+}
+
+#[test]
+fn peers_that_are_behind_do_not_end_a_fetch() {
+    use Play::*;
+    let cast = &[(1, 1, Distant), (2, 1, Distant), (3, 1, Behind), (4, 1, Behind), (5, 1, Behind)];
+    assert_eq!(attempts(cast), 1);
+}
+
+#[test]
+fn one_peer_among_silent_ones_is_enough_even_if_it_has_closed_the_connection() {
+    use Play::*;
+    assert_eq!(attempts(&[(1, 1, Silent), (1, 2, Silent), (2, 1, Impatient), (3, 1, Silent)]), 1);
+}
+
+#[test]
+fn a_source_that_refuses_spare_connections_is_kept() {
+    assert_eq!(attempts(&[(4, 1, Play::Crowded)]), 1);
+}
+
+#[test]
+fn two_peers_that_stall_each_cost_one_attempt() {
+    use Play::*;
+    assert_eq!(attempts(&[(1, 1, Stalling), (2, 1, Stalling), (3, 1, Behind), (4, 1, Distant)]), 4);
+}
+
+#[test]
+fn a_follower_finds_the_only_holder_on_its_sites_other_port() {
+    let all = versions();
+    Runner::timed(Duration::from_secs(10)).start(|ctx| async move {
+        let behind = (1..=6).map(|site| (site, 1, Play::Behind));
+        let cast: Vec<_> = behind.chain([(3, 2, Play::Ahead)]).collect();
+        let (pipeline, mut fetched) = tokio::sync::mpsc::channel(1);
+        let follower = Follower::new(stage(&ctx, &all, &cast).await, pipeline);
+        ctx.child("follow").spawn(|ctx| async move { follower.run(ctx).await });
+        let Some(Fetched::Whole(version)) = fetched.recv().await else { panic!("no version") };
+        assert_eq!(version.height(), all[2].height());
+    });
+}
