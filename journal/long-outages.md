@@ -54,12 +54,10 @@ So an outage that outlasts a period still restarts each survivor once. So does o
 
 In the check's seed 32 a flooding site is recovered. In one run that had not ended after six minutes. Its candidate shares 24 connections at each
 peer with the flooder, asked for ten, and dropped a source as soon as one was refused. Now it fetches over the connection that it already has, and
-over as many more as it gets. In three runs the cold recovery then took 13 to 30 s. Only that seed shows this: it has no test of its own.
+over as many more as it gets. In three runs the cold recovery then took 13 to 30 s. A test now plays a source with one place.
 
-**That mend has a fault, found by reading after the last check, and not yet mended.** If at most f peers answer and another is silent, the survey
-outlasts the 10 s for which a source keeps an idle connection. The fetch then begins on a closed one, and drops that source, at every attempt.
-So a replica that needs a whole version gets none until f + 1 peers answer, or the silent ones refuse. Before, it did. The mend is to dial the
-same port once more when a kept connection fails, with a test of one peer that answers among silent ones.
+That mend had a fault. If at most f peers answered and another was silent, the survey outlasted the 10 s for which a source keeps an idle
+connection, and every fetch began on a closed one. [few-sources.md](few-sources.md) has the mend.
 
 ## What we guessed wrong
 

@@ -67,6 +67,10 @@ pub enum CannotVote {
     CatchingUp,
     /// The roster names another incarnation of its site.
     NotInRoster,
+    /// Its disk is full or failing. It answers marked until the disk takes writes again.
+    DiskFailing,
+    /// Its disk has lost versions that it had stored, and no peer has supplied them yet.
+    LostVersions,
     /// A reason that this release does not know.
     #[serde(other)]
     Other,

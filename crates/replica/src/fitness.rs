@@ -1,9 +1,12 @@
-//! Finds out whether this replica's disk has lost votes that it cast.
+//! Finds out whether this replica's disk has lost votes that it cast, or versions that it stored.
 //!
 //! Rule: a replica without its vote journal is a new incarnation, or it might vote twice in a view.
 //! An old copy of a journal looks as sound as the real one, so the replica keeps a [`Mark`] of how
 //! far its journal reaches in two other places: with its secrets, and with its peers. It signs the
 //! peers' copies, so one peer is enough to convict the disk, and no peer can frame it.
+//!
+//! Rule: a replica that has lost stored versions does not vote until it has them again. If all sites
+//! had lost them, say to a backup, their votes would otherwise begin a second history.
 
 use crate::{
     Runtime, encode,
@@ -18,9 +21,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
 use commonware_runtime::Error;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
-use septet_ledger::Site;
+use septet_ledger::{CannotVote, ProblemKind, Site};
 use septet_threshold::OneTimeKey;
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 /// A disk that goes back by less than this, and no more, is not found out.
 pub const MARK_INTERVAL: Duration = Duration::from_millis(500);
@@ -30,13 +33,41 @@ pub const MARK_INTERVAL: Duration = Duration::from_millis(500);
 #[error("this incarnation cannot go on")]
 pub struct Unfit;
 
-/// The vote journal of `epoch` reaches `view`.
+/// Classes the failure to read something that an incarnation cannot do without.
+pub trait OrUnfit<T> {
+    /// Adds [`Unfit`] if the file is missing or its contents are bad. Any other I/O error, such as
+    /// EIO or EACCES, proves no loss, and the next run may succeed.
+    fn or_unfit(self) -> anyhow::Result<T>;
+}
+
+impl<T> OrUnfit<T> for anyhow::Result<T> {
+    fn or_unfit(self) -> Self {
+        self.map_err(|error| {
+            let cause = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
+            let is_loss = cause.is_none_or(|cause| cause.kind() == io::ErrorKind::NotFound);
+            if is_loss { error.context(Unfit) } else { error }
+        })
+    }
+}
+
+/// The view of a mark that no journal reaches, so that its epoch sees no further vote.
+const DAMAGED: u64 = u64::MAX;
+
+/// The vote journal of `epoch` reaches `view`, and a version at `height` is stored.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub struct Mark {
     epoch: u64,
     view: u64,
+    pub height: u64,
+}
+
+impl Mark {
+    /// All that either of the two says.
+    fn and(self, other: Self) -> Self {
+        Self { height: self.height.max(other.height), ..self.max(other) }
+    }
 }
 
 /// A mark, as peers keep it.
@@ -77,7 +108,7 @@ pub async fn run(
     shared: Arc<Shared>,
     keyring: Arc<Keyring>,
 ) -> anyhow::Result<()> {
-    let kept = keyring.mark().context(Unfit)?;
+    let kept = keyring.mark().or_unfit()?;
     check(&ctx, &shared, kept, "its secrets show").await?;
     let own = SignedMark::new(kept, keyring.identity());
     let marks = Watched::new(Marks { own, highest_heard: kept, heard_from: Default::default() });
@@ -86,19 +117,26 @@ pub async fn run(
             _ = marks.until(|marks| marks.heard_from.len() + 1 >= shared.cluster.quorum()) => {},
             _ = ctx.sleep(shared.timing.certification) => {},
         }
-        let heard = marks.with(|marks| marks.highest_heard);
+        let heard = marks.with(|marks| marks.highest_heard).and(kept);
+        // The peers forget their marks when they restart, so the evidence is kept first.
+        if heard != kept {
+            keyring.set_mark(heard)?;
+        }
         check(&ctx, &shared, heard, "a peer shows").await?;
+        marks.update(|marks| marks.own = SignedMark::new(heard, keyring.identity()));
+        regain(&shared, heard.height).await;
         let at_start = reach(&ctx, &shared).await?;
         shared.disk_is_sound.set(true);
         loop {
             ctx.sleep(MARK_INTERVAL).await;
             check_one_time_key(&shared, &keyring)?;
-            let mark = reach(&ctx, &shared).await?;
-            if mark > marks.with(|marks| marks.own.mark) {
-                marks.update(|marks| marks.own = SignedMark::new(mark, keyring.identity()));
+            let (reached, own) = (reach(&ctx, &shared).await?, marks.with(|marks| marks.own.mark));
+            let mark = own.and(reached);
+            if mark != own {
                 keyring.set_mark(mark)?;
+                marks.update(|marks| marks.own = SignedMark::new(mark, keyring.identity()));
             }
-            if mark > at_start {
+            if (reached.epoch, reached.view) > (at_start.epoch, at_start.view) {
                 shared.has_voted.set(true);
             }
         }
@@ -106,6 +144,33 @@ pub async fn run(
     select! {
         failure = vouch_and_mark => failure,
         _ = transfer::exchange_marks(&ctx, &shared, &marks) => Ok(()),
+        (epoch, finding) = shared.damaged_votes.wait(Option::take) => {
+            let own = marks.with(|marks| marks.own.mark);
+            keyring.set_mark(Mark { epoch: epoch.max(own.epoch), view: DAMAGED, ..own })?;
+            Err(finding)
+        },
+    }
+}
+
+/// Passes on an error of the vote journal of `epoch`. If it is damage, [`run`] first records that
+/// and then ends the replica: Simplex cuts damage off, so that the next run would not see it.
+pub async fn record(shared: &Shared, epoch: u64, error: anyhow::Error) -> anyhow::Error {
+    if !error.is::<Unfit>() {
+        return error;
+    }
+    shared.damaged_votes.set(Some((epoch, error)));
+    std::future::pending().await
+}
+
+/// Waits until the replica has stored a version at `height` or above.
+async fn regain(shared: &Shared, height: u64) {
+    let stored = shared.stored.height();
+    if stored < height {
+        let text = format!("steps/ and images/ end at height {stored}, but had reached {height}");
+        shared.problems.raise(ProblemKind::DamagedFile, text);
+        shared.disk_fault.set(Some(CannotVote::LostVersions));
+        shared.stored.after(height - 1).await;
+        shared.disk_fault.set(None);
     }
 }
 
@@ -114,30 +179,36 @@ async fn check(ctx: &impl Runtime, shared: &Shared, mark: Mark, who: &str) -> an
     // It never votes in an epoch before that of its stored version.
     if mark.epoch < stored_epoch
         || views(ctx, mark.epoch).await?.last() >= Some(&mark.view)
-        || mark == Mark::default()
+        || (mark.epoch, mark.view) == (0, 0)
     {
         return Ok(());
     }
-    let Mark { epoch, view } = mark;
-    let loss = anyhow::anyhow!(
-        "its disk has gone back: {who} that it got to view {view} of epoch {epoch}, \
-         and its vote journal ends before that"
-    );
+    let (Mark { epoch, view, .. }, journal) = (mark, journal_of(mark.epoch));
+    let loss = match view {
+        DAMAGED => {
+            anyhow::anyhow!("its vote journal is damaged: an earlier run found that in {journal}")
+        }
+        _ => anyhow::anyhow!(
+            "its disk has gone back: {who} that it got to view {view} of epoch {epoch}, \
+             and its vote journal {journal} ends before that"
+        ),
+    };
     Err(loss.context(Unfit))
 }
 
-/// How far the journal reaches. Its very last view may not have reached the disk yet.
+/// How far the store and the journal reach. The very last view may not have reached the disk yet.
 async fn reach(ctx: &impl Runtime, shared: &Shared) -> anyhow::Result<Mark> {
     let epoch = shared.head.with(|head| head.progress.epoch);
     let view = views(ctx, epoch).await?.into_iter().nth_back(1);
-    Ok(view.map_or_else(Mark::default, |view| Mark { epoch, view }))
+    let (epoch, view) = view.map_or((0, 0), |view| (epoch, view));
+    Ok(Mark { epoch, view, height: shared.stored.height() })
 }
 
 /// Simplex keeps a file for each recent view, named by its number.
 async fn views(ctx: &impl Runtime, epoch: u64) -> anyhow::Result<Vec<u64>> {
     let names = match ctx.scan(&journal_of(epoch)).await {
         Err(Error::PartitionMissing(_)) => Vec::new(),
-        names => names.context("cannot list the vote journal").context(Unfit)?,
+        names => names.with_context(|| format!("cannot list {}", journal_of(epoch)))?,
     };
     let number = |name: Vec<u8>| Some(u64::from_be_bytes(name.try_into().ok()?));
     let mut views: Vec<u64> = names.into_iter().filter_map(number).collect();
@@ -152,5 +223,89 @@ fn check_one_time_key(shared: &Shared, keyring: &Keyring) -> anyhow::Result<()> 
     match member.filter(|member| member.identity == shared.identity && shared.caught_up.get()) {
         Some(member) => keyring.one_time_secret(&OneTimeKey(member.one_time_key)).map(drop),
         None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{process::open_secrets_on, secrets};
+    use commonware_runtime::{
+        Clock, Listener, Network, Runner, Spawner, Supervisor, deterministic,
+    };
+
+    type Context = deterministic::Context;
+
+    /// Runs the check as a start does. Gives nothing if it vouches for the disk.
+    async fn start(
+        ctx: &Context,
+        shared: &Arc<Shared>,
+        keyring: &Arc<Keyring>,
+    ) -> Option<anyhow::Error> {
+        select! {
+            ended = run(ctx.child("fitness"), shared.clone(), keyring.clone()) => ended.err(),
+            _ = ctx.sleep(Duration::from_secs(5)) => None,
+        }
+    }
+
+    fn with_replica<F: Future<Output = ()>>(
+        test: impl FnOnce(Context, Arc<Shared>, Arc<Keyring>) -> F,
+    ) {
+        let dir = tempfile::tempdir().unwrap();
+        secrets::create(dir.path(), 1).unwrap();
+        let vault = Arc::new(secrets::Folder::open(dir.path(), 1).unwrap());
+        let keyring = Arc::new(Keyring::open(vault).unwrap());
+        let mut shared = Shared::for_test();
+        Arc::get_mut(&mut shared).unwrap().identity = keyring.identity().verifying_key().to_bytes();
+        deterministic::Runner::default().start(|ctx| test(ctx, shared, keyring));
+    }
+
+    #[test]
+    fn a_peers_evidence_outlasts_that_peer_and_a_restart() {
+        with_replica(|ctx, shared, keyring| async move {
+            assert!(start(&ctx, &shared, &keyring).await.is_none());
+            let address = shared.head.get().affairs.roster.card(1).unwrap().transfer_address(1);
+            let mut listener = ctx.bind(address).await.unwrap();
+            let mark = SignedMark::new(Mark { epoch: 0, view: 9, height: 0 }, keyring.identity());
+            let peer = ctx.child("peer").spawn(move |_| async move {
+                let (_, mut sink, stream) = listener.accept().await.unwrap();
+                transfer::send(&mut sink, &transfer::Reply::Mark(mark)).await.unwrap();
+                (sink, stream)
+            });
+            assert!(start(&ctx, &shared, &keyring).await.unwrap().is::<Unfit>());
+            drop(peer.await);
+            assert!(start(&ctx, &shared, &keyring).await.unwrap().is::<Unfit>());
+        });
+    }
+
+    #[test]
+    fn damage_to_the_vote_journal_is_remembered() {
+        with_replica(|ctx, shared, keyring| async move {
+            shared.damaged_votes.set(Some((0, anyhow::anyhow!("torn").context(Unfit))));
+            for _ in 0..2 {
+                assert!(start(&ctx, &shared, &keyring).await.unwrap().is::<Unfit>());
+            }
+        });
+    }
+
+    /// A folder in a file's place gives an error other than "not found", even to root.
+    #[test]
+    fn a_file_that_cannot_be_read_is_no_loss_but_a_missing_one_is() {
+        for name in ["secrets/1/identity", "data/stamp"] {
+            let (dir, shared) = (tempfile::tempdir().unwrap(), Shared::for_test());
+            let [secrets, data, file] = ["secrets", "data", name].map(|it| dir.path().join(it));
+            [&secrets, &data].iter().for_each(|dir| std::fs::create_dir(dir).unwrap());
+            let open = |is_new| {
+                let (files, owner) = (Arc::new(crate::files::OsFiles), (&*shared.cluster, 7, 1));
+                open_secrets_on(files, &mut rand::rng(), &secrets, &data, owner, is_new).err()
+            };
+            assert!(open(true).is_none());
+            std::fs::remove_file(&file).unwrap();
+            let missing = open(false).unwrap();
+            std::fs::create_dir(&file).unwrap();
+            let unreadable = open(false).unwrap();
+            assert!(missing.is::<Unfit>() && !unreadable.is::<Unfit>(), "{unreadable:#}");
+            assert!([missing, unreadable].iter().all(|error| format!("{error:#}").contains(name)));
+        }
     }
 }

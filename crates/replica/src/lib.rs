@@ -22,6 +22,7 @@ mod admission;
 mod budget;
 mod clock;
 mod conduct;
+mod disk_failure;
 pub mod files;
 mod fitness;
 mod fresh;

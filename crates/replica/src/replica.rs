@@ -1,9 +1,10 @@
 //! Puts the stages together.
 
 use crate::{
-    Conduct, Date, Runtime,
+    Conduct, Date, Runtime, Unfit,
     budget::Budgets,
     clock::{self, Clocked},
+    fitness::OrUnfit,
     fresh::{Exposer, Freshness, Policy, Uptime},
     intake::Intake,
     links,
@@ -24,10 +25,11 @@ use anyhow::anyhow;
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_cryptography::ed25519::PrivateKey;
-use commonware_runtime::Handle;
+use commonware_runtime::{Handle, Spawner, Supervisor};
 use futures::future::select_all;
 use septet_ledger::{
-    Affairs, Cluster, Phase, ProblemKind, Progress, Site, SiteCard, State, Status, Version,
+    Affairs, CannotVote, Cluster, Phase, ProblemKind, Progress, Site, SiteCard, State, Status,
+    Version,
 };
 use septet_server::{Exposed, Serials, Verdict};
 use std::{net::IpAddr, sync::Arc, time::Duration};
@@ -75,7 +77,7 @@ pub struct Replica {
     notary: Arc<Notary>,
     pub(crate) freshness: Arc<Freshness>,
     exposed: Exposed,
-    policy: Policy,
+    pub(crate) policy: Policy,
     pub(crate) uptime: Uptime,
     listen: IpAddr,
     store_limits: StoreLimits,
@@ -102,7 +104,7 @@ impl Replica {
             store_limits,
         } = config;
         anyhow::ensure!(cluster.group.contains(site), "the genesis file has no site {site}");
-        let keyring = Arc::new(Keyring::open(vault)?);
+        let keyring = Arc::new(Keyring::open(vault).or_unfit()?);
         let affairs = Affairs::at_genesis(&cluster);
         let card = affairs.roster.card(site).expect("checked above").clone();
         let shared = Arc::new(Shared {
@@ -120,6 +122,8 @@ impl Replica {
             serials,
             caught_up: Watched::default(),
             disk_is_sound: Watched::default(),
+            disk_fault: Watched::default(),
+            damaged_votes: Watched::default(),
             has_voted: Watched::default(),
             allowance: Default::default(),
             fetched: Default::default(),
@@ -199,7 +203,11 @@ impl Replica {
     /// Gives its leases back, so that nobody waits for them to run out. All that it answers
     /// afterwards is marked.
     pub async fn surrender(&self) {
-        self.freshness.surrender().await;
+        let disk_fault = &self.shared.disk_fault;
+        commonware_macros::select! {
+            _ = self.freshness.surrender() => {},
+            _ = disk_fault.until(|fault| *fault == Some(CannotVote::DiskFailing)) => {},
+        }
     }
 
     /// What it is doing.
@@ -209,6 +217,7 @@ impl Replica {
         let (Head { progress, affairs, .. }, fetched) = (shared.head.get(), *shared.fetched.lock());
         let key = affairs.zone_key(&shared.cluster);
         let (state, fraction) = match () {
+            _ if shared.disk_fault.get() == Some(CannotVote::DiskFailing) => (Phase::CutOff, None),
             _ if fetched.is_some() => (Phase::CatchingUp, fetched),
             _ if progress.digest == [0; 32] => (Phase::Starting, None),
             _ if !shared.caught_up.get() => (Phase::CatchingUp, None),
@@ -263,17 +272,23 @@ impl Replica {
         }
     }
 
-    /// Runs until something fails that a replica must not survive, such as a write.
-    pub async fn run<E: Runtime>(&self, ctx: E) -> anyhow::Error {
-        let ctx = Clocked::steady(ctx, self.uptime.clone());
-        let tasks = match self.start(&ctx).await {
-            Ok(tasks) => tasks,
-            Err(error) => return error,
-        };
-        match select_all(tasks).await.0 {
+    /// Runs until something fails that a replica must not survive, such as a write. If the disk
+    /// takes no writes then, it goes on answering, marked, and returns only when the disk does.
+    pub async fn run<E: Runtime>(self: Arc<Self>, ctx: E) -> anyhow::Error {
+        let (ctx, replica) = (Clocked::steady(ctx, self.uptime.clone()), self.clone());
+        // When this task ends, the runtime aborts all that were started under it.
+        let stages = ctx
+            .child("stages")
+            .dedicated()
+            .spawn(move |ctx| async move { select_all(replica.start(&ctx).await?).await.0? });
+        let failure = match stages.await {
             Ok(Err(error)) => error,
             Ok(Ok(())) | Err(_) => anyhow!("one of the replica's tasks has ended"),
+        };
+        if !failure.is::<Unfit>() {
+            self.wait_for_disk(&ctx, &failure).await;
         }
+        failure
     }
 
     /// Reads its own folder. With nothing there to believe it reads the site's other folders, and
@@ -286,8 +301,15 @@ impl Replica {
         let shared = &self.shared;
         let serials = Some((&*shared.serials, shared.date_ms()));
         let loader = Loader { cluster: &shared.cluster, history: Some(history), serials };
-        let (mut store, own) =
-            Store::open(ctx.child("store"), self.store_limits, loader, 0, &shared.problems).await?;
+        let stored_before = self.keyring.mark().or_unfit()?.height;
+        let (mut store, own) = Store::open(
+            ctx.child("store"),
+            self.store_limits,
+            loader,
+            stored_before,
+            &shared.problems,
+        )
+        .await?;
         let mut fetcher = fetch::Fetcher::default();
         let version = match store.inherit(own, &self.sources, loader).await? {
             Found::Genesis(state) => return Ok((store, state)),

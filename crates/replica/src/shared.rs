@@ -46,6 +46,10 @@ pub struct Shared {
     pub caught_up: Watched<bool>,
     /// Its vote journal holds every vote that it is known to have cast.
     pub disk_is_sound: Watched<bool>,
+    /// Why its disk keeps it from voting, if it does.
+    pub disk_fault: Watched<Option<CannotVote>>,
+    /// An epoch whose vote journal has been found damaged, and the finding.
+    pub damaged_votes: Watched<Option<(u64, anyhow::Error)>>,
     /// It has added to that journal since it started.
     pub has_voted: Watched<bool>,
     /// What its transfers may use.
@@ -125,6 +129,7 @@ impl Shared {
     /// Why this replica takes no part in consensus at the moment, if it takes none.
     pub fn cannot_vote(&self) -> Option<CannotVote> {
         match () {
+            _ if self.disk_fault.get().is_some() => self.disk_fault.get(),
             _ if !self.caught_up.get() || self.fetched.lock().is_some() => {
                 Some(CannotVote::CatchingUp)
             }

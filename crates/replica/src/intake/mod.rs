@@ -105,6 +105,7 @@ impl Intake {
     ) -> Result<(), Answer> {
         let fingerprint = fingerprint(&bytes);
         let (exposed, known) = self.0.with(|pool| (pool.exposed.clone(), pool.find(&fingerprint)));
+        let exposed = exposed.filter(|_| shared.disk_fault.get().is_none());
         let exposed = exposed.ok_or(Err(Unknown::NotReady))?;
         let refused = |refusal| Ok(Err(refusal));
         let request = match &known {

@@ -1,14 +1,12 @@
 //! Turns a failure of the vote journal's disk into the replica's own error.
 //!
-//! Simplex panics when it cannot write, and a panic is reported as a bug. So the engine never
+//! Simplex panics when it cannot read or write, and a panic is reported as a bug. So the engine never
 //! sees the failure: its write hangs, and with it the vote, until the replica has stopped.
 
-use crate::{Unfit, watched::Watched};
+use crate::{Unfit, store::FROM_DISK, watched::Watched};
 use commonware_runtime::{Blob, Error, Handle, IoBufs, IoBufsMut, ReadOptions, WriteOptions};
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-};
+use commonware_utils::sync::Mutex;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// Simplex cuts off what it cannot read. It flushes one file at a time, so a crash tears one, and
 /// a second crash perhaps another. More are damage, which may have cost votes that were sent.
@@ -17,20 +15,24 @@ const MAX_TORN_FILES: usize = 2;
 #[derive(Clone, Default)]
 pub struct Alarm {
     failure: Arc<Watched<Option<anyhow::Error>>>,
-    torn_files: Arc<AtomicUsize>,
+    torn_files: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Alarm {
-    /// Returns only if `work` succeeds.
-    pub async fn guard<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    /// Returns only if `work` on the file or folder `path` succeeds, or reads beyond its end.
+    pub async fn guard<T>(
+        &self,
+        path: &str,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
         use Error::{BlobCorrupt, BlobLayoutMismatch, BlobVersionMismatch};
         let failure = match work.await {
-            Ok(done) => return Ok(done),
+            outcome @ (Ok(_) | Err(Error::BlobInsufficientLength)) => return outcome,
             Err(
                 error @ (BlobCorrupt(..) | BlobLayoutMismatch { .. } | BlobVersionMismatch { .. }),
-            ) => damage(error.into()),
+            ) => damage(anyhow::Error::new(error).context(path.to_owned())),
             Err(error) => anyhow::Error::new(error)
-                .context("cannot write to the vote journal: is the disk full?"),
+                .context(format!("cannot use {path} of the vote journal: is the disk full?")),
         };
         self.raise(failure).await
     }
@@ -49,8 +51,19 @@ fn damage(finding: anyhow::Error) -> anyhow::Error {
     finding.context("its vote journal is damaged").context(Unfit)
 }
 
-/// A file of the vote journal, and whether it has been cut short.
-pub struct Guarded<B>(pub B, pub Alarm, pub AtomicBool);
+/// A file of the vote journal. Simplex reads it only at a start, and then always from the disk:
+/// it would send again a vote that a failed flush has left only in the page cache.
+pub struct Guarded<B> {
+    blob: B,
+    path: String,
+    alarm: Alarm,
+}
+
+impl<B> Guarded<B> {
+    pub fn new(blob: B, path: String, alarm: Alarm) -> Self {
+        Self { blob, path, alarm }
+    }
+}
 
 impl<B: Blob> Blob for Guarded<B> {
     async fn read_at_buf(
@@ -58,18 +71,13 @@ impl<B: Blob> Blob for Guarded<B> {
         offset: u64,
         len: usize,
         bufs: impl Into<IoBufsMut> + Send,
-        options: ReadOptions,
+        _: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.0.read_at_buf(offset, len, bufs, options).await
+        self.alarm.guard(&self.path, self.blob.read_at_buf(offset, len, bufs, FROM_DISK)).await
     }
 
-    async fn read_at(
-        &self,
-        offset: u64,
-        len: usize,
-        options: ReadOptions,
-    ) -> Result<IoBufsMut, Error> {
-        self.0.read_at(offset, len, options).await
+    async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+        self.alarm.guard(&self.path, self.blob.read_at(offset, len, FROM_DISK)).await
     }
 
     async fn write_at(
@@ -78,19 +86,24 @@ impl<B: Blob> Blob for Guarded<B> {
         bufs: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        self.1.guard(self.0.write_at(offset, bufs, options)).await
+        self.alarm.guard(&self.path, self.blob.write_at(offset, bufs, options)).await
     }
 
     async fn resize(&self, len: u64) -> Result<(), Error> {
-        if !self.2.swap(true, Relaxed) && self.1.torn_files.fetch_add(1, Relaxed) >= MAX_TORN_FILES
-        {
-            return self.1.raise(damage(anyhow::anyhow!("several of its files are torn"))).await;
+        let torn = {
+            let mut torn = self.alarm.torn_files.lock();
+            torn.insert(self.path.clone());
+            Vec::from_iter(torn.iter().cloned())
+        };
+        if torn.len() > MAX_TORN_FILES {
+            let finding = anyhow::anyhow!("several of its files are torn: {}", torn.join(", "));
+            return self.alarm.raise(damage(finding)).await;
         }
-        self.1.guard(self.0.resize(len)).await
+        self.alarm.guard(&self.path, self.blob.resize(len)).await
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        self.1.guard(self.0.sync()).await
+        self.alarm.guard(&self.path, self.blob.sync()).await
     }
 
     async fn start_sync(&self) -> Handle<()> {

@@ -19,7 +19,7 @@ pub use blocks::{Blocks, Held, Message as BlockMessage};
 pub use stopwatch::Proposal;
 
 use crate::{
-    Runtime,
+    Runtime, fitness,
     intake::Intake,
     links::{RawChannel, public_key},
     shared::{Head, Shared},
@@ -43,7 +43,7 @@ use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, buffer::paged::CacheRef};
 use commonware_utils::sync::Mutex;
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration, ordered::Set};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use leaders::Leaders;
 use patience::{Leap, Patience, Patient};
 use retimed::Retimed;
@@ -115,8 +115,10 @@ impl<E: Runtime> Order<E> {
                 let _absent = self.ctx.remove(&journal_of(cleaned_below), None).await;
                 cleaned_below += 1;
             }
-            let mut alarms: FuturesUnordered<_> =
-                engines.values().map(|(_, alarm, _)| alarm.clone().raised()).collect();
+            let mut alarms: FuturesUnordered<_> = engines
+                .iter()
+                .map(|(&of, (_, alarm, _))| alarm.clone().raised().map(move |error| (of, error)))
+                .collect();
             let raised = async {
                 match alarms.next().await {
                     Some(error) => error,
@@ -134,7 +136,7 @@ impl<E: Runtime> Order<E> {
             };
             let is_later = |progress: &Progress| progress.epoch > stored_epoch;
             select! {
-                error = raised => return Err(error),
+                (of, error) = raised => return Err(fitness::record(&self.shared, of, error).await),
                 _ = current => bail!("the ordering engine of epoch {epoch} stopped"),
                 _ = self.shared.head.until(|head| head.progress.epoch > epoch) => {},
                 _ = self.shared.stored.until(|v| v.as_ref().is_some_and(|v| is_later(&v.state().progress))) => {},

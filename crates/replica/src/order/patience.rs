@@ -166,14 +166,15 @@ impl<E: Runtime> Storage for Patient<E> {
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         let opening = self.spare.open(&self.inner, partition, name, versions);
-        let (blob, size, version) = self.alarm.guard(opening).await?;
-        Ok((Guarded(blob, self.alarm.clone(), false.into()), size, version))
+        let path = format!("{partition}/{}", hex::encode(name));
+        let (blob, size, version) = self.alarm.guard(&path, opening).await?;
+        Ok((Guarded::new(blob, path, self.alarm.clone()), size, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.alarm.guard(self.inner.remove(partition, name)).await?;
+        self.alarm.guard(partition, self.inner.remove(partition, name)).await?;
         let Some(name) = name else { return Ok(()) };
-        self.alarm.guard(self.spare.renew(&self.inner, partition, name)).await
+        self.alarm.guard(partition, self.spare.renew(&self.inner, partition, name)).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {

@@ -1,8 +1,8 @@
 //! Opens an incarnation's two folders, and makes sure that they belong together.
 
 use crate::{
-    Unfit,
     files::{FileSystem, OsFiles},
+    fitness::OrUnfit,
     secrets::{self, Folder, Keyring, Vault},
 };
 use anyhow::{Context as _, ensure};
@@ -37,11 +37,11 @@ pub fn open_secrets_on(
     if is_new && !secrets::exist_in(&*vault)? {
         secrets::create_in(&*vault, incarnation, rng)?;
     }
-    let keyring = Keyring::open(vault.clone()).context(Unfit)?;
+    let keyring = Keyring::open(vault.clone()).or_unfit()?;
     let identity = hex::encode(keyring.identity().verifying_key());
     let stamp = format!("{} {site} {incarnation} {identity}\n", hex::encode(cluster.id));
-    let has_run = keyring.has_run().context(Unfit)?;
-    if !is_stamped(&*files, data, &stamp, has_run).context(Unfit)? {
+    let has_run = keyring.has_run().or_unfit()?;
+    if !is_stamped(&*files, data, &stamp, has_run).or_unfit()? {
         write_stamp(&*files, data, &stamp)
             .with_context(|| format!("cannot write to {}", data.display()))?;
     }
@@ -64,10 +64,15 @@ fn is_stamped(
     stamp: &str,
     has_run: bool,
 ) -> anyhow::Result<bool> {
-    let name = data.display();
-    let Ok(found) = files.read(&data.join(STAMP)) else {
-        ensure!(files.list(data).is_ok() && !has_run, "{name} has lost the record of its votes");
-        return Ok(false);
+    let path = data.join(STAMP);
+    let name = path.display();
+    let found = match files.read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            let loss = || format!("{name} is missing: the folder has lost the record of its votes");
+            ensure!(!has_run, loss());
+            return files.list(data).map(|_| false).with_context(loss);
+        }
+        found => found.with_context(|| format!("cannot read {name}"))?,
     };
     ensure!(found == stamp.as_bytes(), "{name} and its secrets are not both this replica's own");
     Ok(true)

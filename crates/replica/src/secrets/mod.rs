@@ -4,7 +4,7 @@ mod vault;
 
 pub use vault::{Folder, Vault};
 
-use crate::fitness::{Mark, Unfit};
+use crate::fitness::{Mark, OrUnfit, Unfit};
 use anyhow::Context as _;
 use commonware_utils::sync::Mutex;
 use ed25519_dalek::SigningKey;
@@ -152,9 +152,9 @@ impl Keyring {
         let name = format!("{SUMMANDS}{}", period.number);
         let summands = match held.periods.get(&period.number) {
             Some(Some(share)) => return Ok(share.clone()),
-            Some(None) => {
-                Summands::from_bytes(&self.vault.read(&name).context(Unfit)?).context(Unfit)?
-            }
+            Some(None) => Summands::from_bytes(&self.vault.read(&name).or_unfit()?)
+                .with_context(|| format!("the secret {name} is malformed"))
+                .context(Unfit)?,
             None => {
                 let (_, secret) =
                     held.one_time(&period.resharing.recipients[usize::from(site) - 1])?;

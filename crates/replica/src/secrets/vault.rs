@@ -58,6 +58,15 @@ impl Folder {
         Ok(folder)
     }
 
+    /// Overwrites and removes a file.
+    fn wipe(&self, path: &Path) -> std::io::Result<()> {
+        let mut file = self.files.open(path)?;
+        file.write(&vec![0; file.size()? as usize])?;
+        file.flush()?;
+        self.files.remove(path)?;
+        self.sync()
+    }
+
     fn sync(&self) -> std::io::Result<()> {
         self.files.flush_dir(&self.path)
     }
@@ -92,6 +101,10 @@ impl Vault for Folder {
         let _turn = self.turn.lock();
         let body = Zeroizing::new([&[FORMAT], secret].concat());
         let write = || {
+            // A write that failed may have left the file.
+            if self.files.list(&self.path)?.iter().any(|name| name == UNFINISHED) {
+                self.wipe(&unfinished)?;
+            }
             let mut file = self.files.create(&unfinished)?;
             file.write(&body)?;
             file.write(blake3::hash(&body).as_bytes())?;
@@ -109,11 +122,7 @@ impl Vault for Folder {
             // Under its own name, a secret that a crash left half erased would look damaged.
             self.files.rename(&path, &unfinished)?;
             self.sync()?;
-            let mut file = self.files.open(&unfinished)?;
-            file.write(&vec![0; file.size()? as usize])?;
-            file.flush()?;
-            self.files.remove(&unfinished)?;
-            self.sync()
+            self.wipe(&unfinished)
         };
         erase().with_context(|| format!("cannot erase {}", path.display()))
     }

@@ -17,6 +17,7 @@ mod tests;
 
 pub use journal::Journal;
 pub use load::{Found, Loader, stored_version};
+pub use records::FROM_DISK;
 pub use source::{DataFolder, FolderOnDisk, ReadOnlyFile};
 
 use crate::{Runtime, meter::Stage, problems::Problems, shared::Shared};
@@ -37,6 +38,7 @@ use tokio::sync::mpsc;
 /// Versions that may wait for the disk before the pipeline does.
 pub const MAX_QUEUED_VERSIONS: usize = 1024;
 const STEPS: &str = "steps";
+const PROBE: &str = "probe";
 
 /// When the store begins a new segment or image. Only tests and the simulator change the defaults.
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +83,15 @@ pub async fn store_imported(storage: &(impl Storage + Clock), zone: &Trie) -> an
 /// As [`store_imported`], with the books that a re-founded cluster carries over.
 pub async fn store_unsealed(ctx: &(impl Storage + Clock), tries: [&Trie; 2]) -> anyhow::Result<()> {
     image::write(ctx, tries, None, &Pace::hurried()).await.map(drop)
+}
+
+/// Whether the disk takes and flushes as large a write as the store makes for an image.
+pub async fn probe(storage: &impl Storage) -> anyhow::Result<()> {
+    let write = async {
+        let mut file = records::Writer::create(storage, PROBE, 0).await?;
+        file.append([&vec![1; image::FLUSH_BYTES].into()]).await
+    };
+    write.await.and(storage.remove(PROBE, None).await.context("cannot remove the probe"))
 }
 
 impl<E: Runtime> Store<E> {

@@ -89,7 +89,7 @@ async fn delete_gradually(
     pace.step(ctx, unlink(ctx, partition, number)).await
 }
 
-/// Other modules use this only for files that hold no version: blocks, and the disk's probe.
+/// Other modules use this only for the journal of blocks, which holds no version.
 pub async fn unlink(storage: &impl Storage, partition: &str, number: u64) -> anyhow::Result<()> {
     let removed = storage.remove(partition, Some(&number.to_be_bytes())).await;
     removed.with_context(|| format!("cannot remove {}", records::name_of(partition, number)))

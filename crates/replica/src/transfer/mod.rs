@@ -104,7 +104,10 @@ pub fn hold_steps_until_caught_up(ctx: &impl Runtime, shared: Arc<Shared>) {
     });
 }
 
-async fn send(sink: &mut impl Sink, message: &impl BorshSerialize) -> anyhow::Result<()> {
+pub(crate) async fn send(
+    sink: &mut impl Sink,
+    message: &impl BorshSerialize,
+) -> anyhow::Result<()> {
     let body = encode(message);
     let length = Bytes::copy_from_slice(&(body.len() as u32).to_be_bytes());
     Ok(sink.send([length.into(), body.into()] as [commonware_runtime::IoBuf; 2]).await?)

@@ -25,8 +25,7 @@ enum Play {
     Behind,
     /// It accepts connections, and never answers.
     Silent,
-    /// It offers the middle version, and answers each request for a part of it just in time with
-    /// an outline that leads nowhere.
+    /// It offers the middle version, cuts it into single entries, and sends each just in time.
     Stalling,
 }
 
@@ -143,7 +142,7 @@ fn a_source_that_refuses_spare_connections_is_kept() {
 #[test]
 fn two_peers_that_stall_each_cost_one_attempt() {
     use Play::*;
-    assert_eq!(attempts(&[(1, 1, Stalling), (2, 1, Stalling), (3, 1, Behind), (4, 1, Distant)]), 4);
+    assert_eq!(attempts(&[(1, 1, Stalling), (2, 1, Stalling), (3, 1, Behind), (4, 1, Distant)]), 3);
 }
 
 #[test]

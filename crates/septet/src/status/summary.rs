@@ -298,6 +298,10 @@ fn advice_on_voting(reason: CannotVote) -> &'static str {
     match reason {
         CannotVote::CatchingUp => "it is catching up, so wait",
         CannotVote::NotInRoster => "the log names another incarnation, so wait for the handover",
+        CannotVote::DiskFailing => "its disk takes no writes, so make room or repair it",
+        CannotVote::LostVersions => {
+            "its disk has lost saved versions, so start a site that has them, and restore no backup"
+        }
         CannotVote::Other => "read its site.log",
     }
 }

@@ -1,7 +1,20 @@
-//! A disk that fails stops its replica and no other. One that was damaged is not believed.
+//! A disk that fails stops its replica's votes and no other's. One that was damaged is not believed.
 
 use super::*;
+use septet_ledger::{CannotVote, ProblemKind};
 use std::process::Command;
+
+/// The replica says why it does not vote, and answers marked while the others go on.
+fn expect_marked_answers(cluster: &Cluster, load: &Load, site: Site) {
+    let is_failing = || status(cluster, site).cannot_vote == Some(CannotVote::DiskFailing);
+    wait_until("the replica finds its disk failing", is_failing);
+    let (process, problems) = (cluster.replica(site), status(cluster, site).problems);
+    assert!(problems.iter().any(|problem| problem.kind == ProblemKind::DiskFull), "{problems:?}");
+    load.wait_for_rounds(2);
+    let reply = cluster.query(site, "quill.", Rtype::SOA);
+    assert!(reply.marked && reply.records(Rtype::SOA).count() == 1);
+    assert!(is_failing() && process.is_some() && cluster.replica(site) == process);
+}
 
 /// The replica has stopped, its warden has said why, and the others go on.
 fn expect_clear_stop(cluster: &Cluster, load: &Load, site: Site, stops_before: usize) {
@@ -16,9 +29,9 @@ fn expect_clear_stop(cluster: &Cluster, load: &Load, site: Site, stops_before: u
     load.wait_for_rounds(2);
 }
 
-fn limit_file_size(cluster: &Cluster, site: Site, bytes: u64) {
+fn limit_file_size(cluster: &Cluster, site: Site, bytes: impl std::fmt::Display) {
     let pid = cluster.replica(site).unwrap().pid();
-    let limit = [format!("--pid={pid}"), format!("--fsize={bytes}")];
+    let limit = [format!("--pid={pid}"), format!("--fsize={bytes}:")];
     assert!(Command::new("prlimit").args(limit).status().unwrap().success());
 }
 
@@ -31,6 +44,8 @@ fn a_failed_write_stops_that_replica_with_a_clear_error() {
         wait_until_serving(&cluster, 4);
         load.wait_for_rounds(1);
         limit_file_size(&cluster, 4, limit_bytes);
+        expect_marked_answers(&cluster, &load, 4);
+        limit_file_size(&cluster, 4, "unlimited");
         expect_clear_stop(&cluster, &load, 4, stops);
         cluster.start(4);
     }
@@ -74,19 +89,82 @@ fn a_full_disk_stops_that_replica_until_there_is_room() {
     match &disk {
         Some(disk) => {
             fs::write(disk.filler(), vec![1; 32 << 20]).unwrap_err();
-            expect_clear_stop(&cluster, &load, 4, 0);
+            expect_marked_answers(&cluster, &load, 4);
+            cluster.stop(4);
             cluster.start(4);
-            expect_clear_stop(&cluster, &load, 4, 1);
+            expect_marked_answers(&cluster, &load, 4);
             fs::remove_file(disk.filler()).unwrap();
         }
         None => {
             limit_file_size(&cluster, 4, 1);
-            expect_clear_stop(&cluster, &load, 4, 0);
+            expect_marked_answers(&cluster, &load, 4);
+            limit_file_size(&cluster, 4, "unlimited");
         }
     }
+    expect_clear_stop(&cluster, &load, 4, 0);
     cluster.start(4);
     prove_needed(&cluster, &load, 4);
     load.audit(&cluster);
+}
+
+#[test]
+fn a_site_votes_again_by_itself_when_its_disk_is_back() {
+    let cluster =
+        Cluster::builder().zone(&Zone::new(200)).sites(4).args(["--refresh", "off"]).start();
+    let load = Load::start(&cluster, Weight::Light);
+    limit_file_size(&cluster, 4, 0);
+    expect_marked_answers(&cluster, &load, 4);
+    cluster.stop(1);
+    limit_file_size(&cluster, 4, "unlimited");
+    load.wait_for_rounds(3);
+    cluster.start(1);
+    load.audit(&cluster);
+}
+
+/// The backup's segments are shorter than those that they overwrite. Newer files stay.
+#[test]
+fn sites_that_have_all_lost_versions_to_a_backup_do_not_vote_until_one_has_them() {
+    let cluster = small_cluster().sites(4).start();
+    let tar = |site, verb, name: &str| {
+        let mut command = Command::new("tar");
+        command.args([verb, name, "data"]).current_dir(cluster.site_dir(site));
+        // Files change while it reads them.
+        assert!(matches!(command.output().unwrap().status.code(), Some(0 | 1)));
+    };
+    cluster.sites().for_each(|site| tar(site, "cf", "old.tar"));
+    cluster.save("r1", "update add late.quill. 3600 NS ns.example.");
+    let saved = cluster.sites().map(|site| status(&cluster, site).height).max().unwrap();
+    for site in cluster.sites() {
+        wait_until("it has stored the update", || status(&cluster, site).height >= saved);
+        let mark = || fs::read(cluster.site_dir(site).join("secrets/1/mark")).unwrap();
+        for _ in 0..2 {
+            let before = mark();
+            wait_until("it has made a mark", || mark() != before);
+        }
+    }
+    cluster.sites().for_each(|site| cluster.stop(site));
+    cluster.sites().for_each(|site| tar(site, "cf", "new.tar"));
+    cluster.sites().for_each(|site| tar(site, "xf", "old.tar"));
+    cluster.sites().for_each(|site| cluster.start(site));
+    for site in cluster.sites() {
+        let refuses = || status(&cluster, site).cannot_vote == Some(CannotVote::LostVersions);
+        wait_until("it has found the loss", refuses);
+    }
+
+    // The others get from one site what that had stored, so it must be the one that got furthest.
+    let reached = |site: &Site| {
+        let text = status(&cluster, *site).problems.pop().unwrap().text;
+        text.rsplit(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    let holder = cluster.sites().max_by_key(reached).unwrap();
+    cluster.stop(holder);
+    tar(holder, "xf", "new.tar");
+    cluster.start(holder);
+    cluster.save("r1", "update add later.quill. 3600 NS ns.example.");
+    for site in cluster.sites() {
+        let reply = || cluster.query(site, "late.quill.", Rtype::NS);
+        wait_until("it serves the update", || reply().records(Rtype::NS).count() == 1);
+    }
 }
 
 /// Harms the largest file of a folder in three ways, and restarts site 4 after each.
@@ -119,6 +197,8 @@ fn torn_and_damaged_files_are_made_good_from_the_peers() {
     lose_state(&cluster, 4);
     damage(&cluster, &load, "images");
     assert!(cluster.log(4).contains("not to be believed"));
+    let problems = status(&cluster, 4).problems;
+    assert!(problems.iter().any(|problem| problem.text.starts_with("images/")), "{problems:?}");
     prove_needed(&cluster, &load, 4);
     load.audit(&cluster);
 }

@@ -93,6 +93,28 @@ fn an_empty_or_corrupt_disk() {
     load.audit(&cluster);
 }
 
+/// A broken-into replica renames its image, and leaves a segment with the last number there is.
+#[test]
+fn odd_file_names_do_no_harm_and_do_not_outlive_their_incarnation() {
+    let cluster = small_cluster().sites(4).start();
+    let load = Load::start(&cluster, Weight::Light);
+    cluster.stop(SITE);
+    let [images, steps] = ["images", "steps"].map(|name| data_folder(&cluster, SITE, name));
+    fs::rename(files(&images).remove(0).0, images.join("ffffffffffffffff")).unwrap();
+    fs::rename(files(&steps).remove(0).0, steps.join("first.bak")).unwrap();
+    fs::write(steps.join("ffffffffffffffff"), "").unwrap();
+    cluster.start(SITE);
+    wait_until_serving(&cluster, SITE);
+    fs::write(steps.join("fffffffffffffffe"), "").unwrap();
+    cluster.recover(SITE);
+    let new = cluster.site_dir(SITE).join(format!("data/{}", incarnation(&cluster, SITE)));
+    let inherited = [files(&new.join("images")), files(&new.join("steps"))].concat();
+    assert!(inherited.iter().all(|file| !file.0.to_str().unwrap().contains("ffffffff")));
+    assert!(!cluster.log(SITE).contains("fetching a version"));
+    prove_needed(&cluster, &load, SITE);
+    load.audit(&cluster);
+}
+
 /// Simplex panics on damage that passes its checksums.
 #[test]
 fn a_replica_that_panics_before_it_has_voted() {
