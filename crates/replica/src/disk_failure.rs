@@ -40,6 +40,8 @@ impl Replica {
             fallback: stored.and_then(|version| served(&shared.cluster, &version)),
             lease_until: Duration::ZERO,
             cut_off: true,
+            is_catching_up: false,
+            newest_seal_s: shared.expiry_time_s(),
             ..View::clone(&self.exposed().view())
         };
         self.exposed().publish(shared.conduct.publish(view));

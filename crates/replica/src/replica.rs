@@ -51,7 +51,7 @@ pub struct Config {
     pub incarnation: u64,
     /// Its secrets.
     pub vault: Arc<dyn Vault>,
-    /// The site's other data folders, which it reads if its own holds no sealed version.
+    /// The site's other data folders, which it reads until its own holds a version that names it.
     pub sources: Vec<Arc<dyn DataFolder>>,
     /// The address for its peer ports.
     pub listen: IpAddr,
@@ -291,8 +291,8 @@ impl Replica {
         failure
     }
 
-    /// Reads its own folder. With nothing there to believe it reads the site's other folders, and
-    /// then asks the peers.
+    /// Reads its own folder. Unless that suffices it reads the site's other folders, and with
+    /// nothing to believe in any of them it asks the peers.
     async fn load<E: Runtime>(
         &self,
         ctx: &E,
@@ -311,7 +311,12 @@ impl Replica {
         )
         .await?;
         let mut fetcher = fetch::Fetcher::default();
-        let version = match store.inherit(own, &self.sources, loader).await? {
+        // Rule: until it has stored a roster that names it, its predecessor may hold the only copy
+        // of that version, and may not be running.
+        let is_enough = matches!(&own, Found::Sealed(version)
+            if shared.is_in(&version.state().affairs.roster) && version.height() >= stored_before);
+        let sources = if is_enough { &[] } else { &self.sources[..] };
+        let version = match store.inherit(own, sources, loader).await? {
             Found::Genesis(state) => return Ok((store, state)),
             Found::Sealed(version) => version,
             Found::Remains(mut tries) => loop {

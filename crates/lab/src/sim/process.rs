@@ -31,8 +31,6 @@ const REPLY_BYTES: usize = 4096;
 #[derive(Default)]
 pub struct Incarnation {
     pub number: u64,
-    /// It is not told of the site's other data folders.
-    pub is_cold: bool,
     /// Its warden has signed a ticket for it, or it is a founder.
     pub has_ticket: Cell<bool>,
     pub is_compromised: Cell<bool>,
@@ -76,12 +74,14 @@ pub struct Process {
 }
 
 impl Process {
-    /// Starts as the real process does. If it `is_new`, it may make its keys.
+    /// Starts as the real process does. If it `is_new`, it may make its keys. If it
+    /// `is_cold`, it is not told of the site's other data folders.
     pub fn start(
         host: Host,
         setup: &Setup,
         incarnation: Rc<Incarnation>,
         is_new: bool,
+        is_cold: bool,
     ) -> Result<Self> {
         let (life, machine) = (&host.life, &host.life.machine);
         let (site, clock, data) =
@@ -98,7 +98,7 @@ impl Process {
             site,
             incarnation: incarnation.number,
             vault,
-            sources: if incarnation.is_cold { Vec::new() } else { life.other_folders() },
+            sources: if is_cold { Vec::new() } else { life.other_folders() },
             listen: Network::host_of(site),
             conduct: tap.clone(),
             policy: setup.policy,

@@ -166,7 +166,7 @@ impl World {
         let context = self.context.child("process").with_attribute("run", self.starts.get());
         let (site, host) = (life.machine.site, Host { inner: context, life });
         tracing::info!(site, incarnation.number, is_new, is_cold, "a replica is started");
-        let start = || Process::start(host, &self.setup, incarnation.clone(), is_new);
+        let start = || Process::start(host, &self.setup, incarnation.clone(), is_new, is_cold);
         let process = log::at(site, incarnation.number, start)?;
         if incarnation.is_compromised.get() {
             process.tap.hostile.follow(&self.plan.borrow());

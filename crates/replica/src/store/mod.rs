@@ -128,7 +128,7 @@ impl<E: Runtime> Store<E> {
         Ok((store, found))
     }
 
-    /// Takes the best that the site's other folders hold, unless `own` is a sealed version.
+    /// Takes the best that the site's other folders hold, if that is better than `own`.
     ///
     /// Rule: an inherited version counts as stored only once it is flushed in this folder. It is
     /// written anew from the verified tries, so no name or stray byte comes with it.
@@ -139,9 +139,6 @@ impl<E: Runtime> Store<E> {
         loader: Loader<'_>,
     ) -> anyhow::Result<Found> {
         let (mut best, mut origin) = (own, None);
-        if matches!(best, Found::Sealed(_)) {
-            return Ok(best);
-        }
         for source in sources {
             let found = loader.foreign::<E::Blob>(&**source).await?;
             if found.rank() > best.rank() {

@@ -63,6 +63,17 @@ fn the_newest_version_of_any_source_is_stored_under_the_heirs_own_names() {
 }
 
 #[test]
+fn an_older_version_of_its_own_gives_way_and_a_newer_one_stays() {
+    let (log, dir) = (log(), tempfile::tempdir().unwrap());
+    let [behind, ahead] = ["1", "2"].map(|name| dir.path().join(name));
+    predecessor(&behind, &log, 1);
+    predecessor(&ahead, &log, 2);
+    assert_eq!(start(&ahead, &log, on_disk(&[&behind])).height(), log.state().height());
+    assert_eq!(start(&behind, &log, on_disk(&[&ahead])).height(), log.state().height());
+    assert_eq!(start(&behind, &log, Vec::new()).height(), log.state().height());
+}
+
+#[test]
 fn links_are_not_followed() {
     let (log, dir) = (log(), tempfile::tempdir().unwrap());
     let [real, root, partition, file] = ["1", "2", "3", "4"].map(|name| dir.path().join(name));
