@@ -24,6 +24,9 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [confining-the-replica](confining-the-replica.md): keeping it away from its warden's key.
 - [sockets](sockets.md): why no socket serves two incarnations.
 - [rescue](rescue.md): what three survivors can do.
+- [pending-cards](pending-cards.md): moving a site without taking a working one out.
+- [administrators](administrators.md): who must approve a change in who holds the key.
+- [irreversible-commands](irreversible-commands.md): what each command that cannot be undone checks first.
 
 **The zone**
 

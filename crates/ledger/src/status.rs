@@ -41,6 +41,8 @@ pub struct Status {
     pub roster: Vec<u64>,
     /// The sites whose next incarnation has its ticket on the log, and awaits a resharing.
     pub waiting: Vec<Site>,
+    /// The site whose replacement has been ordered, and whose new machine has not taken over.
+    pub replacing: Option<Site>,
     /// How long an RRSIG is valid.
     pub signature_lifetime_s: u32,
     /// Whether operators have frozen updates.

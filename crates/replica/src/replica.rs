@@ -254,6 +254,7 @@ impl Replica {
             signature_lifetime_s: settings.signature_lifetime_s,
             traffic: shared.meter.traffic(),
             waiting: affairs.roster.waiting.keys().copied().collect(),
+            replacing: affairs.roster.pending.as_ref().map(|pending| pending.card.id),
             frozen: self.stored().is_some_and(|version| version.state().is_frozen()),
             key_period: affairs.period.map_or(0, |period| period.number),
             dnskey: key.map(|key| key.dnskey_text(&shared.cluster.origin)),

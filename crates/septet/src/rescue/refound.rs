@@ -4,14 +4,14 @@
 //! file with its own dealing in it, so anyone can put the whole together.
 
 use super::{
-    bundle,
+    bundle, safety,
     survivor::{ESTATE, Survivor},
 };
 use crate::{
     genesis,
     operator::Terms,
     paths::{self, read_all},
-    process::say,
+    process::{now_s, say},
     site,
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -71,6 +71,10 @@ pub fn deal(survivor: &Survivor, file: &Path, out: &Path) -> Result<()> {
     let Action::Refound { step, sites, operators, .. } = &proposal.action else {
         bail!("{} orders no founding", file.display())
     };
+    if !survivor.has_dealt()? {
+        let lifetime_s = survivor.cluster.genesis.settings.signature_lifetime_s;
+        safety::check_time_to_found(survivor.expiry_s(&estate)?, lifetime_s, now_s())?;
+    }
     let me = survivor.config.id;
     let (mut draft, share) = (draft(&estate, *step, sites, operators)?, survivor.share(&estate)?);
     let resharing = draft.first_resharing().context("a draft has a heritage")?;

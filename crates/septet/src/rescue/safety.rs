@@ -1,6 +1,9 @@
 //! What the steps of a rescue that cannot be undone check first.
 
-use crate::{roster, text::list};
+use crate::{
+    roster,
+    text::{date, list},
+};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use septet_ledger::{Cluster, Roster, Site, SiteCard};
@@ -70,6 +73,17 @@ pub fn check_withdrawal(
     Ok(())
 }
 
+/// Fails if the signatures that are served expire within an eighth of their lifetime. A survivor
+/// renews none after it has dealt, and a founding can fail. Expired ones have nothing left to lose.
+pub fn check_time_to_found(expiry_s: u64, lifetime_s: u32, now_s: u64) -> Result<()> {
+    ensure!(
+        !(now_s..now_s + u64::from(lifetime_s) / 8).contains(&expiry_s),
+        "signatures expire on {}, and cannot be renewed after a dealing: run `rescue renew` first",
+        date(expiry_s)
+    );
+    Ok(())
+}
+
 /// Fails unless a quorum of the sites of `successor`, which was founded on what `old` left, show
 /// the whole zone sealed. They then hold the zone key, and every saved update.
 pub fn check_successor(old: &Cluster, successor: &Cluster) -> Result<()> {
@@ -88,4 +102,15 @@ pub fn check_successor(old: &Cluster, successor: &Cluster) -> Result<()> {
         successor.quorum()
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_dealt_just_before_the_signatures_expire() {
+        let may_deal = |expiry_s| check_time_to_found(expiry_s, 800, 1_000).is_ok();
+        assert_eq!([999, 1_000, 1_099, 1_100].map(may_deal), [true, false, false, true]);
+    }
 }

@@ -37,6 +37,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     );
     let _lock = folder.lock()?;
     let identities = remains::identities(&folder.secrets_dir());
+    let Listeners { dns, .. } = Listeners::bind(config)?;
     // Loading may outlast systemd's patience, and a confined process cannot reach its socket.
     septet_warden::systemd::ready(&format!("site {} has withdrawn, and only serves", config.id));
     // Rule: this process faces strangers, beside a share that no refresh will ever make worthless.
@@ -52,7 +53,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     publish(&survivor, &exposed, version);
 
     let runtime = tokio::runtime::Runtime::new()?;
-    let (_inside, Listeners { dns, .. }) = (runtime.enter(), Listeners::bind(config)?);
+    let _inside = runtime.enter();
     let options = Options { identity, ..Options::default() };
     let _server = septet_server::serve_with(options, dns, exposed.clone(), Arc::new(NoUpdates))?;
     loop {

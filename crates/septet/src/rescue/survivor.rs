@@ -14,6 +14,7 @@ use septet_ledger::{
 use septet_replica::remains;
 use septet_threshold::Share;
 use septet_warden::{Config, Folder, files};
+use septet_zone::Seal;
 use serde::{Deserialize, Serialize};
 use std::{
     path::{Path, PathBuf},
@@ -72,6 +73,20 @@ impl Survivor {
         };
         Version::verify(&self.cluster, rest.tries()?, seal)
             .with_context(|| format!("{} is not to be believed", path.display()))
+    }
+
+    /// The Unix time at which the first signature that it serves expires.
+    pub fn expiry_s(&self, estate: &Estate) -> Result<u64> {
+        if !self.version_file().exists() {
+            let settings = &self.cluster.genesis.settings;
+            return Ok(estate.state().progress.renewal.earliest_expiry_s(settings));
+        }
+        let (seal, _) = bundle::open::<Seal>(&self.version_file(), VERSION)?;
+        Ok(seal.claim.validity.expiration.into())
+    }
+
+    pub fn has_dealt(&self) -> Result<bool> {
+        Ok(!self.used()?.dealt_to.is_empty())
     }
 
     pub fn set_version(&self, version: &Version) -> Result<()> {

@@ -114,7 +114,9 @@ fn check(folder: &Folder) -> Result<()> {
 fn run_warden(options: RunOptions) -> Result<()> {
     let RunOptions { dir, refresh, no_restart, stopped, quiet, replica_args } = options;
     let folder = Folder::open(dir)?;
-    if let Some((user, _)) = files::other_owner(folder.path())? {
+    // A site that has withdrawn writes nothing but its log.
+    if let Some((user, _)) = files::other_owner(folder.path())?.filter(|_| !folder.has_withdrawn())
+    {
         bail!(
             "{} belongs to user {user}, who could not read what this run would write: start the \
              service, or run this as that user",
@@ -122,7 +124,7 @@ fn run_warden(options: RunOptions) -> Result<()> {
         );
     }
     let config = Config::load(&folder)?;
-    let log = Arc::new(Log::open(&folder)?);
+    let log = Arc::new(files::AsOwner::of(folder.path()).and_then(|_owner| Log::open(&folder))?);
     process::log_to_file(log.clone(), if quiet { Level::WARN } else { Level::INFO });
     init::stray_secret(&folder).iter().for_each(|warning| tracing::warn!("{warning}"));
     if folder.has_withdrawn() {

@@ -160,7 +160,15 @@ impl Summary {
                         sites below, with their folders as they are. Waiting loses nothing that \
                         was saved.";
         let frozen = "Operators have frozen updates: `septet operator propose thaw` ends that.";
+        // A card that is forgotten while pending keeps its claim to a share of the key.
+        let replacing = witnesses.reached(|report| report.replacing).map(|site| {
+            format!(
+                "Site {site} is being replaced: start its new machine, or take the order back with \
+                 `septet operator propose cancel-replacement {site}`."
+            )
+        });
         let of_zone = [
+            replacing.map(|advice| (Health::Warning, advice)),
             (self.faults_to_spare < 0).then(|| (Health::Critical, too_many.into())),
             self.expiry(witnesses),
             self.frozen.then(|| (Health::Warning, frozen.into())),

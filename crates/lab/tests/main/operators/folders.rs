@@ -98,19 +98,16 @@ fn a_site_withdraws_only_from_a_cluster_that_cannot_come_back() {
 fn what_a_replica_left_cannot_lead_a_withdrawal_to_other_files() {
     let mut cluster = cluster();
     cluster.terminate();
-    // The journal's reader would cut off what it takes for a torn record.
-    let key_file = cluster.site_dir(1).join("warden/site.key");
-    let outside = cluster.dir().join("outside");
-    let (key, blocks) = (fs::read(&key_file).unwrap(), cluster.site_dir(1).join("data/1/blocks"));
+    let (blocks, outside) =
+        (cluster.site_dir(1).join("data/1/blocks"), cluster.dir().join("other"));
     fs::rename(&blocks, &outside).unwrap();
-    symlink(&outside, blocks).unwrap();
-    for file in tree(&outside).into_iter().filter(|path| path.is_file()) {
-        fs::remove_file(&file).unwrap();
-        fs::hard_link(&key_file, file).unwrap();
-    }
-    let (code, printed) = Shell::of(&cluster).at(1).run(WITHDRAW);
-    assert!(code == Some(1) && printed.contains("has not withdrawn"), "{printed}");
-    assert_eq!(fs::read(key_file).unwrap(), key);
+    symlink(&outside, &blocks).unwrap();
+    let shell = Shell::of(&cluster).at(1);
+    shell.fail(WITHDRAW, "has not withdrawn");
+    // The same files do no harm where they belong.
+    fs::remove_file(&blocks).unwrap();
+    fs::rename(outside, blocks).unwrap();
+    shell.succeed(WITHDRAW);
 }
 
 #[test]

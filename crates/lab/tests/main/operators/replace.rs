@@ -88,6 +88,7 @@ fn orders_for_all_sites_at_once_or_for_the_wrong_one_stop_nothing() {
     new[2..].iter().for_each(|new| new.fail(&submit(), "a replacement is pending"));
     shell.succeed("site recover 1 --dir .");
     cluster.save("r1", &add("while-pending"));
+    assert!(shell.run("status --cluster cluster.json").1.contains("Site 1 is being replaced"));
 
     new[0].succeed(&nth_step(RUNBOOK, "operator propose", 1));
     for operator in ["o2", "o3"] {
