@@ -293,6 +293,10 @@ impl Rounds {
         let mut retry_at = ctx.current() + patience;
         let mut rounds_sent = 1;
         let signatures = loop {
+            assert!(
+                !self.batch.is_corrupted(),
+                "a signature share was miscalculated: test the memory"
+            );
             if self.batch.rounds_ready() > rounds_sent {
                 self.tell_all(rounds_sent + 1, false);
                 rounds_sent = self.batch.rounds_ready();

@@ -38,6 +38,7 @@ mod reshare;
 mod share;
 mod sharing;
 mod sign;
+mod stack;
 
 pub use error::{Error, Flaw};
 pub use group::Group;
@@ -45,3 +46,4 @@ pub use reshare::{Ciphertext, Dealing, OneTimeKey, OneTimeSecret, Piece, Reshari
 pub use share::{Share, Summands};
 pub use sharing::Sharing;
 pub use sign::{Batch, Committed, Packet, Round};
+pub use stack::with_clean_stack;

@@ -123,8 +123,8 @@ impl Share {
 
     /// Rule 4: the whole sharing and the exact bytes signed. Nothing about the batch or about who
     /// takes part, so that those cannot change the signature.
-    pub(crate) fn nonce_input(&self, message: &[u8]) -> [u8; 32] {
-        hash::public(hash::NONCE, &(&self.digest, message))
+    pub(crate) fn nonce_inputs(&self, messages: &[Vec<u8>]) -> Vec<[u8; 32]> {
+        messages.iter().map(|message| hash::public(hash::NONCE, &(&self.digest, message))).collect()
     }
 
     /// This site's value on the nonce polynomial for one input.

@@ -21,7 +21,7 @@ use zeroize::Zeroizing;
 use crate::poly::Fractions;
 use crate::share::dealer_weights;
 use crate::sharing::{Holding, is_threshold};
-use crate::{Error, Group, Share, Sharing, Summands, hash};
+use crate::{Error, Group, Share, Sharing, Summands, hash, with_clean_stack};
 use dealing::Seat;
 pub use dealing::{Dealing, Piece};
 pub use envelope::{Ciphertext, OneTimeKey, OneTimeSecret};
@@ -53,7 +53,7 @@ impl Resharing {
         {
             return Err(Error::WrongShare(dealer));
         }
-        seat.deal(share.map(|share| &**share.secret), rng)
+        with_clean_stack(|| seat.deal(share.map(|share| &**share.secret), rng))
     }
 
     /// The checks that need no secret, and so come out the same on every replica: the shape, that
@@ -76,8 +76,9 @@ impl Resharing {
         seat.admit(dealing)?;
         for (coalition, piece) in seat.group.coalitions().zip(&dealing.pieces) {
             if !coalition.contains(me) {
-                let summand = seat.open(piece, coalition, me, secret)?;
-                seat.reseal(piece, coalition, &summand)?;
+                with_clean_stack(|| {
+                    seat.reseal(piece, coalition, &*seat.open(piece, coalition, me, secret)?)
+                })?;
             }
         }
         Ok(())
@@ -170,7 +171,11 @@ impl Resharing {
     fn require_recipient(&self, me: u8, secret: &OneTimeSecret) -> Result<(), Error> {
         let pinned = usize::from(me).checked_sub(1).and_then(|index| self.recipients.get(index));
         let pinned = pinned.ok_or(Error::UnknownSite(me))?;
-        if *pinned == secret.public() { Ok(()) } else { Err(Error::WrongSecret(me)) }
+        if *pinned == with_clean_stack(|| secret.public()) {
+            Ok(())
+        } else {
+            Err(Error::WrongSecret(me))
+        }
     }
 
     /// Admits the dealings, and puts them in the order of their dealers.

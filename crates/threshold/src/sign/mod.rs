@@ -7,11 +7,15 @@
 //! - Round 2 sends z_i = scale r_i + c x_i, where c = SHA-512(R, key, message). Any f+1 of those
 //!   interpolate to the signature.
 //!
-//! The invariant: for one message and sharing, every honest site in every run gets the same c.
+//! The invariant: for one message and sharing, every honest site in every run gets the same c. One
+//! share with another c gives f colluders the key, so each share is calculated twice before it is
+//! sent, from separate copies of R and the key, and the messages are compared with round 1's.
 
 mod packet;
 mod round1;
 mod round2;
+#[cfg(test)]
+mod tests;
 
 use std::{fmt, sync::Arc};
 
@@ -19,9 +23,9 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
-use crate::Share;
 use crate::group::Sites;
 use crate::sharing::compress;
+use crate::{Share, with_clean_stack};
 use packet::{BatchId, Outgoing, Row};
 pub use packet::{Packet, Round};
 use round1::{Decoder, Polynomials};
@@ -52,6 +56,8 @@ pub struct Batch {
 enum State {
     Signing(Box<Signing>),
     Finished(Vec<[u8; 64]>),
+    /// See [`Batch::is_corrupted`].
+    Corrupted,
 }
 
 struct Signing {
@@ -100,7 +106,11 @@ impl Batch {
     /// Makes our row of round 1, which is safe to send for any messages. The randomness serves
     /// only to check the peers' shares, and has no effect on the signatures.
     pub fn start(share: Arc<Share>, messages: Vec<Vec<u8>>, rng: &mut impl CryptoRng) -> Self {
-        let inputs: Vec<_> = messages.iter().map(|message| share.nonce_input(message)).collect();
+        with_clean_stack(|| Self::new(share, messages, rng))
+    }
+
+    fn new(share: Arc<Share>, messages: Vec<Vec<u8>>, rng: &mut impl CryptoRng) -> Self {
+        let inputs = share.nonce_inputs(&messages);
         let id = BatchId::new(&inputs);
         let mut nonces = Zeroizing::new(Vec::with_capacity(inputs.len()));
         nonces.extend(inputs.iter().map(|input| share.nonce(input)));
@@ -138,13 +148,17 @@ impl Batch {
             if signing.len == 0 {
                 opening.polynomials = Some(Polynomials::default());
             }
-            self.advance();
+            with_clean_stack(|| self.advance());
         }
     }
 
     /// Takes a packet of either round, in any order. Only a site's first authentic packet of each
     /// round counts. Any other is ignored, and is held against nobody.
     pub fn receive(&mut self, from: u8, packet: Packet) {
+        with_clean_stack(|| self.take(from, packet));
+    }
+
+    fn take(&mut self, from: u8, packet: Packet) {
         let State::Signing(signing) = &mut self.state else { return };
         let heard = &mut signing.heard[usize::from(packet.round() - 1)];
         if heard.contains(from)
@@ -186,9 +200,15 @@ impl Batch {
     /// One verified signature for each message, once the batch has finished.
     pub fn signatures(&self) -> Option<&[[u8; 64]]> {
         match &self.state {
-            State::Signing(_) => None,
+            State::Signing(_) | State::Corrupted => None,
             State::Finished(signatures) => Some(signatures),
         }
+    }
+
+    /// Whether two calculations of our shares differed, which takes a fault in the memory or the
+    /// processor. The shares are then never sent, and the process should end.
+    pub fn is_corrupted(&self) -> bool {
+        matches!(self.state, State::Corrupted)
     }
 
     /// The sites caught lying. Rows that were not needed are not checked, so there may be more.
@@ -209,7 +229,15 @@ impl Batch {
         if let Stage::Nonces(opening) = stage
             && let Some(combiner) = opening.respond(share, &mut self.peers)
         {
-            self.outgoing.push(Outgoing::new(share, id, Round::Shares, combiner.own_row()));
+            // The messages are compared last, so that a change after round 1 cannot get past both.
+            let (row, messages) = (combiner.own_row(), &opening.messages);
+            if combiner.own_row_again(share, messages, &opening.nonces).as_ref() != Some(&row)
+                || BatchId::new(&share.nonce_inputs(messages)) != *id
+            {
+                self.state = State::Corrupted;
+                return;
+            }
+            self.outgoing.push(Outgoing::new(share, id, Round::Shares, row));
             *stage = Stage::Shares(Box::new(combiner));
         }
         if let Stage::Shares(combiner) = stage

@@ -40,7 +40,7 @@ impl Packet {
         row: Vec<[u8; 32]>,
         to: u8,
     ) -> Option<Self> {
-        let inputs: Vec<_> = messages.iter().map(|message| share.nonce_input(message)).collect();
+        let inputs = share.nonce_inputs(messages);
         Outgoing::new(share, &BatchId::new(&inputs), round, row).packet_for(to)
     }
 
@@ -63,6 +63,7 @@ impl Packet {
 }
 
 /// A hash of every nonce input in order, and so of the sharing and of all the messages.
+#[derive(PartialEq)]
 pub(super) struct BatchId([u8; 32]);
 
 impl BatchId {

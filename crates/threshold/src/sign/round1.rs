@@ -35,6 +35,19 @@ pub(super) struct Polynomials {
 }
 
 impl Polynomials {
+    /// The nonce points R, interpolated anew. Gives nothing if the bases are damaged.
+    pub fn at_zero_again(&self, group: Group) -> Option<Vec<EdwardsPoint>> {
+        let mut bases = self.bases.iter().peekable();
+        let mut at_zero = None;
+        let evaluate = |(position, points)| {
+            while let Some((_, basis)) = bases.next_if(|(start, _)| *start <= position) {
+                at_zero = Some(Cleared::new(group, basis, 0));
+            }
+            Some(at_zero.as_ref()?.evaluate(points))
+        };
+        self.points.chunks(group.threshold().into()).enumerate().map(evaluate).collect()
+    }
+
     /// The true nonce point of `site`, whatever that site claimed.
     pub fn at(&self, group: Group, position: usize, site: u8) -> Option<EdwardsPoint> {
         let (_, basis) = self.bases.iter().rfind(|(start, _)| *start <= position)?;

@@ -6,7 +6,7 @@
 //! Each share at that one position is verified on its own, which drops at least one liar and never
 //! an honest site. The curve work that liars cause does not grow with the batch.
 //!
-//! The share and the nonces are touched only in [`Combiner::new`], by constant-time scalar
+//! The share and the nonces are touched only in [`responses`], by constant-time scalar
 //! arithmetic. The weights do go through variable-time code, as is usual in batch verification:
 //! they are new for each batch, so an observer gets a few timings of each set and no more.
 
@@ -53,11 +53,8 @@ impl Combiner {
         let group = share.sharing().group();
         let key = share.sharing().public_key();
         let nonce_points = compress(&polynomials.at_zero);
-        let challenges: Vec<_> =
-            nonce_points.iter().zip(messages).map(|(r, m)| challenge(r, &key, m)).collect();
-        let scale = poly::nonce_scale(group);
-        let respond = |(nonce, challenge)| scale * nonce + **share.secret * challenge;
-        let values: Vec<Scalar> = nonces.iter().zip(&challenges).map(respond).collect();
+        let challenges = challenges(&nonce_points, &key, messages);
+        let values = responses(share, nonces, &challenges);
         let weights = weights(weight_seed, messages.len());
         Self {
             group,
@@ -74,6 +71,18 @@ impl Combiner {
 
     pub fn own_row(&self) -> Row {
         self.own.values.iter().map(Scalar::to_bytes).collect()
+    }
+
+    /// Our row, calculated again from round 1's points and from the share's own copy of the key.
+    pub fn own_row_again(
+        &self,
+        share: &Share,
+        messages: &[Vec<u8>],
+        nonces: &[Scalar],
+    ) -> Option<Row> {
+        let nonce_points = compress(&self.polynomials.at_zero_again(self.group)?);
+        let challenges = challenges(&nonce_points, &share.point(0).compress().0, messages);
+        Some(responses(share, nonces, &challenges).iter().map(Scalar::to_bytes).collect())
     }
 
     /// Takes a peer's one authentic row, of the right length.
@@ -155,6 +164,16 @@ impl Combiner {
 
 fn sites(rows: &[&Shares]) -> Vec<u8> {
     rows.iter().map(|row| row.site).collect()
+}
+
+fn responses(share: &Share, nonces: &[Scalar], challenges: &[Scalar]) -> Vec<Scalar> {
+    let scale = poly::nonce_scale(share.sharing().group());
+    let respond = |(nonce, challenge)| scale * nonce + **share.secret * challenge;
+    nonces.iter().zip(challenges).map(respond).collect()
+}
+
+fn challenges(nonce_points: &Row, key: &[u8; 32], messages: &[Vec<u8>]) -> Vec<Scalar> {
+    nonce_points.iter().zip(messages).map(|(r, message)| challenge(r, key, message)).collect()
 }
 
 /// RFC 8032, section 5.1.6, step 4.
