@@ -8,6 +8,7 @@ mod asking;
 mod lateness;
 pub mod leases;
 mod reach;
+mod seal_age;
 mod stall;
 mod upcoming;
 
@@ -23,6 +24,7 @@ use asking::Asking;
 use commonware_macros::select;
 use futures::FutureExt;
 use leases::{Leases, Message, Run};
+use seal_age::SealAge;
 use septet_ledger::{Block, Version};
 use septet_server::{Exposed, Fences, Served, View};
 use septet_zone::trie::Key;
@@ -36,9 +38,9 @@ const MAX_UNEXPOSED: usize = 512;
 const TICK: Duration = Duration::from_millis(20);
 /// Messages taken in before conclusions are drawn.
 const MAX_BURST: usize = 64;
-/// A replica whose newest block is older than this trusts no grant: its roster may be so old
-/// that a quorum of its keys has been stolen, one after the other.
-const MAX_ROSTER_AGE_MS: u64 = 60_000;
+/// A replica whose newest seal is older than this trusts no grant: its roster may be so old
+/// that a quorum of its identities has been stolen, one after the other.
+const MAX_ROSTER_AGE: Duration = Duration::from_secs(60);
 
 /// What an operator chooses about answers that are, or might be, out of date.
 #[derive(Clone, Copy, Debug, Default)]
@@ -133,6 +135,7 @@ struct Unexposed {
     stored_height: u64,
     exposed_height: u64,
     stall: Stall,
+    seal_age: SealAge,
 }
 
 impl Exposer {
@@ -265,8 +268,7 @@ impl Exposer {
             unexposed.exposed_height = version.height();
         }
         let newest = unexposed.stored.back().map_or(&view.exposed, |(_, served)| served).clone();
-        let is_roster_old =
-            shared.head.with(|head| head.progress.time_ms) + MAX_ROSTER_AGE_MS < shared.date_ms();
+        let is_roster_old = unexposed.seal_age.observe(shared, (self.uptime)()) > MAX_ROSTER_AGE;
         let published = gist(view);
         view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
         let is_stalled =
@@ -296,8 +298,8 @@ impl Exposer {
 impl Unexposed {
     fn new(timing: Timing) -> Self {
         let (upcoming, stall) = (Upcoming::new(timing.backlog), Stall::new(timing.query_wait));
-        let (fenced, stored, stored_height, exposed_height) = Default::default();
-        Self { upcoming, fenced, stored, stored_height, exposed_height, stall }
+        let (fenced, stored, stored_height, exposed_height, seal_age) = Default::default();
+        Self { upcoming, fenced, stored, stored_height, exposed_height, stall, seal_age }
     }
 
     fn fences(&mut self) -> Fences {
