@@ -33,8 +33,7 @@ pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
         (state, log.blocks.len())
     };
     let mut stages = vec![(log.genesis.clone(), 0), stage(&log)];
-    let keys = [1, 2].map(|site| (site, log.keys.one_time_key()));
-    log.post(keys.map(|(site, key)| log.next_key(site, key)));
+    log.log_keys([1, 2]);
     log.open_refresh(3);
     stages.push(stage(&log));
     log.finish_resharing();

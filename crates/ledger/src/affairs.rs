@@ -14,7 +14,7 @@ use std::{
 
 /// Time for a new incarnation to link to its peers before it can be needed for a quorum.
 const LINKING_MS: u64 = 500;
-/// How long a resharing waits for members that have not yet replaced their used one-time keys.
+/// How long a resharing waits for members that have no unused keys on the log.
 const FRESH_KEYS_MS: u64 = 3_000;
 /// A resharing that takes longer is given up, and opened again with the newest tickets and keys.
 const RESHARING_TIMEOUT_MS: u64 = 30_000;
@@ -52,7 +52,7 @@ pub struct Period {
 pub struct OpenResharing {
     /// What every dealing is bound to.
     pub resharing: Resharing,
-    /// The next roster, by site, with the one-time keys that are pinned.
+    /// The next roster, by site, with the keys that are pinned.
     pub next: Vec<Member>,
     /// The block time at which it opened.
     pub opened_ms: u64,
@@ -93,6 +93,7 @@ impl Affairs {
     /// Whether both have the same voters and the same leaders, and so belong to one epoch.
     pub(crate) fn votes_like(&self, other: &Self) -> bool {
         self.roster.identities() == other.roster.identities()
+            && self.roster.voting_keys() == other.roster.voting_keys()
             && self.schedule.out().eq(other.schedule.out())
     }
 
@@ -107,14 +108,6 @@ impl Affairs {
         let waiting = self.roster.waiting.iter().map(|(&site, member)| (site, member));
         let next = self.open.iter().flat_map(|open| (1..).zip(&open.next));
         in_force.chain(waiting).chain(next)
-    }
-
-    /// Whether the key period in force was dealt to the one-time key that `site` still has.
-    pub fn needs_one_time_key(&self, site: Site) -> bool {
-        let (Some(card), Some(period)) = (self.roster.card(site), &self.period) else {
-            return false;
-        };
-        period.resharing.recipients[usize::from(site) - 1].0 == card.member.one_time_key
     }
 
     /// If the log has use for this statement now: the key that must have signed it.
@@ -132,18 +125,20 @@ impl Affairs {
                 });
                 self.roster.ticket_key(site).filter(|_| newest)
             }
-            Statement::OneTimeKey { replaces, key } => {
-                let due = self.needs_one_time_key(site) && *replaces == card.member.one_time_key;
-                (due && key != replaces).then_some(card.member.identity)
+            Statement::PeriodKeys { identity, index, .. } => {
+                self.period.as_ref()?;
+                let queue = self.roster.key_queue(self.member(site, identity)?);
+                (queue.wanted() == Some(*index)).then_some(*identity)
             }
             Statement::Dealing { resharing, .. } => {
                 (!open(*resharing)?.dealt.contains(&site)).then_some(card.member.identity)
             }
-            Statement::Acknowledgment { resharing, dealer } => {
+            Statement::Acknowledgment { resharing, dealer, digest } => {
                 let open = open(*resharing)?;
-                let (_, checkers) = open.dealings.get(dealer)?;
+                let (dealing, checkers) = open.dealings.get(dealer)?;
                 let wanted = checkers.len() < cluster.quorum() && !checkers.contains(&site);
-                wanted.then_some(open.next[usize::from(site) - 1].identity)
+                (wanted && dealing.digest() == *digest)
+                    .then_some(open.next[usize::from(site) - 1].identity)
             }
             Statement::Witness(key) => {
                 let charter = self.charter.as_ref().filter(|c| !c.is_complete(cluster))?;
@@ -168,10 +163,11 @@ impl Affairs {
                 }
                 roster.waiting.insert(site, new.member);
             }
-            Statement::OneTimeKey { key, .. } if OneTimeKey(*key).is_valid() => {
-                Arc::make_mut(&mut self.roster).card_mut(site).member.one_time_key = *key;
+            Statement::PeriodKeys { identity, keys, .. } if keys.is_valid() => {
+                let member = *self.member(site, identity).expect("expected above");
+                Arc::make_mut(&mut self.roster).key_queue_mut(&member).push(*keys);
             }
-            Statement::Ticket(_) | Statement::OneTimeKey { .. } => {}
+            Statement::Ticket(_) | Statement::PeriodKeys { .. } => {}
             Statement::Dealing { dealing, .. } => {
                 let open = self.open_mut();
                 open.dealt.insert(site);
@@ -210,10 +206,7 @@ impl Affairs {
 
         let roster = Arc::make_mut(&mut self.roster);
         for (card, next) in roster.sites.iter_mut().zip(&open.next) {
-            // One that stays may have logged a newer one-time key than the one that was pinned.
-            if card.member.identity != next.identity {
-                card.member = *next;
-            }
+            card.member = *next;
             if roster.waiting.get(&card.id).is_some_and(|new| new.identity == next.identity) {
                 roster.waiting.remove(&card.id);
             }
@@ -230,13 +223,15 @@ impl Affairs {
     /// is the height at which it opens, so none is ever used twice.
     pub(crate) fn tick(&mut self, cluster: &Cluster, height: u64, time_ms: u64) {
         self.open.take_if(|open| time_ms >= open.opened_ms + RESHARING_TIMEOUT_MS);
+        self.prune_key_queues();
         if self.open.is_some() || !self.is_resharing_due(time_ms) {
             return;
         }
-        let roster = &self.roster;
-        let next_of =
-            |card: &crate::SiteCard| *roster.waiting.get(&card.id).unwrap_or(&card.member);
-        let next: Vec<Member> = roster.sites.iter().map(next_of).collect();
+        let mut next: Vec<Member> = self.next_members().copied().collect();
+        if self.period.is_some() {
+            let roster = Arc::make_mut(&mut self.roster);
+            next.iter_mut().for_each(|next| *next = next.with(roster.key_queue_mut(next).pin()));
+        }
         let resharing = Resharing {
             cluster: cluster.id,
             number: height,
@@ -253,11 +248,15 @@ impl Affairs {
         }));
     }
 
+    /// Who a resharing would deal to if it opened now.
+    fn next_members(&self) -> impl Iterator<Item = &Member> {
+        let Roster { sites, waiting, .. } = &*self.roster;
+        sites.iter().map(|card| waiting.get(&card.id).unwrap_or(&card.member))
+    }
+
     fn is_resharing_due(&self, time_ms: u64) -> bool {
         let roster = &self.roster;
-        let has_fresh_key =
-            |site| roster.waiting.contains_key(&site) || !self.needs_one_time_key(site);
-        let all_fresh = roster.sites.iter().all(|card| has_fresh_key(card.id));
+        let all_fresh = self.next_members().all(|next| !roster.key_queue(next).unused.is_empty());
         let wait_ms = if all_fresh { LINKING_MS } else { FRESH_KEYS_MS };
         let wanted = !roster.waiting.is_empty() && time_ms >= roster.waiting_since_ms + wait_ms;
         wanted || self.period.is_none()

@@ -1,6 +1,6 @@
 //! What a site puts on the log. Each notice is signed, so a leader can carry it but not forge it.
 
-use crate::{Cluster, Member, Site};
+use crate::{Cluster, Member, PeriodKeys, Site};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use septet_threshold::Dealing;
@@ -24,12 +24,14 @@ pub struct Notice {
 pub enum Statement {
     /// The warden names the site's next incarnation.
     Ticket(Candidacy),
-    /// A member's one-time key has been used, and this is its next one.
-    OneTimeKey {
-        /// The used key. Naming it makes a replay void.
-        replaces: [u8; 32],
-        /// The new key.
-        key: [u8; 32],
+    /// An incarnation logs a pair of keys for a later resharing.
+    PeriodKeys {
+        /// Which of the site's incarnations.
+        identity: [u8; 32],
+        /// How many pairs it has logged before. That makes a replay void.
+        index: u64,
+        /// The pair.
+        keys: PeriodKeys,
     },
     /// A member splits its share, or at key generation a random value.
     Dealing {
@@ -44,6 +46,9 @@ pub enum Statement {
         resharing: u64,
         /// Whose dealing.
         dealer: Site,
+        /// The dealing's digest, which covers the whole resharing. So an acknowledgment that was
+        /// given on a false log counts for nothing on the true one.
+        digest: Hash,
     },
     /// A founding member saw key generation end with this key.
     Witness(ZoneKey),
@@ -87,11 +92,11 @@ impl Statement {
         crate::digest("septet 1 notice", &(cluster, site, self))
     }
 
-    /// An honest site has at most one statement of each topic outstanding.
+    /// An honest replica has at most one statement of each topic outstanding.
     pub fn topic(&self) -> (u8, Site) {
         match self {
             Self::Ticket(_) => (0, 0),
-            Self::OneTimeKey { .. } => (1, 0),
+            Self::PeriodKeys { identity, .. } => (1, identity[0]),
             Self::Dealing { .. } => (2, 0),
             Self::Acknowledgment { dealer, .. } => (3, *dealer),
             Self::Witness(_) => (4, 0),

@@ -41,6 +41,8 @@ pub enum ProblemKind {
     RecoveryOverdue,
     /// Another machine now stands for the site, or this one's order to take over was cancelled.
     Replaced,
+    /// The replica had no unused keys on the log, so one pair has served several resharings.
+    KeysReused,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -55,6 +57,7 @@ impl ProblemKind {
         Self::DiskFull,
         Self::RecoveryOverdue,
         Self::Replaced,
+        Self::KeysReused,
         Self::Other,
     ];
 }

@@ -1,6 +1,6 @@
 //! Who is in force.
 
-use crate::{Genesis, Pending, SiteCard, operators::Operator};
+use crate::{Genesis, KeyQueue, Pending, SiteCard, operators::Operator};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 /// A site's number, from 1. It is also its x-coordinate in the sharing of the key.
 pub type Site = u8;
 
-/// The public keys of one incarnation.
+/// The public keys of one incarnation. In a card or a ticket it has its first [`crate::PeriodKeys`],
+/// and in a roster those of the key period.
 #[derive(
     Clone, Copy, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
 )]
@@ -16,12 +17,15 @@ pub type Site = u8;
 pub struct Member {
     /// Counts the site's incarnations, from 1.
     pub incarnation: u64,
-    /// The Ed25519 key of its votes, links and notices.
+    /// The Ed25519 key of its links and notices.
     #[serde(with = "hex")]
     pub identity: [u8; 32],
     /// The key to which its summands are encrypted.
     #[serde(with = "hex")]
     pub one_time_key: [u8; 32],
+    /// The Ed25519 key of its votes.
+    #[serde(with = "hex")]
+    pub voting_key: [u8; 32],
 }
 
 /// The incarnations now in force, one for each site, and those that wait to take over.
@@ -37,12 +41,16 @@ pub struct Roster {
     pub pending: Option<Pending>,
     /// The operators, with their present keys.
     pub operators: Vec<Operator>,
+    /// By identity: the keys that each incarnation has logged for later resharings.
+    pub(crate) key_queues: BTreeMap<[u8; 32], KeyQueue>,
 }
 
 impl Roster {
     /// The roster before the first block.
     pub fn at_genesis(genesis: &Genesis) -> Self {
+        let founders = genesis.sites.iter().map(|card| &card.member);
         Self {
+            key_queues: founders.map(|it| (it.identity, KeyQueue::of_founder(it))).collect(),
             sites: genesis.sites.clone(),
             waiting: BTreeMap::new(),
             waiting_since_ms: 0,
@@ -70,6 +78,11 @@ impl Roster {
         self.sites.iter().map(|card| card.member.identity).collect()
     }
 
+    /// The voting keys in force, by site.
+    pub fn voting_keys(&self) -> Vec<[u8; 32]> {
+        self.sites.iter().map(|card| card.member.voting_key).collect()
+    }
+
     /// What a seal says of the roster.
     pub fn digest(&self) -> [u8; 32] {
         septet_zone::proof::roster_digest(&self.identities())
@@ -77,12 +90,14 @@ impl Roster {
 }
 
 impl Member {
-    /// Whether both keys are ones that others can safely use.
+    /// Whether all its keys are ones that others can safely use.
     pub fn is_valid(&self) -> bool {
-        let identity = ed25519_dalek::VerifyingKey::from_bytes(&self.identity);
-        let sound = |key: ed25519_dalek::VerifyingKey| {
-            !key.is_weak() && key.to_edwards().compress().0 == self.identity
-        };
-        identity.is_ok_and(sound) && septet_threshold::OneTimeKey(self.one_time_key).is_valid()
+        is_signing_key(&self.identity) && self.period_keys().is_valid()
     }
+}
+
+/// Whether `bytes` are the canonical encoding of an Ed25519 key that is not weak.
+pub(crate) fn is_signing_key(bytes: &[u8; 32]) -> bool {
+    let key = ed25519_dalek::VerifyingKey::from_bytes(bytes);
+    key.is_ok_and(|key| !key.is_weak() && key.to_edwards().compress().0 == *bytes)
 }

@@ -5,7 +5,7 @@
 
 use crate::{
     Affairs, Block, Candidacy, Cluster, Executed, Finalized, Genesis, Ledger, Member, Notice,
-    Period, Registrar, Settings, Site, SiteCard, State, Statement, Step, Version,
+    Period, PeriodKeys, Registrar, Settings, Site, SiteCard, State, Statement, Step, Version,
     operators::{Action, Mandate, Operator, Proposal},
 };
 use ed25519_dalek::SigningKey;
@@ -54,7 +54,7 @@ pub fn approve(mandate: &mut Mandate) {
 
 /// The private keys of all incarnations, by their public halves.
 pub struct Keys {
-    /// Of votes and notices.
+    /// Of notices.
     pub identities: BTreeMap<[u8; 32], SigningKey>,
     /// For summands.
     pub one_time: BTreeMap<[u8; 32], Arc<OneTimeSecret>>,
@@ -68,22 +68,27 @@ impl Keys {
         Self { identities: BTreeMap::new(), one_time: BTreeMap::new(), rng }
     }
 
-    /// Makes a one-time key.
-    pub fn one_time_key(&mut self) -> [u8; 32] {
+    /// Makes a one-time key and a voting key. Nobody votes here, so the latter's secret is dropped.
+    pub fn period_keys(&mut self) -> PeriodKeys {
         let secret = OneTimeSecret::generate(&mut self.rng);
-        let key = secret.public().0;
-        self.one_time.insert(key, secret.into());
-        key
+        let one_time_key = secret.public().0;
+        self.one_time.insert(one_time_key, secret.into());
+        PeriodKeys { one_time_key, voting_key: self.signing_key().verifying_key().to_bytes() }
     }
 
     /// Makes the keys of an incarnation.
     pub fn member(&mut self, incarnation: u64) -> Member {
-        let mut seed = [0; 32];
-        self.rng.fill_bytes(&mut seed);
-        let secret = SigningKey::from_bytes(&seed);
+        let secret = self.signing_key();
         let identity = secret.verifying_key().to_bytes();
         self.identities.insert(identity, secret);
-        Member { incarnation, identity, one_time_key: self.one_time_key() }
+        let PeriodKeys { one_time_key, voting_key } = self.period_keys();
+        Member { incarnation, identity, one_time_key, voting_key }
+    }
+
+    fn signing_key(&mut self) -> SigningKey {
+        let mut seed = [0; 32];
+        self.rng.fill_bytes(&mut seed);
+        SigningKey::from_bytes(&seed)
     }
 }
 
@@ -255,10 +260,19 @@ impl Log {
         mandate
     }
 
-    /// Replaces the site's one-time key.
-    pub fn next_key(&self, site: Site, key: [u8; 32]) -> Notice {
-        let replaces = self.affairs().roster.card(site).unwrap().member.one_time_key;
-        self.notice(site, Statement::OneTimeKey { replaces, key })
+    /// Offers `keys` as the next pair of the site's incarnation in force.
+    pub fn next_keys(&self, site: Site, keys: PeriodKeys) -> Notice {
+        let roster = &self.affairs().roster;
+        let member = roster.card(site).unwrap().member;
+        let (identity, index) = (member.identity, roster.key_queue(&member).logged);
+        self.notice(site, Statement::PeriodKeys { identity, index, keys })
+    }
+
+    /// Logs one more pair of keys for each of `sites`.
+    pub fn log_keys(&mut self, sites: impl IntoIterator<Item = Site>) {
+        let keys: Vec<_> = sites.into_iter().map(|site| (site, self.keys.period_keys())).collect();
+        let notices: Vec<_> = keys.iter().map(|&(site, keys)| self.next_keys(site, keys)).collect();
+        self.post(notices);
     }
 
     /// An honest dealing for the open resharing.
@@ -272,7 +286,9 @@ impl Log {
     /// Signed by the site's member of the next roster.
     pub fn acknowledgment(&self, site: Site, dealer: Site) -> Notice {
         let open = self.affairs().open.as_ref().expect("a resharing is open");
-        let statement = Statement::Acknowledgment { resharing: open.resharing.number, dealer };
+        let digest = open.dealings.get(&dealer).map_or([0; 32], |(dealing, _)| dealing.digest());
+        let statement =
+            Statement::Acknowledgment { resharing: open.resharing.number, dealer, digest };
         let key = &self.keys.identities[&open.next[usize::from(site) - 1].identity];
         Notice::sign(&self.cluster.id, site, statement, key)
     }

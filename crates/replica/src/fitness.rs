@@ -22,7 +22,6 @@ use commonware_macros::select;
 use commonware_runtime::Error;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use septet_ledger::{CannotVote, ProblemKind, Site};
-use septet_threshold::OneTimeKey;
 use std::{io, sync::Arc, time::Duration};
 
 /// A disk that goes back by less than this, and no more, is not found out.
@@ -129,7 +128,6 @@ pub async fn run(
         shared.disk_is_sound.set(true);
         loop {
             ctx.sleep(MARK_INTERVAL).await;
-            check_one_time_key(&shared, &keyring)?;
             let (reached, own) = (reach(&ctx, &shared).await?, marks.with(|marks| marks.own.mark));
             let mark = own.and(reached);
             if mark != own {
@@ -214,16 +212,6 @@ async fn views(ctx: &impl Runtime, epoch: u64) -> anyhow::Result<Vec<u64>> {
     let mut views: Vec<u64> = names.into_iter().filter_map(number).collect();
     views.sort_unstable();
     Ok(views)
-}
-
-/// Old secrets would otherwise go unnoticed until the next resharing, which needs that key.
-fn check_one_time_key(shared: &Shared, keyring: &Keyring) -> anyhow::Result<()> {
-    let roster = shared.head.with(|head| head.affairs.roster.clone());
-    let member = roster.card(shared.site).map(|card| card.member);
-    match member.filter(|member| member.identity == shared.identity && shared.caught_up.get()) {
-        Some(member) => keyring.one_time_secret(&OneTimeKey(member.one_time_key)).map(drop),
-        None => Ok(()),
-    }
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@
 use crate::{
     Lane, Peer, Runtime, Timing,
     links::Bypass,
-    order::Blocks,
+    order::{Blocks, Scheme},
     secrets::Keyring,
     shared::Shared,
     transfer::{Reply, Request, Source},
@@ -63,6 +63,13 @@ impl Inside {
     /// The secret half of its identity.
     pub fn key(&self) -> &SigningKey {
         self.keyring.identity()
+    }
+
+    /// Signs its votes, unless it has left the roster.
+    pub fn voter(&self) -> Option<Scheme> {
+        let (roster, site) = (self.head().1.roster, self.shared.site);
+        let key = self.keyring.voting_key(&roster.card(site)?.member.voting_key).ok()?;
+        Scheme::signer(&self.shared.cluster.id, &roster, site, key)
     }
 
     /// Its cluster.

@@ -68,7 +68,7 @@ pub use timing::Timing;
 pub mod wire {
     pub use crate::{
         intake::Gossip,
-        order::BlockMessage,
+        order::{BlockMessage, Scheme},
         sign::{BatchId, Message as SigningMessage},
         transfer::{Reply, Request, Table},
     };

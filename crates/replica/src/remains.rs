@@ -2,7 +2,6 @@
 
 use crate::{
     Runtime,
-    links::public_key,
     order::{Scheme, journal_of},
     process::runner,
     secrets::{self, Folder, Keyring},
@@ -16,7 +15,7 @@ use commonware_cryptography::{certificate::Verifier, sha256::Digest};
 use commonware_parallel::Sequential;
 use commonware_runtime::{ReadOptions, Runner as _, buffer::paged::CacheRef};
 use commonware_storage::journal::segmented::variable as votes;
-use commonware_utils::{NZU16, NZUsize, ordered::Set};
+use commonware_utils::{NZU16, NZUsize};
 use septet_ledger::{Block, Cluster, Roster, Site, Version, rescue::Tip};
 use std::{fs, path::Path, sync::Arc};
 
@@ -91,8 +90,7 @@ impl Remains {
 
 /// The blocks that those of `certificates` name which a quorum of `roster` signed in `epoch`.
 pub fn tips(cluster: &Cluster, certificates: &[Bytes], epoch: u64, roster: &Roster) -> Vec<Tip> {
-    let members = Set::from_iter_dedup(roster.identities().iter().map(public_key));
-    let scheme = Scheme::verifier(&cluster.id, members);
+    let scheme = Scheme::verifier(&cluster.id, roster);
     let tip = |bytes: &Bytes| {
         let rng = &mut rand::rng();
         let (proposal, is_final) =

@@ -351,7 +351,7 @@ impl Replica {
         let transfer_address = (*listen, card.transfer_address(shared.incarnation).port()).into();
         let key =
             PrivateKey::decode(commonware_codec::Copying(&keyring.identity().as_bytes()[..]))?;
-        let (links, linking) = links::start(ctx.child("links"), shared, key.clone(), link_address);
+        let (links, linking) = links::start(ctx.child("links"), shared, key, link_address);
 
         let (blocks, block_journal) =
             Blocks::open(ctx.child("blocks"), shared.clone(), links.blocks.0).await?;
@@ -376,7 +376,7 @@ impl Replica {
         let order = Order {
             ctx: ctx.child("order"),
             shared: shared.clone(),
-            key,
+            keyring: keyring.clone(),
             blocks: blocks.clone(),
             intake: intake.clone(),
             blocker: links.blocker,

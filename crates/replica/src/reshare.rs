@@ -11,8 +11,7 @@ use crate::{
     shared::Shared,
 };
 use commonware_macros::select;
-use septet_ledger::{Affairs, Notice, OpenResharing, Site, Statement, Version};
-use septet_threshold::OneTimeKey;
+use septet_ledger::{Affairs, Notice, OpenResharing, ProblemKind, Site, Statement, Version};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -48,19 +47,20 @@ impl<E: Runtime> Resharer<E> {
         // An old disk would have it act on a resharing that is long over.
         shared.caught_up.until(|caught_up| *caught_up).await;
         loop {
+            // The head is never behind the stored version, so it needs no key that was erased.
+            let stored = shared.stored.get().map(|version| version.state().affairs.clone());
             let affairs = shared.head.get().affairs;
             self.outstanding
                 .retain(|_, (notice, _)| is_expected(&shared, &affairs, &notice.statement));
-            self.work_out(&affairs)?;
+            self.work_out(&affairs, stored.as_ref())?;
             self.speak();
-            let stored = shared.stored.get().map(|version| version.state().affairs.clone());
+            // Until they are erased, old secrets add up with those stolen at other sites.
             stored.iter().try_for_each(|stored| self.keyring.erase_old(shared.site, stored))?;
-            // Until they are erased, old secrets are a loot that adds up with others.
+            self.log_keys(&affairs)?;
+            self.speak();
             let has_moved = |version: &Option<Arc<Version>>| {
-                version
-                    .as_ref()
-                    .zip(stored.as_ref())
-                    .is_some_and(|(v, old)| !v.state().affairs.is_same(old))
+                let newest = version.as_ref().map(|version| &version.state().affairs);
+                newest.is_some_and(|new| stored.as_ref().is_none_or(|old| !new.is_same(old)))
             };
             select! {
                 _ = shared.head.until(|head| !head.affairs.is_same(&affairs)) => {},
@@ -70,7 +70,7 @@ impl<E: Runtime> Resharer<E> {
         }
     }
 
-    fn work_out(&mut self, affairs: &Affairs) -> anyhow::Result<()> {
+    fn work_out(&mut self, affairs: &Affairs, stored: Option<&Affairs>) -> anyhow::Result<()> {
         let site = self.shared.site;
         if let Some(period) = affairs.period.as_ref().filter(|_| self.shared.is_in(&affairs.roster))
         {
@@ -79,15 +79,17 @@ impl<E: Runtime> Resharer<E> {
                 affairs,
                 Statement::Witness(septet_zone::ZoneKey(period.sharing.public_key())),
             );
-            if affairs.needs_one_time_key(site) {
-                let used: OneTimeKey = period.resharing.recipients[usize::from(site) - 1];
-                let key = self.keyring.one_time_key_after(&used, &mut self.ctx)?;
-                self.say(affairs, Statement::OneTimeKey { replaces: used.0, key: key.0 });
-            }
         }
         match &affairs.open {
             Some(open) => {
-                self.deal(affairs, open)?;
+                // Rule: a share is dealt only in a resharing that the zone key has sealed, so no
+                // forged certificate can choose its recipients. Key generation deals no share.
+                let sealed = stored.and_then(|stored| stored.open.as_ref());
+                if affairs.period.is_none()
+                    || sealed.is_some_and(|it| it.resharing == open.resharing)
+                {
+                    self.deal(affairs, open)?;
+                }
                 self.acknowledge(affairs, open)
             }
             None => {
@@ -95,6 +97,24 @@ impl<E: Runtime> Resharer<E> {
                 Ok(())
             }
         }
+    }
+
+    /// Keeps unused keys on the log, and reports it if they have run out.
+    fn log_keys(&mut self, affairs: &Affairs) -> anyhow::Result<()> {
+        let Shared { site, identity, problems, .. } = &*self.shared;
+        let Some(member) = affairs.member(*site, identity) else { return Ok(()) };
+        self.keyring.check_upcoming(member, affairs)?;
+        let (queue, identity) = (affairs.roster.key_queue(member), *identity);
+        if queue.is_reused {
+            problems.raise(ProblemKind::KeysReused, "its last keys serve a second resharing");
+        } else {
+            problems.clear(ProblemKind::KeysReused);
+        }
+        if let Some(index) = queue.wanted().filter(|_| affairs.period.is_some()) {
+            let keys = self.keyring.period_keys(index, &mut self.ctx)?;
+            self.say(affairs, Statement::PeriodKeys { identity, index, keys });
+        }
+        Ok(())
     }
 
     /// Rule: the summands that a replica deals are never stored. After a restart it deals anew.
@@ -124,7 +144,8 @@ impl<E: Runtime> Resharer<E> {
             }
         }
         for (&dealer, (dealing, _)) in &open.dealings {
-            let acknowledgment = Statement::Acknowledgment { resharing, dealer };
+            let acknowledgment =
+                Statement::Acknowledgment { resharing, dealer, digest: dealing.digest() };
             if !self.is_new(affairs, &acknowledgment)
                 || self.rejected.contains(&(resharing, dealer))
             {

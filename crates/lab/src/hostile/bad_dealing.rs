@@ -48,7 +48,11 @@ fn spoil(scene: &Scene, notice: &mut Notice) {
 fn acknowledgments(scene: &Scene) -> Vec<Notice> {
     let Some(open) = scene.head().1.open else { return Vec::new() };
     let resharing = open.resharing.number;
-    let dealers = open.dealings.keys().copied().filter(|dealer| scene.is_hostile(*dealer));
-    let vouch = |dealer| Statement::Acknowledgment { resharing, dealer };
-    dealers.map(|dealer| scene.notice(scene.me().site, vouch(dealer))).collect()
+    let of_gang = open.dealings.iter().filter(|(dealer, _)| scene.is_hostile(**dealer));
+    let vouches = of_gang.map(|(&dealer, (dealing, _))| Statement::Acknowledgment {
+        resharing,
+        dealer,
+        digest: dealing.digest(),
+    });
+    vouches.map(|vouch| scene.notice(scene.me().site, vouch)).collect()
 }

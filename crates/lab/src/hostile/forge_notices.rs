@@ -15,7 +15,11 @@ pub struct ForgeNotices;
 impl Behaviour for ForgeNotices {
     fn propose(&self, scene: &Scene, block: &mut Block) {
         for notice in &mut block.notices {
-            notice.statement = Statement::Acknowledgment { resharing: u64::MAX, dealer: Site::MAX };
+            notice.statement = Statement::Acknowledgment {
+                resharing: u64::MAX,
+                dealer: Site::MAX,
+                digest: [0; 32],
+            };
             scene.did("proposed a decoy for a notice");
         }
         let room = Block::MAX_NOTICES - block.notices.len();

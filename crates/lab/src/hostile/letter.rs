@@ -3,11 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode, varint::UInt};
-use commonware_consensus::simplex::{scheme::ed25519::Scheme, types};
+use commonware_consensus::simplex::types;
 use commonware_cryptography::sha256::Digest;
 use commonware_p2p::utils::mux;
 use septet_ledger::Block;
-use septet_replica::{Lane, Peer, wire::BlockMessage};
+use septet_replica::{
+    Lane, Peer,
+    wire::{BlockMessage, Scheme},
+};
 use std::{sync::Arc, time::Duration};
 
 pub type Vote = types::Vote<Scheme, Digest>;

@@ -2,10 +2,6 @@
 
 use super::{Plan, letter::encode, lock};
 use borsh::BorshSerialize;
-use commonware_codec::{Copying, DecodeExt};
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
-use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
-use commonware_utils::ordered::Set;
 use septet_ledger::{Notice, Site, Statement};
 use septet_replica::{Inside, Lane, Peer};
 use std::{
@@ -70,15 +66,6 @@ impl Scene {
     /// Signed with this replica's identity, in the name of `site`.
     pub fn notice(&self, site: Site, statement: Statement) -> Notice {
         Notice::sign(&self.cluster().id, site, statement, self.key())
-    }
-
-    /// Signs votes, unless this replica has left the roster.
-    pub fn voter(&self) -> Option<Scheme> {
-        let public = |key: &[u8; 32]| PublicKey::decode(Copying(&key[..])).ok();
-        let members =
-            Set::from_iter_dedup(self.head().1.roster.identities().iter().flat_map(public));
-        let key = PrivateKey::decode(Copying(&self.key().as_bytes()[..])).ok()?;
-        Scheme::signer(&self.cluster().id, members, key)
     }
 
     pub fn unix_time(&self) -> Duration {

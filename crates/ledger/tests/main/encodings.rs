@@ -12,19 +12,24 @@ fn encoded(value: &impl borsh::BorshSerialize) -> String {
 #[test]
 fn statements_are_pinned() {
     let (a, b) = ("aa".repeat(32), "bb".repeat(32));
-    let member = Member { incarnation: 2, identity: [0xaa; 32], one_time_key: [0xbb; 32] };
+    let member = Member {
+        incarnation: 2,
+        identity: [0xaa; 32],
+        one_time_key: [0xbb; 32],
+        voting_key: [0xaa; 32],
+    };
     let ticket = Statement::Ticket(Candidacy { member, consent: [0xaa; 64] });
-    assert_eq!(encoded(&ticket), format!("000200000000000000{a}{b}{a}{a}"));
-    let key = Statement::OneTimeKey { replaces: [0xaa; 32], key: [0xbb; 32] };
-    assert_eq!(encoded(&key), format!("01{a}{b}"));
-    let acknowledgment = Statement::Acknowledgment { resharing: 9, dealer: 5 };
-    assert_eq!(encoded(&acknowledgment), "03090000000000000005");
+    assert_eq!(encoded(&ticket), format!("000200000000000000{a}{b}{a}{a}{a}"));
+    let key = Statement::PeriodKeys { identity: [0xaa; 32], index: 3, keys: member.period_keys() };
+    assert_eq!(encoded(&key), format!("01{a}0300000000000000{b}{a}"));
+    let acknowledgment = Statement::Acknowledgment { resharing: 9, dealer: 5, digest: [0xbb; 32] };
+    assert_eq!(encoded(&acknowledgment), format!("03090000000000000005{b}"));
     assert_eq!(encoded(&Statement::Witness(ZoneKey([0xaa; 32]))), format!("04{a}"));
 }
 
 #[test]
 fn a_block_is_pinned() {
-    let statement = Statement::Acknowledgment { resharing: 9, dealer: 5 };
+    let statement = Statement::Acknowledgment { resharing: 9, dealer: 5, digest: [0xbb; 32] };
     let block = Block {
         accusations: [(6, 8)].into(),
         hellos: vec![[7; 16]],
@@ -46,7 +51,7 @@ fn a_block_is_pinned() {
     let notices = format!(
         "01000000060801000000{}010000000603090000000000000005{}",
         "07".repeat(16),
-        "bb".repeat(64)
+        "bb".repeat(32 + 64)
     );
     assert_eq!(encoded(&block), format!("{head}{notices}0100000001000000cc00000000"));
 }

@@ -1,7 +1,7 @@
 //! Key generation and refresh as the log sees them (DESIGN.md, sections 4 and 6).
 
 use septet_ledger::{
-    Member, Notice, Site, Statement,
+    Member, Notice, PeriodKeys, Site, Statement,
     testing::{Log, site_key},
 };
 use septet_zone::ZoneKey;
@@ -81,8 +81,8 @@ fn forged_and_repeated_notices_change_nothing() {
     let witness = log.witness(6);
     assert_only_genuine_counts(&mut log, witness);
     log.post([1, 2, 3, 4].map(|site| log.witness(site)));
-    let key = log.keys.one_time_key();
-    let key = log.next_key(5, key);
+    let key = log.keys.period_keys();
+    let key = log.next_keys(5, key);
     assert_only_genuine_counts(&mut log, key);
     let member = log.keys.member(2);
     let ticket = log.ticket(2, member);
@@ -92,8 +92,7 @@ fn forged_and_repeated_notices_change_nothing() {
 #[test]
 fn no_notice_can_be_replayed_in_a_later_resharing() {
     let mut log = Log::serving(1, 3);
-    let key = log.keys.one_time_key();
-    log.post([log.next_key(5, key)]);
+    log.log_keys([5]);
     log.open_refresh(1);
     log.finish_resharing();
     log.open_refresh(2);
@@ -199,7 +198,9 @@ fn a_ticket_needs_a_rising_counter_and_sound_keys_of_its_own() {
         log.ticket(1, Member { identity: waiting.identity, ..member }),
         log.ticket(1, Member { identity: [0; 32], ..member }),
         log.ticket(1, Member { one_time_key: [0; 32], ..member }),
-        log.next_key(1, [0; 32]),
+        log.ticket(1, Member { voting_key: [0; 32], ..member }),
+        log.next_keys(1, PeriodKeys { one_time_key: [0; 32], ..member.period_keys() }),
+        log.next_keys(1, PeriodKeys { voting_key: [0; 32], ..member.period_keys() }),
     ];
     tickets.into_iter().for_each(|ticket| assert_void(&mut log, ticket));
 }
@@ -219,22 +220,22 @@ fn a_hostile_warden_cannot_claim_another_sites_candidate() {
 fn a_resharing_pins_keys_and_tickets_when_it_opens() {
     let mut log = Log::serving(1, 3);
     let founders = log.period().resharing.recipients.clone();
-    let (in_time, late) = (log.keys.one_time_key(), log.keys.one_time_key());
-    log.post([log.next_key(5, in_time)]);
+    let (in_time, late) = (log.keys.period_keys(), log.keys.period_keys());
+    log.post([log.next_keys(5, in_time)]);
     log.open_refresh(1);
     let number = log.affairs().open.as_ref().unwrap().resharing.number;
     let second = log.keys.member(2);
-    log.post([log.next_key(6, late), log.ticket(2, second)]);
+    log.post([log.next_keys(6, late), log.ticket(2, second)]);
     log.finish_resharing();
 
     let resharing = log.period().resharing.clone();
-    assert_eq!((resharing.number, resharing.recipients[4].0), (number, in_time));
+    assert_eq!((resharing.number, resharing.recipients[4].0), (number, in_time.one_time_key));
     // A key that is withheld or late blocks nobody.
     assert_eq!((resharing.recipients[1], resharing.recipients[5]), (founders[1], founders[5]));
 
     log.idle(5_000);
     let next = &log.affairs().open.as_ref().unwrap().next;
-    assert_eq!((next[1], next[5].one_time_key), (second, late));
+    assert_eq!((next[1], next[5].period_keys()), (second, late));
 }
 
 #[test]
@@ -249,4 +250,57 @@ fn a_resharing_that_cannot_finish_is_opened_anew() {
     assert_void(&mut log, stale);
     log.finish_resharing();
     assert_eq!(log.period().number, 1);
+}
+
+/// A replica that is cut off could be shown another dealing under the same number and dealer.
+#[test]
+fn an_acknowledgment_counts_only_for_the_dealing_that_was_checked() {
+    let [mut forked, mut log] = [(); 2].map(|()| open_key_generation());
+    let (checked, _, other) = (forked.dealing(6), log.dealing(6), log.dealing(6));
+    forked.post([checked]);
+    log.post([other]);
+    assert_void(&mut log, forked.acknowledgment(1, 6));
+    let genuine = log.acknowledgment(1, 6);
+    assert_only_genuine_counts(&mut log, genuine);
+}
+
+/// Its dealings are public, so a key that was used again would open two periods' shares.
+#[test]
+fn an_abandoned_resharing_uses_up_its_keys() {
+    let mut log = Log::serving(1, 3);
+    (0..2).for_each(|_| log.log_keys(1..=7));
+    let candidate = log.open_refresh(7);
+    let (identity, keys) = (candidate.identity, log.keys.period_keys());
+    let statement = Statement::PeriodKeys { identity, index: 1, keys };
+    log.post([Notice::sign(&log.cluster.id, 7, statement, &log.keys.identities[&identity])]);
+    let abandoned = log.affairs().open.clone().unwrap();
+    log.idle(30_000);
+    log.finish_resharing();
+
+    assert_ne!(log.period().resharing.number, abandoned.resharing.number);
+    for (card, old) in log.affairs().roster.sites.iter().zip(&abandoned.next) {
+        let new = card.member;
+        assert_eq!(new.identity, old.identity);
+        assert!(new.one_time_key != old.one_time_key && new.voting_key != old.voting_key);
+        assert!(!log.affairs().upcoming_keys(&new).contains(&old.period_keys()));
+    }
+}
+
+#[test]
+fn a_site_without_unused_keys_is_dealt_to_under_its_last_and_that_shows() {
+    let mut log = Log::serving(1, 3);
+    let queue = |log: &Log| log.affairs().roster.key_queue(&log.affairs().roster.sites[0].member);
+    (0..10).for_each(|_| log.log_keys([1]));
+    assert_eq!(queue(&log).unused.len(), septet_ledger::UNUSED_PERIOD_KEYS);
+    let logged = queue(&log);
+    for (keys, is_reused) in
+        logged.unused.iter().map(|keys| (keys, false)).chain([(&logged.newest, true)])
+    {
+        log.open_refresh(2);
+        log.finish_resharing();
+        assert_eq!(log.affairs().roster.sites[0].member.period_keys(), *keys);
+        assert_eq!((log.share(1, &log.period()).site(), queue(&log).is_reused), (1, is_reused));
+    }
+    log.log_keys([1]);
+    assert!(!queue(&log).is_reused);
 }

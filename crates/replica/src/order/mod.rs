@@ -2,7 +2,7 @@
 //!
 //! Simplex orders digests. [`blocks`] moves and keeps the blocks behind them, and [`voter`] makes
 //! and judges proposals. One engine runs for each consensus epoch, and the ledger ends an epoch
-//! whenever the roster changes, or a leader that the [`stopwatch`] accuses loses its turns. An
+//! whenever a key period ends, or a leader that the [`stopwatch`] accuses loses its turns. An
 //! engine runs on until the block that ended its epoch is sealed and stored, because peers may
 //! still need its help to learn of that block.
 
@@ -11,17 +11,20 @@ mod blocks;
 mod leaders;
 mod patience;
 mod retimed;
+mod scheme;
 mod spare;
 mod stopwatch;
 mod voter;
 
 pub use blocks::{Blocks, Held, Message as BlockMessage};
+pub use scheme::Scheme;
 pub use stopwatch::Proposal;
 
 use crate::{
     Runtime, fitness,
     intake::Intake,
-    links::{RawChannel, public_key},
+    links::RawChannel,
+    secrets::Keyring,
     shared::{Head, Shared},
 };
 use alarm::Alarm;
@@ -30,10 +33,7 @@ use commonware_consensus::{
     simplex,
     types::{Epoch, ViewDelta},
 };
-use commonware_cryptography::{
-    ed25519::{PrivateKey, PublicKey},
-    sha256::Digest,
-};
+use commonware_cryptography::{certificate::Scheme as _, ed25519::PublicKey, sha256::Digest};
 use commonware_macros::select;
 use commonware_p2p::{
     authenticated::lookup,
@@ -42,7 +42,7 @@ use commonware_p2p::{
 use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, buffer::paged::CacheRef};
 use commonware_utils::sync::Mutex;
-use commonware_utils::{NZU16, NZUsize, NonZeroDuration, ordered::Set};
+use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use leaders::Leaders;
 use patience::{Leap, Patience, Patient};
@@ -52,7 +52,6 @@ use std::{collections::BTreeMap, sync::Arc};
 use stopwatch::Stopwatch;
 use voter::Voter;
 
-pub type Scheme = simplex::scheme::ed25519::Scheme;
 type Sender<E> = crate::lane::Sending<E>;
 type EpochChannels<E> = [(SubSender<Sender<E>>, SubReceiver<PublicKey>); 3];
 
@@ -62,7 +61,7 @@ const STALE_JOURNALS: u64 = 8;
 pub struct Order<E: Runtime> {
     pub ctx: E,
     pub shared: Arc<Shared>,
-    pub key: PrivateKey,
+    pub keyring: Arc<Keyring>,
     pub blocks: Arc<Blocks>,
     pub intake: Arc<Intake>,
     pub blocker: lookup::Oracle<PublicKey>,
@@ -98,10 +97,16 @@ impl<E: Runtime> Order<E> {
                 };
                 // The first votes of the next epoch come from peers that get there sooner.
                 ahead = Some((epoch + 1, open(&mut muxes, epoch + 1).await?));
-                if self.shared.is_in(&affairs.roster) {
+                if let Some(scheme) = self.scheme(epoch, &affairs)? {
                     let alarm = Alarm::default();
-                    let (engine, leaders) =
-                        self.engine(&progress, &affairs, &patience, &stopwatch, &alarm, channels);
+                    let (engine, leaders) = self.engine(
+                        (&progress, &affairs),
+                        scheme,
+                        &patience,
+                        &stopwatch,
+                        &alarm,
+                        channels,
+                    );
                     engines.insert(epoch, (engine, alarm, leaders));
                 }
             }
@@ -144,14 +149,32 @@ impl<E: Runtime> Order<E> {
         }
     }
 
+    /// What this incarnation votes with in `epoch`, if it votes there.
+    fn scheme(
+        &self,
+        epoch: u64,
+        Affairs { roster, .. }: &Affairs,
+    ) -> anyhow::Result<Option<Scheme>> {
+        let Shared { cluster, site, identity, .. } = &*self.shared;
+        let Some(card) = roster.card(*site).filter(|card| card.member.identity == *identity) else {
+            return Ok(None);
+        };
+        match self.keyring.voting_key(&card.member.voting_key) {
+            Ok(key) => Ok(Scheme::signer(&cluster.id, roster, *site, key)),
+            // The epoch has ended since the caller looked, and its key is erased.
+            Err(_) if self.stored_epoch() > epoch => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     fn stored_epoch(&self) -> u64 {
         self.shared.stored.get().map_or(0, |version| version.state().progress.epoch)
     }
 
     fn engine(
         &self,
-        progress: &Progress,
-        affairs: &Affairs,
+        (progress, affairs): (&Progress, &Affairs),
+        scheme: Scheme,
         patience: &Arc<Patience>,
         stopwatch: &Arc<Mutex<Stopwatch>>,
         alarm: &Alarm,
@@ -159,10 +182,8 @@ impl<E: Runtime> Order<E> {
     ) -> (Handle<()>, Leaders) {
         let (epoch, timing) = (progress.epoch, self.shared.timing);
         tracing::info!(epoch, height = progress.height, not_leading = ?Vec::from_iter(affairs.schedule.out()), "voting");
-        let members = Set::from_iter_dedup(affairs.roster.identities().iter().map(public_key));
         let leap = Leap::default();
-        let leaders = Leaders::new(affairs, &members, &self.shared, patience, &leap);
-        let scheme = Scheme::signer(&self.shared.cluster.id, members, self.key.clone());
+        let leaders = Leaders::new(affairs, scheme.participants(), &self.shared, patience, &leap);
         let ctx = self.ctx.child("epoch").with_attribute("number", epoch);
         let voter = Voter::new(
             ctx.child("voter"),
@@ -172,7 +193,7 @@ impl<E: Runtime> Order<E> {
             stopwatch.clone(),
         );
         let config = simplex::Config {
-            scheme: scheme.expect("this incarnation is in the roster"),
+            scheme,
             elector: leaders.clone(),
             blocker: self.blocker.clone(),
             automaton: voter.clone(),

@@ -20,7 +20,14 @@ pub fn open_secrets(
     owner: (&Cluster, Site, u64),
     is_new: bool,
 ) -> anyhow::Result<Arc<dyn Vault>> {
-    open_secrets_on(Arc::new(OsFiles), &mut rand::rng(), secrets_dir, data, owner, is_new)
+    open_secrets_on(
+        Arc::new(OsFiles),
+        &mut commonware_utils::sys_rng(),
+        secrets_dir,
+        data,
+        owner,
+        is_new,
+    )
 }
 
 /// Opens an incarnation's secrets on any file system, and checks the stamp in its folder `data`.

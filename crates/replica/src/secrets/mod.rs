@@ -1,26 +1,27 @@
 //! An incarnation's secrets, and the Rules for when each is stored and erased (DESIGN.md, section 4).
+//!
+//! Rule: what is erased from the disk is gone from memory. So secrets come straight from the
+//! kernel's generator, since one in user space keeps its seed and its last output. Each secret has
+//! one place on the heap, and the stack is cleaned after work with one.
 
+mod series;
 mod vault;
 
 pub use vault::{Folder, Vault};
 
 use crate::fitness::{Mark, OrUnfit, Unfit};
 use anyhow::Context as _;
-use commonware_utils::sync::Mutex;
+use commonware_cryptography::ed25519::PrivateKey;
+use commonware_utils::{sync::Mutex, sys_rng};
 use ed25519_dalek::SigningKey;
 use rand_core::CryptoRng;
-use septet_ledger::{Affairs, Member, Period, Site};
-use septet_threshold::{OneTimeKey, OneTimeSecret, Share, Summands};
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    path::Path,
-    sync::Arc,
-};
+use septet_ledger::{Affairs, Member, Period, PeriodKeys, Site};
+use septet_threshold::{OneTimeKey, OneTimeSecret, Share, Summands, with_clean_stack};
+use series::Series;
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 use zeroize::Zeroizing;
 
 const IDENTITY: &str = "identity";
-/// Followed by a count of the keys made so far.
-const ONE_TIME: &str = "one-time-key-";
 /// Followed by the key period.
 const SUMMANDS: &str = "summands-";
 /// No secret, but kept here because it must not go back with the data.
@@ -28,7 +29,7 @@ const MARK: &str = "mark";
 
 /// Makes a new incarnation's keys under `secrets_dir`, and gives their public halves.
 pub fn create(secrets_dir: &Path, incarnation: u64) -> anyhow::Result<Member> {
-    create_in(&Folder::open(secrets_dir, incarnation)?, incarnation, &mut rand::rng())
+    create_in(&Folder::open(secrets_dir, incarnation)?, incarnation, &mut sys_rng())
 }
 
 /// Rule: private keys reach the disk before their public halves are sent.
@@ -37,13 +38,13 @@ pub fn create_in(
     incarnation: u64,
     rng: &mut impl CryptoRng,
 ) -> anyhow::Result<Member> {
+    let one_time_key = Series::<OneTimeSecret>::default().make(vault, 0, rng)?;
+    let voting_key = Series::<PrivateKey>::default().make(vault, 0, rng)?;
     let mut seed = Zeroizing::new([0; 32]);
     rng.fill_bytes(&mut *seed);
-    let one_time = OneTimeSecret::generate(rng);
-    vault.write(&format!("{ONE_TIME}0"), &*one_time.to_bytes())?;
     vault.write(IDENTITY, &*seed)?;
     let identity = SigningKey::from_bytes(&seed).verifying_key().to_bytes();
-    Ok(Member { incarnation, identity, one_time_key: one_time.public().0 })
+    Ok(Member { incarnation, identity, one_time_key, voting_key })
 }
 
 /// Whether [`create_in`] got to its end.
@@ -64,46 +65,31 @@ fn key_in(vault: &dyn Vault, name: &str) -> anyhow::Result<Zeroizing<[u8; 32]>> 
 pub struct Keyring {
     identity: SigningKey,
     vault: Arc<dyn Vault>,
-    held: Mutex<Held>,
-}
-
-struct Held {
-    /// In the order in which they were made.
-    one_time: BTreeMap<u64, Arc<OneTimeSecret>>,
+    one_time: Series<OneTimeSecret>,
+    voting: Series<PrivateKey>,
     /// The periods whose summands are in the vault, with the share once it has been loaded.
-    periods: BTreeMap<u64, Option<Arc<Share>>>,
+    periods: Mutex<BTreeMap<u64, Option<Arc<Share>>>>,
 }
 
 impl Keyring {
     /// Reads what [`create_in`] and earlier runs left in `vault`.
     pub fn open(vault: Arc<dyn Vault>) -> anyhow::Result<Self> {
         let identity = identity_in(&*vault)?;
-        let (mut one_time, mut periods) = (BTreeMap::new(), BTreeMap::new());
-        for name in vault.list()? {
-            let number = |kind| name.strip_prefix(kind)?.parse::<u64>().ok();
-            if let Some(count) = number(ONE_TIME) {
-                one_time
-                    .insert(count, Arc::new(OneTimeSecret::from_bytes(&*key_in(&*vault, &name)?)));
-            } else if let Some(period) = number(SUMMANDS) {
-                periods.insert(period, None);
-            }
-        }
-        Ok(Self { identity, vault, held: Mutex::new(Held { one_time, periods }) })
+        let (one_time, voting) = (Series::read(&*vault)?, Series::read(&*vault)?);
+        let periods = numbered(&*vault, SUMMANDS)?.into_iter().map(|period| (period, None));
+        Ok(Self { identity, vault, one_time, voting, periods: Mutex::new(periods.collect()) })
     }
 
-    /// The key of its votes, links and notices.
+    /// The key of its links and notices.
     pub fn identity(&self) -> &SigningKey {
         &self.identity
     }
 
-    /// What [`create_in`] gave, until its one-time key has been used and erased.
+    /// What [`create_in`] gave, until it has come into force.
     pub fn first_keys(&self, incarnation: u64) -> Option<Member> {
-        let one_time_key = self.held.lock().one_time.get(&0)?.public().0;
-        Some(Member {
-            incarnation,
-            identity: self.identity.verifying_key().to_bytes(),
-            one_time_key,
-        })
+        let identity = self.identity.verifying_key().to_bytes();
+        let (one_time_key, voting_key) = (self.one_time.public(0)?, self.voting.public(0)?);
+        Some(Member { incarnation, identity, one_time_key, voting_key })
     }
 
     /// Whether a mark was ever set.
@@ -126,86 +112,92 @@ impl Keyring {
 
     /// The private half of one of its one-time keys.
     pub fn one_time_secret(&self, key: &OneTimeKey) -> anyhow::Result<Arc<OneTimeSecret>> {
-        self.held.lock().one_time(key).map(|(_, secret)| secret)
+        self.one_time.secret(&key.0)
     }
 
-    /// The one-time key to follow `used`, made and stored if there is none yet.
-    pub fn one_time_key_after(
-        &self,
-        used: &OneTimeKey,
-        rng: &mut impl CryptoRng,
-    ) -> anyhow::Result<OneTimeKey> {
-        let mut held = self.held.lock();
-        let next = held.one_time(used)?.0 + 1;
-        if let Entry::Vacant(place) = held.one_time.entry(next) {
-            let secret = OneTimeSecret::generate(rng);
-            self.vault.write(&format!("{ONE_TIME}{next}"), &*secret.to_bytes())?;
-            place.insert(Arc::new(secret));
-        }
-        Ok(held.one_time[&next].public())
+    /// The private half of one of its voting keys.
+    pub fn voting_key(&self, key: &[u8; 32]) -> anyhow::Result<Arc<PrivateKey>> {
+        self.voting.secret(key)
+    }
+
+    /// Its pair of keys with this index, made and stored if there is none yet.
+    pub fn period_keys(&self, index: u64, rng: &mut impl CryptoRng) -> anyhow::Result<PeriodKeys> {
+        let one_time_key = self.one_time.make(&*self.vault, index, rng)?;
+        Ok(PeriodKeys { one_time_key, voting_key: self.voting.make(&*self.vault, index, rng)? })
+    }
+
+    /// Fails if it lacks a key that the log has from `member` and may yet use. Secrets from an
+    /// old backup would otherwise go unnoticed until a resharing needed that key.
+    pub fn check_upcoming(&self, member: &Member, affairs: &Affairs) -> anyhow::Result<()> {
+        affairs.upcoming_keys(member).iter().try_for_each(|keys| {
+            self.one_time.secret(&keys.one_time_key)?;
+            self.voting.secret(&keys.voting_key).map(drop)
+        })
     }
 
     /// The share of `site` in `period`. Rule: the summands that it received are stored, and are
     /// checked against the logged points at every load.
     pub fn share(&self, site: Site, period: &Period) -> anyhow::Result<Arc<Share>> {
-        let mut held = self.held.lock();
-        let name = format!("{SUMMANDS}{}", period.number);
-        let summands = match held.periods.get(&period.number) {
+        let mut periods = self.periods.lock();
+        let is_stored = match periods.get(&period.number) {
             Some(Some(share)) => return Ok(share.clone()),
-            Some(None) => Summands::from_bytes(&self.vault.read(&name).or_unfit()?)
-                .with_context(|| format!("the secret {name} is malformed"))
-                .context(Unfit)?,
-            None => {
-                let (_, secret) =
-                    held.one_time(&period.resharing.recipients[usize::from(site) - 1])?;
-                let summands = period.resharing.receive(&period.dealings, site, &secret)?;
-                self.vault.write(&name, &summands.to_bytes())?;
-                summands
-            }
+            unloaded => unloaded.is_some(),
         };
-        let share = Share::load(&period.sharing, site, &summands)
-            .with_context(|| format!("the secret {name} is not this cluster's"))
-            .context(Unfit)?;
-        let share = Arc::new(share);
-        held.periods.insert(period.number, Some(share.clone()));
+        let share = Arc::new(with_clean_stack(|| self.load_share(site, period, is_stored))?);
+        periods.insert(period.number, Some(share.clone()));
         Ok(share)
     }
 
-    /// Erases all that a stored version with these affairs has made needless.
+    fn load_share(&self, site: Site, period: &Period, is_stored: bool) -> anyhow::Result<Share> {
+        let name = format!("{SUMMANDS}{}", period.number);
+        let summands = if is_stored {
+            Summands::from_bytes(&self.vault.read(&name).or_unfit()?)
+                .with_context(|| format!("the secret {name} is malformed"))
+                .context(Unfit)?
+        } else {
+            let secret =
+                self.one_time_secret(&period.resharing.recipients[usize::from(site) - 1])?;
+            let summands = period.resharing.receive(&period.dealings, site, &secret)?;
+            self.vault.write(&name, &summands.to_bytes())?;
+            summands
+        };
+        Share::load(&period.sharing, site, &summands)
+            .with_context(|| format!("the secret {name} is not this cluster's"))
+            .context(Unfit)
+    }
+
+    /// Erases all that a stored version with these affairs has made needless. Signing does not
+    /// wait for the disk meanwhile.
     pub fn erase_old(&self, site: Site, stored: &Affairs) -> anyhow::Result<()> {
-        let (mut held, index) = (self.held.lock(), usize::from(site) - 1);
         let Some(period) = &stored.period else { return Ok(()) };
-        // Rule: a period's summands go once a sealed version of a later period is stored.
-        while let Some((&old, _)) =
-            held.periods.first_key_value().filter(|old| *old.0 < period.number)
-        {
-            self.vault.erase(&format!("{SUMMANDS}{old}"))?;
-            held.periods.remove(&old);
+        let held: Vec<u64> = self.periods.lock().keys().copied().collect();
+        let ended = || held.iter().filter(|held| **held < period.number);
+        let member = &stored.roster.sites[usize::from(site) - 1].member;
+        if member.identity == self.identity.verifying_key().to_bytes() {
+            // Rule: a key stays while the log may yet use it, and a one-time key also until what
+            // it decrypts is stored. A pair that is not logged yet may be on its way there.
+            let (logged, upcoming) =
+                (stored.roster.key_queue(member).logged, stored.upcoming_keys(member));
+            let undecrypted = Some(member.one_time_key).filter(|_| !held.contains(&period.number));
+            let one_time = upcoming.iter().map(|keys| keys.one_time_key).chain(undecrypted);
+            self.one_time.erase_below(&*self.vault, logged, one_time.collect())?;
+            let voting = upcoming.iter().map(|keys| keys.voting_key).chain([member.voting_key]);
+            self.voting.erase_below(&*self.vault, logged, voting.collect())?;
+        } else if ended().next().is_some() {
+            // It has been replaced. A candidate has had no share, and keeps all its keys.
+            self.one_time.erase_below(&*self.vault, u64::MAX, Vec::new())?;
+            self.voting.erase_below(&*self.vault, u64::MAX, Vec::new())?;
         }
-        // Rule: a one-time key goes once its successor is on the log, no open resharing names
-        // it, and what it decrypted is stored.
-        let logged = OneTimeKey(stored.roster.sites[index].member.one_time_key);
-        let Ok((logged_count, _)) = held.one_time(&logged) else { return Ok(()) };
-        let undecrypted =
-            Some(&period.resharing).filter(|_| !held.periods.contains_key(&period.number));
-        let named = undecrypted.into_iter().chain(stored.open.iter().map(|open| &open.resharing));
-        let needed: Vec<OneTimeKey> = named.map(|resharing| resharing.recipients[index]).collect();
-        let superseded = held.one_time.range(..logged_count);
-        let needless = superseded.filter(|(_, secret)| !needed.contains(&secret.public()));
-        for count in needless.map(|(count, _)| *count).collect::<Vec<_>>() {
-            self.vault.erase(&format!("{ONE_TIME}{count}"))?;
-            held.one_time.remove(&count);
+        // Rule: a period's summands go once a sealed version of a later period is stored.
+        for old in ended() {
+            self.vault.erase(&format!("{SUMMANDS}{old}"))?;
+            self.periods.lock().remove(old);
         }
         Ok(())
     }
 }
 
-impl Held {
-    fn one_time(&self, key: &OneTimeKey) -> anyhow::Result<(u64, Arc<OneTimeSecret>)> {
-        let found = self.one_time.iter().find(|(_, secret)| secret.public() == *key);
-        let (count, secret) = found
-            .context("the one-time key that the log names is not among the secrets")
-            .context(Unfit)?;
-        Ok((*count, secret.clone()))
-    }
+/// The numbers that follow `prefix` in the names of the secrets.
+fn numbered(vault: &dyn Vault, prefix: &str) -> anyhow::Result<Vec<u64>> {
+    Ok(vault.list()?.iter().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).collect())
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
-    Member, Period,
+    Member, Period, PeriodKeys,
     testing::{Keys, Log},
 };
 use septet_replica::secrets::{Keyring, Vault, create_in};
@@ -78,30 +78,39 @@ impl Site1 {
         self.keyring.share(1, &self.log.period()).unwrap();
     }
 
-    fn next_key(&self) -> Result<OneTimeKey> {
-        let used = self.log.period().resharing.recipients[0];
-        self.keyring.one_time_key_after(&used, &mut rand::rng())
+    fn next_key(&self) -> Result<PeriodKeys> {
+        let roster = &self.log.affairs().roster;
+        self.keyring.period_keys(roster.key_queue(&roster.sites[0].member).logged, &mut rand::rng())
     }
 
     fn log_next_key(&mut self) {
-        let key = self.next_key().unwrap();
-        self.log.post([self.log.next_key(1, key.0)]);
+        let keys = self.next_key().unwrap();
+        self.log.post([self.log.next_keys(1, keys)]);
     }
 
-    /// What is left in the vault, besides the identity, once the last version is stored.
+    /// What is left in the vault, besides the identity and the voting keys, once the last version is stored.
     #[track_caller]
     fn assert_keeps(&mut self, names: &[&str]) {
         for _ in 0..2 {
             self.keyring.erase_old(1, &self.log.state().affairs).unwrap();
-            assert_eq!(self.vault.list().unwrap(), [&["identity"], names].concat());
+            let mut kept = self.vault.list().unwrap();
+            kept.retain(|name| !name.starts_with("voting-key-"));
+            assert_eq!(kept, [&["identity"], names].concat());
             self.restart();
         }
+    }
+
+    /// The indexes of the voting keys that are left once the last version is stored.
+    fn voting_keys(&self) -> Vec<u64> {
+        self.keyring.erase_old(1, &self.log.state().affairs).unwrap();
+        let names = self.vault.list().unwrap();
+        names.iter().filter_map(|name| name.strip_prefix("voting-key-")?.parse().ok()).collect()
     }
 }
 
 #[test]
 fn no_public_key_is_given_out_before_its_private_half_is_stored() {
-    for writes in [0, 1] {
+    for writes in [0, 1, 2] {
         let vault = Memory::default();
         vault.fill_up_after(Some(writes));
         assert!(create_in(&vault, 1, &mut rand::rng()).is_err());
@@ -252,4 +261,41 @@ fn a_new_incarnation_keeps_its_key_until_it_is_in_force() {
     site.log.finish_resharing();
     site.assert_keeps(&["one-time-key-0"]);
     site.decrypt();
+}
+
+#[test]
+fn a_voting_key_goes_with_its_share_and_an_abandoned_resharing_takes_its_keys_along() {
+    let mut site = Site1::new();
+    site.decrypt();
+    (0..3).for_each(|_| site.log_next_key());
+    site.log.open_refresh(3);
+    assert_eq!(site.voting_keys(), [0, 1, 2, 3]);
+    site.log.idle(30_000);
+    assert_eq!(site.voting_keys(), [0, 2, 3]);
+    site.assert_keeps(&["one-time-key-2", "one-time-key-3", "summands-1"]);
+    site.log.finish_resharing();
+    site.decrypt();
+    assert_eq!(site.voting_keys(), [2, 3]);
+    site.assert_keeps(&["one-time-key-3", "summands-2"]);
+    assert!(site.keyring.voting_key(&site.log.affairs().roster.voting_keys()[0]).is_ok());
+
+    site.log.open_refresh(1);
+    site.log.finish_resharing();
+    assert_eq!(site.voting_keys(), [0; 0]);
+    site.assert_keeps(&[]);
+}
+
+#[test]
+fn secrets_from_a_backup_are_found_out_before_a_resharing_needs_them() {
+    let mut site = Site1::new();
+    let backup = site.vault.secrets.lock().unwrap().clone();
+    site.log_next_key();
+    let check = |site: &Site1| {
+        let affairs = site.log.affairs();
+        site.keyring.check_upcoming(&affairs.roster.sites[0].member, affairs)
+    };
+    check(&site).unwrap();
+    *site.vault.secrets.lock().unwrap() = backup;
+    site.restart();
+    assert!(check(&site).unwrap_err().is::<septet_replica::Unfit>());
 }

@@ -15,6 +15,7 @@ use crate::{
     site,
 };
 use anyhow::{Context, Result, bail, ensure};
+use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use septet_ledger::{
     Cluster, Genesis, SiteCard, State, Tenure,
     operators::{Action, Operator},
@@ -78,7 +79,8 @@ pub fn deal(survivor: &Survivor, file: &Path, out: &Path) -> Result<()> {
     let me = survivor.config.id;
     let (mut draft, share) = (draft(&estate, *step, sites, operators)?, survivor.share(&estate)?);
     let resharing = draft.first_resharing().context("a draft has a heritage")?;
-    heritage(&mut draft)?.dealings.push((me, resharing.deal(me, Some(&share), &mut rand::rng())?));
+    let dealing = resharing.deal(me, Some(&share), &mut UnwrapErr(SysRng))?;
+    heritage(&mut draft)?.dealings.push((me, dealing));
     survivor.take_step(*step, &proposal, sites)?;
     files::write_json(out, &draft)?;
     say(format_args!("site {me} has dealt: send {} to whoever runs `rescue found`", out.display()));

@@ -11,6 +11,7 @@ use crate::{
     text::date,
 };
 use anyhow::{Context, Result, bail, ensure};
+use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use rayon::prelude::*;
 use septet_ledger::{
     MAX_CLOCK_SKEW_MS, Site,
@@ -130,7 +131,7 @@ impl Signer {
 
     fn sign(&self, messages: &[Vec<u8>]) -> Result<Vec<Signature>> {
         let share = &*self.share;
-        let drawn = messages.par_iter().map(|_| frost::commit(share, &mut rand::rng()));
+        let drawn = messages.par_iter().map(|_| frost::commit(share, &mut UnwrapErr(SysRng)));
         let (nonces, commitments): (Vec<_>, Vec<_>) = drawn.collect::<Result<_, _>>()?;
         let commitments = self.round(commitments)?;
 

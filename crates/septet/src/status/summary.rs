@@ -326,6 +326,9 @@ fn advice_on(kind: ProblemKind) -> &'static str {
             "is overdue for its recovery, which needs a quorum: read its site.log"
         }
         ProblemKind::Replaced => "has moved: write cluster.json anew with `septet cluster-file`",
+        ProblemKind::KeysReused => {
+            "has been dealt to twice under one key: if that lasts, run `septet site recover` there"
+        }
         ProblemKind::Other => "reports a problem: read its site.log",
     }
 }

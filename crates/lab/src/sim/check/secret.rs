@@ -1,7 +1,7 @@
 //! P4: an attacker who moves from site to site never has f + 1 shares of one key period.
 //!
 //! It keeps all that was ever in a compromised vault. A one-time key gives it the share that any
-//! resharing on the log, earlier or later, encrypts to that key.
+//! resharing on the log, earlier or later, finished or not, encrypts to that key.
 //!
 //! A wrong nonce point from an honest site would give the key away as well, so no honest replica
 //! may ever catch another lying.
@@ -20,8 +20,10 @@ const ERASING: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Secret {
-    /// By key period: the one-time keys to which it was dealt.
+    /// By resharing, finished or not: the one-time keys that it pinned.
     recipients: BTreeMap<u64, Vec<OneTimeKey>>,
+    /// By key period: the resharing that began it.
+    periods: BTreeMap<u64, u64>,
     /// Each secret that was seen, by site, incarnation and name.
     seen: BTreeSet<(Site, u64, String)>,
     stolen_keys: Vec<OneTimeKey>,
@@ -35,7 +37,7 @@ impl Secret {
     /// The promise is for one refresh period. A site that has missed the latest one is at fault
     /// until it has caught up, and so the attacker leaves it alone.
     pub fn may_move_to(&self, site: Site, world: &World) -> bool {
-        let newest = self.recipients.keys().last();
+        let newest = self.periods.keys().last();
         let is_refreshed = |(period, since): &(u64, Duration)| {
             Some(period) == newest && *since + ERASING <= world.time.now()
         };
@@ -72,19 +74,19 @@ impl Secret {
         self.count_shares(world.setup.cluster.faults())
     }
 
-    /// Gives the period in force, unless the site's logged key is one of an earlier period.
+    /// Gives the period in force, unless the site must keep a key that has served an earlier one.
     fn note(&mut self, site: Site, affairs: &Affairs) -> Option<u64> {
         let period = affairs.period.as_ref()?;
-        self.recipients.entry(period.number).or_insert_with(|| period.resharing.recipients.clone());
-        let logged = OneTimeKey(affairs.roster.card(site)?.member.one_time_key);
-        let is_used = self.recipients.range(..period.number).any(|(_, all)| all.contains(&logged));
-        let dealt_to = period.resharing.recipients[usize::from(site) - 1];
-        let was_reused = self.recipients.range(..period.number).any(|(_, a)| a.contains(&dealt_to));
-        let is_pinned = affairs
-            .open
-            .as_ref()
-            .is_some_and(|open| was_reused && open.resharing.recipients.contains(&dealt_to));
-        (!is_used && !is_pinned).then_some(period.number)
+        let open = affairs.open.iter().map(|open| &open.resharing);
+        for resharing in open.chain([&period.resharing]) {
+            self.recipients.entry(resharing.number).or_insert_with(|| resharing.recipients.clone());
+        }
+        self.periods.insert(period.number, period.resharing.number);
+        let upcoming = affairs.upcoming_keys(&affairs.roster.card(site)?.member);
+        let mut earlier =
+            self.recipients.range(..period.resharing.number).flat_map(|(_, keys)| keys);
+        let is_old = earlier.any(|old| upcoming.iter().any(|keys| keys.one_time_key == old.0));
+        (!is_old).then_some(period.number)
     }
 
     fn steal(&mut self, site: Site, name: &str, file: &[u8]) {
@@ -98,13 +100,19 @@ impl Secret {
         }
     }
 
-    fn count_shares(&mut self, faults: usize) -> Result<()> {
-        for (period, recipients) in &self.recipients {
-            let readable = (1..).zip(recipients).filter(|(_, key)| self.stolen_keys.contains(key));
-            self.stolen_shares.extend(readable.map(|(site, _)| (*period, site)));
-            let shares = self.stolen_shares.range((*period, 0)..=(*period, Site::MAX));
-            let sites: Vec<Site> = shares.map(|share| share.1).collect();
-            ensure!(sites.len() <= faults, "the attacker has shares {sites:?} of period {period}");
+    fn count_shares(&self, faults: usize) -> Result<()> {
+        for (number, recipients) in &self.recipients {
+            let period =
+                self.periods.iter().find(|(_, made_by)| *made_by == number).map(|it| *it.0);
+            let is_stolen = |(site, key): &(Site, &OneTimeKey)| {
+                self.stolen_keys.contains(key)
+                    || period.is_some_and(|period| self.stolen_shares.contains(&(period, *site)))
+            };
+            let sites: Vec<Site> = (1..).zip(recipients).filter(is_stolen).map(|it| it.0).collect();
+            ensure!(
+                sites.len() <= faults,
+                "the attacker has shares {sites:?} of resharing {number}"
+            );
         }
         Ok(())
     }
