@@ -46,6 +46,38 @@ tests:
             exp_annotations:
               summary: "Updates have stopped: bring sites back, with their folders as they are."
 
+  - name: one clock is wrong, one site waits for its administrator, and then the log leaps ahead
+    interval: 1m
+    input_series:
+      - { series: 'septet_date_seconds{instance="a"}', values: 0+60x30 }
+      - { series: 'septet_date_seconds{instance="b"}', values: 15+60x30 }
+      - { series: 'septet_date_unconfirmed{instance="c"}', values: 1x30 }
+      - { series: 'septet_log_date_seconds{instance="a"}', values: 0+60x9 90000x20 }
+      - { series: 'septet_log_date_seconds{instance="b"}', values: 0+60x9 90000x20 }
+      - { series: 'septet_log_date_seconds{instance="c"}', values: 0+60x9 90000x20 }
+      - { series: 'septet_log_date_seconds{instance="d"}', values: 90000x30 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: SeptetClockSkew
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: "b" }
+            exp_annotations:
+              summary: "The clock of b is wrong: see docs/runbooks/wrong-date.md."
+      - eval_time: 5m
+        alertname: SeptetDateUnconfirmed
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: "c" }
+            exp_annotations:
+              summary: "c asks whether its date is right: see docs/runbooks/wrong-date.md."
+      - eval_time: 5m
+        alertname: SeptetLogAheadOfDate
+      - eval_time: 15m
+        alertname: SeptetLogAheadOfDate
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The log is ahead of the date: see docs/runbooks/wrong-date.md."
+
   - name: a site that serves but cannot vote is a fault, and a problem has its kind
     interval: 1m
     input_series:

@@ -41,6 +41,25 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.kind }}: run septet status."
+      # Against Prometheus's own clock, at the moment of the scrape. At 10 s a site loses its vote.
+      - alert: SeptetClockSkew
+        expr: max by (instance) (abs(septet_date_seconds - timestamp(septet_date_seconds))) > 5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is wrong: see docs/runbooks/wrong-date.md."
+      - alert: SeptetLogAheadOfDate
+        expr: quantile(0.5, max by (instance) (septet_log_date_seconds)) - time() > 30
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The log is ahead of the date: see docs/runbooks/wrong-date.md."
+      - alert: SeptetDateUnconfirmed
+        expr: max by (instance) (septet_date_unconfirmed) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} asks whether its date is right: see docs/runbooks/wrong-date.md."
       - alert: SeptetNoFaultToSpare
         expr: count(septet:sound == 0) == septet:faults_tolerated
         for: 3m

@@ -9,7 +9,7 @@ use septet_ledger::{Site, update::acknowledgment::SealedRoster};
 use septet_zone::{Name, Seal, ZoneKey};
 use std::{
     sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 /// The age up to which a seal vouches for its roster. An idle zone is sealed every 2 s, and the
@@ -18,10 +18,14 @@ pub const RECENT: Duration = Duration::from_secs(30);
 
 /// While the roster stays the same, one seal is checked in this time.
 const RENEWAL_MS: u64 = 1_000;
+/// A seal that is this much later than the last may follow it at once, and yet make it look old.
+const LEAP_MS: u64 = 20_000;
 
 /// A roster whose seal has been verified.
 pub(crate) struct Vouched {
     pub sealed: SealedRoster,
+    /// When the log's date was last seen to leap forward, as after a stop or a step of the clocks.
+    pub leapt_at: Option<Instant>,
     keys: Vec<VerifyingKey>,
 }
 
@@ -29,7 +33,7 @@ impl Vouched {
     pub fn new(sealed: SealedRoster, origin: &Name, key: &ZoneKey) -> Option<Self> {
         sealed.verify(origin, key).then_some(())?;
         let keys = sealed.identities.iter().map(|key| VerifyingKey::from_bytes(key).ok());
-        Some(Self { keys: keys.collect::<Option<_>>()?, sealed })
+        Some(Self { keys: keys.collect::<Option<_>>()?, sealed, leapt_at: None })
     }
 
     pub fn key(&self, site: Site) -> Option<&VerifyingKey> {
@@ -50,10 +54,12 @@ impl Vouched {
     }
 }
 
-/// Zero for a seal from a clock that is ahead of ours.
+/// Zero for a seal that is a little ahead of our clock. One that is further ahead than [`RECENT`] was
+/// made under a wrong date at some unknown time, and counts as old by as much.
 pub(crate) fn age(seal: &Seal, now: SystemTime) -> Duration {
     let now = now.duration_since(UNIX_EPOCH).unwrap_or_default();
-    now.saturating_sub(Duration::from_millis(seal.claim.time_ms))
+    let sealed = Duration::from_millis(seal.claim.time_ms);
+    if sealed > now + RECENT { sealed - now } else { now.saturating_sub(sealed) }
 }
 
 /// The zone's public key, and all that has been learned from it.
@@ -78,7 +84,7 @@ impl Trust {
         self.newest.load().as_ref().is_none_or(|held| {
             let (held, new) = (&held.sealed.seal.claim, &seal.claim);
             new.height > held.height
-                && (new.roster != held.roster || new.time_ms >= held.time_ms + RENEWAL_MS)
+                && (new.roster != held.roster || new.time_ms.abs_diff(held.time_ms) >= RENEWAL_MS)
         })
     }
 
@@ -87,7 +93,11 @@ impl Trust {
         if !self.wants(&sealed.seal) {
             return;
         }
-        let Some(new) = Vouched::new(sealed.clone(), &self.origin, &self.key) else { return };
+        let Some(mut new) = Vouched::new(sealed.clone(), &self.origin, &self.key) else { return };
+        new.leapt_at = self.newest().and_then(|held| {
+            let has_leapt = sealed.seal.claim.time_ms > held.sealed.seal.claim.time_ms + LEAP_MS;
+            has_leapt.then(Instant::now).or(held.leapt_at)
+        });
         let (new, height) = (Arc::new(new), sealed.seal.claim.height);
         self.newest.rcu(|held| {
             let newer = held.clone().filter(|held| held.sealed.seal.claim.height >= height);

@@ -249,7 +249,7 @@ impl Ledger {
         decided
     }
 
-    /// Gives nothing for an update that is too long-lived or known, and fails for one that no registrar signed.
+    /// Gives nothing for an update that is known or must wait, and fails for one that no registrar signed.
     fn run_update(
         &mut self,
         bytes: &Bytes,
@@ -261,7 +261,8 @@ impl Ledger {
             None => Request::parse(bytes.clone(), &self.cluster.origin)?,
         };
         let (validity, now_s) = (request.validity(), self.progress.time_ms / 1000);
-        if u64::from(validity.expiration) > now_s + MAX_UPDATE_LIFETIME_S {
+        let is_too_long = u64::from(validity.expiration) > now_s + MAX_UPDATE_LIFETIME_S;
+        if is_too_long || self.progress.doubts_expiry_of(&request) {
             return Ok(None);
         }
         let account: Account = books::decode(

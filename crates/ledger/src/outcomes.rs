@@ -92,6 +92,15 @@ pub(crate) fn lower_floor(books: &mut Overlay, owner: Owner, date_s: u32) {
     }
 }
 
+impl Progress {
+    /// Whether `request` has expired by the log's date, but not by the date that uptime allows. It
+    /// is neither executed nor refused, so it can still be saved if the log's date is wrong.
+    pub fn doubts_expiry_of(&self, request: &Request) -> bool {
+        let expiration = u64::from(request.validity().expiration);
+        (self.clock.expected_ms / 1000..self.time_ms / 1000).contains(&expiration)
+    }
+}
+
 impl State {
     /// What became of `request`, if it has been executed and has not been forgotten since.
     pub fn outcome(&self, request: &Request) -> Option<Outcome> {

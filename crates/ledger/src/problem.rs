@@ -74,9 +74,46 @@ pub enum CannotVote {
     DiskFailing,
     /// Its disk has lost versions that it had stored, and no peer has supplied them yet.
     LostVersions,
+    /// Its wall clock is more than 10 s from the log's date.
+    WrongDate,
+    /// Its wall clock is more than a day after the log, which has stopped.
+    DateUnconfirmed,
+    /// Its wall clock is more than a day before the log, which has stopped.
+    DateBehindLog,
     /// A reason that this release does not know.
     #[serde(other)]
     Other,
+}
+
+impl CannotVote {
+    /// Whether the reason lies in the site's wall clock or in the log's date.
+    pub fn is_about_date(self) -> bool {
+        matches!(self, Self::WrongDate | Self::DateUnconfirmed | Self::DateBehindLog)
+    }
+
+    /// What the site's administrator should do, for its log and for `septet status`.
+    pub fn advice(self) -> &'static str {
+        match self {
+            Self::CatchingUp => "it is catching up, so wait",
+            Self::NotInRoster => "the log names another incarnation, so wait for the handover",
+            Self::DiskFailing => "its disk takes no writes, so make room or repair it",
+            Self::LostVersions => {
+                "its disk has lost saved versions, so start a site that has them, and restore no \
+                 backup"
+            }
+            Self::WrongDate => "its clock is more than 10 s from the cluster's date, so check it",
+            Self::DateUnconfirmed => {
+                "its date is more than a day after the last seal. Check its clock. If that is \
+                 right, start it once with `septet site run --confirm-date` (or `septet up \
+                 --confirm-date`): see docs/runbooks/wrong-date.md"
+            }
+            Self::DateBehindLog => {
+                "the log is more than a day ahead of its date. Check its clock. If that is right, \
+                 operators must order `take-date-back`: see docs/runbooks/wrong-date.md"
+            }
+            Self::Other => "read its site.log",
+        }
+    }
 }
 
 /// The code, as in JSON.

@@ -33,6 +33,12 @@ pub struct Status {
     pub renewal: Option<f64>,
     /// No signature of the zone expires before this Unix time.
     pub earliest_expiry_s: Option<u64>,
+    /// Its wall clock, since 1970.
+    pub date_ms: Option<u64>,
+    /// The date of the last block that it has executed.
+    pub log_date_ms: Option<u64>,
+    /// How far its wall clock is ahead of the log's date, if it has seen the log move.
+    pub skew_ms: Option<i64>,
     /// The sites that have lost their turns as leader.
     pub not_leading: Vec<Site>,
     /// The sites that it does not hear.

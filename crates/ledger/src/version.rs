@@ -147,6 +147,11 @@ impl State {
         self.books.get(&books::FROZEN).is_some()
     }
 
+    /// Whether the log has carried out `proposal`, or refused it.
+    pub fn has_decided(&self, proposal: &crate::operators::Proposal) -> bool {
+        self.books.get(&books::decision_key(proposal)).is_some()
+    }
+
     /// The next version, given the signatures of its messages.
     pub fn assemble(&self, executed: &Executed, signatures: &[[u8; 64]]) -> Unsealed {
         let zone_changes = executed.zone.signed(&self.zone, signatures);

@@ -3,7 +3,7 @@
 //! A runtime has one clock, the wall clock, and commonware puts its rate limits and deadlines on
 //! it. Set back, that clock would silence a replica for as long. So all tasks run on a [`Clocked`]
 //! runtime that reads the uptime instead. The date is read only where it is meant: for a block's
-//! time, the age of a roster, and a link's handshake.
+//! date (see [`crate::dates`]) and for the age of a roster.
 
 use crate::Uptime;
 use commonware_runtime::{
@@ -38,10 +38,6 @@ pub struct Clocked<E> {
 impl<E> Clocked<E> {
     pub fn steady(inner: E, uptime: Uptime) -> Self {
         Self { inner, read: Arc::new(move || steady(&uptime)) }
-    }
-
-    pub fn dated(inner: E, date: Date) -> Self {
-        Self { inner, read: date }
     }
 }
 

@@ -6,7 +6,6 @@ use crate::{
     Runtime,
     admission::{MAX_INCARNATIONS_PER_SITE, follow_rosters},
     encode,
-    handshake::Handshake,
     lane::{Ends, Lane, Receiving, Sending},
     metered::Metered,
     shared::{Identity, Shared},
@@ -22,7 +21,7 @@ use commonware_cryptography::{
 use commonware_macros::select;
 use commonware_p2p::{Receiver as _, Recipients, Sender as _, authenticated::lookup};
 use commonware_runtime::{Handle, Quota};
-use commonware_stream::cups;
+use commonware_stream::{cups, sake};
 use commonware_utils::{
     NZU32, NZUsize,
     sync::{Mutex, RwLock},
@@ -72,7 +71,11 @@ pub fn start<E: Runtime>(
     key: PrivateKey,
     listen: SocketAddr,
 ) -> (Links<E>, Handle<anyhow::Result<()>>) {
-    let handshake = Handshake::new(key, shared.date.clone());
+    // The handshake's timestamps are not checked, so that a wrong date cuts no site off. Both ends
+    // use fresh keys, so a replayed first message makes no link.
+    let any = Duration::from_millis(u64::MAX);
+    let (signer, version) = (key, sake::Version::V1);
+    let handshake = sake::Sake { signer, synchrony_bound: any, max_handshake_age: any, version };
     let handshake = cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
     let directory = Directory::default();
     let handshake =

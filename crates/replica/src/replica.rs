@@ -114,6 +114,7 @@ impl Replica {
             identity: keyring.identity().verifying_key().to_bytes(),
             timing: Timing::new(&cluster.genesis.settings),
             date,
+            dates: Default::default(),
             conduct,
             head: Watched::new(Head { progress: Progress::default(), affairs, version_height: 0 }),
             notarized: Watched::default(),
@@ -165,6 +166,11 @@ impl Replica {
         if let Some(own) = cards.iter().find(|card| card.id == self.shared.site) {
             *self.shared.card.lock() = own.clone();
         }
+    }
+
+    /// Passes on an administrator's word that the date is right, after a long stop.
+    pub fn confirm_date(&self, confirmation: crate::Confirmation) {
+        self.shared.dates.confirmation.get_or_init(|| confirmation);
     }
 
     /// What queries see.
@@ -248,6 +254,9 @@ impl Replica {
                 .or(view.fallback.as_ref().filter(|_| !view.is_catching_up))
                 .map(|served| served.snapshot.seal().claim.serial),
             height: shared.stored.height(),
+            date_ms: Some(shared.date_ms()),
+            log_date_ms: (progress.time_ms > 0).then_some(progress.time_ms),
+            skew_ms: shared.skew_ms(),
             not_leading: affairs.schedule.out().collect(),
             silent: shared.silent.lock().clone(),
             roster: affairs.roster.sites.iter().map(|card| card.member.incarnation).collect(),
@@ -435,6 +444,7 @@ impl Replica {
             task!(heavy("fitness"), [shared, keyring], |ctx| crate::fitness::run(
                 ctx, shared, keyring
             )),
+            task!(light("dates"), [shared], |ctx| crate::dates::watch(ctx, &shared)),
             task!(light("follow"), [], |ctx| follower.run(ctx)),
             task!(light("serve"), [], |ctx| server.run(ctx, transfer_address)),
         ])

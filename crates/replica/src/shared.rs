@@ -29,6 +29,7 @@ pub struct Shared {
     pub timing: Timing,
     /// Rule: no timer and no duration is on this clock.
     pub date: Date,
+    pub dates: crate::dates::Dates,
     pub conduct: Arc<dyn Conduct>,
     /// The block that is likely to be finalized next, until the pipeline takes it.
     pub notarized: Watched<Option<Arc<crate::order::Held>>>,
@@ -134,7 +135,7 @@ impl Shared {
                 Some(CannotVote::CatchingUp)
             }
             _ if !self.is_in_force() => Some(CannotVote::NotInRoster),
-            _ => None,
+            _ => self.date_objection(),
         }
     }
 

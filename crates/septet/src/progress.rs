@@ -49,7 +49,9 @@ impl Progress {
 
     /// Says what keeps site `id` from serving, by its own `report`.
     pub fn show_site(&mut self, id: Site, report: Option<&Status>) {
+        let objection = report.and_then(|it| it.cannot_vote).filter(|why| why.is_about_date());
         let what = match report.map(|report| report.state) {
+            _ if let Some(why) = objection => format!("site {id} cannot vote: {}", why.advice()),
             Some(Phase::MakingKey) => "the sites are making the zone key".into(),
             Some(Phase::Signing) => "the sites are signing the zone".into(),
             Some(Phase::CatchingUp) => format!("site {id} is catching up"),

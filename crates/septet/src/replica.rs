@@ -25,6 +25,9 @@ pub struct Options {
     /// Another data folder of the site, from which it may inherit a version
     #[arg(long = "source")]
     pub sources: Vec<PathBuf>,
+    /// The date and the uptime at which the warden was started with `--confirm-date`
+    #[arg(long, value_name = "MS@MS")]
+    pub confirmed: Option<septet_replica::Confirmation>,
     /// For the lab's hostile sites, which take their cues from a file.
     #[arg(skip)]
     pub unconfined: bool,
@@ -62,6 +65,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         dns,
         dns_settings: config.dns,
         http,
+        confirmation: options.confirmed,
         conduct,
     })
 }

@@ -93,8 +93,9 @@ impl Core {
 }
 
 /// Seals are compared with each other, so a cluster that has stopped, or a wrong clock here,
-/// accuses nobody.
+/// accuses nobody. Nor does a leap of the log's date, after which every earlier seal looks old.
 fn is_replayed(seal: &Seal, newest: &Vouched) -> bool {
     let behind_ms = newest.sealed.seal.claim.time_ms.saturating_sub(seal.claim.time_ms);
     Duration::from_millis(behind_ms) > RECENT
+        && newest.leapt_at.is_none_or(|at| at.elapsed() > RECENT)
 }

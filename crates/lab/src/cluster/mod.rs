@@ -86,9 +86,10 @@ struct Launch {
 }
 
 impl Launch {
-    fn run(&self) -> Result<Up> {
+    fn run(&self, adjust: impl FnOnce(&mut Command)) -> Result<Up> {
         let mut command = Command::new(&self.program);
         command.arg("up").args(&self.args);
+        adjust(&mut command);
         if !self.verbose {
             let log = self.dir.path().join("up.log");
             command.stderr(File::options().create(true).append(true).open(log)?);
@@ -125,7 +126,7 @@ impl Cluster {
     }
 
     fn launch(launch: Launch) -> Result<Self> {
-        let up = Some(launch.run()?);
+        let up = Some(launch.run(|_| {})?);
         Ok(Self { up, launch, description: OnceLock::new() })
     }
 
@@ -261,8 +262,13 @@ impl Cluster {
 
     /// Runs `up` again on the same folder, after [`Cluster::kill_all`] or [`Cluster::terminate`].
     pub fn up_again(&mut self) {
+        self.up_again_with(|_| {});
+    }
+
+    /// As [`Cluster::up_again`], with more arguments or variables for this one run.
+    pub fn up_again_with(&mut self, adjust: impl FnOnce(&mut Command)) {
         assert!(self.up.is_none(), "the cluster is still running");
-        self.up = Some(self.launch.run().unwrap_or_else(|error| panic!("{error:#}")));
+        self.up = Some(self.launch.run(adjust).unwrap_or_else(|error| panic!("{error:#}")));
     }
 
     /// What the cluster was founded on.

@@ -30,7 +30,7 @@ const RARE: [&str; 18] = [
     "fault: machines are paused",
     "fault: power is lost everywhere",
     "fetching has ended",
-    "no vote for a block whose time is far from ours",
+    "no vote for a block, because of its date: check this clock and the leader's",
 ];
 
 fn expect_no_violation(seeds: impl Iterator<Item = u64> + Send) -> Tally {

@@ -161,21 +161,24 @@ fn an_update_that_was_forgotten_is_not_replayed_when_the_date_goes_back() {
 }
 
 #[test]
-fn a_step_forward_forgets_no_outcome_and_its_refusals_stay() {
+fn a_step_forward_forgets_no_outcome_and_refuses_only_what_has_truly_expired() {
     let mut sites = Sites::new();
     let saved = signed(message("saved", true, 0), validity(&sites.log, -10, 3_600));
     sites.submit(&saved);
     sites.error_ms = 10 * HOUR_MS;
-    let refused = add(&sites.log, "refused");
-    sites.submit(&refused);
+    let waiting = add(&sites.log, "waiting");
+    let expired = signed(message("expired", true, 0), validity(&sites.log, -90, -30));
+    sites.submit(&waiting);
+    sites.submit(&expired);
     sites.pass(7, 2_000);
+    assert_eq!(outcome(&sites.log, &waiting), None);
 
-    sites.error_ms = 0;
-    sites.submit(&refused);
+    sites.error_ms = -60_000;
+    sites.submit(&waiting);
+    sites.submit(&expired);
     assert_eq!(outcome(&sites.log, &saved), Some(Ok(())));
-    assert_eq!(outcome(&sites.log, &refused), Some(Err(Refusal::Expired)));
-    sites.submit(&add(&sites.log, "later"));
-    assert!(exists(&sites.log, "later") && !exists(&sites.log, "refused"));
+    assert_eq!(outcome(&sites.log, &expired), Some(Err(Refusal::Expired)));
+    assert!(exists(&sites.log, "waiting") && !exists(&sites.log, "expired"));
 }
 
 #[test]

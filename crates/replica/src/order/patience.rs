@@ -22,6 +22,9 @@ use std::{
 };
 
 const MAX_SLOWDOWN: u32 = 32;
+/// The same while views fail because the sites' dates differ. Longer timeouts would not help, and
+/// would delay the first update after the clocks are set right.
+const MAX_SLOWDOWN_FOR_DATES: u32 = 8;
 /// After this long with finalized blocks, the timeouts are halved again.
 const RECOVERY: Duration = Duration::from_secs(5);
 /// So many blocks in a row, each finalized well within the set timeouts, end a slowdown.
@@ -42,6 +45,8 @@ struct Dial {
     views_unfinalized: usize,
     /// When the last of those ended.
     counted_at: SystemTime,
+    /// A block's date was refused since the last finalization.
+    dates_differ: bool,
     accepted: VecDeque<(Round, SystemTime)>,
     swift_blocks: usize,
 }
@@ -66,6 +71,7 @@ impl Patience {
             since: (never, never),
             views_unfinalized: 0,
             counted_at: never,
+            dates_differ: false,
             accepted: VecDeque::new(),
             swift_blocks: 0,
         };
@@ -83,6 +89,14 @@ impl Patience {
         accepted.push_front((round, now));
     }
 
+    pub fn date_refused(&self, now: SystemTime) {
+        let mut dial = self.dial.lock();
+        dial.dates_differ = true;
+        if dial.slowdown > MAX_SLOWDOWN_FOR_DATES {
+            dial.set(MAX_SLOWDOWN_FOR_DATES, now);
+        }
+    }
+
     pub fn view_ended(&self, now: SystemTime) {
         let mut dial = self.dial.lock();
         // Views that end faster than any timeout were skipped, or are heard of late, or are those
@@ -92,7 +106,8 @@ impl Patience {
         }
         dial.counted_at = now;
         dial.views_unfinalized += 1;
-        if dial.views_unfinalized > self.leaders && dial.slowdown < MAX_SLOWDOWN {
+        let most = if dial.dates_differ { MAX_SLOWDOWN_FOR_DATES } else { MAX_SLOWDOWN };
+        if dial.views_unfinalized > self.leaders && dial.slowdown < most {
             let doubled = dial.slowdown * 2;
             dial.set(doubled, now);
         }
@@ -100,7 +115,7 @@ impl Patience {
 
     pub fn view_finalized(&self, round: Round, now: SystemTime) {
         let mut dial = self.dial.lock();
-        dial.views_unfinalized = 0;
+        (dial.views_unfinalized, dial.dates_differ) = (0, false);
         if let Some((_, at)) = dial.accepted.iter().find(|accepted| accepted.0 == round) {
             let is_swift = now <= *at + self.timing.certification / 4;
             dial.swift_blocks = if is_swift { dial.swift_blocks + 1 } else { 0 };

@@ -19,7 +19,7 @@ use commonware_consensus::{
 use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
-use septet_ledger::{Block, MAX_CLOCK_SKEW_MS};
+use septet_ledger::Block;
 use septet_zone::trie::Hash;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
@@ -147,8 +147,8 @@ impl<E: Runtime> Inner<E> {
                 _ = self.shared.head.until(|head| head.progress.height > executed) => {},
             }
         }
-        block.time_ms = self.shared.date_ms().max(parent_time_ms + 1);
-        block.uptime_ms = self.shared.meter.now().as_millis() as u64;
+        block.time_ms = self.shared.date_to_propose(parent_time_ms, &block.mandates);
+        block.uptime_ms = self.shared.uptime_ms();
         self.shared.conduct.propose(&mut block);
         let held = Held::new(Arc::new(block));
         self.blocks.keep(&held);
@@ -202,18 +202,14 @@ impl<E: Runtime> Inner<E> {
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
         let in_place = block.epoch == view.round.epoch().get()
             && (block.parent, block.height) == (parent, parent_height + 1)
-            && block.time_ms > parent_time_ms
             && block.leader == self.leaders.of(view.round);
         if !in_place {
             return false;
         }
-        // Rule: voters bound a block's time from both sides. Clocks differ, so one that disagrees
-        // abstains, and does not call the block invalid. The least step from the parent is never
-        // too far ahead: a quorum accepted the parent, and no leader can do better.
-        let date_ms = self.shared.date_ms();
-        let latest_ms = (date_ms + MAX_CLOCK_SKEW_MS).max(parent_time_ms + 1);
-        if !(date_ms.saturating_sub(MAX_CLOCK_SKEW_MS)..=latest_ms).contains(&block.time_ms) {
-            tracing::debug!(site = block.leader, "no vote for a block whose time is far from ours");
+        // Rule: voters bound a block's date from both sides. Clocks differ, so one that disagrees
+        // abstains, and does not call the block invalid.
+        if !self.shared.accepts_date(block, parent_time_ms) {
+            self.patience.date_refused(self.ctx.current());
             return std::future::pending().await;
         }
         self.wait_for_signers(view.round).await;

@@ -7,7 +7,7 @@ use prometheus_client::{
     metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
-use septet_ledger::{Phase, ProblemKind, Site, Status};
+use septet_ledger::{CannotVote, Phase, ProblemKind, Site, Status};
 use std::{fmt, sync::Arc};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -66,6 +66,13 @@ impl Scrape {
             ("serial", "Of the version that it serves.", status.serial.map(u64::from)),
             ("height", "Of its newest stored version.", Some(status.height)),
             ("key_period", "Counts the resharings of the zone key.", Some(status.key_period)),
+            ("date_seconds", "This site's wall clock.", status.date_ms.map(|ms| ms / 1000)),
+            ("log_date_seconds", "The last block's date.", status.log_date_ms.map(|ms| ms / 1000)),
+            (
+                "date_unconfirmed",
+                "1 if it waits for its administrator to confirm the date.",
+                Some((status.cannot_vote == Some(CannotVote::DateUnconfirmed)).into()),
+            ),
             ("frozen", "1 if operators have frozen updates.", Some(status.frozen.into())),
             ("signature_lifetime_seconds", "How long an RRSIG is valid.", Some(lifetime_s.into())),
             (
@@ -79,6 +86,10 @@ impl Scrape {
         }
         let help = "How much of an urgent renewal is done. It is 1 while there is none.";
         page.one("renewal_done_ratio", help, &ConstGauge::new(status.renewal.unwrap_or(1.0)))?;
+        if let Some(skew_ms) = status.skew_ms {
+            let help = "How far this site's wall clock is ahead of the log's date.";
+            page.one("skew_seconds", help, &ConstGauge::new(skew_ms as f64 / 1000.0))?;
+        }
         let help = "1 while this site's warden is bringing in a new incarnation.";
         page.one("recovery_running", help, &gauge(status.recovery.is_some()))
     }

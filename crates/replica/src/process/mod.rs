@@ -85,6 +85,8 @@ pub struct Setup {
     pub dns_settings: Settings,
     /// For status and export.
     pub http: Hatch,
+    /// Given if the warden was started with `--confirm-date`.
+    pub confirmation: Option<crate::Confirmation>,
     /// [`crate::Honest`], except in the lab.
     pub conduct: Arc<dyn Conduct>,
 }
@@ -131,6 +133,9 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     };
     let replica = Arc::new(Replica::new(config)?);
     replica.use_cards(&setup.replaced);
+    if let Some(confirmation) = setup.confirmation {
+        replica.confirm_date(confirmation);
+    }
     replica.shared.allowance.limit(setup.transfer_bytes_per_s, lower_priority);
     start_bulk_threads(setup.is_new)?;
 

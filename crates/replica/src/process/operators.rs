@@ -55,13 +55,14 @@ async fn mandate(
     }
     let void = (StatusCode::BAD_REQUEST, "no mandate that is in force here\n");
     let mandate: Mandate = borsh::from_slice(&body).map_err(|_| void)?;
-    let exposed = replica.intake.exposed().ok_or(NOT_READY)?;
-    if let Some(decision) = SealedDecision::of(&exposed, &mandate.proposal) {
+    // A log whose date is ahead stands still, and exposes nothing, until an order takes it back.
+    let exposed = replica.intake.exposed();
+    if let Some(decision) = exposed.and_then(|it| SealedDecision::of(&it, &mandate.proposal)) {
         return Ok((StatusCode::OK, encode(&decision)));
     }
-    let (roster, now_s) =
-        (&exposed.state().affairs.roster, exposed.state().progress.time_ms / 1000);
-    mandate.check(&replica.shared.cluster, roster, now_s).map_err(|_| void)?;
+    let roster = replica.shared.head.with(|head| head.affairs.roster.clone());
+    let now_s = replica.shared.date_ms() / 1000;
+    mandate.check(&replica.shared.cluster, &roster, now_s).map_err(|_| void)?;
     replica.intake.order(&mandate);
     Ok((StatusCode::ACCEPTED, Bytes::new()))
 }

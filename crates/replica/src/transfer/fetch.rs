@@ -131,12 +131,12 @@ impl Fetcher {
         let mut offers = survey_until(ctx, shared, part_limit(shared), enough).await;
         let summary = self.choose(&offers[..newer(&offers)], faults)?;
         let Claim { height, time_ms, .. } = summary.seal.claim;
+        // The date can go back, so an earlier date alone does not make a seal older.
+        let is_old = |seal: Claim| seal.height < height && seal.time_ms + OLD_SEAL_MS < time_ms;
         for site in shared.peers().filter(|site| offers.iter().all(|offer| offer.0.site != *site)) {
             shared.pass_over(site, "it offered no version in time");
         }
-        for (source, _) in
-            offers.extract_if(.., |offer| offer.1.seal.claim.time_ms + OLD_SEAL_MS < time_ms)
-        {
+        for (source, _) in offers.extract_if(.., |offer| is_old(offer.1.seal.claim)) {
             shared.pass_over(source.site, "it offered an old seal");
         }
         tracing::info!(height, sources = offers.len(), "fetching a version");

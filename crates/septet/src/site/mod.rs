@@ -1,10 +1,12 @@
 //! `septet site`: all that is done to one site, from making its keys to replacing its replica.
 
+mod confirm;
 mod init;
 mod join;
 mod refresh;
 mod replace;
 
+pub(crate) use confirm::ConfirmDate;
 pub(crate) use init::card_digest;
 pub(crate) use join::{ensure_never_ran, install};
 pub(crate) use refresh::Refresh;
@@ -72,6 +74,8 @@ pub struct RunOptions {
     /// Show only warnings and errors. The rest is in site.log
     #[arg(long)]
     quiet: bool,
+    #[command(flatten)]
+    confirm_date: ConfirmDate,
     /// Further arguments for the replica command
     #[arg(last = true, hide = true)]
     replica_args: Vec<String>,
@@ -112,7 +116,9 @@ fn check(folder: &Folder) -> Result<()> {
 }
 
 fn run_warden(options: RunOptions) -> Result<()> {
-    let RunOptions { dir, refresh, no_restart, stopped, quiet, replica_args } = options;
+    let RunOptions { dir, refresh, no_restart, stopped, quiet, confirm_date, mut replica_args } =
+        options;
+    replica_args.extend(confirm_date.replica_arg()?);
     let folder = Folder::open(dir)?;
     // A site that has withdrawn writes nothing but its log.
     if let Some((user, _)) = files::other_owner(folder.path())?.filter(|_| !folder.has_withdrawn())

@@ -1,5 +1,6 @@
 //! `septet status`: the whole cluster on one screen, and an exit status for a monitor.
 
+mod dates;
 mod screen;
 pub mod summary;
 
@@ -35,11 +36,13 @@ pub fn run(options: Options) -> Result<ExitCode> {
             return Ok(UNKNOWN.into());
         }
     };
+    // The date comes first, since a silent site delays the end of the survey.
+    let now_s = now_s();
     let (reports, seals) = thread::scope(|scope| {
         let seals = scope.spawn(|| septet_client::seals(&cluster));
         (septet_client::status(&cluster), seals.join().unwrap_or_default())
     });
-    let mut summary = Summary::new(&cluster, &reports, now_s());
+    let mut summary = Summary::new(&cluster, &reports, now_s);
     check_for_rollback(&options.rollback, &cluster, seals, &mut summary);
     if !options.json {
         say(&summary);

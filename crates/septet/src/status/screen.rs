@@ -4,8 +4,8 @@ use super::summary::{Row, State, Summary};
 use septet_ledger::{Phase, Problem, Site};
 use std::fmt::{self, Display};
 
-const HEADING: [&str; 8] =
-    ["site", "address", "state", "serial", "lease", "incarnation", "age", "its peers say"];
+const HEADING: [&str; 9] =
+    ["site", "address", "state", "serial", "lease", "incarnation", "age", "skew", "its peers say"];
 
 impl Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -81,11 +81,16 @@ fn cells(row: &Row) -> [String; HEADING.len()] {
         or_dash(row.has_lease.then_some("held")),
         or_dash(row.incarnation),
         or_dash(row.age_s.map(span)),
+        or_dash(row.skew_s.map(signed_span)),
         hearsay.into_iter().flatten().collect::<Vec<_>>().join(", "),
     ]
 }
 
-fn span(seconds: u64) -> String {
+fn signed_span(seconds: i64) -> String {
+    format!("{}{}", if seconds < 0 { '-' } else { '+' }, span(seconds.unsigned_abs()))
+}
+
+pub(super) fn span(seconds: u64) -> String {
     match seconds {
         0..120 => format!("{seconds}s"),
         120..7_200 => format!("{}m", seconds / 60),

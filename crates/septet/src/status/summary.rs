@@ -3,6 +3,7 @@
 //! Rule: a site is believed about its own troubles. About the zone or another site it takes f + 1,
 //! so that liars alone can neither hide a fault nor frame an honest site.
 
+use super::dates::Dates;
 use crate::text::printable;
 use septet_client::{Cluster, ReplicaEntry, Rollback};
 use septet_ledger::{CannotVote, Phase, Problem, ProblemKind, Site, Status};
@@ -37,6 +38,8 @@ pub struct Summary {
     pub renewal_percent: Option<u8>,
     pub frozen: bool,
     pub rollback: Option<Rollback>,
+    /// How far the log's date is ahead of this machine's.
+    pub log_ahead_s: Option<i64>,
     /// Negative if there are too many already.
     pub faults_to_spare: i64,
     pub replicas: Vec<Row>,
@@ -58,6 +61,8 @@ pub struct Row {
     pub problems: Vec<Problem>,
     pub incarnation: Option<u64>,
     pub age_s: Option<u64>,
+    /// How far its wall clock is ahead of this machine's.
+    pub skew_s: Option<i64>,
     pub height: Option<u64>,
     pub key_period: Option<u64>,
     pub progress: Option<f64>,
@@ -92,6 +97,7 @@ impl fmt::Display for State {
 struct Witnesses<'a> {
     reports: Vec<(Site, &'a Status)>,
     threshold: usize,
+    dates: Dates,
 }
 
 impl Witnesses<'_> {
@@ -116,6 +122,7 @@ impl Summary {
         let witnesses = Witnesses {
             reports: sites().filter_map(|(entry, report)| Some((entry.id, report?))).collect(),
             threshold: cluster.threshold(),
+            dates: Dates::new(reports, now_s),
         };
         let replicas: Vec<_> =
             sites().map(|(entry, report)| Row::new(entry, report, &witnesses, now_s)).collect();
@@ -133,6 +140,7 @@ impl Summary {
                 .map(|percent| percent.min(99)),
             rollback: None,
             frozen: witnesses.reached(|report| Some(report.frozen)) == Some(true),
+            log_ahead_s: witnesses.dates.log_ahead_s,
             faults_to_spare: cluster.threshold() as i64 - 1 - faults as i64,
             replicas,
             advice: Vec::new(),
@@ -176,7 +184,8 @@ impl Summary {
         let of_sites = self.replicas.iter().flat_map(|row| {
             std::iter::once(row.finding(witnesses.threshold, self)).chain(row.problem_findings())
         });
-        of_zone.into_iter().chain(of_sites).chain([self.last_resort(witnesses)]).flatten().collect()
+        let findings = witnesses.dates.findings().into_iter().chain(of_zone).chain(of_sites);
+        findings.chain([self.last_resort(witnesses)]).flatten().collect()
     }
 
     /// Routine renewal keeps about half of the lifetime in hand.
@@ -223,6 +232,7 @@ impl Row {
         let caught_lying_by = witnesses.who_say(id, |report| report.lies.contains_key(&id));
         let unheard_by = witnesses.who_say(id, |report| report.silent.contains(&id));
         let is_accused = caught_lying_by.len().max(unheard_by.len()) >= witnesses.threshold;
+        let cannot_vote = own.and_then(|own| witnesses.dates.cannot_vote(own));
         let brief = |text: &String| printable(text).chars().take(MAX_TEXT_CHARS).collect();
         Self {
             id,
@@ -230,7 +240,8 @@ impl Row {
             state: own.map_or(State::Down, |own| State::Up(own.state)),
             serial: own.and_then(|own| own.serial),
             has_lease: own.is_some_and(|own| own.has_lease),
-            cannot_vote: own.and_then(|own| own.cannot_vote),
+            cannot_vote,
+            skew_s: own.and_then(|own| witnesses.dates.skew_s(own)),
             problems: (own.iter().flat_map(|own| &own.problems).take(MAX_PROBLEMS))
                 .map(|problem| Problem { kind: problem.kind, text: brief(&problem.text) })
                 .collect(),
@@ -244,7 +255,7 @@ impl Row {
             lies: own.map(|own| own.lies.clone()).unwrap_or_default(),
             leads: witnesses.reached(|report| Some(report.not_leading.contains(&id))) != Some(true),
             is_faulty: is_accused
-                || own.is_none_or(|own| own.state != Phase::Serving || own.cannot_vote.is_some()),
+                || own.is_none_or(|own| own.state != Phase::Serving || cannot_vote.is_some()),
             caught_lying_by,
             unheard_by,
         }
@@ -279,6 +290,9 @@ impl Row {
             {
                 "cannot write to its disk, and counts as a fault until it can".into()
             }
+            _ if let Some(reason) = self.cannot_vote.filter(|reason| reason.is_about_date()) => {
+                format!("cannot vote: {}", reason.advice())
+            }
             State::Up(Phase::CutOff) => {
                 "has no quorum: check its peer ports, its clock and the other sites".into()
             }
@@ -286,7 +300,7 @@ impl Row {
                 format!("is not serving yet ({state}): wait, and read its site.log if this lasts")
             }
             _ if let Some(reason) = self.cannot_vote => {
-                format!("answers queries but cannot vote: {}", advice_on_voting(reason))
+                format!("answers queries but cannot vote: {}", reason.advice())
             }
             _ if self.is_faulty => "is not heard by its peers: check its peer ports".into(),
             _ if !self.caught_lying_by.is_empty() => {
@@ -299,18 +313,6 @@ impl Row {
         };
         let health = if self.is_faulty { Health::Warning } else { Health::Ok };
         Some((health, format!("Site {id} {advice}.")))
-    }
-}
-
-fn advice_on_voting(reason: CannotVote) -> &'static str {
-    match reason {
-        CannotVote::CatchingUp => "it is catching up, so wait",
-        CannotVote::NotInRoster => "the log names another incarnation, so wait for the handover",
-        CannotVote::DiskFailing => "its disk takes no writes, so make room or repair it",
-        CannotVote::LostVersions => {
-            "its disk has lost saved versions, so start a site that has them, and restore no backup"
-        }
-        CannotVote::Other => "read its site.log",
     }
 }
 

@@ -17,7 +17,7 @@ use crate::{
     cluster_file, genesis, import,
     process::{note, say},
     progress::Progress,
-    site::Refresh,
+    site::{ConfirmDate, Refresh},
 };
 use anyhow::{Context, Result, ensure};
 use dir::{Dir, Memory};
@@ -85,6 +85,8 @@ pub struct Options {
     /// Make negative answers wait, so that the SOA in them never trails. Kept in site.toml
     #[arg(long)]
     hold_negative: bool,
+    #[command(flatten)]
+    confirm_date: ConfirmDate,
     /// The cluster's settings
     #[command(flatten)]
     pub timing: genesis::Timing,
@@ -102,6 +104,7 @@ pub fn run(
     on_ready: &dyn Fn() -> Result<()>,
 ) -> Result<()> {
     let stop = Stop::on_signals()?;
+    let confirmation = options.confirm_date.replica_arg()?;
     let program = env::current_exe().context("cannot find this executable")?;
     let dir = Dir::open(&options.dir)?;
     let (genesis, memory) = match dir.recall()? {
@@ -114,7 +117,8 @@ pub fn run(
     stop.be_orderly();
     let mut wardens = Wardens::new(program, options.refresh, options.no_restart);
     for card in &genesis.sites {
-        wardens.start(card.id, dir.site(card.id), replica_args(&genesis, card.id)?)?;
+        let args = replica_args(&genesis, card.id)?.into_iter().chain(confirmation.clone());
+        wardens.start(card.id, dir.site(card.id), args.collect())?;
     }
     wait_until_ready(&dir, &mut cluster, &mut wardens, &stop)?;
     if !stop.is_asked() {

@@ -19,7 +19,7 @@ fn found_long_ago(machine: &Machine, options: &str, delegations: usize) {
 }
 
 fn start(machine: &Machine, site: u8) -> Running {
-    machine.spawn(&format!("site run --quiet --dir c/site-{site} --refresh off"))
+    machine.spawn(&format!("site run --quiet --dir c/site-{site} --refresh off --confirm-date"))
 }
 
 fn status(machine: &Machine) -> Value {

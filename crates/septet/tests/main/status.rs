@@ -52,6 +52,34 @@ fn a_site_that_serves_but_cannot_vote_uses_up_a_fault() {
 }
 
 #[test]
+fn a_site_whose_date_differs_from_the_others_is_a_fault_and_is_not_told_to_confirm_it() {
+    let summary = summary(|reports| {
+        reports.iter_mut().flatten().for_each(|report| report.date_ms = Some(2_000));
+        let last = reports[6].as_mut().unwrap();
+        (last.date_ms, last.cannot_vote) = (Some(3_000 * DAY_S), Some(CannotVote::DateUnconfirmed));
+        reports[5].as_mut().unwrap().date_ms = Some(15_000);
+    });
+    assert_eq!((summary.health, summary.faults_to_spare), (Health::Warning, 0));
+    let screen = summary.to_string();
+    assert!(screen.contains("+15s") && !screen.contains("--confirm-date"), "{screen}");
+}
+
+#[test]
+fn a_log_that_is_ahead_is_reported_and_two_liars_cannot_feign_it() {
+    let ahead = |sites, ahead_s: u64| {
+        summary(|reports| {
+            for (index, report) in reports.iter_mut().flatten().enumerate() {
+                report.log_date_ms = Some(if index < sites { 1_000 * ahead_s } else { 0 });
+            }
+        })
+    };
+    assert_eq!(ahead(2, 9 * DAY_S).health, Health::Ok);
+    assert_eq!(ahead(5, 600).health, Health::Warning);
+    assert_eq!(ahead(5, 9 * DAY_S).health, Health::Critical);
+    assert!(ahead(5, 9 * DAY_S).to_string().contains("operator propose take-date-back"));
+}
+
+#[test]
 fn a_problem_is_shown_with_its_text_and_is_no_fault() {
     let problem = Problem { kind: ProblemKind::DamagedFile, text: "zone.key\x1b is bad".into() };
     let summary = with(1, |report| report.problems = vec![problem.clone(); 1_000]);

@@ -182,6 +182,28 @@ async fn no_version_is_passed_on_below_an_earlier_one() {
 }
 
 #[tokio::test]
+async fn a_seal_from_the_future_is_not_recent_and_its_leap_accuses_nobody() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    assert_eq!(ink(&guard).await, Fresh(10));
+    let ahead = |claim: &mut septet_zone::Claim| claim.time_ms = now_ms() + 3_600_000;
+    stage.show(1, leased(version_with(11, 11, &FIRST, ahead)));
+    for _ in 0..20 {
+        ink(&guard).await;
+    }
+    for site in [2, 3] {
+        stage.show(site, leased(version_with(11, 11, &FIRST, ahead)));
+    }
+    until("the answer is marked", async || ink(&guard).await == Marked(11)).await;
+    assert_nobody_accused(&guard);
+
+    for site in [1, 2, 3] {
+        stage.show(site, leased(version(12, 12)));
+    }
+    until("the answer is fresh again", async || ink(&guard).await == Fresh(12)).await;
+}
+
+#[tokio::test]
 async fn nearest_bounds_the_age_of_the_seal() {
     let stage = Stage::new(&[1]);
     let guard = stage.guard(NEAREST, &[1]).await;

@@ -1,6 +1,7 @@
 //! What operators do, by the very commands of their documents.
 
 mod actions;
+mod dates;
 mod folders;
 mod replace;
 mod rescue;

@@ -1,0 +1,200 @@
+//! Which date a replica proposes, which dates it votes for, and what it reports of its wall clock.
+//!
+//! Rule: the log's date follows a quorum's wall clocks, forward and back, but only within a day of
+//! the date that uptime allows ([`Clock::range_of`]). Beyond that, going forward takes the site's
+//! administrator, and going back takes an order of the operators.
+
+use crate::{Runtime, shared::Shared};
+use commonware_utils::sync::Mutex;
+use septet_ledger::{Block, CannotVote, Clock, DateRange, MAX_CLOCK_SKEW_MS, operators::Mandate};
+use std::{fmt, str::FromStr, sync::OnceLock, time::Duration};
+
+/// How far the wall clock may be adjusted after a confirmation, as NTP does after a boot.
+const CONFIRMATION_SLACK_MS: u64 = 600_000;
+const WATCH_PERIOD: Duration = Duration::from_millis(250);
+/// A log that has not moved for this long has stopped.
+const STILL_MS: u64 = 5_000;
+/// Refused dates are logged no more often than this.
+const WARNING_GAP_MS: u64 = 60_000;
+
+/// An administrator's word that the wall clock was right at one moment of this boot.
+///
+/// It vouches for that date, carried forward by the uptime, and not for whatever the wall clock
+/// shows later. So every replica of one warden can be given the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Confirmation {
+    /// The date then, since 1970.
+    pub date_ms: u64,
+    /// The uptime then.
+    pub uptime_ms: u64,
+}
+
+impl Confirmation {
+    /// Whether it lets the log leap to `date_ms`. The first such leap uses it up.
+    fn allows(&self, clock: &Clock, date_ms: u64, uptime_ms: u64) -> bool {
+        let now_ms = self.date_ms + uptime_ms.saturating_sub(self.uptime_ms);
+        let so_far =
+            self.date_ms.saturating_sub(CONFIRMATION_SLACK_MS)..=now_ms + CONFIRMATION_SLACK_MS;
+        date_ms.abs_diff(now_ms) <= CONFIRMATION_SLACK_MS && !so_far.contains(&clock.confirmed_ms)
+    }
+}
+
+/// As on a replica's command line.
+impl fmt::Display for Confirmation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}@{}", self.date_ms, self.uptime_ms)
+    }
+}
+
+impl FromStr for Confirmation {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (date_ms, uptime_ms) = text.split_once('@').unwrap_or((text, ""));
+        Ok(Self { date_ms: date_ms.parse()?, uptime_ms: uptime_ms.parse()? })
+    }
+}
+
+/// What one run of a replica knows of dates, besides the log's clock.
+#[derive(Default)]
+pub struct Dates {
+    pub confirmation: OnceLock<Confirmation>,
+    /// The date of the last block that was seen to be new, and the uptime then.
+    last_new_block: Mutex<Option<(u64, u64)>>,
+    /// The uptime at the last warning about a refused date.
+    warned_at_ms: Mutex<Option<u64>>,
+}
+
+impl Shared {
+    pub fn uptime_ms(&self) -> u64 {
+        self.meter.now().as_millis() as u64
+    }
+
+    /// The date for this replica's own block, which carries `mandates`.
+    pub fn date_to_propose(&self, parent_ms: u64, mandates: &[Mandate]) -> u64 {
+        let date_ms = self.date_ms();
+        // The log goes back only for a step of the clocks, and not for their usual differences.
+        let is_just_behind = date_ms <= parent_ms && parent_ms - date_ms <= MAX_CLOCK_SKEW_MS;
+        // A proposal is also its leader's vote, so it must not have a date that the leader refuses.
+        if is_just_behind || !self.may_follow(date_ms, mandates) { parent_ms + 1 } else { date_ms }
+    }
+
+    /// Whether this replica may vote for the date of `block`.
+    pub fn accepts_date(&self, block: &Block, parent_ms: u64) -> bool {
+        let date_ms = self.date_ms();
+        // A hostile leader can put the log ahead by the whole skew, and the next one builds on that.
+        let is_least_step = block.time_ms == parent_ms + 1;
+        let lead_ms = if is_least_step { 2 * MAX_CLOCK_SKEW_MS } else { MAX_CLOCK_SKEW_MS };
+        let near = date_ms.saturating_sub(MAX_CLOCK_SKEW_MS)..=date_ms + lead_ms;
+        let accepts =
+            near.contains(&block.time_ms) && self.may_follow(block.time_ms, &block.mandates);
+
+        let (now_ms, mut warned_at_ms) = (self.uptime_ms(), self.dates.warned_at_ms.lock());
+        if !accepts && warned_at_ms.is_none_or(|at_ms| at_ms + WARNING_GAP_MS <= now_ms) {
+            *warned_at_ms = Some(now_ms);
+            tracing::warn!(
+                leader = block.leader,
+                ahead_s = difference_ms(block.time_ms, date_ms) / 1000,
+                "no vote for a block, because of its date: check this clock and the leader's"
+            );
+        }
+        accepts
+    }
+
+    /// Whether the log may move to `date_ms` with a block that carries `mandates`.
+    fn may_follow(&self, date_ms: u64, mandates: &[Mandate]) -> bool {
+        let clock = self.head.with(|head| head.progress.clock);
+        match clock.range_of(date_ms) {
+            DateRange::Plausible => true,
+            DateRange::TooLate => (self.dates.confirmation.get())
+                .is_some_and(|confirmation| confirmation.allows(&clock, date_ms, self.uptime_ms())),
+            DateRange::TooEarly => self.sealed.get().is_some_and(|sealed| {
+                mandates.iter().any(|mandate| {
+                    mandate.takes_date_back_to(date_ms)
+                        && !sealed.state().has_decided(&mandate.proposal)
+                        && mandate
+                            .check_approvals(&self.cluster, &sealed.state().affairs.roster)
+                            .is_ok()
+                })
+            }),
+        }
+    }
+
+    /// How far the wall clock is ahead of the log's date, if this run has seen the log move.
+    pub fn skew_ms(&self) -> Option<i64> {
+        let (date_ms, at_ms) = (*self.dates.last_new_block.lock())?;
+        Some(difference_ms(self.date_ms(), date_ms + self.uptime_ms().saturating_sub(at_ms)))
+    }
+
+    /// Why the wall clock keeps this replica from voting, if it does.
+    pub fn date_objection(&self) -> Option<CannotVote> {
+        let date_ms = self.date_ms();
+        let last_new_block = *self.dates.last_new_block.lock();
+        let is_moving = last_new_block.is_some_and(|(_, at)| self.uptime_ms() < at + STILL_MS);
+        let is_skewed = self.skew_ms().is_some_and(|ms| ms.unsigned_abs() > MAX_CLOCK_SKEW_MS);
+        match self.head.with(|head| head.progress.clock.range_of(date_ms)) {
+            DateRange::TooEarly if !is_moving => Some(CannotVote::DateBehindLog),
+            DateRange::TooLate if !is_moving => {
+                (!self.may_follow(date_ms, &[])).then_some(CannotVote::DateUnconfirmed)
+            }
+            _ if is_skewed => Some(CannotVote::WrongDate),
+            _ => None,
+        }
+    }
+}
+
+fn difference_ms(later_ms: u64, earlier_ms: u64) -> i64 {
+    (i128::from(later_ms) - i128::from(earlier_ms)).clamp(i64::MIN.into(), i64::MAX.into()) as i64
+}
+
+/// Measures the wall clock against the log, and says in the log file when it costs the vote.
+pub async fn watch(ctx: impl Runtime, shared: &Shared) {
+    let (mut height, mut moved_at_ms, mut logged) = (0, None, None);
+    shared.caught_up.until(|is_caught_up| *is_caught_up).await;
+    loop {
+        let (progress, now_ms) = (shared.head.with(|head| head.progress), shared.uptime_ms());
+        let height_before = std::mem::replace(&mut height, progress.height);
+        if height_before > 0 && height > height_before {
+            // A lone block may be an old one that comes late.
+            if moved_at_ms.replace(now_ms).is_some_and(|at_ms| now_ms < at_ms + STILL_MS) {
+                *shared.dates.last_new_block.lock() = Some((progress.time_ms, now_ms));
+            }
+        }
+        let objection = shared.date_objection().filter(|_| shared.fetched.lock().is_none());
+        if std::mem::replace(&mut logged, objection) != objection {
+            let ahead_of_log_s = difference_ms(shared.date_ms(), progress.time_ms) / 1000;
+            match objection {
+                Some(why) => {
+                    tracing::warn!(ahead_of_log_s, "this site cannot vote: {}", why.advice())
+                }
+                None => tracing::info!("this site's clock agrees with the log again"),
+            }
+        }
+        ctx.sleep(WATCH_PERIOD).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::testing::Log;
+
+    const DAY_MS: u64 = 86_400_000;
+
+    #[test]
+    fn a_confirmation_is_of_one_date_and_for_one_leap() {
+        let mut log = Log::serving(1, 1);
+        let confirmation = Confirmation { date_ms: log.time_ms + 3 * DAY_MS, uptime_ms: 7_000 };
+        assert_eq!(confirmation.to_string().parse::<Confirmation>().unwrap(), confirmation);
+        let allows = |log: &Log, days_by_date: u64, days_by_uptime: u64| {
+            let date_ms = confirmation.date_ms + days_by_date * DAY_MS;
+            let clock = log.state().progress.clock;
+            confirmation.allows(&clock, date_ms, 7_000 + days_by_uptime * DAY_MS)
+        };
+        assert!(allows(&log, 0, 0) && allows(&log, 2, 2));
+        assert!(!allows(&log, 2, 0), "the wall clock was stepped after it");
+
+        log.idle(3 * DAY_MS);
+        assert!(!allows(&log, 0, 0) && !allows(&log, 2, 2));
+    }
+}
