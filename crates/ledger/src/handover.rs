@@ -1,7 +1,7 @@
 //! What a warden and its replica say to each other: one line of JSON each, on the replica's
 //! standard input and output (DESIGN.md, section 6).
 
-use crate::Candidacy;
+use crate::{Candidacy, Problem};
 use serde::{Deserialize, Serialize};
 
 /// From the warden.
@@ -16,6 +16,8 @@ pub enum Order {
     Alone,
     /// How far its successor has come, if it has one: for its status.
     Recovery(Option<String>),
+    /// What is wrong at the site, as far as the warden knows: for its status.
+    Problems(Vec<Problem>),
     /// Stop answering, give the leases back and end.
     Retire,
 }
@@ -24,6 +26,8 @@ pub enum Order {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Report {
+    /// It has read what its warden handed it.
+    Started,
     /// No peer in reach has sealed the whole zone yet.
     TooEarly,
     /// It has this fraction of a version.
@@ -43,8 +47,6 @@ pub enum Report {
     Active,
     /// That roster has another machine for the site, and this one is not pending either.
     Replaced,
-    /// Fewer than 2f other sites are in reach, so no vote of this site could finish a handover.
-    Stranded,
     /// The log knows another incarnation of the site with this number, which is not below its own.
     Superseded(u64),
     /// No roster has named it or ever can: its number is too far above this one, which the log has.

@@ -9,13 +9,12 @@ use crate::{
     watched::Watched,
 };
 use commonware_runtime::Clock;
-use commonware_utils::sync::Mutex;
 use septet_ledger::{Affairs, Candidacy, Notice, Tenure, handover::Report};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
-/// A peer that has not answered a roll call for this long is out of reach.
-const ROLL_PERIOD: Duration = Duration::from_secs(4);
+/// How often a candidate looks again whether it may ask for its ticket.
+const READY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Replica {
     /// Tells `report` of every change in its standing, for as long as it runs.
@@ -49,8 +48,7 @@ impl Replica {
             report(Report::Established);
         };
         let roster = self.watch_roster(&ctx, &standing, &report);
-        let reach = watch_reach(&ctx, shared, &report);
-        futures::join!(founded, voting, progress, roster, established, reach);
+        futures::join!(founded, voting, progress, roster, established);
     }
 
     async fn watch_roster(
@@ -70,7 +68,13 @@ impl Replica {
         let mut height = 0;
         let mut unannounced = self.keyring.first_keys(shared.incarnation);
         loop {
-            let version = shared.stored.after(height).await;
+            // Without a quorum no new version comes, and the peers may have been slow to answer.
+            let version = commonware_macros::select! {
+                version = shared.stored.after(height) => version,
+                _ = ctx.sleep(READY_INTERVAL) => {
+                    shared.stored.after(0).await
+                },
+            };
             height = version.height();
             let standing = standing(shared, &version.state().affairs);
             if told.get() != standing {
@@ -97,26 +101,6 @@ impl Replica {
             _ = logged => tracing::info!("recovery: ticket logged"),
             _ = transfer::present(&ctx, shared, &ticket) => {},
         }
-    }
-}
-
-/// Until it is in force, says again and again if too few of the other sites are in reach.
-async fn watch_reach(ctx: &impl Runtime, shared: &Arc<Shared>, report: &impl Fn(Report)) {
-    shared.caught_up.until(|caught_up| *caught_up).await;
-    let present = Mutex::new(BTreeSet::new());
-    let note = |site| _ = present.lock().insert(site);
-    let count = async {
-        loop {
-            ctx.sleep(ROLL_PERIOD).await;
-            if std::mem::take(&mut *present.lock()).len() + 1 < shared.cluster.quorum() {
-                report(Report::Stranded);
-            }
-        }
-    };
-    commonware_macros::select! {
-        _ = shared.head.until(|head| shared.is_in(&head.affairs.roster)) => {},
-        _ = transfer::call_the_roll(ctx, shared, ROLL_PERIOD / 4, note) => {},
-        _ = count => {},
     }
 }
 

@@ -4,8 +4,8 @@ use crate::process;
 use anyhow::{Context, Result};
 use septet_replica::{Conduct, Policy, process::Setup};
 use septet_server::Sockets;
-use septet_warden::{Config, Folder};
-use std::{num::NonZeroU64, path::PathBuf, sync::Arc};
+use septet_warden::{Folder, Handout};
+use std::{io, num::NonZeroU64, path::PathBuf, sync::Arc};
 
 const MEGABYTE: NonZeroU64 = NonZeroU64::new(1_000_000).unwrap();
 
@@ -38,10 +38,8 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     let (dns, http) = Sockets::inherit()?;
     process::log_to_stderr();
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
-    let folder = Folder::open(options.dir)?;
-    let config = Config::load(&folder)?;
-    let cluster = folder.cluster()?;
-    let replaced = folder.replaced(&cluster.genesis)?;
+    let (folder, handout) = (Folder::new(options.dir), Handout::receive(io::stdin().lock())?);
+    let (cluster, Handout { config, replaced, .. }) = (handout.cluster()?, handout);
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined
         && let Some(warning) =

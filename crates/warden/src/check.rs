@@ -1,13 +1,21 @@
 //! Finds what would keep a site from starting, without disturbing one that runs.
 
-use crate::{Config, Folder, binary::Binary, confine, supervisor::load_site_key};
-use anyhow::{Context, Result};
+use crate::{Folder, Handout, confine, driver::Binary};
+use anyhow::{Context, Result, ensure};
 use std::{net::UdpSocket, os::unix::fs::PermissionsExt, thread};
 
-/// Fails on what the warden would fail on. Returns what is merely doubtful.
+/// Fails on what the warden would refuse or set aside. Returns what is merely doubtful.
 pub fn check(folder: &Folder) -> Result<Vec<String>> {
-    let (config, genesis) = (Config::load(folder)?, folder.genesis()?);
-    load_site_key(folder, &config, &genesis)?;
+    let handout = Handout::load(folder)?;
+    let Handout { config, genesis, zone_key, .. } = &handout;
+    if let Some(good) = Handout::last_good(folder)? {
+        let (genesis_file, key_file) = (folder.genesis_file(), folder.zone_key_file());
+        ensure!(good.genesis == *genesis, "{} has changed: restore it", genesis_file.display());
+        let is_same_key =
+            zone_key.is_none() || good.zone_key.is_none() || good.zone_key == *zone_key;
+        ensure!(is_same_key, "{} holds another key than before", key_file.display());
+    }
+    handout.site_key(folder)?;
     Binary::load(config.binary.as_ref())?;
     let addresses = config.dns_listen.iter().chain([&config.http_listen]).map(|to| to.ip());
     for address in addresses.chain([config.peer_listen]) {
@@ -17,9 +25,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     }
 
     let mut warnings = Vec::new();
-    let replaced = folder.replaced(&genesis)?;
-    let card = replaced.iter().chain(&genesis.sites).find(|card| card.id == config.id);
-    let card = card.expect("its key is on one");
+    let card = handout.card().expect("its key is on one");
     if config.dns_listen.iter().all(|address| address.port() != card.dns_port) {
         warnings.push(format!("clients ask port {}, which is not in dns_listen", card.dns_port));
     }
@@ -32,8 +38,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
             warnings.push(format!("others can read secrets: chmod go= {}", path.display()));
         }
     }
-    let incarnation = folder.incarnation()?;
-    let tried = thread::scope(|scope| scope.spawn(|| confine(folder, incarnation, &[])).join());
+    let tried = thread::scope(|scope| scope.spawn(|| confine(folder, 0, &[])).join());
     warnings.extend(tried.expect("a panic ends the process")?.warning().map(String::from));
     Ok(warnings)
 }

@@ -1,6 +1,6 @@
 //! site.toml: the settings that concern one machine alone.
 
-use crate::{Folder, files};
+use crate::{Folder, Handout, files};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::Site;
 use septet_server::Settings;
@@ -71,10 +71,20 @@ impl Config {
             (files::read(&path)?, || format!("{} is malformed", path.display()));
         let table: toml::Table = text.parse().with_context(malformed)?;
         files::check_format(&path, table.get("format"), files::FORMAT)?;
-        let config: Self = toml::from_str(&text).with_context(malformed)?;
+        let config = Self { format: None, ..toml::from_str(&text).with_context(malformed)? };
         ensure!(!config.dns_listen.is_empty(), "{}: dns_listen is empty", path.display());
         config.dns.check().with_context(|| path.display().to_string())?;
         Ok(config)
+    }
+
+    /// As [`Self::load`], but a bad file gives way to the last settings that worked, if any did.
+    pub fn load_or_last_good(folder: &Folder) -> Result<Self> {
+        match Handout::last_good(folder).unwrap_or_default() {
+            Some(Handout { config: good, .. }) => {
+                Ok(Self::load(folder).ok().filter(|config| config.id == good.id).unwrap_or(good))
+            }
+            None => Self::load(folder),
+        }
     }
 
     /// Replaces the settings of the site in `folder`.

@@ -4,7 +4,7 @@
 //! a successor of the attacker's own. The two run as one user, so the replica gives up its rights
 //! before it reads anything that a stranger or its predecessor wrote. That cannot be undone.
 
-use crate::{Folder, files};
+use crate::Folder;
 use anyhow::{Context, Result};
 use landlock::{
     ABI, Access, AccessFs, BitFlags, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus,
@@ -77,7 +77,6 @@ impl Confinement {
 /// Confines this thread, and all that it starts, to the two folders of `incarnation`. It may
 /// also read the data folders `sources`.
 pub fn confine(folder: &Folder, incarnation: u64, sources: &[PathBuf]) -> Result<Confinement> {
-    files::create_private_dir(&folder.secrets_of(incarnation))?;
     let own = [folder.data_of(incarnation), folder.secrets_of(incarnation)];
     // To flush the entries of its own two.
     let parents = [folder.data_dir(), folder.secrets_dir()];

@@ -112,10 +112,6 @@ impl Call {
         Ok(Self { request: request.with_context(|| format!("unknown request {line:?}"))?, stream })
     }
 
-    pub fn is_cold(&self) -> bool {
-        self.request == Request::Recover { cold: true }
-    }
-
     /// False if the caller has gone.
     pub fn show(&mut self, what: &str, done: Option<f64>) -> bool {
         let done = done.map_or("-".into(), |done| done.to_string());

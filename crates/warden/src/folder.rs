@@ -1,10 +1,25 @@
 //! Where a site keeps what. Every path here stays the same across incarnations.
 
-use crate::files::{self, Lock};
+use crate::{
+    files::{self, Lock},
+    handout::checksum,
+    machine::Folders,
+};
 use anyhow::{Context, Result, ensure};
-use septet_ledger::{Charter, Cluster, Genesis, Roster, RosterProof, SiteCard};
+use septet_ledger::{Cluster, Genesis, Roster, RosterProof, SiteCard};
 use septet_zone::ZoneKey;
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
+use tracing::warn;
+
+/// Followed by a number, it names an empty file in the warden's folder.
+const ACTIVE_MARK: &str = "active-";
+/// Follows the record in zone.key, as a comment.
+const CHECKSUM_COMMENT: &str = "; sha256 ";
 
 /// The folder of one site.
 #[derive(Clone, Debug)]
@@ -20,11 +35,16 @@ impl Folder {
     pub fn open(path: impl Into<PathBuf>) -> Result<Self> {
         let folder = Self::new(path);
         ensure!(
-            folder.config_file().exists(),
+            folder.holds_site(),
             "{} holds no site: check --dir, or make one with `septet site init`",
             folder.0.display()
         );
         Ok(folder)
+    }
+
+    /// Whether a site has been set up here.
+    pub fn holds_site(&self) -> bool {
+        self.config_file().exists() || self.last_good_file().exists()
     }
 
     /// The folder itself.
@@ -62,8 +82,22 @@ impl Folder {
         self.0.join("candidate.pid")
     }
 
-    pub(crate) fn set_pid(&self, pid: u32) -> Result<()> {
-        files::write(&self.pid_file(), format!("{pid}\n"))
+    /// A full disk must not keep a replica from running, so a failure is only logged.
+    pub(crate) fn set_pid(&self, file: &Path, pid: u32) {
+        files::write(file, format!("{pid}\n")).unwrap_or_else(|error| warn!("{error:#}"));
+    }
+
+    /// Removes the files that name a process which has ended, since its id is soon another's.
+    pub(crate) fn remove_pid(&self, pid: u32) {
+        for file in [self.pid_file(), self.candidate_pid_file()] {
+            if files::read(&file).is_ok_and(|text| text.trim().parse() == Ok(pid)) {
+                let _ = fs::remove_file(file);
+            }
+        }
+    }
+
+    pub(crate) fn remove_pid_files(&self) {
+        let _ = [self.pid_file(), self.candidate_pid_file()].map(fs::remove_file);
     }
 
     /// The zone and the journals, in a folder for each incarnation.
@@ -84,9 +118,37 @@ impl Folder {
         self.secrets_dir().join(incarnation.to_string())
     }
 
-    /// The site key, the incarnation number and the control socket. No replica needs any of it.
+    /// The site key, the last good settings and the control socket. No replica needs any of it.
     pub fn warden_dir(&self) -> PathBuf {
         self.0.join("warden")
+    }
+
+    pub(crate) fn site_key_file(&self) -> PathBuf {
+        self.warden_dir().join("site.key")
+    }
+
+    /// Holds the last [`crate::Handout`] with which a replica worked.
+    pub(crate) fn last_good_file(&self) -> PathBuf {
+        self.warden_dir().join("last-good-settings")
+    }
+
+    /// Holds a copy of the executable that those settings pin, if they pin one.
+    pub(crate) fn last_good_binary_file(&self) -> PathBuf {
+        self.warden_dir().join("last-good-executable")
+    }
+
+    /// The Unix time from which the schedule counts. If it is lost, the site's slot merely moves.
+    pub(crate) fn first_seal_ms(&self) -> Option<u64> {
+        files::read(&self.first_seal_file()).ok()?.trim().parse().ok()
+    }
+
+    pub(crate) fn set_first_seal_ms(&self, unix_ms: u64) {
+        let written = files::write(&self.first_seal_file(), format!("{unix_ms}\n"));
+        written.unwrap_or_else(|error| warn!("{error:#}"));
+    }
+
+    fn first_seal_file(&self) -> PathBuf {
+        self.warden_dir().join("first-seal")
     }
 
     /// Keeps any other warden, and any set-up command, out of this site.
@@ -115,24 +177,30 @@ impl Folder {
 
     /// The cluster that this site has joined, with the zone key pinned if the site knows it.
     pub fn cluster(&self) -> Result<Cluster> {
-        let (cluster, path) = (Cluster::new(self.genesis()?)?, self.zone_key_file());
-        if path.exists() {
-            let key = ZoneKey::from_dnskey_text(&files::read(&path)?);
-            cluster.pin(key.with_context(|| {
-                format!("{} holds no DNSKEY record: copy it from another site", path.display())
-            })?);
-        }
+        let cluster = Cluster::new(self.genesis()?)?;
+        self.zone_key()?.into_iter().for_each(|key| cluster.pin(key));
         Ok(cluster)
     }
 
-    /// Keeps the key of the first sound `charter` that a replica shows, for all later ones.
-    pub(crate) fn pin_zone_key(&self, cluster: &Cluster, charter: &[u8]) -> Result<()> {
-        if self.zone_key_file().exists() {
-            return Ok(());
-        }
-        let charter: Charter = borsh::from_slice(charter).context("a malformed charter")?;
-        let key = charter.verify(cluster).context("a replica has shown a forged charter")?;
-        files::write(&self.zone_key_file(), key.dnskey_text(&cluster.origin) + "\n")
+    /// The zone key, if the site knows it. A record that an operator wrote may lack the checksum.
+    pub(crate) fn zone_key(&self) -> Result<Option<ZoneKey>> {
+        let path = self.zone_key_file();
+        let read = || {
+            let text = files::read(&path)?;
+            let (record, rest) = text.split_once('\n').unwrap_or((&text, ""));
+            let sum = rest.trim();
+            let is_sound =
+                sum.is_empty() || sum.strip_prefix(CHECKSUM_COMMENT) == Some(&checksum(record));
+            let key = ZoneKey::from_dnskey_text(record).filter(|_| is_sound);
+            key.with_context(|| format!("{} is damaged", path.display()))
+        };
+        path.exists().then(read).transpose()
+    }
+
+    pub(crate) fn set_zone_key(&self, cluster: &Cluster, key: ZoneKey) -> Result<()> {
+        let record = key.dnskey_text(&cluster.origin);
+        let text = format!("{record}\n{CHECKSUM_COMMENT}{}\n", checksum(&record));
+        files::write(&self.zone_key_file(), text)
     }
 
     /// Whether the site has left its cluster for good. No replica may run here again.
@@ -171,7 +239,9 @@ impl Folder {
 
     /// Stores a verified roster, and pins the zone key that sealed it unless one is pinned.
     pub fn set_roster(&self, cluster: &Cluster, proof: &RosterProof) -> Result<()> {
-        self.pin_zone_key(cluster, &borsh::to_vec(&proof.summary.charter)?)?;
+        if !self.zone_key_file().exists() {
+            self.set_zone_key(cluster, proof.summary.charter.key)?;
+        }
         files::write(&self.roster_file(), hex::encode(borsh::to_vec(proof)?) + "\n")
     }
 
@@ -192,19 +262,50 @@ impl Folder {
         Ok(sites)
     }
 
-    /// The number of the incarnation in force.
+    /// The incarnation that the warden last saw take over.
     pub fn incarnation(&self) -> Result<u64> {
-        let path = self.incarnation_file();
-        let number = files::read(&path)?.trim().parse();
-        number.with_context(|| format!("{} does not hold a number", path.display()))
+        let marked = numbers(&self.warden_dir(), ACTIVE_MARK)?.last().copied();
+        marked.with_context(|| format!("{} names no incarnation", self.warden_dir().display()))
     }
 
-    /// Records, durably, that `incarnation` is in force.
+    /// Marks `incarnation` as the active one. The mark is a file's name, and the highest counts, so
+    /// a backup that is unpacked over the folder cannot take it back.
     pub fn set_incarnation(&self, incarnation: u64) -> Result<()> {
-        files::write(&self.incarnation_file(), format!("{incarnation}\n"))
+        let mark = |number| self.warden_dir().join(format!("{ACTIVE_MARK}{number}"));
+        files::write(&mark(incarnation), "")?;
+        for other in numbers(&self.warden_dir(), ACTIVE_MARK)? {
+            if other != incarnation {
+                let _harmless = fs::remove_file(mark(other));
+            }
+        }
+        // For people and scripts. The warden never reads it.
+        files::write(&self.warden_dir().join("incarnation"), format!("{incarnation}\n"))
     }
 
-    fn incarnation_file(&self) -> PathBuf {
-        self.warden_dir().join("incarnation")
+    /// All that the warden's state machine starts from.
+    pub(crate) fn incarnations(&self) -> Result<Folders> {
+        let secrets = numbers(&self.secrets_dir(), "")?;
+        Ok(Folders::new(secrets, self.data_numbers()?, self.incarnation().ok()))
     }
+
+    /// The incarnations that have a data folder.
+    pub(crate) fn data_numbers(&self) -> Result<BTreeSet<u64>> {
+        numbers(&self.data_dir(), "")
+    }
+}
+
+/// The numbers that follow `prefix` in the names in `dir`.
+fn numbers(dir: &Path, prefix: &str) -> Result<BTreeSet<u64>> {
+    let number = |entry: fs::DirEntry| {
+        let name = entry.file_name().into_string().ok()?;
+        let number: u64 = name.strip_prefix(prefix)?.parse().ok()?;
+        // Far more than any count, and such that no sum with it overflows.
+        (name == format!("{prefix}{number}") && number < u64::MAX / 2).then_some(number)
+    };
+    let listed = match fs::read_dir(dir) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries.and_then(Iterator::collect),
+    };
+    let entries: Vec<_> = listed.with_context(|| format!("cannot list {}", dir.display()))?;
+    Ok(entries.into_iter().filter_map(number).collect())
 }

@@ -20,8 +20,6 @@ pub struct Listeners {
     pub dns: Sockets,
     /// Status and export.
     pub http: TcpListener,
-    /// The only incarnation that may be given these UDP sockets.
-    pub(crate) holder: Option<u64>,
 }
 
 impl Listeners {
@@ -32,7 +30,7 @@ impl Listeners {
         let dns = Sockets::bind(&config.dns_listen, workers)?;
         let http = TcpListener::bind(config.http_listen)
             .with_context(|| format!("cannot listen for HTTP on {}", config.http_listen))?;
-        Ok(Self { dns, http, holder: None })
+        Ok(Self { dns, http })
     }
 }
 

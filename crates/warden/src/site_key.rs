@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use ed25519_dalek::SigningKey;
 use rand::Rng;
 use septet_ledger::{Candidacy, Notice, Site, Statement};
-use std::{fs::File, io::Read, path::PathBuf};
+use std::{fs::File, io::Read};
 use zeroize::Zeroizing;
 
 /// A site's Ed25519 key.
@@ -16,13 +16,13 @@ impl SiteKey {
     pub fn create(folder: &Folder) -> Result<Self> {
         let mut seed = Zeroizing::new([0; 32]);
         rand::rng().fill_bytes(&mut *seed);
-        files::write_secret(&key_file(folder), &*seed)?;
+        files::write_secret(&folder.site_key_file(), &*seed)?;
         Ok(Self(SigningKey::from_bytes(&seed)))
     }
 
     /// Reads the key of the site in `folder`.
     pub fn load(folder: &Folder) -> Result<Self> {
-        let path = key_file(folder);
+        let path = folder.site_key_file();
         let mut seed = Zeroizing::new([0; 32]);
         File::open(&path)
             .and_then(|mut file| file.read_exact(&mut *seed))
@@ -45,8 +45,4 @@ impl SiteKey {
         let ticket = Notice::sign(cluster, site, Statement::Ticket(keys), &self.0);
         borsh::to_vec(&ticket).expect("a vector takes any input")
     }
-}
-
-fn key_file(folder: &Folder) -> PathBuf {
-    folder.warden_dir().join("site.key")
 }

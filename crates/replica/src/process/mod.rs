@@ -102,6 +102,7 @@ pub fn prepare(data_dir: &Path, incarnation: u64, tries: [&Trie; 2]) -> anyhow::
 
 /// Runs the replica until its warden retires it or is gone.
 pub fn run(setup: Setup) -> anyhow::Result<()> {
+    warden::report(Report::Started);
     run_until_failure(setup).inspect_err(|error| {
         if error.is::<Unfit>() {
             warden::report(Report::Unfit);
@@ -203,6 +204,7 @@ async fn obey(
                 web = http::serve(http, replica.clone(), export_to, about.clone()).boxed();
             }
             Some(Order::Recovery(progress)) => *about.recovery.lock() = progress,
+            Some(Order::Problems(problems)) => *about.problems.lock() = problems,
             Some(Order::Alone) => replica.alone(),
             Some(Order::Retire) => {
                 drop(web);

@@ -24,21 +24,6 @@ pub async fn hold_steps(ctx: &impl Runtime, shared: &Arc<Shared>) {
     repeat(ctx, shared, Duration::from_millis(HOLD_MS / 4), || Request::Hold, |_, _| {}).await;
 }
 
-/// Tells `hear` of each peer that is in force and in reach, at each `interval`. Never ends.
-pub async fn call_the_roll(
-    ctx: &impl Runtime,
-    shared: &Arc<Shared>,
-    interval: Duration,
-    hear: impl Fn(Site),
-) {
-    let hear = |site, reply| {
-        if matches!(reply, Reply::Noted) {
-            hear(site);
-        }
-    };
-    repeat(ctx, shared, interval, || Request::RollCall, hear).await;
-}
-
 /// Leaves this replica's mark with the peers, and notes the ones that they had. Never ends.
 pub async fn exchange_marks(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Watched<Marks>) {
     let hear = |site, reply| {

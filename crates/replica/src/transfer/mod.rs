@@ -17,7 +17,7 @@ mod tests;
 mod work;
 
 pub use allowance::Allowance;
-pub use errands::{call_the_roll, exchange_marks, present};
+pub use errands::{exchange_marks, present};
 pub use history::History;
 pub use source::Source;
 
@@ -64,8 +64,6 @@ pub enum Request {
     Ticket(Box<Notice>),
     /// Keep this mark, and show the highest that its signer has left.
     Mark(SignedMark),
-    /// Whether it is in force.
-    RollCall,
 }
 
 /// What it answers.

@@ -152,7 +152,6 @@ impl Server {
                 let taken = self.shared.is_in_force() && self.intake.post(&self.shared, *ticket);
                 taken.then_some(Reply::Noted)
             }
-            Request::RollCall => self.shared.is_in_force().then_some(Reply::Noted),
             Request::Mark(mark) => Some(Reply::Mark(self.keep(mark))),
             Request::Part { height, table, prefix } => {
                 *pinned = pinned

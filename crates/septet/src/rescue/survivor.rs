@@ -43,7 +43,7 @@ impl Survivor {
     /// Any site that has joined a cluster, whether or not it has left it.
     pub fn before_withdrawal(dir: &Path) -> Result<Self> {
         let folder = Folder::open(dir)?;
-        let (config, cluster) = (Config::load(&folder)?, folder.cluster()?.into());
+        let (config, cluster) = (Config::load_or_last_good(&folder)?, folder.cluster()?.into());
         Ok(Self { folder, config, cluster })
     }
 

@@ -129,7 +129,7 @@ fn run_warden(options: RunOptions) -> Result<()> {
             folder.path().display()
         );
     }
-    let config = Config::load(&folder)?;
+    let id = Config::load_or_last_good(&folder)?.id;
     let log = Arc::new(files::AsOwner::of(folder.path()).and_then(|_owner| Log::open(&folder))?);
     process::log_to_file(log.clone(), if quiet { Level::WARN } else { Level::INFO });
     init::stray_secret(&folder).iter().for_each(|warning| tracing::warn!("{warning}"));
@@ -138,8 +138,7 @@ fn run_warden(options: RunOptions) -> Result<()> {
     }
     let (restart, Refresh(refresh)) = (!no_restart, refresh);
     let options = septet_warden::Options { replica_args, restart, stopped, refresh };
-    let id = config.id;
-    septet_warden::run(folder, config, options, log).with_context(|| format!("site {id}"))
+    septet_warden::run(folder, options, log).with_context(|| format!("site {id}"))
 }
 
 fn ask(&Target { id, ref dir }: &Target, request: Request) -> Result<()> {
@@ -161,9 +160,9 @@ fn ask(&Target { id, ref dir }: &Target, request: Request) -> Result<()> {
 
 fn find(id: Site, dir: &Path) -> Result<Folder> {
     let candidates = [Folder::new(dir), crate::up::site_folder(dir, id)];
-    let folder = candidates.into_iter().find(|folder| folder.config_file().exists());
+    let folder = candidates.into_iter().find(Folder::holds_site);
     let folder = folder.with_context(|| format!("{} holds no site {id}", dir.display()))?;
-    let found = Config::load(&folder)?.id;
+    let found = Config::load_or_last_good(&folder)?.id;
     ensure!(found == id, "{} holds site {found}, not site {id}", folder.path().display());
     Ok(folder)
 }

@@ -29,7 +29,7 @@ pub use recovery::{MAX_NUMBER_JUMP, Reason};
 pub use schedule::Schedule;
 
 use recovery::{Candidate, Recovery, Request};
-use replica::Replica;
+use replica::{MAX_EXITS, Replica};
 use septet_ledger::handover;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -312,6 +312,9 @@ impl Machine {
         }
         if exit == Exit::Suspect {
             self.recover(Reason::Repair, "the replica panicked before it voted");
+        }
+        if exit == Exit::Failed && self.active.exits == MAX_EXITS {
+            self.recover(Reason::Repair, "the replica keeps failing");
         }
         if self.policy.restart {
             tracing::warn!("incarnation {number} restarts in {pause:?}");

@@ -183,7 +183,6 @@ impl Machine {
         let Some(request) = self.request.take_if(|_| self.candidate.is_none()) else { return };
         let number = self.folders.add(recovery.floor, self.active.number);
         let is_cold = request.is_cold || recovery.distrusts_disk;
-        info!(incarnation = number, cold = is_cold, "recovery: candidate");
         let mut new = Candidate { is_fresh: true, is_cold, request, ..Candidate::found(number) };
         new.replica.start_afresh();
         self.candidate = Some(new);

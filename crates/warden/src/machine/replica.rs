@@ -7,12 +7,12 @@ use std::time::Duration;
 const MIN_PAUSE: Duration = Duration::from_millis(100);
 /// While its replica is down the site is one of the faults, so a restart never waits longer.
 const MAX_RESTART_PAUSE: Duration = Duration::from_secs(1);
-/// A process that has run for this long is clear of what ended the ones before it.
-const STEADY_AFTER: Duration = Duration::from_secs(10);
+/// A process that has had its zone for this long is clear of what ended the ones before it.
+const STEADY_AFTER: Duration = Duration::from_secs(3);
 /// After so many exits in a row an active replica does not get the sockets back until it is steady.
 /// Each time that it does, the candidate that had them must restart.
 const UNSTEADY_EXITS: u8 = 2;
-/// Exits are counted up to this, at which a candidate is given up: after about 7 s of restarts.
+/// Exits are counted up to this, at which an incarnation is due for replacement: after about 7 s of restarts.
 pub(super) const MAX_EXITS: u8 = 10;
 
 /// An incarnation that runs, or may be asked to.
@@ -82,7 +82,8 @@ impl Replica {
 
     pub fn elapse(&mut self, time: Duration) {
         self.start_in = self.start_in.map(|left| left.saturating_sub(time));
-        if let Some(run) = self.run.as_mut().filter(|run| !run.steady_in.is_zero()) {
+        if let Some(run) = self.run.as_mut().filter(|run| run.is_loaded && !run.steady_in.is_zero())
+        {
             run.steady_in = run.steady_in.saturating_sub(time);
             if run.steady_in.is_zero() {
                 (self.exits, self.is_unfit) = (0, false);
@@ -91,7 +92,7 @@ impl Replica {
     }
 
     pub fn timeout(&self) -> Option<Duration> {
-        self.run.map(|run| run.steady_in).or(self.start_in)
+        self.run.map_or(self.start_in, |run| run.is_loaded.then_some(run.steady_in))
     }
 
     fn is_steady(&self) -> bool {

@@ -3,7 +3,7 @@
 //! Checking a file and then running it by name would leave a moment in which to swap it. So the
 //! warden runs only what cannot change: a sealed copy in memory, or its own executable.
 
-use crate::{config::Pin, tether};
+use crate::{config::Pin, files, tether};
 use anyhow::{Context, Result, ensure};
 use nix::{
     fcntl::{FcntlArg, SealFlag, fcntl},
@@ -13,7 +13,7 @@ use sha2::{Digest, Sha256};
 use std::{
     env,
     fs::File,
-    io::{Read, Write},
+    io::{self, Read, Seek, Write},
     os::{fd::AsRawFd, unix::process::CommandExt},
     path::{Path, PathBuf},
     process::Command,
@@ -53,6 +53,24 @@ impl Binary {
             Self::Own => None,
             Self::Checked { pin, .. } => Some(pin),
         }
+    }
+
+    /// Keeps a copy at `path`, for a later warden that finds the pinned file gone or changed.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let Self::Checked { copy, .. } = self else { return Ok(()) };
+        files::write_with(path, |file| {
+            let mut source = copy.try_clone()?;
+            source.rewind()?;
+            io::copy(&mut source, file).map(drop)
+        })
+    }
+
+    /// As [`Self::load`], from what [`Self::save`] left at `path`.
+    pub fn load_saved(pin: &Pin, path: PathBuf) -> Result<Self> {
+        Ok(match Self::load(Some(&Pin { path, ..pin.clone() }))? {
+            Self::Checked { copy, .. } => Self::Checked { pin: pin.clone(), copy },
+            own => own,
+        })
     }
 
     pub fn command(&self) -> Command {

@@ -1,4 +1,4 @@
-//! Removes data folders without holding up the disk.
+//! Frees large files without holding up the disk.
 //!
 //! A disk that is told to discard a gigabyte does nothing else meanwhile, and votes wait. So large
 //! files are opened before their folder is removed, and then shrunk a little at a time. They have
@@ -10,9 +10,9 @@ use std::{
     os::unix::fs::MetadataExt,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
-    thread::{self, JoinHandle},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -21,32 +21,33 @@ const STEP_BYTES: u64 = 4 << 20;
 const REST_RATIO: u32 = 7;
 const MAX_REST: Duration = Duration::from_millis(100);
 
-/// Files that are being freed. Dropping it ends their rests, and waits until the room is there.
-#[derive(Default)]
-pub(crate) struct Litter {
-    threads: Vec<JoinHandle<()>>,
-    hurried: Arc<AtomicBool>,
+/// Frees deleted files in the background.
+#[derive(Clone, Default)]
+pub(super) struct Shrinker {
+    /// Counts the calls of [`Self::hurry`].
+    hurried: Arc<AtomicU64>,
 }
 
-impl Litter {
+impl Shrinker {
+    pub fn is_worth_it(file: &File) -> bool {
+        file.metadata().is_ok_and(|about| about.len() > STEP_BYTES)
+    }
+
     /// `files` are open for writing, and have been unlinked.
-    pub fn free(&mut self, files: Vec<File>) {
-        let hurried = self.hurried.clone();
+    pub fn free(&self, files: Vec<File>) {
+        let (hurried, before) = (self.hurried.clone(), self.hurried.load(Relaxed));
         let rest = move |took: Duration| {
-            if !hurried.load(Relaxed) {
+            if hurried.load(Relaxed) == before {
                 thread::sleep(MAX_REST.min(took * REST_RATIO));
             }
         };
-        // One that cannot be shrunk is freed whole when it is closed.
-        let free = move || files.into_iter().for_each(|file| drop(shrink(&file, &rest)));
-        self.threads.push(thread::spawn(free));
+        // A file that cannot be shrunk is freed whole when it is closed.
+        thread::spawn(move || files.into_iter().for_each(|file| drop(shrink(&file, &rest))));
     }
-}
 
-impl Drop for Litter {
-    fn drop(&mut self) {
-        self.hurried.store(true, Relaxed);
-        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    /// The files that it has been given so far are freed with no more pauses.
+    pub fn hurry(&self) {
+        self.hurried.fetch_add(1, Relaxed);
     }
 }
 

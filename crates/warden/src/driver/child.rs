@@ -3,13 +3,14 @@
 //! Its standard input and output are pipes to the warden, and it ends when its input closes.
 //! Whatever it writes is untrusted text, of which the warden keeps a bounded amount.
 
-use crate::Log;
+use super::release::Release;
+use crate::{Handout, Log, machine::Exit};
 use anyhow::{Context, Result};
-use nix::{
-    fcntl::{FcntlArg, OFlag, fcntl},
-    sys::signal::Signal,
+use nix::sys::signal::Signal;
+use septet_ledger::{
+    Candidacy, Problem,
+    handover::{Order, Report},
 };
-use septet_ledger::handover::{Order, Report};
 use septet_server::{Porter, Sockets};
 use std::{
     fmt, fs,
@@ -32,18 +33,32 @@ const RETIRE_TIMEOUT: Duration = Duration::from_millis(600);
 /// After each report. An honest replica makes a few in a second.
 const REPORT_PAUSE: Duration = Duration::from_millis(1);
 
+/// A process that has reported nothing for this long after its start is taken to hang.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Orders that may wait for a replica that does not read them.
+const MAX_ORDERS: usize = 64;
+
 /// A replica process. Dropping it kills it.
-pub(crate) struct Child {
+pub(super) struct Child {
     process: process::Child,
-    pub incarnation: u64,
+    /// What it was started from.
+    pub release: Arc<Release>,
     /// Its UDP sockets, until they have taken the site's port.
-    pub unbound: Option<Sockets>,
+    pub udp: Option<Sockets>,
     /// Brings it TCP connections, while it serves.
-    pub porter: Option<Porter>,
+    pub connections: Option<Porter>,
+    pub serves: bool,
+    /// What it has reported: anything at all, a loaded zone, how much of one, and keys for a ticket.
+    pub has_reported: bool,
+    pub is_loaded: bool,
+    pub fetched: Option<f64>,
+    pub keys: Option<Candidacy>,
     started: Instant,
-    /// What it was last told of its successor.
-    successor: Option<String>,
-    last_words: mpsc::Receiver<Option<String>>,
+    orders: mpsc::SyncSender<String>,
+    /// What it was last told for its status.
+    told: (Option<String>, Vec<Problem>),
+    last_error: mpsc::Receiver<Option<String>>,
     history: mpsc::Receiver<History>,
 }
 
@@ -55,55 +70,76 @@ struct History {
 }
 
 impl Child {
+    /// The first line of its input is the `handout`.
     pub fn spawn(
         mut command: Command,
         incarnation: u64,
+        handout: &Handout,
+        release: Arc<Release>,
         log: &Arc<Log>,
         on_report: impl Fn(u32, Report) + Send + 'static,
     ) -> Result<Self> {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut process = command.spawn().context("cannot start a replica")?;
-        let stdin = process.stdin.as_ref().expect("piped above");
-        fcntl(stdin, FcntlArg::F_SETFL(OFlag::O_NONBLOCK)).expect("the pipe is open");
+        let mut stdin = process.stdin.take().expect("piped above");
         let (stdout, pid) = (process.stdout.take().expect("piped above"), process.id());
         let (stderr, log) = (process.stderr.take().expect("piped above"), log.clone());
+        let (orders, lines) = mpsc::sync_channel(MAX_ORDERS);
+        let mut lines = [handout.line()].into_iter().chain(lines);
+        thread::spawn(move || lines.try_for_each(|line| stdin.write_all(line.as_bytes())));
         let (sender, history) = mpsc::sync_channel(1);
         thread::spawn(move || sender.send(listen(stdout, |report| on_report(pid, report))));
-        let (sender, last_words) = mpsc::sync_channel(1);
+        let (sender, last_error) = mpsc::sync_channel(1);
         thread::spawn(move || sender.send(relay(stderr, incarnation, &log)));
         Ok(Self {
             process,
-            incarnation,
-            unbound: None,
-            porter: None,
-            successor: None,
+            release,
+            udp: None,
+            connections: None,
+            serves: false,
+            has_reported: false,
+            is_loaded: false,
+            fetched: None,
+            keys: None,
             started: Instant::now(),
-            last_words,
+            orders,
+            told: Default::default(),
+            last_error,
             history,
         })
     }
 
-    /// Never waits. A replica that lets its pipe fill up loses orders, and is killed in its turn.
-    pub fn order(&mut self, order: &Order) {
+    /// Never waits. A replica that does not read its orders loses them, and is killed in its turn.
+    pub fn order(&self, order: &Order) {
         let line = serde_json::to_string(order).expect("an order has no map") + "\n";
-        // If the child has died, that is dealt with when it is reaped.
-        let _ = self.process.stdin.as_ref().map(|mut stdin| stdin.write_all(line.as_bytes()));
+        let _ = self.orders.try_send(line);
     }
 
-    pub fn tell_of_successor(&mut self, progress: Option<String>) {
-        if std::mem::replace(&mut self.successor, progress.clone()) != progress {
-            self.order(&Order::Recovery(progress));
+    /// Passes on, for its status, what has changed of these.
+    pub fn tell(&mut self, recovery: &Option<String>, problems: &[Problem]) {
+        if self.told.0 != *recovery {
+            self.told.0 = recovery.clone();
+            self.order(&Order::Recovery(recovery.clone()));
+        }
+        if self.told.1 != problems {
+            self.told.1 = problems.into();
+            self.order(&Order::Problems(problems.into()));
         }
     }
 
     /// Returns when it has ended. Rule: it cannot put that off.
-    pub fn retire(mut self) {
-        self.porter = None;
+    pub fn retire(&mut self) {
+        self.connections = None;
         self.order(&Order::Retire);
         let deadline = Instant::now() + RETIRE_TIMEOUT;
         while matches!(self.process.try_wait(), Ok(None)) && Instant::now() < deadline {
             thread::sleep(Duration::from_millis(1));
         }
+        self.kill();
+    }
+
+    pub fn is_mute(&self) -> bool {
+        !self.has_reported && self.started.elapsed() > START_TIMEOUT
     }
 
     pub fn pid(&self) -> u32 {
@@ -118,21 +154,24 @@ impl Child {
 
     /// Ends the process if it still runs, paused or not, and says how it ended.
     pub fn end(mut self) -> Ending {
-        let status = self.kill();
-        let (signal, lifetime) =
-            (status.and_then(|status| status.signal()), self.started.elapsed());
-        let by_operator = signal.is_some_and(is_fatal);
-        let last_words = self.last_words.recv_timeout(DRAIN_TIMEOUT).ok().flatten();
-        let last_words = last_words.filter(|_| !by_operator);
-        let History { has_voted, is_unfit } =
-            self.history.recv_timeout(DRAIN_TIMEOUT).unwrap_or_default();
-        let panicked_at_start = signal == Some(Signal::SIGABRT as i32) && !has_voted;
-        Ending { status, last_words, lifetime, by_operator, is_unfit, panicked_at_start }
+        self.kill();
+        let status = self.process.wait().ok();
+        let signal = status.and_then(|status| status.signal());
+        let last_error = self.last_error.recv_timeout(DRAIN_TIMEOUT).ok().flatten();
+        let history = self.history.recv_timeout(DRAIN_TIMEOUT).unwrap_or_default();
+        let exit = match signal {
+            _ if history.is_unfit => Exit::Unfit,
+            Some(signal) if is_fatal(signal) => Exit::Killed,
+            // That is how Simplex refuses some damage to its journal.
+            Some(signal) if signal == Signal::SIGABRT as i32 && !history.has_voted => Exit::Suspect,
+            _ => Exit::Failed,
+        };
+        Ending { exit, status, last_error: last_error.filter(|_| exit != Exit::Killed) }
     }
 
     /// A replica must survive a crash at any moment, so this does no harm.
-    pub fn kill(&mut self) -> Option<ExitStatus> {
-        self.process.kill().and_then(|()| self.process.wait()).ok()
+    pub fn kill(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
     }
 }
 
@@ -143,20 +182,17 @@ impl Drop for Child {
 }
 
 /// How a run ended.
-pub(crate) struct Ending {
+pub(super) struct Ending {
+    pub exit: Exit,
     status: Option<ExitStatus>,
-    last_words: Option<String>,
-    pub lifetime: Duration,
-    pub by_operator: bool,
-    pub is_unfit: bool,
-    pub panicked_at_start: bool,
+    last_error: Option<String>,
 }
 
 impl fmt::Display for Ending {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("the replica ended")?;
         self.status.iter().try_for_each(|status| write!(f, " with {status}"))?;
-        self.last_words.iter().try_for_each(|words| write!(f, ", saying \"{words}\""))
+        self.last_error.iter().try_for_each(|words| write!(f, ", saying \"{words}\""))
     }
 }
 

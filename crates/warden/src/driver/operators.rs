@@ -1,0 +1,94 @@
+//! What the warden does for `septet site start`, `stop` and `recover`.
+
+use super::{Warden, release::Release};
+use crate::{
+    control::{Call, Request},
+    machine::{Event, Reason},
+};
+use anyhow::{Result, anyhow, bail};
+use std::sync::Arc;
+use tracing::{info, warn};
+
+impl Warden {
+    pub(super) fn on_call(&mut self, call: Call) {
+        let outcome = match call.request {
+            Request::Start => self.start(),
+            Request::Stop => Ok(self.stop()),
+            Request::Recover { cold } => return self.recover(call, cold),
+        };
+        outcome.iter().for_each(|report| info!("on request: {report}"));
+        call.reply(outcome);
+    }
+
+    pub(super) fn start(&mut self) -> Result<String> {
+        if let Some(replica) = self.children.get(&self.machine.active()) {
+            return Ok(format!("the replica already runs, as process {}", replica.pid()));
+        }
+        self.releases.forget_rejection();
+        self.releases.reload(&self.folder, None);
+        self.open_sockets()?;
+        self.step(Event::Start);
+        match self.children.get(&self.machine.active()) {
+            Some(replica) => Ok(format!("the replica runs, as process {}", replica.pid())),
+            None if self.machine.stage().is_some() => Ok("a new incarnation is taking over".into()),
+            None if self.options.restart => Ok("the replica is being tried again".into()),
+            None => bail!("the replica cannot be started: see site.log"),
+        }
+    }
+
+    pub(super) fn stop(&mut self) -> String {
+        let has_run = !self.children.is_empty();
+        self.step(Event::Stop);
+        self.folder.remove_pid_files();
+        self.fail_calls("the site was stopped before the recovery had ended");
+        if has_run { "the replica is stopped" } else { "no replica runs" }.into()
+    }
+
+    /// An operator who has changed the settings or the release wants a replica that runs on those.
+    fn recover(&mut self, call: Call, cold: bool) {
+        self.releases.forget_rejection();
+        self.releases.reload(&self.folder, Some(self.machine.active()));
+        if let Some(problem) = self.releases.obstacle() {
+            return call.reply(Err(anyhow!("{problem}")));
+        }
+        self.calls.push((u64::MAX, call));
+        self.step(Event::Recover { cold });
+        let before = self.machine.last_number_before_request();
+        self.calls.last_mut().into_iter().for_each(|(number, _)| *number = before);
+    }
+
+    /// A process has failed. If it ran on a new release or new settings, those are set aside.
+    pub(super) fn reject(&mut self, release: &Arc<Release>, why: &str) {
+        if self.releases.reject(release, why) {
+            let problem = self.releases.obstacle().unwrap_or_default();
+            self.fail_calls(&problem);
+            self.events.push_back(Event::CallOff(Reason::Operator));
+        }
+    }
+
+    pub(super) fn on_recovered(&mut self, number: u64) {
+        if std::mem::take(&mut self.has_handed_over) {
+            info!(incarnation = number, "recovery: done");
+        }
+        let process = self.children.get(&number).map(|new| format!(", as process {}", new.pid()));
+        let report = format!("incarnation {number} has taken over{}", process.unwrap_or_default());
+        for (_, call) in self.calls.extract_if(.., |(before, _)| *before < number) {
+            call.reply(match self.cleaner.problem() {
+                None => Ok(report.clone()),
+                Some(problem) => Err(anyhow!("{report}, but {}", problem.text)),
+            });
+        }
+    }
+
+    /// A replica could say this falsely, so the recovery goes on. Its candidate gets no ticket.
+    pub(super) fn on_replaced(&mut self) {
+        let why =
+            "another machine has taken this site's place, or this machine's order was withdrawn";
+        warn!("{why}");
+        self.fail_calls(why);
+    }
+
+    fn fail_calls(&mut self, why: &str) {
+        self.calls.drain(..).for_each(|(_, call)| call.reply(Err(anyhow!("{why}"))));
+    }
+}

@@ -1,0 +1,271 @@
+//! Which executable and settings each replica is started from.
+//!
+//! Rule: a bad file raises an alert and stops nothing. New settings or a new executable are on
+//! trial until a replica has taken part in consensus with them. If a process fails before that, the
+//! warden goes back to the last ones that worked, which it also keeps on the disk.
+
+use super::Binary;
+use crate::{Config, Folder, Handout, SiteKey};
+use anyhow::{Context, Result, ensure};
+use septet_ledger::{Charter, Cluster, Problem, ProblemKind, Site};
+use septet_zone::ZoneKey;
+use std::sync::Arc;
+use tracing::{info, warn};
+
+/// An executable, and the settings that go with it.
+pub(super) struct Release {
+    pub config: Config,
+    pub binary: Arc<Binary>,
+}
+
+pub(super) struct Releases {
+    cluster: Cluster,
+    /// The last good settings, and the newest sound copy of all else.
+    good: Handout,
+    /// What is in the file of last good settings.
+    saved: Option<Handout>,
+    proven: Arc<Release>,
+    trial: Option<Arc<Release>>,
+    /// The incarnation that stays on the proven release while its successor tries the new one.
+    exempt: Option<u64>,
+    /// Settings that have failed, and how. They get another chance at the next turn or request.
+    rejected: Option<(Config, Problem)>,
+    /// What was wrong with the files when they were last read.
+    findings: Vec<Problem>,
+    key_problem: Option<Problem>,
+}
+
+impl Releases {
+    /// Fails only if the site's files are bad and no replica has ever worked with good ones.
+    pub fn load(folder: &Folder) -> Result<Self> {
+        let saved = Handout::last_good(folder).inspect_err(|error| warn!("{error:#}"));
+        let saved = saved.unwrap_or_default();
+        let (good, binary) = match saved.clone() {
+            Some(mut good) => {
+                let binary = last_good_binary(folder, &good.config).unwrap_or_else(|error| {
+                    warn!("{error:#}; the warden's own executable takes its place");
+                    Binary::Own
+                });
+                good.config.binary = binary.pin().cloned();
+                (good, binary)
+            }
+            None => {
+                let (config, genesis) = (Config::load(folder)?, folder.genesis()?);
+                let replaced = folder.replaced(&genesis)?;
+                let good = Handout { config, genesis, zone_key: None, replaced };
+                good.site_key(folder)?;
+                let binary = Binary::load(good.config.binary.as_ref())?;
+                (good, binary)
+            }
+        };
+        let proven = Release { config: good.config.clone(), binary: binary.into() }.into();
+        let (trial, exempt, rejected, findings, key_problem) = Default::default();
+        let cluster = good.cluster()?;
+        let mut releases =
+            Self { cluster, good, saved, proven, trial, exempt, rejected, findings, key_problem };
+        releases.reload(folder, None);
+        Ok(releases)
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    pub fn site(&self) -> Site {
+        self.good.config.id
+    }
+
+    pub fn newest(&self) -> Arc<Release> {
+        self.trial.as_ref().unwrap_or(&self.proven).clone()
+    }
+
+    /// What incarnation `number` is to be started from.
+    pub fn of(&self, number: u64) -> Arc<Release> {
+        if self.exempt == Some(number) { self.proven.clone() } else { self.newest() }
+    }
+
+    pub fn handout(&self, release: &Release) -> Handout {
+        Handout { config: release.config.clone(), ..self.good.clone() }
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.trial.is_some()
+    }
+
+    pub fn is_trial(&self, release: &Arc<Release>) -> bool {
+        self.trial.as_ref().is_some_and(|trial| Arc::ptr_eq(trial, release))
+    }
+
+    pub fn problems(&self) -> impl Iterator<Item = Problem> {
+        let rejected = self.rejected.iter().map(|(_, problem)| problem);
+        rejected.chain(&self.findings).chain(&self.key_problem).cloned()
+    }
+
+    /// Why a recovery would not do what an operator expects of it, if there is a reason.
+    pub fn obstacle(&self) -> Option<String> {
+        let is_grave = |problem: &Problem| {
+            problem.kind != ProblemKind::DamagedFile || self.key_problem.as_ref() == Some(problem)
+        };
+        self.problems().find(is_grave).map(|problem| problem.text)
+    }
+
+    /// Reads the site's files again. What is new in site.toml goes on trial, except at `exempt`.
+    pub fn reload(&mut self, folder: &Folder, exempt: Option<u64>) {
+        let before = std::mem::take(&mut self.findings);
+        for check in [Self::check_genesis, Self::read_zone_key, Self::read_cards] {
+            if let Err(error) = check(self, folder) {
+                let text = format!("{error:#}; the site goes on without that file");
+                self.findings.push(Problem { kind: ProblemKind::DamagedFile, text });
+            }
+        }
+        if let Err((kind, error)) = self.read_settings(folder, exempt) {
+            self.findings.push(rejection(kind, &format!("{error:#}")));
+        }
+        let news = self.findings.iter().filter(|problem| !before.contains(problem));
+        news.for_each(|problem| warn!(problem = %problem.kind, "{}", problem.text));
+        self.site_key(folder);
+    }
+
+    fn check_genesis(&mut self, folder: &Folder) -> Result<()> {
+        let (found, path) = (folder.genesis()?, folder.genesis_file());
+        ensure!(found == self.good.genesis, "{} has changed: restore it", path.display());
+        Ok(())
+    }
+
+    fn read_cards(&mut self, folder: &Folder) -> Result<()> {
+        let replaced = folder.replaced(&self.good.genesis)?;
+        // The file may have been deleted, and a machine that replaced another needs its own card.
+        if !replaced.is_empty() {
+            self.good.replaced = replaced;
+        }
+        Ok(())
+    }
+
+    /// Rule: a site believes only the key that it first learned. A bad file is written again.
+    fn read_zone_key(&mut self, folder: &Folder) -> Result<()> {
+        let (found, path) = (folder.zone_key(), folder.zone_key_file());
+        let Some(known) = self.good.zone_key.map(ZoneKey) else {
+            return found.map(|found| found.into_iter().for_each(|key| self.pin(key)));
+        };
+        if found.as_ref().is_ok_and(|found| *found == Some(known)) {
+            return Ok(());
+        }
+        folder.set_zone_key(&self.cluster, known)?;
+        ensure!(found?.is_none(), "{} held another key, and was written again", path.display());
+        Ok(())
+    }
+
+    fn pin(&mut self, key: ZoneKey) {
+        self.cluster.pin(key);
+        self.good.zone_key = Some(key.0);
+    }
+
+    /// Keeps the key of the first sound `charter` that a replica shows, for all later replicas.
+    pub fn learn_zone_key(&mut self, folder: &Folder, charter: &[u8]) {
+        if self.good.zone_key.is_some() {
+            return;
+        }
+        let charter = borsh::from_slice::<Charter>(charter).ok();
+        let key = charter.and_then(|charter| charter.verify(&self.cluster));
+        let kept = key.context("a replica has shown a forged charter").and_then(|key| {
+            self.pin(key);
+            folder.set_zone_key(&self.cluster, key)
+        });
+        kept.unwrap_or_else(|error| warn!("{error:#}"));
+    }
+
+    fn read_settings(
+        &mut self,
+        folder: &Folder,
+        exempt: Option<u64>,
+    ) -> Result<(), (ProblemKind, anyhow::Error)> {
+        let config = Config::load(folder).and_then(|config| {
+            let (path, site) = (folder.config_file(), self.site());
+            ensure!(config.id == site, "{}: the id of this site is {site}", path.display());
+            Ok(config)
+        });
+        let config = config.map_err(|error| (ProblemKind::SettingsRejected, error))?;
+        self.rejected.take_if(|(rejected, _)| *rejected != config);
+        self.trial.take_if(|trial| trial.config != config);
+        if config == self.proven.config || self.rejected.is_some() {
+            return Ok(());
+        }
+        if self.trial.is_some() {
+            self.exempt = self.exempt.and(exempt);
+            return Ok(());
+        }
+        let binary = match config.binary.as_ref() {
+            pin if pin == self.proven.binary.pin() => self.proven.binary.clone(),
+            pin => Binary::load(pin).map_err(|error| (ProblemKind::ReleaseRejected, error))?.into(),
+        };
+        info!(binary = config.binary.as_ref().map(|pin| &pin.sha256), "site.toml has changed");
+        (self.trial, self.exempt) = (Some(Release { config, binary }.into()), exempt);
+        Ok(())
+    }
+
+    /// The key for a ticket. Without it the site still runs, and cannot replace its replica.
+    pub fn site_key(&mut self, folder: &Folder) -> Option<SiteKey> {
+        let key = self.good.site_key(folder);
+        let problem = key.as_ref().err().map(|error| Problem {
+            kind: ProblemKind::DamagedFile,
+            text: format!("{error:#} No recovery can end until that file is restored"),
+        });
+        if std::mem::replace(&mut self.key_problem, problem.clone()) != problem {
+            problem.iter().for_each(|problem| warn!(problem = %problem.kind, "{}", problem.text));
+        }
+        key.ok()
+    }
+
+    /// True if `release` was on trial. The next process then starts from the proven one.
+    pub fn reject(&mut self, release: &Arc<Release>, why: &str) -> bool {
+        let Some(trial) = self.trial.take_if(|trial| Arc::ptr_eq(trial, release)) else {
+            return false;
+        };
+        let kind = match Arc::ptr_eq(&trial.binary, &self.proven.binary) {
+            true => ProblemKind::SettingsRejected,
+            false => ProblemKind::ReleaseRejected,
+        };
+        let problem = rejection(kind, &format!("what site.toml now asks for has failed: {why}"));
+        warn!(problem = %kind, "{}", problem.text);
+        self.rejected = Some((trial.config.clone(), problem));
+        true
+    }
+
+    /// The failure may have had another cause, such as a full disk.
+    pub fn forget_rejection(&mut self) {
+        self.rejected = None;
+    }
+
+    /// A replica has worked with `release`.
+    pub fn approve(&mut self, folder: &Folder, release: &Arc<Release>) {
+        if let Some(trial) = self.trial.take_if(|trial| Arc::ptr_eq(trial, release)) {
+            (self.good.config, self.exempt) = (trial.config.clone(), None);
+            self.proven = trial;
+        }
+        if self.saved.as_ref() != Some(&self.good) {
+            self.save(folder).unwrap_or_else(|error| warn!("{error:#}"));
+        }
+    }
+
+    fn save(&mut self, folder: &Folder) -> Result<()> {
+        let pin = self.saved.as_ref().and_then(|saved| saved.config.binary.as_ref());
+        if pin != self.proven.binary.pin() {
+            self.proven.binary.save(&folder.last_good_binary_file())?;
+        }
+        self.good.save_as_last_good(folder)?;
+        self.saved = Some(self.good.clone());
+        Ok(())
+    }
+}
+
+fn rejection(kind: ProblemKind, why: &str) -> Problem {
+    let what = if kind == ProblemKind::ReleaseRejected { "executable" } else { "settings" };
+    // A parser's message has several lines, and a reply on the control socket has one.
+    let why = why.split_whitespace().collect::<Vec<_>>().join(" ");
+    Problem { kind, text: format!("{why}; the site goes on with the last {what} that worked") }
+}
+
+fn last_good_binary(folder: &Folder, config: &Config) -> Result<Binary> {
+    let Some(pin) = &config.binary else { return Ok(Binary::Own) };
+    Binary::load(Some(pin)).or_else(|_| Binary::load_saved(pin, folder.last_good_binary_file()))
+}

@@ -1,0 +1,102 @@
+//! Lets one replica at a time serve the site's clients.
+//!
+//! Rule: nothing that one incarnation has held is given to another. It gets UDP sockets of its
+//! own, and TCP connections one by one. So what it does to them ends with it.
+
+use super::{Warden, child::Child};
+use crate::listeners::{Listeners, retry_while_replica_dies};
+use anyhow::{Context, Result};
+use septet_ledger::handover::Order;
+use septet_server::{Porter, Sockets};
+use std::process::Command;
+use tracing::warn;
+
+/// They stay open across a restart, so that queries wait for the next process. They are closed
+/// while none is coming, so that clients turn to another site at once.
+#[derive(Default)]
+pub(super) struct PublicSockets {
+    listeners: Option<Listeners>,
+    /// The only incarnation that may be given the UDP sockets that are bound now.
+    holder: Option<u64>,
+}
+
+impl PublicSockets {
+    pub fn close(&mut self) {
+        self.listeners = None;
+    }
+
+    /// Returns the UDP sockets if they are new. An incarnation that is to `serve` at once gets back
+    /// those that it had before a restart, with the queries that wait in them.
+    pub fn pass_to(
+        &self,
+        command: &mut Command,
+        number: u64,
+        serve: bool,
+    ) -> Result<(Option<Sockets>, Porter)> {
+        let Listeners { dns, http } = self.listeners.as_ref().context("the sockets are closed")?;
+        let has_its_own = serve && self.holder == Some(number);
+        let new = (!has_its_own).then(|| dns.successors()).transpose();
+        let new = new.context("cannot open sockets for a replica")?;
+        let connections = new.as_ref().unwrap_or(dns).pass_to(http, command);
+        Ok((new, connections.context("cannot pass the sockets to a replica")?))
+    }
+
+    /// From now on `child` serves. The `previous` one must end before the port is the new one's alone.
+    fn hand_to(
+        &mut self,
+        number: u64,
+        child: &mut Child,
+        previous: Option<&mut Child>,
+    ) -> Result<()> {
+        let started = child.connections.iter_mut().try_for_each(Porter::start);
+        started.context("cannot pass connections to the replica")?;
+        let mut previous = previous;
+        previous.iter_mut().for_each(|old| old.connections = None);
+        let Some(new) = child.udp.take() else {
+            child.order(&Order::Serve);
+            return Ok(());
+        };
+        let listeners = self.listeners.as_mut().context("the sockets are closed")?;
+        let old = std::mem::replace(&mut listeners.dns, new);
+        // A replica is told to serve only when its sockets have their addresses.
+        if listeners.dns.join().is_ok() {
+            child.order(&Order::Serve);
+            previous.iter().for_each(|_| old.await_empty());
+        }
+        previous.into_iter().for_each(Child::retire);
+        let taken = listeners.dns.replace(old);
+        child.order(&Order::Serve);
+        self.holder = taken.is_ok().then_some(number);
+        taken.context("the replica's sockets cannot take the site's port")
+    }
+}
+
+impl Warden {
+    /// Opens the sockets unless they are open. New addresses that fail give way to the last good ones.
+    pub(super) fn open_sockets(&mut self) -> Result<()> {
+        while self.sockets.listeners.is_none() {
+            let release = self.releases.newest();
+            match retry_while_replica_dies(&self.folder, || Listeners::bind(&release.config)) {
+                Ok(listeners) => {
+                    let holder = Some(self.machine.active());
+                    self.sockets = PublicSockets { listeners: Some(listeners), holder };
+                }
+                Err(error) if self.releases.reject(&release, &format!("{error:#}")) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn serve(&mut self, number: u64) {
+        let Some(mut child) = self.children.remove(&number) else { return };
+        self.folder.set_pid(&self.folder.pid_file(), child.pid());
+        let previous = self.children.values_mut().find(|other| other.serves);
+        child.serves = true;
+        if let Err(error) = self.sockets.hand_to(number, &mut child, previous) {
+            warn!("{error:#}; incarnation {number} is ended, to try again");
+            child.kill();
+        }
+        self.children.insert(number, child);
+    }
+}
