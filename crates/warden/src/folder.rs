@@ -191,7 +191,7 @@ impl Folder {
             let sum = rest.trim();
             let is_sound =
                 sum.is_empty() || sum.strip_prefix(CHECKSUM_COMMENT) == Some(&checksum(record));
-            let key = ZoneKey::from_dnskey_text(record).filter(|_| is_sound);
+            let key = ZoneKey::from_dnskey_text(record).ok().filter(|_| is_sound);
             key.with_context(|| format!("{} is damaged", path.display()))
         };
         path.exists().then(read).transpose()

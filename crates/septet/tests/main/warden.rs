@@ -2,7 +2,7 @@
 
 use crate::harness::{Machine, Ports, dig, parent, signal, wait_for, wait_for_answer};
 use nix::sys::signal::Signal;
-use std::net::TcpStream;
+use std::{fs, net::TcpStream};
 
 fn wait_until_serving(port: u16) {
     wait_for_answer("127.0.0.1", port, "quill. SOA", "status: NOERROR");
@@ -22,14 +22,15 @@ fn a_dead_replica_is_restarted_behind_open_sockets_and_its_error_is_shown() {
     let second = wait_for("a restart", || pid().filter(|pid| *pid != first));
     wait_until_serving(port);
 
-    let settings = machine.read("c/site-1/site.toml");
-    machine.write("c/site-1/site.toml", "frob");
+    // A folder in place of a file is an error that passes, and no sign of a lost disk.
+    let (identity, aside) = (machine.path("c/site-1/secrets/1/identity"), machine.path("identity"));
+    fs::rename(&identity, &aside).and_then(|()| fs::create_dir(&identity)).unwrap();
     signal(second, Signal::SIGKILL);
     wait_for("a longer pause", || up.stderr().contains("restarts in 800ms").then_some(()));
-    assert!(up.stderr().contains("site.toml is malformed"), "{}", up.stderr());
-    assert!(machine.read("c/site-1/site.log").contains("site.toml is malformed"));
+    assert!(up.stderr().contains("secrets/1/identity: Is a directory"), "{}", up.stderr());
+    assert!(machine.read("c/site-1/site.log").contains("secrets/1/identity: Is a directory"));
     assert!(is_open(port));
-    machine.write("c/site-1/site.toml", &settings);
+    fs::remove_dir(&identity).and_then(|()| fs::rename(&aside, &identity)).unwrap();
     wait_until_serving(port);
 
     let third = pid().unwrap();

@@ -142,7 +142,9 @@ impl Impostor {
         let _udp_only = sockets.pass_to(&http, &mut command).unwrap();
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         let process = command.spawn().unwrap();
-        process.stdin.as_ref().unwrap().write_all(b"\"serve\"\n\"alone\"\n").unwrap();
+        let handout = septet_warden::Handout::load(&septet_warden::Folder::new(folder)).unwrap();
+        let orders = handout.line() + "\"serve\"\n\"alone\"\n";
+        process.stdin.as_ref().unwrap().write_all(orders.as_bytes()).unwrap();
         Self { process, address: sockets.udp[0].local_addr().unwrap() }
     }
 

@@ -2,7 +2,9 @@
 
 mod attacker;
 mod disks;
+mod outages;
 mod rolling;
+mod settings;
 mod sources;
 mod steps;
 mod transfer;
@@ -55,6 +57,13 @@ impl Request {
         wait_until("`site recover` has ended", || self.0.try_wait().unwrap().is_some());
         assert!(self.0.wait().unwrap().success());
     }
+}
+
+/// Runs `septet site recover`, which must fail, and returns what it said.
+fn refused_recovery(cluster: &Cluster, site: Site) -> String {
+    let output = cluster.site_command("recover", site).output().unwrap();
+    assert!(!output.status.success(), "the recovery has succeeded");
+    String::from_utf8_lossy(&output.stderr).into()
 }
 
 impl Drop for Request {

@@ -1,0 +1,135 @@
+//! Outages that meet recoveries at many sites at once.
+
+use super::*;
+use septet_lab::Rcode;
+use std::ops::RangeInclusive;
+
+/// Has one resharing take in the tickets of `sites`, and crashes their candidates after the block
+/// that changes the roster is final and before it is sealed. The delay widens that moment.
+fn crash_candidates_before_the_seal(count: u8, sites: RangeInclusive<Site>) {
+    let builder = Cluster::builder().zone(&Zone::new(200)).sites(count).lab();
+    let cluster = builder.args(["--refresh", "10m", "--delay-ms", "100"]).args(SLOW).start();
+    let load = Load::start(&cluster, Weight::Light);
+    load.wait_for_rounds(1);
+    // A stopped site runs only its candidate, so there is no quorum until all have tickets.
+    sites.clone().for_each(|site| cluster.stop(site));
+    let requests: Vec<_> = sites.clone().map(|site| Request::new(&cluster, site, &[])).collect();
+    wait_until("all have tickets", || {
+        sites.clone().all(|site| cluster.log(site).contains("ticket signed"))
+    });
+    sites.clone().for_each(|site| cluster.start(site));
+    let deadline = std::time::Instant::now() + septet_lab::cluster::PATIENCE;
+    while status(&cluster, 1).key_period < 2 {
+        assert!(std::time::Instant::now() < deadline, "the roster never changed");
+    }
+    let candidates: Vec<_> = sites.clone().filter_map(|site| candidate(&cluster, site)).collect();
+    candidates.iter().for_each(|candidate| drop(candidate.signal(Signal::SIGABRT)));
+    assert_eq!(candidates.len(), sites.len(), "a candidate had taken over before the blow");
+
+    requests.into_iter().for_each(Request::succeed);
+    sites.for_each(|site| wait_until_replaced(&cluster, site, 1));
+    load.wait_for_rounds(2);
+    assert_key_is_kept(&cluster, &Vec::from_iter(cluster.sites()));
+    load.audit(&cluster);
+}
+
+const SLOW: [&str; 2] = ["--site-delay", "100ms"];
+
+/// A warden that drops a failed candidate's versions, and erases the rest for it when the roster
+/// names it, loses the zone and the key at every site.
+#[test]
+fn all_candidates_crash_just_before_the_roster_names_them() {
+    crash_candidates_before_the_seal(4, 1..=4);
+}
+
+/// The other three are too few, so the candidates must run again without waiting for a timer.
+#[test]
+fn four_of_seven_candidates_crash_just_before_the_roster_names_them() {
+    crash_candidates_before_the_seal(7, 1..=4);
+}
+
+/// The outage outlasts both deadlines at which a warden restarts its replica.
+#[test]
+fn survivors_answer_every_query_while_their_replicas_are_restarted() {
+    let cluster = small_cluster_with(["--refresh", "30s"]).start();
+    let load = Load::start(&cluster, Weight::Light);
+    load.wait_for_rounds(1);
+    (5..=7).for_each(|site| cluster.stop(site));
+    let request = Request::new(&cluster, 1, &[]);
+    let answers = || {
+        let reply = cluster.query(1, "writer-0.quill.", Rtype::NS);
+        assert_eq!((reply.rcode, reply.records(Rtype::NS).count()), (Rcode::NOERROR, 1));
+    };
+    for restarts in 1..=2 {
+        wait_until("the old replica is restarted", || {
+            answers();
+            cluster.log(1).matches("incarnation 1 is restarted").count() >= restarts
+        });
+        wait_until("it has the sockets back", || {
+            answers();
+            status(&cluster, 1).incarnation == 1
+        });
+    }
+    assert_eq!(folders(&cluster, 1, "secrets"), ["1", "2"], "the candidate was given up");
+    (5..=7).for_each(|site| cluster.start(site));
+    request.succeed();
+    load.audit(&cluster);
+}
+
+fn small_cluster_with(args: [&str; 2]) -> Builder {
+    Cluster::builder().zone(&Zone::new(200)).args(args)
+}
+
+/// Its ticket reaches the log only after it has been given up, and then its vote is needed.
+#[test]
+fn a_candidate_that_was_given_up_is_run_again_if_the_roster_names_it() {
+    let cluster = small_cluster().sites(4).start();
+    let load = Load::start(&cluster, Weight::Light);
+    let request = Request::new(&cluster, 1, &[]);
+    wait_until("the ticket is logged", || cluster.log(1).contains("ticket logged"));
+    let given_up = candidate(&cluster, 1).unwrap();
+    given_up.signal(Signal::SIGSTOP).unwrap();
+    // The old replica cannot tell its warden whom the roster names.
+    cluster.pause(1);
+    wait_until("the roster names it", || status(&cluster, 2).key_period == 2);
+    cluster.stop(4);
+    let identity = cluster.site_dir(1).join("secrets/2/identity");
+    let sound = fs::read(&identity).unwrap();
+    fs::write(&identity, "damaged for a moment").unwrap();
+    given_up.signal(Signal::SIGKILL).unwrap();
+    wait_until("it is given up", || cluster.log(1).contains("given up for another"));
+    fs::write(&identity, sound).unwrap();
+    request.succeed();
+    assert!(cluster.log(1).contains("incarnation 2, given up before, has come into force"));
+    load.wait_for_rounds(2);
+    cluster.start(4);
+    load.audit(&cluster);
+}
+
+/// With its secrets or without, the backup brings back an incarnation that has been superseded.
+#[test]
+fn backups_that_are_unpacked_over_all_sites_take_nothing_back() {
+    let mut cluster = small_cluster().sites(4).start();
+    let load = Load::start(&cluster, Weight::Light);
+    let backup = |site| cluster.dir().join(format!("backup-{site}"));
+    let backups: Vec<_> = cluster.sites().map(backup).collect();
+    cluster.terminate();
+    cluster.sites().zip(&backups).for_each(|(site, to)| copy(&cluster.site_dir(site), to));
+    cluster.up_again();
+    for has_secrets in [true, false] {
+        (0..2).flat_map(|_| cluster.sites()).for_each(|site| cluster.recover(site));
+        load.wait_for_rounds(1);
+        cluster.terminate();
+        for (site, from) in cluster.sites().zip(&backups) {
+            if !has_secrets {
+                fs::remove_dir_all(from.join("secrets")).unwrap();
+            }
+            let paths = [from.join("."), cluster.site_dir(site)];
+            assert!(Command::new("cp").arg("-af").args(paths).status().unwrap().success());
+        }
+        cluster.up_again();
+        load.wait_for_rounds(2);
+        cluster.sites().for_each(|site| wait_until_replaced(&cluster, site, 1));
+    }
+    load.audit(&cluster);
+}
