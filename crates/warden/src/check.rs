@@ -1,7 +1,8 @@
 //! Finds what would keep a site from starting, without disturbing one that runs.
 
-use crate::{Folder, Handout, confine, driver::Binary};
+use crate::{Config, Folder, Handout, confine, driver::Binary};
 use anyhow::{Context, Result, ensure};
+use septet_ledger::SiteCard;
 use std::{net::UdpSocket, os::unix::fs::PermissionsExt, thread};
 
 /// Fails on what the warden would refuse or set aside. Returns what is merely doubtful.
@@ -17,12 +18,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     }
     handout.site_key(folder)?;
     Binary::load(config.binary.as_ref())?;
-    let addresses = config.dns_listen.iter().chain([&config.http_listen]).map(|to| to.ip());
-    for address in addresses.chain([config.peer_listen]) {
-        UdpSocket::bind((address, 0)).with_context(|| {
-            format!("cannot listen on {address}: give site.toml an address of this machine")
-        })?;
-    }
+    check_addresses(config, handout.card())?;
 
     let mut warnings = Vec::new();
     let card = handout.card().expect("its key is on one");
@@ -41,4 +37,20 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     let tried = thread::scope(|scope| scope.spawn(|| confine(folder, 0, &[])).join());
     warnings.extend(tried.expect("a panic ends the process")?.warning().map(String::from));
     Ok(warnings)
+}
+
+/// Fails on an address that this machine does not have, or at which no other site could reach it.
+pub(crate) fn check_addresses(config: &Config, card: Option<&SiteCard>) -> Result<()> {
+    let addresses = config.dns_listen.iter().chain([&config.http_listen]).map(|to| to.ip());
+    for address in addresses.chain([config.peer_listen]) {
+        UdpSocket::bind((address, 0)).with_context(|| {
+            format!("cannot listen on {address}: give site.toml an address of this machine")
+        })?;
+    }
+    let host = card.map_or(config.peer_listen, |card| card.host);
+    ensure!(
+        !config.peer_listen.is_loopback() || config.peer_listen == host,
+        "the other sites call {host}, which cannot reach peer_listen in site.toml"
+    );
+    Ok(())
 }

@@ -343,11 +343,11 @@ impl Warden {
 
     /// Tells the machine of each process that has ended unasked.
     fn reap(&mut self) {
-        for child in self.children.values_mut().filter(|child| child.is_mute()) {
-            if self.releases.is_trial(&child.release) {
-                self.releases.reject(&child.release, "it did not start in time");
-                child.kill();
-            }
+        let hangs = |child: &&mut Child| child.is_mute() && self.releases.is_trial(&child.release);
+        if let Some(child) = self.children.values_mut().find(hangs) {
+            child.kill();
+            let release = child.release.clone();
+            self.reject(&release, "it did not start in time");
         }
         let dead: Vec<_> = self.children.extract_if(.., |_, child| child.is_dead()).collect();
         for (number, child) in dead {

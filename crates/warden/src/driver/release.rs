@@ -9,8 +9,14 @@ use crate::{Config, Folder, Handout, SiteKey};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{Charter, Cluster, Problem, ProblemKind, Site};
 use septet_zone::ZoneKey;
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tracing::{info, warn};
+
+/// A file that the warden has repaired stays in the status for this long, so that an alert fires.
+const REPAIR_SHOWN: Duration = Duration::from_secs(600);
 
 /// An executable, and the settings that go with it.
 pub(super) struct Release {
@@ -33,6 +39,7 @@ pub(super) struct Releases {
     /// What was wrong with the files when they were last read.
     findings: Vec<Problem>,
     key_problem: Option<Problem>,
+    repaired: Option<(Instant, Problem)>,
 }
 
 impl Releases {
@@ -59,10 +66,19 @@ impl Releases {
             }
         };
         let proven = Release { config: good.config.clone(), binary: binary.into() }.into();
-        let (trial, exempt, rejected, findings, key_problem) = Default::default();
         let cluster = good.cluster()?;
-        let mut releases =
-            Self { cluster, good, saved, proven, trial, exempt, rejected, findings, key_problem };
+        let mut releases = Self {
+            cluster,
+            good,
+            saved,
+            proven,
+            trial: None,
+            exempt: None,
+            rejected: None,
+            findings: Vec::new(),
+            key_problem: None,
+            repaired: None,
+        };
         releases.reload(folder, None);
         Ok(releases)
     }
@@ -98,7 +114,9 @@ impl Releases {
 
     pub fn problems(&self) -> impl Iterator<Item = Problem> {
         let rejected = self.rejected.iter().map(|(_, problem)| problem);
-        rejected.chain(&self.findings).chain(&self.key_problem).cloned()
+        let repaired = self.repaired.iter().filter(|(at, _)| at.elapsed() < REPAIR_SHOWN);
+        let of_files = self.findings.iter().chain(repaired.map(|(_, problem)| problem));
+        rejected.chain(of_files).chain(&self.key_problem).cloned()
     }
 
     /// Why a recovery would not do what an operator expects of it, if there is a reason.
@@ -151,7 +169,12 @@ impl Releases {
             return Ok(());
         }
         folder.set_zone_key(&self.cluster, known)?;
-        ensure!(found?.is_none(), "{} held another key, and was written again", path.display());
+        if !matches!(found, Ok(None)) {
+            let text = format!("{} was damaged, and has been written again", path.display());
+            warn!(problem = %ProblemKind::DamagedFile, "{text}");
+            self.repaired =
+                Some((Instant::now(), Problem { kind: ProblemKind::DamagedFile, text }));
+        }
         Ok(())
     }
 
@@ -190,6 +213,8 @@ impl Releases {
         if config == self.proven.config || self.rejected.is_some() {
             return Ok(());
         }
+        crate::check::check_addresses(&config, self.good.card())
+            .map_err(|error| (ProblemKind::SettingsRejected, error))?;
         if self.trial.is_some() {
             self.exempt = self.exempt.and(exempt);
             return Ok(());

@@ -276,12 +276,13 @@ impl Machine {
     }
 
     pub(super) fn on_superseded(&mut self, is_active: bool, newest: u64) {
-        self.recover(Reason::Repair, "the roster has superseded this incarnation");
+        let why = format!("the log already has incarnation {newest}");
+        self.recover(Reason::Repair, &why);
         let highest = self.replicas().map(|replica| replica.number).max().unwrap_or_default();
         let floor = newest.min(highest + MAX_NUMBER_JUMP);
         self.recovery.iter_mut().for_each(|recovery| recovery.floor = floor.max(recovery.floor));
         if !is_active {
-            self.give_up(&format!("the log already has incarnation {newest}"));
+            self.give_up(&why);
         }
     }
 
