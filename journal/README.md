@@ -21,6 +21,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [signature-scheme](signature-scheme.md): deterministic two-round Schnorr against FROST, ROAST and RSA.
 - [charter](charter.md): why a replica trusts the zone key.
 - [handover](handover.md): replacing a replica without a gap.
+- [warden-machine](warden-machine.md): how seven wardens erased the zone, and the state machine that replaced them.
 - [confining-the-replica](confining-the-replica.md): keeping it away from its warden's key.
 - [sockets](sockets.md): why no socket serves two incarnations.
 - [rescue](rescue.md): what three survivors can do.

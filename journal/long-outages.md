@@ -48,7 +48,7 @@ seconds, just when few are left, and helps only if 2f others are there.
 | Never restart without a quorum in reach | The old replica shares its candidate's ration at the peers, and so could feign that for ever. |
 | **The 20 s count only while the candidate finds 2f other sites in force** | Chosen. Feigning gains time only until the candidate is given up, after a period, which restarts the old replica as before. |
 
-So an outage that outlasts a period still restarts each survivor once. So does one in which hostile sites answer the roll call and do not sign.
+*Later the first option was [built after all](warden-machine.md), and the roll call removed.* Until then, an outage that outlasted a period restarted each survivor once. So did one in which hostile sites answer the roll call and do not sign.
 
 ## A cold recovery beside a flooder
 
