@@ -73,6 +73,7 @@ pub fn run(options: &Options) -> Result<Report> {
     if options.guard {
         let address = SocketAddr::from(([127, 0, 0, 1], port + GUARD_PORT_OFFSET));
         let mut guard = Command::new(binaries.join("septet"));
+        guard.env("STATE_DIRECTORY", dir);
         guard.args(["guard", "--mode", "fresh", "--listen", &address.to_string(), "--cluster"]);
         services.push(Service::start(guard.arg(&recording.cluster), &dir.join("guard.log"))?);
         recording.guard.push(address);

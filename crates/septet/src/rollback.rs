@@ -1,6 +1,6 @@
 //! The options with which `septet guard` and `septet status` remember a cluster's newest seal.
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use septet_client::{Cluster, RollbackDetector};
 use std::{env, path::PathBuf};
 
@@ -20,17 +20,17 @@ pub struct Options {
 impl Options {
     /// Always gives a detector. The error says why it remembers nothing from earlier runs.
     pub fn open(&self, cluster: &Cluster) -> (RollbackDetector, Result<()>) {
-        match (cluster.zone_key(), self.folder()) {
-            (Ok(key), Some(folder)) => {
-                let (detector, error) = RollbackDetector::open(&folder, cluster, &key);
-                (detector, error.map_or(Ok(()), |error| Err(error.into())))
-            }
-            (Ok(_), None) => {
-                (RollbackDetector::in_memory(cluster), Err(anyhow!("HOME is not set")))
-            }
-            // Nothing is sealed before the key is made.
-            (Err(_), _) => (RollbackDetector::in_memory(cluster), Ok(())),
-        }
+        // Nothing is sealed before the key is made.
+        let Ok(key) = cluster.zone_key() else {
+            return (RollbackDetector::in_memory(cluster), Ok(()));
+        };
+        let (detector, error) = RollbackDetector::open(&self.folder(), cluster, &key);
+        (detector, error.map_or(Ok(()), |error| Err(error.into())))
+    }
+
+    /// Whether the user named the folder.
+    pub fn is_chosen(&self) -> bool {
+        self.state_dir.is_some()
     }
 
     /// Carries out `--accept-rollback`, if it was given, and says what came of it.
@@ -46,13 +46,12 @@ impl Options {
         })
     }
 
-    fn folder(&self) -> Option<PathBuf> {
-        let variable = |name| env::var_os(name).and_then(|dirs| env::split_paths(&dirs).next());
-        let variable = |name| variable(name).filter(|dir| dir.is_absolute());
-        let of_user =
-            || variable("XDG_STATE_HOME").or_else(|| Some(variable("HOME")?.join(".local/state")));
-        (self.state_dir.clone())
-            .or_else(|| variable("STATE_DIRECTORY"))
-            .or_else(|| Some(of_user()?.join("septet")))
+    fn folder(&self) -> PathBuf {
+        let first_in = |name| env::var_os(name).and_then(|dirs| env::split_paths(&dirs).next());
+        let variable = |name| first_in(name).filter(|dir| dir.is_absolute());
+        let home = env::home_dir().unwrap_or_else(|| "/nonexistent".into());
+        let of_user = variable("XDG_STATE_HOME").unwrap_or_else(|| home.join(".local/state"));
+        let chosen = self.state_dir.clone().or_else(|| variable("STATE_DIRECTORY"));
+        chosen.unwrap_or_else(|| of_user.join("septet"))
     }
 }

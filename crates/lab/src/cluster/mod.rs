@@ -279,7 +279,9 @@ impl Cluster {
 
     /// The `septet` command, with no arguments yet.
     pub fn septet(&self) -> Command {
-        Command::new(self.launch.program.with_file_name("septet"))
+        let mut command = Command::new(self.launch.program.with_file_name("septet"));
+        command.env("STATE_DIRECTORY", self.dir().join("client-state"));
+        command
     }
 
     /// Asks one site once, with DO. An error if no reply comes within a second.

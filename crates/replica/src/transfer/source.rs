@@ -154,6 +154,33 @@ mod tests {
     }
 
     #[test]
+    fn signatures_expire_by_the_highest_genuine_seal_that_a_peer_has_shown() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let (shared, [own, newer]) = (Shared::for_test(), handover());
+            shared.sealed.set(Some(own.clone()));
+            shared.caught_up.set(true);
+            let mut forged = newer.summary();
+            forged.seal.claim.time_ms += 1_000_000;
+            let card = shared.head.get().affairs.roster.card(1).unwrap().clone();
+            let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
+            let offers = [forged, newer.summary(), own.summary()];
+            ctx.child("port").spawn(move |_| async move {
+                let (_, mut sink, mut stream) = listener.accept().await.unwrap();
+                for summary in offers {
+                    receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES).await.unwrap();
+                    send(&mut sink, &Reply::Newest(summary.into())).await.unwrap();
+                }
+                std::future::pending::<()>().await;
+            });
+            let mut source = Source::new(ctx.child("source"), shared.clone(), 1);
+            for (is_genuine, expected) in [(false, &own), (true, &newer), (true, &newer)] {
+                assert_eq!(source.newest(Duration::from_secs(1)).await.is_ok(), is_genuine);
+                assert_eq!(shared.expiry_time_s(), Some(expected.seal().claim.time_s()));
+            }
+        });
+    }
+
+    #[test]
     fn a_source_does_not_stay_with_a_candidate_that_has_no_news() {
         deterministic::Runner::default().start(|ctx| async move {
             let shared = Shared::for_test();

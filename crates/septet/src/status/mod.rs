@@ -67,10 +67,12 @@ fn check_for_rollback(
     if let Some(outcome) = options.accept(&detector) {
         summary.put_first(Health::Ok, outcome);
     }
-    if let Err(error) = opened.and(detector.save().map_err(Into::into)) {
+    // A monitor's user often has no home to write to, and that is no fault of the cluster.
+    let saved = detector.save();
+    let health = if saved.is_ok() || options.is_chosen() { Health::Warning } else { Health::Ok };
+    if let Err(error) = saved.map_err(Into::into).and(opened) {
         let advice = "Check that file, or choose another folder with --state-dir.";
-        summary
-            .put_first(Health::Warning, format!("A rollback could be missed: {error}. {advice}"));
+        summary.put_first(health, format!("A rollback could be missed: {error}. {advice}"));
     }
     summary.rollback = detector.rollback();
     if let Some(rollback) = &summary.rollback {

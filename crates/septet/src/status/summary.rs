@@ -284,13 +284,11 @@ impl Row {
             State::Down => format!(
                 "is down: read its site.log, then start its warden or run `septet site start {id}`"
             ),
-            State::Up(_)
-                if self.is_faulty
-                    && self.problems.iter().any(|p| p.kind == ProblemKind::DiskFull) =>
+            // Such a site may well be cut off too, but this is the cause.
+            State::Up(state)
+                if let Some(reason) = self.cannot_vote
+                    && (state == Phase::Serving || reason != CannotVote::CatchingUp) =>
             {
-                "cannot write to its disk, and counts as a fault until it can".into()
-            }
-            _ if let Some(reason) = self.cannot_vote.filter(|reason| reason.is_about_date()) => {
                 format!("cannot vote: {}", reason.advice())
             }
             State::Up(Phase::CutOff) => {
@@ -298,9 +296,6 @@ impl Row {
             }
             State::Up(state) if state != Phase::Serving => {
                 format!("is not serving yet ({state}): wait, and read its site.log if this lasts")
-            }
-            _ if let Some(reason) = self.cannot_vote => {
-                format!("answers queries but cannot vote: {}", reason.advice())
             }
             _ if self.is_faulty => "is not heard by its peers: check its peer ports".into(),
             _ if !self.caught_lying_by.is_empty() => {

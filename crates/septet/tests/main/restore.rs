@@ -76,6 +76,8 @@ fn status_and_a_guard_find_a_rollback_even_after_the_cluster_has_grown_past_it()
     let _accepting = guard(&machine, port, &format!("--accept-rollback {lost}"));
     wait_for_answer("127.0.0.1", port, "lost.quill. NS", "NXDOMAIN");
 
+    let unwritable = status(&machine, "--state-dir c/cluster.json");
+    assert!(unwritable["advice"][0].as_str().unwrap().contains("could be missed"), "{unwritable}");
     let file = fs::read_dir(machine.path("state")).unwrap().next().unwrap().unwrap().path();
     let mut bytes = fs::read(&file).unwrap();
     bytes[40] ^= 1;

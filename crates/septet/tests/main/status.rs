@@ -48,7 +48,10 @@ fn each_site_that_is_down_uses_up_a_fault() {
 fn a_site_that_serves_but_cannot_vote_uses_up_a_fault() {
     let summary = with(2, |report| report.cannot_vote = Some(CannotVote::NotInRoster));
     assert_eq!((summary.health, summary.faults_to_spare), (Health::Warning, 0));
-    assert!(summary.to_string().contains("Site 7 answers queries but cannot vote"), "{summary}");
+    assert!(summary.to_string().contains("Site 7 cannot vote"), "{summary}");
+    let failing =
+        with(1, |r| (r.state, r.cannot_vote) = (Phase::CutOff, Some(CannotVote::DiskFailing)));
+    assert!(failing.advice[0].contains("its disk takes no writes"), "{failing}");
 }
 
 #[test]

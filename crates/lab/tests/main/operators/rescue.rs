@@ -147,6 +147,8 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     let unused = Ports::reserve().unwrap();
     replace::approved(&shell, 2, &unused).succeed(&replace::submit());
     fs::remove_dir_all(cluster.dir().join("new-2")).unwrap();
+    let status = |file| shell.succeed(&format!("status --json --state-dir seen --cluster {file}"));
+    status("cluster.json");
     let before = disaster(&mut cluster);
     let lost_s = now_s();
 
@@ -176,6 +178,8 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     let servers: Vec<_> = new.replicas.iter().map(|replica| replica.dns_address()).collect();
     let founded = standing(servers[0]).unwrap();
     assert!(founded.0 > renewed.0 && founded.1 > renewed.1, "{founded:?} after {renewed:?}");
+    assert_eq!(fs::read_dir(shell.folder.join("seen")).unwrap().count(), 1);
+    assert!(status("new-cluster.json").contains("\"rollback\": null"), "a re-founding is no fork");
     let (approve, deal) = (step(REFOUND, "operator approve"), step(REFOUND, "rescue deal"));
     let second = |command: &str| {
         command.replace("founding.json", "second.json").replace("dealing-", "second-")

@@ -57,6 +57,8 @@ function clean(said) {
     expiry: number(said.earliest_expiry_s),
     progress: said.progress <= 1 ? number(said.progress) : undefined,
     renewal: said.renewal <= 1 ? number(said.renewal) : undefined,
+    skew: (number(said.date_ms) - Date.now()) / 1000,
+    logAhead: number(number(said.log_date_ms) - Date.now()),
     hasLease: said.has_lease === true,
     frozen: said.frozen === true,
     recovery: text(said.recovery),
@@ -116,6 +118,7 @@ function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
     caughtBy.length && `Caught lying by ${few(caughtBy)}`,
     unheardBy.length && `Not heard by ${few(unheardBy)}`,
     !leads && "May not lead",
+    Math.abs(own?.skew) > 5 && `Clock is ${span(Math.abs(own.skew))} ${own.skew > 0 ? "ahead" : "behind"}`,
     own?.cannotVote && `Cannot vote: ${own.cannotVote}`,
     ...(own?.problems ?? []),
   ];
@@ -135,9 +138,11 @@ function showZone(sites, reports) {
   const frozen = reports.filter((report) => report?.frozen).length > faults;
   const hasProblems = reports.some((report) => report?.problems.length);
   const [left, renewal] = [believed("expiry") - Date.now() / 1000, believed("renewal")];
+  const aheadS = believed("logAhead") / 1000;
+  const ahead = aheadS > 30 ? ` · log is ${span(aheadS)} ahead of the date` : "";
   const margin = spare < 0 ? "too many faults" : `can take ${spare || "no"} more fault${spare === 1 ? "" : "s"}`;
-  $("#verdict").textContent = `${sound} of ${ids.length} sites sound · ${margin}${frozen ? " · updates frozen" : ""}`;
-  $("#verdict").className = spare < 0 || left < 0 ? "critical"
+  $("#verdict").textContent = `${sound} of ${ids.length} sites sound · ${margin}${frozen ? " · updates frozen" : ""}${ahead}`;
+  $("#verdict").className = spare < 0 || left < 0 || ahead ? "critical"
     : spare < faults || frozen || hasProblems || renewal != null ? "warning" : "ok";
   // Serials wrap around, so they are ranked by height.
   const versions = reports.filter((report) => report?.serial != null && report.height != null);
