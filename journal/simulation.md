@@ -11,25 +11,26 @@ the real replicas of a whole cluster in one thread, on simulated time, and a see
 
 | Real | Simulated |
 |---|---|
-| All of `septet_replica::Replica`: Simplex, the encrypted links, signing, resharing, store, leases, transfer | Connections, disks, vaults, clocks |
+| All of `septet_replica::Replica`: Simplex, the encrypted links, signing, resharing, store, leases, transfer | Connections, disks, clocks |
 | The server's decision on each query, `View::respond` | Its sockets and its waiting room |
-| The lab's hostile behaviours, with real keys | The warden: 230 lines that take its steps on the same reports |
+| The lab's hostile behaviours, with real keys | |
+| The warden's state machine, the vault and the stamp check | The warden's processes and its work on folders |
 
 A run has 4 or 7 sites, three registrars that update without pause, one intruder, and queries to all
 sites, also in the very instant of each first acknowledgment. It draws some of thirteen kinds of
 fault, strikes for 4 to 12 s, and then requires every honest site to serve a new update. A quarter go on to
-[a long outage](long-outages.md).
+[a long outage](long-outages.md). Half also have full disks, failed flushes, killed wardens or damaged
+files. [The aimed search](aimed-faults.md) strikes at each step of the disks instead.
 
 Not covered: anything that costs CPU time, since computing takes no simulated time (so no floods);
-the guard; mandates and rescues; twins of one site; ten sites; a candidate that is given up; and the
-periodic image, since no journal here grows to 4 MB.
+the guard; mandates and rescues; twins of one site; and ten sites.
 
 ## Choices
 
 | Question | Options | Chosen |
 |---|---|---|
 | Network | commonware's simulated p2p, or connections under the real p2p | Connections. The worst bug below was in how we had set up the real p2p. |
-| Disk | The runtime's own, which crashes only as a whole, or one for each incarnation | Our own: one site must lose power while the others run. |
+| Disk | The runtime's own, which crashes only as a whole, or one for each site | Our own: one site must lose power while the others run. |
 | Planted bugs | Switches in the product, hooks outside it, or a patched copy | Hooks in the tests, and a patched copy in `experiments/planted-bugs`. |
 | Rare branches | Counters in the product, or counting its log messages | Log messages. They are there anyway. |
 

@@ -417,7 +417,12 @@ impl Replica {
         };
         let on_disk = state.height();
         let follower = Follower::new(shared.clone(), from_peers);
-        let server = Arc::new(serve::Server::new(shared.clone(), history, intake.clone()));
+        let server = Arc::new(serve::Server::new(
+            shared.clone(),
+            history,
+            intake.clone(),
+            self.store_limits.chunk_bytes,
+        ));
 
         // A task gets its own clones of what is listed. Those that compute get a thread too.
         macro_rules! task {

@@ -142,8 +142,8 @@ async fn intrude(world: &World) -> Result<(), Violation> {
     }
 }
 
-/// Every writer saves one more update, and then every honest site serves it, with one
-/// incarnation left on its disk.
+/// Every writer saves one more update, and then every honest site serves it, with nothing
+/// left of its earlier incarnations.
 pub async fn wait_until_all_is_well(world: &World) -> Result<(), Violation> {
     let deadline = world.time.now() + HEALING_LIMIT;
     let goals = world.progress.sent.each_ref().map(|sent| sent.get() + 1);

@@ -132,7 +132,8 @@ pub fn run(options: Options) -> Result<bool> {
 fn print_counts(search: &Search, scenarios: &[Scenario], cases: &[Case]) {
     println!("scenario   steps (4 sites)  steps (7 sites)   cases");
     for &scenario in scenarios {
-        let [four, seven] = [Victims::All, Victims::Five].map(|of| search.steps(scenario, of));
+        let [four, seven] =
+            [Victims::All, Victims::Five].map(|of| search.steps(scenario, of).len());
         let count = cases.iter().filter(|case| case.scenario == scenario).count();
         println!("{scenario:10} {four:>15}  {seven:>15} {count:>7}");
     }

@@ -10,9 +10,10 @@ use septet_ledger::{Settings, Site};
 use septet_replica::{Policy, StoreLimits};
 use std::time::Duration;
 
-/// With these a short run closes a segment about twice a second, and writes several images.
+/// With these a short run closes a segment about twice a second, and writes several images. Even
+/// the small zone is fetched in several chunks.
 pub const SMALL_STORE: StoreLimits =
-    StoreLimits { segment_bytes: 8 << 10, min_journal_bytes: 24 << 10 };
+    StoreLimits { segment_bytes: 8 << 10, min_journal_bytes: 24 << 10, chunk_bytes: 2 << 10 };
 
 #[derive(Debug)]
 pub struct Script {

@@ -119,9 +119,9 @@ impl Warden {
         self.run.as_ref().map_or(!is_newest, |run| run.state.stage().is_some())
     }
 
-    /// Whether nothing is under way, and no folder is left but those of the active incarnation.
+    /// Whether nothing is under way, and no folder of an earlier incarnation is left.
     pub fn is_settled(&self) -> bool {
-        let is_tidy = |dir| self.machine.disk.incarnations(dir) == [self.active];
+        let is_tidy = |dir| self.machine.disk.incarnations(dir).first() == Some(&self.active);
         !self.is_recovering() && self.requests.is_empty() && is_tidy("data") && is_tidy("secrets")
     }
 

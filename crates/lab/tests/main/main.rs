@@ -1,5 +1,6 @@
 //! Tests of whole clusters, and of the lab itself.
 
+mod aimed;
 mod bench;
 mod checker;
 mod delay;

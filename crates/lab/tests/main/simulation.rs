@@ -12,25 +12,34 @@ const MANY_EPOCHS: [u64; 3] = [44, 88, 214];
 const NEW_SEEDS: usize = 8;
 
 /// The fixed seeds must reach each of these.
-const RARE: [&str; 18] = [
+const RARE: [&str; 27] = [
     "a clock is stepped",
+    "a candidate is given up for another: it has failed",
+    "a deletion is checked",
+    "a directory entry was not flushed",
     "a finalized block is passed over: its epoch has ended",
+    "a flush fails",
     "a leader has lost its turns",
     "a replica finds itself unfit",
     "a share is stolen",
     "a silent leader's turn is cut short",
     "a site is handed over",
+    "a write finds the disk full",
     "a write is torn",
     "an answer is marked",
     "an attacker is put out",
     "an intruder's update is decided",
+    "fault: a bit flips",
     "fault: a long outage",
     "fault: a partition",
+    "fault: a whole disk is lost",
     "fault: an old disk is put back",
     "fault: machines are paused",
     "fault: power is lost everywhere",
     "fetching has ended",
     "no vote for a block, because of its date: check this clock and the leader's",
+    "power is lost between two steps",
+    "wrote an image",
 ];
 
 fn expect_no_violation(seeds: impl Iterator<Item = u64> + Send) -> Tally {

@@ -47,11 +47,17 @@ pub struct StoreLimits {
     pub segment_bytes: u64,
     /// The journal may grow to this, or to a quarter of the state if that is more.
     pub min_journal_bytes: u64,
+    /// A peer that fetches a stored version gets it in chunks of at most this size.
+    pub chunk_bytes: usize,
 }
 
 impl Default for StoreLimits {
     fn default() -> Self {
-        Self { segment_bytes: 64 << 20, min_journal_bytes: 4 << 20 }
+        Self {
+            segment_bytes: 64 << 20,
+            min_journal_bytes: 4 << 20,
+            chunk_bytes: crate::transfer::CHUNK_BYTES,
+        }
     }
 }
 

@@ -31,7 +31,7 @@ use septet_zone::trie::{Hash, Outline, Prefix, Trie};
 use std::sync::Arc;
 
 /// What a source aims for. Smaller chunks cost more round trips, and larger ones reuse less.
-const CHUNK_BYTES: usize = 256 << 10;
+pub const CHUNK_BYTES: usize = 256 << 10;
 const MAX_REQUEST_BYTES: usize = 128 << 10;
 const MAX_REPLY_BYTES: usize = 16 << 20;
 

@@ -1,6 +1,6 @@
 //! The source's side: hands out sealed versions to the other sites.
 
-use super::{Allowance, CHUNK_BYTES, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, Table};
+use super::{Allowance, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, Table};
 use crate::{Runtime, fitness::SignedMark, intake::Intake, shared::Shared};
 use anyhow::{Context as _, ensure};
 use commonware_macros::select;
@@ -30,6 +30,7 @@ pub struct Server {
     shared: Arc<Shared>,
     history: Arc<History>,
     intake: Arc<Intake>,
+    chunk_bytes: usize,
     places: Mutex<BTreeMap<IpAddr, Share>>,
     marks: Mutex<BTreeMap<Site, SignedMark>>,
 }
@@ -50,8 +51,20 @@ impl Share {
 }
 
 impl Server {
-    pub fn new(shared: Arc<Shared>, history: Arc<History>, intake: Arc<Intake>) -> Self {
-        Self { shared, history, intake, places: Default::default(), marks: Default::default() }
+    pub fn new(
+        shared: Arc<Shared>,
+        history: Arc<History>,
+        intake: Arc<Intake>,
+        chunk_bytes: usize,
+    ) -> Self {
+        Self {
+            shared,
+            history,
+            intake,
+            chunk_bytes,
+            places: Default::default(),
+            marks: Default::default(),
+        }
     }
 
     pub async fn run(
@@ -160,13 +173,14 @@ impl Server {
                     .or_else(|| self.history.version(height));
                 let (version, shared) = (pinned.clone()?, self.shared.clone());
                 self.history.hold();
+                let chunk_bytes = self.chunk_bytes;
                 let part = move |_| async move {
                     shared.allowance.give_way();
                     let trie = match table {
                         Table::Zone => &version.state().zone,
                         Table::Books => &version.state().books,
                     };
-                    match super::outline_if_large(trie, prefix, CHUNK_BYTES) {
+                    match super::outline_if_large(trie, prefix, chunk_bytes) {
                         Some(outline) => Reply::Outline(outline),
                         None => Reply::Chunk(trie.chunk(prefix).into()),
                     }

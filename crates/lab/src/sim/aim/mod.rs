@@ -48,9 +48,10 @@ impl Search {
         Ok(Self { round, bug, surveys })
     }
 
-    /// How many steps site 1 takes in `scenario`, in the cluster that `victims` are part of.
-    pub fn steps(&self, scenario: Scenario, victims: Victims) -> usize {
-        self.surveys[&(scenario, victims.sites())].targets.len()
+    /// The steps that site 1 takes in `scenario`, in the cluster that `victims` are part of.
+    pub fn steps(&self, scenario: Scenario, victims: Victims) -> Vec<String> {
+        let targets = &self.surveys[&(scenario, victims.sites())].targets;
+        targets.iter().map(|step| format!("{:?} {}", step.op, step.place)).collect()
     }
 
     /// Every case of the surveyed scenarios.

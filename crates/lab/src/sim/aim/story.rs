@@ -93,7 +93,7 @@ impl Aim {
         match case.sequel {
             Sequel::Peace => {}
             Sequel::SecondFault | Sequel::LongOutage => self.strike_again(world, case, dice).await,
-            Sequel::LostDisks => lose_disks(world, dice).await,
+            Sequel::LostDisks => lose_disks(world, case, dice).await,
         }
         tracing::info!("the faults are over");
         clients::wait_until_all_is_well(world).await
@@ -145,10 +145,12 @@ fn draw_strike(harm: Harm, dice: &mut Dice) -> Strike {
     Strike { harm, length: dice.random_range(LENGTH), tears: dice.random(), flush_failure }
 }
 
-async fn lose_disks(world: &World, dice: &mut Dice) {
+/// Mostly the victims lose them, which leaves few sites that are ahead, and few that are behind.
+async fn lose_disks(world: &World, case: &Case, dice: &mut Dice) {
     let until = world.time.now() + dice.random_range(LENGTH);
     world.sites().for_each(|site| faults::crash(world, site, Crash::TornPowerLoss, until));
-    for site in world.sites().sample(dice, world.setup.cluster.faults()) {
+    let last = if dice.random_ratio(2, 3) { case.victims.last() } else { world.script.sites };
+    for site in (1..=last).sample(dice, world.setup.cluster.faults()) {
         disk_faults::ruin(world, site, dice);
     }
     world.time.until(until).await;

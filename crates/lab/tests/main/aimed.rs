@@ -1,0 +1,113 @@
+//! A sample of the aimed search keeps every promise, and the search finds the planted bugs that
+//! once lost the zone or stalled the cluster. `septet-lab sim --aim` runs all of it.
+
+use clap::ValueEnum;
+use septet_lab::sim::{
+    Bug, Promise, Tally,
+    aim::{Case, Harm, Scenario, Search, Sequel, Victims},
+};
+
+/// The sample has about this many cases of each scenario.
+const SAMPLE: usize = 30;
+
+/// The sample must reach each of these.
+const RARE: [&str; 9] = [
+    "a candidate is given up for another: it has failed",
+    "a chore fails",
+    "a directory entry was not flushed",
+    "a flush fails",
+    "a second fault is aimed",
+    "a write finds the disk full",
+    "fault: a bit flips",
+    "fault: a whole disk is lost",
+    "recovery begins: one was under way",
+];
+
+#[test]
+fn a_sample_of_every_scenario_keeps_every_promise() {
+    let search = Search::new(Scenario::value_variants(), 0, None).unwrap();
+    let mut cases = search.cases();
+    // Neighbours in the list differ in a regular way, which a fixed stride could fall in with.
+    cases.sort_by_cached_key(|case| *blake3::hash(case.to_string().as_bytes()).as_bytes());
+    let of = |scenario| cases.iter().filter(move |case| case.scenario == scenario).take(SAMPLE);
+    let sample = Scenario::value_variants().iter().flat_map(|scenario| of(*scenario).copied());
+    let (mut failures, mut reached) = (Vec::new(), Tally::new());
+    search.sweep(sample, |case, outcome| {
+        failures.extend(outcome.violation.map(|it| format!("septet-lab sim --case {case}: {it}")));
+        reached.extend(outcome.tally);
+        true
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+    let missed: Vec<_> = RARE.iter().filter(|event| !reached.contains_key(**event)).collect();
+    assert!(missed.is_empty(), "no case reached {missed:#?}");
+}
+
+#[test]
+fn the_surveys_have_the_steps_that_matter() {
+    let search = Search::new(Scenario::value_variants(), 0, None).unwrap();
+    for (scenario, step) in [
+        (Scenario::Founding, "Rename data/1/stamp.new"),
+        (Scenario::Founding, "Write secrets/1/unfinished"),
+        (Scenario::Handover, "Create secrets/2"),
+        (Scenario::Handover, "Delete secrets/1"),
+        (Scenario::Handover, "Delete data/1"),
+        (Scenario::Handovers, "Delete data/1"),
+        (Scenario::Resharing, "Rename secrets/1/summands-1"),
+        (Scenario::Image, "Delete data/1/images"),
+        (Scenario::Image, "Delete data/1/steps"),
+        (Scenario::Rotation, "Create data/1/steps"),
+        (Scenario::Rotation, "Create data/1/votes-0"),
+    ] {
+        for victims in [Victims::All, Victims::Five] {
+            let steps = search.steps(scenario, victims);
+            assert!(steps.iter().any(|it| it == step), "{scenario} lacks {step}: {steps:#?}");
+        }
+    }
+}
+
+/// Searches the `wanted` cases of `scenario` for one that breaks `promise` with `words`, and that
+/// keeps every promise without the bug.
+fn expect_found(
+    bug: Bug,
+    scenario: Scenario,
+    wanted: fn(&Case) -> bool,
+    (promise, words): (Promise, &str),
+) {
+    let (search, mut found) = (Search::new(&[scenario], 0, Some(bug)).unwrap(), None);
+    let mut cases = Vec::from_iter(search.cases().into_iter().filter(wanted));
+    // The early steps of a handover come before its ticket.
+    cases.sort_by_key(|case| case.step.abs_diff(search.steps(scenario, case.victims).len() / 2));
+    search.sweep(cases.into_iter(), |case, outcome| {
+        let broken = outcome.violation.as_ref();
+        if broken.is_some_and(|it| it.promise == promise && it.problem.contains(words)) {
+            found = Some((case, outcome));
+        }
+        found.is_none()
+    });
+    let (case, outcome) = found.unwrap_or_else(|| panic!("no case finds {bug:?}"));
+    assert_eq!(search.run(case.to_string().parse().unwrap(), None), outcome, "it does not replay");
+    let without = Search::new(&[scenario], 0, None).unwrap().run(case, None);
+    assert_eq!(without.violation, None, "{case} fails without the bug too");
+}
+
+fn fills_all_disks(case: &Case) -> bool {
+    (case.victims, case.harm, case.sequel) == (Victims::All, Harm::FullDisk, Sequel::Peace)
+}
+
+#[test]
+fn a_zone_that_is_erased_for_an_emptied_candidate_is_found() {
+    let loss = (Promise::Saved, "the warden deletes");
+    expect_found(Bug::EmptiedCandidate, Scenario::Handovers, fills_all_disks, loss);
+}
+
+#[test]
+fn a_fetch_that_stalls_while_few_peers_are_ahead_is_found() {
+    let wanted = |case: &Case| (case.victims, case.sequel) == (Victims::Five, Sequel::LostDisks);
+    expect_found(Bug::StalledFetch, Scenario::Image, wanted, (Promise::Live, "are sound since"));
+}
+
+#[test]
+fn a_ticketed_candidate_that_is_not_started_again_is_found() {
+    let stall = (Promise::Live, "are sound since");
+    expect_found(Bug::NeglectedCandidate, Scenario::Handovers, fills_all_disks, stall);
+}

@@ -1,0 +1,66 @@
+# Faults aimed at every step of the disk
+
+Two outages in a row once made all seven wardens erase the zone and the key. 10,010 seeds of
+[the simulation](simulation.md) had passed on that code, for three reasons. The simulator ran a
+second, simpler warden, which never gave up a candidate. Its vault was a map in memory. And its
+faults came at random times, while the windows that matter are milliseconds wide.
+
+    septet-lab sim --aim                                       # every case, on all cores
+    septet-lab sim --aim image --only five/ --round 3          # some, with other delays and keys
+    septet-lab sim --case image/five/power-loss/0/lost-disks   # one again, with its log
+
+Add `--log septet=info,septet_lab::disk=trace` to see each step of each disk.
+
+## How it works
+
+Each site has one simulated disk. Every create, write, truncate, flush, rename and delete on it is a
+*step*. File contents and directory entries are durable only once they are flushed. The real store,
+vote journal, vault and stamp check run on it, under the warden's real state machine.
+
+A run without faults lists the steps of site 1 in a scenario. A case repeats that run and strikes at one:
+
+| Part of a case | Values |
+|---|---|
+| Scenario | A founding, a handover of one site, of a quorum, a resharing seen from another site, an image, a rotation of the journals |
+| Victims | One of four; five of seven or all four, each when it comes to that step; all four in the same instant |
+| Fault | Power loss, kill, full disk, failed flush. A failed flush keeps its data dirty, drops it, or leaves it readable but never writes it, as ext4 does |
+| Sequel | None; a second fault at a step of the recovery; a blackout in which f disks are lost or damaged; an outage of 9 to 63 s and then a second fault |
+
+All checkers of the random runs apply, and these were added to both:
+
+- At each deletion the replica's own loader reads what every crash would leave. The site must still
+  hold its newest version, a ticketed incarnation must be superseded before it loses secrets or votes,
+  and a share may go only after a seal of a later period, and must be gone 3 s later.
+- Once the faults of five sites have ended, updates are saved within 10 s, whatever those sites do.
+- A fault that passes never makes a replica unfit, since it could strike all sites at once.
+
+## Choices
+
+| Question | Options | Chosen |
+|---|---|---|
+| "Five sites at one step" | In the same instant, or each at its own copy of the step | Each at its own, named by operation, folder and count. In the same instant the sites are at different steps, so none of the five need be in the window. The same instant is kept for all four. |
+| Second faults | Every pair of steps, or one drawn for each first fault | One drawn. A recovery has hundreds of steps, so all pairs would be millions of runs. `--round` draws others. |
+| Steps of votes and blocks | Every sequel, or a sample | Every step gets each fault. One in eleven also gets the sequels, except in the rotation, where all do. These steps repeat in each view. |
+| What counts as stored | What the replica reports, or what its loader finds | The loader, on a copy of the durable part of the disk. A replica that is wrong about its flushes would otherwise excuse itself. |
+| New random faults | Into the old list, or with dice of their own | Their own, so that each seed that once showed a bug keeps its faults. |
+
+## Does it find the known bugs?
+
+| Bug | Planted from outside, in the tests |
+|---|---|
+| The zone is erased for a candidate that was emptied | The driver deletes what the old warden deleted. The check on deletions fails at that step |
+| A fetch stalls while only two sites are ahead | Sources drop out while they are few. The 10 s limit fails |
+| A ticketed candidate is not started again | The driver swallows its start. The 10 s limit fails |
+
+The search first missed the real stalled fetch, while that was still in the code, although it found
+the planted one. It reached the very state, with five sites behind an image that two had written. But
+the small zone fitted one chunk, which arrived before any source had dropped out. With chunks of 2 kB,
+and lost disks drawn mostly among the victims, two of the four cases at that step found it.
+
+## Not covered
+
+- The warden's driver: real processes, sockets and its removal of folders. `site_dir.rs` imitates the steps.
+- The runtime's storage below its contract, such as a torn header of a new file. Read errors.
+- A disk fills only for a time, and never by what is written, so deleting frees nothing.
+- Wardens that stop the old replica first, and turns that come by the schedule.
+- Loading takes no simulated time, so the 10 s say nothing about the time to load a large zone.
