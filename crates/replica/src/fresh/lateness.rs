@@ -6,9 +6,10 @@
 //! debt, as an honest but overloaded one may be, gets short leases and must ask often.
 //! None of this bears on what is safe.
 
-use crate::{shared::Identity, timing::Timing};
+use crate::timing::Timing;
+use septet_ledger::Site;
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -22,7 +23,8 @@ pub struct Lateness {
     recent: VecDeque<(u64, Duration)>,
     /// A holder that has not fenced this is late.
     overdue: u64,
-    debts: BTreeMap<Identity, Debt>,
+    /// By site, since a hostile warden can give its site a new identity whenever it likes.
+    debts: BTreeMap<Site, Debt>,
     observed_at: Duration,
 }
 
@@ -40,10 +42,10 @@ impl Lateness {
 
     /// It counts from when a quorum had fenced what `peer` has not. So no holder can keep a
     /// version for more than one lease, by asking just before it is late.
-    pub fn lease_for(&self, peer: &Identity, fenced: u64, now: Duration) -> Duration {
+    pub fn lease_for(&self, site: Site, fenced: u64, now: Duration) -> Duration {
         let lacks = self.recent.iter().find(|(height, _)| *height > fenced);
         let behind_for = lacks.map_or(Duration::ZERO, |(_, since)| now.saturating_sub(*since));
-        match self.debts.get(peer) {
+        match self.debts.get(&site) {
             _ if fenced < self.overdue => Duration::ZERO,
             Some(debt) if debt.on_probation => self.timing.short_lease,
             _ => self.timing.lease.saturating_sub(behind_for),
@@ -54,14 +56,15 @@ impl Lateness {
     pub fn observe(
         &mut self,
         quorum_fenced: u64,
-        holders: impl Iterator<Item = (Identity, u64)>,
+        holders: impl Iterator<Item = (Site, u64)>,
         now: Duration,
     ) {
         // A long silence here is this replica's own pause, and nobody else's fault.
         let elapsed = now.saturating_sub(self.observed_at).min(self.timing.fence_slack);
         self.observed_at = now;
-        for (peer, _) in holders.filter(|(_, fenced)| *fenced < self.overdue) {
-            self.debts.entry(peer).or_default().owed += elapsed;
+        let late = holders.filter(|(_, fenced)| *fenced < self.overdue).map(|(site, _)| site);
+        for site in BTreeSet::from_iter(late) {
+            self.debts.entry(site).or_default().owed += elapsed;
         }
         // One crash costs a lease time at most, and is not held against a site.
         let limit = self.timing.lease * 3 / 2;

@@ -246,11 +246,8 @@ impl Leases {
         let is_me = to.identity == self.me.identity;
         // Its earlier runs count too. Otherwise it could prolong what they hold up by asking anew.
         let fenced = holder.limit(now).map_or(holder.fenced, |limit| limit.min(holder.fenced));
-        let length = if is_me {
-            self.timing.lease
-        } else {
-            self.lateness.lease_for(&to.identity, fenced, now)
-        };
+        let length =
+            if is_me { self.timing.lease } else { self.lateness.lease_for(to.site, fenced, now) };
         holder.promised_until = holder.promised_until.max(now + promise(length));
         let floor = self.released.max(start_floor);
         let grant = self.message(Body::Grant {
@@ -278,7 +275,7 @@ impl Leases {
             self.receive(self.me, self.message(Body::Status), now);
         }
         self.agreed = self.agreed.max(self.of_quorum(|peer| peer.released));
-        let holders = self.peers.iter().filter_map(|(id, peer)| Some((*id, peer.limit(now)?)));
+        let holders = self.peers.values().filter_map(|peer| Some((peer.site, peer.limit(now)?)));
         self.lateness.observe(self.of_quorum(|peer| peer.fenced).min(self.fenced), holders, now);
 
         // Rule: a grant counts only once the holder has fenced all that the grantor had released.

@@ -153,6 +153,11 @@ impl Intake {
         self.0.with(|pool| pool.find(fingerprint))
     }
 
+    /// How many of these updates, from the first on, have had their signatures checked here.
+    pub fn checked_prefix(&self, updates: &[Fingerprint]) -> usize {
+        self.0.with(|pool| updates.iter().take_while(|f| pool.arrival_of.contains_key(*f)).count())
+    }
+
     /// When clients handed these updates in, for those that they handed in here.
     pub fn asked_at(&self, updates: &[Fingerprint]) -> Vec<Duration> {
         self.0.with(|pool| {

@@ -21,6 +21,8 @@ use tokio::sync::oneshot;
 
 const MAX_PENDING: usize = 32_768;
 const MAX_PENDING_BYTES: usize = 32 << 20;
+/// The second half of those bytes is only for registrars that hold less than this.
+const MODEST_BYTES: usize = 64 << 10;
 /// Senders waiting for one update: a client's resends, at most.
 const MAX_WAITERS: usize = 8;
 /// Only the oldest updates are passed on again. The rest wait for room, not for lack of news.
@@ -44,6 +46,8 @@ pub struct Pool {
     /// Counts all that has come in, so that a waiting leader can tell that something has.
     pub arrivals: u64,
     pending_bytes: usize,
+    /// The same by registrar, of which the operators admit a bounded number.
+    bytes_by_owner: BTreeMap<u32, usize>,
     pub crowd: Crowd,
     /// By site, topic, and whether the sender is the site's pending machine.
     pub notices: BTreeMap<(Site, (u8, Site), bool), Notice>,
@@ -96,9 +100,13 @@ impl Pool {
             known.waiters.drain(..excess);
             return Ok(());
         }
-        if self.pending.len() >= MAX_PENDING || self.pending_bytes >= MAX_PENDING_BYTES {
+        let own_bytes = self.bytes_by_owner.entry(new.owner).or_default();
+        let limit =
+            if *own_bytes < MODEST_BYTES { MAX_PENDING_BYTES } else { MAX_PENDING_BYTES / 2 };
+        if self.pending.len() >= MAX_PENDING || self.pending_bytes >= limit {
             return Err(Err(Unknown::Busy));
         }
+        *own_bytes += request.bytes().len();
         new.row = self.crowd.enter(new.owner);
         self.pending_bytes += request.bytes().len();
         self.arrivals += 1;
@@ -165,7 +173,9 @@ impl Pool {
         let pending = self.pending.remove(&arrival).expect("the caller has just seen it");
         self.arrival_of.remove(&pending.fingerprint);
         self.by_id.remove(&(pending.update.request().id(), arrival));
-        self.pending_bytes -= pending.update.request().bytes().len();
+        let bytes = pending.update.request().bytes().len();
+        self.pending_bytes -= bytes;
+        self.bytes_by_owner.entry(pending.owner).and_modify(|own_bytes| *own_bytes -= bytes);
         self.crowd.leave(pending.owner, pending.row);
         pending
     }
@@ -205,12 +215,23 @@ mod tests {
 
     /// Puts an update that changes nothing into the pool.
     fn wait(pool: &mut Pool, log: &Log, id: u8, lifetime_s: u32) -> Bytes {
-        let message = [&[0, id, 0x28, 0, 0, 1, 0, 0, 0, 0, 0, 0][..], b"\x05quill\0\0\x06\0\x01"];
+        let pending = padded(log, id.into(), lifetime_s, 0);
+        let bytes = pending.update.request().bytes().clone();
+        assert!(pool.add(pending).is_ok());
+        bytes
+    }
+
+    /// An update of registrar 1 that changes nothing, and has so many bytes in an ignored record.
+    fn padded(log: &Log, id: u16, lifetime_s: u32, padding_bytes: u16) -> Pending {
+        let header = [id, 0x2800, 1, 0, 0, 1].map(u16::to_be_bytes);
+        let zone_and_record = b"\x05quill\0\0\x06\0\x01\0\0\x0a\0\x01\0\0\0\0";
+        let (length, padding) = (padding_bytes.to_be_bytes(), vec![0; padding_bytes.into()]);
+        let message = [header.as_flattened(), zone_and_record, &length, &padding];
         let (now_s, key) = ((log.time_ms / 1000) as u32, registrar_key());
         let validity = Validity { inception: now_s, expiration: now_s + lifetime_s };
         let bytes = Bytes::from(sign(message.concat(), &"r1.".parse().unwrap(), &key, validity));
         let request = Request::parse(bytes.clone(), &log.cluster.origin).unwrap();
-        let pending = Pending {
+        Pending {
             update: request.verify(key.verifying_key().as_bytes()).unwrap(),
             fingerprint: fingerprint(&bytes),
             owner: 1,
@@ -220,9 +241,19 @@ mod tests {
             seen_ms: None,
             told_ms: None,
             asked_at: None,
-        };
-        assert!(pool.add(pending).is_ok());
-        bytes
+        }
+    }
+
+    #[test]
+    fn one_registrars_padded_updates_leave_room_for_anothers() {
+        let (log, mut pool) = (Log::serving(1, 1), Pool::default());
+        let taken = (0..).take_while(|id| pool.add(padded(&log, *id, 60, 16_000)).is_ok()).count();
+        assert!(taken > 1_000, "only {taken} were taken");
+        for id in 0..100 {
+            assert!(pool.add(Pending { owner: 2, ..padded(&log, id, 60, 0) }).is_ok());
+        }
+        (1..=taken as u64).for_each(|arrival| drop(pool.remove(arrival)));
+        assert_eq!(pool.bytes_by_owner[&1], 0);
     }
 
     /// Exposes the log's last version. Gives the number of updates that left the pool.

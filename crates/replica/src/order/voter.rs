@@ -181,7 +181,10 @@ impl<E: Runtime> Inner<E> {
         let mut backlog = Backlog::default();
         for held in ancestors.take_while(|held| held.block.height > settled) {
             let block = &held.block;
-            let reached = held.reached.get().copied().unwrap_or(held.fingerprints.len());
+            // Execution stops at a forgery. Until it has run, what follows an update that has not
+            // been checked here may be hidden behind one, and is proposed again.
+            let surely_genuine = || self.intake.checked_prefix(&held.fingerprints);
+            let reached = held.reached.get().copied().unwrap_or_else(surely_genuine);
             backlog.proposed.extend(held.fingerprints[..reached].iter().chain(&held.notices));
             backlog.left_over.extend(&held.fingerprints[reached..]);
             backlog.unexecuted.extend(held.reached.get().is_none().then(|| block.clone()));

@@ -38,6 +38,35 @@ fn a_holder_that_keeps_changing_its_run_delays_a_release_by_one_lease() {
     assert!(longest < timing.lease + timing.fence_slack * 2, "{longest:?}");
 }
 
+/// It takes a whole lease and sits on it, again and again, each time as a new incarnation.
+#[test]
+fn a_site_does_not_shed_its_lateness_with_its_identity() {
+    let timing = Timing::new(&Default::default());
+    let peer = |site| Peer { site, identity: [site; 32] };
+    let say = |fenced, body| Message { run: [1; 16], fenced, released: 0, body };
+    let mut grantor = Leases::new(peer(1), [0; 16], 5, timing, 0);
+    grantor.start(Duration::ZERO);
+    grantor.greet();
+
+    let mut granted = Vec::new();
+    for height in 1..=500u64 {
+        let now = timing.lease * 2 + STEP * height as u32;
+        grantor.fence(height);
+        (2..=5).for_each(|site| grantor.receive(peer(site), say(height, Body::Status), now));
+        if height % 100 == 0 {
+            let successor = Peer { site: 7, identity: [100 + (height / 100) as u8; 32] };
+            grantor.receive(successor, say(height, Body::Ask { at_us: 0 }), now);
+        }
+        grantor.settle(now);
+        for (_, message) in grantor.take_messages() {
+            if let Body::Grant { length_us, .. } = message.body {
+                granted.push(Duration::from_micros(length_us));
+            }
+        }
+    }
+    assert_eq!([granted[0], granted[4]], [timing.lease, timing.short_lease], "{granted:?}");
+}
+
 /// It asks just before it is late, and then says no more.
 #[test]
 fn no_holder_keeps_a_version_for_as_long_as_a_query_may_wait() {
