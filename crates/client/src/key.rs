@@ -53,6 +53,11 @@ impl RegistrarKey {
         })
     }
 
+    /// The secret key, for signing messages that [`crate::Update`] cannot build.
+    pub fn secret(&self) -> &SigningKey {
+        &self.secret
+    }
+
     /// Writes both files into `dir`, never over existing ones. Returns the private one's path.
     pub fn save(&self, dir: impl AsRef<Path>) -> Result<PathBuf, FileError> {
         let name = self.name.fmt_with_dot().to_string();

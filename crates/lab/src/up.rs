@@ -166,12 +166,28 @@ pub fn run_replica(options: ReplicaOptions) -> Result<()> {
 
 fn hostile_on_cue(site: Site, file: &Path) -> Arc<dyn Conduct> {
     let hostile = Hostile::new(site);
-    let follower = hostile.clone();
-    cue::watch(file, move |text| match text.parse() {
-        Ok(plan) => follower.follow(&plan),
+    let (follower, cluster_file) = (hostile.clone(), file.with_file_name("cluster.json"));
+    cue::watch(file, move |text| match text.parse::<Plan>() {
+        Ok(plan) => {
+            if plan.of(site).contains(&Attack::Stuff) {
+                match steal_key(&cluster_file) {
+                    Ok(key) => follower.collude_with(key),
+                    Err(error) => eprintln!("`stuff` has no registrar's key: {error:#}"),
+                }
+            }
+            follower.follow(&plan);
+        }
         Err(error) => eprintln!("the plan of attack is ignored: {error:#}"),
     });
     hostile
+}
+
+/// The first registrar's key, from the cluster's folder.
+fn steal_key(cluster_file: &Path) -> Result<hostile::StolenKey> {
+    let registrar = septet_client::Cluster::load(cluster_file)?.registrars.into_iter().next();
+    let file = registrar.and_then(|it| it.sig0_private_key_file).context("none is listed")?;
+    let key = septet_client::RegistrarKey::load(cluster_file.with_file_name("").join(file))?;
+    Ok(hostile::StolenKey { name: key.name().clone(), key: key.secret().clone() })
 }
 
 /// A conduct, honest or not, on the lab's network.

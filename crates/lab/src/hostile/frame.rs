@@ -9,7 +9,7 @@ pub struct Frame;
 
 impl Behaviour for Frame {
     fn propose(&self, scene: &Scene, block: &mut Block) {
-        block.accusations = scene.victims().iter().map(|victim| (victim.site, u8::MAX)).collect();
+        scene.accuse_victims(block);
         scene.did("accused honest leaders");
     }
 

@@ -19,6 +19,7 @@ mod forge_referral;
 mod forge_updates;
 mod frame;
 mod garble;
+mod grind;
 mod letter;
 mod plan;
 mod replay;
@@ -28,6 +29,8 @@ mod silent;
 mod slow_fence;
 mod slow_leader;
 mod spoil_sockets;
+mod starve;
+mod stuff;
 mod uncommitted;
 mod withhold;
 
@@ -113,6 +116,14 @@ pub fn unfenced(view: View) -> View {
     View { fenced, fences, lease_until: Duration::MAX, cut_off: false, ..view }
 }
 
+/// A registrar's key that the attacker holds.
+pub struct StolenKey {
+    /// The name that the registrar signs under.
+    pub name: septet_zone::Name,
+    /// The secret key.
+    pub key: ed25519_dalek::SigningKey,
+}
+
 /// The [`Conduct`] of one run of one replica. It is honest until it is given a [`Plan`].
 pub struct Hostile {
     site: Site,
@@ -125,6 +136,7 @@ pub struct Hostile {
 #[derive(Default)]
 struct State {
     plan: Plan,
+    registrar: Option<Arc<StolenKey>>,
     /// Its task owns it, so that a replica that has ended is freed.
     inside: Weak<Inside>,
     act: Weak<Act>,
@@ -162,6 +174,11 @@ impl Hostile {
         }
     }
 
+    /// Gives it a registrar's key, for the plans that it follows from now on.
+    pub fn collude_with(&self, registrar: StolenKey) {
+        lock(&self.state).registrar = Some(Arc::new(registrar));
+    }
+
     fn act(&self) -> Option<Arc<Act>> {
         lock(&self.state).act.upgrade().filter(|act| !act.behaviours.is_empty())
     }
@@ -171,7 +188,8 @@ impl Hostile {
         let attacks = state.plan.of(self.site);
         tracing::info!("this replica's attacks are now: [{}]", plan::names(&attacks));
         let behaviours = attacks.iter().map(|attack| attack.behaviour(&state.view)).collect();
-        let act = Arc::new(Act { scene: Scene::new(inside.clone(), &state.plan), behaviours });
+        let scene = Scene::new(inside.clone(), &state.plan, state.registrar.clone());
+        let act = Arc::new(Act { scene, behaviours });
         (state.inside, state.act) = (Arc::downgrade(inside), Arc::downgrade(&act));
         act
     }

@@ -58,6 +58,12 @@ pub enum Attack {
     Silent,
     /// Filters, redirects and shuts down every socket that it has from its warden
     SpoilSockets,
+    /// From sites 1 and 4, has an honest leader benched and then hides updates behind a forgery
+    Starve,
+    /// Makes each of its views last as long as it can, and helps with nothing
+    Grind,
+    /// As leader, fills its blocks with costly updates, signed with the first registrar's key
+    Stuff,
 }
 
 impl Attack {
@@ -78,6 +84,7 @@ impl Attack {
             Self::ForgeUpdates => Box::<forge_updates::ForgeUpdates>::default(),
             Self::Frame => Box::new(frame::Frame),
             Self::Garble => Box::<garble::Garble>::default(),
+            Self::Grind => Box::new(grind::Grind),
             Self::HastyCensor => Box::new(censor::Censor { idles: false }),
             Self::OnePosition => Box::new(BadShares::telling(&[Lie::OneNonce, Lie::OneShare])),
             Self::Replay => Box::new(replay::Replay::of(view)),
@@ -86,6 +93,8 @@ impl Attack {
             Self::SlowFence => Box::<slow_fence::SlowFence>::default(),
             Self::SlowLeader => Box::<slow_leader::SlowLeader>::default(),
             Self::SpoilSockets => Box::new(spoil_sockets::SpoilSockets),
+            Self::Starve => Box::new(starve::Starve),
+            Self::Stuff => Box::<stuff::Stuff>::default(),
             Self::Torsion => Box::new(BadShares::telling(&[Lie::Torsion])),
             Self::Uncommitted => Box::new(uncommitted::Uncommitted),
             Self::Withhold => Box::<withhold::Withhold>::default(),

@@ -1,8 +1,8 @@
 //! What every behaviour has to work with.
 
-use super::{Plan, letter::encode, lock};
+use super::{Plan, StolenKey, letter::encode, lock};
 use borsh::BorshSerialize;
-use septet_ledger::{Notice, Site, Statement};
+use septet_ledger::{Block, Notice, Site, Statement};
 use septet_replica::{Inside, Lane, Peer};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,6 +15,7 @@ use std::{
 pub struct Scene {
     inside: Arc<Inside>,
     gang: BTreeSet<Site>,
+    registrar: Option<Arc<StolenKey>>,
     deeds: Mutex<BTreeMap<&'static str, u64>>,
 }
 
@@ -27,8 +28,8 @@ impl Deref for Scene {
 }
 
 impl Scene {
-    pub fn new(inside: Arc<Inside>, plan: &Plan) -> Self {
-        Self { inside, gang: plan.gang(), deeds: Mutex::default() }
+    pub fn new(inside: Arc<Inside>, plan: &Plan, registrar: Option<Arc<StolenKey>>) -> Self {
+        Self { inside, gang: plan.gang(), registrar, deeds: Mutex::default() }
     }
 
     /// Leaves word in the log that an attack has taken place.
@@ -45,16 +46,36 @@ impl Scene {
         self.gang.contains(&site)
     }
 
+    /// The registrar's key, if the gang has one.
+    pub fn registrar(&self) -> Option<&StolenKey> {
+        self.registrar.as_deref()
+    }
+
+    /// The replicas in force, by site.
+    pub fn members(&self) -> Vec<Peer> {
+        let roster = self.head().1.roster;
+        let cards = roster.sites.iter();
+        cards.map(|card| Peer { site: card.id, identity: card.member.identity }).collect()
+    }
+
     /// The honest replicas in force, by site.
     pub fn victims(&self) -> Vec<Peer> {
-        let roster = self.head().1.roster;
-        let honest = roster.sites.iter().filter(|card| !self.is_hostile(card.id));
-        honest.map(|card| Peer { site: card.id, identity: card.member.identity }).collect()
+        self.members().into_iter().filter(|peer| !self.is_hostile(peer.site)).collect()
+    }
+
+    /// Makes `block` accuse every honest leader as gravely as it can.
+    pub fn accuse_victims(&self, block: &mut Block) {
+        block.accusations = self.victims().iter().map(|victim| (victim.site, u8::MAX)).collect();
+    }
+
+    /// How few honest sites make a quorum with the gang.
+    pub fn honest_needed(&self) -> usize {
+        self.cluster().quorum().saturating_sub(self.gang.len())
     }
 
     /// Whether `site` is one of as few honest sites as make a quorum with the gang.
     pub fn is_favoured(&self, site: Site) -> bool {
-        let needed = self.cluster().quorum().saturating_sub(self.gang.len());
+        let needed = self.honest_needed();
         self.is_hostile(site) || self.victims().iter().take(needed).any(|peer| peer.site == site)
     }
 

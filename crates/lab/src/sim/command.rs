@@ -3,9 +3,10 @@
 use super::{
     Bug, Outcome, Tally,
     aim::{Case, Scenario, Search, Victims},
-    simulate, sweep,
+    besiege, simulate, sweep,
 };
-use anyhow::{Context, Result};
+use crate::hostile::{Plan, Role};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use std::{ops::Range, time::Duration};
 use tracing_subscriber::filter::Targets;
@@ -47,6 +48,9 @@ pub struct Options {
     /// End at the first run that fails
     #[arg(long, conflicts_with_all = ["seed", "case"])]
     first: bool,
+    /// With --seed: in place of the seed's faults, this site of seven is hostile. May be repeated
+    #[arg(long, value_name = "ID=BEHAVIOUR[,BEHAVIOUR]", conflicts_with_all = ["seeds", "aim", "case", "plant"])]
+    hostile: Vec<Role>,
     /// Plant a bug, which should break a promise
     #[arg(long, value_name = "BUG")]
     plant: Option<Bug>,
@@ -87,7 +91,9 @@ impl Totals {
 pub fn run(options: Options) -> Result<bool> {
     // A panic is one run's failure, and must not end the others.
     drop(std::panic::take_hook());
-    let Options { seed, seeds, aim, case, round, every, only, log, first, plant } = options;
+    let Options { seed, seeds, aim, case, round, every, only, log, first, hostile, plant } =
+        options;
+    ensure!(hostile.iter().all(|role| (1..=7).contains(&role.site)), "the sites are 1 to 7");
     let mut totals = Totals::default();
     let mut add = |name: String, outcome: Outcome| {
         if seed.is_some() || case.is_some() {
@@ -98,7 +104,11 @@ pub fn run(options: Options) -> Result<bool> {
     };
     let is_sweep = seeds.is_some() || aim.is_some();
     if let Some(seed) = seed {
-        add(format!("seed {seed}"), simulate(seed, plant, Some(log)));
+        let outcome = match hostile.is_empty() {
+            true => simulate(seed, plant, Some(log)),
+            false => besiege(seed, Plan(hostile), Some(log)),
+        };
+        add(format!("seed {seed}"), outcome);
     } else if let Some(seeds) = seeds {
         sweep(seeds, plant, |outcome| add(format!("seed {}", outcome.seed), outcome));
     } else if let Some(case) = case {

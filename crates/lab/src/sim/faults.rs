@@ -369,8 +369,8 @@ impl Blow<'_> {
         let affordable = Attack::value_variants().iter().filter(is_affordable);
         // One more to draw from would give every seed other faults.
         let affordable = affordable.filter(|a| !matches!(a, Attack::HastyCensor | Attack::Revoke));
-        // A simulated replica has no sockets.
-        let affordable = affordable.filter(|attack| **attack != Attack::SpoilSockets);
+        // A simulated replica has no sockets. The attacks after that one have tests of their own.
+        let affordable = affordable.filter(|attack| **attack < Attack::SpoilSockets);
         let count = self.dice.random_range(1..=3);
         let attacks = affordable.copied().sample(&mut self.dice, count);
         let needs_victim =

@@ -9,6 +9,7 @@
 //! | `clients`  | send the updates and queries of `workload` |
 //! | `faults`   | strikes at random, with `disk_faults`, and `outage` may strike once more |
 //! | `aim`      | strikes instead at each step of the disks in turn |
+//! | `siege`    | plays a given plan of attack instead |
 //! | `check`    | holds all that happens against the promises |
 //!
 //! Computing takes no simulated time, so a run says nothing about speed or floods.
@@ -25,6 +26,7 @@ mod outage;
 mod planted;
 mod process;
 mod script;
+mod siege;
 mod site_dir;
 mod tap;
 mod warden;
@@ -36,6 +38,7 @@ pub use command::{Options, run};
 pub use log::Tally;
 pub use planted::Bug;
 
+use crate::hostile::Plan;
 use commonware_runtime::{Runner as _, deterministic};
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -68,11 +71,17 @@ pub struct Outcome {
 enum Plot {
     Random,
     Aimed(Arc<aim::Aim>),
+    Siege(Plan),
 }
 
 /// Runs one seed, and prints the log that `shown` selects.
 pub fn simulate(seed: u64, bug: Option<Bug>, shown: Option<Targets>) -> Outcome {
     play(seed, Plot::Random, bug, shown)
+}
+
+/// Runs one seed with no fault but the hostile sites of `plan`, which are some of seven.
+pub fn besiege(seed: u64, plan: Plan, shown: Option<Targets>) -> Outcome {
+    play(seed, Plot::Siege(plan), None, shown)
 }
 
 fn play(seed: u64, plot: Plot, bug: Option<Bug>, shown: Option<Targets>) -> Outcome {

@@ -63,6 +63,7 @@ impl World {
         let script = match plot {
             Plot::Random => Script::draw(seed, bug),
             Plot::Aimed(aim) => aim.script(),
+            Plot::Siege(_) => super::siege::script(seed),
         };
         let time = Time::new(context.child("time"));
         tracing::info!(?script, "a run begins");
@@ -119,8 +120,10 @@ impl World {
 
     pub async fn run(&self, plot: &Plot) -> Result<(), Violation> {
         let story = async {
-            if let Plot::Aimed(aim) = plot {
-                return aim.tell(self).await;
+            match plot {
+                Plot::Aimed(aim) => return aim.tell(self).await,
+                Plot::Siege(plan) => return super::siege::strike(self, plan).await,
+                Plot::Random => {}
             }
             faults::strike(self).await;
             tracing::info!("the faults are over");

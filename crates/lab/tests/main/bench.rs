@@ -129,6 +129,24 @@ fn rivals_get_their_work_done_and_break_nothing() {
     assert!(beside("--idlers 100")[0] > 0);
 }
 
+/// How long the others wait is for the benchmark to say. Here nothing may be lost or wrong.
+#[test]
+fn hostile_registrars_get_their_updates_decided_and_lose_nothing_for_others() {
+    let beside = |seconds: u32, kind: &str| {
+        let rival = format!("--hostile-registrar {kind} --hostile-in-flight 4");
+        let report = report(&format!("--seconds {seconds} --updates 10 {rival}"));
+        for field in ["wrong_answers", "missing_updates", "refused"] {
+            assert_eq!(report[field], 0, "{field} in {report}");
+        }
+        assert!(report["saved"].as_u64() > Some(0), "{report}");
+        ["saved", "refused"].map(|field| report["rivals"][field].as_u64().unwrap())
+    };
+    assert!(matches!(beside(1, "padded"), [(1..), 0]));
+    assert!(matches!(beside(1, "heavy"), [(1..), 0]));
+    assert!(matches!(beside(1, "fat"), [(1..), 0]));
+    assert!(matches!(beside(1, "long-lived"), [0, (1..)]));
+}
+
 #[test]
 fn ask_catches_replies_to_other_questions_and_no_two_runs_share_an_address() {
     let server = UdpSocket::bind("127.0.0.1:0").unwrap();

@@ -80,6 +80,17 @@ fn a_seed_replays_exactly_in_another_process_and_with_its_log_shown() {
     assert_ne!(outcomes[0].fingerprint, outcomes[1].fingerprint);
 }
 
+/// The next leaders once took the hidden updates for proposed, and those waited up to a minute.
+#[test]
+fn updates_hidden_behind_a_forgery_are_saved_in_time_though_an_honest_leader_is_benched() {
+    let plan = "1=starve 4=starve".parse().unwrap();
+    let Outcome { violation, tally, .. } = septet_lab::sim::besiege(1, plan, None);
+    assert_eq!(violation, None);
+    for event in ["a leader has lost its turns", "attack: hid updates behind a forgery"] {
+        assert!(tally.contains_key(event), "{event} is not among {tally:#?}");
+    }
+}
+
 fn expect_caught(bug: Bug, promises: &[Promise]) {
     let mut caught = None;
     sweep(0..200, Some(bug), |outcome| {

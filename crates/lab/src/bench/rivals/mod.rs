@@ -1,6 +1,7 @@
 //! Those who compete with the measured registrars: one that moves many names, a crowd that fights
-//! over a few, and strangers. They keep to names that the model knows nothing of.
+//! over a few, a hostile one, and strangers. They keep to names that the model knows nothing of.
 
+mod hostile;
 mod registrars;
 mod strangers;
 
@@ -41,6 +42,14 @@ pub struct Options {
     #[arg(long, value_name = "N", requires = "storm", value_parser = value_parser!(u32).range(1..))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub storm_registrars: Option<u32>,
+    /// One more registrar does what harm it can within the limits on an update
+    #[arg(long, value_name = "KIND", group = "rival")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hostile_registrar: Option<hostile::Kind>,
+    /// How many updates it keeps in flight [default: 16 for `fat`, and otherwise 3000]
+    #[arg(long, value_name = "N", requires = "hostile_registrar", value_parser = value_parser!(u32).range(1..))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hostile_in_flight: Option<u32>,
     /// Strangers send each replica this many badly signed updates a second by UDP, and all that
     /// it will read on 200 TCP connections
     #[arg(long, value_name = "PER_S", group = "rival", value_parser = value_parser!(u32).range(1..))]
@@ -81,7 +90,11 @@ impl Options {
     /// How many registrars they are.
     pub(super) fn registrars(&self) -> u32 {
         let crowd = self.storm.map_or(0, |_| self.storm_registrars.unwrap_or(2_000));
-        crowd + u32::from(self.bulk.is_some())
+        crowd + u32::from(self.is_one_registrar())
+    }
+
+    fn is_one_registrar(&self) -> bool {
+        self.bulk.is_some() || self.hostile_registrar.is_some()
     }
 
     /// The names that are the first rival's from the start.
@@ -124,7 +137,7 @@ pub(super) fn hear(run: &Run, news: Deeds) {
 
 /// In the client's process.
 pub(super) fn run(orders: Orders) -> Result<()> {
-    let threads = if orders.options.bulk.is_some() { 4 } else { 1 };
+    let threads = if orders.options.is_one_registrar() { 4 } else { 1 };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(threads).enable_all().build()?;
     let cluster = septet_client::Cluster::load(&orders.cluster_file)?;
@@ -132,6 +145,7 @@ pub(super) fn run(orders: Orders) -> Result<()> {
         match orders.options {
             Options { bulk: Some(_), .. } => registrars::move_names(&orders, &cluster).await,
             Options { storm: Some(per_s), .. } => registrars::storm(&orders, &cluster, per_s).await,
+            Options { hostile_registrar: Some(kind), .. } => kind.run(&orders, &cluster).await,
             Options { forgeries: Some(per_s), .. } => {
                 strangers::forge(&orders, &cluster, per_s).await
             }

@@ -50,7 +50,9 @@ pub(super) async fn storm(orders: &Orders, cluster: &Cluster, per_s: u32) -> Res
 }
 
 /// Updates on their way, from each registrar in turn.
-struct Attempts<'a> {
+pub(super) struct Attempts<'a> {
+    /// How long their signatures last.
+    pub lifetime: Duration,
     cluster: &'a Cluster,
     registrars: Vec<Arc<(RegistrarKey, Client)>>,
     tasks: JoinSet<Outcome>,
@@ -58,26 +60,28 @@ struct Attempts<'a> {
 }
 
 impl<'a> Attempts<'a> {
-    fn new(orders: &Orders, cluster: &'a Cluster) -> Result<Self> {
+    pub fn new(orders: &Orders, cluster: &'a Cluster) -> Result<Self> {
         let registrar = |file| Ok(Arc::new((RegistrarKey::load(file)?, Client::new(cluster))));
         let registrars = orders.key_files.iter().map(registrar).collect::<Result<_>>()?;
-        Ok(Self { cluster, registrars, tasks: JoinSet::new(), deeds: Deeds::default() })
+        let (tasks, deeds) = (JoinSet::new(), Deeds::default());
+        Ok(Self { lifetime: DEFAULT_LIFETIME, cluster, registrars, tasks, deeds })
     }
 
-    fn send(&mut self, lines: &str) -> Result<()> {
+    pub fn send(&mut self, lines: &str) -> Result<()> {
         let update = script::parse(&format!("{lines}send\n"), &self.cluster.origin)?.pop();
         let update = update.context("a rival's update is empty")?;
         let by = self.registrars[self.deeds.sent as usize % self.registrars.len()].clone();
         self.deeds.sent += 1;
+        let lifetime = self.lifetime;
         self.tasks.spawn(async move {
-            let signed = update.sign(&by.0, SystemTime::now(), DEFAULT_LIFETIME);
+            let signed = update.sign(&by.0, SystemTime::now(), lifetime);
             by.1.submit(&signed, Instant::now() + PATIENCE).await
         });
         Ok(())
     }
 
     /// Counts the outcomes that are in, and waits until at most so many are not.
-    async fn settle(&mut self, in_flight: usize) -> Result<()> {
+    pub async fn settle(&mut self, in_flight: usize) -> Result<()> {
         while let Some(outcome) = match self.tasks.len() > in_flight {
             true => self.tasks.join_next().await,
             false => self.tasks.try_join_next(),
@@ -91,7 +95,7 @@ impl<'a> Attempts<'a> {
         Ok(())
     }
 
-    async fn end(mut self, clock: Clock) -> Result<Deeds> {
+    pub async fn end(mut self, clock: Clock) -> Result<Deeds> {
         self.settle(0).await?;
         Ok(Deeds { ended_ms: clock.now_ns() / 1_000_000, ..self.deeds })
     }

@@ -44,6 +44,33 @@ fn leaders_that_revoke_their_blocks_lose_their_turns() {
     siege.assert_withstood();
 }
 
+/// Votes must take time, or the next leader would have executed each hostile block already.
+#[test]
+fn updates_that_are_hidden_behind_a_forgery_are_saved() {
+    let builder = Cluster::builder().zone(&Zone::new(200)).args(["--delay-ms", "25"]);
+    let siege = Siege::of(builder, [1, 4], "starve");
+    siege.has_done("hid updates behind a forgery", 4);
+    siege.assert_withstood();
+}
+
+#[test]
+fn leaders_that_drag_out_every_view_and_help_with_nothing_lose_nothing_for_others() {
+    let siege = Siege::by(NEIGHBOURS, "grind");
+    siege.has_done("wasted a view", 4);
+    siege.assert_withstood();
+}
+
+#[test]
+fn leaders_that_stuff_their_blocks_with_a_registrars_updates_lose_nothing_for_others() {
+    let siege = Siege::by(APART, "stuff");
+    wait_until("a stuffed name has been in the zone", || {
+        let asked = siege.cluster.ask(1, "stuffed-3-0-0.quill.", Rtype::NS);
+        asked.is_ok_and(|reply| reply.rcode == Rcode::NOERROR)
+    });
+    siege.has_done("stuffed a block", 2);
+    siege.assert_withstood();
+}
+
 #[test]
 fn censors_lose_their_turns() {
     let siege = Siege::by(APART, "censor");

@@ -1,0 +1,26 @@
+//! A run whose only fault is a given plan of attack, on seven sites as far apart as they may be.
+
+use super::{check::Violation, clients, faults::take_over, script::Script, world::World};
+use crate::hostile::Plan;
+use septet_ledger::Settings;
+use std::time::Duration;
+
+/// Long enough for an honest leader to be benched, and for what follows to show.
+const LENGTH: Duration = Duration::from_secs(15);
+
+pub fn script(seed: u64) -> Script {
+    let drawn = Script::draw(seed, None);
+    Script { sites: 7, delegations: 8, lifetime_s: 86_400, skew_ms: 0, ..drawn }
+}
+
+/// Attacks a cluster in which all is well, and goes on until the run ends.
+pub async fn strike(world: &World, plan: &Plan) -> Result<(), Violation> {
+    let delay = Duration::from_millis(Settings::default().site_delay_ms.into());
+    for from in world.sites() {
+        world.sites().for_each(|to| world.network.link(from, to, |link| link.delay = delay));
+    }
+    clients::wait_until_all_is_well(world).await?;
+    plan.0.iter().for_each(|role| take_over(world, role.site, role.attacks.clone()));
+    world.time.sleep(LENGTH).await;
+    clients::wait_until_all_is_well(world).await
+}
