@@ -35,6 +35,9 @@ file now proves nothing: its order may have been refused or cancelled, and its o
 So any site shows its roster with a Merkle path to a seal (`GET /roster`), and `site replace`, `cluster-file` and
 `operator submit` read that. A new machine is not set up before its card is in a sealed roster.
 
+The runbook also had a step at every other site, which was easy to forget, and silenced a site at which it was run
+for the wrong order. Each replica now hands its warden the same proof when a site has moved, and the step is gone.
+
 ## What remains
 
 - A wrong number still replaces a sound site, once the new machine runs. The cluster has as many working sites

@@ -34,6 +34,8 @@ pub enum Report {
     Fetching(f64),
     /// The encoding of the [`crate::Charter`] of its stored version.
     Chartered(#[serde(with = "hex")] Vec<u8>),
+    /// The encoding of a [`crate::RosterProof`] in which a site has moved to another machine.
+    Moved(#[serde(with = "hex")] Vec<u8>),
     /// It has stored a sealed version of the whole zone.
     Sealed,
     /// It has a version from which it can answer queries.

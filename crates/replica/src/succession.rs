@@ -9,7 +9,7 @@ use crate::{
     watched::Watched,
 };
 use commonware_runtime::Clock;
-use septet_ledger::{Affairs, Candidacy, Notice, Tenure, handover::Report};
+use septet_ledger::{Affairs, Candidacy, Notice, RosterProof, SiteCard, Tenure, handover::Report};
 use std::{sync::Arc, time::Duration};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -48,7 +48,14 @@ impl Replica {
             report(Report::Established);
         };
         let roster = self.watch_roster(&ctx, &standing, &report);
-        futures::join!(founded, voting, progress, roster, established);
+        futures::join!(
+            report_moves(shared, &report),
+            founded,
+            voting,
+            progress,
+            roster,
+            established
+        );
     }
 
     async fn watch_roster(
@@ -100,6 +107,22 @@ impl Replica {
         commonware_macros::select! {
             _ = logged => tracing::info!("recovery: ticket logged"),
             _ = transfer::present(&ctx, shared, &ticket) => {},
+        }
+    }
+}
+
+/// Shows the warden each stored roster that has other machines than the last, so that a successor
+/// with no state finds its peers.
+async fn report_moves(shared: &Shared, report: &impl Fn(Report)) {
+    let machines = |cards: &[SiteCard]| Vec::from_iter(cards.iter().map(|card| card.site_key));
+    let (mut height, mut told) = (0, machines(&shared.cluster.genesis.sites));
+    loop {
+        let version = shared.stored.after(height).await;
+        height = version.height();
+        let now = machines(&version.state().affairs.roster.sites);
+        if now != told {
+            report(Report::Moved(crate::encode(&RosterProof::of(&version)).into()));
+            told = now;
         }
     }
 }

@@ -218,7 +218,7 @@ impl Folder {
         self.warden_dir().join("withdrawn")
     }
 
-    /// Holds the newest sealed roster that `septet site replace` has fetched, if any.
+    /// Holds the newest sealed roster in which a site has moved, if there is one.
     fn roster_file(&self) -> PathBuf {
         self.0.join("roster.sealed")
     }

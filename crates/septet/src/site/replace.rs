@@ -1,7 +1,7 @@
 //! `septet site replace`: a site stores the cluster's newest roster, after a site has moved.
 //!
-//! A running replica learns that from the log. The file is for a replica that starts with no state
-//! and must find its peers, and for a new machine, whose key the genesis file does not name.
+//! A running site learns that from the log, and stores it by itself. The command is for a new
+//! machine, whose key the genesis file does not name, and for a site that was away too long.
 
 use super::join::ensure_never_ran;
 use crate::{genesis, process::say, roster};

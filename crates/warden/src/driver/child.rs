@@ -23,6 +23,8 @@ use std::{
 };
 
 const MAX_LINE_BYTES: u64 = 4096;
+/// The longest report holds a roster and its proof, in hex.
+const MAX_REPORT_BYTES: u64 = 64 << 10;
 
 /// A dead child's last lines are read within this time, unless it left its pipe to another.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -199,7 +201,7 @@ impl fmt::Display for Ending {
 /// Passes reports on until the pipe closes.
 fn listen(pipe: impl Read, on_report: impl Fn(Report)) -> History {
     let (mut pipe, mut line, mut history) = (BufReader::new(pipe), Vec::new(), History::default());
-    while matches!(pipe.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line), Ok(1..)) {
+    while matches!(pipe.by_ref().take(MAX_REPORT_BYTES).read_until(b'\n', &mut line), Ok(1..)) {
         match serde_json::from_slice(&line) {
             Ok(Report::Voting) => history.has_voted = true,
             Ok(Report::Unfit) => history.is_unfit = true,

@@ -377,6 +377,10 @@ impl Warden {
             Report::Ready(keys) => child.keys = Some(keys),
             Report::Established => self.releases.approve(&self.folder, &child.release),
             Report::Chartered(charter) => self.releases.learn_zone_key(&self.folder, &charter),
+            Report::Moved(proof) => {
+                let learned = self.releases.learn_cards(&self.folder, &proof);
+                learned.unwrap_or_else(|error| warn!("{error:#}"));
+            }
             // Rule: no replica can put off its replacement, so this only brings a turn forward.
             Report::Sealed if self.first_seal_ms.is_none() => {
                 self.folder.set_first_seal_ms(*self.first_seal_ms.insert(unix_ms()));

@@ -7,7 +7,7 @@
 use super::Binary;
 use crate::{Config, Folder, Handout, SiteKey};
 use anyhow::{Context, Result, ensure};
-use septet_ledger::{Charter, Cluster, Problem, ProblemKind, Site};
+use septet_ledger::{Charter, Cluster, Problem, ProblemKind, RosterProof, Site, SiteCard, Tenure};
 use septet_zone::ZoneKey;
 use std::{
     sync::Arc,
@@ -195,6 +195,23 @@ impl Releases {
             folder.set_zone_key(&self.cluster, key)
         });
         kept.unwrap_or_else(|error| warn!("{error:#}"));
+    }
+
+    /// Keeps a sealed roster that a replica shows, if it is newer and a site has moved in it.
+    pub fn learn_cards(&mut self, folder: &Folder, proof: &[u8]) -> Result<()> {
+        let proof: RosterProof = borsh::from_slice(proof).context("a malformed roster")?;
+        let roster = proof.verify(&self.cluster).context("a replica has shown a forged roster")?;
+        let is_news = folder.roster(&self.cluster).ok().flatten().is_none_or(|(known, height)| {
+            let is_known = |card: &SiteCard| known.tenure(&card.site_key) == Tenure::InForce;
+            height < proof.height() && !roster.sites.iter().all(is_known)
+        });
+        // A roster without this machine would make its replicas take another's card for theirs.
+        let tenure = self.good.card().map(|own| roster.tenure(&own.site_key));
+        if is_news && tenure != Some(Tenure::Absent) {
+            folder.set_roster(&self.cluster, &proof)?;
+            self.read_cards(folder)?;
+        }
+        Ok(())
     }
 
     fn read_settings(

@@ -59,9 +59,9 @@ fn a_lost_site_is_replaced_by_a_machine_with_another_key_and_address() {
     new.succeed(&submit());
 
     let warden = move_in(&new, 7);
-    for site in 1..=6 {
-        shell.at(site).succeed(&nth_step(RUNBOOK, "site replace", 1));
-    }
+    let has_noted = |site| cluster.site_dir(site).join("roster.sealed").exists();
+    wait_until("the other sites have noted the move", || (1..=6).all(has_noted));
+    shell.at(1).succeed(&nth_step(RUNBOOK, "site replace", 1));
     shell.succeed(&(step(RUNBOOK, "cluster-file") + " --out clients.json"));
     drop(warden);
     let _warden = new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"));
