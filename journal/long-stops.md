@@ -17,8 +17,20 @@ outages it keeps to small steps, since large batches delay updates and nothing i
 - **Leaders ask for batches as in the first signing:** 2,048 leaves, six at a time. Only batches count towards the six. If blocks
   with updates counted too, a steady trickle of updates would keep every batch out.
 
-At 100,000 names, seven sites on one busy machine, the first signing took 8.8 s. The renewal took 8.0 s beside four clients
-that sent updates, and the apex was valid 0.2 s after the first seal. Before, that took 16.8 s.
+Seven sites shared one machine of 32 cores with other heavy work, so CPU time compares better than wall time. During each renewal
+four clients sent one update after another, and none failed. "Apex" is the time from the first new seal that a site served to a
+valid DNSKEY and NS there.
+
+| | Names | Load average | First signing | Renewal | CPU at a site, first and again | Apex | Updates, median and slowest |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 100,000 | 55 | 9.8 s | 16.9 s | 13.0 s, 17.6 s | 16.8 s | 0.11 s, 0.25 s |
+| Now | 100,000 | 40 | 8.8 s | 8.0 s | 12.6 s, 13.3 s | 0.2 s | 1.0 s, 1.3 s |
+| Now | 100,000 | 165 | 14.1 s | 12.8 s | 11.0 s, 11.3 s | 0.1 s | 1.5 s, 2.0 s |
+| Now | 400,000 | 210 | 77 s | 62 s | 46.1 s, 46.7 s | 0.1 s | 1.9 s, 3.1 s |
+
+Updates wait behind the six batches. With less than one core for each site that took over 2 s, and two honest leaders lost their
+turns for being slow. We tried going down to two batches once the oldest had waited half a second. At a load of 165 the renewal
+then took 22.9 s, and updates were no faster (1.6 s, 2.5 s), so we took that out again.
 
 ## What to answer meanwhile
 
@@ -39,5 +51,5 @@ quorum goes on serving what it has. That alone would not have closed the third o
 started has not yet seen its peers' seals. So until it has caught up with the peers in reach, it assumes that they have one of
 today.
 
-The check is a comparison of three numbers for each signature that is copied. The time reaches the query threads in the view
-that they load anyway.
+The time reaches the query threads in the view that they load anyway, so there is no new lock, allocation or clock. Under
+cachegrind, a signed referral or denial took 6,064 instructions before and 6,128 after.
