@@ -39,7 +39,7 @@ All checkers of the random runs apply, and these were added to both:
 | Question | Options | Chosen |
 |---|---|---|
 | "Five sites at one step" | In the same instant, or each at its own copy of the step | Each at its own, named by operation, folder and count. In the same instant the sites are at different steps, so none of the five need be in the window. The same instant is kept for all four. |
-| Second faults | Every pair of steps, or one drawn for each first fault | One drawn. A recovery has hundreds of steps, so all pairs would be millions of runs. `--round` draws others. |
+| Second faults | Every pair of steps, or one drawn for each first fault | One drawn. A recovery has hundreds of steps, so all pairs would be millions of runs. `--round` draws others. After a kill before a directory's flush, each of the next twelve steps is tried. |
 | Steps of votes and blocks | Every sequel, or a sample | Every step gets each fault. One in eleven also gets the sequels, except in the rotation, where all do. These steps repeat in each view. |
 | What counts as stored | What the replica reports, or what its loader finds | The loader, on a copy of the durable part of the disk. A replica that is wrong about its flushes would otherwise excuse itself. |
 | New random faults | Into the old list, or with dice of their own | Their own, so that each seed that once showed a bug keeps its faults. |
@@ -56,6 +56,12 @@ The search first missed the real stalled fetch, while that was still in the code
 the planted one. It reached the very state, with five sites behind an image that two had written. But
 the small zone fitted one chunk, which arrived before any source had dropped out. With chunks of 2 kB,
 and lost disks drawn mostly among the victims, two of the four cases at that step found it.
+
+## What it found
+
+| Case | Bug | Fix |
+|---|---|---|
+| `founding/one/kill/6/second-fault/8` | A replica that was killed just after its stamp's rename found the stamp at its next start, and noted that it had run. A loss of power then took the stamp, and left it unfit. Reading the steps suggested this; the enumerated second faults were added to show it | The folder is flushed before that note |
 
 ## Not covered
 

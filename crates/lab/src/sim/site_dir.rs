@@ -60,8 +60,10 @@ pub fn marked(machine: &Machine) -> Option<u64> {
 
 fn overwrite(warden: &Arc<Life>, path: &str) -> io::Result<()> {
     let mut file = warden.handle(path)?;
-    file.write(&vec![0; file.size()? as usize])?;
-    file.flush()
+    match file.write(&vec![0; file.size()? as usize]).and_then(|()| file.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+        written => written,
+    }
 }
 
 fn remove(warden: &Life, dir: &str, name: &str) -> io::Result<()> {

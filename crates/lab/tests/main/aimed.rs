@@ -65,6 +65,22 @@ fn the_surveys_have_the_steps_that_matter() {
     }
 }
 
+/// A founder that is killed between its stamp's rename and the flush finds the stamp at its next
+/// start. It must flush it before it notes that it has run, or a loss of power makes it unfit.
+#[test]
+fn a_stamp_that_was_never_flushed_costs_no_incarnation() {
+    let search = Search::new(&[Scenario::Founding], 0, None).unwrap();
+    let steps = search.steps(Scenario::Founding, Victims::One);
+    let flush = 1 + steps.iter().position(|step| step == "Rename data/1/stamp.new").unwrap();
+    let is_wanted = |case: &Case| case.step == flush && case.second_step.is_some();
+    let mut outcomes = Vec::new();
+    search.sweep(search.cases().into_iter().filter(is_wanted), |case, outcome| {
+        outcomes.push((case.to_string(), outcome.violation));
+        true
+    });
+    assert!(!outcomes.is_empty() && outcomes.iter().all(|it| it.1.is_none()), "{outcomes:#?}");
+}
+
 /// Searches the `wanted` cases of `scenario` for one that breaks `promise` with `words`, and that
 /// keeps every promise without the bug.
 fn expect_found(

@@ -53,6 +53,8 @@ pub fn open_secrets_on(
             .with_context(|| format!("cannot write to {}", data.display()))?;
     }
     if !has_run {
+        // An earlier run may have been killed between the stamp's rename and this flush.
+        files.flush_dir(data).with_context(|| format!("cannot flush {}", data.display()))?;
         keyring.set_mark(Default::default())?;
     }
     Ok(vault)
@@ -92,6 +94,5 @@ fn write_stamp(files: &dyn FileSystem, data: &Path, stamp: &str) -> io::Result<(
     let mut file = files.create(&draft)?;
     file.write(stamp.as_bytes())?;
     file.flush()?;
-    files.rename(&draft, &data.join(STAMP))?;
-    files.flush_dir(data)
+    files.rename(&draft, &data.join(STAMP))
 }

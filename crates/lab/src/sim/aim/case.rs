@@ -63,6 +63,9 @@ pub enum Sequel {
     LongOutage,
 }
 
+/// A start takes fewer steps than this until the runtime has flushed all that it found.
+const START_STEPS: usize = 12;
+
 /// One run of the search. Its name reads like `handover/five/power-loss/120/peace`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Case {
@@ -76,6 +79,9 @@ pub struct Case {
     pub step: usize,
     /// And then.
     pub sequel: Sequel,
+    /// The second fault is a loss of power after exactly so many steps, and is not drawn. The name
+    /// then ends like `second-fault/8`.
+    pub second_step: Option<usize>,
 }
 
 impl Victims {
@@ -124,6 +130,15 @@ impl Case {
         let is_routine = target.is_routine() && self.scenario != Scenario::Rotation;
         is_wanted && self.harm.can_strike(target.op) && (is_plain || !is_routine || one_in(11))
     }
+
+    /// This case and its variants. A kill just before a directory's flush leaves a name that looks
+    /// durable and is not, so power is then also lost at each step of the next start in turn.
+    pub(super) fn with_variants(self, target: &Step) -> impl Iterator<Item = Self> + use<> {
+        let leaves_a_name = self.harm == Harm::Kill && target.op == Op::FlushDir;
+        let is_varied = leaves_a_name && self.victims == Victims::One && !target.is_routine();
+        let steps = (0..if is_varied { START_STEPS } else { 0 }).map(Some);
+        [None].into_iter().chain(steps).map(move |second_step| Self { second_step, ..self })
+    }
 }
 
 fn name(value: impl ValueEnum) -> String {
@@ -145,8 +160,9 @@ impl fmt::Display for Scenario {
 
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { scenario, victims, harm, step, sequel } = *self;
-        write!(f, "{scenario}/{}/{}/{step}/{}", name(victims), name(harm), name(sequel))
+        let Self { scenario, victims, harm, step, sequel, second_step } = *self;
+        write!(f, "{scenario}/{}/{}/{step}/{}", name(victims), name(harm), name(sequel))?;
+        second_step.map_or(Ok(()), |step| write!(f, "/{step}"))
     }
 }
 
@@ -154,15 +170,18 @@ impl FromStr for Case {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let parts = <[&str; 5]>::try_from(Vec::from_iter(text.split('/'))).ok();
-        let [scenario, victims, harm, step, sequel] =
-            parts.context("write it like handover/five/power-loss/120/peace")?;
+        let parts = Vec::from_iter(text.split('/'));
+        let (&[scenario, victims, harm, step, sequel], rest) = parts
+            .split_first_chunk()
+            .filter(|(_, rest)| rest.len() <= 1)
+            .context("write it like handover/five/power-loss/120/peace")?;
         Ok(Self {
             scenario: value(scenario)?,
             victims: value(victims)?,
             harm: value(harm)?,
             step: step.parse()?,
             sequel: value(sequel)?,
+            second_step: rest.first().map(|step| step.parse()).transpose()?,
         })
     }
 }

@@ -62,8 +62,10 @@ impl Search {
             for (&victims, (step, target)) in pairs(all_victims, survey.targets.iter().enumerate())
             {
                 for (&harm, &sequel) in pairs(Harm::value_variants(), Sequel::value_variants()) {
-                    let case = Case { scenario, victims, harm, step, sequel };
-                    cases.extend(case.is_searched(target).then_some(case));
+                    let case = Case { scenario, victims, harm, step, sequel, second_step: None };
+                    if case.is_searched(target) {
+                        cases.extend(case.with_variants(target));
+                    }
                 }
             }
         }

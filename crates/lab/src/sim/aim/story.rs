@@ -125,9 +125,15 @@ impl Aim {
     /// A loss of power is drawn most often, since it shows what the first fault left unflushed.
     async fn strike_again(&self, world: &World, case: &Case, dice: &mut Dice) {
         let any = *Harm::value_variants().choose(dice).expect("it has some");
-        let strike = draw_strike(if dice.random_ratio(2, 3) { Harm::PowerLoss } else { any }, dice);
+        let is_drawn = case.second_step.is_none();
+        let mut strike = draw_strike(
+            if is_drawn && dice.random_ratio(1, 3) { any } else { Harm::PowerLoss },
+            dice,
+        );
+        strike.tears &= is_drawn;
         let most = *RECOVERY_STEPS.choose(dice).expect("it has some");
-        let (steps, deadline) = (dice.random_range(0..most), world.time.now() + RECOVERY_TIME);
+        let steps = case.second_step.unwrap_or_else(|| dice.random_range(0..most));
+        let deadline = world.time.now() + RECOVERY_TIME;
         tracing::info!(steps, "a second fault is aimed");
         self.arm(world, case.victims, strike, |_| Cue::After(steps));
         while self.trap.sprung_at().is_none() {
