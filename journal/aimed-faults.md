@@ -62,6 +62,7 @@ and lost disks drawn mostly among the victims, two of the four cases at that ste
 | Case | Bug | Fix |
 |---|---|---|
 | `founding/one/kill/6/second-fault/8` | A replica that was killed just after its stamp's rename found the stamp at its next start, and noted that it had run. A loss of power then took the stamp, and left it unfit. Reading the steps suggested this; the enumerated second faults were added to show it | The folder is flushed before that note |
+| Seed 126, an outage of 65 s | Voters stop at 256 unsealed blocks. The views that failed meanwhile made the ordering timeouts eight times as long, so after the outage one hostile leader held updates up for over 2 s | Such views do not count |
 
 ## Not covered
 

@@ -241,7 +241,10 @@ impl<E: Runtime> Inner<E> {
 
     fn view_ended(&self, round: Round, has_block: bool) {
         tracing::debug!(%round, leader = self.leaders.of(round), has_block, "a turn has ended");
-        self.patience.view_ended(self.ctx.current());
+        // A view that fails while the voters wait for the signers needs no longer timeout.
+        if self.awaited_seal(round).is_none() {
+            self.patience.view_ended(self.ctx.current());
+        }
         self.stopwatch.lock().turn_ended(
             turn(round),
             self.leaders.of(round),
@@ -274,11 +277,17 @@ impl<E: Runtime> Inner<E> {
         }
     }
 
-    async fn wait_for_signers(&self, round: Round) {
+    /// If ordering is too far ahead of the signers: the height that they must seal beyond.
+    fn awaited_seal(&self, round: Round) -> Option<u64> {
         let finalized = self.blocks.finalized_height(round.epoch().get()).unwrap_or(0);
+        let height = finalized.saturating_sub(MAX_UNSEALED_BLOCKS);
         // Nothing can be sealed before the key is made.
-        if self.shared.sealed.height() > 0 {
-            self.shared.sealed.after(finalized.saturating_sub(MAX_UNSEALED_BLOCKS)).await;
+        (1..=height).contains(&self.shared.sealed.height()).then_some(height)
+    }
+
+    async fn wait_for_signers(&self, round: Round) {
+        if let Some(height) = self.awaited_seal(round) {
+            self.shared.sealed.after(height).await;
         }
     }
 }
