@@ -3,7 +3,7 @@
 //! This is the public half of DESIGN.md's resharing (section 4), a function of the log alone.
 //! Key generation is the first resharing. Every later one is opened by a ticket.
 
-use crate::{Candidacy, Charter, Cluster, Member, Notice, Roster, Schedule, Site, Statement};
+use crate::{Charter, Cluster, Member, Notice, Roster, Schedule, Site, Statement};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_threshold::{Dealing, OneTimeKey, Resharing, Sharing};
 use septet_zone::ZoneKey;
@@ -115,16 +115,7 @@ impl Affairs {
         let card = self.roster.card(site)?;
         let open = |number| self.open.as_ref().filter(|open| open.resharing.number == number);
         match said {
-            Statement::Ticket(Candidacy { member: new, .. }) => {
-                self.zone_key(cluster)?;
-                // Rule: quorums count sites, so no key may stand for two of them.
-                let newest = self.incarnations().all(|(other, known)| {
-                    let is_rival = other == site && !self.roster.is_outgoing(known);
-                    known.identity != new.identity
-                        && (!is_rival || known.incarnation < new.incarnation)
-                });
-                self.roster.ticket_key(site).filter(|_| newest)
-            }
+            Statement::Ticket(new) => self.zone_key(cluster).and(self.expects_ticket(site, new)),
             Statement::PeriodKeys { identity, index, .. } => {
                 self.period.as_ref()?;
                 let queue = self.roster.key_queue(self.member(site, identity)?);
@@ -148,26 +139,30 @@ impl Affairs {
         }
     }
 
-    /// Acts on a finalized notice. One that is forged, late or repeated changes nothing.
-    pub(crate) fn take(&mut self, cluster: &Cluster, notice: &Notice, time_ms: u64) {
-        let site = notice.site;
-        let signer = self.expects(cluster, site, &notice.statement);
-        if !signer.is_some_and(|key| notice.is_signed_by(cluster, &key)) {
+    /// Whether the log has use for `notice`, and it is genuine and sound. Only such a notice may
+    /// take the place of another that waits for a leader.
+    pub(crate) fn is_acceptable(&self, cluster: &Cluster, notice: &Notice) -> bool {
+        let signer = self.expects(cluster, notice.site, &notice.statement);
+        signer.is_some_and(|key| notice.is_signed_by(cluster, &key))
+            && match &notice.statement {
+                Statement::Ticket(new) => self.is_sound_ticket(cluster, notice.site, new),
+                Statement::PeriodKeys { keys, .. } => keys.is_valid(),
+                _ => true,
+            }
+    }
+
+    /// Acts on a notice of the block at `height`. One that is forged, late or repeated changes nothing.
+    pub(crate) fn take(&mut self, cluster: &Cluster, notice: &Notice, height: u64, time_ms: u64) {
+        if !self.is_acceptable(cluster, notice) {
             return;
         }
+        let site = notice.site;
         match &notice.statement {
-            Statement::Ticket(new) if new.is_valid(&cluster.id, site) => {
-                let roster = Arc::make_mut(&mut self.roster);
-                if roster.waiting.is_empty() {
-                    roster.waiting_since_ms = time_ms;
-                }
-                roster.waiting.insert(site, new.member);
-            }
-            Statement::PeriodKeys { identity, keys, .. } if keys.is_valid() => {
+            Statement::Ticket(new) => self.take_ticket(site, new, height, time_ms),
+            Statement::PeriodKeys { identity, keys, .. } => {
                 let member = *self.member(site, identity).expect("expected above");
                 Arc::make_mut(&mut self.roster).key_queue_mut(&member).push(*keys);
             }
-            Statement::Ticket(_) | Statement::PeriodKeys { .. } => {}
             Statement::Dealing { dealing, .. } => {
                 let open = self.open_mut();
                 open.dealt.insert(site);
@@ -183,7 +178,7 @@ impl Affairs {
                     open.good.push(*dealer);
                 }
                 if open.good.len() > cluster.faults() {
-                    self.begin_period(time_ms);
+                    self.begin_period(height, time_ms);
                 }
             }
             Statement::Witness(_) => {
@@ -197,7 +192,7 @@ impl Affairs {
         Arc::make_mut(self.open.as_mut().expect("the notice names an open resharing"))
     }
 
-    fn begin_period(&mut self, time_ms: u64) {
+    fn begin_period(&mut self, height: u64, time_ms: u64) {
         let open = self.open.take().expect("the last acknowledgment names an open resharing");
         let dealing_of = |site: &Site| (*site, Dealing::clone(&open.dealings[site].0));
         let dealings: Vec<_> = open.good.iter().map(dealing_of).collect();
@@ -205,10 +200,10 @@ impl Affairs {
         let Ok(sharing) = open.resharing.combine(&dealings) else { return };
 
         let roster = Arc::make_mut(&mut self.roster);
-        for (card, next) in roster.sites.iter_mut().zip(&open.next) {
-            card.member = *next;
-            if roster.waiting.get(&card.id).is_some_and(|new| new.identity == next.identity) {
-                roster.waiting.remove(&card.id);
+        for (site, next) in (1..).zip(&open.next) {
+            let old = std::mem::replace(&mut roster.card_mut(site).member, *next);
+            if old.identity != next.identity {
+                roster.void_tickets(site, height);
             }
         }
         roster.waiting_since_ms = time_ms;

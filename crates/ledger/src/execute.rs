@@ -171,7 +171,7 @@ impl Ledger {
         let steady_ms = self.progress.clock.steady_ms;
 
         for notice in &block.notices {
-            self.affairs.take_notice(&self.cluster, notice, steady_ms);
+            self.affairs.take_notice(&self.cluster, notice, block.height, steady_ms);
         }
         self.affairs.tick(&self.cluster, block.height, steady_ms);
         if self.progress.renewal.whole

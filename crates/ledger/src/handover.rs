@@ -40,7 +40,8 @@ pub enum Report {
     Sealed,
     /// It has a version from which it can answer queries.
     Loaded,
-    /// It follows its peers closely, and wants a ticket for these keys.
+    /// It follows its peers closely, and wants a ticket for these keys. It asks again, with a later
+    /// seal, whenever that ticket has become void.
     Ready(Candidacy),
     /// The roster of its stored version names this other incarnation on this machine. A pending
     /// machine has none, and reports 0.
@@ -49,7 +50,7 @@ pub enum Report {
     Active,
     /// That roster has another machine for the site, and this one is not pending either.
     Replaced,
-    /// The log knows another incarnation of the site with this number, which is not below its own.
+    /// The roster names another incarnation of the site with this number, which is not below its own.
     Superseded(u64),
     /// No roster has named it or ever can: its number is too far above this one, which the log has.
     OutOfRange(u64),

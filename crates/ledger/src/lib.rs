@@ -10,6 +10,7 @@ mod books;
 mod charter;
 mod clock;
 mod cluster;
+mod encoded;
 mod execute;
 mod genesis;
 pub mod handover;
@@ -29,6 +30,7 @@ mod schedule;
 mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod tickets;
 pub mod update;
 mod version;
 
@@ -51,6 +53,7 @@ pub use roster::{Member, Roster, Site};
 pub use roster_proof::RosterProof;
 pub use schedule::{Gravity, Schedule};
 pub use status::{Phase, Status, Traffic};
+pub use tickets::MAX_INCARNATION_STEP;
 pub use version::{State, Step, Summary, Unsealed, Unsound, Version};
 
 /// Hashes the encoding of `value`, apart from every other `purpose`.

@@ -4,7 +4,7 @@ use crate::{Cluster, Member, PeriodKeys, Site};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use septet_threshold::Dealing;
-use septet_zone::{ZoneKey, trie::Hash};
+use septet_zone::{Seal, ZoneKey, trie::Hash};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -58,22 +58,29 @@ pub enum Statement {
 ///
 /// No key may stand for two sites. Without that word a hostile warden could copy the identity from
 /// another site's ticket into its own, and so keep that site from recovering.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Candidacy {
     /// The keys.
     pub member: Member,
     /// By the identity among them.
     #[serde(with = "hex")]
     pub consent: [u8; 64],
+    /// The newest seal that it has stored. It dates the ticket, and only the ledger can verify it.
+    #[serde(with = "crate::encoded")]
+    pub seal: Box<Seal>,
 }
 
 impl Candidacy {
     /// `identity` is the secret half of the member's.
-    pub fn sign(cluster: &Hash, site: Site, member: Member, identity: &SigningKey) -> Self {
+    pub fn sign(
+        cluster: &Hash,
+        site: Site,
+        member: Member,
+        identity: &SigningKey,
+        seal: &Seal,
+    ) -> Self {
         let consent = identity.sign(&Self::signed_bytes(cluster, site, &member)).to_bytes();
-        Self { member, consent }
+        Self { member, consent, seal: seal.clone().into() }
     }
 
     /// Whether the keys are sound, and their holder means them for `site`.

@@ -60,7 +60,7 @@ impl Roster {
 
     /// Whether `member` runs on a machine whose replacement has a ticket. Each machine numbers its
     /// own incarnations, since a hostile warden may have used the numbers up.
-    pub(crate) fn is_outgoing(&self, member: &Member) -> bool {
+    fn is_outgoing(&self, member: &Member) -> bool {
         self.pending.as_ref().is_some_and(|pending| pending.outgoing == Some(member.identity))
     }
 
@@ -84,16 +84,27 @@ impl Affairs {
         switched.as_ref().unwrap_or(self).expects(cluster, notice.site, &notice.statement)
     }
 
+    /// Whether the log has use for `notice` now, and it is genuine and sound.
+    pub fn accepts(&self, cluster: &Cluster, notice: &Notice) -> bool {
+        self.switched_by(cluster, notice).as_ref().unwrap_or(self).is_acceptable(cluster, notice)
+    }
+
     /// Acts on a finalized notice, and moves the pending replacement on.
-    pub(crate) fn take_notice(&mut self, cluster: &Cluster, notice: &Notice, time_ms: u64) {
+    pub(crate) fn take_notice(
+        &mut self,
+        cluster: &Cluster,
+        notice: &Notice,
+        height: u64,
+        time_ms: u64,
+    ) {
         match self.switched_by(cluster, notice) {
             Some(mut switched) => {
-                switched.take(cluster, notice, time_ms);
+                switched.take(cluster, notice, height, time_ms);
                 if switched.roster.waiting.contains_key(&notice.site) {
                     *self = switched;
                 }
             }
-            None => self.take(cluster, notice, time_ms),
+            None => self.take(cluster, notice, height, time_ms),
         }
         self.complete_replacement();
     }

@@ -1,6 +1,6 @@
 //! Who is in force.
 
-use crate::{Genesis, KeyQueue, Pending, SiteCard, operators::Operator};
+use crate::{Genesis, KeyQueue, Pending, SiteCard, operators::Operator, tickets::TicketLimits};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -43,6 +43,8 @@ pub struct Roster {
     pub operators: Vec<Operator>,
     /// By identity: the keys that each incarnation has logged for later resharings.
     pub(crate) key_queues: BTreeMap<[u8; 32], KeyQueue>,
+    /// By site key: what its next ticket must meet.
+    pub(crate) ticket_limits: BTreeMap<[u8; 32], TicketLimits>,
 }
 
 impl Roster {
@@ -54,6 +56,7 @@ impl Roster {
             sites: genesis.sites.clone(),
             waiting: BTreeMap::new(),
             waiting_since_ms: 0,
+            ticket_limits: BTreeMap::new(),
             pending: None,
             operators: genesis.operators.clone(),
         }

@@ -12,7 +12,7 @@ use ed25519_dalek::SigningKey;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 use septet_threshold::{Batch, Committed, OneTimeSecret, Share};
-use septet_zone::{Owner, ZoneKey, import};
+use septet_zone::{Owner, Seal, ZoneKey, import};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -244,10 +244,12 @@ impl Log {
         )
     }
 
-    /// With the member's consent, if its identity is one that [`Self::keys`] made.
+    /// With the newest seal, and the member's consent if its identity is one that [`Self::keys`] made.
     pub fn candidacy(&self, site: Site, member: Member) -> Candidacy {
         let identity = self.keys.identities.get(&member.identity).cloned();
-        Candidacy::sign(&self.cluster.id, site, member, &identity.unwrap_or(site_key(site)))
+        let blank = Seal { claim: Default::default(), signature: [0; 64] };
+        let seal = self.versions.last().map_or(&blank, |last| last.0.seal());
+        Candidacy::sign(&self.cluster.id, site, member, &identity.unwrap_or(site_key(site)), seal)
     }
 
     /// Approved by `o1` and `o2`, and if need be by the administrators of sites 1 to 3, for a minute.

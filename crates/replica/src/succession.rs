@@ -9,7 +9,10 @@ use crate::{
     watched::Watched,
 };
 use commonware_runtime::Clock;
-use septet_ledger::{Affairs, Candidacy, Notice, RosterProof, SiteCard, Tenure, handover::Report};
+use septet_ledger::{
+    Affairs, Candidacy, MAX_INCARNATION_STEP, Notice, RosterProof, SiteCard, Statement, Tenure,
+    handover::Report,
+};
 use std::{sync::Arc, time::Duration};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -72,8 +75,8 @@ impl Replica {
         report(Report::Sealed);
         shared.caught_up.until(|caught_up| *caught_up).await;
         report(Report::Loaded);
-        let mut height = 0;
-        let mut unannounced = self.keyring.first_keys(shared.incarnation);
+        let (mut height, mut asked_with) = (0, None);
+        let keys = self.keyring.first_keys(shared.incarnation);
         loop {
             // Without a quorum no new version comes, and the peers may have been slow to answer.
             let version = commonware_macros::select! {
@@ -88,24 +91,40 @@ impl Replica {
                 standing.iter().cloned().for_each(report);
                 told.set(standing.clone());
             }
-            if let ([Report::ActiveIs(_)], Some(member)) = (&standing[..], unannounced)
+            // It asks once in each run, and again if the log has no use for that ticket any more.
+            let affairs = &version.state().affairs;
+            let needs_ticket = asked_with
+                .is_none_or(|seal| is_void(shared, affairs, seal) && !is_known(shared, affairs));
+            if let ([Report::ActiveIs(_)], Some(member)) = (&standing[..], keys)
+                && needs_ticket
                 && is_close_behind(ctx, shared).await
             {
                 let (cluster, identity) = (&shared.cluster.id, self.keyring.identity());
-                report(Report::Ready(Candidacy::sign(cluster, shared.site, member, identity)));
-                unannounced = None;
+                report(Report::Ready(Candidacy::sign(
+                    cluster,
+                    shared.site,
+                    member,
+                    identity,
+                    version.seal(),
+                )));
+                asked_with = Some(height);
             }
         }
     }
 
-    /// Hands `ticket` to every peer, again and again until a stored version shows it on the log.
+    /// Hands `ticket` to every peer, again and again until a stored version shows it logged or void.
     pub async fn present(&self, ctx: impl Runtime, ticket: Notice) {
         let (shared, ctx) = (&self.shared, Clocked::steady(ctx, self.uptime.clone()));
-        let is_logged = |affairs: &Affairs| is_known(shared, affairs);
-        let logged =
-            shared.stored.until(|v| v.as_ref().is_some_and(|v| is_logged(&v.state().affairs)));
+        let Statement::Ticket(Candidacy { seal, .. }) = &ticket.statement else { return };
+        let is_settled = |affairs: &Affairs| {
+            is_known(shared, affairs) || is_void(shared, affairs, seal.claim.height)
+        };
+        let settled = shared.stored.wait(|v| v.clone().filter(|v| is_settled(&v.state().affairs)));
         commonware_macros::select! {
-            _ = logged => tracing::info!("recovery: ticket logged"),
+            version = settled => match is_known(shared, &version.state().affairs) {
+                true => tracing::info!("recovery: ticket logged"),
+                false => tracing::info!("recovery: ticket void"),
+            },
             _ = transfer::present(&ctx, shared, &ticket) => {},
         }
     }
@@ -131,19 +150,22 @@ fn is_known(shared: &Shared, affairs: &Affairs) -> bool {
     affairs.incarnations().any(|(_, member)| member.identity == shared.identity)
 }
 
+/// Whether the log would refuse a ticket of this machine whose seal has this height.
+fn is_void(shared: &Shared, affairs: &Affairs, seal_height: u64) -> bool {
+    seal_height < affairs.roster.min_seal_height(&shared.card().site_key)
+}
+
 fn standing(shared: &Shared, affairs: &Affairs) -> Vec<Report> {
-    // Each machine numbers its own incarnations, and a pending one has none in force.
     let site_key = shared.card().site_key;
-    let card = affairs.roster.card(shared.site).filter(|card| card.site_key == site_key);
-    let in_force = card.map_or(0, |card| card.member.incarnation);
-    let numbers = affairs.incarnations_of(&site_key).map(|member| member.incarnation);
-    let newest = numbers.fold(in_force, u64::max);
+    let in_force = affairs.roster.active_number(&site_key);
     if shared.is_in(&affairs.roster) {
         vec![Report::Active]
     } else if affairs.roster.tenure(&site_key) == Tenure::Absent {
         vec![Report::Replaced]
-    } else if newest >= shared.incarnation && !is_known(shared, affairs) {
-        vec![Report::ActiveIs(in_force), Report::Superseded(newest)]
+    } else if shared.incarnation <= in_force {
+        vec![Report::ActiveIs(in_force), Report::Superseded(in_force)]
+    } else if shared.incarnation - in_force > MAX_INCARNATION_STEP {
+        vec![Report::ActiveIs(in_force), Report::OutOfRange(in_force)]
     } else {
         vec![Report::ActiveIs(in_force)]
     }

@@ -40,11 +40,14 @@ impl Behaviour for ForgeNotices {
 }
 
 fn tickets(scene: &Scene) -> Vec<Notice> {
+    let Some(sealed) = scene.sealed() else { return Vec::new() };
     let ticket = |card: &septet_ledger::SiteCard| {
         let identity = ed25519_dalek::SigningKey::from_bytes(&[card.id; 32]);
-        let public = identity.verifying_key().to_bytes();
-        let member = Member { incarnation: 1 << 40, identity: public, ..card.member };
-        let candidacy = Candidacy::sign(&scene.cluster().id, card.id, member, &identity);
+        let (incarnation, public) =
+            (card.member.incarnation + 100, identity.verifying_key().to_bytes());
+        let member = Member { incarnation, identity: public, ..card.member };
+        let candidacy =
+            Candidacy::sign(&scene.cluster().id, card.id, member, &identity, sealed.seal());
         scene.notice(card.id, Statement::Ticket(candidacy))
     };
     scene.head().1.roster.sites.iter().map(ticket).collect()

@@ -282,7 +282,7 @@ impl Warden {
                 };
                 tracing::info!(site, "a ticket is signed");
                 process.incarnation.has_ticket.set(true);
-                let (cluster, ticket) = (&world.setup.cluster.id, Statement::Ticket(*keys));
+                let (cluster, ticket) = (&world.setup.cluster.id, Statement::Ticket(keys.clone()));
                 process.present(Notice::sign(cluster, site, ticket, &self.key));
             }
             Action::MarkActive(number) => _ = Chore::MarkActive(number).carry_out(&run.life),
@@ -324,8 +324,8 @@ impl Warden {
         for heard in process.hear() {
             match heard {
                 Ok(report) => {
-                    if let handover::Report::Ready(keys) = report {
-                        child.candidacy = Some(keys);
+                    if let handover::Report::Ready(keys) = &report {
+                        child.candidacy = Some(keys.clone());
                     }
                     run.events.extend(Report::of(&report).map(|it| Event::Report(number, it)));
                 }

@@ -41,10 +41,10 @@ pub struct Heritage {
     /// The number of the last key period.
     pub period: u64,
     /// Its public side.
-    #[serde(with = "encoded")]
+    #[serde(with = "crate::encoded")]
     pub sharing: Sharing,
     /// Those of f + 1 survivors. A draft has fewer.
-    #[serde(with = "encoded")]
+    #[serde(with = "crate::encoded")]
     pub dealings: Vec<(Site, Dealing)>,
 }
 
@@ -117,23 +117,5 @@ impl Genesis {
         let sharing = resharing.combine(&dealings);
         let sharing = sharing.map_err(|error| InvalidGenesis(format!("its dealings: {error}")))?;
         Ok(Some(Period { number, sharing, resharing, dealings }))
-    }
-}
-
-/// Borsh as hex, for what nobody can check by eye.
-mod encoded {
-    use borsh::{BorshDeserialize, BorshSerialize};
-    use serde::{Deserializer, Serializer, de::Error};
-
-    pub fn serialize<S: Serializer>(value: &impl BorshSerialize, to: S) -> Result<S::Ok, S::Error> {
-        hex::serialize(crate::books::encode(value), to)
-    }
-
-    pub fn deserialize<'de, D, T>(from: D) -> Result<T, D::Error>
-    where
-        D: Deserializer<'de>,
-        T: BorshDeserialize,
-    {
-        borsh::from_slice(&hex::deserialize::<_, Vec<u8>>(from)?).map_err(Error::custom)
     }
 }

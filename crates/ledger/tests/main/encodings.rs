@@ -3,7 +3,7 @@
 use crate::execution::{add, run};
 use bytes::Bytes;
 use septet_ledger::{Block, Candidacy, Member, Notice, Statement, testing::Log};
-use septet_zone::ZoneKey;
+use septet_zone::{Seal, ZoneKey};
 
 fn encoded(value: &impl borsh::BorshSerialize) -> String {
     hex::encode(borsh::to_vec(value).unwrap())
@@ -18,8 +18,9 @@ fn statements_are_pinned() {
         one_time_key: [0xbb; 32],
         voting_key: [0xaa; 32],
     };
-    let ticket = Statement::Ticket(Candidacy { member, consent: [0xaa; 64] });
-    assert_eq!(encoded(&ticket), format!("000200000000000000{a}{b}{a}{a}{a}"));
+    let seal = Box::new(Seal { claim: Default::default(), signature: [0xbb; 64] });
+    let ticket = Statement::Ticket(Candidacy { member, consent: [0xaa; 64], seal: seal.clone() });
+    assert_eq!(encoded(&ticket), format!("000200000000000000{a}{b}{a}{a}{a}{}", encoded(&seal)));
     let key = Statement::PeriodKeys { identity: [0xaa; 32], index: 3, keys: member.period_keys() };
     assert_eq!(encoded(&key), format!("01{a}0300000000000000{b}{a}"));
     let acknowledgment = Statement::Acknowledgment { resharing: 9, dealer: 5, digest: [0xbb; 32] };

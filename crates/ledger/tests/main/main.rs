@@ -11,5 +11,6 @@ mod replacement;
 mod rescue;
 mod resharing;
 mod schedule;
+mod tickets;
 mod update;
 mod versions;

@@ -77,11 +77,11 @@ fn a_cancelled_card_never_takes_over_even_from_an_open_resharing() {
 #[test]
 fn a_replaced_wardens_tickets_are_void_even_those_that_wait() {
     let mut log = Log::serving(1, 1);
-    let greedy = log.keys.member(u64::MAX);
+    let greedy = log.keys.member(1 + septet_ledger::MAX_INCARNATION_STEP);
     log.post([log.ticket(3, greedy)]);
     reshare(&mut log);
 
-    // Site 3's warden has used the numbers up. Site 4's has a ticket in an open resharing.
+    // Site 3's warden has raised its number as far as it can. Site 4's has a ticket in an open resharing.
     for site in [3, 4] {
         let (waiting, late) = (log.keys.member(9), log.keys.member(10));
         log.post([log.ticket(site, waiting)]);

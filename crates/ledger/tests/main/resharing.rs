@@ -8,7 +8,7 @@ use septet_zone::ZoneKey;
 use std::sync::Arc;
 
 #[track_caller]
-fn assert_void(log: &mut Log, notice: Notice) {
+pub fn assert_void(log: &mut Log, notice: Notice) {
     let before = log.affairs().clone();
     log.post([notice]);
     assert!(log.affairs().is_same(&before));
@@ -192,7 +192,7 @@ fn a_ticket_needs_a_rising_counter_and_sound_keys_of_its_own() {
     let in_force = |site| log.affairs().roster.card(site).unwrap().member.identity;
     let tickets = [
         log.ticket(1, Member { incarnation: 1, ..member }),
-        log.ticket(2, Member { incarnation: 5, ..member }),
+        log.ticket(1, Member { incarnation: 2 + septet_ledger::MAX_INCARNATION_STEP, ..member }),
         log.ticket(1, Member { identity: in_force(1), ..member }),
         log.ticket(1, Member { identity: in_force(7), ..member }),
         log.ticket(1, Member { identity: waiting.identity, ..member }),

@@ -175,7 +175,7 @@ impl Intake {
         let (affairs, cluster) = (shared.head.with(|head| head.affairs.clone()), &shared.cluster);
         let signer = affairs.signer_of(cluster, &notice);
         let fits = borsh::object_length(&notice).is_ok_and(|bytes| bytes <= NOTICE_BYTES);
-        let genuine = fits && signer.is_some_and(|key| notice.is_signed_by(cluster, &key));
+        let genuine = fits && affairs.accepts(cluster, &notice);
         if genuine {
             // A flood of tickets from a site's old machine must not displace its new machine's.
             let is_new = signer.is_some_and(|key| affairs.roster.tenure(&key) == Tenure::Pending);

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tracing::{info, warn};
 
 /// The most by which one report raises the numbers, so that no liar can use them up.
-pub const MAX_NUMBER_JUMP: u64 = 1 << 24;
+pub const MAX_NUMBER_JUMP: u64 = septet_ledger::MAX_INCARNATION_STEP;
 
 /// With a ticket and a quorum, a handover takes a few seconds. After this long the active replica
 /// is restarted, since it may be withholding the one vote that is missing.
