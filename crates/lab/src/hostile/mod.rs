@@ -36,6 +36,7 @@ mod withhold;
 
 pub use forge_referral::FORGED_ADDRESS;
 pub use forge_updates::{FORGED_LABEL, forged_update};
+pub(crate) use letter::in_epoch;
 pub use plan::{Attack, Plan, Role};
 
 use bytes::Bytes;
@@ -179,6 +180,11 @@ impl Hostile {
         lock(&self.state).registrar = Some(Arc::new(registrar));
     }
 
+    /// The replica from within, while it runs.
+    pub fn inside(&self) -> Option<Arc<Inside>> {
+        lock(&self.state).inside.upgrade()
+    }
+
     fn act(&self) -> Option<Arc<Act>> {
         lock(&self.state).act.upgrade().filter(|act| !act.behaviours.is_empty())
     }
@@ -240,7 +246,7 @@ impl Conduct for Hostile {
                 letters = letters.into_iter().flat_map(|l| behaviour.send(&act.scene, l)).collect();
             }
         }
-        let Some(inside) = lock(&self.state).inside.upgrade() else { return };
+        let Some(inside) = self.inside() else { return };
         for letter in letters {
             match letter.delay.is_zero() {
                 true => inside.send(letter.lane, letter.to, letter.bytes),

@@ -10,6 +10,7 @@
 //! | `faults`   | strikes at random, with `disk_faults`, and `outage` may strike once more |
 //! | `aim`      | strikes instead at each step of the disks in turn |
 //! | `siege`    | plays a given plan of attack instead |
+//! | `sleeper`  | plays instead one attack, on a site that is cut off |
 //! | `check`    | holds all that happens against the promises |
 //!
 //! Computing takes no simulated time, so a run says nothing about speed or floods.
@@ -28,6 +29,7 @@ mod process;
 mod script;
 mod siege;
 mod site_dir;
+pub mod sleeper;
 mod tap;
 mod warden;
 mod workload;
@@ -72,6 +74,7 @@ enum Plot {
     Random,
     Aimed(Arc<aim::Aim>),
     Siege(Plan),
+    Sleeper(sleeper::Loot),
 }
 
 /// Runs one seed, and prints the log that `shown` selects.

@@ -5,10 +5,10 @@ use crate::hostile::Hostile;
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use futures::future::BoxFuture;
-use septet_ledger::{Block, Site};
+use septet_ledger::{Block, Notice, Site};
 use septet_replica::{
     Conduct, Inside, Lane, Peer,
-    wire::{BatchId, Reply},
+    wire::{BatchId, Gossip, Reply},
 };
 use septet_server::{Served, View};
 use septet_threshold::Share;
@@ -44,6 +44,8 @@ struct Seen {
     sights: Vec<Sight>,
     /// Of the exposed version and the fallback.
     heights: [u64; 2],
+    /// The notices that it has sent since [`Tap::wiretap`].
+    notices: Option<Vec<Notice>>,
 }
 
 impl Tap {
@@ -53,7 +55,19 @@ impl Tap {
     }
 
     pub fn take_sights(&self) -> Vec<Sight> {
-        std::mem::take(&mut self.seen.lock().sights)
+        let mut seen = self.seen.lock();
+        let sights = std::mem::take(&mut seen.sights);
+        if seen.notices.is_some() { Vec::new() } else { sights }
+    }
+
+    /// From now on keeps the notices that the replica sends, for a caller that judges it in the
+    /// checkers' place.
+    pub fn wiretap(&self) {
+        self.seen.lock().notices = Some(Vec::new());
+    }
+
+    pub fn overheard(&self) -> Vec<Notice> {
+        self.seen.lock().notices.clone().unwrap_or_default()
     }
 }
 
@@ -65,10 +79,15 @@ impl Conduct for Tap {
     }
 
     fn diverts(&self) -> bool {
-        self.hostile.diverts()
+        self.hostile.diverts() || self.seen.lock().notices.is_some()
     }
 
     fn divert(&self, lane: Lane, to: Peer, message: Bytes) {
+        if let (Lane::Gossip, Some(notices)) = (lane, &mut self.seen.lock().notices)
+            && let Ok(Gossip::Notice(notice)) = borsh::from_slice(&message)
+        {
+            notices.push(*notice);
+        }
         self.hostile.divert(lane, to, message);
     }
 
@@ -99,7 +118,7 @@ impl Conduct for Tap {
         if let Some(bug) = self.bug {
             view = bug.spoil(view);
         }
-        let Seen { sights, heights } = &mut *self.seen.lock();
+        let Seen { sights, heights, .. } = &mut *self.seen.lock();
         let versions = [(&view.exposed, true), (&view.fallback, false)];
         for ((served, is_exposed), height) in versions.into_iter().zip(heights) {
             if let Some(served) = served.as_ref().filter(|served| served.height() != *height) {

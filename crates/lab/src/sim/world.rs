@@ -64,6 +64,7 @@ impl World {
             Plot::Random => Script::draw(seed, bug),
             Plot::Aimed(aim) => aim.script(),
             Plot::Siege(_) => super::siege::script(seed),
+            Plot::Sleeper(_) => Script::quiet(7),
         };
         let time = Time::new(context.child("time"));
         tracing::info!(?script, "a run begins");
@@ -123,6 +124,7 @@ impl World {
             match plot {
                 Plot::Aimed(aim) => return aim.tell(self).await,
                 Plot::Siege(plan) => return super::siege::strike(self, plan).await,
+                Plot::Sleeper(loot) => return super::sleeper::tell(self, *loot).await,
                 Plot::Random => {}
             }
             faults::strike(self).await;

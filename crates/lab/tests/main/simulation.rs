@@ -1,6 +1,6 @@
 //! The seeded simulation keeps every promise, replays exactly, and catches planted bugs.
 
-use septet_lab::sim::{Bug, Outcome, Promise, Tally, simulate, sweep};
+use septet_lab::sim::{Bug, Outcome, Promise, Tally, simulate, sleeper, sweep};
 use std::process::Command;
 
 /// Each once showed a bug: see journal/simulation.md. A seed's faults stay the same as the code
@@ -121,4 +121,14 @@ fn a_missing_fence_is_caught() {
 #[test]
 fn an_unchecked_chunk_is_caught() {
     expect_caught(Bug::UncheckedChunk, &[Promise::Genuine]);
+}
+
+#[test]
+fn five_identities_stolen_in_turn_finalize_nothing_for_a_site_that_is_cut_off() {
+    assert_eq!(sleeper::attack(sleeper::Loot::Stolen).violation, None);
+}
+
+#[test]
+fn a_site_that_is_shown_false_finalizations_deals_no_share() {
+    assert_eq!(sleeper::attack(sleeper::Loot::VotingKeys).violation, None);
 }

@@ -20,3 +20,34 @@ impl SealAge {
         Duration::from_millis(by_date_ms).max(uptime.saturating_sub(seen_at))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::testing::Log;
+    use std::sync::Arc;
+
+    const MINUTE: Duration = Duration::from_secs(60);
+
+    fn sealed_at(shared: &Shared, time_ms: u64) {
+        let mut log = Log::serving(1, 0);
+        log.idle(time_ms - log.time_ms);
+        shared.sealed.set(log.versions.pop().map(|(version, _)| Arc::new(version)));
+    }
+
+    #[test]
+    fn a_block_without_a_seal_does_not_make_the_roster_younger() {
+        let shared = Shared::for_test();
+        sealed_at(&shared, shared.date_ms() - 120_000);
+        shared.head.update(|head| head.progress.time_ms = shared.date_ms());
+        assert!(SealAge::default().observe(&shared, Duration::ZERO) > MINUTE);
+    }
+
+    #[test]
+    fn a_seal_that_is_ahead_of_the_date_grows_old_by_uptime() {
+        let (shared, mut age) = (Shared::for_test(), SealAge::default());
+        sealed_at(&shared, shared.date_ms() + 3_600_000);
+        assert_eq!(age.observe(&shared, MINUTE), Duration::ZERO);
+        assert_eq!(age.observe(&shared, 3 * MINUTE), 2 * MINUTE);
+    }
+}

@@ -28,7 +28,7 @@ fn steal_from(cluster: &Cluster, sites: &[Site]) -> Vec<Vec<u8>> {
 }
 
 /// Every key period on the log, with its dealings, from a site that has never been replaced.
-fn whole_log(cluster: &Cluster, site: Site) -> Vec<Period> {
+pub fn whole_log(cluster: &Cluster, site: Site) -> Vec<Period> {
     let genesis = cluster.genesis();
     let mut source =
         TcpStream::connect(genesis.sites[usize::from(site) - 1].transfer_address(1)).unwrap();

@@ -2,6 +2,7 @@
 
 mod attacker;
 mod disks;
+mod memory;
 mod outages;
 mod rolling;
 mod settings;

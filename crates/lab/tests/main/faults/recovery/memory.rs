@@ -1,0 +1,115 @@
+//! What a replica has erased from its disk is gone from its memory (P4).
+
+use super::{attacker::whole_log, *};
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use septet_ledger::Period;
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    os::unix::fs::FileExt,
+};
+
+const PAGE_BYTES: usize = 4096;
+const SITE: Site = 4;
+
+/// The writable memory of a process, without its pages of zeros. Only root may read it.
+pub fn steal_memory(pid: impl std::fmt::Display) -> Vec<u8> {
+    let file = fs::File::open(format!("/proc/{pid}/mem")).unwrap();
+    let (mut memory, mut buffer) = (Vec::new(), vec![0; 256 * PAGE_BYTES]);
+    let maps = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+    for (range, _) in maps.lines().filter_map(|line| line.split_once(" rw")) {
+        let (start, end) = range.split_once('-').unwrap();
+        let [start, end] = [start, end].map(|at| u64::from_str_radix(at, 16).unwrap());
+        for at in (start..end).step_by(buffer.len()) {
+            let length = buffer.len().min((end - at) as usize);
+            let read = file.read_at(&mut buffer[..length], at).unwrap_or(0);
+            let pages = buffer[..read].chunks(PAGE_BYTES).filter(|page| **page != [0; PAGE_BYTES]);
+            pages.for_each(|page| memory.extend_from_slice(page));
+        }
+    }
+    memory
+}
+
+/// The keys and summands in `folder`, by the names of their files.
+fn secrets_in(folder: &Path) -> BTreeMap<String, Vec<[u8; 32]>> {
+    let read = |entry: fs::DirEntry| {
+        let (name, file) = (entry.file_name().into_string().ok()?, fs::read(entry.path()).ok()?);
+        // Formats come before a secret, and a checksum after it.
+        let parts = file[..file.len().checked_sub(32)?].as_rchunks().1;
+        let is_secret = name.contains('-') && parts.iter().all(|part| *part != [0; 32]);
+        is_secret.then(|| (name, parts.to_vec()))
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(read).collect()
+}
+
+/// The nonce seeds that follow from a site's summands: one for each other site of four.
+fn seeds(period: &Period, summands: &[[u8; 32]]) -> Vec<[u8; 32]> {
+    let seed = |(other, dealt): (Site, &[[u8; 32]])| {
+        let input =
+            [&period.resharing.digest()[..], &(1_u16 << other).to_le_bytes(), dealt.as_flattened()];
+        blake3::derive_key("septet threshold 1 seed", &input.concat())
+    };
+    (1..SITE).zip(summands.chunks(2)).map(seed).collect()
+}
+
+/// The names of the `secrets` and of the shares of `log` that `memory` holds.
+fn find(
+    memory: &[u8],
+    secrets: &BTreeMap<String, Vec<[u8; 32]>>,
+    log: &[Period],
+) -> BTreeSet<String> {
+    // Libraries clamp the first and the last byte of a key.
+    let parts =
+        secrets.iter().flat_map(|(name, parts)| parts.iter().map(move |it| (&it[8..24], name)));
+    let parts: HashMap<&[u8], &String> = parts.collect();
+    let starts: BTreeSet<u8> = parts.keys().map(|part| part[0]).collect();
+    let may_start: Vec<bool> = (0..=u8::MAX).map(|byte| starts.contains(&byte)).collect();
+    let windows = memory.windows(16).filter(|window| may_start[usize::from(window[0])]);
+    let mut found: BTreeSet<String> =
+        windows.filter_map(|it| parts.get(it).copied().cloned()).collect();
+
+    let looks_random = |bytes: &&[u8]| bytes[31] < 16 && BTreeSet::from_iter(*bytes).len() > 24;
+    for bytes in BTreeSet::from_iter(memory.windows(32).step_by(8).filter(looks_random)) {
+        let scalar = Scalar::from_bytes_mod_order(bytes.try_into().unwrap());
+        let point = Some(EdwardsPoint::mul_base(&scalar).compress().0);
+        let opened = log.iter().filter(|period| period.sharing.share_point(SITE) == point);
+        found.extend(opened.map(|period| format!("share-{}", period.number)));
+    }
+    found
+}
+
+#[test]
+fn what_a_replica_has_erased_is_gone_from_its_memory() {
+    if !nix::unistd::geteuid().is_root() {
+        return eprintln!("skipped: only root can read a replica's memory");
+    }
+    let cluster = small_cluster().sites(4).start();
+    // A candidate makes its first keys in its own process, which a founder does not.
+    let (folder, mut secrets) = (cluster.site_dir(SITE).join("secrets/2"), BTreeMap::new());
+    thread::scope(|scope| {
+        let recoveries = scope.spawn(|| [SITE, 1, 2, 1].map(|site| cluster.recover(site)));
+        while !recoveries.is_finished() {
+            secrets.extend(secrets_in(&folder));
+            thread::sleep(Duration::from_millis(5));
+        }
+    });
+    wait_until("the old secrets are erased", || {
+        let kept = secrets_in(&folder);
+        secrets.extend(kept.clone());
+        kept.contains_key("summands-5") && !kept.contains_key("summands-4")
+    });
+    let log = whole_log(&cluster, 3);
+    for period in &log {
+        let summands = secrets.get(&format!("summands-{}", period.number));
+        secrets.extend(summands.map(|it| (format!("seeds-{}", period.number), seeds(period, it))));
+    }
+    for name in ["one-time-key-0", "voting-key-0", "summands-2"] {
+        assert!(secrets.contains_key(name), "the test has missed {name}");
+    }
+
+    let found = find(&steal_memory(cluster.replica(SITE).unwrap().pid()), &secrets, &log);
+    let in_use = ["share-5", "seeds-5", "voting-key-3", "one-time-key-4"];
+    assert!(in_use.iter().all(|name| found.contains(*name)), "the search finds only {found:?}");
+    let kept = secrets_in(&folder);
+    let is_erased = |name: &&String| !kept.contains_key(*name) && !in_use.contains(&name.as_str());
+    assert_eq!(Vec::from_iter(found.iter().filter(is_erased)), [""; 0]);
+}
