@@ -1,7 +1,7 @@
 //! What a warden and its replica say to each other: one line of JSON each, on the replica's
 //! standard input and output (DESIGN.md, section 6).
 
-use crate::{Candidacy, Problem};
+use crate::{Candidacy, Member, Problem};
 use serde::{Deserialize, Serialize};
 
 /// From the warden.
@@ -46,6 +46,8 @@ pub enum Report {
     /// The roster of its stored version names this other incarnation on this machine. A pending
     /// machine has none, and reports 0.
     ActiveIs(u64),
+    /// The log of that version has taken a ticket under the site's key for this other incarnation.
+    Ticketed(Member),
     /// That roster names this very one.
     Active,
     /// That roster has another machine for the site, and this one is not pending either.

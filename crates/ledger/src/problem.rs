@@ -43,6 +43,8 @@ pub enum ProblemKind {
     Replaced,
     /// The replica had no unused keys on the log, so one pair has served several resharings.
     KeysReused,
+    /// The log has taken a ticket under the site's key that its warden did not sign.
+    ForeignTicket,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -58,6 +60,7 @@ impl ProblemKind {
         Self::RecoveryOverdue,
         Self::Replaced,
         Self::KeysReused,
+        Self::ForeignTicket,
         Self::Other,
     ];
 }

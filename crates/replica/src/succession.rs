@@ -10,8 +10,8 @@ use crate::{
 };
 use commonware_runtime::Clock;
 use septet_ledger::{
-    Affairs, Candidacy, MAX_INCARNATION_STEP, Notice, RosterProof, SiteCard, Statement, Tenure,
-    handover::Report,
+    Affairs, Candidacy, MAX_INCARNATION_STEP, Member, Notice, RosterProof, SiteCard, Statement,
+    Tenure, handover::Report,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -76,6 +76,7 @@ impl Replica {
         shared.caught_up.until(|caught_up| *caught_up).await;
         report(Report::Loaded);
         let (mut height, mut asked_with) = (0, None);
+        let mut siblings: Vec<Member> = Vec::new();
         let keys = self.keyring.first_keys(shared.incarnation);
         loop {
             // Without a quorum no new version comes, and the peers may have been slow to answer.
@@ -91,8 +92,18 @@ impl Replica {
                 standing.iter().cloned().for_each(report);
                 told.set(standing.clone());
             }
+            let (affairs, site_key) = (&version.state().affairs, shared.card().site_key);
+            let before = std::mem::take(&mut siblings);
+            siblings.extend(
+                affairs
+                    .incarnations_of(&site_key)
+                    .filter(|it| it.identity != shared.identity)
+                    .copied(),
+            );
+            let is_news =
+                |member: &&Member| before.iter().all(|known| known.identity != member.identity);
+            siblings.iter().filter(is_news).for_each(|member| report(Report::Ticketed(*member)));
             // It asks once in each run, and again if the log has no use for that ticket any more.
-            let affairs = &version.state().affairs;
             let needs_ticket = asked_with
                 .is_none_or(|seal| is_void(shared, affairs, seal) && !is_known(shared, affairs));
             if let ([Report::ActiveIs(_)], Some(member)) = (&standing[..], keys)

@@ -3,7 +3,7 @@
 use crate::{Folder, files};
 use anyhow::{Context, Result};
 use ed25519_dalek::SigningKey;
-use rand::Rng;
+use rand::{Rng, rand_core::UnwrapErr, rngs::SysRng};
 use septet_ledger::{Candidacy, Notice, Site, Statement};
 use std::{fs::File, io::Read};
 use zeroize::Zeroizing;
@@ -15,7 +15,7 @@ impl SiteKey {
     /// Makes a key. It is on the disk before its public half can be asked for.
     pub fn create(folder: &Folder) -> Result<Self> {
         let mut seed = Zeroizing::new([0; 32]);
-        rand::rng().fill_bytes(&mut *seed);
+        UnwrapErr(SysRng).fill_bytes(&mut *seed);
         files::write_secret(&folder.site_key_file(), &*seed)?;
         Ok(Self(SigningKey::from_bytes(&seed)))
     }

@@ -8,6 +8,7 @@ mod operators;
 mod release;
 mod shrink;
 mod sockets;
+mod tickets;
 
 pub(crate) use binary::Binary;
 
@@ -36,6 +37,7 @@ use std::{
     thread,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
+use tickets::TicketWatch;
 use tracing::{info, warn};
 
 /// How often waiting operators and the status hear how far a recovery has come.
@@ -140,6 +142,7 @@ struct Warden {
     children: BTreeMap<u64, Child>,
     sockets: PublicSockets,
     cleaner: Cleaner,
+    tickets: TicketWatch,
     /// Operators who wait for a recovery, each for an incarnation above the number.
     calls: Vec<(u64, Call)>,
     shown_at: Instant,
@@ -163,8 +166,10 @@ impl Warden {
         let (restart, refresh) = (options.restart, options.refresh);
         let policy = Policy { restart, refresh, stop_first: releases.newest().config.stop_first };
         let cleaned = messages.clone();
+        let incarnations = folder.incarnations()?;
         let mut warden = Self {
-            machine: Machine::new(policy, folder.incarnations()?),
+            tickets: TicketWatch::new(incarnations.with_secrets()),
+            machine: Machine::new(policy, incarnations),
             stepped_at: Instant::now(),
             events: VecDeque::new(),
             children: BTreeMap::new(),
@@ -375,6 +380,7 @@ impl Warden {
             Report::Fetching(done) => child.fetched = Some(done.clamp(0.0, 1.0)),
             Report::Loaded => child.is_loaded = true,
             Report::Ready(keys) => child.keys = Some(keys),
+            Report::Ticketed(member) => self.tickets.on_logged(&member, self.machine.active()),
             Report::Established => self.releases.approve(&self.folder, &child.release),
             Report::Chartered(charter) => self.releases.learn_zone_key(&self.folder, &charter),
             Report::Moved(proof) => {
@@ -405,6 +411,7 @@ impl Warden {
             warn!("incarnation {number} has asked for a ticket with invalid keys, and is ended");
             return child.kill();
         }
+        self.tickets.on_signed(&keys.member, self.machine.active());
         let sign = |key: SiteKey| Order::Ticket(key.sign_ticket(&cluster, site, keys));
         if let Some(ticket) = self.releases.site_key(&self.folder).map(sign) {
             info!(incarnation = number, "recovery: ticket signed");
@@ -418,7 +425,7 @@ impl Warden {
             text: format!("incarnation {} should have been replaced by now", self.machine.active()),
         });
         let of_files = self.releases.problems().chain(self.cleaner.problem());
-        of_files.chain(overdue).collect()
+        of_files.chain(overdue).chain(self.tickets.problem()).collect()
     }
 
     /// What the recovery is doing, and which fraction of that is done.

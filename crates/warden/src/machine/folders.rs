@@ -49,6 +49,11 @@ impl Folders {
         self.secrets.range(active..).copied().rfind(|number| !share_ports(*number, active))
     }
 
+    /// The incarnations that have secrets.
+    pub fn with_secrets(&self) -> impl Iterator<Item = u64> {
+        self.secrets.iter().copied()
+    }
+
     pub(super) fn has_secrets(&self, number: u64) -> bool {
         self.secrets.contains(&number) && !self.discarded.contains(&number)
     }

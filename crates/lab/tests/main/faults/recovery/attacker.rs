@@ -2,14 +2,18 @@
 
 use super::*;
 use septet_lab::{cluster::executable, delay, dns};
-use septet_ledger::{Period, Step};
-use septet_replica::wire::{Reply, Request as Question};
+use septet_ledger::{Candidacy, Notice, Period, ProblemKind, Statement, Step};
+use septet_replica::{
+    secrets::{self, Keyring},
+    wire::{Reply, Request as Question},
+};
 use septet_server::Sockets;
 use septet_threshold::{OneTimeSecret, Share, Summands, frost};
 use std::{
     collections::BTreeMap,
     io::{Read, Write},
     net::{TcpListener, TcpStream},
+    sync::Arc,
 };
 
 const FORGERY: &[u8] = b"what the zone never said";
@@ -27,32 +31,38 @@ fn steal_from(cluster: &Cluster, sites: &[Site]) -> Vec<Vec<u8>> {
     sites.iter().flat_map(|site| steal(&cluster.site_dir(*site))).collect()
 }
 
-/// Every key period on the log, with its dealings, from a site that has never been replaced.
-pub fn whole_log(cluster: &Cluster, site: Site) -> Vec<Period> {
+/// Asks the transfer port of a site that has never been replaced.
+fn ask(cluster: &Cluster, site: Site, question: Question) -> Option<Reply> {
     let genesis = cluster.genesis();
     let mut source =
         TcpStream::connect(genesis.sites[usize::from(site) - 1].transfer_address(1)).unwrap();
-    let (mut periods, mut after, mut more) = (Vec::new(), 0, true);
+    let question = borsh::to_vec(&(genesis.digest(), question)).unwrap();
+    source.write_all(&[&(question.len() as u32).to_be_bytes()[..], &question].concat()).unwrap();
+    source.read_exact(&mut [0; 4]).ok()?;
+    borsh::BorshDeserialize::deserialize_reader(&mut source).ok()
+}
+
+/// Every step since the founding, from such a site.
+fn all_steps(cluster: &Cluster, site: Site) -> Vec<Step> {
+    let (mut all, mut more) = (Vec::<Step>::new(), true);
     while more {
-        let question =
-            borsh::to_vec(&(genesis.digest(), Question::Steps { after, wait: false })).unwrap();
-        source
-            .write_all(&[&(question.len() as u32).to_be_bytes()[..], &question].concat())
-            .unwrap();
-        source.read_exact(&mut [0; 4]).unwrap();
-        let Reply::Steps(steps, has_more) =
-            borsh::BorshDeserialize::deserialize_reader(&mut source).unwrap()
+        let after = all.last().map_or(0, |step| step.seal.claim.height);
+        let Some(Reply::Steps(steps, has_more)) =
+            ask(cluster, site, Question::Steps { after, wait: false })
         else {
             panic!("site {site} no longer has the whole log");
         };
-        for step in steps.iter().map(|step| borsh::from_slice::<Step>(step).unwrap()) {
-            periods
-                .extend(step.books.values().flatten().flat_map(|v| borsh::from_slice::<Period>(v)));
-            after = step.seal.claim.height;
-        }
+        all.extend(steps.iter().map(|step| borsh::from_slice::<Step>(step).unwrap()));
         more = has_more;
     }
-    periods
+    all
+}
+
+/// Every key period on the log, with its dealings.
+pub fn whole_log(cluster: &Cluster, site: Site) -> Vec<Period> {
+    let steps = all_steps(cluster, site);
+    let entries = steps.iter().flat_map(|step| step.books.values().flatten());
+    entries.flat_map(|entry| borsh::from_slice(entry)).collect()
 }
 
 /// For each period, every share that the loot holds or can decrypt. A file's name is no guide: each
@@ -118,6 +128,34 @@ fn an_attacker_who_moves_from_site_to_site_never_gets_the_key() {
     loot.extend(steal_from(&cluster, &[2]));
     let signature = forge(&shares(&loot, &log)).expect("three sites of one period hold the key");
     assert!(cluster.description().zone_key().unwrap().verify(FORGERY, &signature));
+}
+
+#[test]
+fn a_stolen_site_key_gives_one_incarnation_and_raises_an_alarm() {
+    let cluster = small_cluster().sites(4).start();
+    let (id, loot) = (cluster.genesis().digest(), cluster.dir().join("loot"));
+    let site_key = fs::read(cluster.site_dir(1).join("warden/site.key")).unwrap();
+    let site_key = ed25519_dalek::SigningKey::from_bytes(site_key.first_chunk().unwrap());
+    let seal = all_steps(&cluster, 3).pop().unwrap().seal;
+    let present = |number| {
+        let member = secrets::create(&loot, number).unwrap();
+        let keyring =
+            Keyring::open(Arc::new(secrets::Folder::open(&loot, number).unwrap())).unwrap();
+        let candidacy = Candidacy::sign(&id, 1, member, keyring.identity(), &seal);
+        let ticket = Notice::sign(&id, 1, Statement::Ticket(candidacy), &site_key);
+        ask(&cluster, 3, Question::Ticket(ticket.into())).is_some()
+    };
+    let has_alarm = |site| {
+        status(&cluster, site).problems.iter().any(|it| it.kind == ProblemKind::ForeignTicket)
+    };
+    cluster.recover(2);
+    assert!(!has_alarm(1) && !has_alarm(2));
+
+    assert_eq!([u64::MAX, 1_000].map(present), [false, true]);
+    wait_until("the warden has its site back", || status(&cluster, 3).roster[0] > 1_000);
+    wait_until_replaced(&cluster, 1, 1_000);
+    wait_until("the alarm is raised", || has_alarm(1));
+    assert!(!present(2_000), "what the thief signed in advance still counts");
 }
 
 /// An impostor's ways to the peers. Without their transfer ports it never learns that it is
