@@ -143,7 +143,7 @@ fn a_stolen_site_key_gives_one_incarnation_and_raises_an_alarm() {
             Keyring::open(Arc::new(secrets::Folder::open(&loot, number).unwrap())).unwrap();
         let candidacy = Candidacy::sign(&id, 1, member, keyring.identity(), &seal);
         let ticket = Notice::sign(&id, 1, Statement::Ticket(candidacy), &site_key);
-        ask(&cluster, 3, Question::Ticket(ticket.into())).is_some()
+        matches!(ask(&cluster, 3, Question::Ticket(ticket.into())), Some(Reply::Noted))
     };
     let has_alarm = |site| {
         status(&cluster, site).problems.iter().any(|it| it.kind == ProblemKind::ForeignTicket)
