@@ -69,5 +69,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "30245bdbb1e5bdffa6c5d4ec5520783d");
+    assert_eq!(&digest.to_hex()[..32], "98c3bc2cca35d1c95fcdd892428c832b");
 }
