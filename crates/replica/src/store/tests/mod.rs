@@ -337,3 +337,18 @@ fn a_checkpoint_of_a_transfer_replaces_only_other_checkpoints() {
         assert_eq!(reopen(&ctx, &log).await.1, Some(third));
     });
 }
+
+#[test]
+fn a_read_error_names_the_file_and_deletes_nothing() {
+    let log = log();
+    Runner::default().start(|ctx| async move {
+        let [first, _, third] = image_and_two_segments(&ctx, &log).await;
+        let faults = ctx.storage_fault_config();
+        faults.write().read_rate = Some(commonware_utils::probability!(1.0));
+        let (limits, problems) = Default::default();
+        let opened = Store::open(ctx.child("store"), limits, loader(&log), 0, &problems).await;
+        assert_eq!(opened.err().unwrap().to_string(), format!("cannot read images/{first:016x}"));
+        faults.write().read_rate = None;
+        assert_eq!(reopen(&ctx, &log).await.1, Some(third));
+    });
+}
