@@ -29,11 +29,11 @@ enum Play {
     Stalling,
 }
 
-/// Three versions of a zone that takes several chunks.
+/// Three versions, a few seconds apart, of a zone that takes several chunks.
 fn versions() -> [Arc<Version>; 3] {
     let mut log = Log::serving(1, 3000);
     [(); 3].map(|()| {
-        log.idle(100_000);
+        while log.idle(500).is_none() {}
         Arc::new(log.versions.last().unwrap().0.clone())
     })
 }
