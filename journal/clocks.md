@@ -1,5 +1,7 @@
 # No timer on the wall clock
 
+[wrong-dates](wrong-dates.md) has since let the log's date go back, and taken the date out of the handshake.
+
 ## The problem
 
 On [seven machines](separate-machines.md), clocks that were stepped by 0.5 s gave 1,256 marked answers in

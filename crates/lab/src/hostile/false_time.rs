@@ -1,4 +1,4 @@
-//! Tries to move the log's clock, by which signatures and updates expire.
+//! Tries to move the log's date, by which signatures and updates expire, and its steady time.
 
 use super::*;
 use septet_ledger::MAX_CLOCK_SKEW_MS;
@@ -19,6 +19,8 @@ impl Behaviour for FalseTime {
         // Accomplices start at different places, as neither will have many turns.
         let turn = self.turn.fetch_add(1, Relaxed) + usize::from(block.leader % 2) * 2;
         block.time_ms = times[turn % times.len()];
+        // One hurries the steady time, and the other holds it up.
+        block.uptime_ms = if block.leader % 2 == 1 { block.height * YEAR_MS } else { 0 };
         scene.did("proposed a false time");
     }
 }

@@ -2,7 +2,6 @@
 
 use super::{
     check::{Promise, Violation},
-    machine::BEGINNING,
     workload::{self, Count, INTRUDER, OWNER, Question, WRITERS},
     world::{TICK, World},
 };
@@ -66,6 +65,9 @@ async fn write(world: &World, writer: usize, queries: &Queries) -> Result<(), Vi
     let mut dice = dice(world.seed, b'u', writer as u32);
     for count in 1.. {
         world.time.sleep(dice.random_range(Duration::ZERO..world.script.max_thinking)).await;
+        while world.stop.is_near.get() {
+            world.time.sleep(TICK).await;
+        }
         world.progress.sent[writer].set(count);
         world.checkers.borrow_mut().live.waiting_since[writer] = Some(world.time.now());
         save(world, (writer, count), &mut dice, queries).await?;
@@ -82,7 +84,7 @@ async fn save(
     dice: &mut Dice,
     queries: &Queries,
 ) -> Result<(), Violation> {
-    let update = workload::update(writer, count, OWNER, BEGINNING + world.time.now());
+    let update = workload::update(writer, count, OWNER, world.time.date());
     let send = |site| verdict(world, site, &update, dice.random_range(TICK / 10..MAX_WAY_TO_SITE));
     let mut verdicts: FuturesUnordered<_> = world.sites().map(send).collect();
     let mut acknowledgments = 0;
@@ -129,7 +131,7 @@ async fn intrude(world: &World) -> Result<(), Violation> {
     let mut dice = dice(world.seed, b'i', 0);
     loop {
         let (count, site) = (world.progress.saved[0].get() + 1, dice.random_range(world.sites()));
-        let update = workload::update(0, count, INTRUDER, BEGINNING + world.time.now());
+        let update = workload::update(0, count, INTRUDER, world.time.date());
         select! {
             (_, rcode, is_honest) = verdict(world, site, &update, PAUSE) => {
                 if is_honest && rcode == Rcode::NOERROR {

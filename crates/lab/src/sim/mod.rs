@@ -8,6 +8,7 @@
 //! | `warden`   | drives the real warden's state machine, and `site_dir` does its work on the disk |
 //! | `clients`  | send the updates and queries of `workload` |
 //! | `faults`   | strikes at random, with `disk_faults`, and `outage` may strike once more |
+//! | `dates`    | may then set wall clocks wrong, or stop the whole cluster for long |
 //! | `aim`      | strikes instead at each step of the disks in turn |
 //! | `siege`    | plays a given plan of attack instead |
 //! | `sleeper`  | plays instead one attack, on a site that is cut off |
@@ -19,6 +20,7 @@ pub mod aim;
 mod check;
 mod clients;
 mod command;
+mod dates;
 mod disk_faults;
 mod faults;
 mod log;

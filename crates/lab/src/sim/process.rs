@@ -107,6 +107,8 @@ impl Process {
             date: Arc::new(move || calendar.wall_clock()),
             store_limits: setup.store_limits,
         })?);
+        let confirmation = machine.condition.lock().confirmation;
+        confirmation.into_iter().for_each(|confirmation| replica.confirm_date(confirmation));
         life.sync_all(&data)?;
         let (has_served, heard, tasks) = Default::default();
         let process = Self { replica, tap, incarnation, has_served, heard, host, tasks };

@@ -95,13 +95,18 @@ pub enum Question {
 
 impl Question {
     pub fn query(self) -> Vec<u8> {
+        self.query_with(true)
+    }
+
+    /// Without `dnssec` it is answered even where the signatures have expired.
+    pub fn query_with(self, dnssec: bool) -> Vec<u8> {
         let (name, rtype) = match self {
             Self::Serial => (ORIGIN.into(), Rtype::SOA),
             Self::Count(writer) => (name_of(writer), Rtype::DS),
             Self::Name(writer, count) => (format!("w{writer}-{count}.{ORIGIN}"), Rtype::NS),
         };
         let mut query = Vec::new();
-        dns::push_query(&mut query, 0, &name, rtype, true);
+        dns::push_query(&mut query, 0, &name, rtype, dnssec);
         query
     }
 

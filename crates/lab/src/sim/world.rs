@@ -46,6 +46,7 @@ pub struct World {
     pub plan: RefCell<Plan>,
     pub checkers: RefCell<Checkers>,
     pub progress: workload::Progress,
+    pub stop: super::dates::Stop,
     wardens: Vec<RefCell<Warden>>,
     /// All that have been started, and whose last deeds may be unchecked.
     processes: RefCell<Vec<(Site, Rc<Process>)>>,
@@ -110,11 +111,11 @@ impl World {
         let checkers = Checkers::new(cluster.clone(), zone.len()).into();
         let setup =
             Setup { cluster, policy: script.policy, store_limits: script.store_limits, bug };
-        let (plan, progress, processes, starts) = Default::default();
+        let (plan, progress, stop, processes, starts) = Default::default();
         #[rustfmt::skip]
         let world = Self {
-            seed, script, setup, time, network, plan, checkers, progress, wardens, processes,
-            starts, context,
+            seed, script, setup, time, network, plan, checkers, progress, stop, wardens,
+            processes, starts, context,
         };
         Ok(world)
     }
@@ -130,7 +131,8 @@ impl World {
             faults::strike(self).await;
             tracing::info!("the faults are over");
             clients::wait_until_all_is_well(self).await?;
-            super::outage::strike(self).await
+            super::outage::strike(self).await?;
+            super::dates::strike(self).await
         };
         select! {
             violation = self.watch() => Err(violation),

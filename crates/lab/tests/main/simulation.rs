@@ -9,10 +9,12 @@ const ONCE_FAILED: [u64; 12] = [8, 9, 30, 33, 49, 95, 126, 224, 1358, 1365, 3051
 const FIXED: std::ops::Range<u64> = 0..24;
 /// Their long outages span several epochs, which few others do.
 const MANY_EPOCHS: [u64; 3] = [44, 88, 214];
+/// The first stops the whole cluster for more than a day, and the second steps all clocks by 20 hours.
+const WRONG_DATES: [u64; 2] = [176, 210];
 const NEW_SEEDS: usize = 8;
 
 /// The fixed seeds must reach each of these.
-const RARE: [&str; 27] = [
+const RARE: [&str; 30] = [
     "a clock is stepped",
     "a candidate is given up for another: it has failed",
     "a deletion is checked",
@@ -26,6 +28,7 @@ const RARE: [&str; 27] = [
     "a site is handed over",
     "a write finds the disk full",
     "a write is torn",
+    "an administrator confirms the date",
     "an answer is marked",
     "an attacker is put out",
     "an intruder's update is decided",
@@ -36,6 +39,8 @@ const RARE: [&str; 27] = [
     "fault: an old disk is put back",
     "fault: machines are paused",
     "fault: power is lost everywhere",
+    "fault: the date is wrong",
+    "fault: the whole cluster stops",
     "fetching has ended",
     "no vote for a block, because of its date: check this clock and the leader's",
     "power is lost between two steps",
@@ -56,7 +61,7 @@ fn expect_no_violation(seeds: impl Iterator<Item = u64> + Send) -> Tally {
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_the_rare_branches() {
     let seeds: std::collections::BTreeSet<u64> =
-        FIXED.chain(ONCE_FAILED).chain(MANY_EPOCHS).collect();
+        FIXED.chain(ONCE_FAILED).chain(MANY_EPOCHS).chain(WRONG_DATES).collect();
     let reached = expect_no_violation(seeds.into_iter());
     let missed: Vec<_> = RARE.iter().filter(|event| !reached.contains_key(**event)).collect();
     assert!(missed.is_empty(), "no run reached {missed:#?}");

@@ -5,7 +5,6 @@ use crate::{
     dns::Reply,
     model::Validator,
     sim::{
-        machine::BEGINNING,
         workload::{Count, ORIGIN, Question, WRITERS},
         world::World,
     },
@@ -69,6 +68,12 @@ impl Genuine {
         let is_sealed = |(key, _): &(ZoneKey, _)| snapshot.seal().verify(origin, key);
         ensure!(self.key.as_ref().is_some_and(is_sealed), "height {height} has a false seal");
 
+        // All signatures that a version adds have the validity of its seal.
+        let (validity, now_s) = (claim.validity, world.time.date().as_secs() as u32);
+        let lasts = now_s <= validity.expiration || world.stop.outlasts_signatures.get();
+        let is_valid = validity.inception <= now_s && lasts;
+        ensure!(is_valid, "height {height} is signed for {validity:?}, and it is {now_s}");
+
         let counts = counts_in(version)?;
         let added = counts.iter().map(|count| usize::from(*count)).sum::<usize>();
         ensure!(zone.len() == self.imported_leaves + added, "height {height} has stray names");
@@ -109,10 +114,10 @@ impl Genuine {
         }
     }
 
-    fn validate(&mut self, reply: &Reply, world: &World) -> Result<()> {
+    pub fn validate(&mut self, reply: &Reply, world: &World) -> Result<()> {
         ensure!(reply.records(Rtype::RRSIG).next().is_some(), "it is not signed");
         let (_, validator) = self.key.as_mut().context("no version was served")?;
-        validator.check_signatures_at(reply, (BEGINNING + world.time.now()).as_secs() as u32)
+        validator.check_signatures_at(reply, world.time.date().as_secs() as u32)
     }
 
     fn find_in_history(&self, question: Question, reply: &Reply) -> Result<RangeInclusive<Count>> {
@@ -138,7 +143,8 @@ fn counts_in(version: &Arc<Served>) -> Result<[Count; WRITERS]> {
     let (mut counts, mut buffer, now) = ([0; WRITERS], [0; 1024], Duration::ZERO);
     for (writer, count) in counts.iter_mut().enumerate() {
         let (question, wait) = (Question::Count(writer), &mut Wait::new(now));
-        let response = view.respond(&question.query(), Transport::Tcp, wait, now, &mut buffer);
+        let query = question.query_with(false);
+        let response = view.respond(&query, Transport::Tcp, wait, now, &mut buffer);
         let Response::Reply(length) = response else { anyhow::bail!("a version gives no answer") };
         *count = *question.counts(&Reply::parse(&buffer[..length])?)?.start();
     }

@@ -135,6 +135,9 @@ impl Checkers {
             return Promise::Genuine.at(site, self.genuine.hostile_answer(question, reply, world));
         }
         let reply = Promise::Genuine.at(site, Reply::parse(reply))?;
+        if world.stop.outlasts_signatures.get() && self.genuine.validate(&reply, world).is_err() {
+            return Ok(());
+        }
         let is_served = reply.rcode != Rcode::SERVFAIL;
         Promise::Live.at(site, self.live.answered(site, process, is_served, world.time.now()))?;
         if !is_served {

@@ -33,11 +33,21 @@ pub const USUAL_FLUSH: Range<Duration> = Duration::from_micros(200)..Duration::f
 
 /// True time, counted from the beginning. No replica sees it.
 #[derive(Clone)]
-pub struct Time(Arc<Context>);
+pub struct Time(Arc<Context>, Arc<Mutex<Duration>>);
 
 impl Time {
     pub fn new(context: Context) -> Self {
-        Self(Arc::new(context))
+        Self(Arc::new(context), Arc::default())
+    }
+
+    /// The true Unix time.
+    pub fn date(&self) -> Duration {
+        BEGINNING + self.now() + *self.1.lock()
+    }
+
+    /// Moves the true date on, without simulating that time. No process may be running.
+    pub fn skip(&self, length: Duration) {
+        *self.1.lock() += length;
     }
 
     pub fn now(&self) -> Duration {
@@ -68,6 +78,10 @@ pub struct Condition {
     /// How far its wall clock is ahead.
     pub skew_ms: i64,
     pub booted_at: Duration,
+    /// Skipped time for which it was switched on, and the boot in which that was.
+    idled: (Duration, Duration),
+    /// What its warden passes to each replica.
+    pub confirmation: Option<septet_replica::Confirmation>,
     pub paused_until: Duration,
     /// How long a flush takes. If the range is empty, a flush never waits.
     pub flush: Range<Duration>,
@@ -85,6 +99,20 @@ pub struct Condition {
     /// Those that the checker has not yet seen.
     pub deletions: Vec<Deletion>,
     pub dice: Dice,
+}
+
+impl Condition {
+    /// Spends skipped time with no process running, after `crash`.
+    pub fn sit_out(&mut self, length: Duration, crash: Crash) {
+        self.confirmation = None;
+        if crash == Crash::Kill {
+            self.idled = (self.idled() + length, self.booted_at);
+        }
+    }
+
+    fn idled(&self) -> Duration {
+        if self.idled.1 == self.booted_at { self.idled.0 } else { Duration::ZERO }
+    }
 }
 
 /// How all of a site's processes end at once.
@@ -105,6 +133,8 @@ impl Machine {
         let condition = Condition {
             skew_ms: 0,
             booted_at: Duration::ZERO,
+            idled: Default::default(),
+            confirmation: None,
             paused_until: Duration::ZERO,
             flush: USUAL_FLUSH,
             flushes_late: false,
@@ -130,9 +160,9 @@ impl Machine {
     }
 
     pub fn wall_clock(&self) -> SystemTime {
-        let (skew_ms, now) = (self.condition.lock().skew_ms, self.time.now());
+        let skew_ms = self.condition.lock().skew_ms;
         let skew = Duration::from_millis(skew_ms.unsigned_abs());
-        let true_time = SystemTime::UNIX_EPOCH + BEGINNING + now;
+        let true_time = SystemTime::UNIX_EPOCH + self.time.date();
         if skew_ms < 0 { true_time - skew } else { true_time + skew }
     }
 
@@ -143,7 +173,8 @@ impl Machine {
     /// The clock of leases. It begins anew after a loss of power.
     pub fn uptime(&self) -> Duration {
         const BOOTING: Duration = Duration::from_secs(5);
-        let since_boot = self.time.now().saturating_sub(self.condition.lock().booted_at);
+        let condition = self.condition.lock();
+        let since_boot = self.time.now().saturating_sub(condition.booted_at) + condition.idled();
         BOOTING + since_boot.mul_f64(self.uptime_rate)
     }
 

@@ -215,3 +215,24 @@ fn up_resumes_after_a_short_stop_and_asks_after_a_long_one() {
     resume(72 * HOUR_S, &["--confirm-date"], None);
     resume(72 * HOUR_S, &[], None);
 }
+
+#[test]
+fn a_cluster_that_is_founded_again_does_not_inherit_a_wrong_date() {
+    let mut cluster = stopped_cluster();
+    cluster.up_again_with(|up| {
+        up.arg("--confirm-date").envs(faketime()).env("FAKETIME", format!("{YEAR_S:+}"));
+    });
+    wait_for_log(&cluster, YEAR_S);
+    wait_for_seal(&cluster);
+    cluster.kill_all();
+
+    let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
+    let _survivors = rescue::settle(&shell);
+    rescue::approve_renewal(&shell);
+    let _wardens = rescue::refound(&shell, &ports);
+    let new = shell.wait_until_all_serve("new-cluster.json");
+    let (code, printed) = shell.update("new-cluster.json", &cluster.key_file("r1"), &add("after"));
+    assert_eq!(code, Some(0), "{printed}");
+    let servers: Vec<_> = new.replicas.iter().map(|replica| replica.dns_address()).collect();
+    assert_validates(&Unbound::start(&new.dnskey, &servers, ""), &["before", "after"]);
+}

@@ -55,7 +55,7 @@ fn disaster(cluster: &mut Cluster) -> (u64, u32) {
 }
 
 /// Steps 1 and 2. Gives the survivors' servers.
-fn settle(shell: &Shell) -> [Running; 3] {
+pub(super) fn settle(shell: &Shell) -> [Running; 3] {
     let shell = shell.with("LOST", "1,3,4,6");
     let servers = SURVIVORS.map(|site| {
         shell.at(site).succeed(&step(RENEW, "rescue withdraw"));
@@ -69,14 +69,19 @@ fn settle(shell: &Shell) -> [Running; 3] {
     servers
 }
 
-/// Steps 3 and 4, with a crash of all signers on the way.
-fn renew(shell: &Shell) {
+/// Step 3.
+pub(super) fn approve_renewal(shell: &Shell) {
     let sign = step(RENEW, "rescue renew");
     shell.at(2).with("SIGNERS", "2,5,7").succeed(&step(RENEW, "rescue propose-renewal"));
     shell.approve(&step(RENEW, "operator approve"), "o1");
     shell.at(2).fail(&sign, "2 different operators");
     shell.approve(&step(RENEW, "operator approve"), "o2");
+}
 
+/// Steps 3 and 4, with a crash of all signers on the way.
+fn renew(shell: &Shell) {
+    approve_renewal(shell);
+    let sign = step(RENEW, "rescue renew");
     let signers = SURVIVORS.map(|site| shell.at(site).spawn(&sign));
     let has_batch = |site| shell.folder.join(format!("site-{site}/rescue/signatures/1")).exists();
     wait_until("all have the first batch", || SURVIVORS.into_iter().all(has_batch));
@@ -90,7 +95,7 @@ fn renew(shell: &Shell) {
 }
 
 /// Steps 1 to 6. Gives the new wardens.
-fn refound(shell: &Shell, ports: &Ports) -> Vec<Running> {
+pub(super) fn refound(shell: &Shell, ports: &Ports) -> Vec<Running> {
     let new = |site| {
         let administrator = format!("administrators/site-{site}.administrator");
         shell

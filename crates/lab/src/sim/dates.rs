@@ -1,0 +1,179 @@
+//! An act for some runs: wall clocks that are wrong by seconds to years, and long stops of the whole
+//! cluster, after which an administrator confirms the date if it is right.
+//!
+//! The checkers validate every answer and every new signature at the true time. Once the clocks are
+//! right, updates must be saved again within 10 s.
+
+use super::{
+    check::{Promise, Violation},
+    clients,
+    faults::{self, Blow, take_over},
+    machine::{Crash, HARMLESS_SKEW_MS},
+    world::{TICK, World},
+};
+use crate::{hostile::Attack, zone::dice};
+use commonware_macros::select;
+use rand::{RngExt, seq::IteratorRandom};
+use septet_ledger::{CannotVote, MAX_DATE_STEP_MS, Site};
+use septet_replica::Confirmation;
+use std::{cell::Cell, time::Duration};
+
+const HOUR_MS: f64 = 3_600_000.0;
+const MAX_ERROR_MS: f64 = 3.0 * 365.0 * 24.0 * HOUR_MS;
+/// Long enough for the timeouts of consensus to back off as far as they can.
+const LONG_STEP: Duration = Duration::from_secs(100);
+
+/// What the clients and checkers must know of a long stop.
+#[derive(Default)]
+pub struct Stop {
+    /// Writers send nothing new, since an update that waits through the stop would expire.
+    pub is_near: Cell<bool>,
+    /// The signatures that were made before it may have expired, and are not yet all renewed.
+    pub outlasts_signatures: Cell<bool>,
+}
+
+/// For a cluster in which all is well.
+pub async fn strike(world: &World) -> Result<(), Violation> {
+    let mut blow = Blow { world, dice: dice(world.seed, b't', 0) };
+    if !blow.dice.random_ratio(1, 3) {
+        return Ok(());
+    }
+    let attackers = blow.dice.random_range(0..=world.setup.cluster.faults());
+    for site in world.sites().sample(&mut blow.dice, attackers) {
+        if blow.may_take(site) {
+            take_over(world, site, [Attack::FalseTime].into());
+        }
+    }
+    for _ in 0..blow.dice.random_range(1..=2) {
+        let fault = async {
+            match blow.dice.random_ratio(1, 3) {
+                true => stop_all(&mut blow).await?,
+                false => step_clocks(&mut blow).await,
+            }
+            clients::wait_until_all_is_well(world).await
+        };
+        select! {
+            ending = fault => ending?,
+            _ = excuse_the_two_seconds(world) => {},
+        }
+    }
+    Ok(())
+}
+
+/// The limit of 10 s goes on applying.
+async fn excuse_the_two_seconds(world: &World) {
+    loop {
+        world.checkers.borrow_mut().live.disturb(&[]);
+        world.time.sleep(TICK).await;
+    }
+}
+
+/// From a second to years, either way. Half are hours, where the limit of a day is near.
+fn draw_error_ms(blow: &mut Blow) -> i64 {
+    let size_ms = match blow.dice.random() {
+        true => blow.dice.random_range(12.0..26.0) * HOUR_MS,
+        false => 1_000.0 * (MAX_ERROR_MS / 1_000.0).powf(blow.dice.random()),
+    };
+    if blow.dice.random() { size_ms as i64 } else { -size_ms as i64 }
+}
+
+fn set_clocks(blow: &mut Blow, sites: &[Site], error_ms: i64) {
+    for site in sites {
+        let skew_ms = error_ms + blow.world.script.draw_skew_ms(&mut blow.dice);
+        blow.world.warden(*site).machine.set_clock(skew_ms);
+    }
+}
+
+/// Steps some clocks up to three times, while replicas restart and recover, and sets them right.
+async fn step_clocks(blow: &mut Blow<'_>) {
+    let (world, step_ms) = (blow.world, draw_error_ms(blow));
+    let sites = if blow.dice.random() { world.sites().collect() } else { blow.some_sites() };
+    for count in 1..=blow.dice.random_range(1..=3) {
+        let error_ms = if blow.dice.random() { count * step_ms } else { draw_error_ms(blow) };
+        let is_long = blow.dice.random_ratio(1, 30);
+        let length = if is_long { LONG_STEP } else { 2 * blow.length() };
+        tracing::info!(?sites, error_ms, ?length, "fault: the date is wrong");
+        set_clocks(blow, &sites, error_ms);
+        world.time.sleep(length / 2).await;
+        let (soon, others) = (world.time.now() + length / 4, blow.some_sites());
+        match blow.dice.random_range(0..5) {
+            0 => world.sites().for_each(|site| blow.kill(site, soon)),
+            1 => others.iter().for_each(|site| blow.cut_power(*site, soon)),
+            2 => blow.recover(others[0]),
+            _ => {}
+        }
+        world.time.sleep(length / 2).await;
+    }
+    set_clocks(blow, &sites, 0);
+}
+
+/// Stops all sites for minutes to years. Some may come back with a wrong date at first.
+async fn stop_all(blow: &mut Blow<'_>) -> Result<(), Violation> {
+    let (world, progress) = (blow.world, &blow.world.progress);
+    world.stop.is_near.set(true);
+    world.wait_for("a pause in the updates", || progress.sent == progress.saved).await?;
+    let length = Duration::from_millis(draw_error_ms(blow).unsigned_abs());
+    let crash = if blow.dice.random() { Crash::Kill } else { Crash::TornPowerLoss };
+    tracing::info!(?length, ?crash, "fault: the whole cluster stops");
+    for site in world.sites() {
+        faults::crash(world, site, crash, world.time.now() + 10 * TICK);
+        let machine = world.warden(site).machine.clone();
+        machine.condition.lock().sit_out(length, crash);
+    }
+    world.time.skip(length);
+    world.stop.outlasts_signatures.set(true);
+
+    let must_ask = length.as_millis() as u64 > MAX_DATE_STEP_MS + 2 * HOUR_MS as u64;
+    if blow.dice.random() {
+        // A date within a day of the last seal could not be told from the right one.
+        let (sites, error_ms) = (blow.some_sites(), draw_error_ms(blow).abs());
+        tracing::info!(?sites, error_ms, "fault: the date is wrong");
+        set_clocks(blow, &sites, error_ms);
+        world.time.sleep(2 * blow.length()).await;
+        set_clocks(blow, &sites, 0);
+    }
+    world.time.sleep(Duration::from_secs(2)).await;
+    let newest_ms = world.sites().filter_map(|site| stored_date_ms(world, site)).max();
+    if must_ask && newest_ms.is_some_and(|ms| ms + MAX_DATE_STEP_MS > date_ms(world)) {
+        let problem = "the log went on after a long stop with no confirmation".into();
+        return Err(Violation { promise: Promise::Genuine, problem });
+    }
+    world.stop.is_near.set(false);
+
+    let is_renewed = |site| {
+        let expiry_s = world.warden(site).answering()?.replica.status().earliest_expiry_s?;
+        let is_stored = stored_date_ms(world, site)? + 5_000 > date_ms(world);
+        Some(is_stored && 1_000 * expiry_s > date_ms(world))
+    };
+    let is_over = || {
+        world.sites().for_each(|site| confirm_if_asked(world, site));
+        world.sites().all(|site| is_renewed(site) == Some(true))
+    };
+    world.wait_for("the renewal after a long stop", is_over).await?;
+    clients::wait_until_all_is_well(world).await?;
+    world.stop.outlasts_signatures.set(false);
+    Ok(())
+}
+
+/// An administrator who is asked, and finds the date right, starts the warden with its word.
+fn confirm_if_asked(world: &World, site: Site) {
+    let (mut warden, now) = (world.warden(site), world.time.now());
+    let objection = warden.answering().and_then(|process| process.replica.status().cannot_vote);
+    let machine = warden.machine.clone();
+    let skew_ms = machine.condition.lock().skew_ms;
+    if objection == Some(CannotVote::DateUnconfirmed) && skew_ms.abs() <= HARMLESS_SKEW_MS {
+        tracing::info!(site, "an administrator confirms the date");
+        let (date_ms, uptime_ms) =
+            (date_ms(world).saturating_add_signed(skew_ms), machine.uptime().as_millis() as u64);
+        warden.crash(Crash::Kill, now);
+        machine.condition.lock().confirmation = Some(Confirmation { date_ms, uptime_ms });
+    }
+}
+
+fn date_ms(world: &World) -> u64 {
+    world.time.date().as_millis() as u64
+}
+
+fn stored_date_ms(world: &World, site: Site) -> Option<u64> {
+    Some(world.warden(site).answering()?.replica.stored()?.seal().claim.time_ms)
+}

@@ -1,0 +1,102 @@
+# A wrong date at many sites
+
+## The problem
+
+With libfaketime, all seven clocks were put a year ahead for three seconds. The log's time took any step forward and none
+back, so the zone stayed bogus, and took no update, for a year. Status said OK, and founding the cluster again did not help.
+Five clocks were enough. And two clocks that were 15 s ahead cost two votes in silence: status promised room for two more
+faults, and one more stopped all updates.
+
+## The rules
+
+| Value | Is | Used for |
+|---|---|---|
+| The date | What five sites' wall clocks say. It can go back | Seals, and the lifetimes of updates and orders |
+| The steady time | The time that three sites' uptimes have reached | Every timeout of the ledger |
+| The expected date | The last date that people gave, carried on by the steady time | The limit on the date |
+| The signing time | The latest date so far, carried on by the steady time | When signatures end, and their renewal |
+
+- A site votes for a date within 10 s of its own and within a day of the expected date. A later one needs its
+  administrator's confirmation, and an earlier one needs the operators' order in the same block.
+- A signature starts 25 hours before the earlier of the date and the expected date, and ends a lifetime after the signing
+  time. So it covers the true time if either the clocks or the uptimes are right, even with a lifetime of 30 s.
+- An update that expires at or before its registrar's replay floor is never executed. Decisions on orders are never forgotten.
+
+`ledger/src/clock.rs` and `outcomes.rs` have the ledger's part, and `replica/src/dates.rs` the voter's.
+
+## Where the steady time comes from
+
+| Option | Why not |
+|---|---|
+| Sum the date's forward moves, each capped | A step forward counts as time, and an outage does not. |
+| The leader states it, and voters check it against their own uptime | Any tolerance is a ratchet for a hostile leader. After an outage, replicas that restarted and those that did not disagree, and refuse each other's blocks. |
+| Each site keeps its own anchor, or its warden does | A replica's files do not pass to its successor. A warden that starts under a wrong date would have a wrong anchor for good. |
+| **Each block carries its leader's uptime, and the ledger takes the third highest** | Chosen. No vote depends on it, so it cannot stall the log, and it is sealed, so no restart moves it. |
+
+Only the last was built. It trails by two blocks, and loses about as much at each recovery, when the replaced replica's
+reading is dropped. A reboot needs no boot id: the difference of two uptimes across one is never more than the time that
+has passed.
+
+## Stops that no uptime shows
+
+When all machines were switched off, a stop of 20 hours looks just like a step of 20 hours. Counting from the last seal
+after each reboot would let steps add up without limit, one for each reboot. So such a stop counts as a step, and the
+expected date is slewed towards the date by a sixteenth of the steady time. That has two prices. Two power cuts of 20 hours
+within a fortnight need a confirmation, though neither lasted a day. And a wrong date that five sites hold for weeks, under a
+critical alert, becomes the expected one. The rate is a judgment, and was not measured.
+
+## A confirmation names a date
+
+`--confirm-date` passes the date and the uptime of that moment to each replica of the warden. A replica then accepts that
+date, carried on by the uptime, and no other. The log notes the date of its last leap, and a confirmation that covers that
+date is used up. Without this, the same faulty time server could bring back a date that an order had just removed.
+
+A leader's proposal is also its vote. So a leader with an unconfirmed date proposes its parent's date, and four
+confirmations are not enough.
+
+## Replays
+
+"Expired" used to be final because time only rose. Now the log itself refuses an update that has expired by both the date
+and the expected date, and remembers that. One that has expired only by the date is left undecided, and can be saved when
+the step is over. We first refused those too, which made every update that was in flight during a step fail for good.
+
+A floor for orders, as for registrars, could lock the operators out for as long as the date was wrong, with no order left to
+repair it. Orders are rare and a decision takes 22 bytes, so they are kept instead. A registrar that is locked out gets
+a new key, which lowers its floor.
+
+## Other readers of the date
+
+- The links' handshake refused a peer whose date was off, which cut a site with a wrong clock off from its leases and from
+  new blocks. It no longer looks at timestamps.
+- During a long disagreement the timeouts of consensus would back off to 32 times their setting, 12.8 s, which is more
+  than the 10 s in which updates must resume. After a refused date they stop at 8 times. A hostile leader can use that to
+  keep a network that is slower still from making progress.
+- A client took a seal from the future for recent, however old it was. And after a leap, a guard accused sites that were one
+  version behind of replaying an old seal.
+
+## Measured
+
+Seven sites on one machine with a load average of 100 to 180 on 32 cores, one run each. The time is from setting the
+clocks right until `septet update` had three acknowledgments, and includes up to 1 s of libfaketime's cache.
+
+| Step | At sites | For | Saved after |
+|--:|---|--:|--:|
+| +365 days | all | 3 s | 0.6 s |
+| +365 days | all | 70 s | 1.4 s |
+| -365 days | all | 5 s | 1.6 s |
+| +20 h | all | 5 s | 2.3 s |
+| -20 h | all | 5 s | 1.6 s |
+| +10 min | five | 5 s | 2.2 s |
+| +1 h | three | 70 s | 0.9 s |
+
+A third of the simulator's runs end with wrong dates or a long stop (`lab/src/sim/dates.rs`), beside leaders that lie about
+both times. Every new signature is checked against the true time.
+
+## What remains
+
+- A cluster that starts with a date which is within a day of its last seal believes it, however long it was really stopped.
+- A step of more than a day that also *lasts* more than a day is a long stop, and needs a confirmation.
+- If the log stands still for longer than a signature lasts, and the clocks are stepped back meanwhile, the first two blocks
+  afterwards can sign too early an expiry. The renewal that the third block starts replaces those signatures. This was found by
+  reading, and needs a lifetime of less than a day.
+- After a step forward and back, signatures last longer by the size of the step. That wears off by 84 s a day, or at once by an order.
