@@ -36,13 +36,11 @@ impl Folders {
         Self { secrets, data, marked, confirmed, established, is_news, discarded }
     }
 
-    /// If the marked incarnation is gone, the newest one is tried as a candidate. It takes over as
-    /// soon as it finds itself in the roster.
+    /// If the marked incarnation is gone, its successor's mark was probably not written. That
+    /// successor has erased all secrets before its own.
     pub(super) fn likely_active(&self) -> u64 {
-        match self.secrets.last() {
-            Some(newest) if !self.secrets.contains(&self.marked) => newest.saturating_sub(1).max(1),
-            _ => self.marked,
-        }
+        let found = self.secrets.range(self.marked..).next().or(self.secrets.last());
+        found.copied().unwrap_or(self.marked)
     }
 
     pub(super) fn likely_candidate(&self, active: u64) -> Option<u64> {
@@ -54,12 +52,15 @@ impl Folders {
         self.secrets.iter().copied()
     }
 
-    pub(super) fn has_secrets(&self, number: u64) -> bool {
-        self.secrets.contains(&number) && !self.discarded.contains(&number)
+    pub(super) fn may_be_in_force(&self, number: u64) -> bool {
+        let is_needless = number < self.confirmed || self.discarded.contains(&number);
+        self.secrets.contains(&number) && !is_needless
     }
 
-    pub(super) fn has_secrets_after(&self, number: u64) -> bool {
-        self.secrets.range(number..).any(|other| *other > number && self.has_secrets(*other))
+    /// The later incarnations that have secrets.
+    pub(super) fn after(&self, number: u64) -> impl Iterator<Item = u64> {
+        let later = self.secrets.iter().copied().filter(move |other| *other > number);
+        later.filter(|other| self.may_be_in_force(*other))
     }
 
     /// Takes the lowest number above `floor` and all folders that can run beside `active`.
@@ -80,8 +81,9 @@ impl Folders {
         std::mem::replace(&mut self.marked, number) != number
     }
 
-    /// A lower number can run after a restore, and must then not be deleted on an earlier word.
-    pub(super) fn forget_confirmations_after(&mut self, number: u64) {
+    /// Discards all later incarnations, and what they have reported.
+    pub(super) fn discard_after(&mut self, number: u64) {
+        self.discarded.extend(self.secrets.union(&self.data).filter(|other| **other > number));
         self.confirmed = self.confirmed.min(number);
         self.established = self.established.min(number);
     }

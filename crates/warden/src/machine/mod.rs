@@ -210,7 +210,9 @@ impl Machine {
             }
             Event::Start => self.start(),
             Event::Stop => self.stop(),
-            Event::Turn if self.is_stopped || self.recovery.is_some() => {}
+            Event::Turn if self.is_stopped => {}
+            // The candidate may be hostile already, and must not get a second period this way.
+            Event::Turn if self.recovery.is_some() => _ = self.request.get_or_insert_default(),
             Event::Turn => self.recover(Reason::Turn, "it is this site's turn"),
             Event::Recover { cold } => self.recover_for_operator(cold),
             Event::CallOff(reason) => self.call_off(reason),
@@ -286,10 +288,11 @@ impl Machine {
         let was_alone = run.is_alone;
         run.is_loaded |= report == Report::Loaded;
         match report {
+            Report::Loaded if !is_active => self.on_candidate_loaded(),
             Report::Ready if !is_active => self.grant_ticket(),
             Report::Active if is_active => self.mark_active(),
             Report::Active => self.hand_over(),
-            Report::ActiveIs(named) => self.follow_roster(named),
+            Report::ActiveIs(named) => self.follow_roster(number, named),
             Report::Superseded(newest) => self.on_superseded(is_active, newest),
             Report::OutOfRange(newest) if !is_active => self.on_out_of_range(newest),
             Report::Established if was_alone => self.on_established(),

@@ -19,9 +19,11 @@ pub const MAX_NUMBER_JUMP: u64 = septet_ledger::MAX_INCARNATION_STEP;
 /// is restarted, since it may be withholding the one vote that is missing.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
 /// As [`HANDOVER_TIMEOUT`], where the active replica was stopped and its vote is surely missing.
+/// It runs from when the candidate has loaded the zone.
 const HANDOVER_TIMEOUT_IF_STOPPED: Duration = Duration::from_secs(5);
 /// A recovery is overdue after a refresh period, within these bounds. Both processes are then
-/// restarted from the checked binary, and again after twice as long each time.
+/// restarted from the checked binary, and again after each such time. One that was still loading
+/// gets twice as long the next time.
 const MIN_OVERDUE: Duration = Duration::from_secs(60);
 const MAX_OVERDUE: Duration = Duration::from_secs(600);
 const MAX_OVERDUE_DOUBLINGS: u8 = 3;
@@ -72,7 +74,8 @@ pub(super) struct Recovery {
     failures: u8,
     /// The last one failed on what it may have read from this site's disk.
     distrusts_disk: bool,
-    times_overdue: u8,
+    /// How often its time limit has been doubled, once it is overdue.
+    doublings: Option<u8>,
     next_candidate_in: Duration,
     overdue_in: Duration,
     /// Runs from the first ticket. It is zero once the active replica has been restarted.
@@ -98,7 +101,7 @@ impl Recovery {
     }
 
     pub fn is_overdue(&self) -> bool {
-        self.times_overdue > 0
+        self.doublings.is_some()
     }
 
     fn has_restarted_active(&self) -> bool {
@@ -131,7 +134,7 @@ impl Machine {
                 named: None,
                 failures: 0,
                 distrusts_disk: false,
-                times_overdue: 0,
+                doublings: None,
                 next_candidate_in: Duration::ZERO,
                 overdue_in,
                 handover_in: None,
@@ -149,7 +152,7 @@ impl Machine {
 
     /// A parked incarnation's ticket may be on the log, where only a newer one can take its place.
     pub(super) fn resume_recovery(&mut self) {
-        if self.recovery.is_none() && self.folders.has_secrets_after(self.active.number) {
+        if self.recovery.is_none() && self.folders.after(self.active.number).next().is_some() {
             self.recover(Reason::Turn, "one was under way");
             self.make_room();
         }
@@ -167,7 +170,9 @@ impl Machine {
 
     pub(super) fn call_off(&mut self, reason: Reason) {
         let is_optional = self.recovery.is_some_and(|recovery| recovery.reason == reason);
-        if is_optional && self.candidate.is_none_or(|new| new.is_fresh) {
+        let fresh = self.candidate.filter(|new| new.is_fresh).map(|new| new.replica.number);
+        // Any other incarnation may have a ticket on the log, or even be in force.
+        if is_optional && self.folders.after(self.active.number).all(|other| Some(other) == fresh) {
             info!("recovery is called off");
             self.drop_candidate();
             (self.request, self.recovery) = (None, None);
@@ -201,10 +206,16 @@ impl Machine {
     pub(super) fn grant_ticket(&mut self) {
         let (Some(new), Some(recovery)) = (&mut self.candidate, &mut self.recovery) else { return };
         (new.is_fresh, new.has_asked) = (false, true);
-        let is_stopped = self.policy.stop_first && !self.active.is_coming();
-        let timeout = if is_stopped { HANDOVER_TIMEOUT_IF_STOPPED } else { HANDOVER_TIMEOUT };
-        recovery.handover_in.get_or_insert(timeout);
+        recovery.handover_in.get_or_insert(HANDOVER_TIMEOUT);
         self.actions.push(Action::Ticket(new.replica.number));
+    }
+
+    /// If the other sites have stopped their replicas too, no ticket will be asked for.
+    pub(super) fn on_candidate_loaded(&mut self) {
+        let is_stopped = self.policy.stop_first && !self.active.is_coming();
+        if let Some(recovery) = self.recovery.as_mut().filter(|_| is_stopped) {
+            recovery.handover_in.get_or_insert(HANDOVER_TIMEOUT_IF_STOPPED);
+        }
     }
 
     /// The candidate answers before the old replica stops, and grants leases once that has ended.
@@ -216,7 +227,7 @@ impl Machine {
         (self.active, self.candidate, self.is_stopped) = (replica, None, false);
         self.mark_active();
         let reason = self.recovery.take().map_or(Reason::Repair, |recovery| recovery.reason);
-        if self.request.is_some() || self.folders.has_secrets_after(replica.number) {
+        if self.request.is_some() || self.folders.after(replica.number).next().is_some() {
             self.recover(reason, "another was asked for meanwhile");
             self.recovery.iter_mut().for_each(|next| next.next_candidate_in = CLEAN_UP_TIMEOUT);
         }
@@ -235,11 +246,13 @@ impl Machine {
         }
     }
 
-    /// A replica has found `named` in the roster. If that one is parked, it must run again.
-    pub(super) fn follow_roster(&mut self, named: u64) {
+    /// The `reporter` has found `named` in the roster. If that one is parked, it must run again.
+    pub(super) fn follow_roster(&mut self, reporter: u64, named: u64) {
         let active = self.active;
-        let is_news = named > active.number || (named < active.number && active.is_unfit);
-        if !is_news || !self.folders.has_secrets(named) {
+        if reporter == active.number {
+            self.recover(Reason::Repair, "the roster does not name this incarnation");
+        }
+        if named == active.number || !self.folders.may_be_in_force(named) {
             return;
         }
         // A fresh candidate has no ticket, so the roster means another incarnation with its number.
@@ -248,6 +261,10 @@ impl Machine {
         }
         self.recover(Reason::Repair, "the roster names another incarnation");
         self.recovery.iter_mut().for_each(|recovery| recovery.named = Some(named));
+        // The roster has other keys under its number, and those were lost with an earlier disk.
+        if reporter == named {
+            return self.replace_active(named);
+        }
         if self.candidate.is_some_and(|new| new.replica.number == named) {
             return;
         }
@@ -270,7 +287,6 @@ impl Machine {
         if !self.candidate.is_some_and(fits) {
             self.drop_candidate();
         }
-        self.folders.forget_confirmations_after(number);
         self.active = Replica::new(number);
         self.active.start_afresh();
     }
@@ -288,10 +304,12 @@ impl Machine {
 
     /// Only an earlier lie can have led to such a number, so the count goes back.
     pub(super) fn on_out_of_range(&mut self, newest: u64) {
-        let Some(number) = self.candidate.map(|new| new.replica.number) else { return };
         self.give_up(&format!("its number is too far above {newest}, which the log has"));
-        self.folders.discard(number);
-        self.recovery.iter_mut().for_each(|recovery| recovery.floor = newest.min(number));
+        if self.active.number.saturating_sub(newest) >= MAX_NUMBER_JUMP {
+            self.replace_active(newest);
+        }
+        self.folders.discard_after(self.active.number);
+        self.recovery.iter_mut().for_each(|recovery| recovery.floor = 0);
     }
 
     pub(super) fn on_candidate_exit(&mut self, exit: Exit) {
@@ -364,18 +382,23 @@ impl Machine {
     /// Rule: an overdue process is restarted from the checked binary, whatever it does or reports.
     fn on_overdue(&mut self) {
         let Some(mut recovery) = self.recovery else { return };
-        recovery.times_overdue = MAX_OVERDUE_DOUBLINGS.min(recovery.times_overdue + 1);
-        recovery.overdue_in = self.overdue_after(recovery.times_overdue);
-        self.recovery = Some(recovery);
-        if let Some(Candidate { replica, .. }) = self.candidate {
-            // Its keys are a period old before they are in force, so its own turn has come too.
-            if self.policy.refresh.is_some() {
-                self.request.get_or_insert_default();
-            }
-            // Any other candidate restarts when it gives the sockets back to the active replica.
+        let is_loading = self.replicas().any(|it| it.run.is_some() && !it.is_loaded());
+        let doublings = recovery.doublings.unwrap_or_default();
+        let doublings = if is_loading { MAX_OVERDUE_DOUBLINGS.min(doublings + 1) } else { 0 };
+        (recovery.doublings, recovery.overdue_in) =
+            (Some(doublings), self.overdue_after(doublings));
+        // Even a candidate that the roster names gives the sockets back now, and so is restarted.
+        self.recovery = Some(Recovery { named: None, ..recovery });
+        if let Some(new) = &mut self.candidate {
+            // It may be waiting for a version that only this site's disk has.
+            new.is_cold = new.request.is_cold;
+            let replica = new.replica;
+            // A candidate that has the zone answers until the active replica is back, and restarts
+            // when it gives the sockets up. That may be never, if the active one has not loaded.
+            let is_serving = self.serving == Some(replica.number);
             if !replica.is_loaded() && replica.exits > 0 {
                 self.give_up_failing(false);
-            } else if !replica.is_loaded() || self.serving == Some(replica.number) {
+            } else if !replica.is_loaded() || (is_serving && !self.active.is_loaded()) {
                 self.end(Action::Retire, replica.number);
             }
         }

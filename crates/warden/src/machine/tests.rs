@@ -1,4 +1,4 @@
-//! Each failure path, step by step. `septet-lab` explores their combinations.
+//! Each failure path, step by step. `septet-model` explores their combinations.
 
 use super::{Action::*, Report::*, *};
 
@@ -95,6 +95,7 @@ fn an_outage_of_any_length_costs_no_folder_and_no_answer() {
         }
     }
     assert!(restarts > 2 && site.0.is_overdue());
+    site.on(Event::Turn);
     site.hear(2, &[Active]);
     let next = site.hear(2, &[Established]);
     assert_eq!(next, [begin(3, false), DeleteData(1), Recovered(2)], "its keys are old");
@@ -149,17 +150,75 @@ fn a_candidate_of_an_earlier_warden_may_have_a_ticket() {
     let (mut site, actions) = Site::with(POLICY, &[1, 2], 1);
     assert_eq!(actions, [start(1, true), start(2, false), Alone(1)]);
     assert_eq!(deletions(&site.on(Event::Exited(2, Exit::Unfit))), []);
-    assert_eq!(deletions(&site.on(Event::CallOff(Reason::Turn))), [EraseSecrets(4), DeleteData(4)]);
+    assert_eq!(site.on(Event::CallOff(Reason::Turn)), [], "only a newer ticket can displace it");
+}
+
+#[test]
+fn a_recovery_is_called_off_while_no_ticket_can_be_on_the_log() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Turn);
+    assert_eq!(site.on(Event::CallOff(Reason::Turn)), [Kill(2), EraseSecrets(2), DeleteData(2)]);
+}
+
+#[test]
+fn a_candidate_whose_number_the_roster_gives_to_lost_keys_is_not_run_again_and_again() {
+    let mut site = Site::ticketed();
+    let actions = site.hear(2, &[ActiveIs(2), Superseded(2)]);
+    assert!(actions.contains(&Kill(2)) && deletions(&actions).is_empty());
+    assert_eq!(site.hear(3, &[ActiveIs(2), Ready]), [Ticket(3)]);
+}
+
+#[test]
+fn a_turn_that_comes_during_a_recovery_is_not_lost() {
+    let mut site = Site::ticketed();
+    site.on(Event::Turn);
+    assert!(site.hear(2, &[Active, Established]).contains(&begin(3, false)));
+}
+
+#[test]
+fn an_active_replica_that_the_roster_does_not_name_is_replaced() {
+    let (mut site, _) = Site::with(POLICY, &[2], 2);
+    assert_eq!(site.hear(2, &[Loaded, ActiveIs(1)]), [begin(3, false)]);
+}
+
+#[test]
+fn an_overdue_recovery_never_ends_both_processes_that_could_answer() {
+    let mut site = Site::ticketed();
+    for _ in 0..300 {
+        let restarts = site.wait_s(1);
+        assert!(!restarts.contains(&Retire(2)));
+        if !restarts.is_empty() {
+            site.hear(1, &[Loaded, ActiveIs(2), Superseded(2)]);
+            site.hear(2, &[Loaded]);
+        }
+    }
+}
+
+#[test]
+fn a_long_outage_does_not_lengthen_the_life_of_a_process_that_has_loaded() {
+    let mut site = Site::ticketed();
+    for _ in 0..10 {
+        site.on(Event::Elapsed(site.0.timeout().unwrap()));
+        site.hear(1, &[Loaded]);
+        site.hear(2, &[Loaded]);
+        assert!(site.0.timeout() <= POLICY.refresh);
+    }
+}
+
+#[test]
+fn a_cold_candidate_that_no_peer_helps_reads_the_disk_once_it_is_overdue() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Turn);
+    assert!(site.on(Event::Exited(2, Exit::Failed)).contains(&begin(4, true)));
+    assert!(site.wait_s(60).contains(&begin(4, false)));
 }
 
 #[test]
 fn a_wrong_mark_deletes_nothing_and_hides_no_incarnation() {
-    for (folders, marked) in [(&[5][..], 1), (&[5], 9), (&[5, 6], 1), (&[5, 8], 1)] {
+    for (folders, marked) in [(&[5][..], 1), (&[5], 9), (&[5, 6], 1), (&[5, 8], 1), (&[5, 7], 7)] {
         let (mut site, mut actions) = Site::with(POLICY, folders, marked);
         let newest = *folders.last().unwrap();
-        if !folders.contains(&site.0.active()) {
-            actions.extend(site.on(Event::Exited(site.0.active(), Exit::Unfit)));
-        }
+        assert!(folders.contains(&site.0.active()));
         if newest != 5 {
             actions.extend(site.hear(newest, &[Loaded, ActiveIs(5)]));
         }
@@ -207,11 +266,21 @@ fn a_liar_cannot_use_up_the_numbers() {
 }
 
 #[test]
+fn a_parked_incarnation_with_a_liars_number_does_not_keep_the_count_out_of_range() {
+    let number = MAX_NUMBER_JUMP + 2;
+    let (mut site, _) = Site::with(POLICY, &[1, number], 1);
+    site.on(Event::Exited(number, Exit::Unfit));
+    site.hear(number + 2, &[OutOfRange(1)]);
+    assert_eq!(site.wait_s(1), [begin(2, true)]);
+}
+
+#[test]
 fn without_memory_for_two_the_old_replica_returns_if_its_vote_is_missed() {
     let mut site = Site::serving(Policy { stop_first: true, ..POLICY });
     let new = Start { number: 2, is_new: true, is_cold: false, serve: true };
     assert_eq!(site.on(Event::Turn), [Retire(1), new]);
-    site.hear(2, &[Loaded, Ready]);
+    // It cannot ask for a ticket if the other sites have stopped their replicas too.
+    site.hear(2, &[Loaded]);
     assert_eq!(site.wait_s(5), [start(1, false), Alone(1)]);
 }
 
