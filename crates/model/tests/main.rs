@@ -1,0 +1,147 @@
+//! The models at sizes that take seconds, and the bugs that each must find.
+
+mod warden {
+    use clap::ValueEnum;
+    use septet_model::warden::{Budget, Mutant, Scenario, Warden};
+    use septet_warden::machine::Policy;
+
+    const THREADS: usize = 4;
+    const POLICIES: [Policy; 3] = [
+        Scenario::POLICY,
+        Policy { stop_first: true, ..Scenario::POLICY },
+        Policy { restart: false, ..Scenario::POLICY },
+    ];
+
+    fn scenario(requests: u8, faults: u8, lies: u8) -> Scenario {
+        let (policy, budget) = (Scenario::POLICY, Budget { requests, faults, lies });
+        Scenario { policy, is_lockstep: false, has_backups: false, budget, mutant: None }
+    }
+
+    /// Returns the rare situations that the search has reached.
+    fn assert_holds(scenario: Scenario) -> Vec<&'static str> {
+        let outcome = Warden::search(scenario, THREADS);
+        if let Some((_, story)) = outcome.broken {
+            panic!("{scenario:?}\n{story}");
+        }
+        outcome.reached
+    }
+
+    #[test]
+    fn one_site_bears_any_one_fault_under_each_policy() {
+        for policy in POLICIES {
+            let reached = assert_holds(Scenario { policy, has_backups: true, ..scenario(1, 1, 0) });
+            assert!(reached.contains(&"a parked incarnation comes into force"));
+            assert!(reached.contains(&"a stale incarnation runs"));
+        }
+    }
+
+    #[test]
+    fn all_sites_together_bear_any_two_faults() {
+        let reached = assert_holds(Scenario { is_lockstep: true, ..scenario(1, 2, 0) });
+        assert!(reached.contains(&"an overdue candidate answers"));
+        for policy in POLICIES {
+            let (is_lockstep, has_backups) = (true, true);
+            assert_holds(Scenario { policy, is_lockstep, has_backups, ..scenario(1, 1, 0) });
+        }
+    }
+
+    #[test]
+    fn any_three_commands_leave_the_site_sound() {
+        for policy in POLICIES {
+            assert_holds(Scenario { policy, ..scenario(3, 0, 0) });
+        }
+    }
+
+    #[test]
+    fn a_liar_is_ended_in_time_and_the_site_heals() {
+        for policy in POLICIES {
+            assert_holds(Scenario { policy, ..scenario(1, 0, 2) });
+        }
+    }
+
+    #[test]
+    fn each_mutant_is_found() {
+        for &mutant in Mutant::value_variants() {
+            let scenario = match mutant {
+                Mutant::WaitsForHandover => scenario(1, 0, 1),
+                _ => Scenario { is_lockstep: true, ..scenario(1, 2, 0) },
+            };
+            let broken = Warden::search(Scenario { mutant: Some(mutant), ..scenario }, 1).broken;
+            assert_eq!(broken.map(|(promise, _)| promise), Some(mutant.breaks()), "{mutant:?}");
+        }
+    }
+}
+
+mod key {
+    use septet_model::key::{Fix, Promise, Scenario};
+
+    const THREADS: usize = 4;
+
+    fn four_sites() -> Scenario {
+        let (without, promises) = (Vec::new(), Promise::ALL);
+        Scenario {
+            faults: 1,
+            resharings: 3,
+            absences: 2,
+            tickets: 2,
+            spare_keys: 1,
+            without,
+            promises,
+        }
+    }
+
+    fn seven_sites() -> Scenario {
+        Scenario { faults: 2, resharings: 2, absences: 1, ..four_sites() }
+    }
+
+    /// Whether the model finds an attack on `promises` with these Rules switched off.
+    fn finds_attack(without: &[Fix], promises: &'static [Promise]) -> bool {
+        let finds = |size| {
+            let scenario = Scenario { without: without.to_vec(), promises, ..size };
+            scenario.search(THREADS).broken.is_some()
+        };
+        let found = [four_sites(), seven_sites()].map(finds);
+        assert_eq!(found[0], found[1], "four sites and seven differ without {without:?}");
+        found[0]
+    }
+
+    #[test]
+    fn the_key_stays_secret_and_usable() {
+        for scenario in [four_sites(), seven_sites()] {
+            let outcome = scenario.search(THREADS);
+            assert_eq!(outcome.broken, None);
+            assert_eq!(outcome.reached.len(), 2, "only {:?}", outcome.reached);
+        }
+    }
+
+    #[test]
+    fn old_identities_make_a_cut_off_site_deal_its_share_to_the_thief() {
+        let without = [Fix::VotingKeys, Fix::DealsOnlyWhenSealed];
+        assert!(finds_attack(&without, &[Promise::KeyIsSecret]));
+    }
+
+    #[test]
+    fn dealing_only_when_sealed_keeps_the_share_but_not_the_site_from_signing_a_false_block() {
+        let (without, promises) = (vec![Fix::VotingKeys], &[Promise::KeyIsSecret]);
+        let scenario = Scenario { without, promises, resharings: 2, ..four_sites() };
+        assert_eq!(scenario.search(THREADS).broken, None);
+        assert!(finds_attack(&[Fix::VotingKeys], &[Promise::NoFalseBlock]));
+    }
+
+    #[test]
+    fn a_one_time_key_of_an_abandoned_resharing_joins_two_periods() {
+        assert!(finds_attack(&[Fix::KeysServeOnce], &[Promise::KeyIsSecret]));
+    }
+
+    #[test]
+    fn a_ticket_that_outlives_an_incarnation_gives_the_site_back_to_the_thief() {
+        assert!(finds_attack(&[Fix::TicketsCarrySeals], &[Promise::KeyIsSecret]));
+        assert!(finds_attack(&[Fix::WaitingTicketsLapse], &[Promise::KeyIsSecret]));
+    }
+
+    #[test]
+    fn a_site_without_a_share_can_leave_a_quorum_unable_to_sign() {
+        assert!(finds_attack(&[Fix::DealsUnderLastKey], &[Promise::AnyQuorumRecovers]));
+        assert!(finds_attack(&[Fix::ErasesOnlyWhenSealed], &[Promise::AnyQuorumRecovers]));
+    }
+}
