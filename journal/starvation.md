@@ -30,4 +30,5 @@ They are the other registrars' times to save, in ms. No run had a wrong answer o
 | `6=stuff` | 2,617 | 4,917 |
 | Registrar, `padded` | 3,658 | 9,539 |
 | Registrar, `heavy` | 6,570 | 49 were not saved in time |
+| Registrar, `fat` | 7,250 | 580 were not saved in time |
 | Registrar, `long-lived` | 1,217 | 2,954 |

@@ -42,6 +42,17 @@ SOA waits for each version, and a forged update waits out the rest after the one
 registrar's key or leave to transfer outranks. A stranger who is busier than a guard on every connection can still have
 the guard's closed, which SECURITY.md says.
 
+That alone was not enough: the late reply to a waiting query counted as use a second time, so the stranger looked twice as
+busy as it was. Now only requests and verdicts count. A guard was asked for 6 s beside the attack, one run each, on cores
+with a load average of 125 to 170:
+
+| | Fresh | Marked | SERVFAIL |
+|---|--:|--:|--:|
+| Before | 0 | 50 | 216 |
+| Waits no longer outrank | 139 | 56 | 3 |
+| And replies do not count | 154 | 13 | 2 |
+| The same traffic with no far height | 219 | 10 | 0 |
+
 ## "Expired" in a receipt
 
 The live client took that answer for "unknown", but the offline check took it for a refusal. Both now ask

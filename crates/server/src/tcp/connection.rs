@@ -75,8 +75,7 @@ pub async fn serve(
         if !(wanted_bytes > 0 || is_owed || has_output || is_transferring) {
             break;
         }
-        let last_progress = state.last_progress;
-        activity.set(Activity { is_transferring, last_progress });
+        activity.set(Activity { is_transferring, last_used: state.last_used });
         let (is_backed_up, has_waiting) = (state.is_backed_up, state.room.has_waiting());
         let has_room = !state.output.is_full();
         let may_read = wanted_bytes > 0 && has_room && !is_backed_up && !is_transferring;
@@ -139,6 +138,8 @@ struct Connection<'a> {
     waiting_updates: usize,
     /// A part of a message is no progress, or a byte now and then would keep a connection open.
     last_progress: Instant,
+    /// See [`Activity`]. Replies do not count, or a query that waits would count twice.
+    last_used: Instant,
 }
 
 impl<'a> Connection<'a> {
@@ -159,6 +160,7 @@ impl<'a> Connection<'a> {
             is_backed_up: false,
             waiting_updates: 0,
             last_progress: Instant::now(),
+            last_used: Instant::now(),
         }
     }
 
@@ -208,6 +210,7 @@ impl<'a> Connection<'a> {
             self.room.close();
         }
         let (mut input, mut progress) = (std::mem::take(&mut self.input), false);
+        let unread_bytes = input.len();
         self.is_backed_up = false;
         self.reply = REPLY.take();
         self.reply.resize(TCP_REPLY_BYTES, 0);
@@ -233,6 +236,9 @@ impl<'a> Connection<'a> {
         REPLY.set(std::mem::take(&mut self.reply));
         if progress {
             self.last_progress = Instant::now();
+        }
+        if input.len() < unread_bytes {
+            self.last_used = self.last_progress;
         }
         input.reserve(READ_BYTES);
         self.input = input;
@@ -289,6 +295,7 @@ impl<'a> Connection<'a> {
     fn put_verdict(&mut self, reply: &[u8]) {
         self.waiting_updates -= 1;
         self.last_progress = Instant::now();
+        self.last_used = self.last_progress;
         self.output.put(reply);
     }
 }

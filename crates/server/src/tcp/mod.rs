@@ -58,7 +58,8 @@ impl Service {
 #[derive(Clone, Copy)]
 struct Activity {
     is_transferring: bool,
-    last_progress: Instant,
+    /// When its client last sent a whole message, or was sent the verdict on an update.
+    last_used: Instant,
 }
 
 /// Written by a connection's tasks, and read by the acceptor when it must close one.
@@ -70,7 +71,7 @@ struct SharedActivity {
 
 impl SharedActivity {
     fn new() -> Self {
-        let activity = Activity { is_transferring: false, last_progress: Instant::now() };
+        let activity = Activity { is_transferring: false, last_used: Instant::now() };
         Self { latest: Mutex::new(activity), undecided_updates: Arc::default() }
     }
 
@@ -81,7 +82,7 @@ impl SharedActivity {
     fn rank(&self) -> (bool, Instant) {
         let latest = *self.latest.lock().unwrap_or_else(PoisonError::into_inner);
         let has_updates = self.undecided_updates.load(Relaxed) > 0;
-        (latest.is_transferring || has_updates, latest.last_progress)
+        (latest.is_transferring || has_updates, latest.last_used)
     }
 
     fn set(&self, activity: Activity) {

@@ -125,6 +125,20 @@ fn waiting_for_a_far_height_does_not_keep_a_connection_open_at_a_guards_cost() {
     assert_eq!(id_and_rcode(&guard.ask(&still(3))), (3, Rcode::NOERROR));
 }
 
+#[test]
+fn a_late_reply_does_not_make_a_connection_look_busier_than_a_guards() {
+    let server = Fixture::new(Limits { tcp_connections: 2, ..patient() });
+    server.exposed.publish(between(1, 1));
+    let [guard, stranger] = [(); 2].map(|()| Tcp::to(server.address));
+    stranger.send(&asking(Wants::Digest, 2, &still(1)));
+    stranger.ask(&still(2));
+    guard.ask(&still(1));
+    server.exposed.publish(between(2, 2));
+    assert_eq!(id_and_rcode(&stranger.receive()).0, 1);
+    Tcp::to(server.address).ask(&still(2));
+    assert_eq!(id_and_rcode(&guard.ask(&still(3))), (3, Rcode::NOERROR));
+}
+
 /// That is how a registrar's client tells a slow site from a dead connection.
 #[test]
 fn a_query_with_no_question_is_answered_while_an_update_waits() {
