@@ -90,7 +90,12 @@ clocks right until `septet update` had three acknowledgments, and includes up to
 | +1 h | three | 70 s | 0.9 s |
 
 A third of the simulator's runs end with wrong dates or a long stop (`lab/src/sim/dates.rs`), beside leaders that lie about
-both times. Every new signature is checked against the true time.
+both times. Every new signature is checked against the true time. Of the seeds 110 to 214, 35 had a wrong date and 15 a
+stop, and none broke a promise in that part. (Seed 126 broke the 2 s earlier, after a long outage with no wrong date.) With the
+limit of a day switched off, seeds 111 and 114 fail. With expiry counted from the date alone, seed 115 does.
+
+Three seeds of an earlier sweep failed in the checker, which asked for signed answers from a version whose signatures had
+partly expired by its own date. It now reads such a version without DO.
 
 ## What remains
 
@@ -99,4 +104,6 @@ both times. Every new signature is checked against the true time.
 - If the log stands still for longer than a signature lasts, and the clocks are stepped back meanwhile, the first two blocks
   afterwards can sign too early an expiry. The renewal that the third block starts replaces those signatures. This was found by
   reading, and needs a lifetime of less than a day.
+- While the date is stepped back, an update that has truly expired, and that the log has never seen, can still be executed.
+- A resharing that opens in the first two blocks after a long outage is timed out when the steady time catches up, and opens again.
 - After a step forward and back, signatures last longer by the size of the step. That wears off by 84 s a day, or at once by an order.
