@@ -52,6 +52,9 @@ All checkers of the random runs apply, and these were added to both:
 | A fetch stalls while only two sites are ahead | Sources drop out while they are few. The 10 s limit fails |
 | A ticketed candidate is not started again | The driver swallows its start. The 10 s limit fails |
 
+Three more planted bugs show that the other checks on deletion can fail: an erased candidate, a share
+that goes too early, and one that stays.
+
 The search first missed the real stalled fetch, while that was still in the code, although it found
 the planted one. It reached the very state, with five sites behind an image that two had written. But
 the small zone fitted one chunk, which arrived before any source had dropped out. With chunks of 2 kB,

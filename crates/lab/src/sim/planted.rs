@@ -2,7 +2,11 @@
 //!
 //! `experiments/planted-bugs` plants the same ones in a copy of the source.
 
-use super::{site_dir::Chore, warden::Warden, world::World};
+use super::{
+    site_dir::{self, Chore},
+    warden::Warden,
+    world::World,
+};
 use clap::ValueEnum;
 use septet_server::{Served, View};
 use septet_warden::machine::{Event, Exit, Report};
@@ -27,6 +31,12 @@ pub enum Bug {
     StalledFetch,
     /// A ticketed candidate that fails is not started again
     NeglectedCandidate,
+    /// A ticketed candidate that fails is erased
+    ErasedCandidate,
+    /// A share is erased as soon as a successor asks for its ticket
+    EarlyErasure,
+    /// A successor is given its predecessor's share, and never erases it
+    KeptShare,
 }
 
 impl Bug {
@@ -47,6 +57,20 @@ impl Bug {
             }
             (Self::NeglectedCandidate, Event::Exited(number, Exit::Failed)) => {
                 ticketed(number).inspect(|it| it.is_neglected.set(true));
+                Vec::new()
+            }
+            (Self::ErasedCandidate, Event::Exited(number, Exit::Failed)) => {
+                ticketed(number).map(|_| Chore::EraseSecrets(number)).into_iter().collect()
+            }
+            (Self::EarlyErasure, Event::Report(_, Report::Ready)) => {
+                vec![Chore::DropShares(active)]
+            }
+            (Self::KeptShare, Event::Report(new, Report::Ready)) => {
+                let disk = &warden.machine.disk;
+                for path in site_dir::shares(&warden.machine, active) {
+                    let copy = path.replace(&format!("/{active}/"), &format!("/{new}/"));
+                    disk.restore(&copy, disk.backup(&path));
+                }
                 Vec::new()
             }
             _ => Vec::new(),

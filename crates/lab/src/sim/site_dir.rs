@@ -15,8 +15,9 @@ pub enum Chore {
     MarkActive(u64),
     EraseSecrets(u64),
     DeleteData(u64),
-    /// Only a planted bug does this.
+    /// Only planted bugs do these two.
     DropVersions(u64),
+    DropShares(u64),
 }
 
 impl Chore {
@@ -37,6 +38,9 @@ impl Chore {
             Self::DropVersions(number) => {
                 VERSIONS.iter().try_for_each(|name| remove(warden, &format!("data/{number}"), name))
             }
+            Self::DropShares(number) => {
+                shares(&warden.machine, number).try_for_each(|path| warden.remove_all(&path))
+            }
         };
         if let Err(error) = &outcome {
             tracing::info!(site = warden.machine.site, chore = ?self, %error, "a chore fails");
@@ -56,6 +60,12 @@ pub fn make_folders(warden: &Life, number: u64) -> io::Result<()> {
 pub fn marked(machine: &Machine) -> Option<u64> {
     let names = machine.disk.list(MARKS).unwrap_or_default();
     names.iter().filter_map(|name| name.strip_prefix("active-")?.parse().ok()).max()
+}
+
+/// The paths of an incarnation's shares.
+pub fn shares(machine: &Machine, number: u64) -> impl Iterator<Item = String> {
+    let files = machine.disk.files(&format!("secrets/{number}"));
+    files.into_iter().filter(|path| path.contains("/summands-"))
 }
 
 fn overwrite(warden: &Arc<Life>, path: &str) -> io::Result<()> {

@@ -127,3 +127,15 @@ fn a_ticketed_candidate_that_is_not_started_again_is_found() {
     let stall = (Promise::Live, "are sound since");
     expect_found(Bug::NeglectedCandidate, Scenario::Handovers, fills_all_disks, stall);
 }
+
+#[test]
+fn a_ticketed_candidate_that_is_erased_is_found() {
+    let loss = (Promise::Saved, "though its newest seal names");
+    expect_found(Bug::ErasedCandidate, Scenario::Handover, fills_all_disks, loss);
+}
+
+#[test]
+fn a_share_that_is_erased_too_early_fails_the_survey() {
+    let error = Search::new(&[Scenario::Handover], 0, Some(Bug::EarlyErasure)).err().unwrap();
+    assert!(error.to_string().contains("before a seal of a later period"), "{error}");
+}

@@ -137,3 +137,8 @@ fn five_identities_stolen_in_turn_finalize_nothing_for_a_site_that_is_cut_off() 
 fn a_site_that_is_shown_false_finalizations_deals_no_share() {
     assert_eq!(sleeper::attack(sleeper::Loot::VotingKeys).violation, None);
 }
+
+#[test]
+fn a_share_that_is_kept_too_long_is_caught() {
+    expect_caught(Bug::KeptShare, &[Promise::Secret]);
+}

@@ -2,7 +2,7 @@
 //! machine can crash, the disk can be full, or a flush can fail.
 
 use super::{
-    Life, Machine,
+    Life, Machine, WARDEN,
     disk::{Disk, Edit, File, Inode, Node, split},
 };
 use nix::errno::Errno;
@@ -78,9 +78,13 @@ impl Life {
         Err(error.into())
     }
 
-    /// Takes a step that destroys something, and keeps the evidence if the checker wants it.
+    /// Takes a step that destroys something.
     fn destroy<T>(&self, op: Op, path: &str, work: impl FnOnce() -> T) -> io::Result<T> {
-        self.step(op, path)?;
+        self.step(op, path).map(|()| self.witness(path, work))
+    }
+
+    /// Does `work`, which destroys `path`, and keeps the evidence if the checker wants it.
+    fn witness<T>(&self, path: &str, work: impl FnOnce() -> T) -> T {
         let is_watched = crate::sim::check::is_watched(path, self.incarnation);
         let before = is_watched.then(|| self.disk().safe_part("data"));
         let done = work();
@@ -89,7 +93,7 @@ impl Life {
             let deletion = Deletion { path: path.into(), by: self.incarnation, data };
             self.machine.condition.lock().deletions.push(deletion);
         }
-        Ok(done)
+        done
     }
 
     pub fn make_dirs(&self, path: &str) -> io::Result<()> {
@@ -154,7 +158,13 @@ impl Handle {
         if outcome.is_err() {
             data.truncate(self.life.machine.condition.lock().dice.random_range(0..=data.len()));
         }
-        self.file.lock().edit(Edit::Write(offset, data));
+        let write = || self.file.lock().edit(Edit::Write(offset, data));
+        // The warden writes only to overwrite secrets.
+        if self.life.incarnation == WARDEN {
+            self.life.witness(&self.path, write)
+        } else {
+            write()
+        }
         outcome
     }
 
