@@ -40,7 +40,7 @@ All checkers of the random runs apply, and these were added to both:
 |---|---|---|
 | "Five sites at one step" | In the same instant, or each at its own copy of the step | Each at its own, named by operation, folder and count. In the same instant the sites are at different steps, so none of the five need be in the window. The same instant is kept for all four. |
 | Second faults | Every pair of steps, or one drawn for each first fault | One drawn. A recovery has hundreds of steps, so all pairs would be millions of runs. `--round` draws others. After a kill before a directory's flush, each of the next twelve steps is tried. |
-| Steps of votes and blocks | Every sequel, or a sample | Every step gets each fault. One in eleven also gets the sequels, except in the rotation, where all do. These steps repeat in each view. |
+| Steps of votes and blocks | Every sequel, or a sample | Every step gets each fault. One in eleven also gets the sequels, except in the rotation, where all do. These steps repeat in each view. With seven sites, one step in five of the long scenarios gets the sequels, and each `--round` takes others. |
 | What counts as stored | What the replica reports, or what its loader finds | The loader, on a copy of the durable part of the disk. A replica that is wrong about its flushes would otherwise excuse itself. |
 | New random faults | Into the old list, or with dice of their own | Their own, so that each seed that once showed a bug keeps its faults. |
 

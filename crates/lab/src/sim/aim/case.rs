@@ -115,9 +115,12 @@ impl Case {
     ///
     /// Every step gets a loss of power, and a full disk or a failed flush. Most steps are those of
     /// the journals of votes and blocks, which repeat in every view, so only some of those get
-    /// each sequel as well.
-    pub(super) fn is_searched(&self, target: &Step) -> bool {
-        let one_in = |count: usize| (self.step + self.harm as usize).is_multiple_of(count);
+    /// each sequel as well. So do only some steps of the long scenarios with seven sites, which cost
+    /// most. Each `round` takes others.
+    pub(super) fn is_searched(&self, target: &Step, round: u64) -> bool {
+        let one_in = |count: u64| {
+            (self.step as u64 + self.harm as u64 + round % count).is_multiple_of(count)
+        };
         let is_plain = self.sequel == Sequel::Peace;
         let is_wanted = match (self.victims, self.harm, self.sequel) {
             (Victims::AllAtOnce, harm, _) => harm == Harm::PowerLoss && is_plain,
@@ -128,7 +131,10 @@ impl Case {
             _ => true,
         };
         let is_routine = target.is_routine() && self.scenario != Scenario::Rotation;
-        is_wanted && self.harm.can_strike(target.op) && (is_plain || !is_routine || one_in(11))
+        let is_short = matches!(self.scenario, Scenario::Image | Scenario::Rotation);
+        let is_costly = self.victims == Victims::Five && !is_short;
+        let is_sampled = (!is_routine || one_in(11)) && (!is_costly || one_in(5));
+        is_wanted && self.harm.can_strike(target.op) && (is_plain || is_sampled)
     }
 
     /// This case and its variants. A kill just before a directory's flush leaves a name that looks

@@ -63,7 +63,7 @@ impl Search {
             {
                 for (&harm, &sequel) in pairs(Harm::value_variants(), Sequel::value_variants()) {
                     let case = Case { scenario, victims, harm, step, sequel, second_step: None };
-                    if case.is_searched(target) {
+                    if case.is_searched(target, self.round) {
                         cases.extend(case.with_variants(target));
                     }
                 }
