@@ -56,11 +56,14 @@ fn the_surveys_have_the_steps_that_matter() {
         (Scenario::Image, "Delete data/1/images"),
         (Scenario::Image, "Delete data/1/steps"),
         (Scenario::Rotation, "Create data/1/steps"),
-        (Scenario::Rotation, "Create data/1/votes-0"),
+        (Scenario::Rotation, "Create data/1/votes-"),
     ] {
         for victims in [Victims::All, Victims::Five] {
             let steps = search.steps(scenario, victims);
-            assert!(steps.iter().any(|it| it == step), "{scenario} lacks {step}: {steps:#?}");
+            assert!(
+                steps.iter().any(|it| it == step || step.ends_with('-') && it.starts_with(step)),
+                "{scenario} lacks {step}: {steps:#?}"
+            );
         }
     }
 }

@@ -62,7 +62,7 @@ impl Scenario {
     /// The part of site 1's `steps` that belongs to the scenario.
     pub(super) fn targets(self, steps: &[Step]) -> Option<&[Step]> {
         let is = |op, place: &'static str| {
-            move |step: &Step| step.op == op && step.place.ends_with(place)
+            move |step: &Step| step.op == op && step.place.contains(place)
         };
         let after = |at: usize, op, place| Some(at + steps[at..].iter().position(is(op, place))?);
         let middle = match self {
@@ -74,10 +74,7 @@ impl Scenario {
         let first = steps[..middle].iter().rposition(is(Op::Write, "/steps")).unwrap_or(0);
         let done = match self {
             Self::Image => after(after(middle, Op::Delete, "/images")?, Op::Delete, "/steps")?,
-            _ => {
-                let is_pruning = |step: &Step| step.op == Op::Delete && step.is_routine();
-                middle + steps[middle..].iter().position(is_pruning)?
-            }
+            _ => after(after(middle, Op::Delete, "/votes-")?, Op::Create, "/votes-")?,
         };
         Some(&steps[first..=after(after(done, Op::Write, "/steps")?, Op::Flush, "/steps")?])
     }
