@@ -39,13 +39,13 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     process::log_to_stderr();
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let (folder, handout) = (Folder::new(options.dir), Handout::receive(io::stdin().lock())?);
+    let ports = handout.peer_ports(options.incarnation);
     let (cluster, Handout { config, replaced, .. }) = (handout.cluster()?, handout);
     // Rule: no thread has been started yet, so this binds them all.
-    if !options.unconfined
-        && let Some(warning) =
-            septet_warden::confine(&folder, options.incarnation, &options.sources)?.warning()
-    {
-        tracing::warn!("{warning}");
+    if !options.unconfined {
+        for gap in septet_warden::confine(&folder, options.incarnation, &options.sources, &ports)? {
+            tracing::warn!("{}", gap.warning());
+        }
     }
     septet_replica::process::run(Setup {
         replaced,

@@ -1,6 +1,10 @@
 //! Finds what would keep a site from starting, without disturbing one that runs.
 
-use crate::{Config, Folder, Handout, confine, driver::Binary};
+use crate::{
+    Config, Folder, Handout, confine,
+    driver::{Binary, reserve},
+    files,
+};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::SiteCard;
 use std::{net::UdpSocket, os::unix::fs::PermissionsExt, thread};
@@ -34,9 +38,24 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
             warnings.push(format!("others can read secrets: chmod go= {}", path.display()));
         }
     }
-    let tried = thread::scope(|scope| scope.spawn(|| confine(folder, 0, &[])).join());
-    warnings.extend(tried.expect("a panic ends the process")?.warning().map(String::from));
+    let tried = thread::scope(|scope| scope.spawn(|| confine(folder, 0, &[], &[])).join());
+    let gaps = tried.expect("a panic ends the process")?;
+    warnings.extend(gaps.into_iter().map(|gap| gap.warning().to_owned()));
+    if [0, 1].into_iter().flat_map(|number| handout.peer_ports(number)).any(is_ephemeral) {
+        let advice = "keep the peer ports out of net.ipv4.ip_local_port_range";
+        warnings.push(format!("a replica can take its successor's ports: {advice}"));
+    }
+    if let Some(active) = folder.incarnation().ok().filter(|_| folder.data_dir().exists()) {
+        warnings.extend(reserve::check(folder, active).err().map(|error| format!("{error:#}")));
+    }
     Ok(warnings)
+}
+
+/// The kernel gives such a port to any socket that connects, and does not ask Landlock.
+fn is_ephemeral(port: u16) -> bool {
+    let range = files::read("/proc/sys/net/ipv4/ip_local_port_range".as_ref()).unwrap_or_default();
+    let ends: Vec<u16> = range.split_whitespace().filter_map(|end| end.parse().ok()).collect();
+    matches!(ends[..], [first, last] if (first..=last).contains(&port))
 }
 
 /// Fails on an address that this machine does not have, or at which no other site could reach it.

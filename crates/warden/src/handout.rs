@@ -55,6 +55,13 @@ impl Handout {
         self.replaced.iter().chain(&self.genesis.sites).find(|card| card.id == self.config.id)
     }
 
+    /// The TCP ports on which `incarnation` listens for the other sites.
+    pub fn peer_ports(&self, incarnation: u64) -> Vec<u16> {
+        let of =
+            |card: &SiteCard| [card.link_address(incarnation), card.transfer_address(incarnation)];
+        self.card().into_iter().flat_map(of).map(|address| address.port()).collect()
+    }
+
     /// Reads the site key. Its public half on the site's card serves as its checksum.
     pub(crate) fn site_key(&self, folder: &Folder) -> Result<SiteKey> {
         let key = SiteKey::load(folder)?;

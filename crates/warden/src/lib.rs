@@ -8,7 +8,6 @@
 
 mod check;
 mod config;
-mod confine;
 pub mod control;
 mod driver;
 pub mod files;
@@ -17,16 +16,17 @@ mod handout;
 mod listeners;
 mod log;
 pub mod machine;
+mod sandbox;
 mod site_key;
 pub mod systemd;
 pub mod tether;
 
 pub use check::check;
 pub use config::{Config, Pin};
-pub use confine::{Confinement, confine, confine_to, confine_to_reading};
 pub use driver::{Options, run};
 pub use folder::Folder;
 pub use handout::Handout;
 pub use listeners::{Listeners, retry_while_replica_dies};
 pub use log::{Log, LogFormat};
+pub use sandbox::{Gap, confine, confine_to, confine_to_reading};
 pub use site_key::SiteKey;

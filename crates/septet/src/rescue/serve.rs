@@ -42,8 +42,8 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     septet_warden::systemd::ready(&format!("site {} has withdrawn, and only serves", config.id));
     // Rule: this process faces strangers, beside a share that no refresh will ever make worthless.
     // No thread has been started yet, so this binds them all.
-    if let Some(warning) = septet_warden::confine_to_reading(survivor.path(""))?.warning() {
-        warn!("{warning}");
+    for gap in septet_warden::confine_to_reading(survivor.path(""))? {
+        warn!("{}", gap.warning());
     }
     let written = || fs::metadata(survivor.version_file()).and_then(|file| file.modified()).ok();
     let (mut seen, version, exposed) = (written(), survivor.version()?, Exposed::default());

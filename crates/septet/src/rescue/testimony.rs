@@ -62,8 +62,8 @@ pub fn settle(survivor: &Survivor, paths: &[PathBuf]) -> Result<()> {
     let cluster = &survivor.cluster;
     // Other sites wrote these files. No thread has been started yet, so this binds them all.
     let own = [survivor.path(""), survivor.folder.secrets_dir()];
-    if let Some(warning) = septet_warden::confine_to(&own, paths)?.warning() {
-        note(format_args!("warning: {warning}"));
+    for gap in septet_warden::confine_to(&own, paths)? {
+        note(format_args!("warning: {}", gap.warning()));
     }
     let (mut heard, mut bodies) = (Vec::new(), Vec::new());
     for path in paths {

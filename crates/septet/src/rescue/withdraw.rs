@@ -79,8 +79,8 @@ pub fn examine(dir: &Path, losses: &Losses) -> Result<()> {
         became.with_context(|| format!("cannot become user {user}, who owns the site"))?;
     }
     // No thread has been started yet, so this binds them all.
-    if let Some(warning) = septet_warden::confine_to(&[folder.data_dir()], &[])?.warning() {
-        note(format_args!("warning: {warning}"));
+    for gap in septet_warden::confine_to(&[folder.data_dir()], &[])? {
+        note(format_args!("warning: {}", gap.warning()));
     }
     let Remains { version, blocks, certificates } = Remains::read(&cluster, &folder.data_dir())?;
     let version = version.filter(|version| version.seal().claim.whole);

@@ -1,20 +1,26 @@
 //! A thread plays a replica that has been broken into.
 
-use crate::{deploy::init, harness::Machine};
+use crate::{
+    deploy::init,
+    harness::{Machine, Ports, parent, signal, wait_for},
+};
 use nix::{
     errno::Errno,
+    libc,
     sys::{
         ptrace,
-        signal::kill,
+        signal::{Signal, kill},
         socket::{AddressFamily, SockFlag, SockType, socketpair},
     },
     unistd::Pid,
 };
-use septet_warden::{Confinement, Folder, confine, confine_to_reading};
+use septet_warden::{Folder, Gap, confine, confine_to_reading};
 use std::{
     fs::{self, File, Permissions},
+    io,
+    net::TcpListener,
     os::unix::{
-        fs::PermissionsExt,
+        fs::{PermissionsExt, symlink},
         net::{UnixDatagram, UnixListener, UnixStream},
     },
     process::Command,
@@ -39,6 +45,7 @@ fn attack(site: &Machine, warden: i32, round: &str) -> Vec<(&'static str, bool)>
         ("read the site key", File::open(path("warden/site.key")).is_ok()),
         ("link to it", fs::hard_link(path("warden/site.key"), own).is_ok()),
         ("read a successor's secret", File::open(path("secrets/2/identity")).is_ok()),
+        ("leave a link", symlink("/", path("data/1").join(round)).is_ok()),
         ("plant a successor", fs::create_dir(path("data").join(round)).is_ok()),
         ("change a source", File::options().append(true).open(path("data/0/steps/0")).is_ok()),
         ("change the pin", File::options().append(true).open(path("site.toml")).is_ok()),
@@ -68,26 +75,26 @@ fn a_replica_reaches_only_its_own_folders() {
         assert!(has_worked, "even a free process cannot {attack}");
     }
     let confined = || {
-        let confinement =
-            confine(&Folder::new(site.path("site")), 1, &[site.path("site/data/0")]).unwrap();
+        let sources = [site.path("site/data/0")];
+        let gaps = confine(&Folder::new(site.path("site")), 1, &sources, &[]).unwrap();
         assert_eq!(site.read("site/data/0/steps/0"), "inherited");
         site.write("site/data/1/votes/1", "its own");
         site.write("site/secrets/1/share", "its own");
         // Threads that it starts are bound too.
         let attacks = thread::scope(|scope| scope.spawn(|| attack(&site, pid, "bound")).join());
         for (attack, has_worked) in attacks.unwrap() {
-            let is_excused = match confinement {
-                Confinement::Full => false,
-                Confinement::Partial => attack == "signal the warden",
-                Confinement::None => ![
-                    "lock out",
-                    "give orders",
-                    "park a socket elsewhere",
-                    "trace",
-                    "start a process",
-                ]
-                .contains(&attack),
-            };
+            let is_filtered = [
+                "link to it",
+                "leave a link",
+                "lock out",
+                "give orders",
+                "park a socket elsewhere",
+                "signal the warden",
+                "trace",
+                "start a process",
+            ]
+            .contains(&attack);
+            let is_excused = gaps.contains(&Gap::Files) && !is_filtered;
             assert!(!has_worked || is_excused, "a replica can {attack}");
         }
     };
@@ -99,7 +106,7 @@ fn a_withdrawn_sites_server_cannot_read_its_share() {
     let site = init(1, 5300);
     site.write("site/rescue/version", "public");
     let confined = || {
-        let is_free = confine_to_reading(site.path("site/rescue")).unwrap() == Confinement::None;
+        let is_free = confine_to_reading(site.path("site/rescue")).unwrap().contains(&Gap::Files);
         assert_eq!(site.read("site/rescue/version"), "public");
         for secret in ["site/secrets/1/one-time-key-0", "site/warden/site.key"] {
             assert!(site.path(secret).exists());
@@ -108,4 +115,126 @@ fn a_withdrawn_sites_server_cannot_read_its_share() {
         assert_eq!(fs::write(site.path("site/rescue/used.json"), "").is_ok(), is_free);
     };
     thread::scope(|scope| scope.spawn(confined).join()).unwrap();
+}
+
+/// Runs `act` on a thread that is confined as incarnation 1 of `site`, with these `ports`.
+fn as_replica(site: &Machine, ports: &[u16], act: impl FnOnce(Vec<Gap>) + Send) {
+    let confined = || act(confine(&Folder::new(site.path("site")), 1, &[], ports).unwrap());
+    thread::scope(|scope| scope.spawn(confined).join()).unwrap();
+}
+
+/// Whether a call gets past the filter. Its arguments must be such that it does no harm there.
+#[allow(unsafe_code)]
+fn reaches_kernel(call: i64, arguments: &[i32]) -> bool {
+    let [a, b, c, d, e] = [0, 1, 2, 3, 4].map(|i| i64::from(*arguments.get(i).unwrap_or(&-1)));
+    // SAFETY: each pointer is -1, which the kernel rejects.
+    Errno::result(unsafe { libc::syscall(call, a, b, c, d, e) }) != Err(Errno::ENOSYS)
+}
+
+#[test]
+fn a_replica_makes_no_call_that_outlasts_it_or_feigns_an_operator() {
+    use libc::*;
+    // No process or thread has this id, so nothing is changed even without the filter.
+    const OTHER: i32 = i32::MAX;
+    let own = std::process::id().cast_signed();
+    let forbidden: &[(&str, i64, &[i32])] = &[
+        ("renice another", SYS_setpriority, &[PRIO_PROCESS as i32, OTHER, 19]),
+        ("renice its user", SYS_setpriority, &[PRIO_USER as i32, OTHER, 19]),
+        ("pin another to a core", SYS_sched_setaffinity, &[OTHER]),
+        ("make another idle", SYS_sched_setscheduler, &[OTHER]),
+        ("do so by attributes", SYS_sched_setattr, &[OTHER]),
+        ("slow another's disk", SYS_ioprio_set, &[1, OTHER]),
+        ("limit another", SYS_prlimit64, &[OTHER, RLIMIT_NOFILE as i32]),
+        ("leave shared memory", SYS_shmget, &[OTHER, 0, 0]),
+        ("leave a semaphore", SYS_semget, &[]),
+        ("leave a queue", SYS_msgget, &[OTHER, 0]),
+        ("leave a POSIX queue", SYS_mq_open, &[]),
+        ("leave a key", SYS_add_key, &[]),
+        ("mount", SYS_mount, &[]),
+        ("enter a namespace", SYS_unshare, &[]),
+        ("make a device", SYS_mknodat, &[]),
+        ("change a file's owner", SYS_fchownat, &[]),
+        ("change its times", SYS_utimensat, &[]),
+        ("change its flags", SYS_ioctl, &[-1, FS_IOC_SETFLAGS as i32]),
+        ("hold a lease on it", SYS_fcntl, &[-1, F_SETLEASE]),
+        ("run a program", SYS_execve, &[]),
+        ("outlive its warden", SYS_prctl, &[PR_SET_PDEATHSIG]),
+        ("do so as another user", SYS_setfsuid, &[]),
+        ("kill itself", SYS_kill, &[OTHER, SIGKILL]),
+        ("kill its thread", SYS_tgkill, &[own, OTHER, SIGKILL]),
+        ("abort another", SYS_tgkill, &[OTHER, OTHER, SIGABRT]),
+        ("queue a signal", SYS_rt_sigqueueinfo, &[]),
+        ("have a timer kill it", SYS_timer_create, &[]),
+        ("have a pipe kill it", SYS_fcntl, &[-1, F_SETOWN]),
+        ("have a limit kill it", SYS_prlimit64, &[0, RLIMIT_CPU as i32]),
+        ("have a filter kill it", SYS_seccomp, &[]),
+        ("type at a terminal", SYS_ioctl, &[-1, TIOCSTI as i32]),
+        ("bind a port by MPTCP", SYS_socket, &[AF_INET, SOCK_STREAM, IPPROTO_MPTCP]),
+        ("talk to the kernel", SYS_socket, &[AF_NETLINK, SOCK_DGRAM]),
+    ];
+    as_replica(&Machine::new(), &[], |_| {
+        let open = forbidden.iter().filter(|(_, call, arguments)| reaches_kernel(*call, arguments));
+        assert_eq!(open.map(|attack| attack.0).collect::<Vec<_>>(), [""; 0], "a replica can");
+        assert!(reaches_kernel(SYS_setpriority, &[PRIO_PROCESS as i32, 0, 19]));
+        assert!(reaches_kernel(SYS_tgkill, &[own, OTHER, SIGABRT]));
+    });
+}
+
+#[test]
+fn a_replica_listens_only_on_its_own_ports() {
+    let ports = Ports::claim();
+    let (own, successors) = (ports.base + 1, ports.base + 3);
+    as_replica(&Machine::new(), &[own], |gaps| {
+        let can_bind = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+        assert!(can_bind(own));
+        assert_eq!(can_bind(successors), gaps.contains(&Gap::Ports));
+    });
+}
+
+/// Site 1 lies on a small disk, in a mount namespace that ends with the cluster. The restart of
+/// the old replica also frees whatever memory and threads it has taken.
+#[test]
+fn a_replica_that_takes_every_byte_and_inode_and_hangs_is_replaced_all_the_same() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let options = format!("--dir c --sites 4 --port {} --refresh off", ports.base);
+    machine.up(&options).stop(Signal::SIGTERM);
+    let script = "cp -a c/site-1 old; mount -t tmpfs -o size=160m,nr_inodes=2000 none c/site-1
+        cp -a old/. c/site-1; exec \"$@\"";
+    machine.write("mount.sh", script);
+    let wrappers = "unshare --map-root-user --mount sh -e mount.sh";
+    let up = machine.spawn_under(wrappers, &format!("up {options}"));
+    wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
+    let site = |name: &str| format!("/proc/{}/cwd/c/site-1/{name}", up.pid());
+
+    let hostile = machine.pid_in(&site("replica.pid")).unwrap();
+    signal(hostile, Signal::SIGSTOP);
+    let filler = |number: u32| File::create(site(&format!("data/1/filler-{number}")));
+    let no_bytes = io::copy(&mut io::repeat(1), &mut filler(0).unwrap()).unwrap_err();
+    let no_inodes = (1..).find_map(|number| filler(number).err()).unwrap();
+    assert_eq!([no_bytes.kind(), no_inodes.kind()], [io::ErrorKind::StorageFull; 2]);
+
+    let inside = format!("nsenter -t {} --user --mount --wd --preserve-credentials", up.pid());
+    assert!(machine.spawn_under(&inside, "site recover 1 --dir c").wait().success());
+    assert!(up.stderr().contains("incarnation 1 is restarted"));
+    assert!(parent(hostile).is_none() && !fs::exists(site("data/1")).unwrap());
+}
+
+/// `strace` plays an older kernel, by giving its own answer to a system call.
+#[test]
+fn site_check_names_each_part_of_the_sandbox_that_the_kernel_lacks() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    machine.up(&format!("--dir c --sites 4 --port {}", ports.base)).stop(Signal::SIGTERM);
+    let all = [Gap::Files, Gap::Truncation, Gap::Ports, Gap::Signals, Gap::SystemCalls];
+    for (answer, missing) in [
+        ("landlock_create_ruleset:error=ENOSYS", &all[..3]),
+        ("landlock_create_ruleset,seccomp:error=ENOSYS", &all[..]),
+        ("landlock_create_ruleset:retval=3:when=1", &[Gap::Ports]),
+    ] {
+        let strace = format!("env -u SEPTET_PARENT strace -f -o /dev/null -e inject={answer}");
+        let mut check = machine.spawn_under(&strace, "site check --dir c/site-1");
+        check.wait();
+        let said = check.stdout() + &check.stderr();
+        let named: Vec<_> = all.into_iter().filter(|gap| said.contains(gap.warning())).collect();
+        assert_eq!(named, missing, "{answer}: {said}");
+    }
 }

@@ -255,6 +255,23 @@ mod tests {
         assert!(!folder.secrets_of(1).exists() && folder.secrets_of(2).join("plain").exists());
     }
 
+    /// Root may enter any folder, so the test's thread gives that right up.
+    #[test]
+    fn an_ordinary_user_removes_folders_of_any_mode() {
+        use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+        nix::unistd::setfsuid(65534.into());
+        let dir = tempfile::tempdir().unwrap();
+        let (top, inner) = (dir.path().join("1"), dir.path().join("1/unlistable/unlistable"));
+        let make =
+            |path: &Path, mode| fs::DirBuilder::new().recursive(true).mode(mode).create(path);
+        make(&top, 0o700).and_then(|()| make(&inner, 0o1300)).unwrap();
+        make(&inner.join("closed"), 0).unwrap();
+        File::options().write(true).create_new(true).mode(0o0).open(inner.join("file")).unwrap();
+        assert!(fs::remove_dir_all(&top).is_err());
+        remove(&top, overwrite).unwrap();
+        assert!(!top.exists());
+    }
+
     /// A recursive removal overflows its thread's stack here, or runs out of descriptors.
     #[test]
     fn folders_of_any_depth_are_removed() {

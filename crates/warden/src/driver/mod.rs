@@ -6,6 +6,7 @@ mod child;
 mod cleaner;
 mod operators;
 mod release;
+pub(crate) mod reserve;
 mod shrink;
 mod sockets;
 mod tickets;
@@ -22,6 +23,7 @@ use anyhow::{Context, Result, ensure};
 use child::Child;
 use cleaner::{Cleaner, Job};
 use release::Releases;
+use reserve::Reserve;
 use septet_ledger::{
     Problem, ProblemKind,
     handover::{Order, Report},
@@ -142,6 +144,7 @@ struct Warden {
     children: BTreeMap<u64, Child>,
     sockets: PublicSockets,
     cleaner: Cleaner,
+    reserve: Reserve,
     tickets: TicketWatch,
     /// Operators who wait for a recovery, each for an incarnation above the number.
     calls: Vec<(u64, Call)>,
@@ -177,6 +180,7 @@ impl Warden {
             cleaner: Cleaner::start(folder.clone(), move |n| {
                 drop(cleaned.send(Message::Cleaned(n)))
             }),
+            reserve: Reserve::start(folder.clone()),
             calls: Vec::new(),
             shown_at: Instant::now(),
             has_handed_over: false,
@@ -232,12 +236,18 @@ impl Warden {
         }
         if self.machine.is_down() {
             self.sockets.close();
+        } else if self.machine.stage().is_none() {
+            self.reserve.keep_for(Some(self.machine.active()));
         }
     }
 
     fn carry_out(&mut self, action: Action) {
         match action {
             Action::Start { number, is_new, is_cold, serve } => {
+                // The process that may have filled the disk has ended.
+                if number == self.machine.active() && self.machine.stage().is_some() {
+                    self.reserve.keep_for(None);
+                }
                 if let Err((exit, error)) = self.spawn(number, is_new, is_cold, serve) {
                     self.note_exit(number, exit, &format!("{error:#}"));
                 }

@@ -1,0 +1,125 @@
+//! Keeps a replica away from its warden, and from the incarnations that come after it.
+//!
+//! Rule: a replica that is broken into must not reach the site key, or it could sign a ticket for
+//! a successor of the attacker's own. The two run as one user, so the replica gives up its rights
+//! before it reads anything that a stranger or its predecessor wrote. That cannot be undone.
+//!
+//! Landlock limits the files that it opens, the TCP ports that it binds and the processes that it
+//! reaches. A seccomp filter limits it to the system calls in [`syscalls`].
+
+mod syscalls;
+
+use crate::Folder;
+use anyhow::{Context, Result};
+use landlock::{
+    ABI, Access, AccessFs, AccessNet, BitFlags, LandlockStatus, NetPort, Ruleset, RulesetAttr,
+    RulesetCreatedAttr, RulesetError, Scope, make_bitflags, path_beneath_rules,
+};
+use std::path::PathBuf;
+
+/// Linux 6.12. An older kernel enforces the part that it knows.
+const LANDLOCK: ABI = ABI::V6;
+
+const READ: BitFlags<AccessFs> = make_bitflags!(AccessFs::{ReadFile | ReadDir});
+/// Plain files and folders only: no link, device, pipe or socket can be made.
+const READ_AND_WRITE: BitFlags<AccessFs> = make_bitflags!(AccessFs::{
+    ReadFile | ReadDir | WriteFile | Truncate | MakeReg | MakeDir | RemoveFile | RemoveDir | Refer
+});
+
+/// A part of the sandbox that this kernel does not enforce.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Gap {
+    /// There is no Landlock, so every file of the user is within reach.
+    Files,
+    /// A file that may only be read can still be truncated.
+    Truncation,
+    /// Any TCP port can be bound.
+    Ports,
+    /// Other processes can be sent signals.
+    Signals,
+    /// There is no seccomp, so every system call is allowed.
+    SystemCalls,
+}
+
+impl Gap {
+    /// What an operator should know, and what closes the gap.
+    pub fn warning(self) -> &'static str {
+        match self {
+            Self::Files => "a replica can read the site key: enable Landlock in the kernel",
+            Self::Truncation => {
+                "a replica can truncate its predecessor's data: use Landlock of Linux 6.2 or later"
+            }
+            Self::Ports => {
+                "a replica can take its successor's ports: use Landlock of Linux 6.7 or later"
+            }
+            Self::Signals => "a replica can stop its warden: use Landlock of Linux 6.12 or later",
+            Self::SystemCalls => {
+                "a replica can start processes that outlive it: enable seccomp in the kernel"
+            }
+        }
+    }
+}
+
+/// Confines this thread, and all that it starts, to the two folders of `incarnation`. It may
+/// also read the data folders `sources`, and listen on the TCP `ports`.
+pub fn confine(
+    folder: &Folder,
+    incarnation: u64,
+    sources: &[PathBuf],
+    ports: &[u16],
+) -> Result<Vec<Gap>> {
+    let own = [folder.data_of(incarnation), folder.secrets_of(incarnation)];
+    // To flush the entries of its own two.
+    let parents = [folder.data_dir(), folder.secrets_dir()];
+    let grants =
+        [(&own[..], READ_AND_WRITE), (&parents, AccessFs::ReadDir.into()), (sources, READ)];
+    enter(&grants, ports, &[])
+}
+
+/// As [`confine`], for a process that only reads what lies under `public`.
+pub fn confine_to_reading(public: PathBuf) -> Result<Vec<Gap>> {
+    enter(&[(&[public], AccessFs::ReadFile.into())], &[], &[])
+}
+
+/// As [`confine`], for a command that parses what replicas or other sites have written.
+pub fn confine_to(writable: &[PathBuf], readable: &[PathBuf]) -> Result<Vec<Gap>> {
+    let grants = [(writable, READ_AND_WRITE), (readable, AccessFs::ReadFile.into())];
+    enter(&grants, &[], syscalls::TO_WRITE_AS_OWNER)
+}
+
+/// Some folders, and what may be done under them.
+type Grant<'a> = (&'a [PathBuf], BitFlags<AccessFs>);
+
+fn enter(grants: &[Grant], ports: &[u16], more_calls: &[i64]) -> Result<Vec<Gap>> {
+    let abi = apply_landlock(grants, ports).context("cannot apply Landlock")?;
+    let is_filtered = syscalls::filter(more_calls).context("cannot filter system calls")?;
+    let gaps = [
+        (Gap::Files, abi < ABI::V1),
+        (Gap::Truncation, abi < ABI::V3),
+        (Gap::Ports, abi < ABI::V4),
+        // The filter allows no call that sends a signal to another process.
+        (Gap::Signals, abi < ABI::V6 && !is_filtered),
+        (Gap::SystemCalls, !is_filtered),
+    ];
+    Ok(gaps.into_iter().filter_map(|(gap, is_open)| is_open.then_some(gap)).collect())
+}
+
+/// Landlock also denies the memory and the descriptors of other processes, in /proc too. Returns
+/// the version that the kernel has.
+fn apply_landlock(grants: &[Grant], ports: &[u16]) -> Result<ABI> {
+    let bind = |port: &u16| Ok::<_, RulesetError>(NetPort::new(*port, AccessNet::BindTcp));
+    let status = Ruleset::default()
+        .handle_access(AccessFs::from_all(LANDLOCK))?
+        .handle_access(AccessNet::BindTcp)?
+        .scope(Scope::from_all(LANDLOCK))?
+        .create()?
+        .add_rules(grants.iter().flat_map(|(paths, access)| path_beneath_rules(*paths, *access)))?
+        // To count its cores.
+        .add_rules(path_beneath_rules(["/proc", "/sys"], READ))?
+        .add_rules(ports.iter().map(bind))?
+        .restrict_self()?;
+    Ok(match status.landlock {
+        LandlockStatus::Available { effective_abi, .. } => effective_abi,
+        _ => ABI::Unsupported,
+    })
+}
