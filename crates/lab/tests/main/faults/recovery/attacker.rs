@@ -1,6 +1,7 @@
 //! What was stolen from a site is worthless once that site has been replaced (P4).
 
 use super::*;
+use rayon::prelude::*;
 use septet_lab::{cluster::executable, delay, dns};
 use septet_ledger::{Candidacy, Notice, Period, ProblemKind, Statement, Step};
 use septet_replica::{
@@ -10,7 +11,7 @@ use septet_replica::{
 use septet_server::Sockets;
 use septet_threshold::{OneTimeSecret, Share, Summands, frost};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     io::{Read, Write},
     net::{TcpListener, TcpStream},
     sync::Arc,
@@ -27,8 +28,32 @@ fn steal(folder: &Path) -> Vec<Vec<u8>> {
     files(folder).into_iter().flat_map(take).collect()
 }
 
-fn steal_from(cluster: &Cluster, sites: &[Site]) -> Vec<Vec<u8>> {
-    sites.iter().flat_map(|site| steal(&cluster.site_dir(*site))).collect()
+/// All that the attacker has taken.
+#[derive(Default)]
+struct Loot {
+    files: Vec<Vec<u8>>,
+    /// By their public halves: all that could be one-time keys in the replicas' memory.
+    keys: BTreeMap<[u8; 32], OneTimeSecret>,
+    /// Most of the memory is alike at all sites, and is tried once.
+    tried: HashSet<[u8; 32]>,
+}
+
+impl Loot {
+    /// Takes the sites' files and, if the test runs as root, their replicas' memory.
+    fn rob(&mut self, cluster: &Cluster, sites: &[Site]) {
+        for &site in sites {
+            self.files.extend(steal(&cluster.site_dir(site)));
+            if memory::is_readable() {
+                let memory = memory::steal(cluster.replica(site).unwrap().pid());
+                let mut words = memory::random_words(&memory);
+                words.retain(|word| self.tried.insert(**word));
+                let keys = words.into_par_iter().map(OneTimeSecret::from_bytes);
+                let before = self.keys.len();
+                self.keys.par_extend(keys.map(|key| (key.public().0, key)));
+                assert!(self.keys.len() > before, "the memory of site {site} has yielded nothing");
+            }
+        }
+    }
 }
 
 /// Asks the transfer port of a site that has never been replaced.
@@ -67,17 +92,20 @@ pub fn whole_log(cluster: &Cluster, site: Site) -> Vec<Period> {
 
 /// For each period, every share that the loot holds or can decrypt. A file's name is no guide: each
 /// is tried as every kind of secret, of every site and period.
-fn shares(loot: &[Vec<u8>], log: &[Period]) -> Vec<BTreeMap<Site, Share>> {
+fn shares(loot: &Loot, log: &[Period]) -> Vec<BTreeMap<Site, Share>> {
     let bodies: Vec<_> =
-        loot.iter().filter_map(|file| file.get(1..file.len().checked_sub(32)?)).collect();
+        loot.files.iter().filter_map(|file| file.get(1..file.len().checked_sub(32)?)).collect();
     let keys: Vec<_> = bodies
         .iter()
         .filter_map(|body| Some(OneTimeSecret::from_bytes((*body).try_into().ok()?)))
         .collect();
     let share = |period: &Period, site| {
         let stored = bodies.iter().flat_map(|body| Summands::from_bytes(body));
-        let decrypted =
-            keys.iter().flat_map(|key| period.resharing.receive(&period.dealings, site, key));
+        let remembered = period.resharing.recipients.iter().filter_map(|key| loot.keys.get(&key.0));
+        let decrypted = keys
+            .iter()
+            .chain(remembered)
+            .flat_map(|key| period.resharing.receive(&period.dealings, site, key));
         let share = stored
             .chain(decrypted)
             .find_map(|summands| Share::load(&period.sharing, site, &summands).ok());
@@ -105,9 +133,9 @@ fn forge(shares: &[BTreeMap<Site, Share>]) -> Option<[u8; 64]> {
 #[test]
 fn an_attacker_who_moves_from_site_to_site_never_gets_the_key() {
     let cluster = small_cluster().start();
-    let mut loot = Vec::new();
+    let mut loot = Loot::default();
     for (pair, period) in [([1, 2], 3), ([3, 4], 5), ([5, 6], 7)] {
-        loot.extend(steal_from(&cluster, &pair));
+        loot.rob(&cluster, &pair);
         pair.into_iter().for_each(|site| cluster.recover(site));
         for site in cluster.sites() {
             let secrets =
@@ -118,14 +146,14 @@ fn an_attacker_who_moves_from_site_to_site_never_gets_the_key() {
             });
         }
     }
-    loot.extend(steal_from(&cluster, &[1, 7]));
+    loot.rob(&cluster, &[1, 7]);
     let log = whole_log(&cluster, 7);
     let stolen = shares(&loot, &log);
     // A stolen one-time key opens the period that begins before its own site is replaced.
     assert_eq!(stolen.iter().map(BTreeMap::len).collect::<Vec<_>>(), [2, 1, 2, 1, 2, 1, 2]);
     assert_eq!(forge(&stolen), None);
 
-    loot.extend(steal_from(&cluster, &[2]));
+    loot.rob(&cluster, &[2]);
     let signature = forge(&shares(&loot, &log)).expect("three sites of one period hold the key");
     assert!(cluster.description().zone_key().unwrap().verify(FORGERY, &signature));
 }

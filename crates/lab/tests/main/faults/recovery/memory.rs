@@ -11,8 +11,13 @@ use std::{
 const PAGE_BYTES: usize = 4096;
 const SITE: Site = 4;
 
-/// The writable memory of a process, without its pages of zeros. Only root may read it.
-pub fn steal_memory(pid: u32) -> Vec<u8> {
+/// A replica forbids all but root to read its memory.
+pub fn is_readable() -> bool {
+    nix::unistd::geteuid().is_root()
+}
+
+/// The writable memory of a process, without its pages of zeros.
+pub fn steal(pid: u32) -> Vec<u8> {
     let file = fs::File::open(format!("/proc/{pid}/mem")).unwrap();
     let (mut memory, mut buffer) = (Vec::new(), vec![0; 256 * PAGE_BYTES]);
     let maps = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
@@ -27,6 +32,16 @@ pub fn steal_memory(pid: u32) -> Vec<u8> {
         }
     }
     memory
+}
+
+/// The aligned runs of 32 bytes in `memory` that are varied enough to be a secret.
+pub fn random_words(memory: &[u8]) -> BTreeSet<&[u8; 32]> {
+    let looks_random = |word: &&[u8; 32]| {
+        let mut seen = [false; 256];
+        word.iter().filter(|byte| !std::mem::replace(&mut seen[usize::from(**byte)], true)).count()
+            > 24
+    };
+    memory.windows(32).step_by(8).filter_map(<[u8]>::first_chunk).filter(looks_random).collect()
 }
 
 /// The keys and summands in `folder`, by the names of their files.
@@ -67,9 +82,8 @@ fn find(
     let mut found: BTreeSet<String> =
         windows.filter_map(|it| parts.get(it).copied().cloned()).collect();
 
-    let looks_random = |bytes: &&[u8]| bytes[31] < 16 && BTreeSet::from_iter(*bytes).len() > 24;
-    for bytes in BTreeSet::from_iter(memory.windows(32).step_by(8).filter(looks_random)) {
-        let scalar = Scalar::from_bytes_mod_order(bytes.try_into().unwrap());
+    let scalar = |word: &[u8; 32]| Scalar::from_canonical_bytes(*word).into_option();
+    for scalar in random_words(memory).into_iter().filter_map(scalar) {
         let point = Some(EdwardsPoint::mul_base(&scalar).compress().0);
         let opened = log.iter().filter(|period| period.sharing.share_point(SITE) == point);
         found.extend(opened.map(|period| format!("share-{}", period.number)));
@@ -79,7 +93,7 @@ fn find(
 
 #[test]
 fn what_a_replica_has_erased_is_gone_from_its_memory() {
-    if !nix::unistd::geteuid().is_root() {
+    if !is_readable() {
         return eprintln!("skipped: only root can read a replica's memory");
     }
     let cluster = small_cluster().sites(4).start();
@@ -113,7 +127,7 @@ fn what_a_replica_has_erased_is_gone_from_its_memory() {
         secrets.extend(in_use.clone());
         in_use.retain(|name, _| name.contains("-key-"));
         let in_use = in_use.into_keys().chain(["share-5".into(), "seeds-5".into()]).collect();
-        let mut found = find(&steal_memory(pid), &secrets, &log);
+        let mut found = find(&steal(pid), &secrets, &log);
         found.remove("summands-5");
         println!("in use: {in_use:?}, found: {found:?}");
         found == in_use
