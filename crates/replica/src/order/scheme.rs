@@ -215,3 +215,48 @@ impl certificate::Scheme for Scheme {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_consensus::types::{Epoch, Round, View};
+    use commonware_cryptography::{
+        certificate::{Scheme as _, Signers, Verifier as _},
+        sha256,
+    };
+    use commonware_parallel::Sequential;
+    use septet_ledger::testing::Log;
+
+    fn nullify(view: u64) -> Subject<'static, sha256::Digest> {
+        Subject::Nullify { round: Round::new(Epoch::new(0), View::new(view)) }
+    }
+
+    #[test]
+    fn a_certificate_takes_five_sites_voting_keys_and_one_subject() {
+        let (rng, mut roster) = (&mut rand::rng(), Roster::clone(&Log::new(1, 0).affairs().roster));
+        let key = |site: Site| Arc::new(PrivateKey::from_seed(site.into()));
+        for card in &mut roster.sites {
+            card.member.voting_key.copy_from_slice(&key(card.id).public_key());
+        }
+        let vote = |site, signer| {
+            Scheme::signer(&[0; 32], &roster, site, key(signer)).unwrap().sign(nullify(1)).unwrap()
+        };
+        let scheme = Scheme::verifier(&[0; 32], &roster);
+        let mut certifies = |view, mut votes: Vec<Attestation<Scheme>>| {
+            votes.sort_by_key(|vote| vote.signer);
+            let signers = Vec::from_iter(votes.iter().map(|vote| vote.signer));
+            let certificate = Certificate {
+                signers: Signers::try_from((scheme.participants(), signers)).unwrap(),
+                signatures: votes.into_iter().map(|vote| vote.signature).collect(),
+            };
+            scheme.verify_certificate(rng, nullify(view), &certificate, &Sequential)
+        };
+        let four = Vec::from([1, 2, 3, 4].map(|site| vote(site, site)));
+        let [genuine, borrowed] = [vote(5, 5), vote(5, 4)].map(|it| [&four[..], &[it]].concat());
+        assert!(certifies(1, genuine.clone()));
+        assert!(!certifies(2, genuine) && !certifies(1, four) && !certifies(1, borrowed.clone()));
+
+        let checked = scheme.verify_attestations(rng, nullify(1), borrowed, &Sequential);
+        assert_eq!((checked.verified.len(), checked.invalid), (4, vec![vote(5, 5).signer]));
+    }
+}
