@@ -33,6 +33,9 @@ pub struct Options {
     /// Run only every Nth case of the search. With 0, only count the cases
     #[arg(long, default_value_t = 1, value_name = "N", requires = "aim")]
     every: usize,
+    /// Leave out this many cases first. With --every, it shares a search among machines
+    #[arg(long, default_value_t = 0, value_name = "N", requires = "aim")]
+    skip: usize,
     /// Run only the cases whose names contain this, such as five/full-disk
     #[arg(
         long,
@@ -91,7 +94,7 @@ impl Totals {
 pub fn run(options: Options) -> Result<bool> {
     // A panic is one run's failure, and must not end the others.
     drop(std::panic::take_hook());
-    let Options { seed, seeds, aim, case, round, every, only, log, first, hostile, plant } =
+    let Options { seed, seeds, aim, case, round, every, skip, only, log, first, hostile, plant } =
         options;
     ensure!(hostile.iter().all(|role| (1..=7).contains(&role.site)), "the sites are 1 to 7");
     let mut totals = Totals::default();
@@ -122,7 +125,7 @@ pub fn run(options: Options) -> Result<bool> {
         let mut cases = search.cases();
         cases.retain(|case| case.to_string().contains(&only));
         print_counts(&search, scenarios, &cases);
-        let sample = cases.into_iter().step_by(every.max(1)).filter(|_| every > 0);
+        let sample = cases.into_iter().skip(skip).step_by(every.max(1)).filter(|_| every > 0);
         search.sweep(sample, |case, outcome| add(format!("case {case}"), outcome));
     }
     if is_sweep {
