@@ -393,12 +393,11 @@ impl Machine {
             // It may be waiting for a version that only this site's disk has.
             new.is_cold = new.request.is_cold;
             let replica = new.replica;
-            // A candidate that has the zone answers until the active replica is back, and restarts
-            // when it gives the sockets up. That may be never, if the active one has not loaded.
-            let is_serving = self.serving == Some(replica.number);
+            // A candidate that has the zone answers until the active replica is back or fails.
+            new.replica.run.iter_mut().for_each(|run| run.is_overdue = true);
             if !replica.is_loaded() && replica.exits > 0 {
                 self.give_up_failing(false);
-            } else if !replica.is_loaded() || (is_serving && !self.active.is_loaded()) {
+            } else if !replica.is_loaded() || replica.is_overdue() {
                 self.end(Action::Retire, replica.number);
             }
         }

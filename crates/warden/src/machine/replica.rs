@@ -33,6 +33,8 @@ pub(super) struct Replica {
 pub(super) struct Run {
     pub is_loaded: bool,
     pub is_alone: bool,
+    /// Its restart is due, and waits only for the active replica to load.
+    pub is_overdue: bool,
     /// The time until the exits before it are forgotten.
     steady_in: Duration,
 }
@@ -50,6 +52,10 @@ impl Replica {
 
     pub fn is_loaded(&self) -> bool {
         self.run.is_some_and(|run| run.is_loaded)
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.run.is_some_and(|run| run.is_overdue)
     }
 
     /// Whether it runs, or is about to.
@@ -102,7 +108,7 @@ impl Replica {
     fn begin_run(&mut self) {
         let has_past = self.exits > 0 || self.is_unfit;
         let steady_in = if has_past { STEADY_AFTER } else { Duration::ZERO };
-        self.run = Some(Run { is_loaded: false, is_alone: false, steady_in });
+        self.run = Some(Run { is_loaded: false, is_alone: false, is_overdue: false, steady_in });
     }
 }
 
@@ -130,6 +136,11 @@ impl Machine {
     pub(super) fn run_what_is_due(&mut self) {
         if let Some(number) = self.better_server() {
             self.serve(number);
+        }
+        if let Some(new) = self.candidate.filter(|it| it.replica.is_overdue())
+            && self.active.exits > 0
+        {
+            self.end(Action::Retire, new.replica.number);
         }
         if self.is_due(&self.active) {
             self.active.begin_run();

@@ -195,6 +195,15 @@ fn an_overdue_recovery_never_ends_both_processes_that_could_answer() {
 }
 
 #[test]
+fn an_overdue_candidate_is_restarted_even_if_the_active_replica_does_not_come_back() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Turn);
+    site.hear(2, &[Loaded]);
+    assert!(site.wait_s(60).starts_with(&[Serve(2), Retire(1)]));
+    assert!(site.on(Event::Exited(1, Exit::Unfit)).contains(&Retire(2)));
+}
+
+#[test]
 fn a_long_outage_does_not_lengthen_the_life_of_a_process_that_has_loaded() {
     let mut site = Site::ticketed();
     for _ in 0..10 {
