@@ -8,6 +8,8 @@ use tracing::error;
 pub(super) struct TicketWatch {
     /// By number: the identity for which it signed. An earlier run may have signed for any.
     signed: BTreeMap<u64, Option<[u8; 32]>>,
+    /// The highest number that it saw on the log while it knew of no incarnation of its own.
+    forgotten: u64,
     /// The number in the first foreign ticket. Only a restart of the warden clears it.
     foreign: Option<u64>,
 }
@@ -15,7 +17,7 @@ pub(super) struct TicketWatch {
 impl TicketWatch {
     /// `found` are the incarnations that had secrets when the warden started.
     pub fn new(found: impl Iterator<Item = u64>) -> Self {
-        Self { signed: found.map(|number| (number, None)).collect(), foreign: None }
+        Self { signed: found.map(|number| (number, None)).collect(), forgotten: 0, foreign: None }
     }
 
     pub fn on_signed(&mut self, member: &Member, active: u64) {
@@ -27,7 +29,10 @@ impl TicketWatch {
     pub fn on_logged(&mut self, member: &Member, active: u64) {
         let (number, signed) = (member.incarnation, self.signed.get(&member.incarnation));
         let is_own = signed.is_some_and(|identity| identity.is_none_or(|it| it == member.identity));
-        if number > active && !is_own && self.foreign.is_none() {
+        if self.signed.is_empty() {
+            // It has lost all its secrets, and so cannot know what it signed before.
+            self.forgotten = self.forgotten.max(number);
+        } else if number > active.max(self.forgotten) && !is_own && self.foreign.is_none() {
             self.foreign = Some(number);
             self.problem().inspect(|problem| error!("{}", problem.text));
         }
@@ -36,5 +41,25 @@ impl TicketWatch {
     pub fn problem(&self) -> Option<Problem> {
         let text = format!("this warden did not sign the ticket of incarnation {}", self.foreign?);
         Some(Problem { kind: ProblemKind::ForeignTicket, text })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn member(incarnation: u64, identity: u8) -> Member {
+        Member { incarnation, identity: [identity; 32], one_time_key: [0; 32], voting_key: [0; 32] }
+    }
+
+    #[test]
+    fn a_warden_that_has_lost_its_secrets_suspects_only_later_tickets() {
+        let mut watch = TicketWatch::new([].into_iter());
+        watch.on_logged(&member(7, 1), 1);
+        watch.on_signed(&member(8, 2), 1);
+        [member(7, 1), member(8, 2)].iter().for_each(|logged| watch.on_logged(logged, 1));
+        assert_eq!(watch.problem(), None);
+        watch.on_logged(&member(8, 3), 1);
+        assert!(watch.problem().is_some());
     }
 }
