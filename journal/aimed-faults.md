@@ -67,6 +67,21 @@ and lost disks drawn mostly among the victims, two of the four cases at that ste
 | `founding/one/kill/6/second-fault/8` | A replica that was killed just after its stamp's rename found the stamp at its next start, and noted that it had run. A loss of power then took the stamp, and left it unfit. Reading the steps suggested this; the enumerated second faults were added to show it | The folder is flushed before that note |
 | Seed 126, an outage of 65 s | Voters stop at 256 unsealed blocks. The views that failed meanwhile made the ordering timeouts eight times as long, so after the outage one hostile leader held updates up for over 2 s | Such views do not count |
 
+## Its size
+
+| Scenario | Steps, 4 sites | Steps, 7 sites | Cases |
+|---|--:|--:|--:|
+| Founding | 312 | 280 | 3,275 |
+| Handover | 560 | 491 | 6,531 |
+| Handovers of a quorum | 625 | 555 | 7,179 |
+| Resharing | 350 | 250 | 3,210 |
+| Image | 55 | 57 | 811 |
+| Rotation | 50 | 70 | 1,163 |
+
+Those are the 22,169 cases of round 0. They move with the code, and `--aim --every 0` counts them. Every
+23rd case of round 1, 947 in all, took 1.1 CPU-seconds each on a busy machine, and none failed. In a profile
+of handover cases, most of the time was Curve25519.
+
 ## Not covered
 
 - The warden's driver: real processes, sockets and its removal of folders. `site_dir.rs` imitates the steps.
