@@ -30,6 +30,8 @@ pub enum Report {
     Started,
     /// No peer in reach has sealed the whole zone yet.
     TooEarly,
+    /// It has no version, and no peer in reach offers one.
+    NoSource,
     /// It has this fraction of a version.
     Fetching(f64),
     /// The encoding of the [`crate::Charter`] of its stored version.

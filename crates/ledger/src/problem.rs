@@ -45,6 +45,8 @@ pub enum ProblemKind {
     KeysReused,
     /// The log has taken a ticket under the site's key that its warden did not sign.
     ForeignTicket,
+    /// The replica has stored no new version for some time, though even an idle zone has them.
+    Stalled,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -61,6 +63,7 @@ impl ProblemKind {
         Self::Replaced,
         Self::KeysReused,
         Self::ForeignTicket,
+        Self::Stalled,
         Self::Other,
     ];
 }

@@ -5,12 +5,16 @@
 //! cannot succeed until the disk works, and each one leaves queries unanswered while the zone
 //! loads. So the process stays, answers marked, and ends only when a probe of the disk passes.
 
-use crate::{Replica, Runtime, Unfit, fitness::OrUnfit, served::served, store};
+use crate::{Replica, Runtime, Unfit, fitness::OrUnfit, served::served, shared::Shared, store};
+use commonware_macros::select;
 use septet_ledger::{CannotVote, ProblemKind};
 use septet_server::View;
 use std::time::Duration;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// Even an idle zone is sealed more than once in this time.
+const STANDSTILL: Duration = Duration::from_secs(8);
+const HUNG_FLUSH: Duration = Duration::from_secs(3);
 
 impl Replica {
     /// Returns once the disk takes writes: at once, if `failure` had another cause.
@@ -51,5 +55,34 @@ impl Replica {
     async fn probe(&self, ctx: &impl Runtime) -> anyhow::Result<()> {
         store::probe(ctx).await?;
         self.keyring.set_mark(self.keyring.mark().or_unfit()?)
+    }
+}
+
+/// Reports a log that stands still, and finds out whether this site's disk is to blame: a flush
+/// that hangs gives no error. Never ends.
+pub(crate) async fn watch_for_standstill(ctx: impl Runtime, shared: &Shared) {
+    shared.caught_up.until(|caught_up| *caught_up).await;
+    let mut height = shared.stored.after(0).await.height();
+    loop {
+        // Versions come many times a second, and this task need not wake for each.
+        ctx.sleep(STANDSTILL).await;
+        if std::mem::replace(&mut height, shared.stored.height()) != height {
+            continue;
+        }
+        let text = format!("it has stored no version since height {height}");
+        shared.problems.raise(ProblemKind::Stalled, text);
+        let mut probe =
+            ctx.child("probe").dedicated().spawn(|ctx| async move { store::probe(&ctx).await });
+        select! {
+            _ = &mut probe => {},
+            _ = ctx.sleep(HUNG_FLUSH) => {
+                tracing::warn!("a flush has not returned for {HUNG_FLUSH:?}: check the disk");
+                shared.disk_fault.set(Some(CannotVote::DiskFailing));
+                let _ = probe.await;
+                shared.disk_fault.set(None);
+            },
+        }
+        height = shared.stored.after(height).await.height();
+        shared.problems.clear(ProblemKind::Stalled);
     }
 }

@@ -450,6 +450,9 @@ impl Replica {
                 ctx, shared, keyring
             )),
             task!(light("dates"), [shared], |ctx| crate::dates::watch(ctx, &shared)),
+            task!(light("standstill"), [shared], |ctx| crate::disk_failure::watch_for_standstill(
+                ctx, &shared
+            )),
             task!(light("follow"), [], |ctx| follower.run(ctx)),
             task!(light("serve"), [], |ctx| server.run(ctx, transfer_address)),
         ])

@@ -16,6 +16,8 @@ use septet_ledger::{
 use std::{sync::Arc, time::Duration};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a replica that has no version looks whether any peer has one.
+const SOURCE_INTERVAL: Duration = Duration::from_secs(2);
 /// How often a candidate looks again whether it may ask for its ticket.
 const READY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -27,6 +29,17 @@ impl Replica {
             let offers = fetch::survey(&ctx, shared, fetch::part_limit(shared)).await;
             if !offers.iter().any(|(_, summary)| summary.seal.claim.whole) {
                 report(Report::TooEarly);
+            }
+        };
+        let sourceless = async {
+            while shared.stored.get().is_none() {
+                ctx.sleep(SOURCE_INTERVAL).await;
+                let wants_all = shared.stored.get().is_none() && shared.fetched.lock().is_some();
+                if wants_all
+                    && fetch::survey(&ctx, shared, fetch::part_limit(shared)).await.is_empty()
+                {
+                    report(Report::NoSource);
+                }
             }
         };
         let voting = async {
@@ -54,6 +67,7 @@ impl Replica {
         futures::join!(
             report_moves(shared, &report),
             founded,
+            sourceless,
             voting,
             progress,
             roster,

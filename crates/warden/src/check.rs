@@ -7,7 +7,12 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use septet_ledger::SiteCard;
-use std::{net::UdpSocket, os::unix::fs::PermissionsExt, thread};
+use std::{
+    io::ErrorKind,
+    net::{SocketAddr, TcpListener, UdpSocket},
+    os::unix::fs::PermissionsExt,
+    thread,
+};
 
 /// Fails on what the warden would refuse or set aside. Returns what is merely doubtful.
 pub fn check(folder: &Folder) -> Result<Vec<String>> {
@@ -31,6 +36,17 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     }
     if config.http_listen.port() != card.http_port {
         warnings.push(format!("operators ask port {}, which is not http_listen", card.http_port));
+    }
+    // The site itself may hold the ports that it has had so far.
+    if let Some(good) = Config::last_good(folder) {
+        let old_ports: Vec<_> =
+            good.dns_listen.iter().chain([&good.http_listen]).map(SocketAddr::port).collect();
+        let new = config.dns_listen.iter().chain([&config.http_listen]);
+        for address in new.filter(|address| !old_ports.contains(&address.port())) {
+            if TcpListener::bind(address).is_err_and(|error| error.kind() == ErrorKind::AddrInUse) {
+                warnings.push(format!("another program listens on {address}"));
+            }
+        }
     }
     let secret_config = config.holds_secrets().then(|| folder.config_file());
     for path in [folder.warden_dir(), folder.secrets_dir()].into_iter().chain(secret_config) {
@@ -68,7 +84,7 @@ pub(crate) fn check_addresses(config: &Config, card: Option<&SiteCard>) -> Resul
     }
     let host = card.map_or(config.peer_listen, |card| card.host);
     ensure!(
-        !config.peer_listen.is_loopback() || config.peer_listen == host,
+        !config.peer_listen.is_loopback() || host.is_loopback(),
         "the other sites call {host}, which cannot reach peer_listen in site.toml"
     );
     Ok(())

@@ -79,12 +79,17 @@ impl Config {
 
     /// As [`Self::load`], but a bad file gives way to the last settings that worked, if any did.
     pub fn load_or_last_good(folder: &Folder) -> Result<Self> {
-        match Handout::last_good(folder).unwrap_or_default() {
-            Some(Handout { config: good, .. }) => {
+        match Self::last_good(folder) {
+            Some(good) => {
                 Ok(Self::load(folder).ok().filter(|config| config.id == good.id).unwrap_or(good))
             }
             None => Self::load(folder),
         }
+    }
+
+    /// The last settings with which a replica of the site in `folder` worked, if one ever has.
+    pub fn last_good(folder: &Folder) -> Option<Self> {
+        Some(Handout::last_good(folder).ok()??.config)
     }
 
     /// Replaces the settings of the site in `folder`.

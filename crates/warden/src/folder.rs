@@ -11,7 +11,8 @@ use septet_zone::ZoneKey;
 use std::{
     collections::BTreeSet,
     fs,
-    io::ErrorKind,
+    io::{ErrorKind, Write},
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 use tracing::warn;
@@ -149,6 +150,23 @@ impl Folder {
 
     fn first_seal_file(&self) -> PathBuf {
         self.warden_dir().join("first-seal")
+    }
+
+    /// Whether a write or a flush fails where the replicas keep their files, other than for lack of room.
+    pub(crate) fn disk_fails(&self) -> bool {
+        let probe = |dir: PathBuf| {
+            let mut options = fs::File::options();
+            let mut file = options.write(true).custom_flags(nix::libc::O_TMPFILE).open(&dir)?;
+            file.write_all(&[0])?;
+            file.sync_all().and_then(|()| fs::File::open(dir)?.sync_all())
+        };
+        let is_failure = |error: std::io::Error| {
+            use nix::libc::{EIO, EROFS};
+            matches!(error.raw_os_error(), Some(EIO | EROFS))
+        };
+        [self.data_dir(), self.secrets_dir()]
+            .into_iter()
+            .any(|dir| probe(dir).is_err_and(is_failure))
     }
 
     /// Keeps any other warden, and any set-up command, out of this site.

@@ -40,9 +40,22 @@ impl Follower {
     /// Waits for a height that f + 1 peers have. What fewer have may be a liar's to withhold, and
     /// then it is this replica's vote that the others need in order to seal it again.
     async fn catch_up(&self, ctx: &impl Runtime) {
-        let offers = fetch::survey(ctx, &self.shared, 2 * self.shared.timing.certification).await;
-        if let Some((_, summary)) = offers.get(self.shared.cluster.faults()) {
-            self.shared.sealed.after(summary.seal.claim.height - 1).await;
+        let (shared, limit) = (&self.shared, 2 * self.shared.timing.certification);
+        let offered = || async {
+            let offers = fetch::survey(ctx, shared, limit).await;
+            offers.get(shared.cluster.faults()).map(|(_, summary)| summary.seal.claim.height)
+        };
+        let mut goal = offered().await.unwrap_or(0);
+        while shared.sealed.height() < goal {
+            let before = shared.sealed.height();
+            commonware_macros::select! {
+                _ = shared.sealed.after(before) => continue,
+                _ = ctx.sleep(limit) => {},
+            }
+            // The peers may have lost power before they had stored what they offered.
+            if shared.fetched.lock().is_none() {
+                goal = goal.min(offered().await.unwrap_or(goal));
+            }
         }
         self.shared.disk_is_sound.until(|is_sound| *is_sound).await;
         self.shared.caught_up.set(true);

@@ -27,6 +27,8 @@ enum Play {
     Silent,
     /// It offers the middle version, cuts it into single entries, and sends each just in time.
     Stalling,
+    /// It offers the newest version, loses power after a moment, and comes back with the oldest.
+    Forgetful,
 }
 
 /// Three versions, a few seconds apart, of a zone that takes several chunks.
@@ -67,6 +69,7 @@ async fn converse(
         let stalls = play == Play::Stalling && matches!(request, Request::Part { .. });
         match play {
             Play::Silent => continue,
+            Play::Forgetful if matches!(request, Request::Part { .. }) => return Ok(()),
             Play::Distant => ctx.sleep(seconds(1)).await,
             _ if stalls => ctx.sleep(seconds(5)).await,
             _ => {}
@@ -87,6 +90,7 @@ async fn stage(ctx: &Context, all: &[Arc<Version>; 3], cast: &[(Site, u64, Play)
             Play::Stalling => all[1].clone(),
             _ => all[2].clone(),
         };
+        let (oldest, outage_at) = (all[0].clone(), ctx.current() + Duration::from_millis(200));
         ctx.child("port").spawn(move |ctx| async move {
             let places = Arc::new(tokio::sync::Semaphore::new(match play {
                 Play::Crowded => 1,
@@ -94,7 +98,8 @@ async fn stage(ctx: &Context, all: &[Arc<Version>; 3], cast: &[(Site, u64, Play)
             }));
             while let Ok((_, sink, stream)) = listener.accept().await {
                 let Ok(place) = places.clone().try_acquire_owned() else { continue };
-                let version = version.clone();
+                let has_forgotten = play == Play::Forgetful && ctx.current() > outage_at;
+                let version = if has_forgotten { oldest.clone() } else { version.clone() };
                 ctx.child("connection").spawn(move |ctx| async move {
                     let _ended = converse(ctx, play, version, (sink, stream)).await;
                     drop(place);
@@ -156,5 +161,21 @@ fn a_follower_finds_the_only_holder_on_its_sites_other_port() {
         ctx.child("follow").spawn(|ctx| async move { follower.run(ctx).await });
         let Some(Fetched::Whole(version)) = fetched.recv().await else { panic!("no version") };
         assert_eq!(version.height(), all[2].height());
+    });
+}
+
+/// Only this replica's vote may be able to seal that version again.
+#[test]
+fn a_follower_stops_waiting_for_a_version_that_its_peers_have_lost() {
+    let all = versions();
+    Runner::timed(Duration::from_secs(20)).start(|ctx| async move {
+        let cast = Vec::from_iter((1..=4).map(|site| (site, 1, Play::Forgetful)));
+        let (shared, (pipeline, _fetched)) =
+            (stage(&ctx, &all, &cast).await, tokio::sync::mpsc::channel(1));
+        shared.disk_is_sound.set(true);
+        let follower = Follower::new(shared.clone(), pipeline);
+        ctx.child("follow").spawn(|ctx| async move { follower.run(ctx).await });
+        shared.caught_up.until(|caught_up| *caught_up).await;
+        assert_eq!(shared.sealed.height(), all[0].height());
     });
 }

@@ -10,7 +10,7 @@ use ed25519_dalek::SigningKey;
 use septet_ledger::Version;
 use septet_replica::remains;
 use septet_server::{Exposed, Options, Updates, Verdict, View};
-use septet_warden::Listeners;
+use septet_warden::{Config, Listeners};
 use std::{fs, future, path::Path, pin::Pin, sync::Arc, thread, time::Duration};
 use tracing::{info, warn};
 
@@ -37,7 +37,10 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     );
     let _lock = folder.lock()?;
     let identities = remains::identities(&folder.secrets_dir());
-    let Listeners { dns, .. } = Listeners::bind(config)?;
+    let Listeners { dns, .. } = Listeners::bind(config).or_else(|error| {
+        warn!("{error:#}; the last addresses that worked are tried");
+        Listeners::bind(&Config::last_good(folder).ok_or(error)?)
+    })?;
     // Loading may outlast systemd's patience, and a confined process cannot reach its socket.
     septet_warden::systemd::ready(&format!("site {} has withdrawn, and only serves", config.id));
     // Rule: this process faces strangers, beside a share that no refresh will ever make worthless.

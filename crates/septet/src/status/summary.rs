@@ -175,7 +175,13 @@ impl Summary {
                  `septet operator propose cancel-replacement {site}`."
             )
         });
+        let is_stalled =
+            |report: &Status| report.problems.iter().any(|it| it.kind == ProblemKind::Stalled);
+        let stands_still = witnesses.reached(|report| Some(is_stalled(report))) == Some(true);
+        let standstill = "The log stands still, and no update is being saved: read each site.log.";
         let of_zone = [
+            (stands_still && self.faults_to_spare >= 0)
+                .then(|| (Health::Critical, standstill.into())),
             replacing.map(|advice| (Health::Warning, advice)),
             (self.faults_to_spare < 0).then(|| (Health::Critical, too_many.into())),
             self.expiry(witnesses),
@@ -263,7 +269,9 @@ impl Row {
 
     /// One line of advice for each kind of problem that the site reports.
     fn problem_findings(&self) -> impl Iterator<Item = Option<(Health, String)>> {
-        ProblemKind::ALL.iter().map(|&kind| {
+        // At a faulty site a standstill is a symptom, and its line names the cause.
+        let is_news = |kind: &&ProblemKind| **kind != ProblemKind::Stalled || !self.is_faulty;
+        ProblemKind::ALL.iter().filter(is_news).map(|&kind| {
             let is_reported = self.problems.iter().any(|problem| problem.kind == kind);
             is_reported.then(|| (Health::Warning, format!("Site {} {}.", self.id, advice_on(kind))))
         })
@@ -330,6 +338,7 @@ fn advice_on(kind: ProblemKind) -> &'static str {
             "has a ticket that it did not sign: unless it was restored from a backup, its site key \
              is stolen, so see docs/runbooks/replace-a-site.md"
         }
+        ProblemKind::Stalled => "stores no new versions: if others do, check its disk and links",
         ProblemKind::Other => "reports a problem: read its site.log",
     }
 }

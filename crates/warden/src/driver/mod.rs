@@ -146,6 +146,8 @@ struct Warden {
     cleaner: Cleaner,
     reserve: Reserve,
     tickets: TicketWatch,
+    /// Why the active incarnation cannot run, until a replica takes part in consensus again.
+    unfit: Option<Problem>,
     /// Operators who wait for a recovery, each for an incarnation above the number.
     calls: Vec<(u64, Call)>,
     shown_at: Instant,
@@ -181,6 +183,7 @@ impl Warden {
                 drop(cleaned.send(Message::Cleaned(n)))
             }),
             reserve: Reserve::start(folder.clone()),
+            unfit: None,
             calls: Vec::new(),
             shown_at: Instant::now(),
             has_handed_over: false,
@@ -217,6 +220,10 @@ impl Warden {
     fn catch_up_with_time(&mut self) {
         let now = Instant::now();
         let elapsed = now - std::mem::replace(&mut self.stepped_at, now);
+        let is_due = self.machine.timeout().is_some_and(|timeout| timeout <= elapsed);
+        if is_due && self.machine.stage().is_some() {
+            self.step(Event::DiskFails(self.folder.disk_fails()));
+        }
         self.step(Event::Elapsed(elapsed));
         self.reap();
         if self.turn_at.is_some_and(|due| due <= now) {
@@ -377,7 +384,17 @@ impl Warden {
     }
 
     fn note_exit(&mut self, number: u64, exit: Exit, what: &str) {
-        warn!("site {}, incarnation {number}: {what}", self.releases.site());
+        let (site, is_active) = (self.releases.site(), number == self.machine.active());
+        let stays_down = is_active && exit != Exit::Unfit && !self.options.restart;
+        let fate = stays_down.then(|| format!("; it stays down until `septet site start {site}`"));
+        warn!("site {site}, incarnation {number}: {what}{}", fate.unwrap_or_default());
+        if is_active && exit == Exit::Unfit {
+            let text = format!("incarnation {number} cannot run: {what}");
+            self.unfit = Some(Problem { kind: ProblemKind::DamagedFile, text });
+        }
+        if exit == Exit::Failed && self.machine.stage().is_some() {
+            self.events.push_back(Event::DiskFails(self.folder.disk_fails()));
+        }
         self.events.push_back(Event::Exited(number, exit));
     }
 
@@ -390,8 +407,14 @@ impl Warden {
             Report::Fetching(done) => child.fetched = Some(done.clamp(0.0, 1.0)),
             Report::Loaded => child.is_loaded = true,
             Report::Ready(keys) => child.keys = Some(keys),
-            Report::Ticketed(member) => self.tickets.on_logged(&member, self.machine.active()),
-            Report::Established => self.releases.approve(&self.folder, &child.release),
+            // A site that has lost its secrets no longer knows which tickets it signed.
+            Report::Ticketed(member) if self.unfit.is_none() => {
+                self.tickets.on_logged(&member, self.machine.active())
+            }
+            Report::Established => {
+                self.releases.approve(&self.folder, &child.release, self.sockets.settings());
+                self.unfit = None;
+            }
             Report::Chartered(charter) => self.releases.learn_zone_key(&self.folder, &charter),
             Report::Moved(proof) => {
                 let learned = self.releases.learn_cards(&self.folder, &proof);
@@ -435,7 +458,7 @@ impl Warden {
             text: format!("incarnation {} should have been replaced by now", self.machine.active()),
         });
         let of_files = self.releases.problems().chain(self.cleaner.problem());
-        of_files.chain(overdue).chain(self.tickets.problem()).collect()
+        of_files.chain(self.unfit.clone()).chain(overdue).chain(self.tickets.problem()).collect()
     }
 
     /// What the recovery is doing, and which fraction of that is done.

@@ -278,11 +278,14 @@ impl Releases {
         self.rejected = None;
     }
 
-    /// A replica has worked with `release`.
-    pub fn approve(&mut self, folder: &Folder, release: &Arc<Release>) {
+    /// A replica has worked with `release`. That proves no public address but those that are `bound`.
+    pub fn approve(&mut self, folder: &Folder, release: &Arc<Release>, bound: Option<&Config>) {
         if let Some(trial) = self.trial.take_if(|trial| Arc::ptr_eq(trial, release)) {
-            (self.good.config, self.exempt) = (trial.config.clone(), None);
-            self.proven = trial;
+            let Config { dns_listen, http_listen, workers, .. } =
+                bound.unwrap_or(&self.proven.config).clone();
+            let config = Config { dns_listen, http_listen, workers, ..trial.config.clone() };
+            (self.good.config, self.exempt) = (config.clone(), None);
+            self.proven = Release { config, binary: trial.binary.clone() }.into();
         }
         if self.saved.as_ref() != Some(&self.good) {
             self.save(folder).unwrap_or_else(|error| warn!("{error:#}"));

@@ -3,12 +3,15 @@
 //! Rule: nothing that one incarnation has held is given to another. It gets UDP sockets of its
 //! own, and TCP connections one by one. So what it does to them ends with it.
 
-use super::{Warden, child::Child};
-use crate::listeners::{Listeners, retry_while_replica_dies};
+use super::{Warden, child::Child, release::Release};
+use crate::{
+    Config,
+    listeners::{Listeners, retry_while_replica_dies},
+};
 use anyhow::{Context, Result};
 use septet_ledger::handover::Order;
 use septet_server::{Porter, Sockets};
-use std::process::Command;
+use std::{process::Command, sync::Arc};
 use tracing::warn;
 
 /// They stay open across a restart, so that queries wait for the next process. They are closed
@@ -18,9 +21,15 @@ pub(super) struct PublicSockets {
     listeners: Option<Listeners>,
     /// The only incarnation that may be given the UDP sockets that are bound now.
     holder: Option<u64>,
+    /// The settings by which they were last opened.
+    opened_by: Option<Arc<Release>>,
 }
 
 impl PublicSockets {
+    pub fn settings(&self) -> Option<&Config> {
+        self.opened_by.as_ref().map(|release| &release.config)
+    }
+
     pub fn close(&mut self) {
         self.listeners = None;
     }
@@ -79,7 +88,11 @@ impl Warden {
             match retry_while_replica_dies(&self.folder, || Listeners::bind(&release.config)) {
                 Ok(listeners) => {
                     let holder = Some(self.machine.active());
-                    self.sockets = PublicSockets { listeners: Some(listeners), holder };
+                    self.sockets = PublicSockets {
+                        listeners: Some(listeners),
+                        holder,
+                        opened_by: Some(release),
+                    };
                 }
                 Err(error) if self.releases.reject(&release, &format!("{error:#}")) => {}
                 Err(error) => return Err(error),

@@ -62,6 +62,9 @@ pub enum Event {
     },
     /// A recovery that was begun for this reason alone has become pointless.
     CallOff(Reason),
+    /// Whether the site's disks fail their flushes, for another cause than being full. No process
+    /// can start on such a disk, so none that has the zone is restarted meanwhile.
+    DiskFails(bool),
     /// A running replica has reported.
     Report(u64, Report),
     /// A process has ended, or could not be started. Each [`Action::Start`] leads to one of these.
@@ -73,6 +76,8 @@ pub enum Event {
 pub enum Report {
     /// It has a version from which it can answer queries.
     Loaded,
+    /// It has no version, and finds none at any peer.
+    NoSource,
     /// It follows its peers closely, and asks for a ticket.
     Ready,
     /// The roster names it.
@@ -93,6 +98,7 @@ impl Report {
     pub fn of(report: &handover::Report) -> Option<Self> {
         Some(match *report {
             handover::Report::Loaded => Self::Loaded,
+            handover::Report::NoSource => Self::NoSource,
             handover::Report::Ready(..) => Self::Ready,
             handover::Report::Active => Self::Active,
             handover::Report::ActiveIs(number) => Self::ActiveIs(number),
@@ -180,6 +186,7 @@ pub struct Machine {
     ending: BTreeSet<u64>,
     /// An operator has stopped the active replica, and the site skips its turns.
     is_stopped: bool,
+    disk_fails: bool,
     actions: Vec<Action>,
 }
 
@@ -197,6 +204,7 @@ impl Machine {
             serving: None,
             ending: BTreeSet::new(),
             is_stopped: true,
+            disk_fails: false,
             actions: Vec::new(),
         }
     }
@@ -215,6 +223,7 @@ impl Machine {
             Event::Turn if self.recovery.is_some() => _ = self.request.get_or_insert_default(),
             Event::Turn => self.recover(Reason::Turn, "it is this site's turn"),
             Event::Recover { cold } => self.recover_for_operator(cold),
+            Event::DiskFails(fails) => self.disk_fails = fails,
             Event::CallOff(reason) => self.call_off(reason),
             Event::Report(number, report) => self.on_report(number, report),
             Event::Exited(number, exit) => self.on_exit(number, exit),
@@ -289,6 +298,7 @@ impl Machine {
         run.is_loaded |= report == Report::Loaded;
         match report {
             Report::Loaded if !is_active => self.on_candidate_loaded(),
+            Report::NoSource if !is_active => self.on_no_source(),
             Report::Ready if !is_active => self.grant_ticket(),
             Report::Active if is_active => self.mark_active(),
             Report::Active => self.hand_over(),
@@ -296,7 +306,11 @@ impl Machine {
             Report::Superseded(newest) => self.on_superseded(is_active, newest),
             Report::OutOfRange(newest) if !is_active => self.on_out_of_range(newest),
             Report::Established if was_alone => self.on_established(),
-            Report::Loaded | Report::Ready | Report::OutOfRange(_) | Report::Established => {}
+            Report::Loaded
+            | Report::NoSource
+            | Report::Ready
+            | Report::OutOfRange(_)
+            | Report::Established => {}
         }
     }
 
@@ -322,7 +336,6 @@ impl Machine {
         if self.policy.restart {
             tracing::warn!("incarnation {number} restarts in {pause:?}");
         } else {
-            tracing::warn!("incarnation {number} stays down until `septet site start`");
             self.active.stay_down();
             // A replica that ends by itself must not escape its replacement that way.
             self.is_stopped |= exit == Exit::Killed;

@@ -210,6 +210,13 @@ impl Machine {
         self.actions.push(Action::Ticket(new.replica.number));
     }
 
+    /// The active replica may have the only copy of the zone, even if it was found unfit before.
+    pub(super) fn on_no_source(&mut self) {
+        if !self.is_stopped && !self.active.is_coming() {
+            self.active.revive();
+        }
+    }
+
     /// If the other sites have stopped their replicas too, no ticket will be asked for.
     pub(super) fn on_candidate_loaded(&mut self) {
         let is_stopped = self.policy.stop_first && !self.active.is_coming();
@@ -387,6 +394,10 @@ impl Machine {
         let doublings = if is_loading { MAX_OVERDUE_DOUBLINGS.min(doublings + 1) } else { 0 };
         (recovery.doublings, recovery.overdue_in) =
             (Some(doublings), self.overdue_after(doublings));
+        if self.disk_fails {
+            self.recovery = Some(recovery);
+            return;
+        }
         // Even a candidate that the roster names gives the sockets back now, and so is restarted.
         self.recovery = Some(Recovery { named: None, ..recovery });
         if let Some(new) = &mut self.candidate {
@@ -405,7 +416,12 @@ impl Machine {
     }
 
     fn restart_active_once(&mut self) {
-        if self.recovery.is_some_and(|recovery| !recovery.has_restarted_active()) {
+        let Some(recovery) = self.recovery.as_mut().filter(|it| !it.has_restarted_active()) else {
+            return;
+        };
+        if self.disk_fails && self.active.is_coming() {
+            recovery.handover_in = recovery.handover_in.map(|_| HANDOVER_TIMEOUT);
+        } else {
             self.restart_active();
         }
     }

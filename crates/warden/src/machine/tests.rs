@@ -308,3 +308,32 @@ fn a_stopped_site_goes_on_where_it_was() {
     assert!(site.0.is_down() && site.on(Event::Turn).is_empty() && site.wait_s(1000).is_empty());
     assert_eq!(site.on(Event::Start), [start(1, true), start(2, false), Alone(1)]);
 }
+
+#[test]
+fn no_process_is_restarted_on_a_disk_on_which_none_can_start() {
+    let ends = |action: &Action| matches!(action, Retire(_) | Kill(_));
+    let mut site = Site::ticketed();
+    site.on(Event::DiskFails(true));
+    assert!(!site.wait_s(1000).iter().any(ends));
+    site.on(Event::DiskFails(false));
+    assert!(site.wait_s(20).contains(&Retire(1)));
+
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Turn);
+    site.on(Event::DiskFails(true));
+    for number in [2, 4, 6, 8] {
+        assert!(
+            ![site.on(Event::Exited(number, Exit::Failed)), site.wait_s(1)]
+                .concat()
+                .iter()
+                .any(ends)
+        );
+    }
+}
+
+#[test]
+fn a_stopped_replica_returns_if_its_cold_candidate_finds_no_source() {
+    let mut site = Site::serving(Policy { stop_first: true, ..POLICY });
+    site.on(Event::Recover { cold: true });
+    assert_eq!(site.hear(2, &[NoSource]), [start(1, false), Alone(1)]);
+}

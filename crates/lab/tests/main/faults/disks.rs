@@ -202,3 +202,36 @@ fn torn_and_damaged_files_are_made_good_from_the_peers() {
     prove_needed(&cluster, &load, 4);
     load.audit(&cluster);
 }
+
+/// A flush that hangs gives no error, and leases need no disk, so all sites go on serving unmarked.
+#[test]
+fn disks_that_hang_are_named_and_count_as_faults() {
+    let cluster = small_cluster().sites(4).start();
+    let load = Load::start(&cluster, Weight::Light);
+    let hang = |site| {
+        let pid = cluster.replica(site).unwrap().pid().to_string();
+        let mut strace = Command::new("setpriv");
+        strace.args(["--pdeathsig", "KILL", "strace", "-f", "-qq", "-o", "/dev/null", "-p", &pid]);
+        strace.args([
+            "-e",
+            "trace=fsync,fdatasync",
+            "-e",
+            "inject=fsync,fdatasync:delay_enter=600s",
+        ]);
+        strace.spawn().unwrap()
+    };
+    let tracers = [1, 2].map(hang);
+    let faulty = |site| status(&cluster, site).cannot_vote == Some(CannotVote::DiskFailing);
+    let is_stalled =
+        |site| status(&cluster, site).problems.iter().any(|it| it.kind == ProblemKind::Stalled);
+    wait_until("both are named", || faulty(1) && faulty(2) && is_stalled(3));
+    assert!(!faulty(3));
+    for mut tracer in tracers {
+        tracer.kill().and_then(|()| tracer.wait()).unwrap();
+    }
+    load.wait_for_rounds(2);
+    wait_until("all is well again", || {
+        cluster.sites().all(|site| !faulty(site) && !is_stalled(site))
+    });
+    load.audit(&cluster);
+}

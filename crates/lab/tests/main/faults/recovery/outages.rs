@@ -133,3 +133,18 @@ fn backups_that_are_unpacked_over_all_sites_take_nothing_back() {
     }
     load.audit(&cluster);
 }
+
+#[test]
+fn sites_without_room_for_two_all_recover_cold_at_once() {
+    let mut cluster = small_cluster().sites(4).start();
+    cluster.terminate();
+    cluster.sites().for_each(|site| configure(&cluster, site, "stop_first = true"));
+    cluster.up_again();
+    let load = Load::start(&cluster, Weight::Light);
+    // Paused, they offer nothing to a candidate before their own wardens have ended them.
+    cluster.sites().for_each(|site| cluster.pause(site));
+    let requests =
+        Vec::from_iter(cluster.sites().map(|site| Request::new(&cluster, site, &["--cold"])));
+    requests.into_iter().for_each(Request::succeed);
+    load.audit(&cluster);
+}

@@ -120,6 +120,24 @@ fn a_new_warden_runs_on_the_last_settings_that_worked() {
     assert!(refused_recovery(&cluster, 1).contains("export_too"));
 }
 
+/// A recovery opens no public socket, and so says nothing about whether a new address works.
+#[test]
+fn a_port_that_is_taken_does_not_become_the_last_that_worked() {
+    let cluster = restarting_cluster("off");
+    wait_until_proven(&cluster);
+    let other_program = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let taken = other_program.local_addr().unwrap();
+    configure(&cluster, 1, &format!("dns_listen = [\"{taken}\"]"));
+    let mut check = cluster.septet();
+    let warnings =
+        check.args(["site", "check", "--dir"]).arg(cluster.site_dir(1)).output().unwrap();
+    assert!(String::from_utf8_lossy(&warnings.stderr).contains("another program listens"));
+    cluster.recover(1);
+    restart_warden(&cluster, 1);
+    wait_for_problem(&cluster, 1, ProblemKind::SettingsRejected, "cannot listen");
+    assert_key_is_kept(&cluster, &[1]);
+}
+
 #[test]
 fn a_flipped_bit_in_a_small_file_is_named_and_silences_nothing() {
     let cluster = restarting_cluster("off");
