@@ -62,4 +62,4 @@ just changed the pin would otherwise take the upgrade for done. Routine recoveri
   process. They need not be: the process that loses them is ended, and an overdue candidate must be restarted anyway.
 - An old replica that had crashed twice first got its sockets back only after 10 s of running. A candidate cannot acknowledge
   updates, so after a full disk that used up all of the 10 s within which updates must resume. It is now 3 s from its loading.
-- The first machine passed its unit tests, and the model checker found faults in it within minutes. Its journal entry lists them.
+- The first machine passed its unit tests, and the model checker found faults in it within minutes. [models](models.md) lists them.
