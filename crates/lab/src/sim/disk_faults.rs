@@ -99,10 +99,7 @@ pub fn ruin(world: &World, site: Site, dice: &mut Dice) {
     let mut warden = world.warden(site);
     let (disk, mut spares_votes) = (&warden.machine.disk, false);
     if dice.random() {
-        tracing::info!(site, "fault: a whole disk is lost");
-        for path in disk.list("").unwrap_or_default() {
-            disk.restore(&path, None);
-        }
+        lose_disk(&warden.machine);
     } else {
         let mut files = [disk.files("data"), disk.files("secrets")].concat();
         spares_votes = dice.random();
@@ -115,4 +112,54 @@ pub fn ruin(world: &World, site: Site, dice: &mut Dice) {
     }
     warden.note_damage(spares_votes);
     world.checkers.borrow_mut().deletions.forget(site);
+}
+
+fn lose_disk(machine: &Machine) {
+    tracing::info!(site = machine.site, "fault: a whole disk is lost");
+    for path in machine.disk.list("").unwrap_or_default() {
+        machine.disk.restore(&path, None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sim::{Plot, Violation, play};
+    use futures::FutureExt;
+
+    #[test]
+    fn a_lost_disk_is_a_fault_until_the_roster_names_a_successor() {
+        let plot = Plot::Test(|world| lose_a_disk_twice(world).boxed_local());
+        assert_eq!(play(0, plot, None, None).violation, None);
+    }
+
+    /// The second time, the candidate has the number of the incarnation that the roster names.
+    async fn lose_a_disk_twice(world: &World) -> Result<(), Violation> {
+        let (site, other) = (1, 2);
+        let blow = Blow { world, dice: crate::zone::dice(0, b't', 0) };
+        let cut_until = |until| {
+            for peer in world.sites().filter(|peer| *peer != site) {
+                world.network.link(site, peer, |link| link.cut_until = until);
+            }
+        };
+        world.wait_for("the founding", || faults::is_founded(world)).await?;
+        for _ in 0..2 {
+            world.wait_for("peace", || world.warden(site).is_settled()).await?;
+            faults::crash(world, site, Crash::TornPowerLoss, world.time.now());
+            lose_disk(&world.warden(site).machine);
+            world.warden(site).note_damage(false);
+            world.checkers.borrow_mut().deletions.forget(site);
+            cut_until(world.time.now() + Duration::from_secs(3));
+
+            world.wait_for("a candidate", || world.warden(site).processes().count() == 1).await?;
+            faults::crash(world, site, Crash::Kill, world.time.now());
+            world.wait_for("a restart", || world.warden(site).replica().is_some()).await?;
+            assert_eq!(world.warden(site).incarnation().number, 2);
+            assert!(world.warden(site).is_damaged() && !blow.may_ruin(other));
+
+            world.wait_for("the repair", || blow.may_ruin(other)).await?;
+            assert!(world.warden(site).incarnation().was_in_force.get());
+        }
+        Ok(())
+    }
 }

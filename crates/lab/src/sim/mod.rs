@@ -77,6 +77,9 @@ enum Plot {
     Aimed(Arc<aim::Aim>),
     Siege(Plan),
     Sleeper(sleeper::Loot),
+    /// A test of the simulator itself, on four sites.
+    #[cfg(test)]
+    Test(fn(&World) -> futures::future::LocalBoxFuture<'_, Result<(), Violation>>),
 }
 
 /// Runs one seed, and prints the log that `shown` selects.

@@ -11,7 +11,7 @@ use commonware_macros::select;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
-use septet_ledger::{Cluster, Notice, handover::Report};
+use septet_ledger::{Cluster, Member, Notice, handover::Report};
 use septet_replica::{Config, Policy, Replica, StoreLimits, process::open_secrets_on};
 use septet_server::{Edge, Response, Wait};
 use septet_zone::answer::Transport;
@@ -33,6 +33,10 @@ pub struct Incarnation {
     pub number: u64,
     /// Its warden has signed a ticket for it, or it is a founder.
     pub has_ticket: Cell<bool>,
+    /// The keys in its ticket.
+    pub member: Cell<Option<Member>>,
+    /// It is a founder, or some replica has stored a roster that names it.
+    pub was_in_force: Cell<bool>,
     pub is_compromised: Cell<bool>,
     /// The simulator has changed its disk since it last served.
     pub is_tampered: Cell<bool>,

@@ -12,7 +12,7 @@ use super::{
 use anyhow::{Result, ensure};
 use ed25519_dalek::SigningKey;
 use rand::RngExt;
-use septet_ledger::{Candidacy, Notice, Statement, handover};
+use septet_ledger::{Candidacy, Notice, Roster, Statement, handover};
 use septet_replica::Unfit;
 use septet_warden::machine::{self as warden, Action, Event, Exit, Folders, Policy, Report};
 use std::{
@@ -81,6 +81,7 @@ struct Child {
 impl Warden {
     pub fn new(machine: Arc<Machine>, key: SigningKey) -> Self {
         let founder = Incarnation { number: 1, has_ticket: true.into(), ..Incarnation::default() };
+        founder.was_in_force.set(true);
         let (run, requests, down_until) = Default::default();
         let incarnations = [(1, founder.into())].into();
         Self { machine, key, run, incarnations, active: 1, requests, down_until }
@@ -141,8 +142,22 @@ impl Warden {
     }
 
     /// Whether the simulator has changed the folders of an incarnation that may still be needed.
+    ///
+    /// A warden that restarts after the loss of its disk takes its first candidate for active. That
+    /// one has no vote, so the damage lasts until a roster has named it or a successor.
     pub fn is_damaged(&self) -> bool {
-        self.incarnations.range(self.active..).any(|(_, known)| known.is_damaged())
+        let voter = self.incarnations.range(..=self.active).rfind(|(_, it)| it.was_in_force.get());
+        let first = voter.map_or(0, |(number, _)| *number);
+        self.incarnations.range(first..).any(|(_, known)| known.is_damaged())
+    }
+
+    /// Some replica has stored `roster`. Keys are compared, as a lost disk's numbers are used again.
+    pub fn note_roster(&self, roster: &Roster) {
+        let Some(card) = roster.card(self.machine.site) else { return };
+        let is_named = |it: &&Rc<Incarnation>| {
+            it.member.get().is_some_and(|member| member.identity == card.member.identity)
+        };
+        self.incarnations.values().filter(is_named).for_each(|it| it.was_in_force.set(true));
     }
 
     /// The simulator has damaged the disk. A replica need not notice that it has lost votes, so
@@ -282,6 +297,7 @@ impl Warden {
                 };
                 tracing::info!(site, "a ticket is signed");
                 process.incarnation.has_ticket.set(true);
+                process.incarnation.member.set(Some(keys.member));
                 let (cluster, ticket) = (&world.setup.cluster.id, Statement::Ticket(keys.clone()));
                 process.present(Notice::sign(cluster, site, ticket, &self.key));
             }

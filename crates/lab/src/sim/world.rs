@@ -66,6 +66,8 @@ impl World {
             Plot::Aimed(aim) => aim.script(),
             Plot::Siege(_) => super::siege::script(seed),
             Plot::Sleeper(_) => Script::quiet(7),
+            #[cfg(test)]
+            Plot::Test(_) => Script::quiet(4),
         };
         let time = Time::new(context.child("time"));
         tracing::info!(?script, "a run begins");
@@ -126,6 +128,8 @@ impl World {
                 Plot::Aimed(aim) => return aim.tell(self).await,
                 Plot::Siege(plan) => return super::siege::strike(self, plan).await,
                 Plot::Sleeper(loot) => return super::sleeper::tell(self, *loot).await,
+                #[cfg(test)]
+                Plot::Test(story) => return story(self).await,
                 Plot::Random => {}
             }
             faults::strike(self).await;
@@ -208,6 +212,10 @@ impl World {
         let mut checkers = self.checkers.borrow_mut();
         for (site, process) in self.processes.borrow().iter() {
             checkers.look_into(*site, process, self)?;
+            if let Some(version) = process.replica.stored() {
+                let roster = &version.state().affairs.roster;
+                self.sites().for_each(|site| self.warden(site).note_roster(roster));
+            }
         }
         self.processes.borrow_mut().retain(|(_, process)| !process.has_ended());
         for site in self.sites() {
