@@ -98,6 +98,7 @@ impl<'a> Driver<'a> {
     pub fn start_warden(&mut self) {
         self.site.machine = Machine::new(self.scenario.policy, self.site.disk.folders());
         self.site.is_stopped = false;
+        self.send(Event::DiskFails(self.site.disk.fails));
         self.send(Event::Start);
     }
 
@@ -120,8 +121,6 @@ impl<'a> Driver<'a> {
         let site = &mut self.site;
         match action {
             Action::Start { number, is_new, is_cold, serve } => {
-                let Scenario { is_lockstep, policy, .. } = *self.scenario;
-                site.history.may_be_slow |= is_cold && is_lockstep && policy.stop_first;
                 start(site, number, is_new);
                 site.processes.insert(number, Process { is_cold, ..Process::default() });
                 if serve {

@@ -19,6 +19,8 @@ const FAILURES_IN_A_ROW: [u8; 2] = [3, 10];
 pub enum Fault {
     /// The quorum is lost, for any length of time.
     Outage(Peers),
+    /// The disk's flushes fail, for any length of time.
+    DiskFails,
     /// The process does nothing, for any length of time.
     Freeze(u64),
     /// The process ends. If it says that it is unfit, that is a false alarm.
@@ -78,7 +80,7 @@ impl Driver<'_> {
             Some(_) => return vec![Fault::Crash, Fault::CrashInAction],
             None => {}
         }
-        let mut faults = vec![Fault::Crash];
+        let mut faults = vec![Fault::Crash, Fault::DiskFails];
         let outages = [Peers::Three, Peers::None].into_iter().filter(|it| *it != site.log.peers);
         faults.extend(outages.map(Fault::Outage));
         let running = site.processes.iter().filter(|(_, it)| !it.is_ending).map(|(n, _)| *n);
@@ -112,9 +114,10 @@ impl Driver<'_> {
 
     pub fn inject(&mut self, fault: Fault) {
         let site = &mut self.site;
-        site.history.had_fault |= !matches!(fault, Fault::Outage(_));
+        site.history.had_fault |= !matches!(fault, Fault::Outage(_) | Fault::DiskFails);
         match fault {
             Fault::Outage(peers) => site.log.peers = peers,
+            Fault::DiskFails => self.set_disk_fails(true),
             Fault::Freeze(number) => self.set_conduct(number, Conduct::Frozen),
             Fault::Exit(number, exit) => {
                 site.history.may_be_slow |= exit == Exit::Unfit;
@@ -134,6 +137,11 @@ impl Driver<'_> {
                 self.start_warden();
             }
         }
+    }
+
+    pub fn set_disk_fails(&mut self, fails: bool) {
+        self.site.disk.fails = fails;
+        self.send(Event::DiskFails(fails));
     }
 
     pub fn set_conduct(&mut self, number: u64, conduct: Conduct) {
@@ -186,6 +194,7 @@ impl Driver<'_> {
         let mut running = site.processes.iter().filter(|(_, it)| !it.is_ending);
         if site.exposure.is_none() {
             let is_calm = site.log.has_quorum(true)
+                && !site.disk.fails
                 && !site.history.had_slow_load
                 && running.clone().all(|(_, it)| it.conduct == Conduct::Correct);
             let period = self.scenario.period();
@@ -197,6 +206,7 @@ impl Driver<'_> {
             return Vec::new();
         };
         let mut reports = vec![Report::Loaded, Report::Ready, Report::Active, Report::Established];
+        reports.push(Report::NoSource);
         for number in site.disk.secrets.keys().copied().chain([0, u64::MAX]) {
             let kinds = [Report::ActiveIs, Report::Superseded, Report::OutOfRange];
             reports.extend(kinds.map(|kind| kind(number)));

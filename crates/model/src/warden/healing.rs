@@ -4,8 +4,8 @@
 //! happen. So it adds up the warden's timers, and counts nothing for loading or for the network.
 //!
 //! The site must always settle. The bound on its downtime does not hold after a lie or a false
-//! report of unfitness, nor where all sites at once have a wrong mark, or stop their replicas for
-//! candidates that may not read the disk. Those can take until the recovery is overdue.
+//! report of unfitness, nor where all sites at once have a wrong mark. Those can take until the
+//! recovery is overdue.
 //!
 //! Runs from neighbouring states soon meet, so each state's result is remembered.
 
@@ -84,6 +84,7 @@ impl Healing {
 }
 
 fn end_faults(driver: &mut Driver, peers: Peers) {
+    driver.set_disk_fails(false);
     driver.finish_actions();
     driver.site.log.peers = peers;
     for process in driver.site.processes.values_mut() {

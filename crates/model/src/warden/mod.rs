@@ -125,6 +125,7 @@ enum Kind {
     Progress(Progress),
     Wait,
     QuorumReturns(Peers),
+    DiskRecovers,
     Thaw(u64),
     Request(Event),
     Fault(Fault),
@@ -168,6 +169,7 @@ fn take(driver: &mut Driver, step: Kind) {
         Kind::Progress(step) => driver.make(step),
         Kind::Wait => driver.wait(),
         Kind::QuorumReturns(peers) => driver.site.log.peers = peers,
+        Kind::DiskRecovers => driver.set_disk_fails(false),
         Kind::Thaw(number) => driver.set_conduct(number, Conduct::Correct),
         Kind::Request(event) => {
             let site = &mut driver.site;
@@ -212,6 +214,7 @@ impl Model for Warden {
             if !site.log.has_quorum(true) {
                 kinds.extend(self.scenario.quorums().iter().copied().map(Kind::QuorumReturns));
             }
+            kinds.extend(site.disk.fails.then_some(Kind::DiskRecovers));
             let frozen = site.processes.iter().filter(|(_, it)| it.conduct == Conduct::Frozen);
             kinds.extend(frozen.map(|(number, _)| Kind::Thaw(*number)));
             if left.requests > 0 && site.exposure.is_none() {

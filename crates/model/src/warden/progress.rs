@@ -19,6 +19,8 @@ pub enum Progress {
     End(u64),
     /// It loads the newest version that it can get, and says so.
     Load(u64),
+    /// It finds no version anywhere, and says so.
+    FindNoSource(u64),
     /// It flushes the newest sealed version.
     Store(u64),
     /// The warden hears its next report about the roster that it has flushed.
@@ -53,13 +55,18 @@ impl Driver<'_> {
         }
         let Some(own) = site.disk.identity(number) else { return Some(Progress::End(number)) };
         if !process.is_loaded {
-            return self.loadable(number).map(|_| Progress::Load(number));
+            return match self.loadable(number) {
+                _ if site.disk.fails => None,
+                Some(_) => Some(Progress::Load(number)),
+                None => (!process.has_found_no_source).then_some(Progress::FindNoSource(number)),
+            };
         }
         if self.next_report(own).is_some() {
             return Some(Progress::Report(number));
         }
         let (standing, offer) = (own.standing(site.disk.version(number)?), self.offer()?);
         match standing {
+            _ if site.disk.fails => None,
             _ if own.standing(offer) != standing => Some(Progress::Store(number)),
             [Some(Report::ActiveIs(_)), None] if !process.has_asked => Some(Progress::Ask(number)),
             [Some(Report::Active), _] if process.is_alone && !process.is_established => {
@@ -117,8 +124,13 @@ impl Driver<'_> {
             }
             Progress::Load(number) => {
                 self.store(number, self.loadable(number));
-                self.process(number).is_loaded = true;
+                let process = self.process(number);
+                (process.is_loaded, process.has_found_no_source) = (true, false);
                 self.send(Event::Report(number, Report::Loaded));
+            }
+            Progress::FindNoSource(number) => {
+                self.process(number).has_found_no_source = true;
+                self.send(Event::Report(number, Report::NoSource));
             }
             Progress::Store(number) => self.store(number, self.offer()),
             Progress::Report(number) => {

@@ -37,6 +37,8 @@ pub struct Disk {
     pub secrets: BTreeMap<u64, Secrets>,
     pub data: BTreeMap<u64, Data>,
     pub mark: Option<u64>,
+    /// Its flushes fail, so no process loads, stores or votes.
+    pub fails: bool,
 }
 
 impl Disk {
@@ -90,6 +92,7 @@ pub struct Process {
     /// How many of the reports about its stored roster the warden has heard.
     pub reports_heard: u8,
     pub has_asked: bool,
+    pub has_found_no_source: bool,
     pub has_sockets: bool,
     pub is_alone: bool,
     pub is_established: bool,
@@ -164,7 +167,9 @@ impl Site {
     /// Whether a correct process of `identity` has loaded a version.
     pub fn follows(&self, identity: Identity) -> bool {
         let works = |it: &Process| it.is_loaded && it.conduct == Conduct::Correct;
-        self.has_keys_of(identity) && self.processes.get(&identity.number).is_some_and(works)
+        !self.disk.fails
+            && self.has_keys_of(identity)
+            && self.processes.get(&identity.number).is_some_and(works)
     }
 
     pub fn votes(&self, identity: Identity) -> bool {
