@@ -30,6 +30,9 @@ pub struct Clock {
     pub steady_ms: u64,
     /// The date that uptime allows. It is zero until the first block.
     pub expected_ms: u64,
+    /// The last date on which the wall clocks and the uptimes agreed, carried on by the steady time.
+    /// Unlike the expected date it is not slewed, so a step does not take it past the true date.
+    pub earliest_ms: u64,
     /// The date from which a signature's lifetime counts, and by which signatures are renewed. It
     /// is never before the log's date, and only an order takes it back.
     pub signing_ms: u64,
@@ -76,6 +79,12 @@ impl Clock {
         }
     }
 
+    /// Whether the uptimes bear `date_ms` out. If not, the clocks have been stepped or all machines
+    /// have been switched off, and the log cannot tell which.
+    pub(crate) fn agrees_with(&self, date_ms: u64) -> bool {
+        date_ms.abs_diff(self.expected_ms) <= MAX_CLOCK_SKEW_MS
+    }
+
     /// Moves on to a finalized `block`, whose parent has the date `parent_ms`.
     pub(crate) fn advance(&mut self, block: &Block, parent_ms: u64, faults: usize) {
         let date_ms = block.time_ms;
@@ -96,7 +105,7 @@ impl Clock {
 
     /// Takes `date_ms` for the true date, on the word of people.
     pub(crate) fn set_date(&mut self, date_ms: u64) {
-        (self.expected_ms, self.signing_ms) = (date_ms, date_ms);
+        (self.expected_ms, self.earliest_ms, self.signing_ms) = (date_ms, date_ms, date_ms);
         // The date already includes any stop that the next uptimes would show.
         (1..=MAX_SITES as Site).for_each(|site| self.forget_uptime(site));
     }
@@ -145,6 +154,11 @@ impl Clock {
 
         let (expected_ms, most_ms) = (self.expected_ms + elapsed_ms, slew_ms(EXPECTED_SLEW));
         self.expected_ms = date_ms.clamp(expected_ms - most_ms, expected_ms + most_ms);
+        self.earliest_ms = if self.agrees_with(date_ms) {
+            self.expected_ms
+        } else {
+            self.earliest_ms + elapsed_ms
+        };
 
         // Rule: a step back never shortens a signature's life. The signing time goes on without it.
         let latest_ms = date_ms.max(self.expected_ms);

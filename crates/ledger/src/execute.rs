@@ -262,7 +262,7 @@ impl Ledger {
         };
         let (validity, now_s) = (request.validity(), self.progress.time_ms / 1000);
         let is_too_long = u64::from(validity.expiration) > now_s + MAX_UPDATE_LIFETIME_S;
-        if is_too_long || self.progress.doubts_expiry_of(&request) {
+        if is_too_long || self.progress.doubts_validity_of(&request) {
             return Ok(None);
         }
         let account: Account = books::decode(
@@ -287,9 +287,8 @@ impl Ledger {
     fn apply(&mut self, update: &Verified, account: &Account) -> Outcome {
         let (time_ms, author) = (self.progress.time_ms, Author::Registrar(account.owner));
         // Rule: a refusal is final. The date can go back, so one that rests on it is remembered too.
-        let (validity, expected_ms) =
-            (update.request().validity(), self.progress.clock.expected_ms);
-        let latest_s = (time_ms.max(expected_ms) + crate::MAX_CLOCK_SKEW_MS) / 1000;
+        let (validity, latest_s) =
+            (update.request().validity(), self.progress.latest_inception_s());
         Refusal::Expired.unless(u64::from(validity.expiration) >= time_ms / 1000)?;
         Refusal::NotYetValid.unless(u64::from(validity.inception) <= latest_s)?;
         Refusal::Suspended.unless(!account.suspended)?;

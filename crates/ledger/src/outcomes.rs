@@ -6,7 +6,7 @@
 //! or before it is executed.
 
 use crate::{
-    Block, Outcome, Progress, State,
+    Block, MAX_CLOCK_SKEW_MS, Outcome, Progress, State,
     books::{self, OUTCOMES, REPLAY_FLOORS},
     update::Request,
 };
@@ -27,7 +27,8 @@ const MAX_FORGOTTEN: usize = 2 * Block::MAX_UPDATES;
 struct Entry {
     outcome: Outcome,
     owner: Owner,
-    /// The steady time, in seconds, at which the update's lifetime has passed.
+    /// The steady time, in seconds, at which the update's lifetime has passed. So an update that
+    /// is refused as expired is remembered for long enough to tell its sender.
     keep_until_s: u32,
 }
 
@@ -64,7 +65,7 @@ pub(crate) fn remember(
 }
 
 pub(crate) fn forget_expired(books: &mut Overlay, progress: &Progress) {
-    let end = books::expiring_from(OUTCOMES, (progress.time_ms / 1000) as u32);
+    let end = books::expiring_from(OUTCOMES, progress.surely_reached_s() as u32);
     let by_date = books.iter_from(&OUTCOMES).take_while(|(key, _)| **key < end).take(MAX_FORGOTTEN);
     let expired: Vec<(Key, Owner)> = by_date
         .map(|(key, value)| (*key, books::decode::<Entry>(value)))
@@ -93,11 +94,26 @@ pub(crate) fn lower_floor(books: &mut Overlay, owner: Owner, date_s: u32) {
 }
 
 impl Progress {
-    /// Whether `request` has expired by the log's date, but not by the date that uptime allows. It
-    /// is neither executed nor refused, so it can still be saved if the log's date is wrong.
-    pub fn doubts_expiry_of(&self, request: &Request) -> bool {
-        let expiration = u64::from(request.validity().expiration);
-        (self.clock.expected_ms / 1000..self.time_ms / 1000).contains(&expiration)
+    /// The Unix time that has been reached if either the date or the uptimes are right.
+    fn surely_reached_s(&self) -> u64 {
+        self.time_ms.min(self.clock.earliest_ms) / 1000
+    }
+
+    /// The latest inception of an update that is executed now.
+    pub(crate) fn latest_inception_s(&self) -> u64 {
+        (self.time_ms.max(self.clock.earliest_ms) + MAX_CLOCK_SKEW_MS) / 1000
+    }
+
+    /// Whether `request` is outside its validity by the log's date, and the log has a reason to
+    /// doubt that date. It is neither executed nor refused, so it can be saved after the step.
+    pub fn doubts_validity_of(&self, request: &Request) -> bool {
+        let (validity, clock) = (request.validity(), &self.clock);
+        let [inception, expiration] = [validity.inception, validity.expiration].map(u64::from);
+        // Uptimes miss the time for which machines were off, so they set no limit on the true date.
+        let may_have_begun = !clock.agrees_with(self.time_ms)
+            || inception <= (clock.signing_ms + MAX_CLOCK_SKEW_MS) / 1000;
+        (self.surely_reached_s()..self.time_ms / 1000).contains(&expiration)
+            || (self.latest_inception_s() < inception && may_have_begun)
     }
 }
 

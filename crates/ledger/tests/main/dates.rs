@@ -181,6 +181,50 @@ fn a_step_forward_forgets_no_outcome_and_refuses_only_what_has_truly_expired() {
     assert!(exists(&sites.log, "waiting") && !exists(&sites.log, "expired"));
 }
 
+/// Sends an update with the true time during a step. It must be saved by the step's end.
+fn assert_saved_after(mut sites: Sites, error_ms: i64, length_s: usize) {
+    sites.error_ms = error_ms;
+    sites.pass(length_s / 10, 10_000);
+    let update = add(&sites.log, "valid");
+    sites.submit(&update);
+    sites.error_ms = 0;
+    sites.submit(&update);
+    assert_eq!(outcome(&sites.log, &update), Some(Ok(())), "with a step of {error_ms} ms");
+}
+
+#[test]
+fn a_step_back_after_a_power_cut_refuses_no_valid_update() {
+    // The second step ends at just the date that the uptimes expect.
+    for (error_ms, blocks_between) in [(-HOUR_MS, 7), (-20 * HOUR_MS, 7), (-HOUR_MS, 0)] {
+        let mut sites = Sites::new();
+        sites.log.time_ms += 20 * HOUR_MS as u64;
+        sites.booted_ms = sites.log.time_ms;
+        sites.pass(blocks_between, 10);
+        assert_saved_after(sites, error_ms, 0);
+    }
+}
+
+#[test]
+fn a_step_that_lasts_an_hour_refuses_no_valid_update() {
+    for error_ms in [10 * HOUR_MS, -10 * HOUR_MS] {
+        assert_saved_after(Sites::new(), error_ms, 3_600);
+    }
+}
+
+#[test]
+fn a_step_forward_forgets_no_update_that_was_saved_just_after_an_outage() {
+    let mut sites = Sites::new();
+    // The steady time takes the outage in only with the third block.
+    sites.log.time_ms += 15 * HOUR_MS as u64;
+    let first = add(&sites.log, "first");
+    sites.submit(&first);
+    sites.pass(7, 10);
+    sites.error_ms = 20 * HOUR_MS;
+    sites.pass(1, 10);
+    assert_eq!(outcome(&sites.log, &first), Some(Ok(())));
+    assert_saved_after(sites, 20 * HOUR_MS, 0);
+}
+
 #[test]
 fn an_order_takes_a_wrong_date_back_and_renews_what_was_signed_meanwhile() {
     let mut sites = Sites::new();

@@ -32,7 +32,7 @@ pub fn judge(exposed: &Version, request: &Request) -> Option<Answer> {
         (None, expiration) if expiration > now_s + MAX_UPDATE_LIFETIME_S => {
             Some(Err(Unknown::TooLongLived))
         }
-        (None, _) if exposed.state().progress.doubts_expiry_of(request) => {
+        (None, _) if exposed.state().progress.doubts_validity_of(request) => {
             Some(Err(Unknown::DateInDoubt))
         }
         (None, _) => None,
@@ -75,7 +75,7 @@ pub fn verdict(answer: Answer) -> Verdict {
         Err(Unknown::NotReady) => unknown(14, "this replica is not ready: ask another"),
         Err(Unknown::Busy) => unknown(0, BUSY),
         Err(Unknown::TooLongLived) => unknown(0, "its signature must expire within a day"),
-        Err(Unknown::DateInDoubt) => unknown(0, "it has expired, unless the sites' date is wrong"),
+        Err(Unknown::DateInDoubt) => unknown(0, "not valid now, unless the sites' date is wrong"),
         Err(Unknown::KeyMayCome) => unknown(0, septet_server::KEY_MAY_COME),
         Err(Unknown::NoQuorum) => unknown(0, "not decided in time: send the same bytes again"),
     };
