@@ -57,7 +57,7 @@ answer. Serving it unmarked would break P2 without a word.
 
 A replica that has been cut off for an hour would take grants from keys that have all been replaced, and perhaps
 stolen one by one. It now trusts no grant while its newest block is over a minute old by its own clock. A wrong
-clock can only make answers marked.
+clock could only make answers marked. [A nonce](wrong-dates.md#a-wrong-date-at-one-site) has since removed that cost.
 
 ## Measured
 

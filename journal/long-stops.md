@@ -48,7 +48,7 @@ additional section is only left out, so that it cannot fail an answer that is ot
 
 The time comes from a seal and not from the site's clock, so a wrong date stops no site from serving, and a cluster without a
 quorum goes on serving what it has. That alone would not have closed the third of a second above, since a site that has just
-started has not yet seen its peers' seals. So until it has caught up with the peers in reach, it assumes that they have one of
+started has not yet seen its peers' seals. So until it has heard from the peers in reach, it assumes that they have one of
 today.
 
 The time reaches the query threads in the view that they load anyway, so there is no new lock, allocation or clock. Under

@@ -14,6 +14,7 @@ faults, and one more stopped all updates.
 | The date | What five sites' wall clocks say. It can go back | Seals, and the lifetimes of updates and orders |
 | The steady time | The time that three sites' uptimes have reached | Every timeout of the ledger |
 | The expected date | The last date that people gave, carried on by the steady time | The limit on the date |
+| The earliest date | The last date on which clocks and uptimes agreed, carried on by the steady time | Refusing and forgetting expired updates |
 | The signing time | The latest date so far, carried on by the steady time | When signatures end, and their renewal |
 
 - A site votes for a date within 10 s of its own and within a day of the expected date. A later one needs its
@@ -57,12 +58,39 @@ confirmations are not enough.
 ## Replays
 
 "Expired" used to be final because time only rose. Now the log itself refuses an update that has expired by both the date
-and the expected date, and remembers that. One that has expired only by the date is left undecided, and can be saved when
+and the earliest date, and remembers that. One that has expired only by the date is left undecided, and can be saved when
 the step is over. We first refused those too, which made every update that was in flight during a step fail for good.
 
 A floor for orders, as for registrars, could lock the operators out for as long as the date was wrong, with no order left to
 repair it. Orders are rare and a decision takes 22 bytes, so they are kept instead. A registrar that is locked out gets
 a new key, which lowers its floor.
+
+## Valid updates that were refused
+
+In six of 2,000 seeds a registrar with the true time got NOTAUTH. Each had a stop of the whole cluster, and then a step.
+
+- In five, power was lost, so the expected date lagged by the stop. A step back then put both dates behind the truth, and a
+  valid update was refused for good as not yet valid. Uptimes give no upper limit on the true date. So that refusal is now
+  made only while the date agrees with the expected date, and only beyond the signing time. Otherwise the answer is SERVFAIL.
+  Never to refuse would be simpler, but a registrar whose own clock is ahead would then never get an outcome.
+- In one, the processes were killed for 15 hours, and the date was stepped forward just afterwards. The steady time takes an
+  outage in only with the third site's block, so the updates of the first two seemed 15 hours old. The step then had them
+  forgotten, and raised the replay floor into the true future.
+- Reading found a third case. The expected date is slewed towards a wrong date, so after a step had lasted sixteen lifetimes
+  of an update, valid ones were refused as expired.
+
+The last two are closed by the earliest date, which is not slewed. The price is memory: after all machines were off for some
+hours, outcomes are kept for that much longer, until the expected date has absorbed the stop.
+
+## A wrong date at one site
+
+A site trusts its leases only for a minute after a recent seal, and judged "recent" by its own date. So a site that was a
+minute ahead answered marked, and one that was behind could be fed old seals one by one. Now a seal's date counts only by how
+close it is to the site's own, in either direction, at the moment when the seal arrives. When less than 40 s of trust are left,
+the site has a fresh nonce put in a block. A seal whose state names that block or a descendant is younger than the nonce.
+
+The start-up nonce alone would not do, since it says nothing of seals that come an hour later. Nor would the block's height:
+stolen voting keys could finalize a false block with the nonce, below a genuine old seal.
 
 ## Other readers of the date
 
@@ -100,6 +128,9 @@ partly expired by its own date. It now reads such a version without DO.
 ## What remains
 
 - A cluster that starts with a date which is within a day of its last seal believes it, however long it was really stopped.
+- If all machines lose power and come back with a date within 10 s of their last seal, nothing shows that it is wrong, and
+  updates with the true time are refused as not yet valid. The same holds once a step has lasted sixteen times its size.
+- While wrong dates stop all seals, no site can prove its roster recent, so answers are marked after a minute.
 - A step of more than a day that also *lasts* more than a day is a long stop, and needs a confirmation.
 - If the log stands still for longer than a signature lasts, and the clocks are stepped back meanwhile, the first two blocks
   afterwards can sign too early an expiry. The renewal that the third block starts replaces those signatures. This was found by

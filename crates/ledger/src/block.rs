@@ -26,8 +26,8 @@ pub struct Block {
     pub sign_more: bool,
     /// The other leaders that its leader has seen waste time.
     pub accusations: BTreeMap<Site, Gravity>,
-    /// Random numbers from replicas that have just started. One that finds its own here knows
-    /// that the block was proposed since.
+    /// Random numbers from replicas that have just started, or that cannot tell a seal's age by
+    /// their date. One that finds its own here knows that the block was proposed since.
     pub hellos: Vec<[u8; 16]>,
     /// What sites have to say.
     pub notices: Vec<Notice>,

@@ -166,7 +166,7 @@ impl<E: Runtime> Pipeline<E> {
         if let Some(executed) = &executed {
             freshness.fence(block.height, Some(executed.zone.touched().to_vec()));
         }
-        freshness.executed(block);
+        freshness.executed(block, held.digest);
         intake.executed(held, executed.as_ref().map_or(Vec::new(), |new| new.decided.clone()));
         shared.head.update(|head| {
             head.progress = *self.ledger.progress();

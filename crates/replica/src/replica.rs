@@ -121,6 +121,7 @@ impl Replica {
             sealed: Watched::default(),
             stored: Watched::default(),
             serials,
+            has_surveyed: Watched::default(),
             caught_up: Watched::default(),
             disk_is_sound: Watched::default(),
             disk_fault: Watched::default(),

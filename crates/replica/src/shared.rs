@@ -41,6 +41,8 @@ pub struct Shared {
     pub stored: Milestone,
     /// The highest verified seal that a peer has shown it.
     pub peers_seal: Mutex<Option<Claim>>,
+    /// It has asked its peers for their seals, and those in reach have answered.
+    pub has_surveyed: Watched<bool>,
     /// Recent sealed versions, for the secondaries.
     pub serials: Arc<septet_server::Serials>,
     /// It has what its peers had when it started, and so may vote.
@@ -146,12 +148,12 @@ impl Shared {
     }
 
     /// The time by which it judges whether a signature has expired: that of the highest seal that
-    /// it has made or seen. Until it has caught up with the peers in reach, it assumes that they
+    /// it has made or seen. Until it has heard from the peers in reach, it assumes that they
     /// have a seal of today.
     pub fn expiry_time_s(&self) -> Option<u32> {
         let own = self.sealed.with(|version| version.as_ref().map(|version| version.seal().claim));
         let newest = own.into_iter().chain(*self.peers_seal.lock()).max_by_key(|c| c.height)?;
-        let assumed_ms = if self.caught_up.get() { 0 } else { self.date_ms() };
+        let assumed_ms = if self.has_surveyed.get() { 0 } else { self.date_ms() };
         Some(Claim { time_ms: newest.time_ms.max(assumed_ms), ..newest }.time_s())
     }
 

@@ -27,7 +27,7 @@ use leases::{Leases, Message, Run};
 use seal_age::SealAge;
 use septet_ledger::{Block, Version};
 use septet_server::{Exposed, Fences, Served, View};
-use septet_zone::trie::Key;
+use septet_zone::trie::{Hash, Key};
 use stall::Stall;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use upcoming::Upcoming;
@@ -38,9 +38,6 @@ const MAX_UNEXPOSED: usize = 512;
 const TICK: Duration = Duration::from_millis(20);
 /// Messages taken in before conclusions are drawn.
 const MAX_BURST: usize = 64;
-/// A replica whose newest seal is older than this trusts no grant: its roster may be so old
-/// that a quorum of its identities has been stolen, one after the other.
-const MAX_ROSTER_AGE: Duration = Duration::from_secs(60);
 
 /// What an operator chooses about answers that are, or might be, out of date.
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,6 +65,7 @@ struct News {
     /// A random number that no block can hold unless it was proposed after this run's start.
     hello: Option<Run>,
     greeted: bool,
+    seal_age: SealAge,
     alone: bool,
     surrendering: bool,
     surrendered: bool,
@@ -94,7 +92,8 @@ impl Freshness {
     }
 
     /// `block` has been executed, and its version given to [`Self::fence`].
-    pub fn executed(&self, block: &Block) {
+    pub fn executed(&self, block: &Block, digest: Hash) {
+        self.0.with(|news| news.seal_age.executed(block, digest));
         if self.0.with(|news| news.hello.is_some_and(|hello| block.hellos.contains(&hello))) {
             self.tell(|news| news.greeted = true);
         }
@@ -135,7 +134,6 @@ struct Unexposed {
     stored_height: u64,
     exposed_height: u64,
     stall: Stall,
-    seal_age: SealAge,
 }
 
 impl Exposer {
@@ -201,7 +199,7 @@ impl Exposer {
         }
     }
 
-    /// Returns whether this replica is surrendering, and the hello that it still waits to see.
+    /// Returns whether this replica is surrendering, and the nonce that it waits to see in a block.
     fn read_news(
         &self,
         ctx: &mut impl Runtime,
@@ -216,6 +214,7 @@ impl Exposer {
             unexposed.stored.truncate(MAX_UNEXPOSED - 1);
             unexposed.stored.push_back((version.clone(), served(&self.shared.cluster, &version)));
         }
+        let (sealed, date_ms) = (self.shared.sealed.get(), self.shared.date_ms());
         self.freshness.0.with(|news| {
             news.unread = false;
             let now = (self.uptime)();
@@ -242,7 +241,14 @@ impl Exposer {
             if news.surrendering {
                 leases.surrender();
             }
-            (news.surrendering, news.hello.filter(|_| !news.greeted))
+            if let Some(sealed) = &sealed {
+                news.seal_age.sealed(&sealed.state().progress, date_ms, now);
+            }
+            let nonce = match news.greeted {
+                true => news.seal_age.nonce_to_send(now, || random(ctx)),
+                false => news.hello,
+            };
+            (news.surrendering, nonce)
         })
     }
 
@@ -268,7 +274,8 @@ impl Exposer {
             unexposed.exposed_height = version.height();
         }
         let newest = unexposed.stored.back().map_or(&view.exposed, |(_, served)| served).clone();
-        let is_roster_old = unexposed.seal_age.observe(shared, (self.uptime)()) > MAX_ROSTER_AGE;
+        let is_roster_old =
+            self.freshness.0.with(|news| news.seal_age.is_roster_old((self.uptime)()));
         let published = gist(view);
         view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
         let is_stalled =
@@ -298,8 +305,8 @@ impl Exposer {
 impl Unexposed {
     fn new(timing: Timing) -> Self {
         let (upcoming, stall) = (Upcoming::new(timing.backlog), Stall::new(timing.query_wait));
-        let (fenced, stored, stored_height, exposed_height, seal_age) = Default::default();
-        Self { upcoming, fenced, stored, stored_height, exposed_height, stall, seal_age }
+        let (fenced, stored, stored_height, exposed_height) = Default::default();
+        Self { upcoming, fenced, stored, stored_height, exposed_height, stall }
     }
 
     fn fences(&mut self) -> Fences {

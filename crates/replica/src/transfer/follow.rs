@@ -46,6 +46,7 @@ impl Follower {
             offers.get(shared.cluster.faults()).map(|(_, summary)| summary.seal.claim.height)
         };
         let mut goal = offered().await.unwrap_or(0);
+        shared.has_surveyed.set(true);
         while shared.sealed.height() < goal {
             let before = shared.sealed.height();
             commonware_macros::select! {

@@ -158,7 +158,7 @@ mod tests {
         deterministic::Runner::default().start(|ctx| async move {
             let (shared, [own, newer]) = (Shared::for_test(), handover());
             shared.sealed.set(Some(own.clone()));
-            shared.caught_up.set(true);
+            shared.has_surveyed.set(true);
             let mut forged = newer.summary();
             forged.seal.claim.time_ms += 1_000_000;
             let card = shared.head.get().affairs.roster.card(1).unwrap().clone();

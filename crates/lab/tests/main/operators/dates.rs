@@ -145,6 +145,28 @@ fn a_site_with_a_wrong_clock_counts_as_a_fault_and_goes_on_answering() {
 }
 
 #[test]
+fn sites_whose_dates_are_a_year_off_answer_unmarked_while_running_and_after_a_restart() {
+    let cluster = stopped_cluster();
+    let _wardens = run_all(&cluster, 0);
+    wait_for_seal(&cluster);
+    set_clocks(&cluster, [6], YEAR_S);
+    set_clocks(&cluster, [7], -YEAR_S);
+    wait_for_objection(&cluster, &[6, 7], Some(CannotVote::WrongDate));
+    let serve_unmarked = |name: &str| {
+        cluster.save("r1", &add(name));
+        for site in [6, 7] {
+            wait_until(&format!("site {site} serves {name} unmarked"), || {
+                let reply = cluster.ask(site, &format!("{name}.quill."), Rtype::DS);
+                reply.is_ok_and(|reply| reply.rcode == Rcode::NOERROR && !reply.marked)
+            });
+        }
+    };
+    serve_unmarked("running");
+    [6, 7].into_iter().for_each(|site| cluster.kill(site));
+    serve_unmarked("restarted");
+}
+
+#[test]
 fn after_a_long_stop_five_administrators_confirm_one_date_and_an_order_takes_it_back() {
     let cluster = stopped_cluster();
     let (mut wardens, shell) = (run_all(&cluster, YEAR_S), Shell::of(&cluster));
