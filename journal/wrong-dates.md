@@ -78,8 +78,9 @@ In six of 2,000 seeds a registrar with the true time got NOTAUTH. Each had a sto
   forgotten, and raised the replay floor into the true future.
 - Reading found a third case. The expected date is slewed towards a wrong date, so after a step had lasted sixteen lifetimes
   of an update, valid ones were refused as expired.
+- On real processes, a registrar that shared a step of an hour was locked out for an hour afterwards, by its replay floor.
 
-The last two are closed by the earliest date, which is not slewed. The price is memory: after all machines were off for some
+The last three are closed by the earliest date, which is not slewed. The price is memory: after all machines were off for some
 hours, outcomes are kept for that much longer, until the expected date has absorbed the stop.
 
 ## A wrong date at one site

@@ -226,6 +226,16 @@ fn a_step_forward_forgets_no_update_that_was_saved_just_after_an_outage() {
 }
 
 #[test]
+fn a_step_that_a_registrar_shares_does_not_lock_it_out_afterwards() {
+    let mut sites = Sites::new();
+    sites.error_ms = HOUR_MS;
+    let ahead = validity(&sites.log, HOUR_MS / 1000, HOUR_MS / 1000 + 60);
+    sites.submit(&signed(message("ahead", true, 0), ahead));
+    assert!(exists(&sites.log, "ahead"));
+    assert_saved_after(sites, HOUR_MS, 900);
+}
+
+#[test]
 fn an_order_takes_a_wrong_date_back_and_renews_what_was_signed_meanwhile() {
     let mut sites = Sites::new();
     sites.error_ms = YEAR_MS;
