@@ -83,9 +83,39 @@ pub(crate) fn check_addresses(config: &Config, card: Option<&SiteCard>) -> Resul
         })?;
     }
     let host = card.map_or(config.peer_listen, |card| card.host);
+    // Only behind address translation do the two differ, and the machine then lacks the card's.
+    let is_translated = UdpSocket::bind((host, 0)).is_err() && !config.peer_listen.is_loopback();
+    let takes_all = config.peer_listen.is_unspecified();
     ensure!(
-        !config.peer_listen.is_loopback() || host.is_loopback(),
+        config.peer_listen == host || takes_all || is_translated || host.is_loopback(),
         "the other sites call {host}, which cannot reach peer_listen in site.toml"
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A candidate that only dials out looks healthy until a quorum of sites has that setting.
+    #[test]
+    fn a_peer_address_at_which_no_site_calls_is_refused() {
+        let route = UdpSocket::bind("0.0.0.0:0").unwrap();
+        // Connecting a UDP socket sends nothing, and shows an address of this machine.
+        let own = route.connect("192.0.2.1:9").and_then(|()| route.local_addr()).map(|at| at.ip());
+        let foreign = "192.0.2.99".parse().unwrap();
+        let mut card = septet_ledger::testing::Log::new(1, 0).cluster.genesis.sites[0].clone();
+        let mut is_accepted = |host, listen: &str| {
+            card.host = host;
+            let text = format!(
+                "id = 1\ndns_listen = []\nhttp_listen = '127.0.0.1:1'\npeer_listen = '{listen}'"
+            );
+            check_addresses(&toml::from_str(&text).unwrap(), Some(&card)).is_ok()
+        };
+        assert!(is_accepted(foreign, "0.0.0.0") && !is_accepted(foreign, "127.0.0.1"));
+        if let Ok(own) = own {
+            assert!(is_accepted(own, &own.to_string()) && is_accepted(foreign, &own.to_string()));
+            assert!(!is_accepted(own, "127.0.0.2"));
+        }
+    }
 }

@@ -6,6 +6,7 @@ use crate::{
     machine::Folders,
 };
 use anyhow::{Context, Result, ensure};
+use nix::libc;
 use septet_ledger::{Cluster, Genesis, Roster, RosterProof, SiteCard};
 use septet_zone::ZoneKey;
 use std::{
@@ -152,17 +153,17 @@ impl Folder {
         self.warden_dir().join("first-seal")
     }
 
-    /// Whether a write or a flush fails where the replicas keep their files, other than for lack of room.
-    pub(crate) fn disk_fails(&self) -> bool {
+    /// Whether the warden cannot write and flush where the replicas keep their files. A lack of
+    /// room does not count: a replica starts on a full disk, and may itself have filled it.
+    pub(crate) fn is_unusable(&self) -> bool {
         let probe = |dir: PathBuf| {
             let mut options = fs::File::options();
-            let mut file = options.write(true).custom_flags(nix::libc::O_TMPFILE).open(&dir)?;
+            let mut file = options.write(true).custom_flags(libc::O_TMPFILE).open(&dir)?;
             file.write_all(&[0])?;
             file.sync_all().and_then(|()| fs::File::open(dir)?.sync_all())
         };
         let is_failure = |error: std::io::Error| {
-            use nix::libc::{EIO, EROFS};
-            matches!(error.raw_os_error(), Some(EIO | EROFS))
+            matches!(error.raw_os_error(), Some(libc::EIO | libc::EROFS | libc::EACCES))
         };
         [self.data_dir(), self.secrets_dir()]
             .into_iter()

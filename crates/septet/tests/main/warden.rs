@@ -106,3 +106,24 @@ fn connections_that_wait_for_a_hung_replica_cost_no_other_site_its_own() {
         assert!(reply.contains("status: NOERROR"), "{reply}");
     }
 }
+
+/// A wrong `chown` or `chmod` has this effect. Root is made to obey the mode as any user does.
+#[test]
+fn a_replica_that_could_not_start_again_is_not_ended_for_a_recovery() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let wrappers = match machine.shell("id -u").trim() {
+        "0" => "setpriv --bounding-set=-dac_override,-dac_read_search",
+        _ => "",
+    };
+    let up = machine.spawn_under(wrappers, &format!("up --dir c --sites 4 --port {}", ports.base));
+    wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
+    let serving = machine.pid_in("c/site-1/replica.pid");
+    machine.shell("chmod 0 c/site-1/data");
+    let mut recover = machine.spawn("site recover 1 --dir c");
+    let failures = || machine.read("c/site-1/site.log").matches("given up for another").count();
+    wait_for("five candidates to fail", || (failures() >= 5).then_some(()));
+    assert_eq!(machine.pid_in("c/site-1/replica.pid"), serving);
+    wait_for_answer("127.0.0.1", ports.base + 1, "quill. SOA", "status: NOERROR");
+    machine.shell("chmod 700 c/site-1/data");
+    assert!(recover.wait().success());
+}

@@ -35,7 +35,7 @@ use signal_hook::{
 use sockets::PublicSockets;
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, mpsc},
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
     thread,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
@@ -222,7 +222,7 @@ impl Warden {
         let elapsed = now - std::mem::replace(&mut self.stepped_at, now);
         let is_due = self.machine.timeout().is_some_and(|timeout| timeout <= elapsed);
         if is_due && self.machine.stage().is_some() {
-            self.step(Event::DiskFails(self.folder.disk_fails()));
+            self.step(Event::CannotStart(self.folder.is_unusable()));
         }
         self.step(Event::Elapsed(elapsed));
         self.reap();
@@ -375,7 +375,8 @@ impl Warden {
         for (number, child) in dead {
             self.folder.remove_pid(child.pid());
             let (release, ending) = (child.release.clone(), child.end());
-            if ending.exit != Exit::Killed {
+            // One kill may be an operator's. A second is more likely the kernel's, for lack of memory.
+            if ending.exit != Exit::Killed || release.was_killed.swap(true, Relaxed) {
                 self.reject(&release, &ending.to_string());
             }
             self.note_exit(number, ending.exit, &ending.to_string());
@@ -393,7 +394,7 @@ impl Warden {
             self.unfit = Some(Problem { kind: ProblemKind::DamagedFile, text });
         }
         if exit == Exit::Failed && self.machine.stage().is_some() {
-            self.events.push_back(Event::DiskFails(self.folder.disk_fails()));
+            self.events.push_back(Event::CannotStart(self.folder.is_unusable()));
         }
         self.events.push_back(Event::Exited(number, exit));
     }

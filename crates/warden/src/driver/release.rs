@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use septet_ledger::{Charter, Cluster, Problem, ProblemKind, RosterProof, Site, SiteCard, Tenure};
 use septet_zone::ZoneKey;
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 use tracing::{info, warn};
@@ -22,6 +22,14 @@ const REPAIR_SHOWN: Duration = Duration::from_secs(600);
 pub(super) struct Release {
     pub config: Config,
     pub binary: Arc<Binary>,
+    /// A process that ran on it has been killed from outside.
+    pub was_killed: AtomicBool,
+}
+
+impl Release {
+    fn new(config: Config, binary: Arc<Binary>) -> Arc<Self> {
+        Arc::new(Self { config, binary, was_killed: false.into() })
+    }
 }
 
 pub(super) struct Releases {
@@ -65,7 +73,7 @@ impl Releases {
                 (good, binary)
             }
         };
-        let proven = Release { config: good.config.clone(), binary: binary.into() }.into();
+        let proven = Release::new(good.config.clone(), binary.into());
         let cluster = good.cluster()?;
         let mut releases = Self {
             cluster,
@@ -241,7 +249,7 @@ impl Releases {
             pin => Binary::load(pin).map_err(|error| (ProblemKind::ReleaseRejected, error))?.into(),
         };
         info!(binary = config.binary.as_ref().map(|pin| &pin.sha256), "site.toml has changed");
-        (self.trial, self.exempt) = (Some(Release { config, binary }.into()), exempt);
+        (self.trial, self.exempt) = (Some(Release::new(config, binary)), exempt);
         Ok(())
     }
 
@@ -285,7 +293,7 @@ impl Releases {
                 bound.unwrap_or(&self.proven.config).clone();
             let config = Config { dns_listen, http_listen, workers, ..trial.config.clone() };
             (self.good.config, self.exempt) = (config.clone(), None);
-            self.proven = Release { config, binary: trial.binary.clone() }.into();
+            self.proven = Release::new(config, trial.binary.clone());
         }
         if self.saved.as_ref() != Some(&self.good) {
             self.save(folder).unwrap_or_else(|error| warn!("{error:#}"));

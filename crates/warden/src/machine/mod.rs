@@ -62,9 +62,9 @@ pub enum Event {
     },
     /// A recovery that was begun for this reason alone has become pointless.
     CallOff(Reason),
-    /// Whether the site's disks fail their flushes, for another cause than being full. No process
-    /// can start on such a disk, so none that has the zone is restarted meanwhile.
-    DiskFails(bool),
+    /// Whether no process could start now, for a cause that no replica can bring about: a failing
+    /// disk, or a folder that the warden cannot use. No running process is restarted meanwhile.
+    CannotStart(bool),
     /// A running replica has reported.
     Report(u64, Report),
     /// A process has ended, or could not be started. Each [`Action::Start`] leads to one of these.
@@ -186,7 +186,7 @@ pub struct Machine {
     ending: BTreeSet<u64>,
     /// An operator has stopped the active replica, and the site skips its turns.
     is_stopped: bool,
-    disk_fails: bool,
+    cannot_start: bool,
     actions: Vec<Action>,
 }
 
@@ -204,7 +204,7 @@ impl Machine {
             serving: None,
             ending: BTreeSet::new(),
             is_stopped: true,
-            disk_fails: false,
+            cannot_start: false,
             actions: Vec::new(),
         }
     }
@@ -223,7 +223,7 @@ impl Machine {
             Event::Turn if self.recovery.is_some() => _ = self.request.get_or_insert_default(),
             Event::Turn => self.recover(Reason::Turn, "it is this site's turn"),
             Event::Recover { cold } => self.recover_for_operator(cold),
-            Event::DiskFails(fails) => self.disk_fails = fails,
+            Event::CannotStart(fails) => self.cannot_start = fails,
             Event::CallOff(reason) => self.call_off(reason),
             Event::Report(number, report) => self.on_report(number, report),
             Event::Exited(number, exit) => self.on_exit(number, exit),

@@ -394,7 +394,7 @@ impl Machine {
         let doublings = if is_loading { MAX_OVERDUE_DOUBLINGS.min(doublings + 1) } else { 0 };
         (recovery.doublings, recovery.overdue_in) =
             (Some(doublings), self.overdue_after(doublings));
-        if self.disk_fails {
+        if self.cannot_start {
             self.recovery = Some(recovery);
             return;
         }
@@ -419,7 +419,7 @@ impl Machine {
         let Some(recovery) = self.recovery.as_mut().filter(|it| !it.has_restarted_active()) else {
             return;
         };
-        if self.disk_fails && self.active.is_coming() {
+        if self.cannot_start && self.active.is_coming() {
             recovery.handover_in = recovery.handover_in.map(|_| HANDOVER_TIMEOUT);
         } else {
             self.restart_active();

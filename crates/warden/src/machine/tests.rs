@@ -313,14 +313,14 @@ fn a_stopped_site_goes_on_where_it_was() {
 fn no_process_is_restarted_on_a_disk_on_which_none_can_start() {
     let ends = |action: &Action| matches!(action, Retire(_) | Kill(_));
     let mut site = Site::ticketed();
-    site.on(Event::DiskFails(true));
+    site.on(Event::CannotStart(true));
     assert!(!site.wait_s(1000).iter().any(ends));
-    site.on(Event::DiskFails(false));
+    site.on(Event::CannotStart(false));
     assert!(site.wait_s(20).contains(&Retire(1)));
 
     let mut site = Site::serving(POLICY);
     site.on(Event::Turn);
-    site.on(Event::DiskFails(true));
+    site.on(Event::CannotStart(true));
     for number in [2, 4, 6, 8] {
         assert!(
             ![site.on(Event::Exited(number, Exit::Failed)), site.wait_s(1)]

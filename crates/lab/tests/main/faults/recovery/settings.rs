@@ -31,6 +31,18 @@ fn restart_warden(cluster: &Cluster, site: Site) {
     wait_until_serving(cluster, site);
 }
 
+/// Compiles a C program whose `main` has this `body`.
+fn program(cluster: &Cluster, name: &str, body: &str) -> PathBuf {
+    let (source, path) = (cluster.dir().join(format!("{name}.c")), cluster.dir().join(name));
+    fs::write(
+        &source,
+        format!("#include <signal.h>\n#include <unistd.h>\nint main() {{ {body} }}"),
+    )
+    .unwrap();
+    assert!(Command::new("cc").arg(source).arg("-o").arg(&path).status().unwrap().success());
+    path
+}
+
 fn restarting_cluster(refresh: &str) -> Cluster {
     Cluster::builder().zone(&Zone::new(200)).sites(4).args(["--refresh", refresh]).start()
 }
@@ -63,15 +75,10 @@ fn a_release_that_fails_or_hangs_leaves_the_old_replica_serving() {
     let cluster = restarting_cluster("off");
     let (load, old) = (Load::start(&cluster, Weight::Light), cluster.replica(1).unwrap());
     wait_until_proven(&cluster);
-    let hanging = cluster.dir().join("hanging");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-x", "c", "-", "-o"]).arg(&hanging).stdin(Stdio::piped());
-    let mut compiler = compiler.spawn().unwrap();
-    let source = b"#include <unistd.h>\nint main() { char c; while (read(0, &c, 1) > 0); }";
-    std::io::Write::write_all(&mut compiler.stdin.take().unwrap(), source).unwrap();
-    assert!(compiler.wait().unwrap().success());
+    let hanging = program(&cluster, "hanging", "char c; while (read(0, &c, 1) > 0);");
+    let out_of_memory = program(&cluster, "killed", "kill(getpid(), SIGKILL);");
 
-    for release in [&hanging, Path::new("/bin/false")] {
+    for release in [&hanging, &out_of_memory, Path::new("/bin/false")] {
         pin(&cluster, 1, release);
         assert!(refused_recovery(&cluster, 1).contains("the last executable that worked"));
         wait_for_problem(&cluster, 1, ProblemKind::ReleaseRejected, "has failed");
