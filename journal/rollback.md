@@ -3,7 +3,7 @@
 ## The problem
 
 All seven sites were stopped, copied, run, and put back to the copy. The cluster went on, a saved name was gone, the same
-serial named two zones, and `septet status` said OK. No replica can know, since every witness was rolled back with it.
+serial named two zones, and `septet status` said OK. No restored replica can know, since every witness was rolled back with it.
 Only a client that has seen the lost history can. An idle zone is sealed every 2 s, so remembering a height is not enough:
 the restored cluster soon grows past it.
 
@@ -39,8 +39,32 @@ for ever after operators had accepted the new one.
 A guard that finds a rollback answers SERVFAIL. Marked answers would keep the zone up, but resolvers ignore the mark, and the
 guard promises that no serial goes back.
 
+## Sites that still hold the lost history
+
+We first took this for a matter of clients alone. Then, in a cluster of four, three sites were restored and the fourth was
+started later. It fetched their higher version within 3 s, and so erased the only copy of the saved updates. Going back to the
+earlier folders one site at a time was no better. The peers showed each site the marks that its identity had left in the other
+history, and three of four sites took their disks for old ones, for good.
+
+So replicas compare pauses too. A replica moves to no version that disagrees with its own, by a fetch or by a step. Each mark
+carries the pauses of its signer, under the signature. A peer of another history refuses the mark and answers with its own
+proof. The sender then closes its link to that incarnation, until a later mark is taken.
+
+| Option | Cost | Flaw |
+|---|---|---|
+| Ask each peer for a proof first, and again every second | A round trip at each start, and a second exchange for ever | A hostile site can show a seal of one history and a mark of the other |
+| **The pauses travel in the mark** | About 0.7 kB more in a mark at most, and no round trip | |
+
+A replica that has cut off more than f sites is left with no quorum, so no further rule has to keep it from voting. It reports
+`forked`, and its candidates ask for no ticket. They do report that they have loaded. If they did not, the warden would in time
+suspect the disk and begin a cold candidate, which would erase the history. An operator's cold recovery used to wait behind such a
+candidate, and now takes its place.
+
 ## What it misses
 
+- A site whose `data/` is lost or wholly damaged has no history, and takes either.
+- A hostile site can pass on consensus certificates of the other history, if both have the same epoch. They change no stored
+  version, but may hold up the log. This is not tested.
 - A snapshot that, when it is restored, is younger than the limit.
 - Machines that are restored with their clocks, if those are set right only after the cluster has passed the client's height.
 - A client that has only seen versions from before the snapshot, or from after the restore.

@@ -83,7 +83,7 @@ fn request(request: Request) -> bool {
 
 fn reply(reply: Reply) -> bool {
     match reply {
-        Reply::Newest(summary) => {
+        Reply::Newest(summary, _) => {
             let is_believed = summary.verify(&HISTORY.log.cluster).is_ok();
             let mut genuine = HISTORY.log.versions.iter().map(|(version, _)| version.summary());
             let is_same =
@@ -163,7 +163,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         }
     }
     for (version, step) in &log.versions {
-        seeds.push(encode(&(2u8, Reply::Newest(version.summary().into()))));
+        seeds.push(encode(&(2u8, Reply::newest(version).unwrap())));
         seeds.push(encode(&(3u8, step)));
     }
     let part = |prefix| Request::Part { height: 1, table: Table::Books, prefix };

@@ -1,4 +1,4 @@
-//! The log's longest pauses, by which a client tells whether two seals belong to one history.
+//! The log's longest pauses, by which anyone can tell whether two seals are of one history.
 //!
 //! A cluster that is restored from a snapshot goes on from an old block, at today's date. Its log
 //! thus has a pause at the height where it forked, and the history that was lost has none there, or
@@ -8,7 +8,7 @@
 //! Rule: two seals of one history always agree, whatever the leaders and the clocks did. Time only
 //! decides which pauses are listed. The comparison itself reads no clock.
 
-use crate::{Version, books};
+use crate::{State, Version, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
     Name, Seal, ZoneKey,
@@ -63,6 +63,20 @@ impl Pauses {
         }
     }
 
+    pub(crate) fn read(state: &State) -> Self {
+        state.books.get(&Self::KEY).map(books::decode).unwrap_or_default()
+    }
+
+    /// Whether both list the same pauses up to a `height` that both logs have reached.
+    pub(crate) fn agree_up_to(&self, height: u64, other: &Self) -> bool {
+        let forgotten_ms = self.forgotten_ms.max(other.forgotten_ms);
+        let [ours, theirs] = [self, other].map(|pauses| {
+            let pauses = pauses.list.iter();
+            pauses.filter(move |pause| pause.height <= height && pause.length_ms > forgotten_ms)
+        });
+        ours.eq(theirs)
+    }
+
     /// Reads them from `entry`, if its path leads to the root of a sealed metadata trie.
     pub fn proven_by(entry: &ProvenLeaf, metadata_root: &Hash) -> Option<Self> {
         let is_proven = entry.path.root(&Self::KEY, &entry.value) == *metadata_root;
@@ -80,6 +94,11 @@ pub struct SealedPauses {
 }
 
 impl SealedPauses {
+    /// Those of `version`.
+    pub fn of(version: &Version) -> Self {
+        Self { seal: version.seal().clone(), pauses: Pauses::read(version.state()) }
+    }
+
     /// The height of its version.
     pub fn height(&self) -> u64 {
         self.seal.claim.height
@@ -87,13 +106,7 @@ impl SealedPauses {
 
     /// False proves that neither version descends from the other.
     pub fn agrees_with(&self, other: &Self) -> bool {
-        let height = self.height().min(other.height());
-        let forgotten_ms = self.pauses.forgotten_ms.max(other.pauses.forgotten_ms);
-        let [ours, theirs] = [self, other].map(|sealed| {
-            let pauses = sealed.pauses.list.iter();
-            pauses.filter(move |pause| pause.height <= height && pause.length_ms > forgotten_ms)
-        });
-        ours.eq(theirs)
+        self.pauses.agree_up_to(self.height().min(other.height()), &other.pauses)
     }
 }
 

@@ -80,6 +80,8 @@ pub enum CannotVote {
     DiskFailing,
     /// Its disk has lost versions that it had stored, and no peer has supplied them yet.
     LostVersions,
+    /// More than f sites have shown seals of another history than the one on its disk.
+    Forked,
     /// Its wall clock is more than 10 s from the log's date.
     WrongDate,
     /// Its wall clock is more than a day after the log, which has stopped.
@@ -106,6 +108,11 @@ impl CannotVote {
             Self::LostVersions => {
                 "its disk has lost saved versions, so start a site that has them, and restore no \
                  backup"
+            }
+            Self::Forked => {
+                "it holds another history than its peers, so one side was rolled back. Keep its \
+                 folder, which may hold the only copy of saved updates, and see \
+                 docs/runbooks/rollback.md"
             }
             Self::WrongDate => "its clock is more than 10 s from the cluster's date, so check it",
             Self::DateUnconfirmed => {

@@ -1,6 +1,6 @@
 //! The replicated state, and the only ways to come by a sealed one.
 
-use crate::{Account, Affairs, Charter, Clock, Cluster, Executed, Progress, books, rescue};
+use crate::{Account, Affairs, Charter, Clock, Cluster, Executed, Pauses, Progress, books, rescue};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
     Claim, Draft, Name, Owner, Seal, ZoneKey, seal,
@@ -77,6 +77,9 @@ pub enum Unsound {
     /// It is several steps made into one.
     #[error("it leaps over a version of the zone")]
     Leap,
+    /// It was sealed, but in another history than the state that it would replace.
+    #[error("it belongs to another history")]
+    Fork,
 }
 
 impl State {
@@ -188,7 +191,11 @@ impl State {
             return Err(Unsound::Leap);
         }
         let affairs = Affairs::read(&books, Some((&self.affairs, &step.books)));
-        Ok(Version { state: State::read(zone, books, affairs), seal: step.seal.clone(), key })
+        let state = State::read(zone, books, affairs);
+        if !Pauses::read(self).agree_up_to(self.height(), &Pauses::read(&state)) {
+            return Err(Unsound::Fork);
+        }
+        Ok(Version { state, seal: step.seal.clone(), key })
     }
 
     pub(crate) fn read(zone: Trie, books: Trie, affairs: Affairs) -> Self {

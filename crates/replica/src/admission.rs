@@ -89,6 +89,7 @@ fn named(shared: &Shared) -> Peers {
         .incarnations()
         .filter_map(|(site, member)| Some((head.affairs.roster.machine_of(site, member)?, member)));
     (in_force_on_disk.map(|card| (card, &card.member)).chain(at_head))
+        .filter(|(card, member)| !shared.is_forked_peer(card.id, &member.identity))
         .map(|(card, member)| {
             let address = card.link_address(member.incarnation);
             (member.identity, (card.id, shared.conduct.route(address)))

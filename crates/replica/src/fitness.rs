@@ -21,7 +21,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
 use commonware_runtime::Error;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
-use septet_ledger::{CannotVote, ProblemKind, Site};
+use septet_ledger::{CannotVote, ProblemKind, SealedPauses, Site};
 use std::{io, sync::Arc, time::Duration};
 
 /// A disk that goes back by less than this, and no more, is not found out.
@@ -70,25 +70,34 @@ impl Mark {
 }
 
 /// A mark, as peers keep it.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct SignedMark {
     pub mark: Mark,
+    /// The history in which it was made. It says nothing about a disk that holds another.
+    history: Option<Box<SealedPauses>>,
     pub identity: Identity,
     signature: [u8; 64],
 }
 
 impl SignedMark {
-    fn new(mark: Mark, key: &SigningKey) -> Self {
-        let signature = key.sign(&Self::message(mark)).to_bytes();
-        Self { mark, identity: key.verifying_key().to_bytes(), signature }
+    fn new(mark: Mark, shared: &Shared, key: &SigningKey) -> Self {
+        let history = shared.stored.get().map(|version| SealedPauses::of(&version).into());
+        let signature = key.sign(&Self::message(mark, &history)).to_bytes();
+        Self { mark, history, identity: key.verifying_key().to_bytes(), signature }
     }
 
-    fn message(mark: Mark) -> [u8; 32] {
-        blake3::derive_key("septet 1 mark", &encode(&mark))
+    fn message(mark: Mark, history: &Option<Box<SealedPauses>>) -> [u8; 32] {
+        blake3::derive_key("septet 1 mark", &encode(&(mark, history)))
+    }
+
+    /// Whether it was made in another history than this replica's.
+    pub(crate) fn is_forked(&self, shared: &Shared) -> bool {
+        self.history.as_ref().is_some_and(|history| !shared.agrees_with(history))
     }
 
     pub fn is_genuine(&self) -> bool {
-        let (message, signature) = (Self::message(self.mark), Signature::from(self.signature));
+        let (message, signature) =
+            (Self::message(self.mark, &self.history), Signature::from(self.signature));
         VerifyingKey::from_bytes(&self.identity)
             .is_ok_and(|key| key.verify_strict(&message, &signature).is_ok())
     }
@@ -109,7 +118,8 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let kept = keyring.mark().or_unfit()?;
     check(&ctx, &shared, kept, "its secrets show").await?;
-    let own = SignedMark::new(kept, keyring.identity());
+    let sign = |mark| SignedMark::new(mark, &shared, keyring.identity());
+    let own = sign(kept);
     let marks = Watched::new(Marks { own, highest_heard: kept, heard_from: Default::default() });
     let vouch_and_mark = async {
         select! {
@@ -122,7 +132,7 @@ pub async fn run(
             keyring.set_mark(heard)?;
         }
         check(&ctx, &shared, heard, "a peer shows").await?;
-        marks.update(|marks| marks.own = SignedMark::new(heard, keyring.identity()));
+        marks.update(|marks| marks.own = sign(heard));
         regain(&shared, heard.height).await;
         let at_start = reach(&ctx, &shared).await?;
         shared.disk_is_sound.set(true);
@@ -132,7 +142,7 @@ pub async fn run(
             let mark = own.and(reached);
             if mark != own {
                 keyring.set_mark(mark)?;
-                marks.update(|marks| marks.own = SignedMark::new(mark, keyring.identity()));
+                marks.update(|marks| marks.own = sign(mark));
             }
             if (reached.epoch, reached.view) > (at_start.epoch, at_start.view) {
                 shared.has_voted.set(true);
@@ -221,6 +231,7 @@ mod tests {
     use commonware_runtime::{
         Clock, Listener, Network, Runner, Spawner, Supervisor, deterministic,
     };
+    use septet_ledger::PausesProof;
 
     type Context = deterministic::Context;
 
@@ -254,7 +265,8 @@ mod tests {
             assert!(start(&ctx, &shared, &keyring).await.is_none());
             let address = shared.head.get().affairs.roster.card(1).unwrap().transfer_address(1);
             let mut listener = ctx.bind(address).await.unwrap();
-            let mark = SignedMark::new(Mark { epoch: 0, view: 9, height: 0 }, keyring.identity());
+            let mark =
+                SignedMark::new(Mark { epoch: 0, view: 9, height: 0 }, &shared, keyring.identity());
             let peer = ctx.child("peer").spawn(move |_| async move {
                 let (_, mut sink, stream) = listener.accept().await.unwrap();
                 transfer::send(&mut sink, &transfer::Reply::Mark(mark)).await.unwrap();
@@ -263,6 +275,34 @@ mod tests {
             assert!(start(&ctx, &shared, &keyring).await.unwrap().is::<Unfit>());
             drop(peer.await);
             assert!(start(&ctx, &shared, &keyring).await.unwrap().is::<Unfit>());
+        });
+    }
+
+    /// Two hostile sites have kept a seal of a lost history, and a third has kept a mark.
+    #[test]
+    fn f_sites_with_seals_or_marks_of_another_history_do_not_stop_it() {
+        with_replica(|ctx, shared, keyring| async move {
+            let [own, lost] = crate::forks::two_histories(0);
+            shared.stored.set(Some(lost.clone()));
+            let mark = Mark { epoch: u64::MAX, view: 9, height: 0 };
+            let mark = SignedMark::new(mark, &shared, keyring.identity());
+            [&shared.sealed, &shared.stored].iter().for_each(|it| it.set(Some(own.clone())));
+            let forked = |version| {
+                transfer::Reply::Forked([0; 32], PausesProof::of(version).unwrap().into())
+            };
+            let replies = [forked(&lost), forked(&lost), forked(&own), transfer::Reply::Mark(mark)];
+            for (site, reply) in (1..).zip(replies) {
+                let card = own.state().affairs.roster.card(site).unwrap();
+                let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
+                ctx.child("peer").spawn(move |_| async move {
+                    let (_, mut sink, _stream) = listener.accept().await.unwrap();
+                    transfer::send(&mut sink, &reply).await.unwrap();
+                    std::future::pending::<()>().await;
+                });
+            }
+            assert!(start(&ctx, &shared, &keyring).await.is_none());
+            assert!(shared.forked.lock().keys().eq(&[1, 2]));
+            assert!(shared.disk_is_sound.get() && !shared.is_forked());
         });
     }
 

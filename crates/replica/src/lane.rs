@@ -102,7 +102,9 @@ pub struct Ends {
 impl Ends {
     pub fn peer(&self, key: &PublicKey) -> Option<Peer> {
         let identity = Identity::try_from(&key[..]).expect("an Ed25519 key has 32 bytes");
-        self.directory.read().get(&identity).map(|known| Peer { site: known.0, identity })
+        let site = self.directory.read().get(&identity)?.0;
+        // Its link is about to be closed, but messages may be queued already.
+        (!self.shared.is_forked_peer(site, &identity)).then_some(Peer { site, identity })
     }
 }
 

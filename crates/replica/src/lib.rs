@@ -26,6 +26,7 @@ mod dates;
 mod disk_failure;
 pub mod files;
 mod fitness;
+mod forks;
 mod fresh;
 mod inside;
 mod intake;

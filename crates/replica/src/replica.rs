@@ -130,6 +130,7 @@ impl Replica {
             allowance: Default::default(),
             fetched: Default::default(),
             silent: Default::default(),
+            forked: Default::default(),
             budgets: Budgets::new(cluster.faults()),
             meter: Meter::new(uptime.clone()),
             peers_seal: Default::default(),

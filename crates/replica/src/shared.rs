@@ -61,6 +61,8 @@ pub struct Shared {
     pub fetched: Mutex<Option<f64>>,
     /// The sites that it does not hear.
     pub silent: Mutex<Vec<Site>>,
+    /// The sites whose last answer proved another history, and the incarnation that gave it.
+    pub forked: Mutex<BTreeMap<Site, Identity>>,
     /// What is read from each peer's link.
     pub budgets: Budgets,
     pub meter: Meter,
@@ -132,6 +134,7 @@ impl Shared {
     /// Why this replica takes no part in consensus at the moment, if it takes none.
     pub fn cannot_vote(&self) -> Option<CannotVote> {
         match () {
+            _ if self.is_forked() => Some(CannotVote::Forked),
             _ if self.disk_fault.get().is_some() => self.disk_fault.get(),
             _ if !self.caught_up.get() || self.fetched.lock().is_some() => {
                 Some(CannotVote::CatchingUp)

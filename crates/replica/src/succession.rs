@@ -122,6 +122,7 @@ impl Replica {
                 .is_none_or(|seal| is_void(shared, affairs, seal) && !is_known(shared, affairs));
             if let ([Report::ActiveIs(_)], Some(member)) = (&standing[..], keys)
                 && needs_ticket
+                && !shared.is_forked()
                 && is_close_behind(ctx, shared).await
             {
                 let (cluster, identity) = (&shared.cluster.id, self.keyring.identity());

@@ -2,7 +2,7 @@
 
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
-use septet_ledger::{PausesProof, SealedPauses, Version, testing::Log};
+use septet_ledger::{PausesProof, SealedPauses, Unsound, Version, testing::Log};
 
 fn sealed(log: &Log, version: &Version) -> SealedPauses {
     PausesProof::of(version).unwrap().verify(&log.cluster.origin, &version.key()).unwrap()
@@ -51,6 +51,23 @@ fn a_restored_history_disagrees_with_the_lost_one_however_far_it_grows() {
             }
         }
     }
+}
+
+/// A hostile site can make a step between any two versions that it holds.
+#[test]
+fn no_step_leads_into_another_history() {
+    let [own, mut other] = [5_000, 9_000].map(|pause_ms| {
+        let mut log = Log::serving(1, 0);
+        log.idle(pause_ms);
+        log
+    });
+    other.idle(5_000);
+    let [.., (_, first), (_, second)] = &other.versions[..] else { panic!() };
+    let mut step = first.clone();
+    step.books.extend(second.books.clone());
+    step.seal = second.seal.clone();
+    let followed = own.versions.last().unwrap().0.state().follow(&own.cluster, &step);
+    assert_eq!(followed.err(), Some(Unsound::Fork));
 }
 
 #[test]

@@ -24,19 +24,28 @@ pub async fn hold_steps(ctx: &impl Runtime, shared: &Arc<Shared>) {
     repeat(ctx, shared, Duration::from_millis(HOLD_MS / 4), || Request::Hold, |_, _| {}).await;
 }
 
-/// Leaves this replica's mark with the peers, and notes the ones that they had. Never ends.
+/// Leaves this replica's mark with the peers, and notes the ones that they had. The answers also
+/// show which peers hold another history. Never ends.
 pub async fn exchange_marks(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Watched<Marks>) {
     let hear = |site, reply| {
-        let Reply::Mark(theirs) = reply else { return };
+        let theirs = match reply {
+            Reply::Mark(theirs) => theirs,
+            Reply::Forked(identity, proof) => {
+                return shared.note_fork(site, shared.is_fork(*proof).then_some(identity));
+            }
+            _ => return,
+        };
+        shared.note_fork(site, None);
         marks.update(|marks| {
             marks.heard_from.insert(site);
             let is_news = theirs.mark > marks.highest_heard.max(marks.own.mark);
-            if is_news && theirs.identity == shared.identity && theirs.is_genuine() {
+            let is_own = is_news && theirs.identity == shared.identity && theirs.is_genuine();
+            if is_own && !theirs.is_forked(shared) {
                 marks.highest_heard = theirs.mark;
             }
         });
     };
-    let request = || Request::Mark(marks.with(|marks| marks.own));
+    let request = || Request::Mark(marks.with(|marks| marks.own.clone()));
     repeat(ctx, shared, MARK_INTERVAL, request, hear).await;
 }
 

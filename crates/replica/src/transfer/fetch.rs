@@ -18,7 +18,7 @@ use crate::{Runtime, shared::Shared, watched::Watched};
 use anyhow::bail;
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
-use septet_ledger::{Site, Summary, Version};
+use septet_ledger::{SealedPauses, Site, Summary, Version};
 use septet_zone::{
     Claim,
     trie::{Hash, Subtree, Trie},
@@ -172,6 +172,8 @@ impl Fetcher {
         *shared.fetched.lock() = None;
 
         let version = Version::verify(&shared.cluster, tries.clone(), summary.seal).ok();
+        // A hostile source may have offered it with the proof of another version.
+        let version = version.filter(|version| shared.agrees_with(&SealedPauses::of(version)));
         let elapsed = ctx.current().duration_since(started).unwrap_or_default();
         tracing::info!(bytes, ?elapsed, complete = version.is_some(), "fetching has ended");
         version.map(Arc::new)

@@ -4,7 +4,7 @@
 //! answer gets this replica further is asked again, so a source that stalls costs only its turn.
 
 use super::{Reply, Request, fetch, serve::WAIT_FOR_STEP, source::Source};
-use crate::{Runtime, pipeline::Fetched, shared::Shared, watched::Watched};
+use crate::{Runtime, forks::Forked, pipeline::Fetched, shared::Shared, watched::Watched};
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;
 use futures::future::{join_all, join4};
@@ -94,6 +94,9 @@ impl Follower {
         wait: bool,
     ) -> bool {
         let (after, site) = (self.shared.sealed.height(), source.site);
+        if self.shared.forked.lock().contains_key(&site) {
+            return false;
+        }
         match source.ask(Request::Steps { after, wait }, WAIT_FOR_STEP + STEPS_LIMIT).await {
             Ok(Reply::Steps(steps, more)) => {
                 // What one port of the site has just said is not undone by the other's silence.
@@ -101,7 +104,10 @@ impl Follower {
                 match self.offer(steps).await {
                     Ok(is_further) => return is_further && (more || wait),
                     Err(lie) => {
-                        self.shared.blame(site, lie);
+                        // An honest site's steps do not fit either, if it holds another history.
+                        if !source.newest(STEPS_LIMIT).await.is_err_and(|it| it.is::<Forked>()) {
+                            self.shared.blame(site, lie);
+                        }
                         ctx.sleep(REST_AFTER_LIE).await;
                     }
                 }

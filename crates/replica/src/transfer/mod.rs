@@ -21,12 +21,16 @@ pub use errands::{exchange_marks, present};
 pub use history::History;
 pub use source::Source;
 
-use crate::{Runtime, encode, fitness::SignedMark, shared::Shared};
+use crate::{
+    Runtime, encode,
+    fitness::SignedMark,
+    shared::{Identity, Shared},
+};
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 use commonware_runtime::{Sink, Stream};
-use septet_ledger::{Notice, Summary};
+use septet_ledger::{Notice, PausesProof, Summary, Version};
 use septet_zone::trie::{Hash, Outline, Prefix, Trie};
 use std::sync::Arc;
 
@@ -72,7 +76,8 @@ pub enum Request {
 pub enum Reply {
     /// The source does not have what was asked for.
     Lacking,
-    Newest(Box<Summary>),
+    /// With the proof of the history that it belongs to.
+    Newest(Box<Summary>, Box<PausesProof>),
     /// Encoded steps, and whether the source has more.
     Steps(Vec<Bytes>, bool),
     Chunk(Bytes),
@@ -80,6 +85,15 @@ pub enum Reply {
     Outline(Outline),
     Noted,
     Mark(SignedMark),
+    /// The mark is refused, because the incarnation that answers holds another history.
+    Forked(Identity, Box<PausesProof>),
+}
+
+impl Reply {
+    /// The offer of `version`.
+    pub fn newest(version: &Version) -> Option<Self> {
+        Some(Self::Newest(version.summary().into(), PausesProof::of(version)?.into()))
+    }
 }
 
 /// A request travels with the cluster's digest, which also fixes the protocol's version.

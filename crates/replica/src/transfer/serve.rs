@@ -6,7 +6,7 @@ use anyhow::{Context as _, ensure};
 use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};
 use commonware_utils::sync::Mutex;
-use septet_ledger::{Site, Version};
+use septet_ledger::{PausesProof, Site, Version};
 use std::{
     collections::BTreeMap,
     net::{IpAddr, SocketAddr},
@@ -142,7 +142,7 @@ impl Server {
             Request::Newest => {
                 let newest = sealed.get()?;
                 *pinned = self.history.version(newest.height());
-                Some(Reply::Newest(newest.summary().into()))
+                Reply::newest(&newest)
             }
             Request::Steps { after, wait } => {
                 if wait {
@@ -164,6 +164,9 @@ impl Server {
                 // One that is not in force proposes no block, so the ticket must go to another.
                 let taken = self.shared.is_in_force() && self.intake.post(&self.shared, *ticket);
                 taken.then_some(Reply::Noted)
+            }
+            Request::Mark(mark) if mark.is_forked(&self.shared) => {
+                Some(Reply::Forked(self.shared.identity, PausesProof::of(&*sealed.get()?)?.into()))
             }
             Request::Mark(mark) => Some(Reply::Mark(self.keep(mark))),
             Request::Part { height, table, prefix } => {
@@ -199,10 +202,10 @@ impl Server {
         let site = self.shared.head.with(|head| head.affairs.roster.site_of(&new.identity));
         let Some(site) = site.filter(|_| new.is_genuine()) else { return new };
         let mut marks = self.marks.lock();
-        let kept = marks.entry(site).or_insert(new);
-        if kept.identity != new.identity || kept.mark < new.mark {
+        let kept = marks.entry(site).or_insert_with(|| new.clone());
+        if kept.identity != new.identity || kept.mark < new.mark || kept.is_forked(&self.shared) {
             *kept = new;
         }
-        *kept
+        kept.clone()
     }
 }

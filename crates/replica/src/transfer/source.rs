@@ -1,8 +1,8 @@
 //! The asking side of a connection to one site.
 
 use super::{MAX_REPLY_BYTES, Reply, Request};
-use crate::{Runtime, shared::Shared};
-use anyhow::{Context as _, bail};
+use crate::{Runtime, forks::Forked, shared::Shared};
+use anyhow::{Context as _, bail, ensure};
 use commonware_macros::select;
 use commonware_runtime::{SinkOf, StreamOf};
 use septet_ledger::{Affairs, Site, Summary};
@@ -104,13 +104,14 @@ impl<E: Runtime> Source<E> {
         }
     }
 
-    /// The newest version at this port, checked.
+    /// The newest version at this port, checked. One of another history is the error [`Forked`].
     pub async fn newest(&mut self, limit: Duration) -> anyhow::Result<Summary> {
-        let Reply::Newest(summary) = self.ask(Request::Newest, limit).await? else {
+        let Reply::Newest(summary, proof) = self.ask(Request::Newest, limit).await? else {
             bail!("it has no version")
         };
         let checked = summary.verify(&self.shared.cluster);
         checked.inspect_err(|unsound| self.shared.blame(self.site, unsound))?;
+        ensure!(!self.shared.is_fork(*proof), Forked);
         self.shared.note_seal(summary.seal.claim);
         Ok(*summary)
     }
@@ -163,12 +164,13 @@ mod tests {
             forged.seal.claim.time_ms += 1_000_000;
             let card = shared.head.get().affairs.roster.card(1).unwrap().clone();
             let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
-            let offers = [forged, newer.summary(), own.summary()];
+            let forged = Reply::Newest(forged.into(), PausesProof::of(&newer).unwrap().into());
+            let offers = [forged, Reply::newest(&newer).unwrap(), Reply::newest(&own).unwrap()];
             ctx.child("port").spawn(move |_| async move {
                 let (_, mut sink, mut stream) = listener.accept().await.unwrap();
-                for summary in offers {
+                for offer in offers {
                     receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES).await.unwrap();
-                    send(&mut sink, &Reply::Newest(summary.into())).await.unwrap();
+                    send(&mut sink, &offer).await.unwrap();
                 }
                 std::future::pending::<()>().await;
             });

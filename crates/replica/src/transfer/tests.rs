@@ -42,7 +42,7 @@ fn versions() -> [Arc<Version>; 3] {
 
 fn reply(version: &Version, request: Request, chunk_bytes: usize) -> Reply {
     match request {
-        Request::Newest => Reply::Newest(version.summary().into()),
+        Request::Newest => Reply::newest(version).unwrap(),
         Request::Steps { after, .. } if after >= version.height() => Reply::Steps(vec![], false),
         Request::Part { height, table, prefix } if height == version.height() => {
             let trie = [&version.state().zone, &version.state().books][table as usize];
@@ -148,6 +148,18 @@ fn a_source_that_refuses_spare_connections_is_kept() {
 fn two_peers_that_stall_each_cost_one_attempt() {
     use Play::*;
     assert_eq!(attempts(&[(1, 1, Stalling), (2, 1, Stalling), (3, 1, Behind), (4, 1, Distant)]), 3);
+}
+
+#[test]
+fn a_higher_version_of_another_history_is_not_fetched() {
+    let [own, other] = crate::forks::two_histories(3000);
+    Runner::timed(Duration::from_secs(60)).start(|ctx| async move {
+        let cast: Vec<_> = (1..=6).map(|site| (site, 1, Play::Ahead)).collect();
+        let shared = stage(&ctx, &[own.clone(), own.clone(), other], &cast).await;
+        let (mut fetcher, mut tries) = (Fetcher::default(), Default::default());
+        let fetched = fetcher.newer_than(&ctx, &shared, own.height(), &mut tries, |_| async {});
+        assert!(fetched.await.is_none() && shared.lies.lock().is_empty());
+    });
 }
 
 #[test]

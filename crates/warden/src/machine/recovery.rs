@@ -161,6 +161,13 @@ impl Machine {
     /// An operator wants keys that are not in use yet.
     pub(super) fn recover_for_operator(&mut self, cold: bool) {
         self.recover(Reason::Operator, "an operator asked");
+        // A warm candidate may never ask for a ticket, as when the disk holds another history.
+        let is_in_the_way = |new: Candidate| {
+            cold && !new.is_cold && !new.has_asked && !self.is_named(new.replica.number)
+        };
+        if self.candidate.is_some_and(is_in_the_way) {
+            self.drop_candidate();
+        }
         let will_do = |new: &&mut Candidate| new.is_fresh && (new.is_cold || !cold);
         match self.candidate.as_mut().filter(will_do) {
             Some(new) => new.request.is_cold |= cold,

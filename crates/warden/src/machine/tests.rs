@@ -302,6 +302,14 @@ fn an_operator_who_comes_after_the_ticket_gets_a_recovery_of_its_own() {
 }
 
 #[test]
+fn a_cold_recovery_does_not_wait_for_a_warm_candidate_without_a_ticket() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Turn);
+    site.hear(2, &[Loaded, ActiveIs(1)]);
+    assert!(site.on(Event::Recover { cold: true }).contains(&begin(4, true)));
+}
+
+#[test]
 fn a_stopped_site_goes_on_where_it_was() {
     let mut site = Site::ticketed();
     assert_eq!(site.on(Event::Stop), [Kill(1), Kill(2)]);

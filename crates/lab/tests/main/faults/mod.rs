@@ -3,6 +3,7 @@
 mod catching_up;
 mod disks;
 mod flat;
+mod forks;
 mod kills;
 pub mod load;
 mod outages;

@@ -78,7 +78,7 @@ fn sources_that_drip_or_offer_an_old_seal_are_named_and_passed_over() {
     let question = [&(question.len() as u32).to_be_bytes()[..], &question].concat();
     let newest = || {
         let reply = relay(honest, &question).unwrap();
-        let Ok(Reply::Newest(summary)) = borsh::from_slice(&reply[4..]) else { panic!() };
+        let Ok(Reply::Newest(summary, _)) = borsh::from_slice(&reply[4..]) else { panic!() };
         (summary.seal.claim.time_ms, reply)
     };
     let (old_ms, old) = newest();

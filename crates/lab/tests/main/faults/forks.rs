@@ -1,0 +1,101 @@
+//! A whole cluster is rolled back, and a folder with the earlier history then meets the new one.
+
+use super::*;
+use septet_ledger::CannotVote;
+use std::process::{Command, Stdio};
+
+const SAVED: &str = "saved.quill.";
+const NEWER: &str = "newer.quill.";
+
+fn add(cluster: &Cluster, name: &str) {
+    cluster.save("r1", &format!("update add {name} 3600 NS ns.example."));
+}
+
+fn has(cluster: &Cluster, site: Site, name: &str) -> bool {
+    cluster.ask(site, name, Rtype::NS).is_ok_and(|it| it.records(Rtype::NS).count() == 1)
+}
+
+fn shell(cluster: &Cluster, site: Site, script: &str) {
+    let mut command = Command::new("sh");
+    command.args(["-ec", script]).current_dir(cluster.site_dir(site));
+    assert!(command.status().unwrap().success());
+}
+
+/// Exchanges the site's data and secrets with those that are set aside.
+fn swap(cluster: &Cluster, site: Site) {
+    let script = "for it in data secrets; do mv $it old; mv $it.aside $it; mv old $it.aside; done";
+    shell(cluster, site, script);
+}
+
+/// Saves a name after a snapshot, and puts the `restored` sites back to that snapshot. They run
+/// until they are past the earlier history. The other sites stay down.
+fn roll_back(restored: &[Site]) -> Cluster {
+    let cluster = small_cluster().sites(4).start();
+    for site in cluster.sites() {
+        cluster.stop(site);
+        shell(&cluster, site, "cp -a data data.aside; cp -a secrets secrets.aside");
+    }
+    cluster.sites().for_each(|site| cluster.start(site));
+    add(&cluster, SAVED);
+    // A fork shows in the log only if the snapshot is more than a second old.
+    for _ in 0..2 {
+        let height = status(&cluster, 4).height;
+        wait_until("all have stored idle versions", || {
+            cluster.sites().all(|site| status(&cluster, site).height > height + 5)
+        });
+    }
+    let height = status(&cluster, 4).height;
+    cluster.sites().for_each(|site| cluster.stop(site));
+    restored.iter().for_each(|site| swap(&cluster, *site));
+    restored.iter().for_each(|site| cluster.start(*site));
+    add(&cluster, NEWER);
+    wait_until("the new history is longer", || status(&cluster, 1).height > height + 20);
+    cluster
+}
+
+fn expect_forked(cluster: &Cluster, site: Site) {
+    let is_forked = || status(cluster, site).cannot_vote == Some(CannotVote::Forked);
+    wait_until("it reports the fork", is_forked);
+    wait_until("it answers from its own history", || has(cluster, site, SAVED));
+    assert!(cluster.query(site, SAVED, Rtype::NS).marked && !has(cluster, site, NEWER));
+}
+
+#[test]
+fn sites_can_go_back_to_the_earlier_history_one_at_a_time() {
+    let cluster = roll_back(&[1, 2, 3, 4]);
+    for site in cluster.sites() {
+        cluster.stop(site);
+        swap(&cluster, site);
+        cluster.start(site);
+        if site <= 2 {
+            expect_forked(&cluster, site);
+        }
+    }
+    add(&cluster, "last.quill.");
+    for site in cluster.sites() {
+        wait_until("it has the update", || has(&cluster, site, "last.quill."));
+        wait_until("it votes", || status(&cluster, site).cannot_vote.is_none());
+        assert!(has(&cluster, site, SAVED) && status(&cluster, site).lies.is_empty());
+    }
+}
+
+#[test]
+fn a_site_that_was_not_restored_keeps_its_history_until_a_cold_recovery() {
+    let cluster = roll_back(&[1, 2, 3]);
+    cluster.start(4);
+    expect_forked(&cluster, 4);
+
+    let mut warm = cluster.site_command("recover", 4).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the candidate finds the fork too", || {
+        cluster.log(4).lines().any(|line| line.contains("[2]") && line.contains("another history"))
+    });
+    add(&cluster, "last.quill.");
+    expect_forked(&cluster, 4);
+    assert_eq!(status(&cluster, 1).cannot_vote, None);
+
+    assert!(cluster.site_command("recover", 4).arg("--cold").output().unwrap().status.success());
+    warm.wait().unwrap();
+    wait_until("it has joined the new history", || has(&cluster, 4, NEWER));
+    cluster.stop(1);
+    add(&cluster, "needs-its-vote.quill.");
+}
