@@ -14,7 +14,7 @@ faults, and one more stopped all updates.
 | The date | What five sites' wall clocks say. It can go back | Seals, and the lifetimes of updates and orders |
 | The steady time | The time that three sites' uptimes have reached | Every timeout of the ledger |
 | The expected date | The last date that people gave, carried on by the steady time | The limit on the date |
-| The earliest date | The last date on which clocks and uptimes agreed, carried on by the steady time | Refusing and forgetting expired updates |
+| The earliest date | The last date on which clocks and uptimes agreed, carried on at 63/64 of the steady time, and never past the date | Refusing and forgetting expired updates |
 | The signing time | The latest date so far, carried on by the steady time | When signatures end, and their renewal |
 
 - A site votes for a date within 10 s of its own and within a day of the expected date. A later one needs its
@@ -73,15 +73,16 @@ In six of 2,000 seeds a registrar with the true time got NOTAUTH. Each had a sto
   valid update was refused for good as not yet valid. Uptimes give no upper limit on the true date. So that refusal is now
   made only while the date agrees with the expected date, and only beyond the signing time. Otherwise the answer is SERVFAIL.
   Never to refuse would be simpler, but a registrar whose own clock is ahead would then never get an outcome.
-- In one, the processes were killed for 15 hours, and the date was stepped forward just afterwards. The steady time takes an
-  outage in only with the third site's block, so the updates of the first two seemed 15 hours old. The step then had them
-  forgotten, and raised the replay floor into the true future.
-- Reading found a third case. The expected date is slewed towards a wrong date, so after a step had lasted sixteen lifetimes
+- In one, the processes were killed for 15 hours, and the simulated uptimes ran about 1% fast. The expected date ended 17
+  minutes ahead, so in a step forward a valid update had expired by both dates.
+- Our first guess at that seed was wrong, but was a fault too. The steady time takes an outage in only with the third site's
+  block, so the updates of the first two seemed 15 hours old. A step then had them forgotten, and raised the replay floor.
+- Reading found another case. The expected date is slewed towards a wrong date, so after a step had lasted sixteen lifetimes
   of an update, valid ones were refused as expired.
 - On real processes, a registrar that shared a step of an hour was locked out for an hour afterwards, by its replay floor.
 
-The last three are closed by the earliest date, which is not slewed. The price is memory: after all machines were off for some
-hours, outcomes are kept for that much longer, until the expected date has absorbed the stop.
+All but the first are closed by the earliest date, which no step and no fast uptime takes past the true one. The price is memory: after all machines were off for some
+hours, outcomes are kept for a little more than that much longer, until the expected date has absorbed the stop.
 
 ## A wrong date at one site
 

@@ -21,6 +21,8 @@ const BACKDATE_MS: u64 = MAX_DATE_STEP_MS + 3_600_000;
 const EXPECTED_SLEW: u64 = 16;
 /// The same for a signing time that is ahead of the date. It covers the error of a quartz.
 const SIGNING_SLEW: u64 = 1024;
+/// Uptimes may run fast by one part in this many, about as much as the leases allow for.
+const UPTIME_ERROR: u64 = 64;
 const MAX_SITES: usize = 10;
 
 /// What the log knows of time, besides the date of its last block. Dates are in ms since 1970.
@@ -30,8 +32,8 @@ pub struct Clock {
     pub steady_ms: u64,
     /// The date that uptime allows. It is zero until the first block.
     pub expected_ms: u64,
-    /// The last date on which the wall clocks and the uptimes agreed, carried on by the steady time.
-    /// Unlike the expected date it is not slewed, so a step does not take it past the true date.
+    /// The date that has surely been reached: the last on which the wall clocks and the uptimes
+    /// agreed, carried on a little slower than the steady time, and never past the log's date.
     pub earliest_ms: u64,
     /// The date from which a signature's lifetime counts, and by which signatures are renewed. It
     /// is never before the log's date, and only an order takes it back.
@@ -154,11 +156,9 @@ impl Clock {
 
         let (expected_ms, most_ms) = (self.expected_ms + elapsed_ms, slew_ms(EXPECTED_SLEW));
         self.expected_ms = date_ms.clamp(expected_ms - most_ms, expected_ms + most_ms);
-        self.earliest_ms = if self.agrees_with(date_ms) {
-            self.expected_ms
-        } else {
-            self.earliest_ms + elapsed_ms
-        };
+        let least_ms = self.earliest_ms + elapsed_ms - slew_ms(UPTIME_ERROR);
+        self.earliest_ms = if self.agrees_with(date_ms) { self.expected_ms } else { least_ms };
+        self.earliest_ms = self.earliest_ms.min(date_ms);
 
         // Rule: a step back never shortens a signature's life. The signing time goes on without it.
         let latest_ms = date_ms.max(self.expected_ms);

@@ -65,7 +65,7 @@ pub(crate) fn remember(
 }
 
 pub(crate) fn forget_expired(books: &mut Overlay, progress: &Progress) {
-    let end = books::expiring_from(OUTCOMES, progress.surely_reached_s() as u32);
+    let end = books::expiring_from(OUTCOMES, (progress.clock.earliest_ms / 1000) as u32);
     let by_date = books.iter_from(&OUTCOMES).take_while(|(key, _)| **key < end).take(MAX_FORGOTTEN);
     let expired: Vec<(Key, Owner)> = by_date
         .map(|(key, value)| (*key, books::decode::<Entry>(value)))
@@ -94,14 +94,9 @@ pub(crate) fn lower_floor(books: &mut Overlay, owner: Owner, date_s: u32) {
 }
 
 impl Progress {
-    /// The Unix time that has been reached if either the date or the uptimes are right.
-    fn surely_reached_s(&self) -> u64 {
-        self.time_ms.min(self.clock.earliest_ms) / 1000
-    }
-
     /// The latest inception of an update that is executed now.
     pub(crate) fn latest_inception_s(&self) -> u64 {
-        (self.time_ms.max(self.clock.earliest_ms) + MAX_CLOCK_SKEW_MS) / 1000
+        (self.time_ms.max(self.clock.expected_ms) + MAX_CLOCK_SKEW_MS) / 1000
     }
 
     /// Whether `request` is outside its validity by the log's date, and the log has a reason to
@@ -112,7 +107,7 @@ impl Progress {
         // Uptimes miss the time for which machines were off, so they set no limit on the true date.
         let may_have_begun = !clock.agrees_with(self.time_ms)
             || inception <= (clock.signing_ms + MAX_CLOCK_SKEW_MS) / 1000;
-        (self.surely_reached_s()..self.time_ms / 1000).contains(&expiration)
+        (clock.earliest_ms / 1000..self.time_ms / 1000).contains(&expiration)
             || (self.latest_inception_s() < inception && may_have_begun)
     }
 }

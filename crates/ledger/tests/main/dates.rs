@@ -236,6 +236,19 @@ fn a_step_that_a_registrar_shares_does_not_lock_it_out_afterwards() {
 }
 
 #[test]
+fn uptimes_that_ran_fast_through_an_outage_refuse_no_valid_update_in_a_step() {
+    for error_ms in [0, 5 * HOUR_MS] {
+        let mut sites = Sites::new();
+        sites.log.time_ms += 15 * HOUR_MS as u64;
+        sites.error_ms = error_ms;
+        for _ in 0..7 {
+            sites.append(|block| block.uptime_ms += 15 * HOUR_MS as u64 / 100);
+        }
+        assert_saved_after(sites, 5 * HOUR_MS, 0);
+    }
+}
+
+#[test]
 fn an_order_takes_a_wrong_date_back_and_renews_what_was_signed_meanwhile() {
     let mut sites = Sites::new();
     sites.error_ms = YEAR_MS;
