@@ -210,10 +210,11 @@ impl<E: Runtime> Inner<E> {
             return false;
         }
         // Rule: voters bound a block's date from both sides. Clocks differ, so one that disagrees
-        // abstains, and does not call the block invalid.
-        if !self.shared.accepts_date(block, parent_time_ms) {
+        // abstains, and does not call the block invalid. It looks again while the view lasts, which
+        // can be long after an outage, since its clock may be set right meanwhile.
+        while !self.shared.accepts_date(block, parent_time_ms) {
             self.patience.date_refused(self.ctx.current());
-            return std::future::pending().await;
+            self.ctx.sleep(self.shared.timing.certification).await;
         }
         self.wait_for_signers(view.round).await;
         self.blocks.keep(&held);

@@ -3,7 +3,7 @@
 //! All answers are marked, since it holds no lease and a successor may already take updates.
 
 use super::survivor::Survivor;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
 use domain::base::iana::Rcode;
 use ed25519_dalek::SigningKey;
@@ -31,10 +31,11 @@ impl Updates for NoUpdates {
 pub(crate) fn serve(dir: &Path) -> Result<()> {
     let survivor = Survivor::open(dir)?;
     let Survivor { folder, config, .. } = &survivor;
-    ensure!(
-        !config.refuse_stale,
-        "a site that has withdrawn has only marked answers, and site.toml says refuse_stale"
-    );
+    if config.refuse_stale {
+        warn!(
+            "refuse_stale in site.toml is ignored: a site that has withdrawn has only marked answers"
+        );
+    }
     let _lock = folder.lock()?;
     let identities = remains::identities(&folder.secrets_dir());
     let Listeners { dns, .. } = Listeners::bind(config).or_else(|error| {
@@ -57,7 +58,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
 
     let runtime = tokio::runtime::Runtime::new()?;
     let _inside = runtime.enter();
-    let options = Options { identity, ..Options::default() };
+    let options = Options { identity, settings: config.dns.clone(), ..Options::default() };
     let _server = septet_server::serve_with(options, dns, exposed.clone(), Arc::new(NoUpdates))?;
     loop {
         thread::sleep(POLL_INTERVAL);

@@ -1,7 +1,7 @@
 //! `--confirm-date`: an administrator's word that this machine's date is right.
 
 use crate::{process::note, text::date};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use septet_replica::Confirmation;
 use std::{env, time::UNIX_EPOCH};
 
@@ -20,11 +20,14 @@ impl ConfirmDate {
         if !self.confirm_date {
             return Ok(None);
         }
-        ensure!(
-            env::var_os("NOTIFY_SOCKET").is_none(),
-            "--confirm-date in a unit would confirm any date at every start: take it out, and see \
-             docs/runbooks/wrong-date.md"
-        );
+        // Refusing to start would silence a site that can at least answer marked.
+        if env::var_os("NOTIFY_SOCKET").is_some() {
+            note(
+                "warning: --confirm-date is ignored in a unit, where it would confirm any date at \
+                 every start: take it out, and see docs/runbooks/wrong-date.md",
+            );
+            return Ok(None);
+        }
         let date_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let uptime_ms = septet_server::uptime().as_millis() as u64;
         note(format_args!("confirming that it is {}", date(date_ms / 1000)));

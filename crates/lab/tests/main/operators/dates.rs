@@ -41,7 +41,11 @@ fn set_clocks(cluster: &Cluster, sites: impl IntoIterator<Item = Site>, ahead_s:
 
 /// Runs a site whose date follows [`set_clocks`] within a second.
 fn run_site(cluster: &Cluster, site: Site, command: &str) -> Running {
-    let mut command = Shell::of(cluster).at(site).command(&format!("{command} --refresh off"));
+    run_in(Shell::of(cluster).at(site), cluster, site, command)
+}
+
+fn run_in(shell: Shell, cluster: &Cluster, site: Site, command: &str) -> Running {
+    let mut command = shell.command(&format!("{command} --refresh off"));
     command.envs(faketime()).env("FAKETIME_TIMESTAMP_FILE", clock_file(cluster, site));
     command.env("FAKETIME_CACHE_DURATION", "1").stdout(Stdio::null()).stderr(Stdio::null());
     Running(command.spawn().unwrap())
@@ -173,7 +177,11 @@ fn after_a_long_stop_five_administrators_confirm_one_date_and_an_order_takes_it_
     wait_for_objection(&cluster, &ALL, Some(CannotVote::DateUnconfirmed));
     assert!(status(&cluster).contains("septet site run --confirm-date"), "{}", status(&cluster));
     let confirm = step(RUNBOOK, "site run");
-    shell.at(1).with("NOTIFY_SOCKET", "@systemd").fail(&confirm, "in a unit");
+    let replica = cluster.replica(7).unwrap();
+    drop(wardens.pop());
+    wait_until("its replica has ended", || !replica.is_alive());
+    wardens.push(run_in(shell.at(7).with("NOTIFY_SOCKET", "@systemd"), &cluster, 7, &confirm));
+    wait_for_objection(&cluster, &[7], Some(CannotVote::DateUnconfirmed));
 
     let mut restart_confirming = |site: Site| {
         let (index, replica) = (usize::from(site) - 1, cluster.replica(site).unwrap());
