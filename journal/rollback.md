@@ -60,8 +60,21 @@ A replica that has cut off more than f sites is left with no quorum, so no furth
 suspect the disk and begin a cold candidate, which would erase the history. An operator's cold recovery used to wait behind such a
 candidate, and now takes its place.
 
+## Before the fork
+
+The pauses missed the commonest restore. Sites that start from a snapshot over a day old seal nothing until their date is
+confirmed, so their seal is a prefix of the remembered history. Status advised the confirmation, which is what forks the
+history, and a restarted guard answered NXDOMAIN, marked, for a name that it had served.
+
+Comparing with the newest remembered seal would raise false alarms: one site may have stored it just before a loss of
+power, or a hostile site may have shown it alone. A seal that f + 1 sites have shown is no better, since f of them can take it
+back. So a client also remembers the highest version that n - f sites have shown. At least f + 1 honest sites have that on
+disk, and n - f sites below it prove a loss. Only seals over 30 s old count, because a guard's threads hear replies out of
+order. A guard passes on no marked answer below that version, whether or not enough sites are in reach for the alarm.
+
 ## What it misses
 
+- Before the fork, a restore of which fewer than n - f sites show their old seal.
 - A site whose `data/` is lost or wholly damaged has no history, and takes either.
 - A hostile site can pass on consensus certificates of the other history, if both have the same epoch. They change no stored
   version, but may hold up the log. This is not tested.

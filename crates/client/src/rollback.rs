@@ -3,26 +3,32 @@
 //! [`SealedPauses::agrees_with`] tells whether a site's seal is of the remembered history. One that
 //! is not proves a fork, since only the cluster can seal. Even so it takes f + 1 sites to raise the
 //! alarm, or a hostile site could replay a lost history for ever after operators have given it up.
+//!
+//! A restored cluster that has sealed nothing yet shows no fork, only old seals. So the file also
+//! holds the highest version that n - f sites have shown. At least f + 1 honest sites have stored
+//! that one, so no lag, lie or loss of power can make n - f sites show less.
 
-use crate::{Cluster, FileError};
+use crate::{Cluster, FileError, RECENT, trust::age};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{SealedPauses, Site};
 use septet_zone::{Claim, ZoneKey};
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     fmt, fs,
     io::{self, Write},
     path::{Path, PathBuf},
     sync::{Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard},
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 /// The file starts with a hash of the rest. Its context also names the format.
-const CHECKSUM_CONTEXT: &str = "septet remembered seal 1";
+const CHECKSUM_CONTEXT: &str = "septet remembered seal 2";
 
 /// What a client remembers of one cluster, and what each site has shown it last.
 pub struct RollbackDetector {
     threshold: usize,
+    quorum: usize,
     state: RwLock<State>,
     /// The file, and what it is known to hold.
     file: Option<(PathBuf, Mutex<Memory>)>,
@@ -39,11 +45,13 @@ struct State {
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Memory {
     newest: Option<SealedPauses>,
-    /// The seal of another history that f + 1 sites have shown. Accepting it makes it the newest.
+    /// The highest version of that history that a quorum of sites has shown.
+    stored_height: u64,
+    /// The seal that the sites showed at a rollback. Accepting it makes it the newest.
     rival: Option<SealedPauses>,
 }
 
-/// The finding that f + 1 sites serve a history which lacks the remembered version.
+/// The finding that f + 1 sites serve another history, or that n - f have gone back in this one.
 #[derive(Clone, Debug, PartialEq, serde::Serialize)]
 pub struct Rollback {
     /// The height of the remembered version. [`RollbackDetector::accept`] asks for it.
@@ -52,7 +60,7 @@ pub struct Rollback {
     pub lost_serial: u32,
     /// Its Unix time.
     pub lost_time_s: u32,
-    /// The sites that have shown the other history.
+    /// The sites that have shown that.
     pub sites: Vec<Site>,
 }
 
@@ -64,8 +72,9 @@ impl fmt::Display for Rollback {
             f,
             "The cluster was rolled back: the history at sites {sites:?} lacks the version that was \
              seen here before (height {lost_height}, serial {lost_serial}, sealed at {}), so saved \
-             updates may be missing. Keep every disk, and read docs/runbooks/rollback.md. To give \
-             up the lost history, run this command once with --accept-rollback {lost_height}.",
+             updates may be missing. Keep every disk, confirm no date, and read \
+             docs/runbooks/rollback.md. To give up the lost history, run this command once with \
+             --accept-rollback {lost_height}.",
             humantime::format_rfc3339_seconds(date)
         )
     }
@@ -74,7 +83,9 @@ impl fmt::Display for Rollback {
 impl RollbackDetector {
     /// One that remembers nothing once it is dropped.
     pub fn in_memory(cluster: &Cluster) -> Self {
-        Self { threshold: cluster.threshold(), state: RwLock::default(), file: None }
+        let threshold = cluster.threshold();
+        let quorum = cluster.replicas.len() + 1 - threshold;
+        Self { threshold, quorum, state: RwLock::default(), file: None }
     }
 
     /// Reads this cluster's file in `folder`. If that fails, the error is returned beside a
@@ -98,12 +109,17 @@ impl RollbackDetector {
             drop(state);
             let mut state = self.write();
             state.shown.insert(site, sealed);
-            state.reconsider(self.threshold);
+            state.reconsider(self.threshold, self.quorum);
         }
         agrees
     }
 
-    /// Present for as long as f + 1 sites show another history.
+    /// The highest version that a quorum of sites has shown, in this run or an earlier one.
+    pub fn stored_height(&self) -> u64 {
+        self.read().memory.stored_height
+    }
+
+    /// Present for as long as the sites show it.
     pub fn rollback(&self) -> Option<Rollback> {
         self.read().rollback.clone()
     }
@@ -112,11 +128,11 @@ impl RollbackDetector {
     /// changes, unless a rollback was found and `lost_height` is the one that it named.
     pub fn accept(&self, lost_height: u64) -> bool {
         let state = &mut *self.write();
-        let Memory { newest, rival } = &mut state.memory;
+        let Memory { newest, stored_height, rival } = &mut state.memory;
         let is_named = newest.as_ref().is_some_and(|newest| newest.height() == lost_height);
         let Some(rival) = rival.take_if(|_| is_named) else { return false };
-        *newest = Some(rival);
-        state.reconsider(self.threshold);
+        (*newest, *stored_height) = (Some(rival), 0);
+        state.reconsider(self.threshold, self.quorum);
         true
     }
 
@@ -142,26 +158,40 @@ impl RollbackDetector {
 }
 
 impl State {
-    fn reconsider(&mut self, threshold: usize) {
+    fn reconsider(&mut self, threshold: usize, quorum: usize) {
         let Self { memory, shown, rollback } = self;
+        if memory.newest.is_none() {
+            memory.newest = highest_confirmed(&shown.iter().collect(), threshold);
+        }
+        let Some(newest) = memory.newest.clone() else { return };
         let (same, other): (BTreeMap<_, _>, BTreeMap<_, _>) =
-            shown.iter().partition(|(_, sealed)| memory.agrees_with(sealed));
+            shown.iter().partition(|(_, sealed)| newest.agrees_with(sealed));
+        // A recent seal that is low is only a reply that another has overtaken.
+        let (mut behind, now) = (same.clone(), SystemTime::now());
+        behind.retain(|_, it| it.height() < memory.stored_height && age(&it.seal, now) > RECENT);
+        let lacking = [(other, threshold), (behind, quorum)].into_iter();
+        let finding = (lacking.filter(|(sites, needed)| sites.len() >= *needed))
+            .find_map(|(sites, _)| Some((highest_confirmed(&sites, threshold)?, sites)));
         *rollback = None;
-        let Some(newest) = &memory.newest else {
-            return memory.newest = highest_confirmed(&same, threshold);
-        };
-        if let Some(rival) = highest_confirmed(&other, threshold) {
+        if let Some((rival, sites)) = finding {
             let claim @ Claim { height: lost_height, serial: lost_serial, .. } = newest.seal.claim;
-            let sites = other.into_keys().copied().collect();
+            let sites = sites.into_keys().copied().collect();
             *rollback =
                 Some(Rollback { lost_height, lost_serial, lost_time_s: claim.time_s(), sites });
-            if memory.rival.as_ref().is_none_or(|known| !known.agrees_with(&rival)) {
+            // One seal from after the fork stands for the whole of the other history.
+            let stands = |it: &SealedPauses| it.agrees_with(&rival) && !it.agrees_with(&newest);
+            if !memory.rival.as_ref().is_some_and(stands) {
                 memory.rival = Some(rival);
             }
-        } else if let Some(next) = same.into_values().max_by_key(|sealed| sealed.height())
-            && next.height() > newest.height()
-        {
-            *memory = Memory { newest: Some(next.clone()), rival: None };
+            return;
+        }
+        let mut ranked: Vec<_> = same.into_values().collect();
+        ranked.sort_by_key(|sealed| Reverse(sealed.height()));
+        if let Some(&next) = ranked.first().filter(|next| next.height() > newest.height()) {
+            (memory.newest, memory.rival) = (Some(next.clone()), None);
+        }
+        if let Some(stored) = ranked.get(quorum - 1) {
+            memory.stored_height = memory.stored_height.max(stored.height());
         }
     }
 }

@@ -117,8 +117,8 @@ impl CannotVote {
             Self::WrongDate => "its clock is more than 10 s from the cluster's date, so check it",
             Self::DateUnconfirmed => {
                 "its date is more than a day after the last seal. Check its clock. If that is \
-                 right, start it once with `septet site run --confirm-date` (or `septet up \
-                 --confirm-date`): see docs/runbooks/wrong-date.md"
+                 right, and the sites were not restored from backups, start it once with `septet \
+                 site run --confirm-date` (or `septet up --confirm-date`): see docs/runbooks/wrong-date.md"
             }
             Self::DateBehindLog => {
                 "the log is more than a day ahead of its date. Check its clock. If that is right, \

@@ -66,7 +66,7 @@ impl Core {
             return Err(Lie::OldSeal);
         }
         if marked || seal.is_some_and(|seal| age(seal, SystemTime::now()) > self.max_age()) {
-            let proof = proof.filter(|_| !is_low);
+            let proof = proof.filter(|_| !is_low && word.height >= self.rollbacks.stored_height());
             return excused(Excuse::Stale, Some(Testimony { word: None, proof }));
         }
         self.sites.set_height(heard.site, word.height);

@@ -70,6 +70,7 @@ struct Core {
     verifier: Verifier,
     sites: Sites,
     /// The highest version passed on. A query that arrives afterwards gets none below it.
+    /// It starts at the remembered version that a quorum had stored.
     floor: AtomicU64,
     gateway: Gateway,
     tsig_key: Option<TsigKey>,
@@ -134,7 +135,7 @@ impl Guard {
             mode,
             verifier: Verifier::new(trust.origin.clone(), trust.key),
             sites: Sites::new(&cluster),
-            floor: AtomicU64::new(0),
+            floor: AtomicU64::new(rollbacks.stored_height()),
             gateway: Gateway::new(&cluster, &trust, key, tsig_key.is_some()),
             tsig_key,
             trust,
@@ -180,7 +181,7 @@ impl Guard {
         self.core.sites.numbers().filter(everywhere).collect()
     }
 
-    /// Present while the sites serve another history than the one that this guard remembers.
+    /// Present while the sites lack the history that this guard remembers.
     pub fn rollback(&self) -> Option<Rollback> {
         self.core.rollbacks.rollback()
     }

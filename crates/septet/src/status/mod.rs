@@ -6,7 +6,7 @@ pub mod summary;
 
 use crate::process::{note, now_s, say};
 use anyhow::{Result, ensure};
-use septet_client::Cluster;
+use septet_client::{Cluster, Rollback};
 use septet_ledger::{SealedPauses, Site};
 use std::{path::PathBuf, process::ExitCode, thread};
 use summary::{Health, Summary};
@@ -42,8 +42,8 @@ pub fn run(options: Options) -> Result<ExitCode> {
         let seals = scope.spawn(|| septet_client::seals(&cluster));
         (septet_client::status(&cluster), seals.join().unwrap_or_default())
     });
-    let mut summary = Summary::new(&cluster, &reports, now_s);
-    check_for_rollback(&options.rollback, &cluster, seals, &mut summary);
+    let (rollback, remarks) = check_for_rollback(&options.rollback, &cluster, seals);
+    let summary = Summary::new(&cluster, &reports, now_s, rollback, remarks);
     if !options.json {
         say(&summary);
         return Ok((summary.health as u8).into());
@@ -54,28 +54,23 @@ pub fn run(options: Options) -> Result<ExitCode> {
 }
 
 /// Compares the sites' seals with the one that an earlier run remembered, and remembers the newest.
+/// Also gives what there is to say about that memory itself.
 fn check_for_rollback(
     options: &crate::rollback::Options,
     cluster: &Cluster,
     seals: Vec<(Site, SealedPauses)>,
-    summary: &mut Summary,
-) {
+) -> (Option<Rollback>, Vec<(Health, String)>) {
     let (detector, opened) = options.open(cluster);
     for (site, sealed) in seals {
         detector.observe(site, sealed);
     }
-    if let Some(outcome) = options.accept(&detector) {
-        summary.put_first(Health::Ok, outcome);
-    }
+    let mut remarks = Vec::from_iter(options.accept(&detector).map(|text| (Health::Ok, text)));
     // A monitor's user often has no home to write to, and that is no fault of the cluster.
     let saved = detector.save();
     let health = if saved.is_ok() || options.is_chosen() { Health::Warning } else { Health::Ok };
     if let Err(error) = saved.map_err(Into::into).and(opened) {
         let advice = "Check that file, or choose another folder with --state-dir.";
-        summary.put_first(health, format!("A rollback could be missed: {error}. {advice}"));
+        remarks.insert(0, (health, format!("A rollback could be missed: {error}. {advice}")));
     }
-    summary.rollback = detector.rollback();
-    if let Some(rollback) = &summary.rollback {
-        summary.put_first(Health::Critical, rollback.to_string());
-    }
+    (detector.rollback(), remarks)
 }

@@ -116,8 +116,15 @@ impl Witnesses<'_> {
 }
 
 impl Summary {
-    /// Weighs `reports`, which are in the order of the cluster's replicas.
-    pub fn new(cluster: &Cluster, reports: &[Option<Status>], now_s: u64) -> Self {
+    /// Weighs `reports`, which are in the order of the cluster's replicas. The advice begins with
+    /// `rollback` and `remarks`, which come from this machine's memory of the cluster.
+    pub fn new(
+        cluster: &Cluster,
+        reports: &[Option<Status>],
+        now_s: u64,
+        rollback: Option<Rollback>,
+        remarks: Vec<(Health, String)>,
+    ) -> Self {
         let sites = || cluster.replicas.iter().zip(reports.iter().map(Option::as_ref));
         let witnesses = Witnesses {
             reports: sites().filter_map(|(entry, report)| Some((entry.id, report?))).collect(),
@@ -138,7 +145,7 @@ impl Summary {
             renewal_percent: witnesses
                 .reached(|report| Some((100.0 * report.renewal?) as u8))
                 .map(|percent| percent.min(99)),
-            rollback: None,
+            rollback,
             frozen: witnesses.reached(|report| Some(report.frozen)) == Some(true),
             log_ahead_s: witnesses.dates.log_ahead_s,
             faults_to_spare: cluster.threshold() as i64 - 1 - faults as i64,
@@ -146,16 +153,11 @@ impl Summary {
             advice: Vec::new(),
             now_s,
         };
-        let findings = summary.findings(&witnesses);
+        let alarm = summary.rollback.iter().map(|it| (Health::Critical, it.to_string()));
+        let findings: Vec<_> = alarm.chain(remarks).chain(summary.findings(&witnesses)).collect();
         summary.health = findings.iter().map(|(health, _)| *health).max().unwrap_or(Health::Ok);
         summary.advice = findings.into_iter().map(|(_, advice)| advice).collect();
         summary
-    }
-
-    /// Adds a finding that matters more than those so far.
-    pub fn put_first(&mut self, health: Health, advice: String) {
-        self.health = self.health.max(health);
-        self.advice.insert(0, advice);
     }
 
     fn findings(&self, witnesses: &Witnesses) -> Vec<(Health, String)> {
@@ -183,7 +185,8 @@ impl Summary {
             (stands_still && self.faults_to_spare >= 0)
                 .then(|| (Health::Critical, standstill.into())),
             replacing.map(|advice| (Health::Warning, advice)),
-            (self.faults_to_spare < 0).then(|| (Health::Critical, too_many.into())),
+            (self.faults_to_spare < 0 && self.rollback.is_none())
+                .then(|| (Health::Critical, too_many.into())),
             self.expiry(witnesses),
             self.frozen.then(|| (Health::Warning, frozen.into())),
         ];
@@ -292,6 +295,13 @@ impl Row {
             State::Down => format!(
                 "is down: read its site.log, then start its warden or run `septet site start {id}`"
             ),
+            // A confirmed date would let the restored sites seal, which forks the history.
+            State::Up(_)
+                if self.cannot_vote == Some(CannotVote::DateUnconfirmed)
+                    && summary.rollback.is_some() =>
+            {
+                "waits for its date to be confirmed: leave it so until a history is chosen".into()
+            }
             // Such a site may well be cut off too, but this is the cause.
             State::Up(state)
                 if let Some(reason) = self.cannot_vote

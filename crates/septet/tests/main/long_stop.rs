@@ -9,13 +9,16 @@ fn found_long_ago(machine: &Machine, options: &str, delegations: usize) {
     let mut zone = "$TTL 60\n@ SOA ns.example. a.example. 1 1 1 1 1\n@ NS ns.example.\n".to_owned();
     zone.extend((0..delegations).map(|k| format!("d{k} NS ns.example.\n")));
     machine.write("zone", &zone);
-    let line = format!("up --zone zone --origin quill. {options}");
+    run_long_ago(machine, &format!("--zone zone --origin quill. {options}")).stop(Signal::SIGTERM);
+}
+
+fn run_long_ago(machine: &Machine, options: &str) -> Running {
     let library = machine.shell("ls /usr/lib/*/faketime/libfaketimeMT.so.1");
     let past =
         format!("env LD_PRELOAD={} FAKETIME=-30d FAKETIME_DONT_FAKE_MONOTONIC=1", library.trim());
-    let mut up = machine.spawn_under(&past, &line);
+    let up = machine.spawn_under(&past, &format!("up {options}"));
     wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
-    up.stop(Signal::SIGTERM);
+    up
 }
 
 fn start(machine: &Machine, site: u8) -> Running {
@@ -78,4 +81,38 @@ fn a_site_that_was_away_sends_no_expired_signature_while_it_catches_up() {
         assert!(is_new || !reply.contains("RRSIG"), "{reply}");
         is_new.then_some(())
     });
+}
+
+#[test]
+fn sites_that_were_restored_from_an_old_snapshot_are_not_told_to_confirm_the_date() {
+    let (machine, ports) = (Machine::new(), Ports::claim());
+    let options = format!("--dir c --sites 4 --refresh off --port {}", ports.base);
+    found_long_ago(&machine, &options, 1);
+    machine.shell("cp -a c snapshot");
+    let mut up = run_long_ago(&machine, &options);
+    let heights = || {
+        let rows = status(&machine)["replicas"].take();
+        Vec::from_iter(rows.as_array().unwrap().iter().map(|row| row["height"].as_u64()))
+    };
+    let later = heights().into_iter().flatten().max().map(|height| height + 3);
+    wait_for("later versions", || heights().iter().all(|height| *height > later).then_some(()));
+    up.stop(Signal::SIGTERM);
+
+    let advice_once_all_wait = || {
+        let run = |site| format!("site run --quiet --dir c/site-{site} --refresh off");
+        let mut sites = [1, 2, 3, 4].map(|site| machine.spawn(&run(site)));
+        let advice = wait_for("all sites to ask for their date", || {
+            let status = machine.run("status --cluster c/cluster.json --json", "").stdout;
+            (status.matches("date-unconfirmed").count() == 4).then_some(status)
+        });
+        for site in &mut sites {
+            site.stop(Signal::SIGTERM);
+        }
+        advice
+    };
+    let stopped = advice_once_all_wait();
+    assert!(stopped.contains("--confirm-date") && !stopped.contains("rolled back"), "{stopped}");
+    machine.shell("rm -r c; mv snapshot c");
+    let restored = advice_once_all_wait();
+    assert!(restored.contains("rolled back") && !restored.contains("--confirm-date"), "{restored}");
 }

@@ -27,6 +27,12 @@ fn detector(stage: &Stage, folder: &Path) -> RollbackDetector {
     detector
 }
 
+/// A version of the first history, at a site that has sealed nothing for a long time.
+fn stopped(height: u64) -> View {
+    let version = version_with(height, height, &FIRST, |claim| claim.time_ms -= 2 * 86_400_000);
+    View { fallback: Some(version.into()), ..View::default() }
+}
+
 async fn guard(stage: &Stage, detector: RollbackDetector) -> Guard {
     let guard = start_guard(stage.ports().collect(), Mode::Fresh, detector);
     guard.ready().await;
@@ -75,4 +81,37 @@ async fn pauses_that_the_seal_does_not_cover_are_a_lie() {
     stage.show(1, leased(Served { pauses, ..version(10, 10) }));
     let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
     until("the lie is counted", async || guard.lies(1, Lie::BadProof) > 0).await;
+}
+
+#[tokio::test]
+async fn a_restored_cluster_that_has_sealed_nothing_is_found_and_lagging_sites_are_not() {
+    let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
+    let restart = async || guard(&stage, detector(&stage, folder.path())).await;
+    drop(restart().await);
+
+    // Two sites lag and two lie. Their version is not passed on even if no other is in reach.
+    (1..=4).for_each(|site| stage.show(site, stopped(5)));
+    (5..=7).for_each(|site| stage.show(site, View::default()));
+    let guard = restart().await;
+    assert_eq!((guard.rollback(), ink(&guard).await), (None, Failed));
+
+    stage.show(5, stopped(5));
+    until("the rollback is found", async || guard.rollback().is_some()).await;
+    drop(guard);
+    let accepting = detector(&stage, folder.path());
+    assert!(accepting.accept(10));
+    let guard = self::guard(&stage, accepting).await;
+    assert_eq!((guard.rollback(), ink(&guard).await), (None, Marked(5)));
+}
+
+#[tokio::test]
+async fn a_seal_that_few_sites_had_stored_at_a_loss_of_power_is_not_missed() {
+    let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
+    (1..=4).for_each(|site| stage.show(site, leased(version(11, 11))));
+    drop(guard(&stage, detector(&stage, folder.path())).await);
+    // Two of those four stay down, and the other two are hostile.
+    (1..=2).for_each(|site| stage.show(site, View::default()));
+    (3..=7).for_each(|site| stage.show(site, stopped(10)));
+    let guard = guard(&stage, detector(&stage, folder.path())).await;
+    assert_eq!((guard.rollback(), ink(&guard).await), (None, Marked(10)));
 }
