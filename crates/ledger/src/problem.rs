@@ -47,6 +47,8 @@ pub enum ProblemKind {
     ForeignTicket,
     /// The replica has stored no new version for some time, though even an idle zone has them.
     Stalled,
+    /// The site's incarnation has lost its votes or its secrets. Only a quorum can admit a new one.
+    Unfit,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -64,6 +66,7 @@ impl ProblemKind {
         Self::KeysReused,
         Self::ForeignTicket,
         Self::Stalled,
+        Self::Unfit,
         Self::Other,
     ];
 }

@@ -10,6 +10,9 @@ use septet_ledger::{Cluster, Roster, Site, SiteCard};
 use std::{collections::BTreeSet, net::TcpStream, time::Duration};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Its candidate listens on the peer ports like any replica, and no survivor can tell them apart.
+const IF_UNFIT: &str = "A site that `septet status` calls unfit counts as running until its warden \
+                        is stopped: see docs/runbooks/unfit-sites.md";
 
 /// The sites that a survivor's administrator has given up.
 #[derive(Debug, clap::Args)]
@@ -50,11 +53,11 @@ pub fn check_withdrawal(
     let alive: Vec<_> = running.iter().copied().filter(|site| !hostile.contains(site)).collect();
     ensure!(
         alive.len() + 1 < cluster.quorum(),
-        "the cluster is alive: sites {} run, and with this one they are a quorum",
+        "the cluster is alive: sites {} run, and with this one they are a quorum. {IF_UNFIT}",
         list(&alive)
     );
     if let Some(site) = lost.iter().find(|site| running.contains(site)) {
-        anyhow::bail!("site {site} is not lost: its replica is running");
+        anyhow::bail!("site {site} is not lost: its replica is running. {IF_UNFIT}");
     }
     let is_silent = |site: &Site| !running.contains(site) && !given_up.contains(site);
     let silent: Vec<_> = others.iter().map(|card| card.id).filter(is_silent).collect();

@@ -4,7 +4,7 @@
 //! so that liars alone can neither hide a fault nor frame an honest site.
 
 use super::dates::Dates;
-use crate::text::printable;
+use crate::text::{list, printable};
 use septet_client::{Cluster, ReplicaEntry, Rollback};
 use septet_ledger::{CannotVote, Phase, Problem, ProblemKind, Site, Status};
 use serde::Serialize;
@@ -181,12 +181,22 @@ impl Summary {
             |report: &Status| report.problems.iter().any(|it| it.kind == ProblemKind::Stalled);
         let stands_still = witnesses.reached(|report| Some(is_stalled(report))) == Some(true);
         let standstill = "The log stands still, and no update is being saved: read each site.log.";
+        let unfit: Vec<_> =
+            self.replicas.iter().filter(|row| row.is_unfit()).map(|row| row.id).collect();
+        let too_many = match self.is_stuck(witnesses.threshold) {
+            true => Some(format!(
+                "Sites {} have lost their votes or secrets, and the others are too few to admit \
+                 new incarnations, so waiting will not help. Put those sites' own folders back, \
+                 and no backup: see docs/runbooks/unfit-sites.md.",
+                list(&unfit)
+            )),
+            false => (self.faults_to_spare < 0 && self.rollback.is_none()).then(|| too_many.into()),
+        };
         let of_zone = [
             (stands_still && self.faults_to_spare >= 0)
                 .then(|| (Health::Critical, standstill.into())),
             replacing.map(|advice| (Health::Warning, advice)),
-            (self.faults_to_spare < 0 && self.rollback.is_none())
-                .then(|| (Health::Critical, too_many.into())),
+            too_many.map(|advice| (Health::Critical, advice)),
             self.expiry(witnesses),
             self.frozen.then(|| (Health::Warning, frozen.into())),
         ];
@@ -221,10 +231,16 @@ impl Summary {
         Some((health, advice))
     }
 
-    /// Rule: a rescue cannot be undone, so it is named only while more than f sites do not answer
-    /// at all. A site that answers has its disk or can fetch one, and waiting will do.
+    /// Whether so many sites are unfit that the rest can never be a quorum.
+    fn is_stuck(&self, threshold: usize) -> bool {
+        self.replicas.iter().filter(|row| row.is_unfit()).count() >= threshold
+    }
+
+    /// Rule: a rescue cannot be undone, so it is named only while more than f sites are unfit or do
+    /// not answer at all. Any other site still has its vote, and waiting will do.
     fn last_resort(&self, witnesses: &Witnesses) -> Option<(Health, String)> {
-        let is_gone = |row: &&Row| row.state == State::Down && !row.unheard_by.is_empty();
+        let is_gone =
+            |row: &&Row| row.is_unfit() || (row.state == State::Down && !row.unheard_by.is_empty());
         let advice = format!(
             "Only if {} or more sites have lost their disks for good, see \
              docs/runbooks/renew-signatures.md. That ends this cluster, and cannot be undone.",
@@ -270,10 +286,16 @@ impl Row {
         }
     }
 
+    fn is_unfit(&self) -> bool {
+        self.is_faulty && self.problems.iter().any(|problem| problem.kind == ProblemKind::Unfit)
+    }
+
     /// One line of advice for each kind of problem that the site reports.
     fn problem_findings(&self) -> impl Iterator<Item = Option<(Health, String)>> {
-        // At a faulty site a standstill is a symptom, and its line names the cause.
-        let is_news = |kind: &&ProblemKind| **kind != ProblemKind::Stalled || !self.is_faulty;
+        // A faulty site's own line covers these, or names their cause.
+        let is_news = |kind: &&ProblemKind| {
+            !self.is_faulty || !matches!(kind, ProblemKind::Stalled | ProblemKind::Unfit)
+        };
         ProblemKind::ALL.iter().filter(is_news).map(|&kind| {
             let is_reported = self.problems.iter().any(|problem| problem.kind == kind);
             is_reported.then(|| (Health::Warning, format!("Site {} {}.", self.id, advice_on(kind))))
@@ -289,6 +311,10 @@ impl Row {
                 "was caught lying: keep its site.log, then run `septet site recover {id} --cold` \
                  there. If its next incarnation lies too, see docs/runbooks/replace-a-site.md"
             ),
+            _ if self.is_unfit() && summary.is_stuck(threshold) => {
+                "has lost its votes or secrets: stop its warden, and put its own folder back".into()
+            }
+            _ if self.is_unfit() => advice_on(ProblemKind::Unfit).into(),
             State::Down if self.unheard_by.is_empty() && summary.faults_to_spare >= 0 => {
                 "does not answer, though no peer misses it: check its HTTP port".into()
             }
@@ -349,6 +375,9 @@ fn advice_on(kind: ProblemKind) -> &'static str {
              is stolen, so see docs/runbooks/replace-a-site.md"
         }
         ProblemKind::Stalled => "stores no new versions: if others do, check its disk and links",
+        ProblemKind::Unfit => {
+            "has lost its votes or secrets: a new incarnation takes over once the others are a quorum"
+        }
         ProblemKind::Other => "reports a problem: read its site.log",
     }
 }

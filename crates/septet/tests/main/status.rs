@@ -157,3 +157,18 @@ fn a_report_cannot_write_to_the_terminal() {
     let screen = with(1, |report| report.recovery = Some(text.clone())).to_string();
     assert!(!screen.contains('\x1b') && !screen.contains("\nOK") && screen.len() < 2_000);
 }
+
+#[test]
+fn waiting_is_advised_for_two_unfit_sites_and_not_for_three() {
+    let unfit = |report: &mut Status| {
+        report.cannot_vote = Some(CannotVote::NotInRoster);
+        report.problems = vec![Problem { kind: ProblemKind::Unfit, text: String::new() }];
+    };
+    let two = with(2, unfit).to_string();
+    assert!(two.contains("a new incarnation takes over") && !two.contains("runbooks/"), "{two}");
+    let three = with(3, unfit);
+    assert!(three.advice[0].contains("Put those sites' own folders back"), "{three}");
+    assert!(three.advice.last().unwrap().contains("cannot be undone"), "{three}");
+    let screen = three.to_string();
+    assert!(!screen.contains("so wait for") && !screen.contains("Waiting loses"), "{screen}");
+}

@@ -147,7 +147,7 @@ struct Warden {
     reserve: Reserve,
     tickets: TicketWatch,
     /// Why the active incarnation cannot run, until a replica takes part in consensus again.
-    unfit: Option<Problem>,
+    unfit: Option<(u64, Problem)>,
     /// Operators who wait for a recovery, each for an incarnation above the number.
     calls: Vec<(u64, Call)>,
     shown_at: Instant,
@@ -391,7 +391,7 @@ impl Warden {
         warn!("site {site}, incarnation {number}: {what}{}", fate.unwrap_or_default());
         if is_active && exit == Exit::Unfit {
             let text = format!("incarnation {number} cannot run: {what}");
-            self.unfit = Some(Problem { kind: ProblemKind::DamagedFile, text });
+            self.unfit = Some((number, Problem { kind: ProblemKind::Unfit, text }));
         }
         if exit == Exit::Failed && self.machine.stage().is_some() {
             self.events.push_back(Event::CannotStart(self.folder.is_unusable()));
@@ -459,7 +459,9 @@ impl Warden {
             text: format!("incarnation {} should have been replaced by now", self.machine.active()),
         });
         let of_files = self.releases.problems().chain(self.cleaner.problem());
-        of_files.chain(self.unfit.clone()).chain(overdue).chain(self.tickets.problem()).collect()
+        let unfit = self.unfit.clone().filter(|(number, _)| *number == self.machine.active());
+        let unfit = unfit.map(|(_, problem)| problem);
+        of_files.chain(unfit).chain(overdue).chain(self.tickets.problem()).collect()
     }
 
     /// What the recovery is doing, and which fraction of that is done.

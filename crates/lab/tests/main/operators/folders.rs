@@ -94,6 +94,49 @@ fn a_site_withdraws_only_from_a_cluster_that_cannot_come_back() {
     wait_until("an update is saved", || cluster.update("r1", &add("after")).status.success());
 }
 
+/// docs/runbooks/unfit-sites.md, for more sites than the cluster can replace.
+#[test]
+fn unfit_sites_get_their_own_folders_back_or_else_the_others_withdraw() {
+    let mut cluster = cluster();
+    let shell = Shell::of(&cluster);
+    cluster.terminate();
+    let run = |site| shell.spawn(&format!("site run --dir site-{site} --refresh off"));
+    let run_without_data = |site| {
+        let data = cluster.site_dir(site).join("data");
+        fs::rename(&data, cluster.dir().join(format!("data-{site}"))).unwrap();
+        fs::create_dir(data).unwrap();
+        run(site)
+    };
+    let wait_until_stuck = || {
+        wait_until("status says that waiting will not help", || {
+            let (_, status) = shell.run("status --state-dir seen --cluster cluster.json");
+            status.contains("unfit-sites.md") && status.contains("renew-signatures.md")
+        })
+    };
+    let (first, second) = (run(1), run(2));
+    let unfit = [3, 4].map(run_without_data);
+    wait_until_stuck();
+    drop(unfit);
+    let mended = [3, 4].map(|site| {
+        let data = cluster.site_dir(site).join("data");
+        fs::rename(&data, cluster.dir().join(format!("aside-{site}"))).unwrap();
+        fs::rename(cluster.dir().join(format!("data-{site}")), data).unwrap();
+        run(site)
+    });
+    wait_until("an update is saved", || cluster.update("r1", &add("after")).status.success());
+    shell.wait_until_all_serve("cluster.json");
+
+    drop(mended);
+    let unfit = [3, 4].map(run_without_data);
+    wait_until_stuck();
+    drop(first);
+    shell.at(1).fail(WITHDRAW, "until its warden is stopped");
+    drop(unfit);
+    shell.at(1).succeed(WITHDRAW);
+    drop(second);
+    shell.at(2).succeed(WITHDRAW);
+}
+
 #[test]
 fn what_a_replica_left_cannot_lead_a_withdrawal_to_other_files() {
     let mut cluster = cluster();
