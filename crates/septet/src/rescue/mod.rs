@@ -96,6 +96,9 @@ pub enum Command {
         /// Where to write the dealing
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        /// Give up the cluster that this site dealt to before, and every update that it has saved
+        #[arg(long)]
+        abandon: bool,
     },
     /// Write the new cluster's genesis file from the survivors' dealings
     Found {
@@ -152,7 +155,9 @@ pub fn run(command: Command) -> Result<()> {
         Command::ProposeFounding { at, cards, operators, terms } => {
             refound::propose(&survivor(at)?, &cards, &operators, &terms)
         }
-        Command::Deal { at, file, out } => refound::deal(&survivor(at)?, &file, &out),
+        Command::Deal { at, file, out, abandon } => {
+            refound::deal(&survivor(at)?, &file, &out, abandon)
+        }
         Command::Found { dealings, out } => refound::found(&dealings, &out),
         Command::Join { at, genesis, estate } => refound::join(&at.dir, &genesis, &estate),
         Command::Erase { at, genesis, .. } => erase(&at.dir, &genesis),

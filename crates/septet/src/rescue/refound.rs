@@ -66,7 +66,7 @@ pub fn propose(
         .propose(&survivor.cluster, Action::Refound { estate: estate.id(), step, sites, operators })
 }
 
-pub fn deal(survivor: &Survivor, file: &Path, out: &Path) -> Result<()> {
+pub fn deal(survivor: &Survivor, file: &Path, out: &Path, abandon: bool) -> Result<()> {
     paths::ensure_free(out)?;
     let (proposal, estate) = survivor.approved(file)?;
     let Action::Refound { step, sites, operators, .. } = &proposal.action else {
@@ -81,7 +81,7 @@ pub fn deal(survivor: &Survivor, file: &Path, out: &Path) -> Result<()> {
     let resharing = draft.first_resharing().context("a draft has a heritage")?;
     let dealing = resharing.deal(me, Some(&share), &mut UnwrapErr(SysRng))?;
     heritage(&mut draft)?.dealings.push((me, dealing));
-    survivor.take_step(*step, &proposal, sites)?;
+    survivor.take_step(*step, &proposal, sites, abandon)?;
     files::write_json(out, &draft)?;
     say(format_args!("site {me} has dealt: send {} to whoever runs `rescue found`", out.display()));
     Ok(())

@@ -63,7 +63,7 @@ pub fn run(survivor: &Survivor, file: &Path) -> Result<()> {
     let (share, folder) = (survivor.share(&estate)?, survivor.path("signatures"));
     files::create_private_dir(&folder)?;
     let _lock = files::Lock::take(&folder, "a renewal is already running here")?;
-    survivor.take_step(*step, &proposal, &[])?;
+    survivor.take_step(*step, &proposal, &[], false)?;
 
     note("waiting for the other signers");
     let mesh = Mesh::join(me, (survivor.config.peer_listen, port).into(), &signers, proposal.id())?;

@@ -140,8 +140,14 @@ impl Survivor {
 
     /// Notes, before the share is used, that it is used for `proposal`. Steps only rise, so no
     /// serial or height stands for two versions. Once there may be a successor, they are its own.
-    /// `deals_to` is empty for a renewal.
-    pub fn take_step(&self, step: u32, proposal: &Proposal, deals_to: &[SiteCard]) -> Result<()> {
+    /// `deals_to` is empty for a renewal. `abandon` gives up the successor of an earlier dealing.
+    pub fn take_step(
+        &self,
+        step: u32,
+        proposal: &Proposal,
+        deals_to: &[SiteCard],
+        abandon: bool,
+    ) -> Result<()> {
         let (used, proposal) = (self.used()?, hex::encode(proposal.id()));
         ensure!(
             !deals_to.is_empty() || used.dealt_to.is_empty(),
@@ -156,6 +162,11 @@ impl Survivor {
                 safety::running(&used.dealt_to).len() < self.cluster.quorum(),
                 "the cluster that this site dealt to before is running, and a second one would \
                  lack what that has saved"
+            );
+            ensure!(
+                abandon || used.dealt_to.is_empty(),
+                "this site has dealt to another cluster, which may have saved updates even though \
+                 it does not answer: start that one, or give it up with --abandon"
             );
         }
         let used = Used { step, proposal, dealt_to: deals_to.to_vec() };

@@ -4,6 +4,7 @@ use super::*;
 use septet_client::{Client, Outcome, RegistrarKey, SignedUpdate, script};
 use septet_lab::{cluster::PATIENCE, dns, zone::Zone};
 use std::{
+    net::TcpStream,
     thread,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
@@ -193,6 +194,16 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     ["o1", "o2"].iter().for_each(|operator| shell.approve(&second(&approve), operator));
     shell.approve_for_sites(&second(&approve), &SURVIVORS);
     shell.at(5).fail(&second(&deal), "dealt to before is running");
+    let abandon = second(&deal) + " --abandon";
+    shell.at(5).fail(&abandon, "dealt to before is running");
+    wardens.drain(4..);
+    let listens =
+        |site: &septet_client::ReplicaEntry| TcpStream::connect(site.http_address()).is_ok();
+    wait_until("three sites have ended", || !new.replicas[4..].iter().any(listens));
+    shell.at(5).fail(&second(&deal), "give it up with --abandon");
+    shell.at(5).succeed(&abandon);
+    wardens.extend((5..=7).map(|k| shell.spawn(&format!("site run --dir new-{k} --refresh off"))));
+    shell.wait_until_all_serve("new-cluster.json");
     for site in SURVIVORS {
         shell.at(site).succeed(&step(REFOUND, "rescue erase"));
         shell.at(site).fail("rescue deal --dir $DIR founding.json --out again", "secrets");
