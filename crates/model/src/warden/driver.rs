@@ -98,7 +98,7 @@ impl<'a> Driver<'a> {
     pub fn start_warden(&mut self) {
         self.site.machine = Machine::new(self.scenario.policy, self.site.disk.folders());
         self.site.is_stopped = false;
-        self.send(Event::DiskFails(self.site.disk.fails));
+        self.send(Event::CannotStart(self.site.disk.fails));
         self.send(Event::Start);
     }
 

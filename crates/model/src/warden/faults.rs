@@ -141,7 +141,7 @@ impl Driver<'_> {
 
     pub fn set_disk_fails(&mut self, fails: bool) {
         self.site.disk.fails = fails;
-        self.send(Event::DiskFails(fails));
+        self.send(Event::CannotStart(fails));
     }
 
     pub fn set_conduct(&mut self, number: u64, conduct: Conduct) {
