@@ -62,6 +62,10 @@ pub enum Report {
     Established,
     /// It has read its vote journal, and has added to it.
     Voting,
+    /// Its files are gone. It stays, because its memory may hold the only copy of the zone.
+    FilesLost,
+    /// It ends, because the disk has no room for its copy of the zone.
+    NoRoom,
     /// Its disk does not let it go on as this incarnation. It ends, and says why.
     Unfit,
 }

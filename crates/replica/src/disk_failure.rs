@@ -4,9 +4,13 @@
 //! All stages stop, as in a crash, and only a restart lets the replica vote again. But a restart
 //! cannot succeed until the disk works, and each one leaves queries unanswered while the zone
 //! loads. So the process stays, answers marked, and ends only when a probe of the disk passes.
+//!
+//! Meanwhile it serves transfers. If the files of all sites were deleted, that is how their
+//! successors get the zone back onto a disk.
 
 use crate::{Replica, Runtime, Unfit, fitness::OrUnfit, served::served, shared::Shared, store};
 use commonware_macros::select;
+use commonware_runtime::Handle;
 use septet_ledger::{CannotVote, ProblemKind};
 use septet_server::View;
 use std::time::Duration;
@@ -17,22 +21,49 @@ const STANDSTILL: Duration = Duration::from_secs(8);
 const HUNG_FLUSH: Duration = Duration::from_secs(3);
 
 impl Replica {
-    /// Returns once the disk takes writes: at once, if `failure` had another cause.
+    /// Returns once the disk takes writes: at once, if `failure` had another cause. It never
+    /// returns while the replica is in force and its files are gone.
     pub(crate) async fn wait_for_disk(&self, ctx: &impl Runtime, failure: &anyhow::Error) {
-        let shared = &self.shared;
+        let (shared, mut transfers) = (&self.shared, None);
         loop {
             self.answer_marked();
-            match self.probe(ctx).await {
-                Err(error) if !error.is::<Unfit>() => {}
-                _ => return,
-            }
-            if shared.disk_fault.get() != Some(CannotVote::DiskFailing) {
+            let has_lost_files = shared.stored.get().is_some() && store::is_gone(ctx).await;
+            let has_no_room_to_start =
+                shared.stored.get().is_none() && failure.is::<store::NoRoom>();
+            let (fault, kind, text) = if has_lost_files && shared.is_in_force() {
+                let text = "its data folder is missing or empty, so its version is in memory only: \
+                            do not stop it before a new incarnation has stored that";
+                (CannotVote::LostVersions, ProblemKind::DamagedFile, text.into())
+            } else if has_lost_files || failure.is::<Unfit>() || has_no_room_to_start {
+                return;
+            } else if self.probe(ctx).await.is_err_and(|error| !error.is::<Unfit>()) {
                 let text = format!("{failure:#}; it answers marked until the disk takes writes");
-                shared.problems.raise(ProblemKind::DiskFull, text);
-                shared.disk_fault.set(Some(CannotVote::DiskFailing));
+                (CannotVote::DiskFailing, ProblemKind::DiskFull, text)
+            } else {
+                return;
+            };
+            if shared.disk_fault.get() != Some(fault) {
+                shared.problems.clear(ProblemKind::DiskFull);
+                shared.problems.raise(kind, text);
+                shared.disk_fault.set(Some(fault));
+                shared.has_lost_files.set(has_lost_files);
             }
+            transfers.get_or_insert_with(|| self.serve_transfers(ctx));
             ctx.sleep(PROBE_INTERVAL).await;
         }
+    }
+
+    /// Lets the peers fetch its version, which may be on no disk.
+    fn serve_transfers(&self, ctx: &impl Runtime) -> Handle<()> {
+        let (server, listen) = (self.server.clone(), self.listen);
+        // The pipeline may have been aborted before it had added its last version.
+        self.shared.sealed.get().inspect(|version| server.history.push_version(version));
+        ctx.child("transfers").spawn(move |ctx| async move {
+            // The aborted stage may still hold the port.
+            while server.clone().run(ctx.child("serve"), listen).await.is_err() {
+                ctx.sleep(PROBE_INTERVAL).await;
+            }
+        })
     }
 
     /// The stage that publishes views has been aborted, but may have been publishing just then.

@@ -63,7 +63,7 @@ pub use lane::Lane;
 pub use links::Peer;
 pub use replica::{Config, Replica};
 pub use served::served;
-pub use store::{DataFolder, ReadOnlyFile, StoreLimits, store_imported, stored_version};
+pub use store::{DataFolder, ReadOnlyFile, Room, StoreLimits, store_imported, stored_version};
 pub use timing::Timing;
 
 /// What replicas send each other, in borsh. Only a [`Conduct`] has use for it.

@@ -1,7 +1,7 @@
 //! Puts the stages together.
 
 use crate::{
-    Conduct, Date, Runtime, Unfit,
+    Conduct, Date, Runtime,
     budget::Budgets,
     clock::{self, Clocked},
     fitness::OrUnfit,
@@ -16,7 +16,7 @@ use crate::{
     secrets::{Keyring, Vault},
     shared::{Head, Shared},
     sign::Signer,
-    store::{self, DataFolder, Found, Loader, Store, StoreLimits},
+    store::{self, DataFolder, Found, Loader, Room, Store, StoreLimits},
     timing::{Timing, as_ms},
     transfer::{History, fetch, follow::Follower, serve},
     watched::Watched,
@@ -67,6 +67,8 @@ pub struct Config {
     pub date: Date,
     /// When its store begins a new segment or image.
     pub store_limits: StoreLimits,
+    /// How much of its disk is free.
+    pub room: Room,
 }
 
 /// One run of one incarnation.
@@ -79,8 +81,10 @@ pub struct Replica {
     exposed: Exposed,
     pub(crate) policy: Policy,
     pub(crate) uptime: Uptime,
-    listen: IpAddr,
+    pub(crate) listen: IpAddr,
     store_limits: StoreLimits,
+    room: Room,
+    pub(crate) server: Arc<serve::Server>,
     sources: Vec<Arc<dyn DataFolder>>,
 }
 
@@ -102,6 +106,7 @@ impl Replica {
             uptime,
             date,
             store_limits,
+            room,
         } = config;
         anyhow::ensure!(cluster.group.contains(site), "the genesis file has no site {site}");
         let keyring = Arc::new(Keyring::open(vault).or_unfit()?);
@@ -125,6 +130,7 @@ impl Replica {
             caught_up: Watched::default(),
             disk_is_sound: Watched::default(),
             disk_fault: Watched::default(),
+            has_lost_files: Watched::default(),
             damaged_votes: Watched::default(),
             has_voted: Watched::default(),
             allowance: Default::default(),
@@ -141,6 +147,11 @@ impl Replica {
             cluster,
         });
         let (intake, freshness, exposed) = Default::default();
+        let server = Arc::new(serve::Server::new(
+            shared.clone(),
+            Arc::clone(&intake),
+            store_limits.chunk_bytes,
+        ));
         let notary = Arc::new(Notary::new(shared.clone(), keyring.clone()));
         Ok(Self {
             shared,
@@ -153,6 +164,8 @@ impl Replica {
             uptime,
             listen,
             store_limits,
+            room,
+            server,
             sources,
         })
     }
@@ -215,6 +228,7 @@ impl Replica {
         commonware_macros::select! {
             _ = self.freshness.surrender() => {},
             _ = disk_fault.until(|fault| *fault == Some(CannotVote::DiskFailing)) => {},
+            _ = self.shared.has_lost_files.until(|has_lost| *has_lost) => {},
         }
     }
 
@@ -226,6 +240,7 @@ impl Replica {
         let key = affairs.zone_key(&shared.cluster);
         let (state, fraction) = match () {
             _ if shared.disk_fault.get() == Some(CannotVote::DiskFailing) => (Phase::CutOff, None),
+            _ if shared.has_lost_files.get() => (Phase::CutOff, None),
             _ if fetched.is_some() => (Phase::CatchingUp, fetched),
             _ if progress.digest == [0; 32] => (Phase::Starting, None),
             _ if !shared.caught_up.get() => (Phase::CatchingUp, None),
@@ -297,9 +312,7 @@ impl Replica {
             Ok(Err(error)) => error,
             Ok(Ok(())) | Err(_) => anyhow!("one of the replica's tasks has ended"),
         };
-        if !failure.is::<Unfit>() {
-            self.wait_for_disk(&ctx, &failure).await;
-        }
+        self.wait_for_disk(&ctx, &failure).await;
         failure
     }
 
@@ -317,6 +330,7 @@ impl Replica {
         let (mut store, own) = Store::open(
             ctx.child("store"),
             self.store_limits,
+            self.room.clone(),
             loader,
             stored_before,
             &shared.problems,
@@ -337,7 +351,7 @@ impl Replica {
                 if let Some(version) =
                     fetcher.newer_than(ctx, shared, 0, &mut tries, checkpoint).await
                 {
-                    store.replace(&version).await?;
+                    store.advance_to(&version).await?;
                     break version;
                 }
                 ctx.sleep(FETCH_AGAIN).await;
@@ -352,14 +366,13 @@ impl Replica {
 
     async fn start<E: Runtime>(&self, ctx: &E) -> anyhow::Result<Vec<Task>> {
         let Self { shared, keyring, intake, freshness, exposed, listen, uptime, .. } = self;
-        let history = Arc::new(History::default());
+        let (server, history) = (&self.server, self.server.history.clone());
         crate::transfer::hold_steps_until_caught_up(ctx, shared.clone());
         let (store, state) = self.load(ctx, &history).await?;
         shared.head.set(Head::of(&state));
 
         let card = shared.card();
         let link_address = (*listen, card.link_address(shared.incarnation).port()).into();
-        let transfer_address = (*listen, card.transfer_address(shared.incarnation).port()).into();
         let key =
             PrivateKey::decode(commonware_codec::Copying(&keyring.identity().as_bytes()[..]))?;
         let (links, linking) = links::start(ctx.child("links"), shared, key, link_address);
@@ -419,12 +432,6 @@ impl Replica {
         };
         let on_disk = state.height();
         let follower = Follower::new(shared.clone(), from_peers);
-        let server = Arc::new(serve::Server::new(
-            shared.clone(),
-            history,
-            intake.clone(),
-            self.store_limits.chunk_bytes,
-        ));
 
         // A task gets its own clones of what is listed. Those that compute get a thread too.
         macro_rules! task {
@@ -456,7 +463,7 @@ impl Replica {
                 ctx, &shared
             )),
             task!(light("follow"), [], |ctx| follower.run(ctx)),
-            task!(light("serve"), [], |ctx| server.run(ctx, transfer_address)),
+            task!(light("serve"), [server, listen], |ctx| server.run(ctx, listen)),
         ])
     }
 }

@@ -51,6 +51,8 @@ pub struct Shared {
     pub disk_is_sound: Watched<bool>,
     /// Why its disk keeps it from voting, if it does.
     pub disk_fault: Watched<Option<CannotVote>>,
+    /// Its data folder was emptied while it ran, so its version is in memory only.
+    pub has_lost_files: Watched<bool>,
     /// An epoch whose vote journal has been found damaged, and the finding.
     pub damaged_votes: Watched<Option<(u64, anyhow::Error)>>,
     /// It has added to that journal since it started.
@@ -204,6 +206,7 @@ impl Shared {
             vault: Arc::new(crate::secrets::Folder::open(folder.path(), 1).unwrap()),
             sources: Vec::new(),
             store_limits: Default::default(),
+            room: crate::Room::unknown(),
             listen: [127, 0, 0, 1].into(),
             conduct: Arc::new(crate::Honest),
             policy: Default::default(),

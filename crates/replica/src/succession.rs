@@ -46,6 +46,10 @@ impl Replica {
             shared.has_voted.until(|has_voted| *has_voted).await;
             report(Report::Voting);
         };
+        let lost = async {
+            shared.has_lost_files.until(|has_lost| *has_lost).await;
+            report(Report::FilesLost);
+        };
         let progress = async {
             while !shared.caught_up.get() {
                 let fetched = *shared.fetched.lock();
@@ -69,6 +73,7 @@ impl Replica {
             founded,
             sourceless,
             voting,
+            lost,
             progress,
             roster,
             established

@@ -110,6 +110,7 @@ impl Process {
             uptime: Arc::new(move || clock.uptime()),
             date: Arc::new(move || calendar.wall_clock()),
             store_limits: setup.store_limits,
+            room: septet_replica::Room::unknown(),
         })?);
         let confirmation = machine.condition.lock().confirmation;
         confirmation.into_iter().for_each(|confirmation| replica.confirm_date(confirmation));

@@ -107,6 +107,9 @@ pub fn run(setup: Setup) -> anyhow::Result<()> {
         if error.is::<Unfit>() {
             warden::report(Report::Unfit);
         }
+        if error.is::<store::NoRoom>() {
+            warden::report(Report::NoRoom);
+        }
     })
 }
 
@@ -131,6 +134,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
         uptime: Arc::new(septet_server::uptime),
         date: Arc::new(SystemTime::now),
         store_limits: Default::default(),
+        room: store::Room::of(folder.clone()),
     };
     let replica = Arc::new(Replica::new(config)?);
     replica.use_cards(&setup.replaced);

@@ -4,6 +4,7 @@ use super::{
     pace::Pace,
     prune::{self, StoredFile},
     records::{Reader, Writer},
+    room::{Room, image_bytes},
 };
 use crate::{encode, transfer::Table};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -37,10 +38,12 @@ pub async fn write(
     tries: [&Trie; 2],
     seal: Option<&Seal>,
     pace: &Pace,
+    room: &Room,
 ) -> anyhow::Result<StoredFile> {
+    room.check(image_bytes(tries))?;
     let height = seal.map_or(0, |seal| seal.claim.height);
     let mut file = Writer::create(ctx, PARTITION, height).await?;
-    let written = fill(ctx, &mut file, tries, seal, pace).await;
+    let written = fill(ctx, &mut file, tries, seal, pace, room).await;
     let (number, size) = (file.number, file.size);
     drop(file);
     if written.is_err() {
@@ -55,6 +58,7 @@ async fn fill(
     tries: [&Trie; 2],
     seal: Option<&Seal>,
     pace: &Pace,
+    room: &Room,
 ) -> anyhow::Result<()> {
     let (mut batch, mut batch_bytes) = (Vec::new(), 0);
     for (table, trie) in Table::BOTH.into_iter().zip(tries) {
@@ -68,6 +72,8 @@ async fn fill(
             batch_bytes += record.len();
             batch.push(record);
             if batch_bytes >= FLUSH_BYTES {
+                // The site's other replica may be writing an image too.
+                room.check(batch_bytes as u64)?;
                 pace.step(clock, file.append(&std::mem::take(&mut batch))).await?;
                 batch_bytes = 0;
             }

@@ -6,6 +6,7 @@
 use super::{
     STEPS,
     image::{self, Image},
+    leap,
     prune::StoredFile,
     records::{FROM_DISK, Flaw, Reader},
     source::DataFolder,
@@ -224,14 +225,17 @@ impl<'a> Replay<'a> {
     async fn read_to_next_gap(&mut self, segment: &mut Segment<impl Blob>) -> anyhow::Result<()> {
         while let Some(records) = segment.file.read(FROM_DISK).await? {
             for (offset, record) in records {
-                let Ok(step) = borsh::from_slice::<Step>(&record) else { continue };
+                let Some((step, is_leap)) = leap::decode(&record) else { continue };
                 segment.height = segment.height.max(step.seal.claim.height);
                 if step.after > self.height && self.gaps < MAX_GAPS {
                     (segment.file.offset, segment.next_after) = (offset, Some(step.after));
                     return Ok(());
                 }
                 if step.seal.claim.height > self.height {
-                    self.loader.history.inspect(|history| history.push_step(step.after, &record));
+                    self.loader.history.inspect(|history| match is_leap {
+                        true => history.clear(),
+                        false => history.push_step(step.after, &record),
+                    });
                     self.take(step);
                 }
             }

@@ -7,10 +7,12 @@
 
 mod image;
 mod journal;
+mod leap;
 mod load;
 mod pace;
 mod prune;
 mod records;
+mod room;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -18,6 +20,7 @@ mod tests;
 pub use journal::Journal;
 pub use load::{Found, Loader, stored_version};
 pub use records::FROM_DISK;
+pub use room::{NoRoom, Room};
 pub use source::{DataFolder, FolderOnDisk, ReadOnlyFile};
 
 use crate::{Runtime, meter::Stage, problems::Problems, shared::Shared};
@@ -70,6 +73,11 @@ pub struct ToStore {
 pub struct Store<E: Runtime> {
     ctx: E,
     limits: StoreLimits,
+    room: Room,
+    /// The version at which the journal ends, unless a damaged file may hold steps beyond it.
+    newest: Option<Arc<Version>>,
+    /// No state can be loaded from this folder.
+    has_only_remains: bool,
     journal: Journal<E>,
     /// The images, and the segments that the journal has given up for deletion.
     files: Arc<Mutex<Vec<StoredFile>>>,
@@ -88,7 +96,7 @@ pub async fn store_imported(storage: &(impl Storage + Clock), zone: &Trie) -> an
 
 /// As [`store_imported`], with the books that a re-founded cluster carries over.
 pub async fn store_unsealed(ctx: &(impl Storage + Clock), tries: [&Trie; 2]) -> anyhow::Result<()> {
-    image::write(ctx, tries, None, &Pace::hurried()).await.map(drop)
+    image::write(ctx, tries, None, &Pace::hurried(), &Room::unknown()).await.map(drop)
 }
 
 /// Whether the disk takes and flushes as large a write as the store makes for an image.
@@ -100,12 +108,18 @@ pub async fn probe(storage: &impl Storage) -> anyhow::Result<()> {
     write.await.and(storage.remove(PROBE, None).await.context("cannot remove the probe"))
 }
 
+/// Whether no image is left in the folder. One that has ever held a version always has one.
+pub async fn is_gone(storage: &impl Storage) -> bool {
+    records::list(storage, image::PARTITION).await.is_ok_and(|images| images.is_empty())
+}
+
 impl<E: Runtime> Store<E> {
     /// Reads the replica's own folder, which is known to have held a version at `stored_before`.
     /// It needs no room on the disk.
     pub async fn open(
         ctx: E,
         limits: StoreLimits,
+        room: Room,
         loader: Loader<'_>,
         stored_before: u64,
         problems: &Problems,
@@ -129,8 +143,23 @@ impl<E: Runtime> Store<E> {
             files.into_iter().chain(damaged).partition(|f| f.partition == STEPS);
         let journal = Journal::resume(ctx.child("journal"), STEPS, limits.segment_bytes, segments);
         let (files, inherited_bytes) = (Arc::new(Mutex::new(images)), journal.size_bytes());
-        let store =
-            Self { ctx, limits, journal, files, inherited_bytes, is_damaged, imaging: None };
+        let newest = match &found {
+            Found::Sealed(version) if is_complete => Some(version.clone()),
+            _ => None,
+        };
+        let has_only_remains = matches!(found, Found::Remains(_));
+        let store = Self {
+            ctx,
+            limits,
+            room,
+            newest,
+            has_only_remains,
+            journal,
+            files,
+            inherited_bytes,
+            is_damaged,
+            imaging: None,
+        };
         Ok((store, found))
     }
 
@@ -138,12 +167,15 @@ impl<E: Runtime> Store<E> {
     ///
     /// Rule: an inherited version counts as stored only once it is flushed in this folder. It is
     /// written anew from the verified tries, so no name or stray byte comes with it.
+    ///
+    /// Rule: a replica that has a sealed version starts even if there is no room for a better one.
     pub async fn inherit(
         &mut self,
         own: Found,
         sources: &[Arc<dyn DataFolder>],
         loader: Loader<'_>,
     ) -> anyhow::Result<Found> {
+        let fallback = if let Found::Sealed(version) = &own { Some(version.clone()) } else { None };
         let (mut best, mut origin) = (own, None);
         for source in sources {
             let found = loader.foreign::<E::Blob>(&**source).await?;
@@ -154,9 +186,16 @@ impl<E: Runtime> Store<E> {
         let Some(from) = origin else { return Ok(best) };
         loader.history.inspect(|history| history.clear());
         match &best {
-            Found::Sealed(version) => self.replace(version).await?,
+            Found::Sealed(version) => match (self.advance_to(version).await, fallback) {
+                (Err(error), Some(own)) if error.is::<NoRoom>() => {
+                    tracing::warn!(from, "it goes on from its own, older version: {error:#}");
+                    return Ok(Found::Sealed(own));
+                }
+                (outcome, _) => outcome?,
+            },
             Found::Genesis(state) => {
-                self.write_image(tries_of(state), None, Pace::hurried()).await??
+                self.write_image(tries_of(state), None, Pace::hurried()).await??;
+                self.has_only_remains = false;
             }
             Found::Remains(_) => return Ok(best),
         }
@@ -171,13 +210,34 @@ impl<E: Runtime> Store<E> {
         async move { drop(written.await) }
     }
 
+    /// Stores a version to which it has no steps. The difference goes into the journal if it fits
+    /// there, so that the disk needs no room for another image.
+    pub async fn advance_to(&mut self, version: &Arc<Version>) -> anyhow::Result<()> {
+        let old =
+            self.newest.as_ref().filter(|old| !self.is_damaged && old.height() < version.height());
+        match old.and_then(|old| leap::between(old, version, self.max_journal_bytes(version))) {
+            Some(leap) => self.journal.append(&[(version.height(), leap)]).await?,
+            None => self.replace(version).await?,
+        }
+        self.newest = Some(version.clone());
+        Ok(())
+    }
+
     /// Stores `version` as an image, in place of all that is no newer.
-    pub async fn replace(&mut self, version: &Version) -> anyhow::Result<()> {
+    async fn replace(&mut self, version: &Version) -> anyhow::Result<()> {
         if let Some((imaging, pace)) = self.imaging.take() {
             pace.hurry();
             let _superseded = imaging.await?;
         }
-        self.begin_image(version, Pace::hurried()).await?
+        if self.has_only_remains && self.check_room(version).is_err() {
+            let files = std::mem::take(&mut *self.files.lock());
+            let kept = prune::leftovers(&self.ctx, files).await;
+            self.files.lock().extend(kept);
+        }
+        self.check_room(version)?;
+        self.begin_image(version, Pace::hurried()).await??;
+        self.has_only_remains = false;
+        Ok(())
     }
 
     /// Stores versions in order. Those that came during one flush share the next.
@@ -210,29 +270,41 @@ impl<E: Runtime> Store<E> {
                     self.store(batch).await?;
                     heights.into_iter().for_each(|h| shared.meter.passed(Stage::Storing, h));
                     shared.stored.set(Some(newest.clone()));
-                    self.image_if_due(&newest);
+                    self.image_if_due(&newest, &shared.problems);
                 },
             }
         }
     }
 
     async fn store(&mut self, batch: Vec<ToStore>) -> anyhow::Result<()> {
-        let mut steps = Vec::new();
+        let (mut steps, last) = (Vec::new(), batch.last().map(|next| next.version.clone()));
         for ToStore { version, step } in batch {
             match step {
                 Some(step) => steps.push((version.height(), step)),
                 None => {
                     steps.clear();
-                    self.replace(&version).await?;
+                    self.advance_to(&version).await?;
                 }
             }
         }
-        self.journal.append(&steps).await
+        self.journal.append(&steps).await?;
+        if self.newest.is_some() {
+            self.newest = last;
+        }
+        Ok(())
     }
 
-    fn image_if_due(&mut self, version: &Version) {
+    fn max_journal_bytes(&self, version: &Version) -> u64 {
         let State { zone, books, .. } = version.state();
-        let limit = self.limits.min_journal_bytes.max((zone.size_bytes() + books.size_bytes()) / 4);
+        self.limits.min_journal_bytes.max((zone.size_bytes() + books.size_bytes()) / 4)
+    }
+
+    fn check_room(&self, version: &Version) -> Result<(), NoRoom> {
+        self.room.check(room::image_bytes([&version.state().zone, &version.state().books]))
+    }
+
+    fn image_if_due(&mut self, version: &Version, problems: &Problems) {
+        let limit = self.max_journal_bytes(version);
         // The first signing rewrites every leaf once, so one image at its end is enough.
         if !version.seal().claim.whole || (self.journal.size_bytes() <= limit && !self.is_damaged) {
             return;
@@ -240,6 +312,14 @@ impl<E: Runtime> Store<E> {
         match &self.imaging {
             // The next one is due already, and rests would let the journal grow without bound.
             Some((_, pace)) => pace.hurry(),
+            // During a recovery the room comes back when the old incarnation's data is removed.
+            None if self.check_room(version).is_err() => {
+                if self.journal.size_bytes() > 2 * limit {
+                    let text =
+                        "the disk is too small for a new image, so the journal keeps growing";
+                    problems.raise(ProblemKind::DiskFull, text);
+                }
+            }
             None => {
                 // If the last run did not get through with rests, this one may not either.
                 let is_overdue = std::mem::take(&mut self.inherited_bytes) > limit;
@@ -263,9 +343,9 @@ impl<E: Runtime> Store<E> {
         seal: Option<Seal>,
         pace: Pace,
     ) -> Handle<anyhow::Result<()>> {
-        let files = self.files.clone();
+        let (files, room) = (self.files.clone(), self.room.clone());
         self.ctx.child("image").dedicated().spawn(move |ctx| async move {
-            let image = image::write(&ctx, tries.each_ref(), seal.as_ref(), &pace).await?;
+            let image = image::write(&ctx, tries.each_ref(), seal.as_ref(), &pace, &room).await?;
             tracing::debug!(height = image.height, "wrote an image");
             // They keep in memory all that has changed since.
             drop(tries);

@@ -63,7 +63,21 @@ pub async fn superseded_by(
     kept
 }
 
-/// Deletes an image whose writing has just failed, and that therefore never counted as stored.
+/// Deletes the images without a seal, in a folder from which no state could be loaded, and gives the
+/// other files. They are checkpoints of a transfer or were never finished.
+pub async fn leftovers(
+    ctx: &(impl Storage + Clock),
+    mut files: Vec<StoredFile>,
+) -> Vec<StoredFile> {
+    let is_leftover =
+        |file: &mut StoredFile| file.partition == image::PARTITION && file.height == 0;
+    for file in Vec::from_iter(files.extract_if(.., is_leftover)) {
+        unfinished_image(ctx, file.number).await;
+    }
+    files
+}
+
+/// Deletes an image that has never counted as stored.
 pub async fn unfinished_image(ctx: &(impl Storage + Clock), number: u64) {
     let deleted = delete_gradually(ctx, image::PARTITION, number, &Pace::hurried()).await;
     deleted.unwrap_or_else(|error| tracing::warn!("{error:#}"));

@@ -28,7 +28,7 @@ const IDLE: Duration = Duration::from_secs(10);
 
 pub struct Server {
     shared: Arc<Shared>,
-    history: Arc<History>,
+    pub history: Arc<History>,
     intake: Arc<Intake>,
     chunk_bytes: usize,
     places: Mutex<BTreeMap<IpAddr, Share>>,
@@ -51,15 +51,10 @@ impl Share {
 }
 
 impl Server {
-    pub fn new(
-        shared: Arc<Shared>,
-        history: Arc<History>,
-        intake: Arc<Intake>,
-        chunk_bytes: usize,
-    ) -> Self {
+    pub fn new(shared: Arc<Shared>, intake: Arc<Intake>, chunk_bytes: usize) -> Self {
         Self {
             shared,
-            history,
+            history: Default::default(),
             intake,
             chunk_bytes,
             places: Default::default(),
@@ -67,11 +62,9 @@ impl Server {
         }
     }
 
-    pub async fn run(
-        self: Arc<Self>,
-        ctx: impl Runtime,
-        address: SocketAddr,
-    ) -> anyhow::Result<()> {
+    pub async fn run(self: Arc<Self>, ctx: impl Runtime, listen: IpAddr) -> anyhow::Result<()> {
+        let port = self.shared.card().transfer_address(self.shared.incarnation).port();
+        let address = SocketAddr::new(listen, port);
         let listener = ctx.bind(address).await;
         let mut listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         loop {
@@ -161,8 +154,10 @@ impl Server {
                 Some(Reply::Noted)
             }
             Request::Ticket(ticket) => {
-                // One that is not in force proposes no block, so the ticket must go to another.
-                let taken = self.shared.is_in_force() && self.intake.post(&self.shared, *ticket);
+                // If it proposes no block, the ticket must go to another.
+                let taken = self.shared.is_in_force()
+                    && self.shared.disk_fault.get().is_none()
+                    && self.intake.post(&self.shared, *ticket);
                 taken.then_some(Reply::Noted)
             }
             Request::Mark(mark) if mark.is_forked(&self.shared) => {

@@ -69,6 +69,7 @@ pub(super) struct Child {
 struct History {
     has_voted: bool,
     is_unfit: bool,
+    lacks_room: bool,
 }
 
 impl Child {
@@ -168,7 +169,12 @@ impl Child {
             Some(signal) if signal == Signal::SIGABRT as i32 && !history.has_voted => Exit::Suspect,
             _ => Exit::Failed,
         };
-        Ending { exit, status, last_error: last_error.filter(|_| exit != Exit::Killed) }
+        Ending {
+            exit,
+            lacks_room: history.lacks_room,
+            status,
+            last_error: last_error.filter(|_| exit != Exit::Killed),
+        }
     }
 
     /// A replica must survive a crash at any moment, so this does no harm.
@@ -186,6 +192,8 @@ impl Drop for Child {
 /// How a run ended.
 pub(super) struct Ending {
     pub exit: Exit,
+    /// The disk had no room for its copy of the zone.
+    pub lacks_room: bool,
     status: Option<ExitStatus>,
     last_error: Option<String>,
 }
@@ -205,6 +213,7 @@ fn listen(pipe: impl Read, on_report: impl Fn(Report)) -> History {
         match serde_json::from_slice(&line) {
             Ok(Report::Voting) => history.has_voted = true,
             Ok(Report::Unfit) => history.is_unfit = true,
+            Ok(Report::NoRoom) => history.lacks_room = true,
             Ok(report) => on_report(report),
             Err(_) => {}
         }

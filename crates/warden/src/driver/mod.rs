@@ -148,6 +148,8 @@ struct Warden {
     tickets: TicketWatch,
     /// Why the active incarnation cannot run, until a replica takes part in consensus again.
     unfit: Option<(u64, Problem)>,
+    /// A replica has found the disk too small, and no recovery has gone through since.
+    no_room: Option<Problem>,
     /// Operators who wait for a recovery, each for an incarnation above the number.
     calls: Vec<(u64, Call)>,
     shown_at: Instant,
@@ -184,6 +186,7 @@ impl Warden {
             }),
             reserve: Reserve::start(folder.clone()),
             unfit: None,
+            no_room: None,
             calls: Vec::new(),
             shown_at: Instant::now(),
             has_handed_over: false,
@@ -222,7 +225,7 @@ impl Warden {
         let elapsed = now - std::mem::replace(&mut self.stepped_at, now);
         let is_due = self.machine.timeout().is_some_and(|timeout| timeout <= elapsed);
         if is_due && self.machine.stage().is_some() {
-            self.step(Event::CannotStart(self.folder.is_unusable()));
+            self.step(Event::CannotStart(self.cannot_restart()));
         }
         self.step(Event::Elapsed(elapsed));
         self.reap();
@@ -231,6 +234,16 @@ impl Warden {
             self.releases.forget_rejection();
             self.step(Event::Turn);
         }
+    }
+
+    /// A replica whose data folder is gone may have the only copy of the zone, until a candidate has
+    /// loaded it. No replica can remove that folder itself.
+    fn cannot_restart(&self) -> bool {
+        let active = self.machine.active();
+        let has_only_copy = self.children.get(&active).is_some_and(|child| child.is_loaded)
+            && !self.folder.data_of(active).exists()
+            && self.children.iter().all(|(number, child)| *number == active || !child.is_loaded);
+        has_only_copy || self.folder.is_unusable()
     }
 
     /// Gives the machine `event`, and all that follows from what it decides.
@@ -375,8 +388,11 @@ impl Warden {
         for (number, child) in dead {
             self.folder.remove_pid(child.pid());
             let (release, ending) = (child.release.clone(), child.end());
-            // One kill may be an operator's. A second is more likely the kernel's, for lack of memory.
-            if ending.exit != Exit::Killed || release.was_killed.swap(true, Relaxed) {
+            if ending.lacks_room {
+                let text = format!("incarnation {number} has no room: {ending}");
+                self.no_room = Some(Problem { kind: ProblemKind::DiskFull, text });
+            } else if ending.exit != Exit::Killed || release.was_killed.swap(true, Relaxed) {
+                // One kill may be an operator's. A second is more likely the kernel's, for lack of memory.
                 self.reject(&release, &ending.to_string());
             }
             self.note_exit(number, ending.exit, &ending.to_string());
@@ -394,7 +410,7 @@ impl Warden {
             self.unfit = Some((number, Problem { kind: ProblemKind::Unfit, text }));
         }
         if exit == Exit::Failed && self.machine.stage().is_some() {
-            self.events.push_back(Event::CannotStart(self.folder.is_unusable()));
+            self.events.push_back(Event::CannotStart(self.cannot_restart()));
         }
         self.events.push_back(Event::Exited(number, exit));
     }
@@ -415,6 +431,7 @@ impl Warden {
             Report::Established => {
                 self.releases.approve(&self.folder, &child.release, self.sockets.settings());
                 self.unfit = None;
+                self.no_room.take_if(|_| self.machine.stage().is_none());
             }
             Report::Chartered(charter) => self.releases.learn_zone_key(&self.folder, &charter),
             Report::Moved(proof) => {
@@ -458,7 +475,8 @@ impl Warden {
             kind: ProblemKind::RecoveryOverdue,
             text: format!("incarnation {} should have been replaced by now", self.machine.active()),
         });
-        let of_files = self.releases.problems().chain(self.cleaner.problem());
+        let of_files =
+            self.releases.problems().chain(self.cleaner.problem()).chain(self.no_room.clone());
         let unfit = self.unfit.clone().filter(|(number, _)| *number == self.machine.active());
         let unfit = unfit.map(|(_, problem)| problem);
         of_files.chain(unfit).chain(overdue).chain(self.tickets.problem()).collect()

@@ -78,6 +78,8 @@ pub enum Report {
     Loaded,
     /// It has no version, and finds none at any peer.
     NoSource,
+    /// Its files are gone, and it still has its version in memory.
+    FilesLost,
     /// It follows its peers closely, and asks for a ticket.
     Ready,
     /// The roster names it.
@@ -99,6 +101,7 @@ impl Report {
         Some(match *report {
             handover::Report::Loaded => Self::Loaded,
             handover::Report::NoSource => Self::NoSource,
+            handover::Report::FilesLost => Self::FilesLost,
             handover::Report::Ready(..) => Self::Ready,
             handover::Report::Active => Self::Active,
             handover::Report::ActiveIs(number) => Self::ActiveIs(number),
@@ -299,6 +302,7 @@ impl Machine {
         match report {
             Report::Loaded if !is_active => self.on_candidate_loaded(),
             Report::NoSource if !is_active => self.on_no_source(),
+            Report::FilesLost if is_active => self.on_files_lost(),
             Report::Ready if !is_active => self.grant_ticket(),
             Report::Active if is_active => self.mark_active(),
             Report::Active => self.hand_over(),
@@ -308,6 +312,7 @@ impl Machine {
             Report::Established if was_alone => self.on_established(),
             Report::Loaded
             | Report::NoSource
+            | Report::FilesLost
             | Report::Ready
             | Report::OutOfRange(_)
             | Report::Established => {}

@@ -224,6 +224,12 @@ impl Machine {
         }
     }
 
+    /// This counts as a setback, so that even `stop_first` leaves the zone in the replica's memory.
+    pub(super) fn on_files_lost(&mut self) {
+        self.recover(Reason::Repair, "the replica's files are gone");
+        self.recovery.iter_mut().for_each(|recovery| recovery.failures = recovery.failures.max(1));
+    }
+
     /// If the other sites have stopped their replicas too, no ticket will be asked for.
     pub(super) fn on_candidate_loaded(&mut self) {
         let is_stopped = self.policy.stop_first && !self.active.is_coming();

@@ -345,3 +345,11 @@ fn a_stopped_replica_returns_if_its_cold_candidate_finds_no_source() {
     site.on(Event::Recover { cold: true });
     assert_eq!(site.hear(2, &[NoSource]), [start(1, false), Alone(1)]);
 }
+
+#[test]
+fn a_replica_whose_files_are_gone_is_replaced_at_once_and_runs_on_meanwhile() {
+    for stop_first in [false, true] {
+        let mut site = Site::serving(Policy { stop_first, ..POLICY });
+        assert!(matches!(site.hear(1, &[FilesLost])[..], [Start { number: 2, .. }]));
+    }
+}

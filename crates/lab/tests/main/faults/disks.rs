@@ -108,6 +108,65 @@ fn a_full_disk_stops_that_replica_until_there_is_room() {
 }
 
 #[test]
+fn a_candidate_without_room_leaves_the_disk_to_the_running_replica() {
+    let cluster = small_cluster().sites(4).start();
+    cluster.stop(4);
+    let Some(disk) = SmallDisk::mount(cluster.site_dir(4).join("data")) else { return };
+    cluster.start(4);
+    wait_until_serving(&cluster, 4);
+    fs::write(disk.filler(), vec![1; 32 << 20]).unwrap_err();
+    let filler = fs::File::options().write(true).open(disk.filler()).unwrap();
+    filler.set_len(filler.metadata().unwrap().len() - (4 << 20)).unwrap();
+
+    let mut recovery = cluster.site_command("recover", 4).spawn().unwrap();
+    let says_so = |it: &Status| it.problems.iter().any(|it| it.text.contains("disk is too small"));
+    wait_until("the status names the disk", || cluster.status()[3].as_ref().is_some_and(says_so));
+    filler.set_len(0).unwrap();
+    assert!(recovery.wait().unwrap().success());
+    wait_until("the problem is gone", || {
+        cluster.status()[3].as_ref().is_some_and(|it| !says_so(it))
+    });
+}
+
+#[test]
+fn a_zone_that_is_deleted_at_all_running_sites_is_stored_again_from_memory() {
+    let mut cluster = small_cluster().sites(4).start();
+    cluster.save("r1", "update add late.quill. 3600 NS ns.example.");
+    cluster.sites().for_each(|site| cluster.pause(site));
+    for site in cluster.sites() {
+        fs::remove_dir_all(cluster.site_dir(site).join("data/1")).unwrap();
+    }
+    cluster.sites().for_each(|site| cluster.resume(site));
+    for site in cluster.sites() {
+        wait_until("a candidate has a ticket", || cluster.log(site).contains("ticket signed"));
+        let problems = status(&cluster, site).problems;
+        let has = |kind| problems.iter().any(|problem| problem.kind == kind);
+        assert!(has(ProblemKind::DamagedFile) && !has(ProblemKind::DiskFull), "{problems:?}");
+    }
+    cluster.kill_all();
+    for site in cluster.sites() {
+        let images = files(&cluster.site_dir(site).join("data/2/images"));
+        let has_name = |bytes: Vec<u8>| bytes.windows(5).any(|part| part == b"\x04late");
+        assert!(images.iter().any(|(path, _)| has_name(fs::read(path).unwrap())));
+    }
+}
+
+#[test]
+fn a_replica_whose_files_are_gone_is_not_restarted_while_its_candidates_fail() {
+    let cluster = small_cluster().sites(4).start();
+    let (process, data) = (cluster.replica(4), cluster.site_dir(4).join("data"));
+    cluster.pause(4);
+    fs::remove_dir_all(&data).unwrap();
+    fs::write(&data, "").unwrap();
+    cluster.resume(4);
+    let mut recovery = cluster.site_command("recover", 4).spawn().unwrap();
+    wait_until("five candidates have failed", || cluster.log(4).matches("given up").count() >= 5);
+    assert!(process.is_some() && cluster.replica(4) == process);
+    fs::remove_file(&data).and_then(|()| fs::create_dir(&data)).unwrap();
+    assert!(recovery.wait().unwrap().success());
+}
+
+#[test]
 fn a_site_votes_again_by_itself_when_its_disk_is_back() {
     let cluster =
         Cluster::builder().zone(&Zone::new(200)).sites(4).args(["--refresh", "off"]).start();

@@ -5,7 +5,7 @@ use crate::process::runner;
 use std::{fs, os::unix::fs::symlink, path::Path};
 
 /// Makes a folder with an image of the first version and a segment for each of `steps` more.
-fn predecessor(folder: &Path, log: &Log, steps: usize) {
+pub(super) fn predecessor(folder: &Path, log: &Log, steps: usize) {
     runner(folder).start(|ctx| async move {
         let (mut store, _) = reopen(&ctx, log).await;
         store.replace(&log.versions[0].0).await.unwrap();
@@ -24,11 +24,11 @@ fn start(own: &Path, log: &Log, sources: Vec<Arc<dyn DataFolder>>) -> Found {
     })
 }
 
-fn on_disk(folders: &[&Path]) -> Vec<Arc<dyn DataFolder>> {
+pub(super) fn on_disk(folders: &[&Path]) -> Vec<Arc<dyn DataFolder>> {
     folders.iter().map(|path| Arc::new(FolderOnDisk(path.into())) as _).collect()
 }
 
-fn names(dir: &Path) -> Vec<String> {
+pub(super) fn names(dir: &Path) -> Vec<String> {
     let entries = fs::read_dir(dir).into_iter().flatten().flatten();
     let mut names: Vec<_> = entries.map(|it| it.file_name().into_string().unwrap()).collect();
     names.sort();

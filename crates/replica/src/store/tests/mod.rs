@@ -1,6 +1,7 @@
 //! What a crash or a bad disk leaves of journals and images, on a simulated disk.
 
 mod inheritance;
+mod small_disk;
 
 use super::{records::Writer, *};
 use crate::encode;
@@ -125,7 +126,9 @@ async fn open_store<E: Runtime>(
     problems: &Problems,
 ) -> (Store<E>, Found) {
     let limits = StoreLimits::default();
-    Store::open(ctx.child("store"), limits, loader(log), stored_before, problems).await.unwrap()
+    Store::open(ctx.child("store"), limits, Room::unknown(), loader(log), stored_before, problems)
+        .await
+        .unwrap()
 }
 
 async fn reopen<E: Runtime>(ctx: &E, log: &Log) -> (Store<E>, Option<u64>) {
@@ -165,8 +168,10 @@ fn every_stored_version_survives_a_power_loss() {
         (_, disk) = Runner::from(disk).start_and_recover(|ctx| async move {
             let (mut store, found) = reopen(&ctx, log).await;
             assert_eq!(found, Some(height));
-            let ToStore { version, step } = to_store(next);
-            store.store(vec![ToStore { version, step: step.filter(|_| !as_image) }]).await.unwrap();
+            match as_image {
+                true => store.replace(&next.0).await.unwrap(),
+                false => store.store(vec![to_store(next)]).await.unwrap(),
+            }
         });
         height = next.0.height();
     }
@@ -208,7 +213,7 @@ fn old_images_and_segments_are_freed_in_steps() {
         store.journal.append(&[(1, large)]).await.unwrap();
         let (version, before) = (Arc::new(log.versions[0].0.clone()), shrinkings(&ctx));
 
-        store.image_if_due(&version);
+        store.image_if_due(&version, &Problems::default());
         store.imaging.take().unwrap().0.await.unwrap().unwrap();
         assert_eq!(shrinkings(&ctx) - before, 2 * 3);
         assert_eq!(records::list(&ctx, image::PARTITION).await.unwrap(), [version.height()]);
@@ -227,7 +232,9 @@ fn what_a_crash_leaves_half_freed_does_no_harm() {
         store.journal.close_segment();
         store.store(vec![to_store(third)]).await.unwrap();
         let tries = [&second.0.state().zone, &second.0.state().books];
-        image::write(&ctx, tries, Some(second.0.seal()), &Pace::hurried()).await.unwrap();
+        image::write(&ctx, tries, Some(second.0.seal()), &Pace::hurried(), &Room::unknown())
+            .await
+            .unwrap();
         drop(store);
         for (folder, number) in [(image::PARTITION, first.0.height()), (STEPS, 0)] {
             let bytes = contents(&ctx, folder, number).await;
@@ -287,7 +294,15 @@ fn a_sound_image_is_not_deleted_for_a_newer_one_that_does_not_verify() {
         let [first, _, third] = image_and_two_segments(&ctx, &log).await;
         let newest = &log.versions[2].0;
         let tries = tries_of(newest.state());
-        image::write(&ctx, tries.each_ref(), Some(newest.seal()), &Pace::hurried()).await.unwrap();
+        image::write(
+            &ctx,
+            tries.each_ref(),
+            Some(newest.seal()),
+            &Pace::hurried(),
+            &Room::unknown(),
+        )
+        .await
+        .unwrap();
         let mut bytes = contents(&ctx, image::PARTITION, third).await;
         bytes[100] ^= 1;
         overwrite(&ctx, image::PARTITION, third, &bytes).await;
@@ -346,7 +361,9 @@ fn a_read_error_names_the_file_and_deletes_nothing() {
         let faults = ctx.storage_fault_config();
         faults.write().read_rate = Some(commonware_utils::probability!(1.0));
         let (limits, problems) = Default::default();
-        let opened = Store::open(ctx.child("store"), limits, loader(&log), 0, &problems).await;
+        let opened =
+            Store::open(ctx.child("store"), limits, Room::unknown(), loader(&log), 0, &problems)
+                .await;
         assert_eq!(opened.err().unwrap().to_string(), format!("cannot read images/{first:016x}"));
         faults.write().read_rate = None;
         assert_eq!(reopen(&ctx, &log).await.1, Some(third));

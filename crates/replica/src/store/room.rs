@@ -1,0 +1,43 @@
+//! Keeps an image from filling the disk, which the site's other replica needs for its votes.
+
+use septet_zone::trie::{Prefix, Trie};
+use std::{path::PathBuf, sync::Arc};
+
+/// An image leaves at least this much of the disk to the journals.
+const MARGIN_BYTES: u64 = 4 << 20;
+
+/// In the chain of an error that only a larger disk can mend.
+#[derive(Debug, thiserror::Error)]
+#[error("the disk is too small: a copy of the zone needs {0} MB more than is free")]
+pub struct NoRoom(u64);
+
+/// Tells how many bytes are free on the disk of the data folder.
+#[derive(Clone)]
+pub struct Room(pub(super) Arc<dyn Fn() -> u64 + Send + Sync>);
+
+impl Room {
+    /// For a disk whose size is unknown. Only a failed write shows that it is full.
+    pub fn unknown() -> Self {
+        Self(Arc::new(|| u64::MAX))
+    }
+
+    /// Asks the file system that holds `folder`.
+    pub fn of(folder: PathBuf) -> Self {
+        Self(Arc::new(move || {
+            let disk = rustix::fs::statvfs(&folder).ok().filter(|disk| disk.f_blocks > 0);
+            disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+        }))
+    }
+
+    pub(super) fn check(&self, bytes: u64) -> Result<(), NoRoom> {
+        match (bytes + MARGIN_BYTES).saturating_sub((self.0)()) {
+            0 => Ok(()),
+            missing => Err(NoRoom(missing.div_ceil(1_000_000))),
+        }
+    }
+}
+
+/// About the size of an image of `tries`.
+pub fn image_bytes(tries: [&Trie; 2]) -> u64 {
+    tries.iter().map(|trie| trie.chunk_bytes(Prefix::ALL) as u64).sum()
+}
