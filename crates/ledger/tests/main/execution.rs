@@ -148,6 +148,12 @@ fn what_no_registrar_signed_for_this_time_leaves_no_trace() {
         signed(message(), validity(&log, -10, too_long_s)),
     ];
     assert!(!run(&mut log, &void.each_ref()));
+
+    // An update that expired a second ago leaves only its refusal, since the date can go back.
+    let late = signed(message(), validity(&log, -60, -1));
+    run(&mut log, &[&late]);
+    assert!(!exists(&log, "new"));
+    assert_eq!(outcome(&log, &late), Some(Err(Refusal::Expired)));
 }
 
 #[test]

@@ -122,11 +122,15 @@ fn false_block_times_move_the_clock_by_seconds_at_most() {
     // A signature ends a lifetime after the latest date that the log has had.
     let ahead_s = || {
         let reply = siege.cluster.query(1, "quill.", Rtype::SOA);
-        let expiration = reply.records(Rtype::RRSIG).next()?.rdata[8..12].try_into().unwrap();
+        let rdata = &reply.records(Rtype::RRSIG).next()?.rdata;
+        let [expiration, inception] = [8, 12].map(|at| rdata[at..at + 4].try_into().unwrap());
         let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();
         let lifetime_s = septet_ledger::Settings::default().signature_lifetime_s;
         let ahead_s = i64::from(u32::from_be_bytes(expiration) - lifetime_s) - now_s as i64;
         assert!((-1800..=1 + MAX_CLOCK_SKEW_MS as i64 / 1000).contains(&ahead_s), "{ahead_s} s");
+        // That end never goes back. The start does, as it lies 25 hours before the log's date.
+        let behind_s = now_s as i64 - i64::from(u32::from_be_bytes(inception)) - 25 * 3600;
+        assert!(behind_s <= 1800, "the date is {behind_s} s behind");
         Some(ahead_s)
     };
     wait_until("the clock has been pushed ahead", || ahead_s() > Some(2));

@@ -1,7 +1,7 @@
 //! Outages that meet recoveries at many sites at once.
 
 use super::*;
-use septet_lab::Rcode;
+use septet_lab::{Rcode, cluster::PATIENCE, dns};
 use std::ops::RangeInclusive;
 
 /// Has one resharing take in the tickets of `sites`, and crashes their candidates after the block
@@ -56,8 +56,10 @@ fn survivors_answer_every_query_while_their_replicas_are_restarted() {
     load.wait_for_rounds(1);
     (5..=7).for_each(|site| cluster.stop(site));
     let request = Request::new(&cluster, 1, &[]);
+    // Each query is sent only once, so a single one that is dropped fails the test.
     let answers = || {
-        let reply = cluster.query(1, "writer-0.quill.", Rtype::NS);
+        let reply =
+            dns::ask(cluster.dns_address(1), "writer-0.quill.", Rtype::NS, PATIENCE).unwrap();
         assert_eq!((reply.rcode, reply.records(Rtype::NS).count()), (Rcode::NOERROR, 1));
     };
     for restarts in 1..=2 {
