@@ -145,7 +145,7 @@ async fn intrude(world: &World) -> Result<(), Violation> {
 }
 
 /// Every writer saves one more update, and then every honest site serves it, with nothing
-/// left of its earlier incarnations.
+/// left of its earlier incarnations or of any damage to its disk.
 pub async fn wait_until_all_is_well(world: &World) -> Result<(), Violation> {
     let deadline = world.time.now() + HEALING_LIMIT;
     let goals = world.progress.sent.each_ref().map(|sent| sent.get() + 1);
@@ -153,7 +153,8 @@ pub async fn wait_until_all_is_well(world: &World) -> Result<(), Violation> {
     let lags = |site: &Site| {
         let (warden, checkers) = (world.warden(*site), world.checkers.borrow());
         let serves = checkers.saved.has_served(*site, goals);
-        !warden.is_settled() || !(serves || warden.incarnation().is_compromised.get())
+        let is_healed = serves && !warden.is_damaged();
+        !warden.is_settled() || !(is_healed || warden.incarnation().is_compromised.get())
     };
     while !is_saved() || world.sites().any(|site| lags(&site)) {
         if world.time.now() > deadline {
@@ -164,9 +165,9 @@ pub async fn wait_until_all_is_well(world: &World) -> Result<(), Violation> {
             let problem = format!("{HEALING_LIMIT:?} after the faults, {saving} and {sites:?} lag");
             return Err(Violation { promise: Promise::Live, problem });
         }
-        // A replica need not notice that it has lost votes. Its site's turn is brought forward.
+        // A replica need not notice damage to its disk. Its site's turn is brought forward.
         for mut warden in world.sites().map(|site| world.warden(site)) {
-            if warden.incarnation().has_lost_votes.get() && warden.is_settled() {
+            if warden.is_damaged() && warden.is_settled() {
                 warden.recover(false);
             }
         }

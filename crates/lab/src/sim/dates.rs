@@ -23,13 +23,18 @@ const MAX_ERROR_MS: f64 = 3.0 * 365.0 * 24.0 * HOUR_MS;
 /// Long enough for the timeouts of consensus to back off as far as they can.
 const LONG_STEP: Duration = Duration::from_secs(100);
 
-/// What the clients and checkers must know of a long stop.
+/// What the clients and checkers must know of this act.
 #[derive(Default)]
 pub struct Stop {
+    /// The act has begun. Until then no signature may expire.
+    pub has_begun: Cell<bool>,
     /// Writers send nothing new, since an update that waits through the stop would expire.
     pub is_near: Cell<bool>,
-    /// The signatures that were made before it may have expired, and are not yet all renewed.
-    pub outlasts_signatures: Cell<bool>,
+    /// The Unix time at which a stop began that signatures may not have outlasted, until all are
+    /// renewed.
+    pub stale_since_s: Cell<Option<u32>>,
+    /// The present fault has touched more than f sites, so updates have 10 s and not 2 s.
+    is_beyond_f: Cell<bool>,
 }
 
 /// For a cluster in which all is well.
@@ -38,6 +43,7 @@ pub async fn strike(world: &World) -> Result<(), Violation> {
     if !blow.dice.random_ratio(1, 3) {
         return Ok(());
     }
+    world.stop.has_begun.set(true);
     let attackers = blow.dice.random_range(0..=world.setup.cluster.faults());
     for site in world.sites().sample(&mut blow.dice, attackers) {
         if blow.may_take(site) {
@@ -56,14 +62,17 @@ pub async fn strike(world: &World) -> Result<(), Violation> {
             ending = fault => ending?,
             _ = excuse_the_two_seconds(world) => {},
         }
+        world.stop.is_beyond_f.set(false);
     }
     Ok(())
 }
 
-/// The limit of 10 s goes on applying.
+/// Only for a fault beyond f sites. The limit of 10 s goes on applying.
 async fn excuse_the_two_seconds(world: &World) {
     loop {
-        world.checkers.borrow_mut().live.disturb(&[]);
+        if world.stop.is_beyond_f.get() {
+            world.checkers.borrow_mut().live.disturb(&[]);
+        }
         world.time.sleep(TICK).await;
     }
 }
@@ -87,7 +96,11 @@ fn set_clocks(blow: &mut Blow, sites: &[Site], error_ms: i64) {
 /// Steps some clocks up to three times, while replicas restart and recover, and sets them right.
 async fn step_clocks(blow: &mut Blow<'_>) {
     let (world, step_ms) = (blow.world, draw_error_ms(blow));
-    let sites = if blow.dice.random() { world.sites().collect() } else { blow.some_sites() };
+    let sites: Vec<_> =
+        if blow.dice.random() { world.sites().collect() } else { blow.some_sites() };
+    let is_hostile = |site| world.warden(site).incarnation().is_compromised.get();
+    let faulty = world.sites().filter(|site| sites.contains(site) || is_hostile(*site)).count();
+    world.stop.is_beyond_f.set(faulty > world.setup.cluster.faults());
     for count in 1..=blow.dice.random_range(1..=3) {
         let error_ms = if blow.dice.random() { count * step_ms } else { draw_error_ms(blow) };
         let is_long = blow.dice.random_ratio(1, 30);
@@ -120,8 +133,11 @@ async fn stop_all(blow: &mut Blow<'_>) -> Result<(), Violation> {
         let machine = world.warden(site).machine.clone();
         machine.condition.lock().sit_out(length, crash);
     }
+    world.stop.is_beyond_f.set(true);
+    if length.as_secs() > u64::from(world.script.lifetime_s) / 4 {
+        world.stop.stale_since_s.set(Some(world.time.date().as_secs() as u32));
+    }
     world.time.skip(length);
-    world.stop.outlasts_signatures.set(true);
 
     let must_ask = length.as_millis() as u64 > MAX_DATE_STEP_MS + 2 * HOUR_MS as u64;
     if blow.dice.random() {
@@ -151,7 +167,7 @@ async fn stop_all(blow: &mut Blow<'_>) -> Result<(), Violation> {
     };
     world.wait_for("the renewal after a long stop", is_over).await?;
     clients::wait_until_all_is_well(world).await?;
-    world.stop.outlasts_signatures.set(false);
+    world.stop.stale_since_s.set(None);
     Ok(())
 }
 

@@ -5,6 +5,7 @@ use crate::{
     dns::Reply,
     model::Validator,
     sim::{
+        process::Process,
         workload::{Count, ORIGIN, Question, WRITERS},
         world::World,
     },
@@ -70,11 +71,11 @@ impl Genuine {
 
         // All signatures that a version adds have the validity of its seal.
         let (validity, now_s) = (claim.validity, world.time.date().as_secs() as u32);
-        let lasts = now_s <= validity.expiration || world.stop.outlasts_signatures.get();
+        let lasts = now_s <= validity.expiration || world.stop.stale_since_s.get().is_some();
         let is_valid = validity.inception <= now_s && lasts;
         ensure!(is_valid, "height {height} is signed for {validity:?}, and it is {now_s}");
 
-        let counts = counts_in(version)?;
+        let counts = counts_in(version, !world.stop.has_begun.get())?;
         let added = counts.iter().map(|count| usize::from(*count)).sum::<usize>();
         ensure!(zone.len() == self.imported_leaves + added, "height {height} has stray names");
         let this = (claim, counts);
@@ -114,10 +115,15 @@ impl Genuine {
         }
     }
 
-    pub fn validate(&mut self, reply: &Reply, world: &World) -> Result<()> {
+    /// At the true date. Until the renewal after a long stop, the date of its start will do too.
+    fn validate(&mut self, reply: &Reply, world: &World) -> Result<()> {
         ensure!(reply.records(Rtype::RRSIG).next().is_some(), "it is not signed");
         let (_, validator) = self.key.as_mut().context("no version was served")?;
-        validator.check_signatures_at(reply, world.time.date().as_secs() as u32)
+        let checked = validator.check_signatures_at(reply, world.time.date().as_secs() as u32);
+        match world.stop.stale_since_s.get() {
+            Some(then_s) => checked.or_else(|_| validator.check_signatures_at(reply, then_s)),
+            None => checked,
+        }
     }
 
     fn find_in_history(&self, question: Question, reply: &Reply) -> Result<RangeInclusive<Count>> {
@@ -134,16 +140,27 @@ impl Genuine {
     }
 }
 
+/// A replica answers SERVFAIL in place of an expired signature. With right clocks none may expire.
+pub fn refused(process: &Process, world: &World) -> Result<()> {
+    let (expiry_s, now_s) =
+        (process.replica.status().earliest_expiry_s, world.time.date().as_secs());
+    if let Some(expiry_s) = expiry_s.filter(|_| !world.stop.has_begun.get()) {
+        ensure!(now_s <= expiry_s, "its signatures expired at {expiry_s}, and it is {now_s}");
+    }
+    Ok(())
+}
+
 fn precedes(one: &(Claim, [Count; WRITERS]), other: &(Claim, [Count; WRITERS])) -> bool {
     one.0.serial <= other.0.serial && one.1.iter().zip(other.1).all(|(one, other)| *one <= other)
 }
 
-fn counts_in(version: &Arc<Served>) -> Result<[Count; WRITERS]> {
+/// With `dnssec` it fails for a version that holds an expired signature for one of the counts.
+fn counts_in(version: &Arc<Served>, dnssec: bool) -> Result<[Count; WRITERS]> {
     let view = View { exposed: Some(version.clone()), ..View::default() };
     let (mut counts, mut buffer, now) = ([0; WRITERS], [0; 1024], Duration::ZERO);
     for (writer, count) in counts.iter_mut().enumerate() {
         let (question, wait) = (Question::Count(writer), &mut Wait::new(now));
-        let query = question.query_with(false);
+        let query = question.query_with(dnssec);
         let response = view.respond(&query, Transport::Tcp, wait, now, &mut buffer);
         let Response::Reply(length) = response else { anyhow::bail!("a version gives no answer") };
         *count = *question.counts(&Reply::parse(&buffer[..length])?)?.start();

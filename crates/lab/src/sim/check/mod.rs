@@ -135,14 +135,14 @@ impl Checkers {
             return Promise::Genuine.at(site, self.genuine.hostile_answer(question, reply, world));
         }
         let reply = Promise::Genuine.at(site, Reply::parse(reply))?;
-        if world.stop.outlasts_signatures.get() && self.genuine.validate(&reply, world).is_err() {
+        let is_served = reply.rcode != Rcode::SERVFAIL;
+        if !is_served && world.stop.stale_since_s.get().is_some() {
             return Ok(());
         }
-        let is_served = reply.rcode != Rcode::SERVFAIL;
         Promise::Live.at(site, self.live.answered(site, process, is_served, world.time.now()))?;
         if !is_served {
             tracing::trace!("SERVFAIL");
-            return Ok(());
+            return Promise::Genuine.at(site, genuine::refused(process, world));
         }
         let counts = Promise::Genuine.at(site, self.genuine.answer(question, &reply, world))?;
         if reply.marked {
