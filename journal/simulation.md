@@ -37,6 +37,13 @@ the guard; mandates and rescues; twins of one site; and ten sites.
 The product needed no change to be deterministic. A test compares a hash of every byte sent, its
 instant and the order of all tasks between two processes.
 
+That test later found a seed whose fingerprint changed from run to run. The runs parted where a replica met a full disk
+between two epochs and ended its tasks. With `getrandom` replaced by a constant, three traces were the same, which
+pointed to hash maps. Commonware's multiplexer and peer tracker keep channels in a `HashMap`. Dropping one wakes the
+receivers in the map's order, and the runtime's seeded shuffle starts from that order. A patched library would have
+to be maintained, and a constant `getrandom` does not belong in a program that also makes keys for real processes. So
+the simulator sorts the wakes that each task causes (`sim/machine/wakes.rs`), which covers any such map.
+
 ## What it found
 
 No run broke P1, P2 or P3, or gave the attacker a share too many. All findings were stalls or stops.

@@ -51,7 +51,7 @@ pub struct World {
     /// All that have been started, and whose last deeds may be unchecked.
     processes: RefCell<Vec<(Site, Rc<Process>)>>,
     starts: Cell<u64>,
-    context: Context,
+    pub context: Context,
 }
 
 /// A source of secrets that follows from the seed.

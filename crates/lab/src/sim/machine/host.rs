@@ -1,6 +1,6 @@
 //! The runtime as one process sees it: its machine's clock, and tasks that pause and die with it.
 
-use super::Machine;
+use super::{Machine, wakes::Orderly};
 use crate::sim::log;
 use commonware_runtime::{Clock, Error, Handle, Spawner, deterministic::Context, signal::Signal};
 use futures::FutureExt;
@@ -99,7 +99,7 @@ impl Spawner for Host {
         T: Send + 'static,
     {
         let Self { inner, life } = self;
-        inner.spawn(move |inner| life.clone().run(f(Self { inner, life })))
+        inner.spawn(move |inner| Orderly::new(life.clone().run(f(Self { inner, life }))))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

@@ -5,6 +5,7 @@ mod host;
 mod network;
 mod steps;
 mod storage;
+mod wakes;
 
 pub use disk::{Disk, FlushFailure};
 pub use host::{Host, Life, WARDEN};
