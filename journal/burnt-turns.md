@@ -6,7 +6,7 @@ Two hostile leaders in a row burn two timeouts, 860 ms at 25 ms between sites. Y
 `withhold,flood` took 2.6 s ([slow-leaders.md](slow-leaders.md)). And two dead sites gave a p99 of up to 628 ms
 against a target of 400 ([separate-machines.md](separate-machines.md)).
 
-With `SEPTET_LOG=septet_replica::order=debug` a replica logs each turn and each block. That showed three things.
+With `SEPTET_LOG=septet_replica::consensus=debug` a replica logs each turn and each block. That showed three things.
 
 1. **Slow turns were taken for slow signers.** A leader called the signers behind when the oldest unsealed block was
    225 ms older than its parent, and proposed 64 names. One burnt turn is enough for that. So with thousands of

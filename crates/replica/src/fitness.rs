@@ -9,11 +9,12 @@
 //! had lost them, say to a backup, their votes would otherwise begin a second history.
 
 use crate::{
-    Runtime, encode,
-    order::journal_of,
+    Runtime,
+    consensus::journal_of,
+    encode,
     secrets::Keyring,
     shared::{Identity, Shared},
-    transfer,
+    sync,
     watched::Watched,
 };
 use anyhow::Context as _;
@@ -151,7 +152,7 @@ pub async fn run(
     };
     select! {
         failure = vouch_and_mark => failure,
-        _ = transfer::exchange_marks(&ctx, &shared, &marks) => Ok(()),
+        _ = sync::exchange_marks(&ctx, &shared, &marks) => Ok(()),
         (epoch, finding) = shared.damaged_votes.wait(Option::take) => {
             let own = marks.with(|marks| marks.own.mark);
             keyring.set_mark(Mark { epoch: epoch.max(own.epoch), view: DAMAGED, ..own })?;
@@ -269,7 +270,7 @@ mod tests {
                 SignedMark::new(Mark { epoch: 0, view: 9, height: 0 }, &shared, keyring.identity());
             let peer = ctx.child("peer").spawn(move |_| async move {
                 let (_, mut sink, stream) = listener.accept().await.unwrap();
-                transfer::send(&mut sink, &transfer::Reply::Mark(mark)).await.unwrap();
+                sync::send(&mut sink, &sync::Reply::Mark(mark)).await.unwrap();
                 (sink, stream)
             });
             assert!(start(&ctx, &shared, &keyring).await.unwrap().is::<Unfit>());
@@ -287,16 +288,15 @@ mod tests {
             let mark = Mark { epoch: u64::MAX, view: 9, height: 0 };
             let mark = SignedMark::new(mark, &shared, keyring.identity());
             [&shared.sealed, &shared.stored].iter().for_each(|it| it.set(Some(own.clone())));
-            let forked = |version| {
-                transfer::Reply::Forked([0; 32], PausesProof::of(version).unwrap().into())
-            };
-            let replies = [forked(&lost), forked(&lost), forked(&own), transfer::Reply::Mark(mark)];
+            let forked =
+                |version| sync::Reply::Forked([0; 32], PausesProof::of(version).unwrap().into());
+            let replies = [forked(&lost), forked(&lost), forked(&own), sync::Reply::Mark(mark)];
             for (site, reply) in (1..).zip(replies) {
                 let card = own.state().affairs.roster.card(site).unwrap();
                 let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
                 ctx.child("peer").spawn(move |_| async move {
                     let (_, mut sink, _stream) = listener.accept().await.unwrap();
-                    transfer::send(&mut sink, &reply).await.unwrap();
+                    sync::send(&mut sink, &reply).await.unwrap();
                     std::future::pending::<()>().await;
                 });
             }

@@ -5,11 +5,11 @@
 
 use crate::{
     Lane, Peer, Runtime, Timing,
+    consensus::{Blocks, Scheme},
     links::Bypass,
-    order::{Blocks, Scheme},
     secrets::Keyring,
     shared::Shared,
-    transfer::{Reply, Request, Source},
+    sync::{Reply, Request, Source},
 };
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;

@@ -22,24 +22,24 @@ mod admission;
 mod budget;
 mod clock;
 mod conduct;
+mod consensus;
 mod dates;
 mod disk_failure;
 pub mod files;
 mod fitness;
 mod forks;
-mod fresh;
 mod inside;
-mod intake;
 mod lane;
 mod links;
+mod mempool;
 mod meter;
 mod metered;
 mod notary;
-mod order;
 mod pass_through;
 mod pipeline;
 mod problems;
 pub mod process;
+mod publish;
 pub mod remains;
 mod replica;
 mod reshare;
@@ -49,18 +49,18 @@ mod shared;
 mod sign;
 mod store;
 mod succession;
+mod sync;
 mod timing;
-mod transfer;
 mod watched;
 
 pub use clock::Date;
 pub use conduct::{Conduct, Honest};
 pub use dates::Confirmation;
 pub use fitness::Unfit;
-pub use fresh::{Policy, Uptime, leases};
 pub use inside::Inside;
 pub use lane::Lane;
 pub use links::Peer;
+pub use publish::{Policy, Uptime, leases};
 pub use replica::{Config, Replica};
 pub use served::served;
 pub use store::{DataFolder, ReadOnlyFile, Room, StoreLimits, store_imported, stored_version};
@@ -69,10 +69,10 @@ pub use timing::Timing;
 /// What replicas send each other, in borsh. Only a [`Conduct`] has use for it.
 pub mod wire {
     pub use crate::{
-        intake::Gossip,
-        order::{BlockMessage, Scheme},
+        consensus::{BlockMessage, Scheme},
+        mempool::Gossip,
         sign::{BatchId, Message as SigningMessage},
-        transfer::{Reply, Request, Table},
+        sync::{Reply, Request, Table},
     };
 }
 

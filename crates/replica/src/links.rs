@@ -41,10 +41,10 @@ pub struct Links<E: Runtime> {
     /// Simplex's votes, certificates and repairs.
     pub consensus: [RawChannel<E>; 3],
     pub blocker: lookup::Oracle<PublicKey>,
-    pub blocks: Channel<crate::order::BlockMessage>,
-    pub gossip: Channel<crate::intake::Gossip>,
+    pub blocks: Channel<crate::consensus::BlockMessage>,
+    pub gossip: Channel<crate::mempool::Gossip>,
     pub signing: Channel<crate::sign::Message>,
-    pub leases: Channel<crate::fresh::leases::Message>,
+    pub leases: Channel<crate::publish::leases::Message>,
     pub bypass: Bypass,
 }
 

@@ -5,17 +5,18 @@
 //! may come in from the side at any time, and then takes the place of this replica's own work.
 
 use crate::{
-    Runtime, encode,
-    fresh::Freshness,
-    intake::Intake,
+    Runtime,
+    consensus::Held,
+    encode,
+    mempool::Intake,
     meter::Stage,
-    order::Held,
+    publish::Freshness,
     secrets::Keyring,
     served::served,
     shared::{Head, Shared},
     sign::{Signature, Signer, Signers},
     store::ToStore,
-    transfer::History,
+    sync::History,
 };
 use anyhow::Context as _;
 use commonware_macros::select;

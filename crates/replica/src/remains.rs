@@ -2,7 +2,7 @@
 
 use crate::{
     Runtime,
-    order::{Scheme, journal_of},
+    consensus::{Scheme, journal_of},
     process::runner,
     secrets::{self, Folder, Keyring},
     store::{Journal, stored_version},

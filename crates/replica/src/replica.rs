@@ -4,21 +4,21 @@ use crate::{
     Conduct, Date, Runtime,
     budget::Budgets,
     clock::{self, Clocked},
+    consensus::{Blocks, Order},
     fitness::OrUnfit,
-    fresh::{Exposer, Freshness, Policy, Uptime},
-    intake::Intake,
     links,
+    mempool::Intake,
     meter::Meter,
     notary::Notary,
-    order::{Blocks, Order},
     pipeline::{Pipeline, Stages},
+    publish::{Exposer, Freshness, Policy, Uptime},
     reshare::Resharer,
     secrets::{Keyring, Vault},
     shared::{Head, Shared},
     sign::Signer,
     store::{self, DataFolder, Found, Loader, Room, Store, StoreLimits},
+    sync::{History, deltas::Follower, server, snapshot},
     timing::{Timing, as_ms},
-    transfer::{History, fetch, follow::Follower, serve},
     watched::Watched,
 };
 use anyhow::anyhow;
@@ -84,7 +84,7 @@ pub struct Replica {
     pub(crate) listen: IpAddr,
     store_limits: StoreLimits,
     room: Room,
-    pub(crate) server: Arc<serve::Server>,
+    pub(crate) server: Arc<server::Server>,
     sources: Vec<Arc<dyn DataFolder>>,
 }
 
@@ -147,7 +147,7 @@ impl Replica {
             cluster,
         });
         let (intake, freshness, exposed) = Default::default();
-        let server = Arc::new(serve::Server::new(
+        let server = Arc::new(server::Server::new(
             shared.clone(),
             Arc::clone(&intake),
             store_limits.chunk_bytes,
@@ -336,7 +336,7 @@ impl Replica {
             &shared.problems,
         )
         .await?;
-        let mut fetcher = fetch::Fetcher::default();
+        let mut fetcher = snapshot::Fetcher::default();
         // Rule: until it has stored a roster that names it, its predecessor may hold the only copy
         // of that version, and may not be running.
         let is_enough = matches!(&own, Found::Sealed(version)
@@ -367,7 +367,7 @@ impl Replica {
     async fn start<E: Runtime>(&self, ctx: &E) -> anyhow::Result<Vec<Task>> {
         let Self { shared, keyring, intake, freshness, exposed, listen, uptime, .. } = self;
         let (server, history) = (&self.server, self.server.history.clone());
-        crate::transfer::hold_steps_until_caught_up(ctx, shared.clone());
+        crate::sync::hold_steps_until_caught_up(ctx, shared.clone());
         let (store, state) = self.load(ctx, &history).await?;
         shared.head.set(Head::of(&state));
 

@@ -5,8 +5,8 @@
 
 use crate::{
     Runtime,
-    intake::{Gossip, Intake},
     links::Outbox,
+    mempool::{Gossip, Intake},
     secrets::Keyring,
     shared::Shared,
 };

@@ -32,7 +32,7 @@ pub struct Shared {
     pub dates: crate::dates::Dates,
     pub conduct: Arc<dyn Conduct>,
     /// The block that is likely to be finalized next, until the pipeline takes it.
-    pub notarized: Watched<Option<Arc<crate::order::Held>>>,
+    pub notarized: Watched<Option<Arc<crate::consensus::Held>>>,
     /// After the last executed block.
     pub head: Watched<Head>,
     /// The newest version with a seal.
@@ -58,7 +58,7 @@ pub struct Shared {
     /// It has added to that journal since it started.
     pub has_voted: Watched<bool>,
     /// What its transfers may use.
-    pub allowance: crate::transfer::Allowance,
+    pub allowance: crate::sync::Allowance,
     /// How far a transfer has come, while one runs.
     pub fetched: Mutex<Option<f64>>,
     /// The sites that it does not hear.

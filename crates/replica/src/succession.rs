@@ -5,7 +5,7 @@ use crate::{
     Replica, Runtime,
     clock::Clocked,
     shared::Shared,
-    transfer::{self, fetch},
+    sync::{self, snapshot},
     watched::Watched,
 };
 use commonware_runtime::Clock;
@@ -26,7 +26,7 @@ impl Replica {
     pub async fn report_to(&self, ctx: impl Runtime, report: impl Fn(Report)) {
         let (shared, ctx) = (&self.shared, Clocked::steady(ctx, self.uptime.clone()));
         let founded = async {
-            let offers = fetch::survey(&ctx, shared, fetch::part_limit(shared)).await;
+            let offers = snapshot::survey(&ctx, shared, snapshot::part_limit(shared)).await;
             if !offers.iter().any(|(_, summary)| summary.seal.claim.whole) {
                 report(Report::TooEarly);
             }
@@ -36,7 +36,7 @@ impl Replica {
                 ctx.sleep(SOURCE_INTERVAL).await;
                 let wants_all = shared.stored.get().is_none() && shared.fetched.lock().is_some();
                 if wants_all
-                    && fetch::survey(&ctx, shared, fetch::part_limit(shared)).await.is_empty()
+                    && snapshot::survey(&ctx, shared, snapshot::part_limit(shared)).await.is_empty()
                 {
                     report(Report::NoSource);
                 }
@@ -156,7 +156,7 @@ impl Replica {
                 true => tracing::info!("recovery: ticket logged"),
                 false => tracing::info!("recovery: ticket void"),
             },
-            _ = transfer::present(&ctx, shared, &ticket) => {},
+            _ = sync::present(&ctx, shared, &ticket) => {},
         }
     }
 }
@@ -205,7 +205,7 @@ fn standing(shared: &Shared, affairs: &Affairs) -> Vec<Report> {
 /// Whether it stores what its peers have sealed within the time of one view. One that lags more
 /// would stall the cluster if its vote were needed.
 async fn is_close_behind(ctx: &impl Runtime, shared: &Arc<Shared>) -> bool {
-    let offers = fetch::survey(ctx, shared, fetch::part_limit(shared)).await;
+    let offers = snapshot::survey(ctx, shared, snapshot::part_limit(shared)).await;
     let Some((_, summary)) = offers.get(shared.cluster.faults()) else { return false };
     commonware_macros::select! {
         _ = shared.stored.after(summary.seal.claim.height - 1) => true,

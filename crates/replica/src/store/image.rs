@@ -6,7 +6,7 @@ use super::{
     records::{Reader, Writer},
     room::{Room, image_bytes},
 };
-use crate::{encode, transfer::Table};
+use crate::{encode, sync::Table};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_runtime::{Blob, Clock, ReadOptions, Storage};
@@ -64,7 +64,7 @@ async fn fill(
     for (table, trie) in Table::BOTH.into_iter().zip(tries) {
         let mut prefixes = vec![Prefix::ALL];
         while let Some(prefix) = prefixes.pop() {
-            if let Some(outline) = crate::transfer::outline_if_large(trie, prefix, CHUNK_BYTES) {
+            if let Some(outline) = crate::sync::outline_if_large(trie, prefix, CHUNK_BYTES) {
                 prefixes.extend(outline.parts().map(|part| part.0));
                 continue;
             }

@@ -11,7 +11,7 @@ use super::{
     records::{FROM_DISK, Flaw, Reader},
     source::DataFolder,
 };
-use crate::{served::served, transfer::History};
+use crate::{served::served, sync::History};
 use commonware_runtime::{Blob, Storage};
 use septet_ledger::{Cluster, State, Step, Unsound, Version};
 use septet_server::Serials;

@@ -59,7 +59,7 @@ impl Default for StoreLimits {
         Self {
             segment_bytes: 64 << 20,
             min_journal_bytes: 4 << 20,
-            chunk_bytes: crate::transfer::CHUNK_BYTES,
+            chunk_bytes: crate::sync::CHUNK_BYTES,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A disk that has no room for another image.
 
 use super::{inheritance::*, *};
-use crate::{process::runner, transfer::History};
+use crate::{process::runner, sync::History};
 
 fn no_room() -> Room {
     Room(Arc::new(|| 0))

@@ -6,9 +6,9 @@
 
 use crate::{
     Runtime, encode,
-    intake::{Fingerprint, fingerprint, notice_fingerprint},
     lane::Ration,
     links::{Inbox, Outbox, Peer},
+    mempool::{Fingerprint, fingerprint, notice_fingerprint},
     shared::Shared,
     store::Journal,
     watched::Watched,

@@ -1,6 +1,6 @@
 //! Fetching and following, against peers that the test plays on a simulated network.
 
-use super::{fetch::Fetcher, follow::Follower, *};
+use super::{deltas::Follower, snapshot::Fetcher, *};
 use crate::pipeline::Fetched;
 use commonware_macros::select;
 use commonware_runtime::{

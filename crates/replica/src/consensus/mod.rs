@@ -1,12 +1,13 @@
 //! Agrees on one order of blocks, with commonware's Simplex.
 //!
-//! Simplex orders digests. [`blocks`] moves and keeps the blocks behind them, and [`voter`] makes
+//! Simplex orders digests. [`blocks`] moves and keeps the blocks behind them, and [`application`] makes
 //! and judges proposals. One engine runs for each consensus epoch, and the ledger ends an epoch
 //! whenever a key period ends, or a leader that the [`stopwatch`] accuses loses its turns. An
 //! engine runs on until the block that ended its epoch is sealed and stored, because peers may
 //! still need its help to learn of that block.
 
 mod alarm;
+mod application;
 mod blocks;
 mod leaders;
 mod patience;
@@ -14,7 +15,6 @@ mod retimed;
 mod scheme;
 mod spare;
 mod stopwatch;
-mod voter;
 
 pub use blocks::{Blocks, Held, Message as BlockMessage};
 pub use scheme::Scheme;
@@ -22,13 +22,14 @@ pub use stopwatch::Proposal;
 
 use crate::{
     Runtime, fitness,
-    intake::Intake,
     links::RawChannel,
+    mempool::Intake,
     secrets::Keyring,
     shared::{Head, Shared},
 };
 use alarm::Alarm;
 use anyhow::{Context as _, bail};
+use application::Voter;
 use commonware_consensus::{
     simplex,
     types::{Epoch, ViewDelta},
@@ -50,7 +51,6 @@ use retimed::Retimed;
 use septet_ledger::{Affairs, Progress};
 use std::{collections::BTreeMap, sync::Arc};
 use stopwatch::Stopwatch;
-use voter::Voter;
 
 type Sender<E> = crate::lane::Sending<E>;
 type EpochChannels<E> = [(SubSender<Sender<E>>, SubReceiver<PublicKey>); 3];

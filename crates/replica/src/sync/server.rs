@@ -1,7 +1,7 @@
 //! The source's side: hands out sealed versions to the other sites.
 
 use super::{Allowance, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, Table};
-use crate::{Runtime, fitness::SignedMark, intake::Intake, shared::Shared};
+use crate::{Runtime, fitness::SignedMark, mempool::Intake, shared::Shared};
 use anyhow::{Context as _, ensure};
 use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};

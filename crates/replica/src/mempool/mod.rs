@@ -1,18 +1,18 @@
 //! Takes updates and notices in, holds them until a leader proposes them, and answers each
 //! update's sender once its outcome is exposed.
 
-mod fair;
+mod fairness;
 mod pool;
-mod verdict;
+mod response;
 
-pub use fair::Room;
+pub use fairness::Room;
 
 use crate::{
     Runtime,
-    fresh::leases::Run,
+    consensus::{Held, Proposal},
     links::{Inbox, Outbox},
     notary::Notary,
-    order::{Held, Proposal},
+    publish::leases::Run,
     shared::Shared,
     timing::now_ms,
     watched::Watched,
@@ -20,6 +20,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use pool::{Pending, Pool};
+use response::{Answer, Unknown, is_for_stranger, judge, judge_unsigned, verdict};
 use septet_ledger::{
     Block, Notice, Site, Tenure, Version,
     operators::Mandate,
@@ -29,7 +30,6 @@ use septet_server::Verdict;
 use septet_zone::trie::Hash;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
-use verdict::{Answer, Unknown, is_for_stranger, judge, judge_unsigned, verdict};
 
 const MAX_MANDATES: usize = 64;
 /// After this a sender is told that the outcome is unknown. The update stays pending.
@@ -123,8 +123,11 @@ impl Intake {
             return Err(judge(&exposed, &request).unwrap_or(refused(Refusal::BeforeKey)));
         }
         // Turning an update away must cost less than taking it.
-        let admits =
-            if waiter.is_some() { fair::Crowd::admits } else { fair::Crowd::admits_from_peer };
+        let admits = if waiter.is_some() {
+            fairness::Crowd::admits
+        } else {
+            fairness::Crowd::admits_from_peer
+        };
         let is_crowded_out =
             known.is_none() && !self.0.with(|pool| admits(&pool.crowd, account.owner.0));
         if is_crowded_out && judge(&exposed, &request).is_none() {
@@ -138,7 +141,7 @@ impl Intake {
             update,
             fingerprint,
             owner: account.owner.0,
-            row: fair::Row::Front,
+            row: fairness::Row::Front,
             asked_at: waiter.as_ref().map(|_| shared.meter.now()),
             waiters: Vec::from_iter(waiter),
             gossip_at_ms: 0,
@@ -259,8 +262,8 @@ impl Intake {
         told_by_ms: u64,
     ) -> Proposal {
         let included: BTreeSet<_> = held.fingerprints.iter().collect();
-        let weight: usize = held.block.updates.iter().map(fair::weight).sum();
-        let (mut review, has_room) = (Proposal::default(), weight < fair::LIGHT_BLOCK);
+        let weight: usize = held.block.updates.iter().map(fairness::weight).sum();
+        let (mut review, has_room) = (Proposal::default(), weight < fairness::LIGHT_BLOCK);
         self.0.with(|pool| {
             for pending in pool
                 .pending

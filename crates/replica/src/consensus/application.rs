@@ -3,7 +3,7 @@
 use super::{Blocks, Held, Leaders, Order, Scheme, Stopwatch, patience::Patience, stopwatch::Turn};
 use crate::{
     Runtime,
-    intake::{Fingerprint, Intake, Room},
+    mempool::{Fingerprint, Intake, Room},
     shared::Shared,
     timing::now_ms,
 };

@@ -11,7 +11,7 @@
 
 use super::{
     Reply, Request,
-    source::Source,
+    client::Source,
     work::{Place, Work},
 };
 use crate::{Runtime, shared::Shared, watched::Watched};

@@ -1,7 +1,7 @@
 //! Small things that a replica keeps telling each of its peers. They go over the transfer port,
 //! because a new incarnation has no links until its ticket is on the log.
 
-use super::{Reply, Request, fetch::part_limit, history::HOLD_MS, source::Source};
+use super::{Reply, Request, client::Source, history::HOLD_MS, snapshot::part_limit};
 use crate::{
     Runtime,
     fitness::{MARK_INTERVAL, Marks},

@@ -14,8 +14,8 @@ mod upcoming;
 
 use crate::{
     Runtime, Timing,
-    intake::{Gossip, Intake},
     links::{Channel, Outbox, Peer},
+    mempool::{Gossip, Intake},
     served::served,
     shared::Shared,
     watched::Watched,

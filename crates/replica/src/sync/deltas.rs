@@ -3,7 +3,7 @@
 //! Every site is asked now and then, and at once when the pipeline is stuck. Whichever site's
 //! answer gets this replica further is asked again, so a source that stalls costs only its turn.
 
-use super::{Reply, Request, fetch, serve::WAIT_FOR_STEP, source::Source};
+use super::{Reply, Request, client::Source, server::WAIT_FOR_STEP, snapshot};
 use crate::{Runtime, forks::Forked, pipeline::Fetched, shared::Shared, watched::Watched};
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;
@@ -42,7 +42,7 @@ impl Follower {
     async fn catch_up(&self, ctx: &impl Runtime) {
         let (shared, limit) = (&self.shared, 2 * self.shared.timing.certification);
         let offered = || async {
-            let offers = fetch::survey(ctx, shared, limit).await;
+            let offers = snapshot::survey(ctx, shared, limit).await;
             offers.get(shared.cluster.faults()).map(|(_, summary)| summary.seal.claim.height)
         };
         let mut goal = offered().await.unwrap_or(0);
@@ -151,7 +151,8 @@ impl Follower {
     /// Fetches a whole version when no source's steps help, or when f + 1 lack them. So a liar can
     /// neither cause that much work, nor prevent it by handing out old steps one at a time.
     async fn close_gaps(&self, ctx: &impl Runtime) {
-        let (shared, mut fetcher, mut unfinished) = (&self.shared, fetch::Fetcher::default(), None);
+        let (shared, mut fetcher, mut unfinished) =
+            (&self.shared, snapshot::Fetcher::default(), None);
         loop {
             self.lacking.until(|sites| !sites.is_empty()).await;
             let before = shared.sealed.height();

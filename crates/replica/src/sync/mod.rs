@@ -1,25 +1,25 @@
 //! How a replica gets what it has missed: from its peers' sealed versions, never from old votes.
 //!
-//! One that is a little behind [`follow`]s the steps since its own version. One that is far
-//! behind, or has nothing, [`fetch`]es a whole version in chunks. All of it is checked against a
+//! One that is a little behind follows the [`deltas`] since its own version. One that is far
+//! behind, or has nothing, fetches a [`snapshot`] in chunks. All of it is checked against a
 //! seal, so a source need not be trusted or even authenticated. It runs on connections of its
 //! own, where it cannot hold up a vote.
 
 mod allowance;
-mod errands;
-pub mod fetch;
-pub mod follow;
+mod client;
+pub mod deltas;
 mod history;
-pub mod serve;
-mod source;
+mod peer_rpc;
+pub mod server;
+pub mod snapshot;
 #[cfg(test)]
 mod tests;
 mod work;
 
 pub use allowance::Allowance;
-pub use errands::{exchange_marks, present};
+pub use client::Source;
 pub use history::History;
-pub use source::Source;
+pub use peer_rpc::{exchange_marks, present};
 
 use crate::{
     Runtime, encode,
@@ -111,7 +111,7 @@ pub fn hold_steps_until_caught_up(ctx: &impl Runtime, shared: Arc<Shared>) {
     ctx.child("hold").spawn(move |ctx| async move {
         commonware_macros::select! {
             _ = shared.caught_up.until(|caught_up| *caught_up) => {},
-            _ = errands::hold_steps(&ctx, &shared) => {},
+            _ = peer_rpc::hold_steps(&ctx, &shared) => {},
         }
     });
 }

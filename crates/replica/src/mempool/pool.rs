@@ -2,10 +2,10 @@
 
 use super::{
     Fingerprint, MAX_GOSSIP_BYTES,
-    fair::{Crowd, Row},
-    verdict::{Answer, Unknown, has_lost_key, judge},
+    fairness::{Crowd, Row},
+    response::{Answer, Unknown, has_lost_key, judge},
 };
-use crate::fresh::leases::Run;
+use crate::publish::leases::Run;
 use bytes::Bytes;
 use septet_ledger::{
     Notice, Site, Version,
@@ -206,7 +206,7 @@ impl Pool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::intake::fingerprint;
+    use crate::mempool::fingerprint;
     use septet_ledger::{
         testing::{Log, registrar_key},
         update::{Request, sign},
