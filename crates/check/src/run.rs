@@ -12,6 +12,8 @@ use clap::Args;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use crate::faults::disasters::{self, Disaster};
+use crate::faults::machines::{self, Machines};
 use crate::history::History;
 use crate::judge::{self, Report, Terms};
 use crate::{faults, record};
@@ -40,6 +42,13 @@ pub struct Options {
     load: record::Load,
     #[command(flatten)]
     schedule: faults::Schedule,
+    /// Inject these disasters in place of the --kinds [default: all]. The check then runs each
+    /// site's warden itself, and needs `unshare`, `prlimit` and libfaketime
+    #[arg(long, num_args = 0.., value_delimiter = ',', conflicts_with_all = ["hostile", "kinds"])]
+    disasters: Option<Vec<Disaster>>,
+    /// The wardens' refresh period during disasters
+    #[arg(long, value_name = "TIME", default_value = "40s", requires = "disasters")]
+    refresh: String,
     /// Further arguments for `septet-lab up`
     #[arg(last = true)]
     up: Vec<String>,
@@ -47,6 +56,9 @@ pub struct Options {
 
 /// Leaves `history.jsonl` and `faults.jsonl` in the folder, to be judged again.
 pub fn run(options: &Options) -> Result<Report> {
+    if options.disasters.is_some() {
+        machines::enter_mount_namespace()?;
+    }
     let dir = &options.dir;
     let cluster_dir = dir.join("cluster");
     ensure!(!cluster_dir.exists(), "{} holds a cluster already", dir.display());
@@ -59,8 +71,16 @@ pub fn run(options: &Options) -> Result<Report> {
     let mut up = Command::new(binaries.join("septet-lab"));
     up.args(["up", "--no-restart", "--registrars", "5", "--workers", "1", "--port"]);
     up.arg(port.to_string()).arg("--dir").arg(&cluster_dir).args(&options.up);
-    up.arg("--partitions").args(options.hostile.iter().flat_map(|site| ["--hostile", site]));
+    up.args(options.disasters.is_none().then_some("--partitions"));
+    up.args(options.hostile.iter().flat_map(|site| ["--hostile", site]));
     let mut services = vec![Service::start(&mut up, &dir.join("up.log"))?];
+    let mut machines = None;
+    if options.disasters.is_some() {
+        // `up` has only founded the cluster.
+        services.clear();
+        let started = Machines::start(&cluster_dir, &binaries.join("septet"), &options.refresh)?;
+        disasters::wait_until_whole(machines.insert(started))?;
+    }
 
     let mut recording = record::Options {
         cluster: cluster_dir.join("cluster.json"),
@@ -86,8 +106,13 @@ pub fn run(options: &Options) -> Result<Report> {
         hostile: hostile.clone(),
         schedule: options.schedule.clone(),
     };
-    let injected = record_during(&recording, || faults::command(&injecting))?;
-    drop(services);
+    let injected = record_during(&recording, || match (&mut machines, &options.disasters) {
+        (Some(machines), Some(kinds)) => {
+            disasters::inject(machines, kinds, injecting.seed, &injecting.faults)
+        }
+        _ => faults::command(&injecting),
+    })?;
+    drop((services, machines));
 
     let (history, faults) = (History::read(&recording.history)?, faults::read(&injecting.faults)?);
     let mut report = judge::judge(&history, &faults, &Terms { hostile, ..Terms::default() })?;
@@ -97,15 +122,17 @@ pub fn run(options: &Options) -> Result<Report> {
     Ok(report)
 }
 
-fn record_during<T: Send>(options: &record::Options, work: impl FnOnce() -> T + Send) -> Result<T> {
+/// The work stays on this thread, since a process that it starts may end with the thread.
+fn record_during<T>(options: &record::Options, work: impl FnOnce() -> T) -> Result<T> {
     let (working, finished) = tokio::sync::oneshot::channel::<()>();
     thread::scope(|scope| {
-        let worker = scope.spawn(move || {
+        let recorder =
+            scope.spawn(|| record::record(options, async { finished.await.unwrap_or(()) }));
+        let outcome = {
             let _until_finished = working;
             work()
-        });
-        record::record(options, async { finished.await.unwrap_or(()) })?;
-        Ok(worker.join().expect("the schedule does not panic"))
+        };
+        recorder.join().expect("the recorder does not panic").map(|()| outcome)
     })
 }
 

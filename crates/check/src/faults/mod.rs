@@ -1,5 +1,7 @@
 //! A seeded schedule of faults for a local cluster, and the list of faults that the judge reads.
 
+pub mod disasters;
+pub mod machines;
 mod sites;
 mod watch;
 
@@ -41,6 +43,34 @@ pub struct Fault {
     /// they are only impaired.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaced_unix_ms: Vec<(u8, i64)>,
+    /// Whether the sites have 10 s after it to save updates again, as promised after a disaster.
+    #[serde(default)]
+    pub disaster: bool,
+    /// How far the sites' clocks were ahead, if the effect is a wrong date.
+    #[serde(default)]
+    pub date_step_s: i64,
+}
+
+impl Fault {
+    /// A fault that begins now.
+    pub fn begin(what: &str, effect: Effect, sites: &[u8]) -> Self {
+        eprintln!("{what} {sites:?}");
+        let now_ms = unix_us() / 1000;
+        Self {
+            what: what.into(),
+            effect,
+            sites: sites.into(),
+            from_unix_ms: now_ms,
+            to_unix_ms: now_ms,
+            replaced_unix_ms: Vec::new(),
+            disaster: false,
+            date_step_s: 0,
+        }
+    }
+
+    fn end(self) -> Self {
+        Self { to_unix_ms: unix_us() / 1000, ..self }
+    }
 }
 
 /// What a fault does to its sites.
@@ -53,6 +83,10 @@ pub enum Effect {
     CutOff,
     /// They count as faulty, and may or may not work.
     Impaired,
+    /// They count as faulty, and must go on answering. They restart when their disks work again.
+    DiskFailing,
+    /// They count as faulty, and must go on answering.
+    WrongDate,
     /// Nobody may notice.
     None,
 }
@@ -139,12 +173,15 @@ pub fn command(options: &Options) -> Result<()> {
         done: Vec::new(),
     };
     let outcome = injector.run(&options.schedule);
+    write(&options.faults, &injector.done).and(outcome)
+}
+
+fn write(file: &Path, faults: &[Fault]) -> Result<()> {
     let mut text = String::new();
-    for fault in &injector.done {
+    for fault in faults {
         text += &(serde_json::to_string(fault)? + "\n");
     }
-    fs::write(&options.faults, text).context("cannot write the list of faults")?;
-    outcome
+    fs::write(file, text).context("cannot write the list of faults")
 }
 
 struct Injector<'a> {
@@ -225,12 +262,9 @@ impl Injector<'_> {
         sites: &[u8],
         action: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        eprintln!("{what} {sites:?}");
-        let from_unix_ms = unix_us() / 1000;
+        let fault = Fault::begin(what, effect, sites);
         let outcome = action(self);
-        let (what, sites, to_unix_ms) = (what.into(), sites.into(), unix_us() / 1000);
-        let replaced_unix_ms = Vec::new();
-        self.done.push(Fault { what, effect, sites, from_unix_ms, to_unix_ms, replaced_unix_ms });
+        self.done.push(fault.end());
         outcome
     }
 

@@ -1,10 +1,11 @@
 //! Holds a history against the promises. `docs/promises.md` gives the argument for each check.
 //!
 //! Safety is judged at every moment, however many sites are down. The list of faults only says
-//! when the promises of time apply, and where evidence is required.
+//! when the promises of time apply, which dates a seal may have, and where evidence is required.
 
 mod answers;
 mod chain;
+mod disasters;
 mod fates;
 mod hot_names;
 mod report;
@@ -47,8 +48,9 @@ pub fn judge(history: &History, faults: &[Fault], terms: &Terms) -> Result<Repor
     let fates = fates::establish(history, &answers, terms, &mut report);
     fates::check_receipts(history, &fates, &answers, &mut report);
     hot_names::check(&fates, &answers, &mut report);
-    serials::check(history, &fates, &answers, &mut report);
     let windows = windows::Windows::new(history, faults, terms);
+    serials::check(history, &fates, &answers, &windows, &mut report);
+    disasters::check(history, &fates, &answers, &windows, &mut report);
     timing::check(history, &fates, &answers, &windows, &mut report);
     windows.require_evidence(&fates, &answers, &mut report);
     report.require_evidence();

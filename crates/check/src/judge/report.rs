@@ -26,10 +26,11 @@ pub enum Check {
     Marked,
     Unmarked,
     Servfail,
+    Resumes,
     Evidence,
 }
 
-const CHECKS: [(Check, &str); 20] = [
+const CHECKS: [(Check, &str); 21] = [
     (Check::Valid, "P1 honest answers validate"),
     (Check::Committed, "P1 only what was sent, and not refused, shows"),
     (Check::OneContent, "P1 one content for each serial"),
@@ -49,6 +50,7 @@ const CHECKS: [(Check, &str); 20] = [
     (Check::Marked, "P5 marks when more than f are gone (time)"),
     (Check::Unmarked, "P5 no marks in a healthy cluster (time)"),
     (Check::Servfail, "P5 SERVFAIL in bounded time (time)"),
+    (Check::Resumes, "P5 updates within 10 s of a disaster (time)"),
     (Check::Evidence, "each fault and promise was put to the test"),
 ];
 
@@ -56,7 +58,12 @@ impl Check {
     fn is_timing(self) -> bool {
         matches!(
             self,
-            Self::Latency | Self::Served | Self::Marked | Self::Unmarked | Self::Servfail
+            Self::Latency
+                | Self::Served
+                | Self::Marked
+                | Self::Unmarked
+                | Self::Servfail
+                | Self::Resumes
         )
     }
 
@@ -69,6 +76,7 @@ impl Check {
                 | Self::Marked
                 | Self::Unmarked
                 | Self::Servfail
+                | Self::Resumes
                 | Self::Evidence
         )
     }

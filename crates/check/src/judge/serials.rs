@@ -4,15 +4,22 @@ use std::collections::HashMap;
 
 use super::answers::{Answer, Fact};
 use super::fates::Fates;
+use super::windows::Windows;
 use super::{Check, Highest, Report, seconds};
 use crate::history::{History, Micros, SECOND, Server};
 
 /// A block's time may be 10 s ahead of a voter's clock, and that 10 s ahead of the recorder's.
 const SEAL_AHEAD_MAX: Micros = 20 * SECOND;
 
-pub fn check(history: &History, fates: &Fates, answers: &[Answer], report: &mut Report) {
+pub fn check(
+    history: &History,
+    fates: &Fates,
+    answers: &[Answer],
+    windows: &Windows,
+    report: &mut Report,
+) {
     check_contents(answers, report);
-    check_seals(history, answers, report);
+    check_seals(history, answers, windows, report);
     check_linear(answers, report);
     check_prefixes(fates, report);
     check_freshness(fates, answers, report);
@@ -48,7 +55,8 @@ fn check_contents(answers: &[Answer], report: &mut Report) {
 }
 
 /// One root and one serial at each height, and no lower serial or time at a greater height.
-fn check_seals(history: &History, answers: &[Answer], report: &mut Report) {
+/// Around a step of more than f sites' dates, a time may fall, or be ahead, by as much as the step.
+fn check_seals(history: &History, answers: &[Answer], windows: &Windows, report: &mut Report) {
     let seals = answers.iter().filter_map(|answer| match &answer.content.fact {
         Fact::Seal(height, ms, root) => Some(((*height, answer.serial(), *ms, root), answer)),
         _ => None,
@@ -58,11 +66,16 @@ fn check_seals(history: &History, answers: &[Answer], report: &mut Report) {
     for ((low, first), (high, second)) in seals.iter().zip(seals.iter().skip(1)) {
         let agree = if low.0 == high.0 { low == high } else { low.1 <= high.1 };
         report.expect(Check::OneContent, agree, || format!("{first}; but {second}"));
-        report.expect(Check::SealTimes, low.2 <= high.2, || format!("{first}; but {second}"));
+        let steps_s = windows.date_steps_s(first.received_us, second.received_us);
+        let fall_ms = steps_s.map(|step_s| step_s.abs() * 1000 + SEAL_AHEAD_MAX / 1000).max();
+        let rises = low.2 - fall_ms.unwrap_or(0) <= high.2;
+        report.expect(Check::SealTimes, rises, || format!("{first}; but {second}"));
     }
     for ((_, _, time_ms, _), answer) in seals {
         let latest_ms = (history.header.unix_us + answer.received_us + SEAL_AHEAD_MAX) / 1000;
-        report.expect(Check::SealTimes, time_ms <= latest_ms, || answer.to_string());
+        let step_s = windows.date_steps_s(answer.received_us, answer.received_us).fold(0, i64::max);
+        report
+            .expect(Check::SealTimes, time_ms <= latest_ms + step_s * 1000, || answer.to_string());
     }
 }
 

@@ -12,18 +12,36 @@ use crate::history::{History, Micros, SECOND, Server};
 
 /// For so long after its fault was undone, a site does not yet count as correct.
 const SETTLING: Micros = 5 * SECOND;
+/// The same after a disaster, when updates must be saved again.
+pub const RESUME_WITHIN: Micros = 10 * SECOND;
 /// By so long after it began, a fault has certainly taken hold.
 const ONSET: Micros = SECOND;
 
-struct Window<'a> {
-    fault: &'a Fault,
-    from_us: Micros,
-    to_us: Micros,
+pub struct Window<'a> {
+    pub fault: &'a Fault,
+    pub from_us: Micros,
+    pub to_us: Micros,
     replaced_us: Vec<(u8, Micros)>,
 }
 
+impl Window<'_> {
+    fn settled_us(&self) -> Micros {
+        self.to_us + if self.fault.disaster { RESUME_WITHIN } else { SETTLING }
+    }
+
+    /// Whether it excuses its sites from answering at some time in this stretch.
+    fn silences(&self, from_us: Micros, to_us: Micros) -> bool {
+        let silent_from_us = match self.fault.effect {
+            Effect::Down | Effect::Impaired => self.from_us,
+            Effect::DiskFailing => self.to_us,
+            Effect::CutOff | Effect::WrongDate | Effect::None => return false,
+        };
+        silent_from_us <= to_us && from_us < self.to_us + SETTLING
+    }
+}
+
 pub struct Windows<'a> {
-    all: Vec<Window<'a>>,
+    pub all: Vec<Window<'a>>,
     sites: Vec<u8>,
     pub terms: &'a Terms,
 }
@@ -44,13 +62,20 @@ impl<'a> Windows<'a> {
 
     /// The faults that may be felt at some time in this stretch.
     fn touching(&self, from_us: Micros, to_us: Micros) -> impl Iterator<Item = &Fault> {
-        let felt = move |it: &&Window| it.from_us <= to_us && from_us < it.to_us + SETTLING;
+        let felt = move |it: &&Window| it.from_us <= to_us && from_us < it.settled_us();
         self.all.iter().filter(felt).map(|it| it.fault).filter(|it| it.effect != Effect::None)
     }
 
     fn faulty(&self, from_us: Micros, to_us: Micros) -> usize {
         let sites = self.touching(from_us, to_us).flat_map(|fault| &fault.sites);
         sites.chain(&self.terms.hostile).collect::<BTreeSet<_>>().len()
+    }
+
+    /// The steps of more than f sites' dates that may be felt between these two times.
+    pub fn date_steps_s(&self, one_us: Micros, other_us: Micros) -> impl Iterator<Item = i64> {
+        let faults = self.touching(one_us.min(other_us), one_us.max(other_us));
+        let shared = faults.filter(|fault| fault.sites.len() > tolerated(self.sites.len()));
+        shared.filter(|fault| fault.effect == Effect::WrongDate).map(|fault| fault.date_step_s)
     }
 
     pub fn is_healthy(&self, from_us: Micros, to_us: Micros) -> bool {
@@ -64,7 +89,7 @@ impl<'a> Windows<'a> {
 
     /// The start of the first live stretch of this length.
     pub fn next_live_us(&self, from_us: Micros, length: Micros) -> Micros {
-        let ends = self.all.iter().map(|it| it.to_us + SETTLING).filter(|&end| end > from_us);
+        let ends = self.all.iter().map(Window::settled_us).filter(|&end| end > from_us);
         let live = ends.chain([from_us]).filter(|&start| self.is_live(start, start + length));
         live.min().unwrap_or(NEVER)
     }
@@ -93,9 +118,8 @@ impl<'a> Windows<'a> {
     /// Whether this server must answer, in this whole stretch.
     pub fn is_up(&self, server: Server, from_us: Micros, to_us: Micros) -> bool {
         let Server::Replica(site) = server else { return self.is_live(from_us, to_us) };
-        let silences =
-            |fault: &Fault| fault.effect != Effect::CutOff && fault.sites.contains(&site);
-        !self.terms.hostile.contains(&site) && !self.touching(from_us, to_us).any(silences)
+        let silences = |it: &Window| it.fault.sites.contains(&site) && it.silences(from_us, to_us);
+        !self.terms.hostile.contains(&site) && !self.all.iter().any(silences)
     }
 
     pub fn require_evidence(&self, fates: &Fates, answers: &[Answer], report: &mut Report) {

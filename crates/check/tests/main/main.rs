@@ -35,6 +35,13 @@ fn the_promises_hold_while_sites_fail_under_load() {
 }
 
 #[test]
+fn nothing_saved_is_lost_when_all_sites_crash_in_handovers_and_two_lose_their_disks() {
+    let dir = tempfile::tempdir().unwrap();
+    let passed = run(dir.path(), "--seed 1 --disasters lost-disks");
+    assert!(passed, "the history and the sites' logs are in {}", dir.keep().display());
+}
+
+#[test]
 fn the_same_check_finds_stale_answers_when_fences_are_off() {
     let dir = tempfile::tempdir().unwrap();
     assert!(!run(dir.path(), &format!("{FAULTS} -- --refresh off --no-fences")));

@@ -1,5 +1,7 @@
 //! One real history, falsified in one way after another. Each must be caught, by the right check.
 
+mod disasters;
+
 use std::sync::LazyLock;
 
 use septet_check::faults::{self, Effect, Fault};
@@ -70,9 +72,8 @@ impl Case {
     fn add_fault(&mut self, sites: &[u8], from_us: Micros, to_us: Micros) {
         let [from_unix_ms, to_unix_ms] =
             [from_us, to_us].map(|time| (self.history.header.unix_us + time) / 1000);
-        let (what, effect, sites) = ("planted".into(), Effect::Down, sites.into());
-        let replaced_unix_ms = Vec::new();
-        self.faults.push(Fault { what, effect, sites, from_unix_ms, to_unix_ms, replaced_unix_ms });
+        let fault = Fault::begin("planted", Effect::Down, sites);
+        self.faults.push(Fault { from_unix_ms, to_unix_ms, ..fault });
     }
 }
 
