@@ -19,6 +19,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// Where registrars are on a table of delays, unless told. In `deploy/world.csv` it is Washington.
+pub const CLIENTS_SITE: Site = 2;
 const CHUNK_BYTES: usize = 64 * 1024;
 /// In one direction of one link. When they are all under way, the sender waits.
 const CHUNKS_IN_FLIGHT: usize = 1024;

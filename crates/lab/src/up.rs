@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::ValueEnum;
 use futures::future::BoxFuture;
-use septet_ledger::{Block, Genesis, Settings, Site};
+use septet_ledger::{Block, Delays, Genesis, Site};
 use septet_replica::{
     Conduct, Honest, Inside, Lane, Peer,
     wire::{BatchId, Reply},
@@ -29,8 +29,8 @@ pub struct Options {
     #[command(flatten)]
     up: septet::up::Options,
     /// Delay between any two sites, one way. A new cluster's --site-delay is raised to it, unless
-    /// that is given too
-    #[arg(long, value_name = "ONE_WAY", default_value_t = 0)]
+    /// that is given too. In place of this, the delays of --delays are played
+    #[arg(long, value_name = "ONE_WAY", default_value_t = 0, conflicts_with = "delays")]
     delay_ms: u32,
     /// Put a site in an attacker's hands, also across its recoveries. May be repeated
     #[arg(long, value_name = "ID=BEHAVIOUR[,BEHAVIOUR]", long_help = behaviours())]
@@ -71,7 +71,8 @@ fn behaviours() -> String {
 pub fn run(options: Options) -> Result<()> {
     let Options { mut up, delay_ms, hostile, attack_from, partitions, no_fences } = options;
     let delay = Duration::from_millis(delay_ms.into());
-    if delay_ms > Settings::default().site_delay_ms && !up.dir.join("genesis.json").exists() {
+    let played = up.timing.delays.unwrap_or(Delays::uniform(delay));
+    if delay > Delays::default().longest() && !up.dir.join("genesis.json").exists() {
         up.timing.site_delay.get_or_insert(delay);
     }
     let (dir, plan, cuts) = (std::path::absolute(&up.dir)?, Plan(hostile), Cuts::default());
@@ -88,8 +89,8 @@ pub fn run(options: Options) -> Result<()> {
             }
         }
         let mut args = vec![format!("--site={site}")];
-        if delay_ms > 0 || partitions {
-            start_proxies(genesis, site, delay, &cuts)?;
+        if !played.longest().is_zero() || partitions {
+            start_proxies(genesis, site, &played, &cuts)?;
             args.push("--detour".into());
         }
         if plan.gang().contains(&site) {
@@ -123,10 +124,9 @@ fn heed_partitions(file: &Path, cuts: Cuts) -> Result<()> {
 }
 
 /// For all that `site` may dial.
-fn start_proxies(genesis: &Genesis, site: Site, delay: Duration, cuts: &Cuts) -> Result<()> {
+fn start_proxies(genesis: &Genesis, site: Site, delays: &Delays, cuts: &Cuts) -> Result<()> {
     for peer in &genesis.sites {
-        // A site's own incarnations are on one machine.
-        let delay = if peer.id == site { Duration::ZERO } else { delay };
+        let delay = delays.one_way(site, peer.id);
         let path = delay::Path { link: (site, peer.id), delay, cuts: cuts.clone() };
         for incarnation in [1, 2] {
             delay::carry(path.clone(), peer.link_address(incarnation))?;

@@ -1,7 +1,7 @@
 //! The founding document of a cluster. It is public, and every site holds the same one.
 
 use crate::{
-    Member, Site,
+    Delays, Member, Site,
     operators::{self, OPERATORS, Operator},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -82,13 +82,13 @@ pub struct Registrar {
 pub struct Settings {
     /// How long an RRSIG is valid. Each is renewed when half of this has passed.
     pub signature_lifetime_s: u32,
-    /// The worst one-way delay expected between two sites.
-    pub site_delay_ms: u32,
+    /// How long a message is expected to take between each two sites, at worst.
+    pub delays: Delays,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { signature_lifetime_s: 14 * 86_400, site_delay_ms: 25 }
+        Self { signature_lifetime_s: 14 * 86_400, delays: Delays::default() }
     }
 }
 
@@ -117,7 +117,7 @@ impl Genesis {
         self.check_registrars()?;
         self.check_operators()?;
         self.check_administrators()?;
-        self.settings.check()
+        self.settings.check(self.sites.len())
     }
 
     fn check_sites(&self) -> Result<(), InvalidGenesis> {
@@ -174,12 +174,12 @@ impl Genesis {
 }
 
 impl Settings {
-    fn check(&self) -> Result<(), InvalidGenesis> {
+    fn check(&self, sites: usize) -> Result<(), InvalidGenesis> {
         ensure(
             (30..=365 * 86_400).contains(&self.signature_lifetime_s),
             "the signature lifetime must lie between 30 seconds and a year",
         )?;
-        ensure(self.site_delay_ms <= 2_000, "the delay between sites must be at most 2 s")
+        self.delays.check(sites)
     }
 }
 

@@ -39,8 +39,8 @@ pub struct Timing {
 impl Timing {
     /// Derives them.
     pub fn new(settings: &Settings) -> Self {
-        let of = |fixed_ms: u64, delays: u64| {
-            Duration::from_millis(fixed_ms + delays * u64::from(settings.site_delay_ms))
+        let of = |fixed_ms: u64, delays: u32| {
+            Duration::from_millis(fixed_ms) + delays * settings.delays.longest()
         };
         Self {
             delay: of(0, 1),

@@ -8,7 +8,7 @@ use crate::{
     registrar,
 };
 use anyhow::{Context, Result};
-use septet_ledger::{Genesis, Registrar, Settings, SiteCard, operators::Operator};
+use septet_ledger::{Delays, Genesis, Registrar, Settings, SiteCard, operators::Operator};
 use septet_warden::files;
 use septet_zone::Name;
 use std::{
@@ -53,6 +53,14 @@ pub struct Timing {
     /// The worst one-way delay expected between two sites [default: 25ms]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub site_delay: Option<Duration>,
+    /// In place of --site-delay: the round trip between each two sites, as in deploy/world.csv
+    #[arg(long, value_name = "FILE", value_parser = read_delays, conflicts_with = "site_delay")]
+    pub delays: Option<Delays>,
+}
+
+/// Reads the file of `--delays`.
+pub fn read_delays(path: &str) -> Result<Delays> {
+    Ok(std::fs::read_to_string(path)?.parse()?)
 }
 
 impl Timing {
@@ -60,10 +68,10 @@ impl Timing {
     pub fn applied_to(&self, base: Settings) -> Settings {
         let saturate = |number: u128| number.try_into().unwrap_or(u32::MAX);
         let lifetime_s = self.signature_lifetime.map(|time| saturate(time.as_secs().into()));
-        let delay_ms = self.site_delay.map(|time| saturate(time.as_millis()));
+        let delays = self.delays.or(self.site_delay.map(Delays::uniform));
         Settings {
             signature_lifetime_s: lifetime_s.unwrap_or(base.signature_lifetime_s),
-            site_delay_ms: delay_ms.unwrap_or(base.site_delay_ms),
+            delays: delays.unwrap_or(base.delays),
         }
     }
 }

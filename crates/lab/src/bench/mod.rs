@@ -23,6 +23,7 @@ pub use report::{Report, UNSAVED_MS};
 
 use crate::{
     cluster::{Cluster, Guard, PATIENCE},
+    delay::CLIENTS_SITE,
     model::Checker,
 };
 use anyhow::{Context, Result};
@@ -105,7 +106,10 @@ fn start_cluster(options: &Options, restart: bool, runtime: &Runtime) -> Result<
         .annex(options.rivals.names(), options.rivals.registrars())
         .sites(options.sites)
         .workers(options.workers)
-        .args(["--delay-ms", &options.delay_ms.to_string()])
+        .args([match &options.delays {
+            Some(file) => format!("--delays={}", std::path::absolute(file)?.display()),
+            None => format!("--delay-ms={}", options.delay_ms),
+        }])
         .args(options.refresh.iter().flat_map(|period| ["--refresh", period]))
         .args(options.hostile.iter().map(|role| format!("--hostile={role}")))
         .args(["--attack-from", "cue"])
@@ -138,7 +142,10 @@ fn load(
     mut each_second: impl FnMut(&Cluster, u32),
 ) -> Result<Usage> {
     let checker = Checker::new(&run.model, &cluster.description().dnskey)?;
-    let updates = registrars::orders(run, cluster, options.registrar_processes.unwrap_or(1));
+    let delays = options.delays.as_ref().map(|_| cluster.genesis().settings.delays);
+    let one_way = |site| delays.map_or(Duration::ZERO, |it| it.one_way(CLIENTS_SITE, site));
+    let (file, processes) = (cluster.file_from_afar(one_way)?, options.registrar_processes);
+    let updates = registrars::orders(run, cluster, &file, processes.unwrap_or(1));
     let mut updating = spawn(updates.into_iter().map(Orders::Update))?;
     let mut asking = spawn(options.demand().orders(run).map(Orders::Ask))?;
     let mut vying = spawn(options.rivals.orders(run, cluster).into_iter().map(Orders::Vie))?;

@@ -42,6 +42,11 @@ pub struct Options {
     /// Delay between any two sites, one way. Clients have none
     #[arg(long, value_name = "ONE_WAY", default_value_t = 0)]
     pub delay_ms: u32,
+    /// In place of --delay-ms: the round trip between each two sites, as in deploy/world.csv.
+    /// The registrars are then beside site 2
+    #[arg(long, value_name = "FILE", conflicts_with = "delay_ms")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub delays: Option<String>,
     /// As for `septet up`
     #[arg(long, value_name = "PERIOD|off")]
     pub refresh: Option<String>,

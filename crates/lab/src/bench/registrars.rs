@@ -12,6 +12,7 @@ use septet_client::{Client, DEFAULT_LIFETIME, Outcome, RegistrarKey, Update, scr
 use std::{
     collections::BTreeMap,
     io::{self, Write},
+    path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant, SystemTime},
 };
@@ -46,11 +47,11 @@ pub(super) enum News {
     GivenUp { reason: String },
 }
 
-/// Deals the registrars out to at most this many processes.
-pub(super) fn orders(run: &Run, cluster: &Cluster, processes: u32) -> Vec<Orders> {
+/// Deals the registrars out to at most this many processes, which find the cluster by `file`.
+pub(super) fn orders(run: &Run, cluster: &Cluster, file: &Path, processes: u32) -> Vec<Orders> {
     let registrars = run.model.zone().registrars;
     let processes = processes.min(registrars);
-    let idle = Orders { cluster_file: cluster.file().display().to_string(), ..Orders::default() };
+    let idle = Orders { cluster_file: file.display().to_string(), ..Orders::default() };
     let mut all = vec![idle; processes as usize];
     for number in 1..=registrars {
         let file = cluster.key_file(&format!("r{number}")).display().to_string();

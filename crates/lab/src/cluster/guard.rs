@@ -18,8 +18,27 @@ use std::{
     time::Duration,
 };
 
-/// The delay proxy takes each guard for a site, with a number of its own above 127.
+/// The delay proxy takes each distant client for a site, with a number of its own above 127.
 static AS_SITE: AtomicU8 = AtomicU8::new(0);
+
+impl Cluster {
+    /// A cluster file for a client whose connections take `one_way` to reach each site.
+    pub fn file_from_afar(&self, one_way: impl Fn(Site) -> Duration) -> Result<PathBuf> {
+        let mut description = self.description().clone();
+        let as_site = AS_SITE.fetch_add(1, Ordering::Relaxed) | 128;
+        for replica in description.replicas.iter_mut().filter(|r| !one_way(r.id).is_zero()) {
+            let (link, cuts) = ((as_site, replica.id), delay::Cuts::default());
+            delay::carry(
+                delay::Path { link, delay: one_way(replica.id), cuts },
+                replica.dns_address(),
+            )?;
+            replica.host = delay::detour(as_site, replica.dns_address()).ip();
+        }
+        let file = self.dir().join(format!("client-{as_site}.json"));
+        fs::write(&file, serde_json::to_vec(&description)?)?;
+        Ok(file)
+    }
+}
 
 /// A running guard. It ends when it is dropped.
 pub struct Guard {
@@ -49,18 +68,7 @@ impl Guard {
         one_way: impl Fn(Site) -> Duration,
         args: &[impl AsRef<OsStr>],
     ) -> Result<Self> {
-        let (ports, mut description) = (Ports::reserve()?, cluster.description().clone());
-        let as_site = AS_SITE.fetch_add(1, Ordering::Relaxed) | 128;
-        for replica in description.replicas.iter_mut().filter(|r| !one_way(r.id).is_zero()) {
-            let (link, cuts) = ((as_site, replica.id), delay::Cuts::default());
-            delay::carry(
-                delay::Path { link, delay: one_way(replica.id), cuts },
-                replica.dns_address(),
-            )?;
-            replica.host = delay::detour(as_site, replica.dns_address()).ip();
-        }
-        let file = cluster.dir().join(format!("guard-{}.json", ports.first()));
-        fs::write(&file, serde_json::to_vec(&description)?)?;
+        let (ports, file) = (Ports::reserve()?, cluster.file_from_afar(one_way)?);
         let (log, mut command) = (file.with_extension("log"), cluster.septet());
         command.args(["guard", "--cluster"]).arg(file).args(args).stderr(File::create(&log)?);
         for (option, port) in [("--listen", ports.first()), ("--metrics", ports.first() + 1)] {

@@ -23,7 +23,7 @@ impl Behaviour for SlowLeader {
 
     fn send(&self, scene: &Scene, mut letter: Letter) -> Vec<Letter> {
         let (timing, now) = (scene.timing(), scene.unix_time());
-        let one_way = Duration::from_millis(scene.cluster().genesis.settings.site_delay_ms.into());
+        let one_way = scene.cluster().genesis.settings.delays.longest();
         let is_mine = |block: Arc<Block>| block.leader == scene.me().site;
         let is_proposal = |vote| match vote {
             Vote::Notarize(vote) => scene.block(&vote.proposal.payload.0).is_some_and(is_mine),

@@ -13,7 +13,7 @@ use futures::{
     FutureExt, StreamExt, TryStreamExt,
     channel::mpsc::{self, UnboundedSender},
     future::try_join_all,
-    stream::FuturesUnordered,
+    stream::{self, FuturesUnordered},
 };
 use rand::RngExt;
 use septet_ledger::Site;
@@ -39,9 +39,18 @@ pub async fn run(world: &World) -> Violation {
 
 async fn ask(world: &World, site: Site, question: Question) -> Result<(), Violation> {
     let Some(process) = world.warden(site).answering() else { return Ok(()) };
-    let known = world.checkers.borrow().known();
+    let (known, asked_at) = (world.checkers.borrow().known(), world.time.now());
     let Some(reply) = process.ask(&question.query()).await else { return Ok(()) };
+    world.meter.borrow_mut().answered(site, question, &reply, world.time.now() - asked_at);
     world.checkers.borrow_mut().answered(site, &process, (question, known), &reply, world)
+}
+
+/// Puts one more question to all sites, as often as the others. Ends only when a promise is broken.
+pub async fn ask_steadily(world: &World, question: Question) -> Violation {
+    let rounds = stream::repeat(()).then(|()| world.time.sleep(world.script.poll));
+    let sites = rounds.flat_map(|()| stream::iter(world.sites())).map(Ok);
+    let asking = sites.try_for_each_concurrent(None, |site| ask(world, site, question));
+    asking.await.expect_err("there is no last round")
 }
 
 fn ask_all(world: &World, first: Site, question: Question, queries: &Queries) {
@@ -106,7 +115,7 @@ async fn save(
 }
 
 /// Sends `update` until `site` gives a final verdict, and says whether an honest replica gave it.
-async fn verdict(
+pub async fn verdict(
     world: &World,
     site: Site,
     update: &bytes::Bytes,

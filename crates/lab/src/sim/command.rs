@@ -1,13 +1,15 @@
 //! `septet-lab sim`.
 
 use super::{
-    Bug, Outcome, Tally,
+    Bug, Outcome, Plot, Tally, Trial,
     aim::{Case, Scenario, Search, Victims},
-    besiege, simulate, sweep,
+    in_parallel, play_at,
 };
 use crate::hostile::{Plan, Role};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use septet::genesis::read_delays;
+use septet_ledger::Delays;
 use std::{ops::Range, time::Duration};
 use tracing_subscriber::filter::Targets;
 
@@ -57,6 +59,18 @@ pub struct Options {
     /// Plant a bug, which should break a promise
     #[arg(long, value_name = "BUG")]
     plant: Option<Bug>,
+    /// The delay between any two sites, one way, as the cluster's setting and on the links
+    #[arg(long, value_name = "ONE_WAY", conflicts_with_all = ["aim", "case", "delays"])]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=2_000))]
+    delay_ms: Option<u64>,
+    /// In place of --delay-ms: the round trip between each two sites, as in deploy/world.csv
+    #[arg(long, value_name = "FILE", value_parser = read_delays, conflicts_with_all = ["aim", "case"])]
+    delays: Option<Delays>,
+    /// With --seed: in place of the seed's faults, time a steady load, and end with a line of JSON
+    #[arg(long, conflicts_with_all = ["seeds", "aim", "case"], help_heading = "Measuring")]
+    measure: bool,
+    #[command(flatten, next_help_heading = "Measuring")]
+    trial: Trial,
 }
 
 fn range(text: &str) -> Result<Range<u64>> {
@@ -94,9 +108,19 @@ impl Totals {
 pub fn run(options: Options) -> Result<bool> {
     // A panic is one run's failure, and must not end the others.
     drop(std::panic::take_hook());
-    let Options { seed, seeds, aim, case, round, every, skip, only, log, first, hostile, plant } =
-        options;
-    ensure!(hostile.iter().all(|role| (1..=7).contains(&role.site)), "the sites are 1 to 7");
+    #[rustfmt::skip]
+    let Options {
+        seed, seeds, aim, case, round, every, skip, only, log, first, hostile, plant, delay_ms,
+        delays, measure, trial,
+    } = options;
+    let uniform = delay_ms.map(|ms| Delays::uniform(Duration::from_millis(ms)));
+    let delays = delays.or(uniform).or(measure.then(Delays::default));
+    let last = delays.and_then(|delays| delays.sites()).unwrap_or(7);
+    ensure!([4, 7, 10].contains(&last), "a cluster has 4, 7 or 10 sites");
+    let named = hostile.iter().map(|role| role.site).chain(trial.struck_sites());
+    let exist = named.chain(trial.client_at).all(|site| (1..=last).contains(&site));
+    ensure!(exist, "the sites are 1 to {last}");
+    let mut figures = None;
     let mut totals = Totals::default();
     let mut add = |name: String, outcome: Outcome| {
         if seed.is_some() || case.is_some() {
@@ -107,13 +131,17 @@ pub fn run(options: Options) -> Result<bool> {
     };
     let is_sweep = seeds.is_some() || aim.is_some();
     if let Some(seed) = seed {
-        let outcome = match hostile.is_empty() {
-            true => simulate(seed, plant, Some(log)),
-            false => besiege(seed, Plan(hostile), Some(log)),
+        let plot = match (measure, hostile.is_empty()) {
+            (true, _) => Plot::Measure(trial, Plan(hostile)),
+            (false, true) => Plot::Random,
+            (false, false) => Plot::Siege(Plan(hostile)),
         };
+        let outcome = play_at(delays, seed, plot, plant, Some(log));
+        figures = measure.then(|| outcome.figures.clone());
         add(format!("seed {seed}"), outcome);
     } else if let Some(seeds) = seeds {
-        sweep(seeds, plant, |outcome| add(format!("seed {}", outcome.seed), outcome));
+        let run = |seed| play_at(delays, seed, Plot::Random, plant, None);
+        in_parallel(seeds, run, |outcome| add(format!("seed {}", outcome.seed), outcome));
     } else if let Some(case) = case {
         add(
             format!("case {case}"),
@@ -138,6 +166,9 @@ pub fn run(options: Options) -> Result<bool> {
     println!("{failures} of {runs} runs failed, in {} simulated seconds", length.as_secs());
     if failures > 0 && is_sweep {
         println!("replay one with: septet-lab sim --seed N, or --case NAME --round {round}");
+    }
+    if let Some(figures) = figures {
+        println!("{}", serde_json::to_string(&figures)?);
     }
     Ok(failures == 0)
 }

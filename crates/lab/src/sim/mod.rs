@@ -11,10 +11,11 @@
 //! | `dates`    | may then set wall clocks wrong, or stop the whole cluster for long |
 //! | `aim`      | strikes instead at each step of the disks in turn |
 //! | `siege`    | plays a given plan of attack instead |
+//! | `measure`  | plays instead a steady load with given faults, and times it |
 //! | `sleeper`  | plays instead one attack, on a site that is cut off |
 //! | `check`    | holds all that happens against the promises |
 //!
-//! Computing takes no simulated time, so a run says nothing about speed or floods.
+//! Computing takes no simulated time, so a run shows what distance and timeouts cost, and nothing of floods.
 
 pub mod aim;
 mod check;
@@ -25,6 +26,7 @@ mod disk_faults;
 mod faults;
 mod log;
 mod machine;
+mod measure;
 mod outage;
 mod planted;
 mod process;
@@ -40,10 +42,12 @@ mod world;
 pub use check::{Fingerprint, Promise, Violation};
 pub use command::{Options, run};
 pub use log::Tally;
+pub use measure::{Figures, Strike, Trial};
 pub use planted::Bug;
 
 use crate::hostile::Plan;
 use commonware_runtime::{Runner as _, deterministic};
+use septet_ledger::Delays;
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, Mutex},
@@ -69,6 +73,8 @@ pub struct Outcome {
     pub fingerprint: Fingerprint,
     /// What it reached.
     pub tally: Tally,
+    /// All zero, unless it was measured.
+    pub figures: Figures,
 }
 
 /// Where a run's faults come from.
@@ -76,6 +82,7 @@ enum Plot {
     Random,
     Aimed(Arc<aim::Aim>),
     Siege(Plan),
+    Measure(Trial, Plan),
     Sleeper(sleeper::Loot),
     /// A test of the simulator itself, on four sites.
     #[cfg(test)]
@@ -92,7 +99,23 @@ pub fn besiege(seed: u64, plan: Plan, shown: Option<Targets>) -> Outcome {
     play(seed, Plot::Siege(plan), None, shown)
 }
 
+/// Runs one seed with the load and faults of `trial` and the hostile sites of `plan`, and times it.
+pub fn measure(seed: u64, delays: Delays, trial: Trial, plan: Plan) -> Outcome {
+    play_at(Some(delays), seed, Plot::Measure(trial, plan), None, None)
+}
+
 fn play(seed: u64, plot: Plot, bug: Option<Bug>, shown: Option<Targets>) -> Outcome {
+    play_at(None, seed, plot, bug, shown)
+}
+
+/// Without `delays` the seed draws those of the links, within the default setting.
+fn play_at(
+    delays: Option<Delays>,
+    seed: u64,
+    plot: Plot,
+    bug: Option<Bug>,
+    shown: Option<Targets>,
+) -> Outcome {
     let play = move || {
         let config = deterministic::Config::new()
             .with_seed(seed)
@@ -100,12 +123,13 @@ fn play(seed: u64, plot: Plot, bug: Option<Bug>, shown: Option<Targets>) -> Outc
             .with_start_time(SystemTime::UNIX_EPOCH + machine::BEGINNING);
         deterministic::Runner::new(config).start(|context| async move {
             let auditor = context.auditor();
-            let world =
-                World::found(context, seed, &plot, bug).await.expect("a script can be played");
+            let world = World::found(context, seed, &plot, delays, bug)
+                .await
+                .expect("a script can be played");
             let violation = world.run(&plot).await.err();
             let (length, mut fingerprint) = (world.time.now(), world.network.fingerprint());
             fingerprint.add(length, auditor.state().as_bytes());
-            (violation, length, fingerprint)
+            (violation, length, fingerprint, world.meter.take().figures())
         })
     };
     // The zone's code spreads work over the pool that it is called in: here, over this one thread.
@@ -113,13 +137,13 @@ fn play(seed: u64, plot: Plot, bug: Option<Bug>, shown: Option<Targets>) -> Outc
     let (played, tally) = pool
         .expect("a thread can be started")
         .install(|| log::during(shown, || catch_unwind(AssertUnwindSafe(play))));
-    let (violation, length, fingerprint) = played.unwrap_or_else(|panic| {
+    let (violation, length, fingerprint, figures) = played.unwrap_or_else(|panic| {
         let words = panic.downcast_ref::<String>().map(String::as_str);
         let words = words.or(panic.downcast_ref().copied()).unwrap_or_default();
         let violation = Violation { promise: Promise::Live, problem: format!("a panic: {words}") };
-        (Some(violation), Duration::ZERO, Fingerprint::default())
+        (Some(violation), Duration::ZERO, Fingerprint::default(), Figures::default())
     });
-    Outcome { seed, violation, length, fingerprint, tally }
+    Outcome { seed, violation, length, fingerprint, tally, figures }
 }
 
 /// Runs `seeds` on all cores, and shows each outcome to `each` until that returns false.

@@ -6,7 +6,7 @@
 use super::{disk_faults::DiskFault, faults::Fault, planted::Bug};
 use crate::zone::{Dice, dice};
 use rand::{RngExt, seq::IndexedRandom};
-use septet_ledger::{Settings, Site};
+use septet_ledger::{Delays, Site};
 use septet_replica::{Policy, StoreLimits};
 use std::time::Duration;
 
@@ -18,8 +18,12 @@ pub const SMALL_STORE: StoreLimits =
 #[derive(Debug)]
 pub struct Script {
     pub sites: Site,
+    /// The cluster's setting, and what the links take, if it is not left to the seed.
+    pub delays: Option<Delays>,
     /// Besides those that the writers change. A large zone has more than one chunk.
     pub delegations: usize,
+    /// Further registrars, which share those delegations, for a measured load.
+    pub bulk_registrars: u8,
     /// The shortest keeps signatures being renewed.
     pub lifetime_s: u32,
     pub policy: Policy,
@@ -52,6 +56,8 @@ impl Script {
         let is_large = dice.random_ratio(1, 40);
         let script = Self {
             sites: if is_large || dice.random() { 4 } else { 7 },
+            delays: None,
+            bulk_registrars: 0,
             delegations: if is_large { 2_000 } else { 8 },
             lifetime_s: if !is_large && dice.random_ratio(1, 4) { 300 } else { 86_400 },
             policy: Policy { refuse_stale: false, hold_negative: dice.random_ratio(1, 4) },
@@ -80,6 +86,8 @@ impl Script {
     pub fn quiet(sites: Site) -> Self {
         Self {
             sites,
+            delays: None,
+            bulk_registrars: 0,
             delegations: 8,
             lifetime_s: 86_400,
             policy: Policy::default(),
@@ -100,7 +108,9 @@ impl Script {
     }
 
     /// No more than the cluster's setting.
-    pub fn draw_delay(&self, dice: &mut Dice) -> Duration {
-        Duration::from_millis(dice.random_range(2..=Settings::default().site_delay_ms).into())
+    pub fn draw_delay(&self, from: Site, to: Site, dice: &mut Dice) -> Duration {
+        let longest_ms = Delays::default().longest().as_millis() as u32;
+        let drawn = Duration::from_millis(dice.random_range(2..=longest_ms).into());
+        self.delays.map_or(drawn, |delays| delays.one_way(from, to))
     }
 }

@@ -2,7 +2,6 @@
 
 use super::{check::Violation, clients, faults::take_over, script::Script, world::World};
 use crate::hostile::Plan;
-use septet_ledger::Settings;
 use std::time::Duration;
 
 /// Long enough for an honest leader to be benched, and for what follows to show.
@@ -15,9 +14,11 @@ pub fn script(seed: u64) -> Script {
 
 /// Attacks a cluster in which all is well, and goes on until the run ends.
 pub async fn strike(world: &World, plan: &Plan) -> Result<(), Violation> {
-    let delay = Duration::from_millis(Settings::default().site_delay_ms.into());
+    let delays = world.setup.cluster.genesis.settings.delays;
     for from in world.sites() {
-        world.sites().for_each(|to| world.network.link(from, to, |link| link.delay = delay));
+        for to in world.sites() {
+            world.network.link(from, to, |link| link.delay = delays.one_way(from, to));
+        }
     }
     clients::wait_until_all_is_well(world).await?;
     plan.0.iter().for_each(|role| take_over(world, role.site, role.attacks.clone()));

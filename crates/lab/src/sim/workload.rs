@@ -3,6 +3,7 @@
 //! The k-th update of writer `w` requires that the DS of `w` has the key tag k - 1, changes it to
 //! k, and adds the delegation `w-k`. So none can take effect twice, or out of its turn.
 
+use super::script::Script;
 use crate::dns::{self, Reply};
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -37,13 +38,13 @@ fn key_of(registrar: u8) -> SigningKey {
     SigningKey::from_bytes(&[registrar; 32])
 }
 
-pub fn registrars() -> Vec<Registrar> {
+pub fn registrars(script: &Script) -> Vec<Registrar> {
     let registrar = |number| Registrar {
         name: format!("r{number}"),
         sig0_name: format!("r{number}."),
         public_key: key_of(number).verifying_key().to_bytes(),
     };
-    [OWNER, INTRUDER].map(registrar).into()
+    (OWNER..=INTRUDER + script.bulk_registrars).map(registrar).collect()
 }
 
 /// They give no mandate.
@@ -52,27 +53,59 @@ pub fn operators() -> Vec<Operator> {
     (1..=3).map(|k| Operator { name: format!("o{k}"), public_key: public_key(k) }).collect()
 }
 
-pub fn zone(delegations: usize) -> Result<Trie> {
+/// The registrar of the delegation `d{k}`.
+fn owner_of(script: &Script, k: usize) -> u8 {
+    let place = k.checked_rem(script.bulk_registrars.into());
+    place.map_or(OWNER, |place| INTRUDER + 1 + place as u8)
+}
+
+pub fn zone(script: &Script) -> Result<Trie> {
+    let delegations = script.delegations;
+    let owner = |name: &septet_zone::Name| {
+        let k =
+            name.to_string().strip_prefix('d').and_then(|it| it.split('.').next()?.parse().ok());
+        Owner(k.map_or(OWNER, |k| owner_of(script, k)).into())
+    };
     let mut text = format!("{ORIGIN} 60 SOA ns.example. a.example. 1 60 60 60 60\n");
     let names = (0..delegations).map(|k| format!("d{k}.{ORIGIN}")).chain((0..WRITERS).map(name_of));
     text.extend(names.chain([ORIGIN.into()]).map(|name| format!("{name} 60 NS ns.example.\n")));
     text.extend((0..WRITERS).map(|w| format!("{} 60 DS 0 15 2 {}\n", name_of(w), "00".repeat(32))));
-    Ok(import(&ORIGIN.parse()?, "the simulated zone", text.as_bytes(), |_| Owner(1))?.trie)
+    Ok(import(&ORIGIN.parse()?, "the simulated zone", text.as_bytes(), owner)?.trie)
 }
 
 /// The update that brings `writer` to `count`, signed at a Unix time.
 pub fn update(writer: usize, count: Count, registrar: u8, now: Duration) -> Bytes {
     let ds = |count: Count| [&count.to_be_bytes()[..], &[15, 2], &[0; 32]].concat();
     let (name, new_name) = (name_of(writer), format!("w{writer}-{count}.{ORIGIN}"));
-    // The opcode UPDATE, one zone, one prerequisite and three changes (RFC 2136, section 2).
-    let mut message = vec![0, 0, 0x28, 0, 0, 1, 0, 1, 0, 3, 0, 0];
-    dns::push_question(&mut message, ORIGIN, Rtype::SOA);
-    for (name, rtype, class, ttl, rdata) in [
-        (&name, Rtype::DS, Class::IN, 0_u32, ds(count - 1)),
+    let records = [
+        (&name, Rtype::DS, Class::IN, 0, ds(count - 1)),
         (&name, Rtype::DS, Class::ANY, 0, Vec::new()),
         (&name, Rtype::DS, Class::IN, 60, ds(count)),
         (&new_name, Rtype::NS, Class::IN, 60, b"\x02ns\x07example\0".to_vec()),
-    ] {
+    ];
+    signed(&records, 1, registrar, now)
+}
+
+/// The update with this number in a measured load. It replaces the DS of a delegation, never `d0`.
+pub fn bulk_update(script: &Script, number: usize, now: Duration) -> Bytes {
+    let k = 1 + number % (script.delegations - 1);
+    let ds = [&[0, 0, 15, 2][..], &[0; 24], &(number as u64).to_be_bytes()].concat();
+    let name = format!("d{k}.{ORIGIN}");
+    let records =
+        [(&name, Rtype::DS, Class::ANY, 0, Vec::new()), (&name, Rtype::DS, Class::IN, 60, ds)];
+    signed(&records, 0, owner_of(script, k), now)
+}
+
+/// A name, a type, a class, a TTL and the data.
+type Record<'a> = (&'a String, Rtype, Class, u32, Vec<u8>);
+
+/// The first of `records` are the prerequisites.
+fn signed(records: &[Record], prerequisites: u8, registrar: u8, now: Duration) -> Bytes {
+    // The opcode UPDATE, and one zone (RFC 2136, section 2).
+    let changes = records.len() as u8 - prerequisites;
+    let mut message = vec![0, 0, 0x28, 0, 0, 1, 0, prerequisites, 0, changes, 0, 0];
+    dns::push_question(&mut message, ORIGIN, Rtype::SOA);
+    for (name, rtype, class, ttl, rdata) in records {
         dns::push_name(&mut message, name);
         message.extend([rtype.to_int(), class.to_int()].map(u16::to_be_bytes).as_flattened());
         message.extend(ttl.to_be_bytes());
@@ -91,6 +124,8 @@ pub enum Question {
     Count(usize),
     /// The delegation that one of its updates adds.
     Name(usize, Count),
+    /// A delegation that no update changes.
+    Untouched,
 }
 
 impl Question {
@@ -102,6 +137,7 @@ impl Question {
     pub fn query_with(self, dnssec: bool) -> Vec<u8> {
         let (name, rtype) = match self {
             Self::Serial => (ORIGIN.into(), Rtype::SOA),
+            Self::Untouched => (format!("d0.{ORIGIN}"), Rtype::NS),
             Self::Count(writer) => (name_of(writer), Rtype::DS),
             Self::Name(writer, count) => (format!("w{writer}-{count}.{ORIGIN}"), Rtype::NS),
         };
@@ -112,7 +148,7 @@ impl Question {
 
     pub fn writer(self) -> Option<usize> {
         match self {
-            Self::Serial => None,
+            Self::Serial | Self::Untouched => None,
             Self::Count(writer) | Self::Name(writer, _) => Some(writer),
         }
     }
@@ -121,7 +157,7 @@ impl Question {
     pub fn counts(self, reply: &Reply) -> Result<RangeInclusive<Count>> {
         let tag = || reply.records(Rtype::DS).next()?.rdata.first_chunk().copied();
         Ok(match self {
-            Self::Serial => 0..=Count::MAX,
+            Self::Serial | Self::Untouched => 0..=Count::MAX,
             Self::Count(_) => tag().map(Count::from_be_bytes).map(|k| k..=k).context("no DS")?,
             Self::Name(_, count) if reply.rcode == Rcode::NXDOMAIN => 0..=count - 1,
             Self::Name(_, count) => count..=Count::MAX,

@@ -21,7 +21,7 @@ use commonware_runtime::{Supervisor, deterministic::Context};
 use ed25519_dalek::SigningKey;
 use futures::FutureExt;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use septet_ledger::{Cluster, Genesis, Settings, Site, SiteCard, Version};
+use septet_ledger::{Cluster, Delays, Genesis, Settings, Site, SiteCard, Version};
 use septet_replica::secrets::{self, Folder};
 use std::{
     cell::{Cell, RefCell, RefMut},
@@ -46,6 +46,7 @@ pub struct World {
     pub plan: RefCell<Plan>,
     pub checkers: RefCell<Checkers>,
     pub progress: workload::Progress,
+    pub meter: RefCell<super::measure::Meter>,
     pub stop: super::dates::Stop,
     wardens: Vec<RefCell<Warden>>,
     /// All that have been started, and whose last deeds may be unchecked.
@@ -60,19 +61,29 @@ pub fn key_maker(dice: &mut Dice) -> StdRng {
 }
 
 impl World {
-    pub async fn found(context: Context, seed: u64, plot: &Plot, bug: Option<Bug>) -> Result<Self> {
-        let script = match plot {
+    pub async fn found(
+        context: Context,
+        seed: u64,
+        plot: &Plot,
+        delays: Option<Delays>,
+        bug: Option<Bug>,
+    ) -> Result<Self> {
+        let mut script = match plot {
             Plot::Random => Script::draw(seed, bug),
             Plot::Aimed(aim) => aim.script(),
             Plot::Siege(_) => super::siege::script(seed),
+            Plot::Measure(..) => super::measure::script(),
             Plot::Sleeper(_) => Script::quiet(7),
             #[cfg(test)]
             Plot::Test(_) => Script::quiet(4),
         };
+        if let Some(delays) = delays {
+            (script.sites, script.delays) = (delays.sites().unwrap_or(script.sites), Some(delays));
+        }
         let time = Time::new(context.child("time"));
         tracing::info!(?script, "a run begins");
         let network = Arc::new(Network::new(time.clone(), dice(seed, b'n', 0)));
-        let (zone, mut dice) = (workload::zone(script.delegations)?, dice(seed, b'w', 0));
+        let (zone, mut dice) = (workload::zone(&script)?, dice(seed, b'w', 0));
         let (mut wardens, mut sites) = (Vec::new(), Vec::new());
         for site in 1..=script.sites {
             let own_dice = crate::zone::dice(seed, b'm', site.into());
@@ -80,7 +91,7 @@ impl World {
             machine.condition.lock().skew_ms = script.draw_skew_ms(&mut dice);
             machine.condition.lock().flushes_late = bug == Some(Bug::EarlyAck);
             for to in 1..=script.sites {
-                network.link(site, to, |link| link.delay = script.draw_delay(&mut dice));
+                network.link(site, to, |link| link.delay = script.draw_delay(site, to, &mut dice));
             }
             let life = Life::new(machine.clone(), 1);
             let vault = Folder::open_on(Arc::new(Files(life.clone())), Path::new("secrets"), 1)?;
@@ -106,17 +117,20 @@ impl World {
             origin: workload::ORIGIN.into(),
             zone_digest: zone.root(),
             sites,
-            registrars: workload::registrars(),
+            registrars: workload::registrars(&script),
             operators: workload::operators(),
-            settings: Settings { signature_lifetime_s: script.lifetime_s, ..Settings::default() },
+            settings: Settings {
+                signature_lifetime_s: script.lifetime_s,
+                delays: script.delays.unwrap_or_default(),
+            },
         })?);
         let checkers = Checkers::new(cluster.clone(), zone.len()).into();
         let setup =
             Setup { cluster, policy: script.policy, store_limits: script.store_limits, bug };
-        let (plan, progress, stop, processes, starts) = Default::default();
+        let (plan, progress, meter, stop, processes, starts) = Default::default();
         #[rustfmt::skip]
         let world = Self {
-            seed, script, setup, time, network, plan, checkers, progress, stop, wardens,
+            seed, script, setup, time, network, plan, checkers, progress, meter, stop, wardens,
             processes, starts, context,
         };
         Ok(world)
@@ -127,6 +141,7 @@ impl World {
             match plot {
                 Plot::Aimed(aim) => return aim.tell(self).await,
                 Plot::Siege(plan) => return super::siege::strike(self, plan).await,
+                Plot::Measure(trial, plan) => return super::measure::run(self, trial, plan).await,
                 Plot::Sleeper(loot) => return super::sleeper::tell(self, *loot).await,
                 #[cfg(test)]
                 Plot::Test(story) => return story(self).await,

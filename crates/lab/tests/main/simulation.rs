@@ -142,3 +142,25 @@ fn a_site_that_is_shown_false_finalizations_deals_no_share() {
 fn a_share_that_is_kept_too_long_is_caught() {
     expect_caught(Bug::KeptShare, &[Promise::Secret]);
 }
+
+#[test]
+fn a_measured_update_takes_as_long_as_the_sites_are_apart() {
+    use septet_lab::{hostile::Plan, sim};
+    let measure = |one_way_ms, kill: &[&str]| {
+        let delays = septet_ledger::Delays::uniform(std::time::Duration::from_millis(one_way_ms));
+        let kill = kill.iter().map(|strike| strike.parse().unwrap()).collect();
+        let trial = sim::Trial { updates: 20, seconds: 2, kill, ..Default::default() };
+        let outcome = sim::measure(1, delays, trial, Plan::default());
+        assert_eq!(outcome.violation, None);
+        outcome.figures
+    };
+    // No update is saved in fewer than the three steps of agreement and one of signing.
+    for one_way_ms in [10, 80] {
+        let figures = measure(one_way_ms, &[]);
+        assert_eq!((figures.saved, figures.unsaved, figures.marked), (40, 0, 0));
+        assert!((4 * one_way_ms..10 * one_way_ms + 50).contains(&figures.saved_p50_ms));
+        assert!(figures.queries > 0 && figures.query_max_ms > 0, "{figures:?}");
+    }
+    let figures = measure(10, &["1@1", "2@1", "3@1"]);
+    assert!(figures.unsaved > 0 && figures.marked > 0, "{figures:?}");
+}

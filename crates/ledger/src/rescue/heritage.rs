@@ -63,7 +63,13 @@ impl Estate {
             sharing: period.sharing.clone(),
             dealings: Vec::new(),
         };
+        // The table of delays says nothing of a site at a new address.
+        let mut settings = cluster.genesis.settings;
+        if !sites.iter().map(|card| card.host).eq(cluster.genesis.sites.iter().map(|c| c.host)) {
+            settings.delays = crate::Delays::uniform(settings.delays.longest());
+        }
         Genesis {
+            settings,
             zone_digest: advanced(&cluster.origin, &self.key(), &state.zone, step).root(),
             sites,
             registrars: Vec::new(),

@@ -69,5 +69,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "7e3a2de3c04cbfc97048de919418480e");
+    assert_eq!(&digest.to_hex()[..32], "876f4fe028bd186d27157346047a726a");
 }

@@ -93,7 +93,8 @@ fn no_holder_keeps_a_version_for_as_long_as_a_query_may_wait() {
 #[test]
 fn no_query_waits_for_as_long_as_is_promised() {
     for site_delay_ms in [0, 5, 25, 75, 150] {
-        let timing = Timing::new(&septet_ledger::Settings { site_delay_ms, ..Default::default() });
+        let delays = septet_ledger::Delays::uniform(Duration::from_millis(site_delay_ms));
+        let timing = Timing::new(&septet_ledger::Settings { delays, ..Default::default() });
         assert!(timing.query_wait < timing.lease + Duration::from_millis(200));
     }
 }

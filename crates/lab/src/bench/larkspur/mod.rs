@@ -142,6 +142,7 @@ impl Options {
             resolvers: part(FULL_RESOLVERS),
             workers: self.workers.unwrap_or(part(2)),
             delay_ms: self.delay_ms,
+            delays: None,
             refresh: Some(format!("{}s", self.seconds / 2)),
             dead: 0,
             kill_at: Vec::new(),

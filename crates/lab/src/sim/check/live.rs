@@ -24,6 +24,9 @@ const REFUSAL_LIMIT: Duration = Duration::from_millis(500);
 pub struct Live {
     /// For each writer whose last update is not saved: when it was sent.
     pub waiting_since: [Option<Duration>; WRITERS],
+    /// An update that misses the 2 s does not end the run, and is left in `lateness`.
+    pub defers_lateness: bool,
+    pub lateness: Option<String>,
     quorums: Vec<Quorum>,
     /// Since when a site has refused every query, without catching up.
     refusing_since: BTreeMap<Site, Duration>,
@@ -59,7 +62,14 @@ impl Live {
             })
             .collect();
         let (waiting_since, refusing_since, benched) = Default::default();
-        Self { waiting_since, quorums, refusing_since, benched }
+        Self {
+            waiting_since,
+            defers_lateness: false,
+            lateness: None,
+            quorums,
+            refusing_since,
+            benched,
+        }
     }
 
     /// These sites have lost touch with each other for a moment.
@@ -131,8 +141,12 @@ impl Live {
             };
             if let (Standing::ReadySince(ready), Some(sent)) = (*standing, oldest) {
                 let since = ready.max(*sent);
-                let is_in_time = now - since <= UPDATE_LIMIT;
-                ensure!(is_in_time, "an update has waited since {since:.3?} for sites {members:?}");
+                if now - since > UPDATE_LIMIT {
+                    let problem =
+                        format!("an update has waited since {since:.3?} for sites {members:?}");
+                    ensure!(self.defers_lateness, problem);
+                    self.lateness.get_or_insert(problem);
+                }
             }
             let is_sound = is_linked && members.iter().all(|site| sound.contains(site));
             *sound_since = sound_since.or(Some(now)).filter(|_| is_sound);

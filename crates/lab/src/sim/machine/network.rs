@@ -20,6 +20,7 @@ use tokio::sync::{Notify, mpsc};
 
 /// A sender waits while this much is unread, as it would for a socket's buffers.
 const WINDOW_BYTES: usize = 256 << 10;
+const PACKET_BYTES: usize = 1_400;
 const BACKLOG: usize = 128;
 
 type Ends = (Site, Site);
@@ -40,8 +41,12 @@ struct State {
 /// One direction between two sites.
 #[derive(Clone, Copy, Default)]
 pub struct Link {
-    /// A message takes between half of this and all of it.
+    /// A message takes between half of this and all of it, or all of it if `is_exact`.
     pub delay: Duration,
+    pub is_exact: bool,
+    /// The share of packets that are lost. Each comes two round trips late, as after TCP's tail
+    /// loss probe (RFC 8985), and holds up all behind it.
+    pub loss: f64,
     /// Until then nothing gets through.
     pub cut_until: Duration,
     /// Until then a message takes up to `lag` more.
@@ -87,7 +92,16 @@ impl Network {
         let (now, State { links, dice, .. }) = (self.time.now(), &mut *self.state.lock());
         let link = *links.entry(ends).or_default();
         let lag = if now < link.slow_until { link.lag } else { Duration::ZERO };
-        now.max(link.cut_until) + dice.random_range(link.delay / 2..=link.delay + lag)
+        let least = if link.is_exact { link.delay } else { link.delay / 2 };
+        now.max(link.cut_until) + dice.random_range(least..=link.delay + lag)
+    }
+
+    /// What lost packets add to the time that so many bytes take.
+    fn resending(&self, ends: Ends, bytes: usize) -> Duration {
+        let State { links, dice, .. } = &mut *self.state.lock();
+        let Link { loss, delay, .. } = *links.entry(ends).or_default();
+        let is_lost = loss > 0.0 && (0..=bytes / PACKET_BYTES).any(|_| dice.random_bool(loss));
+        if is_lost { 4 * delay } else { Duration::ZERO }
     }
 
     fn pipe(self: &Arc<Self>, ends: Ends) -> (Sink, Stream) {
@@ -179,11 +193,13 @@ impl Pipe {
     }
 
     fn push(&self, segment: Option<Bytes>) {
-        let (arrival, mut flow) = (self.network.arrival(self.ends), self.flow.lock());
+        let bytes = segment.as_ref().map_or(0, Bytes::len);
+        let arrival = self.network.arrival(self.ends) + self.network.resending(self.ends, bytes);
+        let mut flow = self.flow.lock();
         if flow.segments.is_empty() {
             self.for_reader.notify_waiters();
         }
-        flow.bytes += segment.as_ref().map_or(0, Bytes::len);
+        flow.bytes += bytes;
         flow.segments.push_back((arrival, segment));
     }
 }

@@ -1,0 +1,288 @@
+//! Measures how long updates and queries take in simulated time, with only the faults that are
+//! asked for, and with every link at exactly its delay.
+//!
+//! The measured updates are an open loop: each is sent when it is due, and replaces the DS of one
+//! delegation. The usual writers and all checks run beside them.
+
+use super::{
+    check::{Promise, Violation},
+    clients,
+    faults::{self, take_over},
+    machine::Crash,
+    script::Script,
+    workload::{self, Question},
+    world::{TICK, World},
+};
+use crate::{dns::Reply, hostile::Plan, zone::dice};
+use anyhow::{Context, Result};
+use commonware_macros::select;
+use domain::base::iana::Rcode;
+use futures::{
+    FutureExt, StreamExt,
+    future::join_all,
+    stream::{self, FuturesUnordered},
+};
+use rand::RngExt;
+use septet_ledger::Site;
+use serde::Serialize;
+use std::{ops::Range, str::FromStr, time::Duration};
+
+/// An update that is not saved after this long counts as unsaved.
+const PATIENCE: Duration = Duration::from_secs(10);
+const SLOW_FLUSH: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(1);
+const DELEGATIONS: usize = 400;
+const REGISTRARS: u8 = 20;
+
+/// The load and the faults. Each fault lasts to the end.
+#[derive(clap::Args, Clone, Debug)]
+#[group(id = "trial", requires = "measure")]
+pub struct Trial {
+    /// Updates a second, from 20 registrars
+    #[arg(long, value_name = "PER_S", default_value_t = 300)]
+    pub updates: u32,
+    /// How long the load lasts
+    #[arg(long, value_name = "S", default_value_t = 10)]
+    pub seconds: u32,
+    /// Recover one site this often, in turn among those that have no fault
+    #[arg(long, value_name = "S", value_parser = seconds)]
+    pub recover_every: Option<Duration>,
+    /// Kill a site's processes this many seconds into the load. May be repeated
+    #[arg(long, value_name = "ID@S")]
+    pub kill: Vec<Strike>,
+    /// Cut a site off from the other sites. May be repeated
+    #[arg(long, value_name = "ID@S")]
+    pub cut_off: Vec<Strike>,
+    /// Make each flush of a site's disk take 0.5 to 1 s. May be repeated
+    #[arg(long, value_name = "ID@S")]
+    pub slow_disk: Vec<Strike>,
+    /// Lose this share of the packets between sites. TCP sends each again after two round trips
+    #[arg(long, value_name = "PERCENT", default_value_t = 0.0, value_parser = percent)]
+    pub loss: f64,
+    /// The site beside which the registrars are [default: 2 with --delays, or else beside all]
+    #[arg(long, value_name = "ID")]
+    pub client_at: Option<Site>,
+}
+
+/// Where and when a fault strikes.
+#[derive(Clone, Copy, Debug)]
+pub struct Strike {
+    /// Where.
+    pub site: Site,
+    /// From the start of the load.
+    pub after: Duration,
+}
+
+impl FromStr for Strike {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (site, after) = text.split_once('@').context("write it like 6@2.5")?;
+        Ok(Self { site: site.parse()?, after: seconds(after)? })
+    }
+}
+
+fn seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+fn percent(text: &str) -> Result<f64> {
+    Some(text.parse()?).filter(|it| (0.0..=50.0).contains(it)).context("it must be 0 to 50")
+}
+
+impl Default for Trial {
+    fn default() -> Self {
+        let (recover_every, kill, cut_off, slow_disk, loss, client_at) = Default::default();
+        Self { updates: 300, seconds: 10, recover_every, kill, cut_off, slow_disk, loss, client_at }
+    }
+}
+
+impl Trial {
+    pub(super) fn struck_sites(&self) -> impl Iterator<Item = Site> {
+        self.kill.iter().chain(&self.cut_off).chain(&self.slow_disk).map(|strike| strike.site)
+    }
+}
+
+/// What a run has measured, in simulated time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Figures {
+    /// From send to the acknowledgment that saves an update, which is the third of seven.
+    pub saved_p50_ms: u64,
+    /// The 99th percentile of the same.
+    pub saved_p99_ms: u64,
+    /// The slowest.
+    pub saved_max_ms: u64,
+    /// When the slowest was sent, by the times in the log.
+    pub slowest_sent_at_ms: u64,
+    /// Updates that were saved.
+    pub saved: u64,
+    /// Updates that were refused, or not saved within 10 s.
+    pub unsaved: u64,
+    /// Queries that were answered by honest sites with no fault.
+    pub queries: u64,
+    /// The longest that one of those waited.
+    pub query_max_ms: u64,
+    /// The same among the queries for a delegation that no update changes.
+    pub untouched_query_max_ms: u64,
+    /// How many of the answers were marked, or SERVFAIL.
+    pub marked: u64,
+    /// Recoveries that put a new replica in force.
+    pub handovers: u64,
+}
+
+/// What has been noted since the load began.
+#[derive(Default)]
+pub struct Meter {
+    figures: Figures,
+    saved_ms: Vec<u64>,
+    /// The sites whose answers count. There are none before the load.
+    sound: Vec<Site>,
+}
+
+impl Meter {
+    pub fn answered(&mut self, site: Site, question: Question, reply: &[u8], wait: Duration) {
+        if !self.sound.contains(&site) {
+            return;
+        }
+        let (figures, ms) = (&mut self.figures, wait.as_millis() as u64);
+        let is_marked = Reply::parse(reply).is_ok_and(|r| r.marked || r.rcode == Rcode::SERVFAIL);
+        tracing::debug!(site, ms, is_marked, ?question, "a measured query is answered");
+        figures.queries += 1;
+        figures.marked += u64::from(is_marked);
+        figures.query_max_ms = figures.query_max_ms.max(ms);
+        if matches!(question, Question::Untouched) {
+            figures.untouched_query_max_ms = figures.untouched_query_max_ms.max(ms);
+        }
+    }
+
+    fn saved(&mut self, sent_at: Duration, now: Duration) {
+        let (figures, ms) = (&mut self.figures, (now - sent_at).as_millis() as u64);
+        tracing::debug!(?sent_at, ms, "a measured update is saved");
+        (figures.saved, figures.unsaved) = (figures.saved + 1, figures.unsaved - 1);
+        if ms > figures.saved_max_ms {
+            (figures.saved_max_ms, figures.slowest_sent_at_ms) = (ms, sent_at.as_millis() as u64);
+        }
+        self.saved_ms.push(ms);
+    }
+
+    pub fn figures(mut self) -> Figures {
+        self.saved_ms.sort_unstable();
+        let percentile = |p| self.saved_ms.get(self.saved_ms.len() * p / 100).map_or(0, |ms| *ms);
+        Figures { saved_p50_ms: percentile(50), saved_p99_ms: percentile(99), ..self.figures }
+    }
+}
+
+pub(super) fn script() -> Script {
+    let (poll, max_thinking) = (Duration::from_millis(50), Duration::from_millis(500));
+    let (delegations, bulk_registrars) = (DELEGATIONS, REGISTRARS);
+    Script { delegations, bulk_registrars, skew_ms: 0, poll, max_thinking, ..Script::quiet(7) }
+}
+
+/// A late update fails the run only at its end, so that the figures show how late it was.
+pub(super) async fn run(world: &World, trial: &Trial, plan: &Plan) -> Result<(), Violation> {
+    world.checkers.borrow_mut().live.defers_lateness = true;
+    each_link(world, |from, to| world.network.link(from, to, |link| link.is_exact = true));
+    clients::wait_until_all_is_well(world).await?;
+    each_link(world, |from, to| world.network.link(from, to, |l| l.loss = trial.loss / 100.0));
+    tracing::info!("the load begins");
+    plan.0.iter().for_each(|role| take_over(world, role.site, role.attacks.clone()));
+    let honest = world.sites().filter(|site| !plan.gang().contains(site));
+    world.meter.borrow_mut().sound = honest.clone().collect();
+    let sound = honest.filter(|site| trial.struck_sites().all(|struck| struck != *site));
+
+    let beside = async {
+        let recoveries = recover(world, sound.collect(), trial.recover_every);
+        futures::join!(strike(world, trial), recoveries, count_handovers(world))
+    };
+    select! {
+        () = load(world, trial) => {},
+        _ = beside => {},
+        violation = clients::ask_steadily(world, Question::Untouched) => return Err(violation),
+    }
+    let lateness = world.checkers.borrow_mut().live.lateness.take();
+    lateness.map_or(Ok(()), |problem| Err(Violation { promise: Promise::Live, problem }))
+}
+
+fn each_link(world: &World, change: impl Fn(Site, Site)) {
+    world.sites().for_each(|from| world.sites().for_each(|to| change(from, to)));
+}
+
+/// Returns when each update has an outcome.
+async fn load(world: &World, trial: &Trial) {
+    let (began, dice) = (world.time.now(), &mut dice(world.seed, b'l', 0));
+    let length = Duration::from_secs(trial.seconds.into());
+    let count = u64::from(trial.updates) * u64::from(trial.seconds);
+    let mut due: Vec<_> = (0..count).map(|_| dice.random_range(Duration::ZERO..length)).collect();
+    due.sort_unstable();
+    let due = stream::iter(due).then(|after| world.time.until(began + after));
+    due.enumerate().for_each_concurrent(None, |(number, ())| save(world, trial, number)).await;
+    world.time.until(began + length).await;
+}
+
+async fn save(world: &World, trial: &Trial, number: usize) {
+    let (sent_at, delays) = (world.time.now(), world.setup.cluster.genesis.settings.delays);
+    let update = &workload::bulk_update(&world.script, number, world.time.date());
+    let client_at = trial.client_at.or(delays.sites().map(|_| crate::delay::CLIENTS_SITE));
+    let verdict = |site| async move {
+        let way = client_at.map_or(Duration::ZERO, |at| delays.one_way(at, site));
+        let (_, rcode, _) = clients::verdict(world, site, update, way).await;
+        world.time.sleep(way).await;
+        rcode
+    };
+    world.meter.borrow_mut().figures.unsaved += 1;
+    let verdicts: FuturesUnordered<_> = world.sites().map(verdict).collect();
+    let needed = world.setup.cluster.faults() + 1;
+    let acknowledgments = verdicts.filter(|rcode| std::future::ready(*rcode == Rcode::NOERROR));
+    select! {
+        count = acknowledgments.take(needed).count() => if count == needed {
+            world.meter.borrow_mut().saved(sent_at, world.time.now());
+        },
+        () = world.time.sleep(PATIENCE) => {},
+    }
+}
+
+async fn strike(world: &World, trial: &Trial) {
+    let end = world.time.now() + Duration::from_secs(trial.seconds.into()) + 2 * PATIENCE;
+    let kill = |site| faults::crash(world, site, Crash::Kill, end);
+    let cut_off = |site| {
+        for other in world.sites().filter(|other| *other != site) {
+            world.network.link(site, other, |link| link.cut_until = end);
+            world.network.link(other, site, |link| link.cut_until = end);
+        }
+    };
+    let slow_disk = |site| world.warden(site).machine.condition.lock().flush = SLOW_FLUSH;
+    let kinds: [(_, _, &dyn Fn(Site)); 3] = [
+        ("processes are killed", &trial.kill, &kill),
+        ("a site is cut off", &trial.cut_off, &cut_off),
+        ("a disk is slow", &trial.slow_disk, &slow_disk),
+    ];
+    let strikes = kinds.into_iter().flat_map(|(what, strikes, harm)| {
+        strikes.iter().map(move |&Strike { site, after }| {
+            world.time.sleep(after).map(move |()| {
+                tracing::info!(site, "fault: {what}");
+                world.meter.borrow_mut().sound.retain(|sound| *sound != site);
+                harm(site);
+            })
+        })
+    });
+    join_all(strikes).await;
+}
+
+/// The seed decides which of `sites` is first. The first recovery begins after half a period.
+async fn recover(world: &World, sites: Vec<Site>, period: Option<Duration>) {
+    let Some(period) = period.filter(|_| !sites.is_empty()) else { return };
+    for site in sites.iter().cycle().skip(world.seed as usize % sites.len()) {
+        world.time.sleep(TICK.max(period / 2)).await;
+        world.warden(*site).recover(false);
+        world.time.sleep(period / 2).await;
+    }
+}
+
+async fn count_handovers(world: &World) {
+    let active = || Vec::from_iter(world.sites().map(|s| world.warden(s).incarnation().number));
+    loop {
+        let before = active();
+        world.time.sleep(TICK).await;
+        let changed = active().into_iter().zip(before).filter(|(now, before)| now != before);
+        world.meter.borrow_mut().figures.handovers += changed.count() as u64;
+    }
+}

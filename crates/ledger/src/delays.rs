@@ -1,0 +1,176 @@
+//! How far apart the sites are: the round trip that the operators expect between each two.
+
+use crate::{InvalidGenesis, Site};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr, time::Duration};
+
+const MAX_SITES: usize = 10;
+const MAX_ROUND_TRIP_MS: u16 = 4_000;
+
+/// A symmetric table of round trips, for sites that are numbered from 1.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(try_from = "Written", into = "Written")]
+pub struct Delays {
+    /// A uniform table has none, and suits a cluster of any size.
+    sites: Option<Site>,
+    round_trips_ms: [[u16; MAX_SITES]; MAX_SITES],
+}
+
+/// As in the genesis file.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Written {
+    OneWayMs(u32),
+    RoundTripsMs(Vec<Vec<u16>>),
+}
+
+impl Delays {
+    /// The same delay between any two sites. [`crate::Genesis::check`] refuses more than 2 s.
+    pub fn uniform(one_way: Duration) -> Self {
+        let ms = u16::try_from(2 * one_way.as_micros().div_ceil(1_000)).unwrap_or(u16::MAX);
+        Self::filled(None, |_, _| ms)
+    }
+
+    /// Where the two directions of a pair differ, the longer counts.
+    fn table(rows: &[Vec<u16>]) -> Result<Self, InvalidGenesis> {
+        let n = rows.len();
+        if !(1..=MAX_SITES).contains(&n) || rows.iter().any(|row| row.len() != n) {
+            let problem = "the delays need one row and one column for each of up to 10 sites";
+            return Err(InvalidGenesis(problem.into()));
+        }
+        let delays = Self::filled(Some(n as Site), |a, b| rows[a][b].max(rows[b][a]));
+        delays.check(n).map(|()| delays)
+    }
+
+    fn filled(sites: Option<Site>, round_trip_ms: impl Fn(usize, usize) -> u16) -> Self {
+        let n = sites.map_or(MAX_SITES, usize::from);
+        let cell = |a: usize, b| if a != b && a.max(b) < n { round_trip_ms(a, b) } else { 0 };
+        let round_trips_ms = std::array::from_fn(|a| std::array::from_fn(|b| cell(a, b)));
+        Self { sites, round_trips_ms }
+    }
+
+    /// Half of the pair's round trip, and zero within one site. A site that the table does not
+    /// have is taken to be as far as any.
+    pub fn one_way(&self, from: Site, to: Site) -> Duration {
+        let last = self.sites.unwrap_or(MAX_SITES as Site);
+        let index = |site: Site| (1..=last).contains(&site).then(|| usize::from(site) - 1);
+        match index(from).zip(index(to)) {
+            Some((from, to)) => half(self.round_trips_ms[from][to]),
+            None => self.longest(),
+        }
+    }
+
+    /// There and back.
+    pub fn round_trip(&self, from: Site, to: Site) -> Duration {
+        2 * self.one_way(from, to)
+    }
+
+    /// The longest one-way delay between any two sites.
+    pub fn longest(&self) -> Duration {
+        half(self.round_trips_ms.as_flattened().iter().copied().max().unwrap_or(0))
+    }
+
+    /// For how many sites the table was written, unless it is uniform.
+    pub fn sites(&self) -> Option<Site> {
+        self.sites
+    }
+
+    pub(crate) fn check(&self, sites: usize) -> Result<(), InvalidGenesis> {
+        if let Some(rows) = self.sites.filter(|rows| usize::from(*rows) != sites) {
+            let problem = format!("the delays are for {rows} sites, and the cluster has {sites}");
+            return Err(InvalidGenesis(problem));
+        }
+        if self.longest() > half(MAX_ROUND_TRIP_MS) {
+            return Err(InvalidGenesis("the delay between sites must be at most 2 s".into()));
+        }
+        Ok(())
+    }
+}
+
+fn half(round_trip_ms: u16) -> Duration {
+    Duration::from_millis(round_trip_ms.into()) / 2
+}
+
+impl Default for Delays {
+    fn default() -> Self {
+        Self::uniform(Duration::from_millis(25))
+    }
+}
+
+/// Reads comma-separated values: a heading that names the sites in the order of their numbers, and
+/// then for each site its name and its round trips in milliseconds, which are rounded up.
+impl FromStr for Delays {
+    type Err = InvalidGenesis;
+
+    fn from_str(text: &str) -> Result<Self, InvalidGenesis> {
+        let mut lines = (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty());
+        let heading = lines.next().map_or("", |(_, line)| line);
+        let mut names = heading.split(',').skip(1).map(str::trim);
+        let row = |(number, line): (usize, &str)| {
+            let invalid = |problem: String| InvalidGenesis(format!("line {number}: {problem}"));
+            let mut cells = line.split(',').map(str::trim);
+            if cells.next() != names.next() {
+                return Err(invalid("the rows must name the heading's sites, in order".into()));
+            }
+            let round_trip_ms = |cell: &str| match cell.parse::<f64>() {
+                Ok(ms) if ms >= 0.0 => Ok(ms.ceil() as u16),
+                _ => Err(invalid(format!("`{cell}` is not a number of milliseconds"))),
+            };
+            cells.map(round_trip_ms).collect()
+        };
+        Self::table(&lines.map(row).collect::<Result<Vec<_>, _>>()?)
+    }
+}
+
+impl TryFrom<Written> for Delays {
+    type Error = InvalidGenesis;
+
+    fn try_from(written: Written) -> Result<Self, InvalidGenesis> {
+        match written {
+            Written::OneWayMs(ms) => Ok(Self::uniform(Duration::from_millis(ms.into()))),
+            Written::RoundTripsMs(rows) => Self::table(&rows),
+        }
+    }
+}
+
+impl From<Delays> for Written {
+    fn from(delays: Delays) -> Self {
+        let Some(n) = delays.sites.map(usize::from) else {
+            return Self::OneWayMs(delays.longest().as_millis() as u32);
+        };
+        Self::RoundTripsMs(delays.round_trips_ms[..n].iter().map(|row| row[..n].into()).collect())
+    }
+}
+
+impl fmt::Debug for Delays {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Written::from(*self).fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_map_gives_half_of_each_round_trip() {
+        let map: Delays = include_str!("../../../deploy/world.csv").parse().unwrap();
+        let us = [(1, 2), (2, 1), (6, 7), (3, 3), (0, 1), (1, 8)];
+        let us = us.map(|(from, to)| map.one_way(from, to).as_micros());
+        assert_eq!(us, [15_500, 15_500, 164_000, 0, 164_000, 164_000]);
+        assert!(map.check(7).is_ok() && map.check(4).is_err());
+        for delays in [map, Delays::default()] {
+            assert_eq!(Delays::try_from(Written::from(delays)).unwrap(), delays);
+        }
+    }
+
+    #[test]
+    fn a_table_that_could_be_misread_is_refused() {
+        let longest = |text: &str| text.parse::<Delays>().map(|delays| delays.longest());
+        assert_eq!(longest("site,a,b\r\na,0,9.2\nb,8,0\n\n").unwrap(), Duration::from_millis(5));
+        for rows in ["", "a,0,9", "b,9,0\na,0,9", "a,0,9\nb,9", "a,0,-9\nb,9,0", "a,0,1e9\nb,9,0"] {
+            assert!(longest(&format!("site,a,b\n{rows}")).is_err(), "{rows}");
+        }
+    }
+}
