@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use septet_ledger::Settings;
-use septet_replica::leases::{Body, Leases, Message};
+use septet_replica::leases::{Fence, Grant, Leases, Message};
 use septet_replica::{Peer, Timing};
 
 use crate::{encode, take};
@@ -23,16 +23,21 @@ fn peer(index: u8) -> Peer {
     Peer { site: index + 1, identity: [index; 32] }
 }
 
+fn fence(height: u64) -> Fence {
+    Fence { height, roster: (0..7).map(|index| peer(index).identity).collect(), is_next: true }
+}
+
 /// No site holds a lease unless it has fenced all that any site may expose.
 pub fn run(mut input: &[u8]) -> bool {
     let timing = Timing::new(&Settings::default());
     let start = |index| {
-        let mut leases = Leases::new(peer(index), [index; 16], 5, timing, 0);
-        leases.start(Duration::ZERO);
-        leases.greet();
+        let mut leases = Leases::new(peer(index), [index; 16], 5, timing, fence(0));
+        leases.on_alone(Duration::ZERO);
+        leases.on_start_confirmed();
+        leases.begin_asking();
         leases
     };
-    let (sites, now) = ((0..HONEST).map(start).collect(), timing.lease * 2);
+    let (sites, now) = ((0..HONEST).map(start).collect(), timing.longest_lease() * 2);
     let mut world = World { sites, fenced: Default::default(), in_flight: Vec::new(), now };
     let mut was_tested = false;
     for _ in 0..MAX_STEPS {
@@ -62,9 +67,11 @@ impl World {
             0 => self.now += Duration::from_millis(2 * u64::from(choice)),
             1 => chosen.map(usize::from).for_each(|index| {
                 self.fenced[index] += 1;
-                self.sites[index].fence(self.fenced[index]);
+                self.sites[index].fence(fence(self.fenced[index]));
             }),
-            2 => chosen.for_each(|index| self.sites[usize::from(index)].ask(now, true)),
+            2 => chosen.map(usize::from).for_each(|index| {
+                self.sites[index].renew((0..HONEST).map(|to| peer(to).identity), now);
+            }),
             3 => {
                 let is_due = |(from, to, _): &mut (u8, u8, _)| is_chosen(*from) && is_chosen(*to);
                 for (from, to, message) in self.in_flight.extract_if(.., is_due) {
@@ -87,8 +94,9 @@ impl World {
     /// The most useful lie: all is fenced and released, and here is a lease for ever.
     fn all_is_well(to: u8) -> Message {
         let most = u64::MAX;
-        let body = Body::Grant { to: [to; 16], asked_at_us: most, length_us: most, floor: 0 };
-        Message { run: [9; 16], fenced: most, released: most, body }
+        let grant =
+            Grant { to: [to; 16], asked_at_us: most, held_us: most, length_us: most, floor: 0 };
+        Message { run: [9; 16], fenced: most, released: most, ask: None, grant: Some(grant) }
     }
 
     fn settle(&mut self) {
@@ -103,10 +111,8 @@ impl World {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let round = |sites| {
-        [[2, sites], [3, sites], [3, sites], [7, sites], [1, sites], [3, sites], [3, sites]]
-    };
-    let ask = Message { body: Body::Ask { at_us: 1 }, ..World::all_is_well(0) };
+    let round = |sites| [2, 3, 2, 3, 7, 1, 3, 3].map(|event| [event, sites]);
+    let ask = Message { ask: Some(1), ..World::all_is_well(0) };
     vec![
         [round(31), round(31)].concat().concat(),
         [&round(7)[..], &[[0, 100]], &round(28), &[[0, 150]], &round(28)].concat().concat(),

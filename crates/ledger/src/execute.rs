@@ -78,6 +78,26 @@ pub struct Rehearsal {
 type Messages = [Vec<u8>];
 
 impl Rehearsal {
+    /// Where the log would stand.
+    pub fn progress(&self) -> &Progress {
+        &self.ledger.progress
+    }
+
+    /// As [`Ledger::rehearse`], for a child of its block.
+    pub fn rehearse(
+        &self,
+        block: &Block,
+        digest: Hash,
+        checked: impl Fn(usize) -> Option<Verified>,
+    ) -> Self {
+        self.ledger.rehearse(block, digest, checked)
+    }
+
+    /// As [`Ledger::rebase`].
+    pub fn rebase(&mut self, signed: &State) {
+        self.ledger.rebase(signed);
+    }
+
     /// Whether it was made of this block.
     pub fn is_of(&self, finalized: &Finalized) -> bool {
         self.ledger.progress.digest == finalized.digest

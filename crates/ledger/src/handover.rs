@@ -1,8 +1,14 @@
 //! What a warden and its replica say to each other: one line of JSON each, on the replica's
 //! standard input and output (DESIGN.md, section 6).
 
-use crate::{Candidacy, Member, Problem};
+use crate::{Candidacy, Member, Problem, Settings};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// How long after [`Order::Retire`] the warden kills a replica: 100 ms more than a query may wait.
+pub fn retirement_limit(settings: &Settings) -> Duration {
+    Duration::from_millis(280 + 2 * 60) + 8 * settings.delays.longest()
+}
 
 /// From the warden.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

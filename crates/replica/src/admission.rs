@@ -1,7 +1,7 @@
 //! Which incarnations may have a link.
 //!
 //! A new one is admitted as soon as its ticket is executed. One that is replaced has no vote any
-//! more, but may have leases to give back, and so is cut off a lease time later.
+//! more, but may have queries to finish and leases to give back, and so is cut off later.
 
 use crate::{
     Runtime,
@@ -21,8 +21,6 @@ use std::{
 
 /// For each site: in force at the stored version and at the head, with a ticket, and being dealt to.
 pub const MAX_INCARNATIONS_PER_SITE: usize = 4;
-/// How often it looks again while nothing is executed or stored.
-const LOOKS_PER_LEASE: u32 = 4;
 
 type Peers = BTreeMap<Identity, (Site, SocketAddr)>;
 
@@ -59,7 +57,7 @@ pub async fn follow_rosters(
     for generation in 0.. {
         let (height, stored_height) =
             (shared.head.with(|head| head.progress.height), shared.stored.height());
-        if admitted.follow(named(shared), shared.timing.lease, ctx.current()) {
+        if admitted.follow(named(shared), shared.timing.farewell, ctx.current()) {
             let named = admitted.peers.iter().map(|(id, (site, _))| (*id, (*site, public_key(id))));
             *names.write() = named.collect();
             // Only one end of a link dials. A dialer refuses calls from the peer that it dials,
@@ -76,7 +74,7 @@ pub async fn follow_rosters(
         select! {
             _ = shared.head.until(|head| head.progress.height != height) => {},
             _ = shared.stored.after(stored_height) => {},
-            _ = ctx.sleep(shared.timing.lease / LOOKS_PER_LEASE) => {},
+            _ = ctx.sleep(shared.timing.retry) => {},
         }
     }
 }

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 /// Messages, and bytes.
 type Amounts = [f64; 2];
 
-/// A second. One site alone may ask for a lease every 2 ms, or pass on a batch of updates
+/// The least that each peer may send in a second. One site alone may pass on a batch of updates
 /// in each period of gossip.
 const FLOOR: Amounts = [1_000.0, 28e6];
 const TIMES_USUAL: f64 = 3.0;

@@ -42,7 +42,7 @@ impl<E: Runtime> World for E {
     }
 
     fn ask(&self, of: (Arc<Shared>, Site), all: Vec<Request>) -> BoxFuture<'static, Option<Reply>> {
-        let limit = of.0.timing.lease * 3;
+        let limit = of.0.timing.slow_query_wait;
         let mut source = Source::new(self.child("source"), of.0, of.1);
         Box::pin(async move {
             let mut last = None;

@@ -47,6 +47,7 @@ pub mod secrets;
 mod served;
 mod shared;
 mod sign;
+mod speculations;
 mod store;
 mod succession;
 mod sync;

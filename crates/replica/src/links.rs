@@ -160,6 +160,11 @@ impl<M: BorshSerialize> Outbox<M> {
         (self.send)(Recipients::All, encode(message));
     }
 
+    /// Those with whom it may have a link.
+    pub fn linked(&self) -> Vec<Identity> {
+        self.directory.read().keys().copied().collect()
+    }
+
     pub fn send(&self, to: &Identity, message: &M) {
         let known = self.directory.read().get(to).map(|(_, key)| key.clone());
         if let Some(key) = known {

@@ -10,11 +10,12 @@ use crate::{
     encode,
     mempool::Intake,
     meter::Stage,
-    publish::Freshness,
+    publish::{Freshness, leases::Fence},
     secrets::Keyring,
     served::served,
     shared::{Head, Shared},
     sign::{Signature, Signer, Signers},
+    speculations::{Speculation, Speculations},
     store::ToStore,
     sync::History,
 };
@@ -22,7 +23,7 @@ use anyhow::Context as _;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use septet_ledger::{
-    Executed, Finalized, Ledger, Rehearsal, State, Step, Unsealed, Unsound, Version,
+    Executed, Finalized, Ledger, Period, Roster, State, Step, Unsealed, Unsound, Version,
     update::Verified,
 };
 use septet_zone::trie::Key;
@@ -55,8 +56,7 @@ pub struct Stages<E> {
 pub struct Pipeline<E> {
     stages: Stages<E>,
     ledger: Ledger,
-    /// Of a block that follows the ledger's last, with how many of its updates were reached.
-    rehearsal: Option<(Rehearsal, usize)>,
+    speculations: Speculations,
     signing: VecDeque<Signing>,
     /// The last version whose records are signed.
     signed: State,
@@ -68,7 +68,8 @@ pub struct Pipeline<E> {
 
 struct Signing {
     executed: Executed,
-    signers: Signers,
+    /// None if this incarnation is not among them. It then waits for the sealed version.
+    signers: Option<Signers>,
     signatures: Option<Vec<Signature>>,
 }
 
@@ -82,7 +83,7 @@ impl<E: Runtime> Pipeline<E> {
         Self {
             ledger: Ledger::new(stages.shared.cluster.clone(), &state),
             stages,
-            rehearsal: None,
+            speculations: Speculations::default(),
             signing: VecDeque::new(),
             signed: state.clone(),
             sealing: VecDeque::new(),
@@ -99,9 +100,7 @@ impl<E: Runtime> Pipeline<E> {
         loop {
             let (has_room, is_signing) = (self.has_room(), !self.batches.is_empty());
             let (shared, last) = (self.stages.shared.clone(), *self.ledger.progress());
-            let follows = |held: &mut Arc<Held>| {
-                (held.block.parent, held.block.epoch) == (last.digest, last.epoch)
-            };
+            let follows = |held: &mut Arc<Held>| self.speculations.can_add(held, &last);
             select! {
                 finished = only_if(is_signing, self.batches.next()) => {
                     self.note(finished.flatten());
@@ -129,21 +128,32 @@ impl<E: Runtime> Pipeline<E> {
 
     /// Runs round 1, which is safe for any input, beside the votes that finalize the block.
     fn rehearse(&mut self, held: &Held) -> anyhow::Result<()> {
-        let Stages { shared, intake, keyring, signer, .. } = &self.stages;
-        let reached = Cell::new(0);
-        let rehearsal =
-            self.ledger.rehearse(&held.block, held.digest, checked(intake, held, &reached));
-        if let Some((messages, period, roster)) = rehearsal.to_sign() {
-            let signers =
-                Signers { share: keyring.share(shared.site, period)?, roster: roster.clone() };
-            signer.prepare((held.block.height, held.digest), messages, &signers);
+        let Stages { intake, signer, .. } = &self.stages;
+        let (block, reached) = (&held.block, Cell::new(0));
+        let checked = checked(intake, held, &reached);
+        let result = match self.speculations.of(&block.parent) {
+            Some(parent) => parent.rehearse(block, held.digest, checked),
+            None => self.ledger.rehearse(block, held.digest, checked),
+        };
+        // A new share is derived only once the block that ends its resharing is final.
+        if let Some((messages, period, roster)) = result.to_sign()
+            && self.ledger.affairs().period.as_ref().is_some_and(|it| it.number == period.number)
+            && let Some(signers) = self.signers(period, roster)?
+        {
+            signer.prepare((block.height, held.digest), messages, &signers);
         }
-        self.rehearsal = Some((rehearsal, reached.get()));
+        self.speculations.add(Speculation { parent: block.parent, result, reached: reached.get() });
         Ok(())
     }
 
+    fn signers(&self, period: &Period, roster: &Arc<Roster>) -> anyhow::Result<Option<Signers>> {
+        let Stages { shared, keyring, .. } = &self.stages;
+        let share = shared.is_in(roster).then(|| keyring.share(shared.site, period)).transpose()?;
+        Ok(share.map(|share| Signers { share, roster: roster.clone() }))
+    }
+
     fn execute(&mut self, finalized: &Finalized, held: &Held) -> anyhow::Result<()> {
-        let Stages { shared, intake, freshness, keyring, signer, .. } = &self.stages;
+        let Stages { shared, intake, freshness, signer, .. } = &self.stages;
         let (block, progress) = (finalized.block(), self.ledger.progress());
         if (block.parent, block.epoch) != (progress.digest, progress.epoch) {
             let is_void = block.epoch < progress.epoch && block.height > progress.height;
@@ -154,18 +164,19 @@ impl<E: Runtime> Pipeline<E> {
         let begun_at = shared.meter.now();
         shared.meter.blocks.inc();
         let reached = Cell::new(0);
-        let executed =
-            match self.rehearsal.take().filter(|(rehearsal, _)| rehearsal.is_of(finalized)) {
-                Some((rehearsal, updates)) => {
-                    reached.set(updates);
-                    self.ledger.adopt(rehearsal, finalized)
-                }
-                None => self.ledger.execute(finalized, checked(intake, held, &reached)),
-            };
+        let executed = match self.speculations.finalize(finalized, held.digest) {
+            Some(speculation) => {
+                reached.set(speculation.reached);
+                self.ledger.adopt(speculation.result, finalized)
+            }
+            None => self.ledger.execute(finalized, checked(intake, held, &reached)),
+        };
         held.reached.get_or_init(|| reached.get());
         shared.meter.updates.inc_by(reached.get() as u64);
         if let Some(executed) = &executed {
-            freshness.fence(block.height, Some(executed.zone.touched().to_vec()));
+            let roster = self.ledger.affairs().roster.identities();
+            let fence = Fence { height: block.height, roster, is_next: true };
+            freshness.fence(fence, Some(executed.zone.touched().to_vec()));
         }
         freshness.executed(block, held.digest);
         intake.executed(held, executed.as_ref().map_or(Vec::new(), |new| new.decided.clone()));
@@ -180,12 +191,13 @@ impl<E: Runtime> Pipeline<E> {
         let arrivals = intake.asked_at(&held.fingerprints[..reached.get()]);
         shared.meter.executed(block.height, arrivals, [kept_at, finalized_at, begun_at]);
 
-        let share = keyring.share(shared.site, &executed.period)?;
-        let (signers, height) = (Signers { share, roster: executed.signers.clone() }, block.height);
-        let signatures = signer.sign_records(&executed, &signers);
-        let finished =
-            async move { Some(Finished::Records { height, signatures: signatures.await? }) };
-        self.batches.push(finished.boxed());
+        let (signers, height) = (self.signers(&executed.period, &executed.signers)?, block.height);
+        if let Some(signers) = &signers {
+            let signatures = signer.sign_records(&executed, signers);
+            let finished =
+                async move { Some(Finished::Records { height, signatures: signatures.await? }) };
+            self.batches.push(finished.boxed());
+        }
         self.signing.push_back(Signing { executed, signers, signatures: None });
         Ok(())
     }
@@ -215,7 +227,7 @@ impl<E: Runtime> Pipeline<E> {
 
     /// Moves on every version whose turn has come.
     async fn advance(&mut self) {
-        while let Some(Signing { executed, signers, signatures: Some(signatures) }) =
+        while let Some(Signing { executed, signers: Some(signers), signatures: Some(signatures) }) =
             self.signing.pop_front_if(|first| first.signatures.is_some())
         {
             let (unsealed, height) =
@@ -228,6 +240,7 @@ impl<E: Runtime> Pipeline<E> {
             self.stages.freshness.signed(height);
             self.signed = unsealed.state.clone();
             self.ledger.rebase(&self.signed);
+            self.speculations.rebase(&self.signed);
             self.sealing.push_back((unsealed, None));
         }
         while let Some((unsealed, Some(signature))) = self.sealing.pop_front_if(|s| s.1.is_some()) {
@@ -265,7 +278,8 @@ impl<E: Runtime> Pipeline<E> {
         self.signing.retain(|waiting| waiting.executed.height() > height);
         self.sealing.retain(|waiting| waiting.0.state.height() > height);
         if self.ledger.progress().height < height {
-            self.stages.freshness.fence(height, touched());
+            self.stages.freshness.fence(Fence::fetched(sealed), touched());
+            self.speculations = Speculations::default();
             self.ledger = Ledger::new(self.stages.shared.cluster.clone(), sealed);
             self.stages.shared.head.set(Head::of(sealed));
         }
@@ -273,6 +287,7 @@ impl<E: Runtime> Pipeline<E> {
             self.stages.freshness.signed(height);
             self.signed = sealed.clone();
             self.ledger.rebase(sealed);
+            self.speculations.rebase(sealed);
         }
     }
 

@@ -11,7 +11,7 @@ use crate::{
     meter::Meter,
     notary::Notary,
     pipeline::{Pipeline, Stages},
-    publish::{Exposer, Freshness, Policy, Uptime},
+    publish::{Exposer, Freshness, Policy, Uptime, leases::Fence},
     reshare::Resharer,
     secrets::{Keyring, Vault},
     shared::{Head, Shared},
@@ -49,6 +49,8 @@ pub struct Config {
     pub site: Site,
     /// Its number at that site.
     pub incarnation: u64,
+    /// The incarnation has no ticket yet, so no peer has heard from an earlier run of it.
+    pub is_new: bool,
     /// Its secrets.
     pub vault: Arc<dyn Vault>,
     /// The site's other data folders, which it reads until its own holds a version that names it.
@@ -86,6 +88,7 @@ pub struct Replica {
     room: Room,
     pub(crate) server: Arc<server::Server>,
     sources: Vec<Arc<dyn DataFolder>>,
+    is_new: bool,
 }
 
 type Task = Handle<anyhow::Result<()>>;
@@ -97,6 +100,7 @@ impl Replica {
             cluster,
             site,
             incarnation,
+            is_new,
             vault,
             sources,
             listen,
@@ -167,6 +171,7 @@ impl Replica {
             room,
             server,
             sources,
+            is_new,
         })
     }
 
@@ -215,8 +220,8 @@ impl Replica {
         self.intake.submit(&self.shared, &self.notary, update, now_ms)
     }
 
-    /// Tells it that no earlier run or incarnation of its site is running any more. Until then it
-    /// neither grants leases nor releases versions.
+    /// Tells it that no earlier run or incarnation of its site is running any more. After a restart
+    /// it neither grants leases nor releases versions until then.
     pub fn alone(&self) {
         self.freshness.alone();
     }
@@ -429,8 +434,9 @@ impl Replica {
             exposed: exposed.clone(),
             policy: self.policy,
             uptime: uptime.clone(),
+            is_first_run: self.is_new,
         };
-        let on_disk = state.height();
+        let on_disk = Fence::fetched(&state);
         let follower = Follower::new(shared.clone(), from_peers);
 
         // A task gets its own clones of what is listed. Those that compute get a thread too.

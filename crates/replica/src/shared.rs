@@ -203,6 +203,7 @@ impl Shared {
             cluster: septet_ledger::testing::Log::new(1, delegations).cluster,
             site: 7,
             incarnation: 1,
+            is_new: false,
             vault: Arc::new(crate::secrets::Folder::open(folder.path(), 1).unwrap()),
             sources: Vec::new(),
             store_limits: Default::default(),

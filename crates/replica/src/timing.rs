@@ -1,14 +1,18 @@
 //! Every timeout, derived from one setting: the worst delay between two sites.
 
 use commonware_runtime::Clock;
-use septet_ledger::Settings;
+use septet_ledger::{Delays, Settings, Site, handover::retirement_limit};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// The timeouts of one cluster.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
-    /// The setting itself.
+    /// The table itself.
+    pub delays: Delays,
+    /// Its longest one-way delay.
     pub delay: Duration,
+    /// What a timeout allows for all that is not distance: flushes, computing and jitter.
+    pub slack: Duration,
     /// The least time from one block to the next. Simplex has no pace of its own.
     pub pace: Duration,
     /// How long a leader with nothing to propose waits for something.
@@ -25,15 +29,28 @@ pub struct Timing {
     pub backlog: Duration,
     /// A turn that took longer kept the signers idle, and does not show that they are behind.
     pub turn: Duration,
-    /// How long a grant lasts: all that one hostile holder can cost.
-    pub lease: Duration,
-    /// A grant to a holder that has often been late: just enough to last from one ask to the next.
-    pub short_lease: Duration,
-    /// How long after a quorum a holder may fence a version before it is late.
-    pub fence_slack: Duration,
-    /// How long a query may wait in all, and exposure stand still before none waits. A hostile
-    /// holder can keep a version fenced for a lease and two delays, and P5 allows a lease and 200 ms.
+    /// How often leases are renewed. It adds to what a hostile holder can cost, and each renewal
+    /// is a message to every peer, which is most of an idle replica's work.
+    pub renewal: Duration,
+    /// How long a query may wait in all, and a lease or publication stand still before none waits.
     pub query_wait: Duration,
+    /// The part of that which a connection's first query is taken to have spent on a truncated
+    /// reply and a handshake.
+    pub connecting: Duration,
+    /// For this long after an outage a replica is busy with all that was held up, and may be late
+    /// to notice that a query's time is up.
+    pub unsteady: Duration,
+    /// So it gives up on queries after this long meanwhile.
+    pub unsteady_query_wait: Duration,
+    /// With longer round trips than this, the network is far slower than its setting.
+    pub slow_round_trip: Duration,
+    /// Queries then wait this long, or no answer would be fresh.
+    pub slow_query_wait: Duration,
+    /// A peer that has sent nothing for this long is reported as silent.
+    pub silence: Duration,
+    /// How long a replaced incarnation keeps its links: until its successor has fetched the
+    /// handover, and then until its warden ends it.
+    pub farewell: Duration,
 }
 
 impl Timing {
@@ -42,21 +59,43 @@ impl Timing {
         let of = |fixed_ms: u64, delays: u32| {
             Duration::from_millis(fixed_ms) + delays * settings.delays.longest()
         };
+        // A hostile holder keeps a version fenced for a lease and a delay. Hostile voters can make
+        // sites finalize it three delays apart, and a replica that does not sign must fetch it.
+        let query_wait = of(180 + 2 * 60, 8);
         Self {
+            delays: settings.delays,
             delay: of(0, 1),
+            slack: of(60, 0),
             pace: of(25, 0),
             idle: of(100, 0),
             leader: of(150, 4),
-            heartbeat: of(200, 8) / crate::leases::ASKS_PER_LEASE,
+            heartbeat: of(50, 2),
             certification: of(200, 8),
             retry: of(50, 3),
             backlog: of(50, 7),
             turn: of(25, 2),
-            lease: of(200, 8),
-            short_lease: of(30, 2),
-            fence_slack: of(25, 1),
-            query_wait: of(250, 10).min(of(370, 8)),
+            renewal: of(50, 0),
+            query_wait,
+            connecting: of(50, 2),
+            unsteady: of(4_000, 0),
+            unsteady_query_wait: query_wait * 3 / 5,
+            slow_round_trip: of(200, 8),
+            slow_query_wait: 3 * of(200, 8),
+            silence: 2 * query_wait,
+            farewell: of(50, 3) + retirement_limit(settings),
         }
+    }
+
+    /// How long a grant between two sites lasts. The holder counts it from one delay before it is
+    /// given, and the next one reaches the holder a renewal and a delay later.
+    pub fn lease(&self, grantor: Site, holder: Site) -> Duration {
+        self.delays.round_trip(grantor, holder) + self.renewal + self.slack
+    }
+
+    /// The same between the two farthest sites. It is the longest that a dead or hostile holder
+    /// can put off a site's release of a version, from when that site has fenced it.
+    pub fn longest_lease(&self) -> Duration {
+        2 * self.delay + self.renewal + self.slack
     }
 
     /// `unsealed_at` is when the blocks that are being signed were proposed, newest first.

@@ -144,7 +144,6 @@ async fn listen(view: View, port: &str) {
     let _server = serve(sockets, exposed.clone(), Arc::new(NoUpdates)).unwrap();
     println!("ready");
     loop {
-        exposed.lease_wanted().await;
         let lease_until = uptime();
         // The round trip to the grantors.
         tokio::time::sleep(Duration::from_millis(2)).await;

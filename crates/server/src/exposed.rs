@@ -1,10 +1,10 @@
-//! Where the replica and the server meet: views go one way, and calls for a lease the other.
+//! Where the replica publishes its views to the server.
 
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::Thread;
 
 use arc_swap::{ArcSwap, Guard};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
 use crate::{Served, View};
 
@@ -15,7 +15,6 @@ pub struct Exposed(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     view: ArcSwap<View>,
-    lease_wanted: Notify,
     /// Who has waiting queries: tasks for TCP, and threads for UDP.
     tasks: watch::Sender<()>,
     threads: Mutex<Vec<Thread>>,
@@ -38,18 +37,6 @@ impl Exposed {
     /// Its exposed version.
     pub fn current(&self) -> Option<Arc<Served>> {
         self.load().exposed.clone()
-    }
-
-    /// Resolves if a query has called for a lease since it last resolved. A lease asked for after
-    /// that covers the query. For one listener, on any executor.
-    pub async fn lease_wanted(&self) {
-        self.0.lease_wanted.notified().await;
-    }
-
-    /// Calls for a lease. The server does so when a query starts to wait for one, and now and then
-    /// while it waits.
-    pub fn want_lease(&self) {
-        self.0.lease_wanted.notify_one();
     }
 
     /// Changes with each view that is published.

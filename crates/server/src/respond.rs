@@ -60,7 +60,7 @@ impl Wait {
     }
 
     /// Whether no lease has covered it yet.
-    pub fn wants_lease(&self) -> bool {
+    pub fn lacks_lease(&self) -> bool {
         self.need.is_none()
     }
 

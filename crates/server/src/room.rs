@@ -11,9 +11,9 @@ use septet_zone::answer::Transport;
 
 use crate::budget::{Budget, Portion};
 use crate::front::{Front, Incoming};
-use crate::{Exposed, Response, View, Wait};
+use crate::{Response, View, Wait};
 
-/// How often a room looks for queries that have waited too long, and calls for a lease again.
+/// How often a room looks for queries that have waited too long.
 pub const TICK: Duration = Duration::from_millis(10);
 /// What a waiting query is taken to cost besides its own bytes.
 const OVERHEAD_BYTES: usize = 256;
@@ -98,14 +98,10 @@ impl<To> Room<To> {
     }
 
     /// Finds the waits that have ended.
-    pub fn review(&mut self, exposed: &Exposed, view: &View, now: Duration) {
+    pub fn review(&mut self, view: &View, now: Duration) {
         self.due.extend(self.waiting.extract_if(.., |query| view.ends(&query.wait, now)));
-        // Not with every view: a replica that publishes one for each call would never rest.
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            if self.waiting.iter().any(|query| query.wait.wants_lease()) {
-                exposed.want_lease();
-            }
         }
     }
 

@@ -2,23 +2,20 @@
 //! everything, its grants have no floor and no end, and it says all that under two names.
 
 use super::*;
-use septet_replica::leases::{Body, Message};
+use septet_replica::leases::{Grant, Message};
 
 pub struct FalseLease;
 
 impl Behaviour for FalseLease {
     fn send(&self, scene: &Scene, letter: Letter) -> Vec<Letter> {
-        let Some(Message { run, body, .. }) = letter.read(Lane::Leases) else {
+        let Some(Message { run, ask, grant, .. }) = letter.read(Lane::Leases) else {
             return vec![letter];
         };
-        let body = match body {
-            Body::Grant { to, .. } => {
-                scene.did("granted a lease without end");
-                Body::Grant { to, asked_at_us: u64::MAX, length_us: u64::MAX, floor: 0 }
-            }
-            other => other,
-        };
-        let as_run = |run| Message { run, fenced: u64::MAX, released: u64::MAX, body };
+        let grant = grant.map(|grant| {
+            scene.did("granted a lease without end");
+            Grant { asked_at_us: u64::MAX, length_us: u64::MAX, floor: 0, ..grant }
+        });
+        let as_run = |run| Message { run, fenced: u64::MAX, released: u64::MAX, ask, grant };
         [run, run.map(|byte| !byte)].map(|run| letter.saying(&as_run(run))).into()
     }
 }

@@ -60,8 +60,7 @@ impl Flood {
             (scene.head().0, forge_updates::forgeries(scene, FORGERIES_PER_MESSAGE));
         let block = Block { height: head.height + 2, updates: updates.clone(), ..Block::default() };
         let run = (u128::from(tick) + 1).to_le_bytes();
-        let ask =
-            leases::Message { run, fenced: 0, released: 0, body: leases::Body::Ask { at_us: 0 } };
+        let ask = leases::Message { run, ask: Some(0), ..Default::default() };
         let mut messages = vec![
             (Lane::Blocks, 2, encode(&BlockMessage::Block(block.into()))),
             (Lane::Blocks, 2, encode(&BlockMessage::Want(head.digest, u8::MAX))),

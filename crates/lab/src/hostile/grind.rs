@@ -5,7 +5,7 @@
 //! do. It casts no vote for an honest leader, signs nothing, and grants and releases nothing.
 
 use super::{letter::Vote, *};
-use septet_replica::leases::{Body, Message};
+use septet_replica::leases::Message;
 use septet_zone::trie::Hash;
 
 pub struct Grind;
@@ -41,8 +41,7 @@ impl Behaviour for Grind {
             _ if scene.is_hostile(letter.to.site) => Some(letter),
             Lane::Leases => letter
                 .read::<Message>(Lane::Leases)
-                .filter(|message| !matches!(message.body, Body::Grant { .. }))
-                .map(|message| letter.saying(&Message { released: 0, ..message })),
+                .map(|message| letter.saying(&Message { released: 0, grant: None, ..message })),
             Lane::Votes => is_vote_cast(scene, &letter).then_some(letter),
             Lane::Blocks => delay_own_block(scene, letter),
             _ => None,

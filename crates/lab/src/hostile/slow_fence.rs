@@ -1,31 +1,18 @@
-//! Holds up every release for as long as its lease allows.
+//! Holds up every release for as long as its leases allow.
 //!
-//! It owns up to its fences only in an ask, and only once in a lease time: just enough to look
-//! punctual when a grant is decided.
+//! It asks for leases as usual, and never says that it has fenced or released anything.
 
 use super::*;
-use septet_replica::leases::{Body, Message};
+use septet_replica::leases::Message;
 
-#[derive(Default)]
-pub struct SlowFence(Mutex<Admitted>);
-
-#[derive(Default)]
-struct Admitted {
-    fenced: u64,
-    at: Duration,
-}
+pub struct SlowFence;
 
 impl Behaviour for SlowFence {
     fn send(&self, scene: &Scene, letter: Letter) -> Vec<Letter> {
         let Some(message) = letter.read::<Message>(Lane::Leases) else { return vec![letter] };
-        let (mut admitted, now) = (lock(&self.0), scene.unix_time());
-        if matches!(message.body, Body::Ask { .. }) && now >= admitted.at + scene.timing().lease {
-            *admitted = Admitted { fenced: message.fenced, at: now };
-        }
-        if admitted.fenced < message.fenced {
+        if message.fenced > 0 {
             scene.did("kept a fence back");
         }
-        let (fenced, released) = (admitted.fenced, message.released.min(admitted.fenced));
-        vec![letter.saying(&Message { fenced, released, ..message })]
+        vec![letter.saying(&Message { fenced: 0, released: 0, ..message })]
     }
 }

@@ -19,12 +19,15 @@ use std::{
     cell::{Cell, RefCell},
     path::Path,
     rc::Rc,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-/// How often the server calls for a lease while a query waits.
-const CALL_AGAIN: Duration = Duration::from_millis(10);
+/// How often the server looks for queries that have waited too long.
+const LOOK_AGAIN: Duration = Duration::from_millis(10);
 const REPLY_BYTES: usize = 4096;
 
 /// What the simulator knows of an incarnation, across its runs.
@@ -71,6 +74,9 @@ pub struct Process {
     pub incarnation: Rc<Incarnation>,
     /// It has been seen to serve, or was handed the site.
     pub has_served: Cell<bool>,
+    /// How many queries it has taken in and not answered.
+    pub waiting_queries: Cell<usize>,
+    has_surrendered: Arc<AtomicBool>,
     /// Its reports, and at last its error.
     heard: Arc<Mutex<Vec<Result<Report>>>>,
     host: Host,
@@ -101,6 +107,7 @@ impl Process {
             cluster: setup.cluster.clone(),
             site,
             incarnation: incarnation.number,
+            is_new,
             vault,
             sources: if is_cold { Vec::new() } else { life.other_folders() },
             listen: Network::host_of(site),
@@ -115,8 +122,18 @@ impl Process {
         let confirmation = machine.condition.lock().confirmation;
         confirmation.into_iter().for_each(|confirmation| replica.confirm_date(confirmation));
         life.sync_all(&data)?;
-        let (has_served, heard, tasks) = Default::default();
-        let process = Self { replica, tap, incarnation, has_served, heard, host, tasks };
+        let (has_served, waiting_queries, has_surrendered, heard, tasks) = Default::default();
+        let process = Self {
+            replica,
+            tap,
+            incarnation,
+            has_served,
+            waiting_queries,
+            has_surrendered,
+            heard,
+            host,
+            tasks,
+        };
 
         let heard = process.heard.clone();
         process.spawn("replica", |replica, host| async move {
@@ -162,7 +179,15 @@ impl Process {
     }
 
     pub fn surrender(&self) {
-        self.spawn("surrender", |replica, _| async move { replica.surrender().await });
+        let has_surrendered = self.has_surrendered.clone();
+        self.spawn("surrender", |replica, _| async move {
+            replica.surrender().await;
+            has_surrendered.store(true, Relaxed);
+        });
+    }
+
+    pub fn has_surrendered(&self) -> bool {
+        self.has_surrendered.load(Relaxed)
     }
 
     pub fn kill(&self) {
@@ -172,6 +197,13 @@ impl Process {
 
     /// The reply, unless the process ends first.
     pub async fn ask(&self, query: &[u8]) -> Option<Vec<u8>> {
+        self.waiting_queries.update(|count| count + 1);
+        let reply = self.reply_to(query).await;
+        self.waiting_queries.update(|count| count - 1);
+        reply
+    }
+
+    async fn reply_to(&self, query: &[u8]) -> Option<Vec<u8>> {
         let (life, exposed) = (&self.host.life, self.replica.exposed());
         life.awake().await?;
         if let Some(reply) = self.tap.hostile.intercept(query, Transport::Tcp, &exposed.view()) {
@@ -186,12 +218,9 @@ impl Process {
                 Response::Update | Response::Silence => return None,
             }
             while !exposed.view().ends(&wait, life.machine.uptime()) {
-                if wait.wants_lease() {
-                    exposed.want_lease();
-                }
                 select! {
                     _ = self.tap.published.notified() => {},
-                    _ = life.machine.time.sleep(CALL_AGAIN) => {},
+                    _ = life.machine.time.sleep(LOOK_AGAIN) => {},
                 }
                 life.awake().await?;
             }
@@ -209,7 +238,7 @@ impl Process {
         loop {
             select! {
                 verdict = &mut verdict => return life.awake().await.map(|()| verdict.rcode),
-                _ = life.machine.time.sleep(10 * CALL_AGAIN) => life.awake().await?,
+                _ = life.machine.time.sleep(10 * LOOK_AGAIN) => life.awake().await?,
             }
         }
     }

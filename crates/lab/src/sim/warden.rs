@@ -26,7 +26,7 @@ use std::{
 /// overdue, and this is the shortest that the warden goes by.
 const POLICY: Policy =
     Policy { restart: true, stop_first: false, refresh: Some(Duration::from_secs(60)) };
-/// How long a retiring replica may go on answering, and its last message takes to leave.
+/// How long a retiring replica may go on when no query waits, and its last message takes to leave.
 const STOP_LIMIT: Duration = Duration::from_millis(80);
 const SENDING_TIME: Duration = Duration::from_millis(10);
 const CHORE_RETRY: Duration = Duration::from_secs(1);
@@ -279,7 +279,13 @@ impl Warden {
                 match child.process.as_ref().filter(|_| action == Action::Retire(number)) {
                     Some(process) => {
                         child.stops_at = process.is_honest().then_some(stops_at);
-                        child.ends_at = Some(stops_at + SENDING_TIME);
+                        let limit =
+                            handover::retirement_limit(&world.setup.cluster.genesis.settings);
+                        child.ends_at = Some(if process.is_honest() {
+                            now + limit
+                        } else {
+                            stops_at + SENDING_TIME
+                        });
                     }
                     None => run.reap(number, Exit::Killed),
                 }
@@ -351,7 +357,10 @@ impl Warden {
                 }
             }
         }
-        if child.stops_at.take_if(|at| now >= *at).is_some() {
+        if process.has_surrendered() {
+            child.ends_at = child.ends_at.map(|at| at.min(now + SENDING_TIME));
+        }
+        if child.stops_at.take_if(|at| now >= *at && process.waiting_queries.get() == 0).is_some() {
             process.surrender();
         } else if child.ends_at.is_some_and(|at| now >= at) {
             run.reap(number, Exit::Killed);

@@ -10,6 +10,7 @@ mod alarm;
 mod application;
 mod blocks;
 mod leaders;
+mod observer;
 mod patience;
 mod retimed;
 mod scheme;
@@ -46,6 +47,7 @@ use commonware_utils::sync::Mutex;
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use leaders::Leaders;
+use observer::Observer;
 use patience::{Leap, Patience, Patient};
 use retimed::Retimed;
 use septet_ledger::{Affairs, Progress};
@@ -108,6 +110,8 @@ impl<E: Runtime> Order<E> {
                         channels,
                     );
                     engines.insert(epoch, (engine, alarm, leaders));
+                } else {
+                    self.observe(epoch, &affairs, channels);
                 }
             }
             // An engine takes a moment to end, and may yet find its journal gone. So its alarm
@@ -147,6 +151,18 @@ impl<E: Runtime> Order<E> {
                 _ = self.shared.stored.until(|v| v.as_ref().is_some_and(|v| is_later(&v.state().progress))) => {},
             }
         }
+    }
+
+    /// Follows `epoch` without a vote, until it has ended.
+    fn observe(&self, epoch: u64, affairs: &Affairs, [votes, proofs, _]: EpochChannels<E>) {
+        let (shared, blocks) = (self.shared.clone(), self.blocks.clone());
+        let scheme = Scheme::verifier(&shared.cluster.id, &affairs.roster);
+        self.ctx.child("observer").spawn(move |ctx| async move {
+            select! {
+                _ = Observer::new(ctx, scheme, epoch).run(votes.1, proofs.1, &blocks) => {},
+                _ = shared.head.until(|head| head.progress.epoch > epoch) => {},
+            }
+        });
     }
 
     /// What this incarnation votes with in `epoch`, if it votes there.

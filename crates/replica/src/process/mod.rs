@@ -42,10 +42,8 @@ const MAX_WORKER_THREADS: usize = 4;
 const MAX_BULK_THREADS: usize = 8;
 /// A transfer's thread gets a tenth of the time of one that votes or answers.
 const TRANSFER_NICENESS: i32 = 10;
-/// How long a retiring replica goes on with what it has taken in. Its warden waits little longer.
-/// Its successor grants no lease meanwhile, so only a query that still waits keeps it for long.
-const GRACE: Grace =
-    Grace { updates: Duration::from_millis(80), queries: Duration::from_millis(500) };
+/// How long a retiring replica goes on with updates. Their senders have other sites.
+const UPDATE_GRACE: Duration = Duration::from_millis(80);
 /// For its last message to leave the process.
 const SENDING_TIME: Duration = Duration::from_millis(10);
 
@@ -125,6 +123,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
         cluster,
         site,
         incarnation,
+        is_new: setup.is_new,
         vault,
         sources: setup.sources.into_iter().map(source).collect(),
         listen,
@@ -213,7 +212,8 @@ async fn obey(
             Some(Order::Retire) => {
                 drop(web);
                 if let Some(server) = server {
-                    server.stop(GRACE).await;
+                    let queries = replica.shared.timing.query_wait;
+                    server.stop(Grace { updates: UPDATE_GRACE, queries }).await;
                 }
                 replica.surrender().await;
                 ctx.sleep(SENDING_TIME).await;

@@ -4,13 +4,10 @@
 //! disk, and released by a quorum. [`leases`] is the protocol, which runs beside the signing
 //! rounds. This module feeds it, and publishes its conclusions to the server as a [`View`].
 
-mod asking;
-mod lateness;
+mod fence_queue;
 pub mod leases;
-mod reach;
 mod seal_age;
 mod stall;
-mod upcoming;
 
 use crate::{
     Runtime, Timing,
@@ -20,22 +17,21 @@ use crate::{
     shared::Shared,
     watched::Watched,
 };
-use asking::Asking;
 use commonware_macros::select;
+use fence_queue::FenceQueue;
 use futures::FutureExt;
-use leases::{Leases, Message, Run};
+use leases::{Fence, Leases, Message, Run};
 use seal_age::SealAge;
 use septet_ledger::{Block, Version};
 use septet_server::{Exposed, Fences, Served, View};
 use septet_zone::trie::{Hash, Key};
 use stall::Stall;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
-use upcoming::Upcoming;
 
 /// Versions that may be fenced, or stored, and not yet exposed. More are merged.
 const MAX_UNEXPOSED: usize = 512;
-/// Grants run out without a message, so the rule is looked at again this often.
-const TICK: Duration = Duration::from_millis(20);
+/// Timers are no finer than this.
+const MIN_SLEEP: Duration = Duration::from_millis(1);
 /// Messages taken in before conclusions are drawn.
 const MAX_BURST: usize = 64;
 
@@ -60,8 +56,10 @@ pub struct Freshness(Watched<News>);
 
 #[derive(Default)]
 struct News {
-    fences: Vec<(u64, Touched)>,
+    fences: Vec<(Fence, Touched)>,
     signed: u64,
+    /// It has executed a block, and so learns of new versions as soon as its peers do.
+    follows_blocks: bool,
     /// A random number that no block can hold unless it was proposed after this run's start.
     hello: Option<Run>,
     greeted: bool,
@@ -82,8 +80,8 @@ impl Freshness {
     }
 
     /// Rule: every version is fenced, in order, whether it was executed here or fetched.
-    pub fn fence(&self, height: u64, touched: Touched) {
-        self.tell(|news| news.fences.push((height, touched)));
+    pub fn fence(&self, fence: Fence, touched: Touched) {
+        self.tell(|news| news.fences.push((fence, touched)));
     }
 
     /// The records of all versions up to `height` are signed.
@@ -93,7 +91,10 @@ impl Freshness {
 
     /// `block` has been executed, and its version given to [`Self::fence`].
     pub fn executed(&self, block: &Block, digest: Hash) {
-        self.0.with(|news| news.seal_age.executed(block, digest));
+        self.0.with(|news| {
+            news.seal_age.executed(block, digest);
+            news.follows_blocks = true;
+        });
         if self.0.with(|news| news.hello.is_some_and(|hello| block.hellos.contains(&hello))) {
             self.tell(|news| news.greeted = true);
         }
@@ -109,7 +110,7 @@ impl Freshness {
         self.0.until(|news| news.greeted).await;
     }
 
-    /// Gives this replica's leases back.
+    /// Gives this replica's leases back. If it is being replaced, it also releases the handover.
     pub async fn surrender(&self) {
         self.tell(|news| news.surrendering = true);
         self.0.until(|news| news.surrendered).await;
@@ -124,11 +125,13 @@ pub struct Exposer {
     pub exposed: Exposed,
     pub policy: Policy,
     pub uptime: Uptime,
+    /// This run began before its incarnation had a ticket.
+    pub is_first_run: bool,
 }
 
 /// The versions between the exposed one and the newest.
 struct Unexposed {
-    upcoming: Upcoming,
+    queue: FenceQueue<(Fence, Touched)>,
     fenced: VecDeque<(u64, Touched)>,
     stored: VecDeque<(Arc<Version>, Option<Arc<Served>>)>,
     stored_height: u64,
@@ -137,36 +140,41 @@ struct Unexposed {
 }
 
 impl Exposer {
-    /// `on_disk` is the height from which the pipeline starts.
+    /// `on_disk` is the version from which the pipeline starts.
     pub async fn run(
         self,
         mut ctx: impl Runtime,
         (outbox, mut inbox): Channel<Message>,
-        on_disk: u64,
+        on_disk: Fence,
     ) {
         let (shared, timing) = (&self.shared, self.shared.timing);
         let me = Peer { site: shared.site, identity: shared.identity };
-        let mut leases =
-            Leases::new(me, random(&mut ctx), shared.cluster.quorum(), timing, on_disk);
-        let mut unexposed = Unexposed::new(timing);
         let mut view = View {
-            fenced: on_disk,
+            fenced: on_disk.height,
             wait_limit: timing.query_wait,
-            connecting: timing.query_wait.saturating_sub(timing.lease),
+            connecting: timing.connecting,
             hold_negative: self.policy.hold_negative,
             ..View::default()
         };
-        let (mut asking, mut has_said_hello) = (Asking::new(timing), false);
+        let mut leases =
+            Leases::new(me, random(&mut ctx), shared.cluster.quorum(), timing, on_disk);
+        if self.is_first_run {
+            leases.on_first_run();
+        }
+        let mut unexposed = Unexposed::new(timing);
+        let (mut renew_at, mut has_said_hello) = (Duration::ZERO, false);
         loop {
-            let now = (self.uptime)();
             let (is_surrendering, hello) =
                 self.read_news(&mut ctx, &mut leases, &mut unexposed, &mut view);
-            let is_routine = asking.ask_if_due(&mut leases, shared.is_in_force(), now);
-            if is_routine {
+            let now = (self.uptime)();
+            let is_renewing = now >= renew_at;
+            if is_renewing {
+                renew_at = now + timing.renewal;
+                leases.renew(outbox.linked(), now);
                 self.note_silence(&leases);
             }
             // The first goes out at once: with f sites down, all leases hang on its return.
-            if let Some(hello) = hello.filter(|_| is_routine || !has_said_hello) {
+            if let Some(hello) = hello.filter(|_| is_renewing || !has_said_hello) {
                 has_said_hello = true;
                 self.intake.hello(shared.site, hello);
                 self.gossip.broadcast(&Gossip::Hello(hello));
@@ -180,16 +188,16 @@ impl Exposer {
                     None => outbox.broadcast(&message),
                 }
             }
-            if is_surrendering {
+            if is_surrendering && !leases.owes_release(now) {
                 self.freshness.0.update(|news| news.surrendered = true);
             }
 
+            let wake_at = leases.next_expiry(now).map_or(renew_at, |at| at.min(renew_at));
             select! {
                 _ = self.freshness.0.until(|news| news.unread) => {},
                 _ = shared.stored.after(unexposed.stored_height) => {},
                 (peer, message) = inbox.recv() => leases.receive(peer, message, (self.uptime)()),
-                _ = self.exposed.lease_wanted() => asking.is_wanted = true,
-                _ = ctx.sleep(asking.rest(now)) => {},
+                _ = ctx.sleep((wake_at - now).max(MIN_SLEEP)) => {},
             }
             for (peer, message) in
                 std::iter::from_fn(|| inbox.recv().now_or_never()).take(MAX_BURST)
@@ -215,31 +223,39 @@ impl Exposer {
             unexposed.stored.push_back((version.clone(), served(&self.shared.cluster, &version)));
         }
         let (sealed, date_ms) = (self.shared.sealed.get(), self.shared.date_ms());
+        let is_in_force = self.shared.is_in_force();
         self.freshness.0.with(|news| {
             news.unread = false;
             let now = (self.uptime)();
-            for (height, touched) in news.fences.drain(..) {
-                unexposed.upcoming.push(height, touched, now);
+            for (fence, touched) in news.fences.drain(..) {
+                unexposed.queue.push(fence.height, (fence, touched), now);
             }
-            // Rule: the block that greets is fenced before any grant is given.
-            let is_greeting = news.greeted && !leases.is_greeted();
-            let needed = if is_greeting { u64::MAX } else { news.signed.max(leases.awaited()) };
-            let due = unexposed.upcoming.take_due(needed, unexposed.exposed_height, now);
-            if let Some((height, _)) = due.last() {
-                leases.fence(*height);
-                view.fenced = *height;
-                unexposed.fenced.extend(due);
-                view.fences = unexposed.fences();
+            // Rule: the block that confirms the start is fenced before any grant is given.
+            let needed = match news.greeted && !leases.is_granting() {
+                true => u64::MAX,
+                false => news.signed.max(leases.needed_fence(now)),
+            };
+            for (fence, touched) in unexposed.queue.take_due(needed, unexposed.exposed_height, now)
+            {
+                unexposed.fenced.push_back((fence.height, touched));
+                leases.fence(fence);
+            }
+            if let Some(&(height, _)) = unexposed.fenced.back().filter(|it| it.0 > view.fenced) {
+                (view.fenced, view.fences) = (height, unexposed.fences());
             }
             if news.alone && news.hello.is_none() {
-                leases.start(now);
+                leases.on_alone(now);
                 news.hello = Some(random(ctx));
             }
             if news.greeted {
-                leases.greet();
+                leases.on_start_confirmed();
+            }
+            // A candidate that follows only sealed versions would hold up every release.
+            if is_in_force || news.follows_blocks {
+                leases.begin_asking();
             }
             if news.surrendering {
-                leases.surrender();
+                leases.relinquish();
             }
             if let Some(sealed) = &sealed {
                 news.seal_age.sealed(&sealed.state().progress, date_ms, now);
@@ -282,7 +298,11 @@ impl Exposer {
             unexposed.stall.observe(view.fenced, unexposed.exposed_height, (self.uptime)());
         view.cut_off = leases.is_cut_off() || is_stalled || is_roster_old || newest.is_none();
         let is_unsteady = unexposed.stall.is_unsteady(view.cut_off && view.exposed.is_some());
-        view.wait_limit = leases.wait_limit(is_unsteady);
+        view.wait_limit = match () {
+            _ if leases.is_network_slow() => shared.timing.slow_query_wait,
+            _ if is_unsteady => shared.timing.unsteady_query_wait,
+            _ => shared.timing.query_wait,
+        };
         view.is_catching_up =
             shared.fetched.lock().is_some() || !(shared.caught_up.get() || view.cut_off);
         view.fallback = newest.filter(|_| !self.policy.refuse_stale);
@@ -304,9 +324,9 @@ impl Exposer {
 
 impl Unexposed {
     fn new(timing: Timing) -> Self {
-        let (upcoming, stall) = (Upcoming::new(timing.backlog), Stall::new(timing.query_wait));
+        let (queue, stall) = (FenceQueue::new(timing.backlog), Stall::new(timing));
         let (fenced, stored, stored_height, exposed_height) = Default::default();
-        Self { upcoming, fenced, stored, stored_height, exposed_height, stall }
+        Self { queue, fenced, stored, stored_height, exposed_height, stall }
     }
 
     fn fences(&mut self) -> Fences {

@@ -4,14 +4,11 @@
 //! would then wait its full time for a marked answer. A cluster that is only slow is not stalled,
 //! since most of its queries still get their version in time.
 
+use crate::Timing;
 use std::time::Duration;
 
-/// After an outage all that was held up begins at once, and a replica may be late to notice that a
-/// query's time is up. So for this long it gives up on them sooner.
-const UNSTEADY: Duration = Duration::from_secs(4);
-
 pub struct Stall {
-    limit: Duration,
+    timing: Timing,
     /// Counts only the time for which this replica has run: a pause is no stall.
     waited: Duration,
     looked_at: Duration,
@@ -21,24 +18,24 @@ pub struct Stall {
 }
 
 impl Stall {
-    pub fn new(limit: Duration) -> Self {
+    pub fn new(timing: Timing) -> Self {
         let (waited, looked_at, exposed, was_waiting, steady_at) = Default::default();
-        Self { limit, waited, looked_at, exposed, was_waiting, steady_at }
+        Self { timing, waited, looked_at, exposed, was_waiting, steady_at }
     }
 
     /// Whether it has waited for the next version for longer than hostile sites alone can make it.
     pub fn observe(&mut self, fenced: u64, exposed: u64, now: Duration) -> bool {
-        let elapsed = now.saturating_sub(self.looked_at).min(super::TICK * 2);
+        let elapsed = now.saturating_sub(self.looked_at).min(self.timing.renewal * 2);
         let is_stuck = self.was_waiting && exposed == self.exposed;
         self.waited = if is_stuck { self.waited + elapsed } else { Duration::ZERO };
         (self.looked_at, self.exposed, self.was_waiting) = (now, exposed, fenced > exposed);
-        self.waited >= self.limit
+        self.waited >= self.timing.query_wait
     }
 
     /// Whether it has lately been cut off, as of the last observation.
     pub fn is_unsteady(&mut self, is_cut_off: bool) -> bool {
         if is_cut_off {
-            self.steady_at = self.looked_at + UNSTEADY;
+            self.steady_at = self.looked_at + self.timing.unsteady;
         }
         self.looked_at < self.steady_at
     }
@@ -46,15 +43,16 @@ impl Stall {
 
 #[cfg(test)]
 mod tests {
-    use super::{super::TICK, *};
+    use super::*;
 
     #[test]
     fn only_a_standstill_is_a_stall() {
         let first_stall = |heights: fn(u64) -> (u64, u64)| {
-            let mut stall = Stall::new(TICK * 10);
+            let timing = Timing::new(&Default::default());
+            let mut stall = Stall::new(timing);
             (0..100).find(|&tick| {
                 let (fenced, exposed) = heights(tick);
-                stall.observe(fenced, exposed, TICK * tick as u32)
+                stall.observe(fenced, exposed, timing.query_wait / 10 * tick as u32)
             })
         };
         assert_eq!(first_stall(|tick| (tick, tick.min(20))), Some(31));
@@ -64,7 +62,7 @@ mod tests {
 
     #[test]
     fn a_replica_is_unsteady_for_a_while_after_it_was_cut_off() {
-        let mut stall = Stall::new(TICK * 10);
+        let mut stall = Stall::new(Timing::new(&Default::default()));
         let unsteady =
             [(0, false), (1, true), (4, false), (5, false)].map(|(second, is_cut_off)| {
                 stall.observe(0, 0, Duration::from_secs(second));

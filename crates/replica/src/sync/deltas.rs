@@ -65,8 +65,12 @@ impl Follower {
     async fn follow(&self, ctx: &impl Runtime, site: Site) {
         let mut source = Source::new(ctx.child("source"), self.shared.clone(), site);
         loop {
-            // A candidate takes no part in consensus yet, so it long-polls its peers for steps.
-            if !self.poll(ctx, &mut source, !self.shared.is_in_force()).await {
+            // An incarnation signs only the versions after the one that names it, and only while it
+            // is in force. It long-polls its peers for all others.
+            let sealed = self.shared.sealed.get();
+            let signs = self.shared.is_in_force()
+                && sealed.is_none_or(|sealed| self.shared.is_in(&sealed.state().affairs.roster));
+            if !self.poll(ctx, &mut source, !signs).await {
                 self.pause(ctx).await;
             }
         }

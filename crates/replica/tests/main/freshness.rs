@@ -8,11 +8,13 @@
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Dice, seq::IndexedRandom};
 use septet_replica::{
     Peer, Timing,
-    leases::{Body, Leases, Message},
+    leases::{Fence, Grant, Leases, Message},
 };
 use std::{collections::BTreeMap, time::Duration};
 
+/// Each honest site has two places, for an incarnation and its successor.
 const HONEST: usize = 5;
+const PLACES: usize = 2 * HONEST;
 const LIARS: [u8; 2] = [6, 7];
 const NAMES: u8 = 3;
 const STEP: Duration = Duration::from_millis(20);
@@ -23,29 +25,49 @@ enum Mutant {
     NoReleaseQuorum,
     QuorumOfFour,
     NoFloor,
+    FloorIsWhatWasReleased,
     NoWaitAfterStart,
     NoRunName,
     LeaseFromReceipt,
     NoHold,
     ExposeDiskAtStart,
     NoStartBlock,
+    RestartIsFirstRun,
+    PredecessorStillCounts,
+    SuccessorCountsEarly,
+    PredecessorReleasesOn,
+    FetchedVersionIsNext,
+    SuccessorReleasesAtOnce,
 }
 
 enum Event {
     Receive(Peer, Message),
-    Ask,
-    Fence,
+    Renew,
+    /// One version is executed. More are fetched as one.
+    Fence(u64),
     Query(u8),
+}
+
+/// The site's number, and the incarnation's.
+fn peer(site: u8, incarnation: u8) -> Peer {
+    let mut identity = [site; 32];
+    identity[1] = incarnation;
+    Peer { site, identity }
+}
+
+fn place_of(identity: &[u8; 32]) -> usize {
+    usize::from(identity[0] - 1) + HONEST * usize::from(identity[1] % 2)
 }
 
 struct Replica {
     me: Peer,
+    run: [u8; 16],
     leases: Leases,
     rate: f64,
     fenced: u64,
     released: u64,
     exposed: u64,
-    /// The first version whose block was proposed after this run's start.
+    /// The first version whose block was proposed after the site's earlier runs had ended.
     start_block: u64,
     waiting: Vec<Query>,
 }
@@ -67,14 +89,20 @@ struct World {
     count: u64,
     /// The name that each version changes. The first is the empty zone.
     touched: Vec<u8>,
+    /// For each version, the incarnation of each honest site.
+    rosters: Vec<[u8; HONEST]>,
     /// The most that any replica has exposed.
     exposed: u64,
-    delays: [[Duration; HONEST]; HONEST],
-    paused_until: [Duration; HONEST],
-    lagging_until: [Duration; HONEST],
+    delays: [[Duration; PLACES]; PLACES],
+    paused_until: [Duration; PLACES],
+    lagging_until: [Duration; PLACES],
     answers: u64,
     stale_answers: u64,
+    /// Releases by a successor whose predecessor was still running.
+    early_releases: u64,
 }
+
+type Replicas = [Option<Replica>; PLACES];
 
 impl World {
     fn play(seed: u64, mutant: Option<Mutant>) -> Self {
@@ -86,24 +114,30 @@ impl World {
             events: BTreeMap::new(),
             count: 0,
             touched: vec![NAMES],
+            rosters: vec![[0; HONEST]],
             exposed: 0,
-            delays: [[Duration::from_millis(1); HONEST]; HONEST],
+            delays: [[Duration::from_millis(1); PLACES]; PLACES],
             paused_until: Default::default(),
             lagging_until: Default::default(),
             answers: 0,
             stale_answers: 0,
+            early_releases: 0,
         };
-        let founder = |site| Peer { site, identity: [site; 32] };
-        let mut replicas = [1, 2, 3, 4, 5].map(|site| world.start(founder(site), 0));
+        let mut replicas = Replicas::default();
+        for (place, site) in replicas.iter_mut().zip(1..=HONEST as u8) {
+            let founder = place.insert(world.start(peer(site, 0), 0));
+            world.tell_alone(founder);
+        }
         for _ in 0..STEPS {
             let end = world.now + STEP;
             world.plan_step(&mut replicas);
             while let Some(next) = world.events.first_entry().filter(|next| next.key().0 < end) {
                 let ((at, _), (who, event)) = next.remove_entry();
                 world.now = at;
-                match world.paused_until[who] {
-                    until if until > at => world.schedule(until - at, who, event),
-                    _ => world.act(who, &mut replicas[who], event),
+                match (world.paused_until[who], &mut replicas[who]) {
+                    (_, None) => {}
+                    (until, _) if until > at => world.schedule(until - at, who, event),
+                    (_, Some(replica)) => world.act(who, replica, event),
                 }
             }
             world.now = end;
@@ -124,59 +158,122 @@ impl World {
         self.dice.random_range(Duration::ZERO..most)
     }
 
+    fn fence(&self, me: Peer, height: u64, is_next: bool) -> Fence {
+        let mut numbers = self.rosters[height as usize];
+        if self.is(Mutant::PredecessorReleasesOn) {
+            let own = &mut numbers[usize::from(me.site) - 1];
+            *own = me.identity[1].min(*own);
+        }
+        let roster = (1..).zip(numbers).chain(LIARS.map(|site| (site, 0)));
+        let roster = roster.map(|(site, number)| peer(site, number).identity).collect();
+        Fence { height, roster, is_next: is_next || self.is(Mutant::FetchedVersionIsNext) }
+    }
+
     fn start(&mut self, me: Peer, on_disk: u64) -> Replica {
         self.count += 1;
         let run = u128::from(if self.is(Mutant::NoRunName) { 1 } else { self.count }).to_le_bytes();
         let quorum = if self.is(Mutant::QuorumOfFour) { 4 } else { 5 };
-        let mut leases = Leases::new(me, run, quorum, self.timing, on_disk);
-        let rate = self.dice.random_range(0.99..=1.01);
-        let now = self.now.mul_f64(rate);
-        leases.start(if self.is(Mutant::NoWaitAfterStart) { Duration::ZERO } else { now });
+        let mut leases = Leases::new(me, run, quorum, self.timing, self.fence(me, on_disk, false));
+        leases.begin_asking();
         Replica {
             me,
+            run,
             leases,
-            rate,
+            rate: self.dice.random_range(0.99..=1.01),
             fenced: on_disk,
             released: 0,
             exposed: if self.is(Mutant::ExposeDiskAtStart) { on_disk } else { 0 },
-            start_block: if self.is(Mutant::NoStartBlock) { 0 } else { self.touched.len() as u64 },
+            start_block: if self.is(Mutant::NoStartBlock) { 0 } else { u64::MAX },
             waiting: Vec::new(),
         }
     }
 
-    fn plan_step(&mut self, replicas: &mut [Replica]) {
+    fn tell_alone(&mut self, replica: &mut Replica) {
+        let now = self.now.mul_f64(replica.rate);
+        replica.leases.on_alone(if self.is(Mutant::NoWaitAfterStart) {
+            Duration::ZERO
+        } else {
+            now
+        });
+        replica.start_block = replica.start_block.min(self.touched.len() as u64);
+    }
+
+    fn plan_step(&mut self, replicas: &mut Replicas) {
         if self.dice.random_bool(0.15) {
-            self.touched.push(self.dice.random_range(0..NAMES));
+            self.commit(replicas);
         }
         if self.dice.random_bool(0.08) {
-            let who = self.dice.random_range(0..HONEST);
-            self.disturb(who, &mut replicas[who]);
+            self.disturb(replicas);
         }
-        for who in 0..HONEST {
+        if self.dice.random_bool(0.1) {
+            self.recover(replicas);
+        }
+        for who in (0..PLACES).filter(|who| replicas[*who].is_some()) {
             let (after, name) = (self.up_to(STEP), self.dice.random_range(0..NAMES));
             self.schedule(after, who, Event::Query(name));
-            if self.dice.random_bool(0.25) {
-                self.schedule(Duration::ZERO, who, Event::Ask);
+            if self.dice.random_bool(0.4) {
+                self.schedule(Duration::ZERO, who, Event::Renew);
             }
             if self.lagging_until[who] < self.now && self.dice.random_bool(0.6) {
-                let after = self.up_to(STEP);
-                self.schedule(after, who, Event::Fence);
+                let (after, count) = (self.up_to(STEP), [1, 1, 1, 5].choose(&mut self.dice));
+                self.schedule(after, who, Event::Fence(*count.unwrap()));
             }
         }
     }
 
-    fn disturb(&mut self, who: usize, replica: &mut Replica) {
-        let lease = self.timing.lease;
+    /// Makes a version, which may put candidates in force.
+    fn commit(&mut self, replicas: &Replicas) {
+        let mut roster = *self.rosters.last().unwrap();
+        for Peer { site, identity } in replicas.iter().flatten().map(|replica| replica.me) {
+            let in_force = &mut roster[usize::from(site) - 1];
+            if identity[1] > *in_force && self.dice.random_bool(0.3) {
+                *in_force = identity[1];
+            }
+        }
+        self.rosters.push(roster);
+        self.touched.push(self.dice.random_range(0..NAMES));
+    }
+
+    /// Takes a site's recovery one step further: starts a candidate, or ends a replaced replica.
+    fn recover(&mut self, replicas: &mut Replicas) {
+        let index = self.dice.random_range(0..HONEST);
+        let (site, number) = (index as u8 + 1, self.rosters.last().unwrap()[index]);
+        let (active, next) = (place_of(&peer(site, number).identity), peer(site, number + 1));
+        let other = place_of(&next.identity);
+        match &mut replicas[other] {
+            None => {
+                let on_disk = replicas[active].as_ref().unwrap().fenced;
+                replicas[other].insert(self.start(next, on_disk)).leases.on_first_run();
+            }
+            Some(candidate) if candidate.me.identity == next.identity => {}
+            Some(old) if self.dice.random() => old.leases.relinquish(),
+            Some(_) => {
+                replicas[other] = None;
+                self.tell_alone(replicas[active].as_mut().unwrap());
+            }
+        }
+    }
+
+    fn disturb(&mut self, replicas: &mut Replicas) {
+        let running: Vec<_> = (0..PLACES).filter(|who| replicas[*who].is_some()).collect();
+        let (who, wait) = (*running.choose(&mut self.dice).unwrap(), self.timing.query_wait);
         match self.dice.random_range(0..6) {
-            0 => self.paused_until[who] = self.now + self.up_to(3 * lease),
-            1 => self.lagging_until[who] = self.now + self.up_to(4 * lease),
-            // A restart on a current or an old disk, or a handover.
+            0 => self.paused_until[who] = self.now + self.up_to(3 * wait),
+            1 => self.lagging_until[who] = self.now + self.up_to(4 * wait),
+            // A restart on a current or an old disk.
             2 => {
                 let lost = if self.dice.random_ratio(1, 3) { 5 } else { 0 };
-                let mut me = replica.me;
-                me.identity[1] += u8::from(self.dice.random_ratio(1, 3));
-                *replica = self.start(me, replica.fenced.saturating_sub(lost));
-                self.lagging_until[who] = self.now + lease * self.dice.random_range(0..2) * 2;
+                let Replica { me, fenced, .. } = replicas[who].take().unwrap();
+                let mut replica = self.start(me, fenced.saturating_sub(lost));
+                let other = replicas[(who + HONEST) % PLACES].as_ref();
+                if other.is_none_or(|other| other.me.identity[1] > me.identity[1]) {
+                    self.tell_alone(&mut replica);
+                }
+                if self.is(Mutant::RestartIsFirstRun) {
+                    replica.leases.on_first_run();
+                }
+                replicas[who] = Some(replica);
+                self.lagging_until[who] = self.now + wait * self.dice.random_range(0..2) * 2;
             }
             _ => {
                 for delay in self.delays.as_flattened_mut() {
@@ -188,13 +285,24 @@ impl World {
     }
 
     fn act(&mut self, who: usize, replica: &mut Replica, event: Event) {
-        let clock = self.now.mul_f64(replica.rate);
+        let (me, clock) = (replica.me, self.now.mul_f64(replica.rate));
         match event {
-            Event::Receive(from, message) => replica.leases.receive(from, message, clock),
-            Event::Ask => replica.leases.ask(clock, true),
-            Event::Fence => {
-                replica.fenced = (replica.fenced + 1).min(self.touched.len() as u64 - 1);
-                replica.leases.fence(replica.fenced);
+            Event::Receive(from, message) => self.receive(replica, from, message, clock),
+            Event::Renew => {
+                let roster = (1..).zip(*self.rosters.last().unwrap());
+                let linked = roster.flat_map(|(site, number)| {
+                    (number.saturating_sub(1)..=number + 1).map(move |it| peer(site, it).identity)
+                });
+                replica.leases.renew(linked, clock);
+                self.lie(replica, clock);
+            }
+            Event::Fence(count) => {
+                let height = (replica.fenced + count).min(self.touched.len() as u64 - 1);
+                replica.leases.fence(self.fence(me, height, height == replica.fenced + 1));
+                replica.fenced = height;
+                if self.is(Mutant::SuccessorReleasesAtOnce) && replica.start_block == u64::MAX {
+                    replica.leases.on_alone(Duration::ZERO);
+                }
             }
             Event::Query(name) => {
                 let must_hold = self.last_touch(name, self.exposed);
@@ -203,12 +311,14 @@ impl World {
             }
         }
         if replica.fenced >= replica.start_block {
-            replica.leases.greet();
+            replica.leases.on_start_confirmed();
         }
         replica.leases.settle(clock);
         for (to, message) in replica.leases.take_messages() {
+            let is_early = message.released > replica.released && replica.start_block == u64::MAX;
+            self.early_releases += u64::from(is_early);
             replica.released = message.released;
-            self.send(who, replica.me, to, message);
+            self.send(who, me, to, message);
         }
         let alone = self.is(Mutant::NoReleaseQuorum);
         let agreed = if alone { replica.released } else { replica.leases.agreed() };
@@ -217,27 +327,42 @@ impl World {
         self.answer(replica);
     }
 
-    /// An identity begins with its site's number.
-    fn send(&mut self, who: usize, from: Peer, to: Option<[u8; 32]>, mut message: Message) {
-        if let Body::Grant { asked_at_us, floor, .. } = &mut message.body {
-            *asked_at_us = if self.is(Mutant::LeaseFromReceipt) { u64::MAX } else { *asked_at_us };
-            *floor = if self.is(Mutant::NoFloor) { 0 } else { *floor };
+    fn receive(&self, replica: &mut Replica, from: Peer, message: Message, clock: Duration) {
+        replica.leases.receive(from, message, clock);
+        let counted = self.rosters[replica.fenced as usize][usize::from(from.site) - 1];
+        if (self.is(Mutant::PredecessorStillCounts) && from.identity[1] < counted)
+            || (self.is(Mutant::SuccessorCountsEarly) && from.identity[1] > counted)
+        {
+            let grant = Message { grant: message.grant, ..Message::default() };
+            replica.leases.receive(peer(from.site, counted), grant, clock);
         }
-        for peer in (0..HONEST).filter(|peer| *peer != who) {
-            let is_for_peer = to.is_none_or(|to| usize::from(to[0]) == peer + 1);
-            if is_for_peer && self.dice.random_bool(0.98) {
-                let delay = self.delays[who][peer];
-                let after = delay / 2 + self.up_to(delay);
-                self.schedule(after, peer, Event::Receive(from, message));
+    }
+
+    /// The liars grant and release all that there is.
+    fn lie(&self, replica: &mut Replica, clock: Duration) {
+        let grant = Grant { to: replica.run, asked_at_us: u64::MAX, ..Grant::default() };
+        let (fenced, released) = (u64::MAX, u64::MAX);
+        let lie = Message { fenced, released, grant: Some(grant), ..Message::default() };
+        LIARS.into_iter().for_each(|site| replica.leases.receive(peer(site, 0), lie, clock));
+    }
+
+    /// A message for an incarnation that has ended may reach the next one in its place, which no
+    /// real link allows. The names of runs keep even that harmless.
+    fn send(&mut self, who: usize, from: Peer, to: Option<[u8; 32]>, mut message: Message) {
+        if let Some(grant) = &mut message.grant {
+            match self.mutant {
+                Some(Mutant::LeaseFromReceipt) => grant.asked_at_us = u64::MAX,
+                Some(Mutant::NoFloor) => grant.floor = 0,
+                Some(Mutant::FloorIsWhatWasReleased) => grant.floor = message.released,
+                _ => {}
             }
         }
-        if let Body::Ask { at_us } = message.body {
-            for site in LIARS {
-                let (to, length_us) = (message.run, u64::MAX);
-                let body = Body::Grant { to, asked_at_us: at_us, length_us, floor: 0 };
-                let lie = Message { run: [0; 16], fenced: u64::MAX, released: u64::MAX, body };
-                let liar = Peer { site, identity: [site; 32] };
-                self.schedule(Duration::ZERO, who, Event::Receive(liar, lie));
+        let is_for = |place: &usize| to.map_or(*place != who, |to| place_of(&to) == *place);
+        for place in (0..PLACES).filter(is_for) {
+            if self.dice.random_bool(0.98) {
+                let delay = self.delays[who][place];
+                let after = delay / 2 + self.up_to(delay);
+                self.schedule(after, place, Event::Receive(from, message));
             }
         }
     }
@@ -263,14 +388,15 @@ impl World {
 
 #[test]
 fn no_answer_is_stale() {
-    let (mut answers, mut versions) = (0, 0);
+    let mut totals = [0; 3];
     for seed in 0..500 {
         let world = World::play(seed, None);
         assert_eq!(world.stale_answers, 0, "seed {seed}");
-        (answers, versions) = (answers + world.answers, versions + world.exposed);
+        let counts = [world.answers, world.exposed, world.early_releases];
+        totals = std::array::from_fn(|k| totals[k] + counts[k]);
     }
-    println!("{answers} answers, {versions} versions");
-    assert!(answers > 250_000 && versions > 25_000, "{answers} answers, {versions} versions");
+    println!("answers, versions, and releases beside a predecessor: {totals:?}");
+    assert!(totals[0] > 250_000 && totals[1] > 25_000 && totals[2] > 2_500, "{totals:?}");
 }
 
 #[test]
@@ -278,8 +404,10 @@ fn every_clause_is_needed() {
     use Mutant::*;
     #[rustfmt::skip]
     let mutants = [
-        NoReleaseQuorum, QuorumOfFour, NoFloor, NoWaitAfterStart, NoRunName, LeaseFromReceipt,
-        NoHold, ExposeDiskAtStart, NoStartBlock,
+        NoReleaseQuorum, QuorumOfFour, NoFloor, FloorIsWhatWasReleased, NoWaitAfterStart, NoRunName,
+        LeaseFromReceipt, NoHold, ExposeDiskAtStart, NoStartBlock, RestartIsFirstRun,
+        PredecessorStillCounts, SuccessorCountsEarly, PredecessorReleasesOn, FetchedVersionIsNext,
+        SuccessorReleasesAtOnce,
     ];
     let catches =
         |mutant| (0..2_000).find(|seed| World::play(*seed, Some(mutant)).stale_answers > 0);
@@ -291,12 +419,13 @@ fn every_clause_is_needed() {
 #[test]
 fn two_incarnations_of_one_site_are_one_voice() {
     let now = Duration::from_secs(100);
-    let peer = |site, incarnation| Peer { site, identity: [10 * site + incarnation; 32] };
-    let mut leases = Leases::new(peer(1, 1), [1; 16], 5, Timing::new(&Default::default()), 9);
+    let roster = (1..=7).map(|site| peer(site, 1).identity).collect();
+    let (timing, on_disk) =
+        (Timing::new(&Default::default()), Fence { height: 9, roster, is_next: false });
+    let mut leases = Leases::new(peer(1, 1), [1; 16], 5, timing, on_disk);
     let mut hear = |from| {
-        let asked_at_us = now.as_micros() as u64;
-        let body = Body::Grant { to: [1; 16], asked_at_us, length_us: u64::MAX, floor: 0 };
-        leases.receive(from, Message { run: [0; 16], fenced: 9, released: 9, body }, now);
+        let grant = Some(Grant { to: [1; 16], asked_at_us: u64::MAX, ..Grant::default() });
+        leases.receive(from, Message { fenced: 9, released: 9, grant, ..Message::default() }, now);
         leases.settle(now);
         (leases.lease_until() >= now, leases.agreed())
     };

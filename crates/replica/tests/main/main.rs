@@ -1,6 +1,6 @@
 //! The replica's parts, through their public interfaces. Whole clusters are tested in the lab.
 
 mod freshness;
-mod lateness;
+mod lease_timing;
 mod secrets;
 mod vault;

@@ -195,7 +195,7 @@ impl<'a> Connection<'a> {
 
     fn review(&mut self) {
         let exposed = &self.service.exposed;
-        self.room.review(exposed, &exposed.load(), uptime());
+        self.room.review(&exposed.load(), uptime());
     }
 
     /// Deals with the queries whose wait is over and the whole messages in the input, until the
@@ -204,7 +204,7 @@ impl<'a> Connection<'a> {
         let exposed = &self.service.exposed;
         let (view, now) = (exposed.load(), uptime());
         if self.room.until_tick(now).is_zero() {
-            self.room.review(exposed, &view, now);
+            self.room.review(&view, now);
         }
         if phase >= Phase::Closing {
             self.room.close();
@@ -277,9 +277,6 @@ impl<'a> Connection<'a> {
     }
 
     fn hold(&mut self, incoming: Incoming, wait: Wait, view: &View, now: Duration) {
-        if wait.wants_lease() {
-            self.service.exposed.want_lease();
-        }
         match self.service.seats.take(incoming, wait, view, ()) {
             Some(query) => self.room.admit(query, view, now),
             None => {

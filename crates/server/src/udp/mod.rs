@@ -120,7 +120,6 @@ struct Batch<'a> {
     view: &'a Arc<View>,
     now: Duration,
     waiting: &'a mut Vec<Waiting<ReturnAddress>>,
-    wants_lease: bool,
 }
 
 impl Worker {
@@ -163,7 +162,7 @@ impl Worker {
         waiting: &mut Vec<Waiting<ReturnAddress>>,
     ) {
         let view = self.service.exposed.load();
-        let mut batch = Batch { view: &view, now, waiting, wants_lease: false };
+        let mut batch = Batch { view: &view, now, waiting };
         if let Some(exposed) = view.exposed.as_ref().filter(|_| inbox.datagrams().len() > 1) {
             exposed.snapshot.prefetch(inbox.datagrams().map(|(_, message)| message));
         }
@@ -172,9 +171,6 @@ impl Worker {
             Some((peer, &buffer[..length]))
         });
         sys::send(&self.socket, replies);
-        if batch.wants_lease {
-            self.service.exposed.want_lease();
-        }
     }
 
     /// The length of the reply, if there is one to send with this batch.
@@ -198,13 +194,10 @@ impl Worker {
         let incoming = Incoming { message, client: peer.ip(), transport: Transport::Udp };
         match front.respond(view, incoming, &mut wait, batch.now, out).0 {
             Response::Reply(length) => return Some(length),
-            Response::Wait => {
-                batch.wants_lease |= wait.wants_lease();
-                match seats.take(incoming, wait, view, address()) {
-                    Some(query) => batch.waiting.push(query),
-                    None => return front.fall_back(view, incoming, batch.now, out),
-                }
-            }
+            Response::Wait => match seats.take(incoming, wait, view, address()) {
+                Some(query) => batch.waiting.push(query),
+                None => return front.fall_back(view, incoming, batch.now, out),
+            },
             Response::Update => {
                 if intake.offer(message, peer.ip(), address()) == Offer::Busy {
                     send_verdict(front, address(), intake::busy_reply(message));

@@ -88,7 +88,7 @@ fn run(exposed: &Exposed, front: &Front, shared: &Shared) {
         let (view, now) = (exposed.view(), uptime());
 
         if is_new_view || room.until_tick(now).is_zero() {
-            room.review(exposed, &view, now);
+            room.review(&view, now);
         }
         newcomers.drain(..).for_each(|query| room.admit(query, &view, now));
         if deadline.is_some_and(|deadline| now >= *deadline) {

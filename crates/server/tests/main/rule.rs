@@ -31,7 +31,7 @@ fn step_over(
         Response::Reply(length) => Some(buffer[..length].to_vec()),
         _ => None,
     };
-    let moved_on = reply.is_some() || wait.wants_lease() != before.wants_lease();
+    let moved_on = reply.is_some() || wait.lacks_lease() != before.lacks_lease();
     assert_eq!(view.ends(&before, now), moved_on);
     reply
 }

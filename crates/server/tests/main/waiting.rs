@@ -49,12 +49,12 @@ fn a_fenced_query_is_overtaken_and_then_gets_the_new_version() {
 }
 
 #[test]
-fn grants_of_zero_length_answer_every_query_that_calls_for_one() {
+fn leases_that_have_run_out_on_arrival_answer_every_query_that_came_before() {
     let (server, clients) = serving_on(bind("127.0.0.1:0"), without_lease(), patient());
     let (exposed, view) = (server.exposed.clone(), without_lease());
     server.runtime.spawn(async move {
         loop {
-            exposed.lease_wanted().await;
+            tokio::time::sleep(Duration::from_millis(2)).await;
             exposed.publish(View { lease_until: uptime(), ..view.clone() });
         }
     });

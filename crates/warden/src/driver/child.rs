@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
 use septet_ledger::{
     Candidacy, Problem,
-    handover::{Order, Report},
+    handover::{Order, Report, retirement_limit},
 };
 use septet_server::{Porter, Sockets};
 use std::{
@@ -28,9 +28,6 @@ const MAX_REPORT_BYTES: u64 = 64 << 10;
 
 /// A dead child's last lines are read within this time, unless it left its pipe to another.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A replica that is told to retire has this long to answer what it has taken in.
-const RETIRE_TIMEOUT: Duration = Duration::from_millis(600);
 
 /// After each report. An honest replica makes a few in a second.
 const REPORT_PAUSE: Duration = Duration::from_millis(1);
@@ -57,6 +54,7 @@ pub(super) struct Child {
     pub fetched: Option<f64>,
     pub keys: Option<Candidacy>,
     started: Instant,
+    retirement_limit: Duration,
     orders: mpsc::SyncSender<String>,
     /// What it was last told for its status.
     told: (Option<String>, Vec<Problem>),
@@ -105,6 +103,7 @@ impl Child {
             fetched: None,
             keys: None,
             started: Instant::now(),
+            retirement_limit: retirement_limit(&handout.genesis.settings),
             orders,
             told: Default::default(),
             last_error,
@@ -134,7 +133,7 @@ impl Child {
     pub fn retire(&mut self) {
         self.connections = None;
         self.order(&Order::Retire);
-        let deadline = Instant::now() + RETIRE_TIMEOUT;
+        let deadline = Instant::now() + self.retirement_limit;
         while matches!(self.process.try_wait(), Ok(None)) && Instant::now() < deadline {
             thread::sleep(Duration::from_millis(1));
         }

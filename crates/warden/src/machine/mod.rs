@@ -143,7 +143,7 @@ pub enum Action {
     /// Give it the public sockets. A process gets them at most once, and if another has them, a
     /// [`Self::Retire`] for that one follows.
     Serve(u64),
-    /// Let it give its leases back, and end it within a second whatever it does.
+    /// Let it give its leases back, and end it within [`handover::retirement_limit`] whatever it does.
     Retire(u64),
     /// End it at once.
     Kill(u64),

@@ -1,0 +1,128 @@
+//! Follows the finalizations of an epoch in which this incarnation has no vote.
+//!
+//! A candidate then executes the block that puts it in force at the same time as the voters, and
+//! not only once that block is sealed. With two hostile sites the next epoch needs its vote. A
+//! replaced incarnation goes on fencing in time, so its last queries are answered unmarked.
+
+use super::{Blocks, Scheme};
+use commonware_codec::{Decode, DecodeExt};
+use commonware_consensus::simplex::types::{Attributable, Certificate, Proposal, Vote};
+use commonware_cryptography::{
+    certificate::{Scheme as _, Verifier as _},
+    sha256::Digest,
+};
+use commonware_macros::select;
+use commonware_p2p::Receiver;
+use commonware_parallel::Sequential;
+use commonware_utils::{N3f1, Participant, ordered::Quorum as _};
+use rand_core::CryptoRng;
+use std::collections::{BTreeMap, VecDeque};
+
+/// Finalize votes that are kept from each voter. One that is further ahead of the others has
+/// usually sent a certificate too.
+const MAX_VOTES: usize = 4;
+
+/// Counts votes as well as certificates, which come one network delay later.
+pub struct Observer<R> {
+    rng: R,
+    scheme: Scheme,
+    epoch: u64,
+    finalized_view: u64,
+    votes: BTreeMap<Participant, VecDeque<Proposal<Digest>>>,
+}
+
+impl<R: CryptoRng> Observer<R> {
+    /// `scheme` verifies the votes of `epoch`.
+    pub fn new(rng: R, scheme: Scheme, epoch: u64) -> Self {
+        Self { rng, scheme, epoch, finalized_view: 0, votes: BTreeMap::new() }
+    }
+
+    /// Tells `blocks` of each finalization, until the links close.
+    pub async fn run(mut self, mut votes: impl Receiver, mut proofs: impl Receiver, to: &Blocks) {
+        let limits = self.scheme.certificate_codec_config();
+        loop {
+            let finalized = select! {
+                message = votes.recv() => {
+                    let Ok((_, bytes)) = message else { return };
+                    Vote::decode(bytes).ok().and_then(|vote| self.on_vote(vote))
+                },
+                message = proofs.recv() => {
+                    let Ok((_, bytes)) = message else { return };
+                    let certificate = Certificate::decode_cfg(bytes, &limits);
+                    certificate.ok().and_then(|certificate| self.on_certificate(certificate))
+                },
+            };
+            if let Some(Proposal { round, payload, .. }) = finalized {
+                self.finalized_view = round.view().get();
+                to.finalize(self.epoch, self.finalized_view, payload.0);
+            }
+        }
+    }
+
+    /// Returns the proposal that this vote finalizes, if any.
+    fn on_vote(&mut self, vote: Vote<Scheme, Digest>) -> Option<Proposal<Digest>> {
+        let Vote::Finalize(vote) = vote else { return None };
+        if !self.is_news(&vote.proposal) || !vote.verify(&mut self.rng, &self.scheme, &Sequential) {
+            return None;
+        }
+        let of_voter = self.votes.entry(vote.signer()).or_default();
+        if !of_voter.contains(&vote.proposal) {
+            of_voter.truncate(MAX_VOTES - 1);
+            of_voter.push_front(vote.proposal.clone());
+        }
+        let voters = self.votes.values().filter(|votes| votes.contains(&vote.proposal)).count();
+        (voters >= self.scheme.participants().quorum::<N3f1>() as usize).then_some(vote.proposal)
+    }
+
+    fn on_certificate(&mut self, proof: Certificate<Scheme, Digest>) -> Option<Proposal<Digest>> {
+        let Certificate::Finalization(proof) = proof else { return None };
+        (self.is_news(&proof.proposal) && proof.verify(&mut self.rng, &self.scheme, &Sequential))
+            .then_some(proof.proposal)
+    }
+
+    fn is_news(&self, Proposal { round, .. }: &Proposal<Digest>) -> bool {
+        round.epoch().get() == self.epoch && round.view().get() > self.finalized_view
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_consensus::{
+        simplex::types::{Finalization, Finalize},
+        types::{Epoch, Round, View},
+    };
+    use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
+    use commonware_utils::iter::NonEmpty;
+    use septet_ledger::{Roster, Site, testing::Log};
+    use std::sync::Arc;
+
+    #[test]
+    fn only_five_sites_genuine_votes_of_this_epoch_finalize_a_block() {
+        let mut roster = Roster::clone(&Log::new(1, 0).affairs().roster);
+        let key = |site: Site| Arc::new(PrivateKey::from_seed(site.into()));
+        for card in &mut roster.sites {
+            card.member.voting_key.copy_from_slice(&key(card.id).public_key());
+        }
+        let vote = |epoch, (site, signer)| {
+            let round = Round::new(Epoch::new(epoch), View::new(1));
+            let scheme = Scheme::signer(&[0; 32], &roster, site, key(signer)).unwrap();
+            Finalize::sign(&scheme, Proposal::new(round, View::zero(), Digest([1; 32]))).unwrap()
+        };
+        let scheme = Scheme::verifier(&[0; 32], &roster);
+        let finalizes = |epoch, fifth| {
+            let votes = [(1, 1), (2, 2), (3, 3), (4, 4), fifth].map(|by| vote(epoch, by));
+            let mut observer = Observer::new(rand::rng(), scheme.clone(), 3);
+            let all = NonEmpty::try_new(votes.iter()).unwrap();
+            let proof = Finalization::from_finalizes(&scheme, all, &Sequential).ok();
+            let by_proof =
+                proof.and_then(|it| observer.on_certificate(Certificate::Finalization(it)));
+            let by_votes = votes.into_iter().find_map(|it| observer.on_vote(Vote::Finalize(it)));
+            (by_votes.is_some(), by_proof.is_some())
+        };
+        assert_eq!(finalizes(3, (5, 5)), (true, true));
+        for (epoch, fifth) in [(3, (4, 4)), (3, (5, 4)), (2, (5, 5))] {
+            assert_eq!(finalizes(epoch, fifth), (false, false), "{epoch} {fifth:?}");
+        }
+    }
+}

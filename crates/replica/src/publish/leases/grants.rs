@@ -1,0 +1,156 @@
+//! The grants between this replica and one peer, in both directions.
+//!
+//! A grant does not follow its ask at once. It goes out with the grantor's own next ask, and says
+//! for how long the grantor held the ask, as a reply in NTP does. So one message in each direction
+//! renews both leases, and neither end needs to know the other's clock or the delay between them.
+
+use super::{Message, Run};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{collections::BTreeMap, time::Duration};
+
+/// The allowance for clocks that run up to 1% fast or slow.
+const DRIFT_PERCENT: u32 = 3;
+/// Floors of one peer's grants that this replica has yet to reach.
+const MAX_UNREACHED: usize = 32;
+
+/// A promise to release no version above `floor` for a while, unless the holder has fenced it.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    /// The run that asked.
+    pub to: Run,
+    /// As in the ask.
+    pub asked_at_us: u64,
+    /// From the ask's arrival to this grant.
+    pub held_us: u64,
+    /// How long the promise lasts from when it was given.
+    pub length_us: u64,
+    /// What the holder must have fenced before it may use the grant.
+    pub floor: u64,
+}
+
+/// A grantor keeps its promise for this long if it has said `length`.
+pub fn with_drift(length: Duration) -> Duration {
+    length * (100 + DRIFT_PERCENT) / 100
+}
+
+/// The grantor's side.
+#[derive(Default)]
+pub struct Given {
+    ask: Option<Ask>,
+    /// One for each renewal within a lease, however often the peer asks.
+    promises: Vec<Promise>,
+}
+
+struct Ask {
+    run: Run,
+    at_us: u64,
+    came_at: Duration,
+    /// The most that its run has said it has fenced.
+    fenced: u64,
+}
+
+struct Promise {
+    run: Run,
+    /// The holder cannot use the grant without having fenced this.
+    fenced: u64,
+    until: Duration,
+}
+
+impl Given {
+    /// Rule: messages of two runs may cross, so what one has fenced never counts for the other.
+    pub fn hear(&mut self, message: &Message, now: Duration) {
+        let Message { run, fenced, .. } = *message;
+        if let Some(at_us) = message.ask {
+            self.ask = Some(Ask { run, at_us, came_at: now, fenced });
+        }
+        let of_ask = self.ask.iter_mut().map(|ask| (ask.run, &mut ask.fenced));
+        let of_promises = self.promises.iter_mut().map(|it| (it.run, &mut it.fenced));
+        for (_, known) in of_ask.chain(of_promises).filter(|(of, _)| *of == run) {
+            *known = fenced.max(*known);
+        }
+    }
+
+    /// Answers the latest ask, unless the peer has not asked for a whole lease.
+    pub fn grant(&mut self, floor: u64, length: Duration, now: Duration) -> Option<Grant> {
+        let ask = self.ask.as_ref().filter(|ask| now < ask.came_at + length)?;
+        let until = now + with_drift(length);
+        self.promises.push(Promise { run: ask.run, fenced: floor.max(ask.fenced), until });
+        Some(Grant {
+            to: ask.run,
+            asked_at_us: ask.at_us,
+            held_us: now.saturating_sub(ask.came_at).as_micros() as u64,
+            length_us: length.as_micros() as u64,
+            floor,
+        })
+    }
+
+    pub fn expire(&mut self, now: Duration) {
+        self.promises.retain(|promise| promise.until > now);
+    }
+
+    /// The most that may be released for this peer's sake.
+    pub fn limit(&self) -> Option<u64> {
+        self.promises.iter().map(|promise| promise.fenced).min()
+    }
+
+    /// When [`Self::limit`] next rises by itself, if it is below `height`.
+    pub fn holds_until(&self, height: u64) -> Option<Duration> {
+        let limit = self.limit().filter(|limit| *limit < height)?;
+        self.promises.iter().filter(|it| it.fenced == limit).map(|it| it.until).max()
+    }
+}
+
+/// The holder's side.
+#[derive(Default)]
+pub struct Received {
+    /// Queries that arrived by then are covered, as far as this peer goes.
+    until: Duration,
+    /// By floor: what `until` becomes once this replica has fenced that.
+    unreached: BTreeMap<u64, Duration>,
+    latest: Option<Latest>,
+}
+
+#[derive(Clone, Copy)]
+struct Latest {
+    came_at: Duration,
+    floor: u64,
+    round_trip: Duration,
+}
+
+impl Received {
+    /// No grant counts for more than `longest` from its arrival, whatever it says.
+    pub fn add(&mut self, grant: Grant, longest: Duration, now: Duration) {
+        let [asked_at, held, length] =
+            [grant.asked_at_us, grant.held_us, grant.length_us].map(Duration::from_micros);
+        // Rule: a grant counts from the earliest time at which it can have been given.
+        let given_at = asked_at + held * (100 - DRIFT_PERCENT) / 100;
+        let (floor, round_trip) = (grant.floor, now.saturating_sub(asked_at + held));
+        self.latest = Some(Latest { came_at: now, floor, round_trip });
+        // The lowest floors stay. A replica that trails would otherwise never reach any.
+        if self.unreached.len() >= MAX_UNREACHED {
+            self.unreached.pop_last();
+        }
+        let until = self.unreached.entry(floor).or_default();
+        *until = (given_at + length).min(now + longest).max(*until);
+    }
+
+    /// Rule: a grant counts only once the holder has fenced its floor.
+    pub fn reach(&mut self, fenced: u64) {
+        let reached = self.unreached.extract_if(..=fenced, |_, _| true);
+        self.until = reached.map(|(_, until)| until).fold(self.until, Duration::max);
+    }
+
+    pub fn until(&self) -> Duration {
+        self.until
+    }
+
+    /// The floor of the latest grant, if that came at `since` or later.
+    pub fn floor_since(&self, since: Duration) -> Option<u64> {
+        self.latest.filter(|latest| latest.came_at >= since).map(|latest| latest.floor)
+    }
+
+    /// As the latest grant shows it.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.latest.map(|latest| latest.round_trip)
+    }
+}

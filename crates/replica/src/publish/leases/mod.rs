@@ -1,0 +1,333 @@
+//! Read leases (DESIGN.md, section 5), with no clock and no socket: events in, messages out.
+//!
+//! A replica answers unmarked while it holds grants from 2f + 1 sites, and a version is published
+//! when 2f + 1 sites have released it. One honest site is in both groups, so it is enough that no
+//! honest site releases a version while a holder that has not fenced it counts that site's grant.
+//! The site may have granted and released in different processes:
+//!
+//! | It granted in | It released in | Then the holder has fenced the version, because |
+//! |---|---|---|
+//! | one run | the same run | a grant's floor is all that its grantor has fenced, and a later version is released only once the holder has fenced it |
+//! | a later run | an earlier run | a restarted replica grants only once it has fenced a block that was proposed since |
+//! | an earlier run | a later run | it does not count the grant: a restarted replica releases nothing until such grants have expired |
+//! | a successor | its predecessor | the holder counts the successor only once it has fenced the handover, and the predecessor releases nothing later |
+//! | a predecessor | its successor | it does not count the grant: that has expired, or a quorum had released the handover, which every holder has therefore fenced |
+//!
+//! The *handover* is the version whose roster first names the successor. Heights are those of
+//! finalized versions. Times are on this replica's own monotonic clock.
+
+mod grants;
+mod partition;
+
+pub use grants::Grant;
+
+use crate::{links::Peer, shared::Identity, timing::Timing};
+use borsh::{BorshDeserialize, BorshSerialize};
+use grants::{Given, Received, with_drift};
+use partition::PartitionDetector;
+use septet_ledger::{Site, State};
+use std::{collections::BTreeMap, time::Duration};
+
+/// Names one run of a replica. Fences and grants do not outlive it.
+pub type Run = [u8; 16];
+
+/// Each peer is sent one at every renewal, and one whenever the sender has fenced or released more.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Message {
+    /// The sender's.
+    pub run: Run,
+    /// The sender gives no unmarked answer that lacks a version up to this.
+    pub fenced: u64,
+    /// Nor does any holder of its grants.
+    pub released: u64,
+    /// Asks for grants. This is the time of sending in microseconds, on the sender's clock.
+    pub ask: Option<u64>,
+    /// Answers the recipient's latest ask.
+    pub grant: Option<Grant>,
+}
+
+/// A version that this replica's queries no longer pass.
+#[derive(Clone, Debug)]
+pub struct Fence {
+    /// Its height.
+    pub height: u64,
+    /// The incarnations that it puts, or leaves, in force.
+    pub roster: Vec<Identity>,
+    /// It is known to be the very next version. One that was fetched may stand for several.
+    pub is_next: bool,
+}
+
+impl Fence {
+    /// For a version that this replica has not executed itself.
+    pub fn fetched(state: &State) -> Self {
+        Self { height: state.height(), roster: state.affairs.roster.identities(), is_next: false }
+    }
+}
+
+/// One replica's side of the protocol: it is both holder and grantor.
+pub struct Leases {
+    me: Peer,
+    run: Run,
+    quorum: usize,
+    timing: Timing,
+    /// The newest.
+    fence: Fence,
+    /// The newest fenced version that falls within this incarnation's time in force.
+    releasable: u64,
+    released: u64,
+    /// Released by a quorum.
+    agreed: u64,
+    /// What peers were last told: fenced and released.
+    told: (u64, u64),
+    /// This run began before its incarnation had a ticket, so no earlier run has said anything.
+    is_first_run: bool,
+    /// For such a run: the first fenced version that names it.
+    handover: Option<u64>,
+    /// Grants that this site gave before this run end by then.
+    forgotten_until: Option<Duration>,
+    is_granting: bool,
+    is_asking: bool,
+    has_relinquished: bool,
+    /// This replica is among them.
+    peers: BTreeMap<Identity, PeerState>,
+    /// How far a quorum's grants reach.
+    lease_until: Duration,
+    partition: PartitionDetector,
+    outbox: Vec<(Option<Identity>, Message)>,
+}
+
+#[derive(Default)]
+struct PeerState {
+    site: Site,
+    released: u64,
+    heard_at: Duration,
+    given: Given,
+    received: Received,
+}
+
+impl Leases {
+    /// `on_disk` is the version that the replica starts from.
+    pub fn new(me: Peer, run: Run, quorum: usize, timing: Timing, on_disk: Fence) -> Self {
+        Self {
+            me,
+            run,
+            quorum,
+            timing,
+            releasable: if on_disk.roster.contains(&me.identity) { on_disk.height } else { 0 },
+            fence: on_disk,
+            released: 0,
+            agreed: 0,
+            told: (0, 0),
+            is_first_run: false,
+            handover: None,
+            forgotten_until: None,
+            is_granting: false,
+            is_asking: false,
+            has_relinquished: false,
+            peers: BTreeMap::new(),
+            lease_until: Duration::ZERO,
+            partition: PartitionDetector::new(&timing),
+            outbox: Vec::new(),
+        }
+    }
+
+    /// For a run that began before its incarnation had a ticket. It grants at once, so that the
+    /// holders have its grants in hand when they stop counting its predecessor's.
+    pub fn on_first_run(&mut self) {
+        (self.is_first_run, self.is_granting) = (true, true);
+    }
+
+    /// Rule: once the site's earlier runs have ended, a replica releases nothing for one lease...
+    pub fn on_alone(&mut self, now: Duration) {
+        self.forgotten_until.get_or_insert(now + with_drift(self.timing.longest_lease()));
+    }
+
+    /// ...and grants nothing until it has fenced a block proposed since, as it now has.
+    pub fn on_start_confirmed(&mut self) {
+        self.is_granting = true;
+    }
+
+    /// Whether it gives grants.
+    pub fn is_granting(&self) -> bool {
+        self.is_granting
+    }
+
+    /// From now on it asks for grants, and so its peers wait for its fences.
+    pub fn begin_asking(&mut self) {
+        if !std::mem::replace(&mut self.is_asking, true) {
+            self.partition = PartitionDetector::new(&self.timing);
+        }
+    }
+
+    /// Queries must see this fence before the next messages are sent.
+    pub fn fence(&mut self, fence: Fence) {
+        if fence.height <= self.fence.height {
+            return;
+        }
+        let was_in_force = self.is_in_force();
+        self.fence = fence;
+        // Rule: an incarnation releases the handover that replaces it, and nothing later.
+        if self.is_in_force() || (was_in_force && self.fence.is_next) {
+            self.releasable = self.fence.height;
+        }
+        if self.is_first_run && self.is_in_force() {
+            self.handover.get_or_insert(self.fence.height);
+        }
+    }
+
+    /// This replica answers no more. Queries must see that before the next messages are sent.
+    pub fn relinquish(&mut self) {
+        self.has_relinquished = true;
+    }
+
+    /// Whether it is about to release the handover that replaces it, which its successor waits for.
+    pub fn owes_release(&self, now: Duration) -> bool {
+        !self.is_in_force() && self.may_release(now) && self.released < self.releasable
+    }
+
+    /// Sends each of the `linked` peers an ask and a grant. To be called every [`Timing::renewal`].
+    pub fn renew(&mut self, linked: impl IntoIterator<Item = Identity>, now: Duration) {
+        let ask = (self.is_asking && !self.has_relinquished).then_some(now.as_micros() as u64);
+        let (status, me) = (Message { ask, ..self.status() }, self.me);
+        self.told = (status.fenced, status.released);
+        self.partition.count_renewal();
+        for peer in linked.into_iter().filter(|peer| *peer != me.identity) {
+            let grant = self.grant(&peer, now);
+            self.outbox.push((Some(peer), Message { grant, ..status }));
+        }
+        self.receive(me, status, now);
+        let grant = self.grant(&me.identity, now);
+        self.receive(me, Message { grant, ..status }, now);
+    }
+
+    fn grant(&mut self, to: &Identity, now: Duration) -> Option<Grant> {
+        let peer = self.peers.get_mut(to).filter(|_| self.is_granting)?;
+        peer.given.grant(self.fence.height, self.timing.lease(self.me.site, peer.site), now)
+    }
+
+    /// Takes a peer's message.
+    pub fn receive(&mut self, from: Peer, message: Message, now: Duration) {
+        let peer = self.peers.entry(from.identity).or_default();
+        (peer.site, peer.heard_at) = (from.site, now);
+        peer.released = peer.released.max(message.released);
+        peer.given.hear(&message, now);
+        if let Some(grant) = message.grant.filter(|grant| grant.to == self.run) {
+            peer.received.add(grant, self.timing.lease(self.me.site, from.site), now);
+        }
+    }
+
+    /// Draws all conclusions from the events since the last call.
+    pub fn settle(&mut self, now: Duration) {
+        self.receive(self.me, self.status(), now);
+        self.peers.retain(|_, peer| {
+            peer.given.expire(now);
+            peer.received.reach(self.fence.height);
+            now < peer.heard_at + self.timing.silence || peer.given.limit().is_some()
+        });
+        self.count_releases();
+        // Rule: release a version when every holder has fenced it, or its grant has run out.
+        if self.may_release(now) {
+            let limits = self.peers.values().filter_map(|peer| peer.given.limit());
+            self.released = self.released.max(limits.fold(self.releasable, u64::min));
+            self.receive(self.me, self.status(), now);
+            self.count_releases();
+        }
+        self.lease_until = kth_greatest(self.grantors().map(Received::until), self.quorum);
+        self.partition.observe(self.lease_until, now);
+        let status = self.status();
+        if self.told != (status.fenced, status.released) {
+            self.told = (status.fenced, status.released);
+            self.outbox.push((None, status));
+        }
+    }
+
+    /// Whether no holder can be counting a grant of this site that this run does not know of.
+    fn may_release(&self, now: Duration) -> bool {
+        self.forgotten_until.is_some_and(|until| until <= now)
+            || self.handover.is_some_and(|handover| handover <= self.agreed)
+    }
+
+    /// Rule: a quorum counts sites, never incarnations.
+    fn count_releases(&mut self) {
+        let mut by_site = BTreeMap::new();
+        for peer in self.peers.values() {
+            let most = by_site.entry(peer.site).or_insert(0);
+            *most = peer.released.max(*most);
+        }
+        self.agreed = self.agreed.max(kth_greatest(by_site.into_values(), self.quorum));
+    }
+
+    /// Rule: a holder counts only grants from the roster of its newest fence, which has one
+    /// incarnation of each site.
+    fn grantors(&self) -> impl Iterator<Item = &Received> {
+        self.fence.roster.iter().filter_map(|identity| Some(&self.peers.get(identity)?.received))
+    }
+
+    fn is_in_force(&self) -> bool {
+        self.fence.roster.contains(&self.me.identity)
+    }
+
+    /// When a grant that holds up a release runs out, which no message announces.
+    pub fn next_expiry(&self, now: Duration) -> Option<Duration> {
+        let given = self.peers.values().filter_map(|peer| peer.given.holds_until(self.releasable));
+        given.chain(self.forgotten_until).filter(|until| *until > now).min()
+    }
+
+    /// What it must fence before it can use the latest grants of a quorum.
+    pub fn needed_fence(&self, now: Duration) -> u64 {
+        let since = now.saturating_sub(self.timing.longest_lease());
+        let mut floors: Vec<_> = self.grantors().filter_map(|it| it.floor_since(since)).collect();
+        floors.sort_unstable();
+        floors.into_iter().take(self.quorum).next_back().unwrap_or(0)
+    }
+
+    /// Queries that arrived by then may be answered unmarked.
+    pub fn lease_until(&self) -> Duration {
+        if self.has_relinquished { Duration::ZERO } else { self.lease_until }
+    }
+
+    /// Whether f + 1 sites are so much farther than the settings say that no query could get a
+    /// fresh answer within the usual wait.
+    pub fn is_network_slow(&self) -> bool {
+        let round_trips = self.grantors().filter_map(Received::round_trip);
+        kth_greatest(round_trips, self.quorum.div_ceil(2)) > self.timing.slow_round_trip
+    }
+
+    /// The latest measured round trip to each site in force that has given it a grant.
+    pub fn round_trips(&self) -> impl Iterator<Item = (Site, Duration)> {
+        let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
+        in_force.filter_map(|peer| Some((peer.site, peer.received.round_trip()?)))
+    }
+
+    /// Versions up to this may be published, once they are sealed and stored.
+    pub fn agreed(&self) -> u64 {
+        self.agreed.min(self.fence.height)
+    }
+
+    /// Whether it is of no use for a query to wait for a lease.
+    pub fn is_cut_off(&self) -> bool {
+        self.has_relinquished || self.partition.is_cut_off()
+    }
+
+    /// Whether `site` has spoken within [`Timing::silence`].
+    pub fn hears(&self, site: Site) -> bool {
+        self.peers.values().any(|peer| peer.site == site)
+    }
+
+    /// What to send: each to one peer, or to all.
+    pub fn take_messages(&mut self) -> Vec<(Option<Identity>, Message)> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    fn status(&self) -> Message {
+        // One that answers nothing has, in effect, fenced everything.
+        let fenced = if self.has_relinquished { u64::MAX } else { self.fence.height };
+        Message { run: self.run, fenced, released: self.released, ask: None, grant: None }
+    }
+}
+
+fn kth_greatest<T: Ord + Default>(values: impl Iterator<Item = T>, k: usize) -> T {
+    let mut values: Vec<T> = values.collect();
+    values.sort_unstable();
+    values.into_iter().nth_back(k - 1).unwrap_or_default()
+}
