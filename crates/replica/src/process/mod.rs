@@ -8,6 +8,7 @@ mod metrics;
 mod operators;
 mod page;
 mod strays;
+mod unflushed;
 mod warden;
 
 pub use disk::open_secrets_on;
@@ -118,6 +119,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let vault =
         disk::open_secrets(&secrets_dir, &folder, (&cluster, site, incarnation), setup.is_new)?;
     strays::rename(&folder);
+    unflushed::discard(&folder)?;
     let source = |path| Arc::new(FolderOnDisk(path)) as Arc<dyn DataFolder>;
     let config = Config {
         cluster,

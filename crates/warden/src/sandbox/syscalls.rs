@@ -92,6 +92,8 @@ fn with_some_arguments() -> Vec<(i64, Vec<Test>)> {
     const TYPE: SeccompCmpOp = MaskedEq(0xf);
     /// IP options from here on belong to the packet filter, which root could change.
     const FIRST_NETFILTER_OPTION: c_int = 64;
+    /// Only tells where the blocks of a file lie.
+    const FS_IOC_FIEMAP: c_int = 0xc020_660b_u32.cast_signed();
     const PR_GET_AUXV: c_int = 0x4155_5856;
 
     let own_pid = std::process::id().cast_signed();
@@ -124,6 +126,7 @@ fn with_some_arguments() -> Vec<(i64, Vec<Test>)> {
     one_of(SYS_fcntl, 1, &[F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_DUPFD, F_DUPFD_CLOEXEC]);
     let requests = [FIONBIO, FIONREAD, FIOCLEX, TIOCOUTQ, TCGETS, TCGETS2, TIOCGWINSZ];
     one_of(SYS_ioctl, 1, &requests.map(|request| request as c_int));
+    one_of(SYS_ioctl, 1, &[FS_IOC_FIEMAP]);
     one_of(SYS_prctl, 0, &[PR_SET_NAME, PR_GET_NAME, PR_SET_VMA, PR_GET_AUXV]);
     one_of(SYS_prctl, 0, &[PR_SET_THP_DISABLE, PR_GET_THP_DISABLE, PR_SET_TIMERSLACK]);
     // Its own limits, except those on CPU time, which the kernel enforces with SIGKILL.
@@ -140,7 +143,12 @@ pub(super) fn filter(more: &[i64]) -> Result<bool> {
     let mut rules: BTreeMap<_, _> = always.into_iter().map(|call| (call, Vec::new())).collect();
     for (call, tests) in with_some_arguments() {
         let condition = |(index, test, value): Test| {
-            SeccompCondition::new(index, SeccompCmpArgLen::Dword, test, value as u64)
+            SeccompCondition::new(
+                index,
+                SeccompCmpArgLen::Dword,
+                test,
+                value.cast_unsigned().into(),
+            )
         };
         let conditions = tests.into_iter().map(condition).collect::<Result<_, _>>()?;
         rules.entry(call).or_default().push(SeccompRule::new(conditions)?);

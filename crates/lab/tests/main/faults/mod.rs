@@ -3,6 +3,7 @@
 mod catching_up;
 mod disks;
 mod flat;
+mod flushes;
 mod forks;
 mod kills;
 pub mod load;

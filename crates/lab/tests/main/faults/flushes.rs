@@ -1,0 +1,97 @@
+//! Flushes that really fail: ext4 on a thinly provisioned device whose pool is full.
+
+use super::*;
+use septet_ledger::CannotVote;
+use std::process::Command;
+
+/// A file system over a folder, with the folder's contents, on a sparse file in a small tmpfs.
+struct ThinDisk(PathBuf);
+
+impl ThinDisk {
+    /// Nothing, for a user who may not mount. Only the free blocks are ever taken from the device,
+    /// so that the file system's own journal goes on working.
+    fn mount(folder: PathBuf) -> Option<Self> {
+        let disk = Self(folder);
+        let script = r#"cp -a "$0" "$0.old" && mkdir "$0.pool" &&
+            mount -t tmpfs -o size=72m tmpfs "$0.pool" && truncate -s 64m "$0.pool/device" &&
+            mkfs.ext4 -q -b 4096 -E lazy_itable_init=0,lazy_journal_init=0 "$0.pool/device" &&
+            fallocate -l 64m "$0.pool/device" && mount -o loop "$0.pool/device" "$0" &&
+            cp -a "$0.old/." "$0" && sync -f "$0""#;
+        disk.run(script).then_some(disk)
+    }
+
+    fn run(&self, script: &str) -> bool {
+        Command::new("sh").args(["-c", script]).arg(&self.0).output().unwrap().status.success()
+    }
+
+    /// Nothing may flush the whole file system meanwhile: ext4 turns read-only when it fails to
+    /// write a new directory, and then the disk does not come back.
+    fn fill_pool(&self) {
+        self.run(r#"fstrim "$0"; cat /dev/zero >> "$0.pool/filler""#);
+    }
+
+    fn free_pool(&self) {
+        assert!(self.run(r#"rm "$0.pool/filler""#));
+    }
+
+    /// Drops all that the kernel remembers of it, as a reboot does.
+    fn remount(&self) {
+        wait_until("the disk is not in use", || self.run(r#"umount "$0""#));
+        assert!(self.run(r#"mount -o loop "$0.pool/device" "$0""#));
+    }
+}
+
+impl Drop for ThinDisk {
+    fn drop(&mut self) {
+        self.run(r#"umount --lazy "$0"; umount --lazy "$0.pool""#);
+    }
+}
+
+/// Site 4 is needed, so no new incarnation can make up for its files.
+fn cluster_with_thin_disk() -> Option<(Cluster, ThinDisk)> {
+    let cluster = small_cluster().sites(4).start();
+    cluster.stop(4);
+    let disk = ThinDisk::mount(cluster.site_dir(4).join("data"))?;
+    cluster.stop(1);
+    Some((cluster, disk))
+}
+
+#[test]
+fn a_replica_votes_again_after_a_failed_flush_without_a_reboot() {
+    let Some((cluster, disk)) = cluster_with_thin_disk() else { return };
+    cluster.start(4);
+    for round in 0..3 {
+        cluster.save("r1", &format!("update add before{round}.quill. 3600 NS ns.example."));
+        wait_until("a flush has failed", || {
+            disk.fill_pool();
+            status(&cluster, 4).cannot_vote == Some(CannotVote::DiskFailing)
+        });
+        cluster.stop(4);
+        disk.free_pool();
+        cluster.start(4);
+    }
+    cluster.save("r1", "update add after.quill. 3600 NS ns.example.");
+    assert_eq!(status(&cluster, 4).incarnation, 1);
+    assert!(!cluster.log(4).contains("panicked"));
+}
+
+#[test]
+fn a_vote_file_whose_header_was_never_flushed_is_sound_after_a_reboot() {
+    let Some((cluster, disk)) = cluster_with_thin_disk() else { return };
+    let votes = files(&cluster.site_dir(4).join("data/1")).into_iter().map(|(path, _)| path);
+    let votes = votes.filter(|path| path.to_string_lossy().contains("votes-")).max().unwrap();
+    let header = fs::read(&files(&votes)[0].0).unwrap()[..4096].to_vec();
+    // As the runtime leaves the file of a view to come, when it fails to flush its header.
+    let file = votes.join(format!("{:016x}", 1 << 20));
+    wait_until("a flush has failed", || {
+        disk.fill_pool();
+        fs::write(&file, &header).unwrap();
+        fs::File::open(&file).unwrap().sync_all().is_err()
+    });
+    disk.free_pool();
+    cluster.start(4);
+    cluster.save("r1", "update add after.quill. 3600 NS ns.example.");
+    cluster.stop(4);
+    disk.remount();
+    assert!(fs::read(&file).unwrap() == header, "votes would follow a header of zeros");
+}
