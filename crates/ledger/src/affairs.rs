@@ -74,7 +74,7 @@ impl Affairs {
             period: cluster.first_period.clone(),
             open: None,
             charter: key.map(|key| Arc::new(Charter { key, witnesses: BTreeMap::new() })),
-            schedule: Arc::default(),
+            schedule: Arc::new(Schedule::at_genesis(cluster)),
         }
     }
 
@@ -90,11 +90,10 @@ impl Affairs {
             && same(&self.charter, &other.charter)
     }
 
-    /// Whether both have the same voters and the same leaders, and so belong to one epoch.
+    /// Whether both have the same voters, and so belong to one epoch.
     pub(crate) fn votes_like(&self, other: &Self) -> bool {
         self.roster.identities() == other.roster.identities()
             && self.roster.voting_keys() == other.roster.voting_keys()
-            && self.schedule.out().eq(other.schedule.out())
     }
 
     /// The zone key, once there is a charter for it. Nothing is signed before.

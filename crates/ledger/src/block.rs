@@ -11,6 +11,8 @@ use std::{collections::BTreeMap, sync::Arc};
 pub struct Block {
     /// The consensus epoch in which it was proposed.
     pub epoch: u64,
+    /// The view of that epoch.
+    pub view: u64,
     /// One more than its parent's.
     pub height: u64,
     /// The digest of the block before it, or of the genesis file.

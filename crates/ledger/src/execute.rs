@@ -210,7 +210,7 @@ impl Ledger {
             }
             let Affairs { schedule, roster, .. } = &mut self.affairs;
             let rosters = [&*before.roster, &**roster];
-            Arc::make_mut(schedule).begin_epoch(self.cluster.faults(), block.leader, rosters);
+            Arc::make_mut(schedule).begin_epoch(block, rosters);
         }
 
         let (key, period) = (before.zone_key(&self.cluster)?, before.period?);

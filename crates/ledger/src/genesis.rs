@@ -84,11 +84,13 @@ pub struct Settings {
     pub signature_lifetime_s: u32,
     /// How long a message is expected to take between each two sites, at worst.
     pub delays: Delays,
+    /// What timeouts allow beyond those delays, for flushes, computing and jitter.
+    pub slack_ms: u16,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { signature_lifetime_s: 14 * 86_400, delays: Delays::default() }
+        Self { signature_lifetime_s: 14 * 86_400, delays: Delays::default(), slack_ms: 60 }
     }
 }
 
@@ -179,6 +181,7 @@ impl Settings {
             (30..=365 * 86_400).contains(&self.signature_lifetime_s),
             "the signature lifetime must lie between 30 seconds and a year",
         )?;
+        ensure((10..=2_000).contains(&self.slack_ms), "the slack must lie between 10 ms and 2 s")?;
         self.delays.check(sites)
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// How long after [`Order::Retire`] the warden kills a replica: 100 ms more than a query may wait.
 pub fn retirement_limit(settings: &Settings) -> Duration {
-    Duration::from_millis(280 + 2 * 60) + 8 * settings.delays.longest()
+    Duration::from_millis(280 + 2 * u64::from(settings.slack_ms)) + 8 * settings.delays.longest()
 }
 
 /// From the warden.

@@ -27,6 +27,7 @@ mod replacement;
 pub mod rescue;
 mod roster;
 mod roster_proof;
+mod rotation;
 mod schedule;
 mod status;
 #[cfg(feature = "testing")]

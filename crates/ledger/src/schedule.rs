@@ -1,9 +1,10 @@
 //! Who may lead: the public half of the defence against slow leaders (DESIGN.md, section 3).
 //!
 //! Each leader writes into its block how much time it sees every other leader waste. One that
-//! f + 1 accuse, and so at least one honest site, loses its turns but not its vote.
+//! f + 1 accuse, and so at least one honest site, is benched: it loses its turns but not its vote.
+//! That keeps the usual wait short under a lasting attack. The worst wait does not depend on it.
 
-use crate::{Block, Cluster, Roster, Site};
+use crate::{Block, Cluster, Roster, Site, rotation::Rotation};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -17,7 +18,7 @@ const PARDON_MS: u64 = 2 * 3_600_000;
 pub type Gravity = u8;
 
 /// Who is out, and who stands accused.
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Schedule {
     /// What each site said when it last led: by accuser, then by accused.
     accusations: BTreeMap<Site, BTreeMap<Site, Gravity>>,
@@ -25,8 +26,8 @@ pub struct Schedule {
     out: BTreeMap<Site, Gravity>,
     /// Each site's last term.
     terms: BTreeMap<Site, Term>,
-    /// All sites, in the order of their turns in this epoch. In the first it is empty.
-    order: Vec<Site>,
+    /// The leaders of this epoch. It follows `out` after a notice.
+    rotation: Rotation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -36,30 +37,29 @@ struct Term {
 }
 
 impl Schedule {
+    pub(crate) fn at_genesis(cluster: &Cluster) -> Self {
+        let (accusations, out, terms) = Default::default();
+        let rotation = Rotation::new(cluster.group.sites().collect(), &[]);
+        Self { accusations, out, terms, rotation }
+    }
+
     /// The sites that have lost their turns.
     pub fn out(&self) -> impl Iterator<Item = Site> + '_ {
         self.out.keys().copied()
     }
 
-    /// The sites that lead in this epoch, from its first turn on.
-    pub fn leaders(&self, roster: &Roster) -> Vec<Site> {
-        let mut sites = self.order.clone();
-        sites.extend(roster.sites.iter().map(|card| card.id).filter(|_| self.order.is_empty()));
-        sites.retain(|site| !self.out.contains_key(site));
-        sites
+    /// The leader of a view of this epoch.
+    pub fn leader(&self, view: u64) -> Site {
+        self.rotation.leader(view)
     }
 
-    /// Orders the turns of the epoch that follows a block of `leader`.
-    ///
-    /// That leader and those around it may just have burnt their timeouts, so the next f are
-    /// passed over. A new incarnation learns that it is in force only from the seal, so it is last.
-    pub(crate) fn begin_epoch(&mut self, faults: usize, leader: Site, rosters: [&Roster; 2]) {
-        let [old, new] = rosters;
-        self.order = new.sites.iter().map(|card| card.id).collect();
-        let first = (usize::from(leader) + faults) % self.order.len();
-        self.order.rotate_left(first);
-        let identity = |roster: &Roster, site| roster.card(site).map(|card| card.member.identity);
-        self.order.sort_by_key(|&site| identity(old, site) != identity(new, site));
+    /// Orders the turns of the epoch that follows `block`.
+    pub(crate) fn begin_epoch(&mut self, block: &Block, [old, new]: [&Roster; 2]) {
+        let pairs = old.sites.iter().zip(&new.sites);
+        let replaced = pairs.filter(|(old, new)| old.member.identity != new.member.identity);
+        let newcomers = Vec::from_iter(replaced.map(|(_, new)| new.id));
+        self.rotation =
+            self.rotation.next_epoch(block.view, &Vec::from_iter(self.out()), &newcomers);
     }
 
     /// The schedule after `block`, if it differs.
@@ -67,7 +67,8 @@ impl Schedule {
         let mut next = self.clone();
         let is_leading =
             |site: &Site| cluster.group.contains(*site) && !self.out.contains_key(site);
-        let said = block.accusations.iter().filter(|(site, _)| is_leading(site));
+        let said = block.accusations.iter();
+        let said = said.filter(|(site, _)| is_leading(site) && is_leading(&block.leader));
         next.accusations
             .insert(block.leader, said.map(|(site, gravity)| (*site, *gravity)).collect());
         next.accusations.retain(|_, accused| !accused.is_empty());
@@ -85,6 +86,7 @@ impl Schedule {
             // One that is out cannot take back what it said.
             next.accusations.clear();
         }
+        next.rotation.bench(&Vec::from_iter(next.out()), block.view);
         (next != *self).then_some(next)
     }
 

@@ -188,6 +188,7 @@ impl Log {
         let last = self.ledger.progress();
         let mut block = Block {
             epoch: last.epoch,
+            view: last.height + 1,
             height: last.height + 1,
             parent: last.digest,
             time_ms: self.time_ms,

@@ -1,8 +1,14 @@
-//! Every timeout, derived from one setting: the worst delay between two sites.
+//! Every time that an update's 2 s depend on, derived from two settings: the table of delays and
+//! the slack. docs/latency.md has the argument that leads from them to [`Timing::bound`].
 
 use commonware_runtime::Clock;
 use septet_ledger::{Delays, Settings, Site, handover::retirement_limit};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+/// The most that one view's overrun counts for. The back-off adds twice that to a timeout.
+pub(crate) const MAX_OVERRUN: Duration = Duration::from_secs(6);
+/// The same while views fail for a cause that more time would not cure.
+pub(crate) const MAX_OVERRUN_IF_EXCUSED: Duration = Duration::from_secs(1);
 
 /// The timeouts of one cluster.
 #[derive(Clone, Copy, Debug)]
@@ -15,13 +21,12 @@ pub struct Timing {
     pub slack: Duration,
     /// The least time from one block to the next. Simplex has no pace of its own.
     pub pace: Duration,
-    /// How long a leader with nothing to propose waits for something.
+    /// How long a leader of an idle cluster waits for something to propose. Between far sites the
+    /// delays keep views rare enough, and the 2 s leave no room for it.
     pub idle: Duration,
-    /// How long voters wait for a proposal.
-    pub leader: Duration,
-    /// No live replica is silent on a link for longer, since it asks for a lease that often.
-    pub heartbeat: Duration,
-    /// How long they wait for its block and its votes: all that one hostile leader can cost.
+    /// How long after a quorum's votes another vote may come, before its site is sent the block.
+    pub straggler: Duration,
+    /// A generous time for an exchange of several messages that no update waits for.
     pub certification: Duration,
     /// How long an answer from a peer may take before the question is asked again.
     pub retry: Duration,
@@ -61,15 +66,14 @@ impl Timing {
         };
         // A hostile holder keeps a version fenced for a lease and a delay. Hostile voters can make
         // sites finalize it three delays apart, and a replica that does not sign must fetch it.
-        let query_wait = of(180 + 2 * 60, 8);
+        let query_wait = of(180 + 2 * u64::from(settings.slack_ms), 8);
         Self {
             delays: settings.delays,
             delay: of(0, 1),
-            slack: of(60, 0),
+            slack: of(settings.slack_ms.into(), 0),
             pace: of(25, 0),
-            idle: of(100, 0),
-            leader: of(150, 4),
-            heartbeat: of(50, 2),
+            idle: of(200, 0).saturating_sub(of(0, 2)).clamp(of(25, 0), of(100, 0)),
+            straggler: of(10, 0),
             certification: of(200, 8),
             retry: of(50, 3),
             backlog: of(50, 7),
@@ -96,6 +100,39 @@ impl Timing {
     /// can put off a site's release of a version, from when that site has fenced it.
     pub fn longest_lease(&self) -> Duration {
         2 * self.delay + self.renewal + self.slack
+    }
+
+    /// How long site `me` waits for a proposal, beyond the leader's own wait for updates. The leader
+    /// enters the view at most one delay after `me`, and its proposal takes the same way back.
+    pub fn proposal_timeout(&self, me: Site, leader: Site) -> Duration {
+        self.delays.round_trip(me, leader) + self.slack
+    }
+
+    /// As [`Self::proposal_timeout`], for the votes. A quorum may need any site's, since the
+    /// hostile ones can abstain.
+    pub fn view_timeout(&self, me: Site, leader: Site) -> Duration {
+        let via = |voter| self.delays.one_way(leader, voter) + self.delays.one_way(voter, me);
+        let votes = self.delays.sites().and_then(|sites| (1..=sites).map(via).max());
+        self.delays.one_way(me, leader) + votes.unwrap_or(2 * self.delay) + self.slack
+    }
+
+    /// All that one hostile leader can cost: its `wait` for updates, the timeout, and one delay for
+    /// the votes to nullify or the forwarded block.
+    pub fn longest_view(&self, wait: Duration) -> Duration {
+        wait + 4 * self.delay + self.slack + self.straggler
+    }
+
+    /// A site that has been silent for longer has missed a heartbeat, which is a renewal of leases.
+    pub fn missed_heartbeat(&self) -> Duration {
+        self.renewal + self.slack
+    }
+
+    /// The longest time from an update's arrival to its third acknowledgment between handovers,
+    /// whatever `faults` hostile sites do.
+    pub fn bound(&self, faults: usize) -> Duration {
+        let (missed_view, ordering, publishing) = (2 * self.delay, 3 * self.delay, 3 * self.delay);
+        let hostile_views = faults as u32 * self.longest_view(self.idle);
+        missed_view + hostile_views + ordering + publishing + self.pace + 3 * self.slack
     }
 
     /// `unsealed_at` is when the blocks that are being signed were proposed, newest first.

@@ -56,6 +56,9 @@ pub struct Timing {
     /// In place of --site-delay: the round trip between each two sites, as in deploy/world.csv
     #[arg(long, value_name = "FILE", value_parser = read_delays, conflicts_with = "site_delay")]
     pub delays: Option<Delays>,
+    /// What timeouts allow beyond the delays, for flushes, computing and jitter [default: 60ms]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    slack: Option<Duration>,
 }
 
 /// Reads the file of `--delays`.
@@ -69,9 +72,11 @@ impl Timing {
         let saturate = |number: u128| number.try_into().unwrap_or(u32::MAX);
         let lifetime_s = self.signature_lifetime.map(|time| saturate(time.as_secs().into()));
         let delays = self.delays.or(self.site_delay.map(Delays::uniform));
+        let slack_ms = self.slack.map(|time| time.as_millis().try_into().unwrap_or(u16::MAX));
         Settings {
             signature_lifetime_s: lifetime_s.unwrap_or(base.signature_lifetime_s),
             delays: delays.unwrap_or(base.delays),
+            slack_ms: slack_ms.unwrap_or(base.slack_ms),
         }
     }
 }

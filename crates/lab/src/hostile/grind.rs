@@ -77,7 +77,9 @@ fn delay_own_block(scene: &Scene, mut letter: Letter) -> Option<Letter> {
     };
     let timing = scene.timing();
     let early = timing.delay * 2 * digest[1].into() / u8::MAX.into();
-    letter.delay += (timing.certification - timing.delay).saturating_sub(early);
+    let (me, to) = (scene.me().site, letter.to.site);
+    let last_moment = timing.pace + timing.view_timeout(to, me) - timing.delays.one_way(me, to);
+    letter.delay += last_moment.saturating_sub(early);
     let is_sent = match Audience::of(&digest) {
         Audience::Nobody => false,
         Audience::All => true,

@@ -1,7 +1,7 @@
-//! Proposes a block, and then votes to nullify its own turn, which voters take for a timeout.
+//! Proposes a block, and then votes to nullify its own turn.
 //!
 //! By turns it does so at once, or while the votes for the block are on their way, and to all
-//! sites or to some. So its blocks are dropped, or notarized and nullified both.
+//! sites or to some. Voters who took that for a timeout, as Simplex can, would drop its blocks.
 
 use super::{letter::Vote, *};
 use commonware_consensus::simplex::types::Nullify;

@@ -3,7 +3,7 @@
 use super::{letter::Vote, *};
 
 /// For the time that the victims need to check a block and vote.
-const MARGIN: Duration = Duration::from_millis(25);
+const MARGIN: Duration = Duration::from_millis(15);
 
 #[derive(Default)]
 pub struct SlowLeader(Mutex<Began>);
@@ -23,7 +23,8 @@ impl Behaviour for SlowLeader {
 
     fn send(&self, scene: &Scene, mut letter: Letter) -> Vec<Letter> {
         let (timing, now) = (scene.timing(), scene.unix_time());
-        let one_way = scene.cluster().genesis.settings.delays.longest();
+        let (me, to) = (scene.me().site, letter.to.site);
+        let one_way = timing.delays.one_way(me, to);
         let is_mine = |block: Arc<Block>| block.leader == scene.me().site;
         let is_proposal = |vote| match vote {
             Vote::Notarize(vote) => scene.block(&vote.proposal.payload.0).is_some_and(is_mine),
@@ -33,11 +34,15 @@ impl Behaviour for SlowLeader {
             lock(&self.0).latest_view = now;
         }
         let allowed = match () {
-            _ if letter.vote().is_some_and(is_proposal) => timing.leader - one_way * 2,
-            _ if letter.blocks().into_iter().any(is_mine) => timing.certification - one_way * 3,
+            _ if letter.vote().is_some_and(is_proposal) => {
+                timing.proposal_timeout(to, me) - one_way
+            }
+            _ if letter.blocks().into_iter().any(is_mine) => {
+                timing.view_timeout(to, me) - one_way - timing.delay
+            }
             _ => return vec![letter],
         };
-        let delay = (lock(&self.0).own_view + allowed - MARGIN).saturating_sub(now);
+        let delay = (lock(&self.0).own_view + timing.pace + allowed - MARGIN).saturating_sub(now);
         if !delay.is_zero() {
             scene.did("delayed its proposal");
         }

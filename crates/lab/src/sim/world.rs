@@ -122,6 +122,7 @@ impl World {
             settings: Settings {
                 signature_lifetime_s: script.lifetime_s,
                 delays: script.delays.unwrap_or_default(),
+                ..Settings::default()
             },
         })?);
         let checkers = Checkers::new(cluster.clone(), zone.len()).into();

@@ -9,5 +9,6 @@ mod guard;
 mod harness;
 mod hostile;
 mod interop;
+mod latency;
 mod operators;
 mod simulation;

@@ -35,6 +35,7 @@ fn a_block_is_pinned() {
         accusations: [(6, 8)].into(),
         hellos: vec![[7; 16]],
         epoch: 1,
+        view: 7,
         height: 2,
         parent: [0xaa; 32],
         time_ms: 3,
@@ -46,7 +47,7 @@ fn a_block_is_pinned() {
         updates: vec![Bytes::from_static(b"\xcc")],
     };
     let head = format!(
-        "01000000000000000200000000000000{}030000000000000005000000000000000401",
+        "010000000000000007000000000000000200000000000000{}030000000000000005000000000000000401",
         "aa".repeat(32)
     );
     let notices = format!(
@@ -69,5 +70,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "876f4fe028bd186d27157346047a726a");
+    assert_eq!(&digest.to_hex()[..32], "f7d3572546f6c5f1d0dbe50c2596e809");
 }

@@ -15,7 +15,7 @@ fn out(log: &Log) -> Vec<Site> {
 }
 
 fn leaders(log: &Log) -> Vec<Site> {
-    log.affairs().schedule.leaders(&log.affairs().roster)
+    (1..=7).map(|view| log.affairs().schedule.leader(view)).collect()
 }
 
 fn assert_next_term(log: &mut Log, minutes: u64) {
@@ -51,19 +51,24 @@ fn it_takes_three_accusers_and_only_a_graver_case_displaces_one_of_two() {
     assert_eq!(out(&log), [5, 6]);
 }
 
-/// Otherwise two that have just burnt their timeouts, and ended the epoch, could burn two more.
+/// The end of an epoch voids blocks, so a leader that could bring one about could delay updates.
 #[test]
-fn an_epoch_begins_well_after_the_leader_that_ended_the_last() {
+fn a_benched_leader_gets_a_substitute_after_two_laps_and_the_epoch_goes_on() {
     let mut log = Log::serving(1, 3);
-    assert_eq!(leaders(&log), [1, 2, 3, 4, 5, 6, 7]);
+    let epoch = log.state().progress.epoch;
     accuse(&mut log, &[1, 2, 6], 4, 8);
-    assert_eq!(leaders(&log), [2, 3, 5, 6, 7, 1]);
+    let view = log.state().progress.height;
+    let turns_of_4 = |views: std::ops::Range<u64>| {
+        views.filter(|view| log.affairs().schedule.leader(*view) == 4).count()
+    };
+    assert_eq!([turns_of_4(view..view + 14), turns_of_4(view + 14..view + 99)], [2, 0]);
+    assert_eq!(log.state().progress.epoch, epoch);
 }
 
 #[test]
-fn a_new_incarnation_leads_last() {
+fn a_new_incarnation_leads_late() {
     let mut log = Log::serving(1, 3);
     log.open_refresh(4);
     log.finish_resharing();
-    assert_eq!(leaders(&log), [5, 6, 7, 1, 2, 3, 4]);
+    assert!(leaders(&log)[5..].contains(&4), "{:?}", leaders(&log));
 }

@@ -1,6 +1,12 @@
 //! What Simplex asks of the application: propose a block, judge one, and vouch for having it.
 
-use super::{Blocks, Held, Leaders, Order, Scheme, Stopwatch, patience::Patience, stopwatch::Turn};
+use super::{
+    Blocks, Held, Leaders, Order, Scheme,
+    backoff::Backoff,
+    monitor::{LeaderMonitor, Turn},
+    timer::ViewTimer,
+    votes::Votes,
+};
 use crate::{
     Runtime,
     mempool::{Fingerprint, Intake, Room},
@@ -9,10 +15,10 @@ use crate::{
 };
 use commonware_actor::Feedback;
 use commonware_consensus::{
-    Automaton, CertifiableAutomaton, Relay, Reporter,
+    Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
     simplex::{
         Plan,
-        types::{Activity, Context},
+        types::{Activity, Attributable, Context},
     },
     types::Round,
 };
@@ -21,7 +27,7 @@ use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use septet_ledger::Block;
 use septet_zone::trie::Hash;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 /// A replica stops voting when ordering has run this far ahead of its seals, which bounds the
@@ -43,8 +49,10 @@ struct Inner<E> {
     blocks: Arc<Blocks>,
     intake: Arc<Intake>,
     leaders: Leaders,
-    patience: Arc<Patience>,
-    stopwatch: Arc<Mutex<Stopwatch>>,
+    timer: Arc<ViewTimer>,
+    backoff: Arc<Mutex<Backoff>>,
+    monitor: Arc<Mutex<LeaderMonitor>>,
+    votes: Mutex<Votes>,
 }
 
 /// What a block's unsettled ancestors already hold.
@@ -71,13 +79,22 @@ impl<E: Runtime> Voter<E> {
     pub fn new(
         ctx: E,
         order: &Order<E>,
-        leaders: Leaders,
-        patience: Arc<Patience>,
-        stopwatch: Arc<Mutex<Stopwatch>>,
+        leaders: &Leaders,
+        timer: &Arc<ViewTimer>,
+        backoff: &Arc<Mutex<Backoff>>,
+        monitor: &Arc<Mutex<LeaderMonitor>>,
     ) -> Self {
-        let (shared, blocks, intake) =
-            (order.shared.clone(), order.blocks.clone(), order.intake.clone());
-        Self(Arc::new(Inner { ctx, shared, blocks, intake, leaders, patience, stopwatch }))
+        Self(Arc::new(Inner {
+            ctx,
+            shared: order.shared.clone(),
+            blocks: order.blocks.clone(),
+            intake: order.intake.clone(),
+            leaders: leaders.clone(),
+            timer: timer.clone(),
+            backoff: backoff.clone(),
+            monitor: monitor.clone(),
+            votes: Mutex::default(),
+        }))
     }
 
     /// Works on an answer for as long as Simplex wants it.
@@ -101,7 +118,7 @@ impl<E: Runtime> Voter<E> {
 impl<E: Runtime> Inner<E> {
     async fn propose(&self, view: View) -> Digest {
         let (timing, parent) = (self.shared.timing, view.parent.1.0);
-        let give_up = self.ctx.current() + timing.idle;
+        let mut time_is_up = pin!(self.timer.proposal_time(&self.ctx, view.round.view().get()));
         self.wait_for_signers(view.round).await;
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
         let parent_at = self.proposed_at(self.blocks.get(&parent).as_deref(), parent_time_ms);
@@ -110,10 +127,11 @@ impl<E: Runtime> Inner<E> {
 
         let mut block = Block {
             epoch: view.round.epoch().get(),
+            view: view.round.view().get(),
             height: parent_height + 1,
             parent,
             leader: self.shared.site,
-            accusations: self.stopwatch.lock().accusations(),
+            accusations: self.monitor.lock().accusations(),
             ..Block::default()
         };
         loop {
@@ -141,7 +159,7 @@ impl<E: Runtime> Inner<E> {
                 break;
             }
             select! {
-                _ = self.ctx.sleep_until(give_up) => break,
+                _ = &mut time_is_up => break,
                 _ = self.intake.arrival_after(arrivals) => {},
                 _ = self.shared.sealed.after(sealed) => {},
                 _ = self.shared.head.until(|head| head.progress.height > executed) => {},
@@ -198,14 +216,13 @@ impl<E: Runtime> Inner<E> {
 
     /// Judges only the block's place and time. What it carries is judged by execution.
     async fn verify(&self, view: View, digest: Hash) -> bool {
-        self.leaders.has_proposed(view.round);
         // The leader's own copy is usually just behind its vote.
         let held = self.blocks.obtain(&self.ctx, digest, self.shared.timing.retry / 2).await;
         let (block, parent) = (&held.block, view.parent.1.0);
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
-        let in_place = block.epoch == view.round.epoch().get()
+        let in_place = (block.epoch, block.view) == turn(view.round)
             && (block.parent, block.height) == (parent, parent_height + 1)
-            && block.leader == self.leaders.of(view.round);
+            && block.leader == self.leaders.of(block.view).site;
         if !in_place {
             return false;
         }
@@ -213,19 +230,14 @@ impl<E: Runtime> Inner<E> {
         // abstains, and does not call the block invalid. It looks again while the view lasts, which
         // can be long after an outage, since its clock may be set right meanwhile.
         while !self.shared.accepts_date(block, parent_time_ms) {
-            self.patience.date_refused(self.ctx.current());
+            self.backoff.lock().excuse();
             self.ctx.sleep(self.shared.timing.certification).await;
         }
         self.wait_for_signers(view.round).await;
         self.blocks.keep(&held);
-        self.blocks.pass_on(
-            &held,
-            self.leaders.of(Round::new(view.round.epoch(), view.round.view().next())),
-        );
         tracing::debug!(height = block.height, updates = block.updates.len(), "accepted a block");
         let review = self.review(&held);
-        self.patience.block_accepted(view.round, self.ctx.current());
-        self.stopwatch.lock().proposed(turn(view.round), review);
+        self.monitor.lock().proposed(turn(view.round), review);
         true
     }
 
@@ -241,29 +253,44 @@ impl<E: Runtime> Inner<E> {
     }
 
     fn view_ended(&self, round: Round, has_block: bool) {
-        tracing::debug!(%round, leader = self.leaders.of(round), has_block, "a turn has ended");
-        // A view that fails while the voters wait for the signers needs no longer timeout.
-        if self.awaited_seal(round).is_none() {
-            self.patience.view_ended(self.ctx.current());
-        }
-        self.stopwatch.lock().turn_ended(
-            turn(round),
-            self.leaders.of(round),
-            has_block,
-            now_ms(&self.ctx),
-        );
+        let leader = self.leaders.of(round.view().get()).site;
+        tracing::debug!(%round, leader, has_block, "a turn has ended");
+        self.monitor.lock().turn_ended(turn(round), leader, has_block, now_ms(&self.ctx));
     }
 
-    async fn certify(&self, round: Round, digest: Hash) -> bool {
+    async fn certify(self: Arc<Self>, round: Round, digest: Hash) -> bool {
         let sealed = self.shared.sealed.get();
         if sealed.is_none_or(|version| version.state().progress.digest != digest) {
             self.wait_for_signers(round).await;
             let held = self.blocks.obtain(&self.ctx, digest, Duration::ZERO).await;
             self.blocks.keep(&held);
-            self.shared.notarized.set(Some(held));
+            if !held.block.updates.is_empty() {
+                self.timer.note_updates(round.view().get());
+            }
+            self.shared.notarized.set(Some(held.clone()));
+            let voter = self.clone();
+            self.ctx.child("forward").spawn(move |_| async move { voter.forward(&held).await });
             self.blocks.written(&digest).await;
         }
         true
+    }
+
+    /// **Rule:** whoever has a notarized block sends it to the sites that have not voted for it. So
+    /// all honest sites enter the next view within one delay of the first, and fetch nothing.
+    /// Candidates with a ticket get it too, since they must be ready to vote in the next epoch.
+    async fn forward(&self, held: &Held) {
+        self.ctx.sleep(self.shared.timing.straggler).await;
+        let mut lacking: BTreeSet<_> = self
+            .shared
+            .head
+            .with(|head| head.affairs.incarnations().map(|(_, member)| member.identity).collect());
+        for (peer, voter) in self.leaders.members() {
+            if !self.votes.lock().is_missing(held.block.view, *voter, &held.digest) {
+                lacking.remove(&peer.identity);
+            }
+        }
+        lacking.remove(&self.shared.identity);
+        lacking.iter().for_each(|identity| self.blocks.forward(held, identity));
     }
 
     /// Of a block that may be known only as the one that made the newest version.
@@ -288,6 +315,7 @@ impl<E: Runtime> Inner<E> {
 
     async fn wait_for_signers(&self, round: Round) {
         if let Some(height) = self.awaited_seal(round) {
+            self.backoff.lock().excuse();
             self.shared.sealed.after(height).await;
         }
     }
@@ -331,19 +359,21 @@ impl<E: Runtime> Reporter for Voter<E> {
     type Activity = Activity<Scheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let Inner { ctx, blocks, leaders, patience, .. } = &*self.0;
+        let Inner { blocks, timer, votes, .. } = &*self.0;
         match activity {
+            Activity::Notarize(vote) => {
+                votes.lock().note(vote.view().get(), vote.signer(), vote.proposal.payload.0);
+            }
             Activity::Finalization(finalization) => {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
-                patience.view_finalized(round, ctx.current());
-                leaders.began_after(round);
+                timer.view_ended(round.view().get());
             }
             Activity::Notarization(votes) => self.0.view_ended(votes.round(), true),
-            Activity::Certification(votes) => leaders.began_after(votes.round()),
+            Activity::Certification(votes) => timer.view_ended(votes.view().get()),
             Activity::Nullification(votes) => {
                 self.0.view_ended(votes.round(), false);
-                leaders.began_after(votes.round());
+                timer.view_ended(votes.view().get());
             }
             _ => {}
         }

@@ -9,7 +9,7 @@ use crate::{
     lane::Ration,
     links::{Inbox, Outbox, Peer},
     mempool::{Fingerprint, fingerprint, notice_fingerprint},
-    shared::Shared,
+    shared::{Identity, Shared},
     store::Journal,
     watched::Watched,
 };
@@ -35,8 +35,6 @@ const RETAINED_BLOCKS: u64 = 64;
 /// A request of 34 bytes can fetch a whole block, or many small ones.
 const WANTED_BYTES_PER_S: u64 = 8 << 20;
 const MIN_WANTED_BYTES: usize = 2 << 10;
-/// For so many heights after a site had to ask for a leader's block, it is sent the next ones.
-const REMEMBERED_WANT_BLOCKS: u64 = 512;
 const SEGMENT_BYTES: u64 = 1 << 20;
 
 /// What goes in the lane for blocks.
@@ -99,8 +97,6 @@ struct Shelf {
     offered: BTreeMap<Site, VecDeque<Arc<Held>>>,
     /// For each epoch, the latest view known to be finalized, and its block.
     finalized: BTreeMap<u64, (u64, Hash)>,
-    /// By leader and asker: the height of the last block that was asked for.
-    wanted: BTreeMap<(Site, Site), u64>,
 }
 
 impl Shelf {
@@ -210,16 +206,9 @@ impl Blocks {
         }
     }
 
-    /// A leader that keeps its block from the next one makes that one look slow. So the voters
-    /// pass it on, if `next_leader` has lately had to ask for one of this leader's.
-    pub fn pass_on(&self, held: &Held, next_leader: Site) {
-        let Block { leader, height, .. } = *held.block;
-        let wanted = self.shelf.with(|shelf| shelf.wanted.get(&(leader, next_leader)).copied());
-        if wanted.is_some_and(|wanted| wanted + REMEMBERED_WANT_BLOCKS > height)
-            && let Some(card) = self.shared.head.get().affairs.roster.card(next_leader)
-        {
-            self.outbox.send(&card.member.identity, &Message::Block(held.block.clone()));
-        }
+    /// Sends a notarized block to a voter that its leader may have left out.
+    pub fn forward(&self, held: &Held, to: &Identity) {
+        self.outbox.send(to, &Message::Block(held.block.clone()));
     }
 
     pub fn finalize(&self, epoch: u64, view: u64, digest: Hash) {
@@ -265,7 +254,6 @@ impl Blocks {
     fn hand_out(&self, peer: Peer, lineage: Vec<Arc<Held>>) {
         let mut blocks = lineage.iter().map(|held| held.block.clone());
         let Some(wanted) = blocks.next() else { return };
-        self.shelf.with(|shelf| shelf.wanted.insert((wanted.leader, peer.site), wanted.height));
         if lineage.len() > 1 {
             self.outbox.send(&peer.identity, &Message::Ancestors(blocks.collect()));
         }

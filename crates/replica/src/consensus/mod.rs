@@ -1,25 +1,25 @@
 //! Agrees on one order of blocks, with commonware's Simplex.
 //!
-//! Simplex orders digests. [`blocks`] moves and keeps the blocks behind them, and [`application`] makes
-//! and judges proposals. One engine runs for each consensus epoch, and the ledger ends an epoch
-//! whenever a key period ends, or a leader that the [`stopwatch`] accuses loses its turns. An
-//! engine runs on until the block that ended its epoch is sealed and stored, because peers may
-//! still need its help to learn of that block.
+//! Simplex orders digests. [`blocks`] moves and keeps the blocks behind them, [`application`] makes
+//! and judges proposals, and the [`timer`] gives views up. One engine runs for each consensus epoch,
+//! and the ledger ends an epoch only when the voters or their keys change. An engine runs on until
+//! the block that ended its epoch is sealed and stored, because peers may still need its help to
+//! learn of that block.
 
-mod alarm;
 mod application;
+mod backoff;
 mod blocks;
 mod leaders;
+mod monitor;
 mod observer;
-mod patience;
-mod retimed;
 mod scheme;
-mod spare;
-mod stopwatch;
+mod simplex;
+mod timer;
+mod votes;
 
 pub use blocks::{Blocks, Held, Message as BlockMessage};
+pub use monitor::Proposal;
 pub use scheme::Scheme;
-pub use stopwatch::Proposal;
 
 use crate::{
     Runtime, fitness,
@@ -28,11 +28,11 @@ use crate::{
     secrets::Keyring,
     shared::{Head, Shared},
 };
-use alarm::Alarm;
 use anyhow::{Context as _, bail};
 use application::Voter;
+use backoff::Backoff;
 use commonware_consensus::{
-    simplex,
+    simplex::{Config, Engine, Floor, ForwardPolicy, SkipPolicy},
     types::{Epoch, ViewDelta},
 };
 use commonware_cryptography::{certificate::Scheme as _, ed25519::PublicKey, sha256::Digest};
@@ -47,12 +47,12 @@ use commonware_utils::sync::Mutex;
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use leaders::Leaders;
+use monitor::LeaderMonitor;
 use observer::Observer;
-use patience::{Leap, Patience, Patient};
-use retimed::Retimed;
 use septet_ledger::{Affairs, Progress};
+use simplex::{Alarm, EngineRuntime};
 use std::{collections::BTreeMap, sync::Arc};
-use stopwatch::Stopwatch;
+use timer::ViewTimer;
 
 type Sender<E> = crate::lane::Sending<E>;
 type EpochChannels<E> = [(SubSender<Sender<E>>, SubReceiver<PublicKey>); 3];
@@ -81,11 +81,10 @@ impl<E: Runtime> Order<E> {
         // Rule: a replica catches up with the peers in reach before it votes.
         self.shared.caught_up.until(|caught_up| *caught_up).await;
 
-        let patience =
-            Arc::new(Patience::new(self.shared.cluster.genesis.sites.len(), self.shared.timing));
-        let stopwatch =
-            Arc::new(Mutex::new(Stopwatch::new(self.shared.timing, self.shared.cluster.faults())));
-        let mut engines: BTreeMap<u64, (Handle<()>, Alarm, Leaders)> = BTreeMap::new();
+        let Shared { cluster, timing, site, .. } = &*self.shared;
+        let backoff = Arc::new(Mutex::new(Backoff::new(cluster.genesis.sites.len())));
+        let monitor = Arc::new(Mutex::new(LeaderMonitor::new(*timing, *site, cluster.faults())));
+        let mut engines: BTreeMap<u64, (Handle<()>, Alarm)> = BTreeMap::new();
         let mut ahead: Option<(u64, EpochChannels<E>)> = None;
         let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
         loop {
@@ -101,15 +100,9 @@ impl<E: Runtime> Order<E> {
                 ahead = Some((epoch + 1, open(&mut muxes, epoch + 1).await?));
                 if let Some(scheme) = self.scheme(epoch, &affairs)? {
                     let alarm = Alarm::default();
-                    let (engine, leaders) = self.engine(
-                        (&progress, &affairs),
-                        scheme,
-                        &patience,
-                        &stopwatch,
-                        &alarm,
-                        channels,
-                    );
-                    engines.insert(epoch, (engine, alarm, leaders));
+                    let state = (&progress, &affairs);
+                    let engine = self.engine(state, scheme, &backoff, &monitor, &alarm, channels);
+                    engines.insert(epoch, (engine, alarm));
                 } else {
                     self.observe(epoch, &affairs, channels);
                 }
@@ -126,7 +119,7 @@ impl<E: Runtime> Order<E> {
             }
             let mut alarms: FuturesUnordered<_> = engines
                 .iter()
-                .map(|(&of, (_, alarm, _))| alarm.clone().raised().map(move |error| (of, error)))
+                .map(|(&of, (_, alarm))| alarm.clone().raised().map(move |error| (of, error)))
                 .collect();
             let raised = async {
                 match alarms.next().await {
@@ -136,10 +129,7 @@ impl<E: Runtime> Order<E> {
             };
             let current = async {
                 match engines.get_mut(&epoch) {
-                    Some((engine, _, leaders)) => select! {
-                        _ = engine => {},
-                        never = leaders.watch(&self.ctx) => match never {},
-                    },
+                    Some((engine, _)) => drop(engine.await),
                     None => std::future::pending().await,
                 }
             };
@@ -191,26 +181,20 @@ impl<E: Runtime> Order<E> {
         &self,
         (progress, affairs): (&Progress, &Affairs),
         scheme: Scheme,
-        patience: &Arc<Patience>,
-        stopwatch: &Arc<Mutex<Stopwatch>>,
+        backoff: &Arc<Mutex<Backoff>>,
+        monitor: &Arc<Mutex<LeaderMonitor>>,
         alarm: &Alarm,
         [votes, certificates, repairs]: EpochChannels<E>,
-    ) -> (Handle<()>, Leaders) {
+    ) -> Handle<()> {
         let (epoch, timing) = (progress.epoch, self.shared.timing);
         tracing::info!(epoch, height = progress.height, not_leading = ?Vec::from_iter(affairs.schedule.out()), "voting");
-        let leap = Leap::default();
-        let leaders = Leaders::new(affairs, scheme.participants(), &self.shared, patience, &leap);
+        let leaders = Leaders::new(&self.shared, epoch, affairs, scheme.participants());
+        let timer = Arc::new(ViewTimer::new(self.shared.clone(), leaders.clone(), backoff.clone()));
         let ctx = self.ctx.child("epoch").with_attribute("number", epoch);
-        let voter = Voter::new(
-            ctx.child("voter"),
-            self,
-            leaders.clone(),
-            patience.clone(),
-            stopwatch.clone(),
-        );
-        let config = simplex::Config {
+        let voter = Voter::new(ctx.child("voter"), self, &leaders, &timer, backoff, monitor);
+        let config = Config {
             scheme,
-            elector: leaders.clone(),
+            elector: leaders,
             blocker: self.blocker.clone(),
             automaton: voter.clone(),
             relay: voter.clone(),
@@ -220,25 +204,23 @@ impl<E: Runtime> Order<E> {
             partition: journal_of(epoch),
             mailbox_size: NZUsize!(1024),
             epoch: Epoch::new(epoch),
-            floor: simplex::Floor::Genesis(Digest(progress.anchor)),
+            floor: Floor::Genesis(Digest(progress.anchor)),
             replay_buffer: NZUsize!(64 << 10),
             write_buffer: NZUsize!(16 << 10),
             page_cache: CacheRef::new(NZU16!(4096), NZUsize!(64)),
-            leader_timeout: timing.leader,
-            certification_timeout: timing.certification,
+            leader_timeout: simplex::PROPOSAL_TIMEOUT,
+            certification_timeout: simplex::VIEW_TIMEOUT,
             timeout_retry: timing.retry,
             view_retention: ViewDelta::new(8),
-            skip: simplex::SkipPolicy::Enabled {
-                timeout: timing.certification + timing.idle,
-                budget: simplex::SkipBudget::Participants,
-            },
+            // A new engine has heard nobody, and would split the vote on a far leader.
+            skip: SkipPolicy::Disabled,
             fetch_timeout: NonZeroDuration::new_panic(timing.certification),
             fetch_retry_delay: timing.pace,
-            forward: simplex::ForwardPolicy::Disabled,
+            // The application forwards, also blocks that are certified after their view.
+            forward: ForwardPolicy::Disabled,
         };
-        let ctx = Patient::new(ctx.child("simplex"), patience.clone(), leap, alarm.clone());
-        let repairs = (Retimed::new(repairs.0, &ctx, timing), repairs.1);
-        (simplex::Engine::new(ctx, config).start(votes, certificates, repairs), leaders)
+        let ctx = EngineRuntime::new(ctx.child("simplex"), timer, alarm.clone());
+        Engine::new(ctx, config).start(votes, certificates, repairs)
     }
 }
 

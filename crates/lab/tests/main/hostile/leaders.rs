@@ -37,10 +37,11 @@ fn leaders_that_withhold_blocks_lose_their_turns() {
     siege.assert_withstood();
 }
 
+/// Voters ignore a leader's vote to nullify, so it wastes no time. The tests of latency check that.
 #[test]
-fn leaders_that_revoke_their_blocks_lose_their_turns() {
+fn leaders_that_revoke_their_blocks_achieve_nothing() {
     let siege = Siege::by(NEIGHBOURS, "revoke");
-    siege.has_done("revoked its block", 16).both_lose_their_turns();
+    siege.has_done("revoked its block", 16);
     siege.assert_withstood();
 }
 

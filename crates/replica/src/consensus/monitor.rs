@@ -1,18 +1,19 @@
-//! Times every leader, and works out whom this replica accuses.
+//! Times every leader, and works out whom this replica accuses, as in Prime and Aardvark.
 //!
-//! A turn costs the time for which it kept updates waiting, with a fine if it produced no block or
-//! left waiting updates out. What a leader's turns cost beyond the median leader's is its debt,
-//! which is forgiven slowly. So one stall is not held against a site, and yet a leader cannot be
-//! slow now and then for long enough to show in a p99.
+//! A view costs the time for which it kept updates waiting, with a penalty if it produced no block
+//! or left waiting updates out. What it costs beyond the median leader's, and beyond what its
+//! leader's distance explains, is that leader's debt, which decays slowly. So one stall is not held
+//! against a site, and yet a leader cannot be slow now and then for long enough to show in a p99.
 
 use crate::timing::Timing;
 use septet_ledger::{Gravity, Site};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 /// A leader may waste one part in this many of the time.
 const FORGIVENESS: f64 = 400.0;
-/// A turn may cost this much more than the median leader's.
-const TOLERANCE: f64 = 1.25;
+/// A view may cost this much more than the median leader's. An honest leader's takes two delays, and
+/// three if the leader before it kept its block from some.
+const TOLERANCE: f64 = 1.5;
 const TOLERANCE_MS: f64 = 15.0;
 /// The weight of the latest turn in a leader's averages.
 const WEIGHT: f64 = 0.25;
@@ -29,14 +30,13 @@ pub struct Proposal {
     pub censors: bool,
 }
 
-pub struct Stopwatch {
+pub struct LeaderMonitor {
     timing: Timing,
+    me: Site,
     faults: usize,
     /// The last turn to end, and when.
     ended: (Turn, u64),
     proposal: (Turn, Proposal),
-    /// The last turn that was charged as one with a block.
-    fruitful: Option<Turn>,
     records: BTreeMap<Site, Record>,
 }
 
@@ -55,10 +55,10 @@ impl Record {
     }
 }
 
-impl Stopwatch {
-    pub fn new(timing: Timing, faults: usize) -> Self {
-        let (ended, proposal, fruitful, records) = Default::default();
-        Self { timing, faults, ended, proposal, fruitful, records }
+impl LeaderMonitor {
+    pub fn new(timing: Timing, me: Site, faults: usize) -> Self {
+        let (ended, proposal, records) = Default::default();
+        Self { timing, me, faults, ended, proposal, records }
     }
 
     pub fn proposed(&mut self, turn: Turn, proposal: Proposal) {
@@ -66,10 +66,6 @@ impl Stopwatch {
     }
 
     pub fn turn_ended(&mut self, turn: Turn, leader: Site, has_block: bool, now_ms: u64) {
-        // A block that is notarized and nullified too may be dropped, and is late at best.
-        if !has_block && self.fruitful.take_if(|fruitful| *fruitful == turn).is_some() {
-            self.fine(leader, self.timing.retry.as_millis() as f64);
-        }
         if turn <= self.ended.0 {
             return;
         }
@@ -79,26 +75,17 @@ impl Stopwatch {
             record.debt_ms = (record.debt_ms - elapsed_ms as f64 / FORGIVENESS).max(0.0);
         }
         // A turn far beyond its timeouts tells of this replica's pause, or of a lost quorum.
-        if before != (turn.0, turn.1 - 1)
-            || elapsed_ms > 2 * self.timing.certification.as_millis() as u64
-        {
+        if before != (turn.0, turn.1 - 1) || elapsed_ms as f64 > self.limit_ms() {
             return;
         }
         let proposal = Some(self.proposal).filter(|seen| seen.0 == turn).unwrap_or_default().1;
         let beyond_idling_ms = elapsed_ms.saturating_sub(self.timing.idle.as_millis() as u64);
         let cost_ms = match proposal.had_work_since_ms {
-            _ if !has_block => elapsed_ms + self.timing.retry.as_millis() as u64,
-            _ if proposal.censors => elapsed_ms + self.timing.leader.as_millis() as u64,
+            _ if !has_block || proposal.censors => elapsed_ms + self.longest_view_ms() as u64,
             Some(since_ms) => now_ms.saturating_sub(since_ms.max(began_ms)).max(beyond_idling_ms),
             None => beyond_idling_ms,
         };
-        self.fruitful = has_block.then_some(turn);
         self.charge(leader, cost_ms as f64);
-    }
-
-    fn fine(&mut self, leader: Site, fine_ms: f64) {
-        let limit_ms = self.limit_ms();
-        self.records.entry(leader).and_modify(|record| record.waste(fine_ms, limit_ms));
     }
 
     fn charge(&mut self, leader: Site, cost_ms: f64) {
@@ -106,9 +93,10 @@ impl Stopwatch {
         let mut costs: Vec<f64> = self.records.values().map(|record| record.cost_ms).collect();
         costs.sort_by(f64::total_cmp);
         let median_ms = costs.get(costs.len() / 2).filter(|_| costs.len() > 2 * self.faults);
-        let wasted_ms = median_ms.map_or(0.0, |median| cost_ms - median * TOLERANCE - TOLERANCE_MS);
+        let tolerance_ms = TOLERANCE_MS + self.distance_ms(leader);
+        let wasted_ms = median_ms.map_or(0.0, |median| cost_ms - median * TOLERANCE - tolerance_ms);
 
-        let limit_ms = self.limit_ms();
+        let (wasted_ms, limit_ms) = (wasted_ms.min(self.longest_view_ms()), self.limit_ms());
         let record =
             self.records.entry(leader).or_insert(Record { cost_ms, wasted_ms: 0.0, debt_ms: 0.0 });
         record.cost_ms += WEIGHT * (cost_ms - record.cost_ms);
@@ -117,9 +105,21 @@ impl Stopwatch {
         }
     }
 
+    /// By how much the table of delays allows this leader's views to be longer than the nearest's.
+    fn distance_ms(&self, leader: Site) -> f64 {
+        let timeout = |leader| self.timing.view_timeout(self.me, leader);
+        let others = self.records.keys().filter(|site| **site != self.me);
+        let nearest = others.map(|site| timeout(*site)).min().unwrap_or(Duration::MAX);
+        timeout(leader).saturating_sub(nearest).as_millis() as f64
+    }
+
     /// More than one turn can waste, so that a single stall accuses nobody.
     fn limit_ms(&self) -> f64 {
-        2.0 * self.timing.certification.as_millis() as f64
+        2.0 * self.longest_view_ms()
+    }
+
+    fn longest_view_ms(&self) -> f64 {
+        self.timing.longest_view(self.timing.idle).as_millis() as f64
     }
 
     pub fn accusations(&self) -> BTreeMap<Site, Gravity> {
@@ -135,16 +135,16 @@ mod tests {
     /// Whom a voter accuses after `turns` in which `turn_of` a leader and a lap gives the length,
     /// whether there was a block, and whether it censored.
     fn accused(turns: u64, turn_of: impl Fn(Site, u64) -> (u64, bool, bool)) -> Vec<Site> {
-        let mut stopwatch = Stopwatch::new(Timing::new(&Default::default()), 2);
+        let mut monitor = LeaderMonitor::new(Timing::new(&Default::default()), 1, 2);
         let mut now_ms = 0;
         for view in 1..=turns {
             let leader = (view % 7 + 1) as Site;
             let (length_ms, has_block, censors) = turn_of(leader, view / 7);
-            stopwatch.proposed((0, view), Proposal { had_work_since_ms: Some(0), censors });
+            monitor.proposed((0, view), Proposal { had_work_since_ms: Some(0), censors });
             now_ms += length_ms;
-            stopwatch.turn_ended((0, view), leader, has_block, now_ms);
+            monitor.turn_ended((0, view), leader, has_block, now_ms);
         }
-        stopwatch.accusations().into_keys().collect()
+        monitor.accusations().into_keys().collect()
     }
 
     #[test]
@@ -155,17 +155,6 @@ mod tests {
         }
         let now_and_then = |site, lap| if site == 3 && lap % 10 == 0 { slow } else { honest };
         assert_eq!(accused(707, now_and_then), [3]);
-    }
-
-    #[test]
-    fn a_leader_that_revokes_its_notarized_blocks_is_accused() {
-        let mut stopwatch = Stopwatch::new(Timing::new(&Default::default()), 2);
-        for view in 1..=70 {
-            let leader = (view % 7 + 1) as Site;
-            stopwatch.turn_ended((0, view), leader, true, 55 * view);
-            stopwatch.turn_ended((0, view), leader, leader != 4, 55 * view + 10);
-        }
-        assert!(stopwatch.accusations().into_keys().eq([4]));
     }
 
     #[test]

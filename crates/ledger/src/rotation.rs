@@ -1,0 +1,141 @@
+//! The leader of each view of an epoch.
+//!
+//! **Rule:** any f + 1 views in a row have different leaders, whoever is benched. So no update waits
+//! through more than f views of hostile leaders.
+//!
+//! The sites take turns in a fixed order, and a benched site's turn goes to a substitute from the
+//! far side of that order. The other turns never move. So replicas that do not yet agree on who is
+//! benched still agree on most leaders, and can finalize the block that tells them.
+
+use crate::Site;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A change takes effect at least so many laps after the block that decided it.
+const NOTICE_LAPS: u64 = 2;
+
+/// The leaders of an epoch. A lap is one view for each site.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Rotation {
+    /// Whose turn each view of a lap is.
+    order: Vec<Site>,
+    /// Who leads those views, before `changes_at` and from that view on.
+    laps: [Vec<Site>; 2],
+    changes_at: u64,
+}
+
+impl Rotation {
+    /// `order` has each of the 3f + 1 sites once, and at most f are `benched`.
+    pub fn new(order: Vec<Site>, benched: &[Site]) -> Self {
+        let lap = lap(&order, benched);
+        Self { order, laps: [lap.clone(), lap], changes_at: 0 }
+    }
+
+    /// Views are counted from 1.
+    pub fn leader(&self, view: u64) -> Site {
+        let lap = &self.laps[usize::from(view >= self.changes_at)];
+        lap[(view.wrapping_sub(1) % lap.len() as u64) as usize]
+    }
+
+    /// Arranges, after the block of `view`, for just the `benched` to lose their turns. It does
+    /// nothing while an earlier change is still to come.
+    pub fn bench(&mut self, benched: &[Site], view: u64) {
+        let (sites, faults) = (self.order.len() as u64, (self.order.len() as u64 - 1) / 3);
+        let laps = [self.laps[1].clone(), lap(&self.order, benched)];
+        let earliest = view.min(u64::MAX / 2) + NOTICE_LAPS * sites;
+        if view < self.changes_at || laps[0] == laps[1] {
+            return;
+        }
+        let keeps_the_rule = |next: &Self| {
+            let (at, differ) = (next.changes_at, |a, b| next.leader(a) != next.leader(b));
+            (at - faults..at)
+                .all(|before| (at..=before + faults).all(|after| differ(before, after)))
+        };
+        let changing_at = |changes_at| Self { changes_at, laps: laps.clone(), ..self.clone() };
+        if let Some(next) = (earliest..earliest + sites).map(changing_at).find(keeps_the_rule) {
+            *self = next;
+        }
+    }
+
+    /// The rotation of the epoch that follows the block of `view`.
+    ///
+    /// That view and those around it may have been wasted, and the blocks after it are void. Their
+    /// leaders come late in the new order, or they could make the same updates wait twice. So do
+    /// the `newcomers`, which may not be ready yet, and last the benched, so that the first turns
+    /// have no substitutes.
+    pub fn next_epoch(&self, view: u64, benched: &[Site], newcomers: &[Site]) -> Self {
+        let faults = (self.order.len() as u64 - 1) / 3;
+        let around = view.saturating_sub(faults).saturating_add(1)..view.saturating_add(faults);
+        let around = Vec::from_iter(around.map(|view| self.leader(view)));
+        let last = self.leader(view);
+        let mut order = Vec::from_iter(1..=self.order.len() as Site);
+        order.rotate_left((usize::from(last) + faults as usize) % self.order.len());
+        order.sort_by_key(|site| {
+            (benched.contains(site), *site == last, newcomers.contains(site), around.contains(site))
+        });
+        Self::new(order, benched)
+    }
+}
+
+/// A substitute is one of the f sites whose own turn is more than f views away in both directions.
+/// Each of the other benched sites rules out one of them at most, so one is left.
+fn lap(order: &[Site], benched: &[Site]) -> Vec<Site> {
+    let (sites, faults) = (order.len(), (order.len() - 1) / 3);
+    let mut lap = order.to_vec();
+    for turn in (0..sites).filter(|turn| benched.contains(&order[*turn])) {
+        let is_near =
+            |site| (sites - faults..=sites + faults).any(|k| lap[(turn + k) % sites] == site);
+        let mut far = (faults + 1..sites - faults).map(|k| order[(turn + k) % sites]);
+        lap[turn] =
+            far.find(|site| !benched.contains(site) && !is_near(*site)).unwrap_or(lap[turn]);
+    }
+    lap
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    /// Every set of at most f of the sites.
+    fn benches(sites: Site) -> Vec<Vec<Site>> {
+        let of_mask = |mask: u32| Vec::from_iter((1..=sites).filter(|s| mask >> (s - 1) & 1 == 1));
+        (0..1 << sites).map(of_mask).filter(|set| set.len() <= usize::from(sites / 3)).collect()
+    }
+
+    #[test]
+    fn any_f_plus_one_views_in_a_row_have_different_leaders_through_every_change() {
+        for sites in [4, 7, 10] {
+            let (lap, window) = (u64::from(sites), usize::from(sites / 3) + 1);
+            for (old, new) in benches(sites)
+                .iter()
+                .flat_map(|old| benches(sites).into_iter().map(move |new| (old, new)))
+            {
+                let before = Rotation::new((1..=sites).collect(), old);
+                let mut after = before.clone();
+                after.bench(&new, 3);
+                let leaders = Vec::from_iter((1..6 * lap).map(|view| after.leader(view)));
+                let is_varied = |row: &[Site]| BTreeSet::from_iter(row).len() == window;
+                assert!(leaders.windows(window).all(is_varied), "{old:?} {new:?} {leaders:?}");
+                assert!((1..3 + 2 * lap).all(|view| before.leader(view) == after.leader(view)));
+                assert!(
+                    (4 * lap..5 * lap).all(|v| !new.contains(&after.leader(v))),
+                    "{old:?} {new:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn whoever_led_around_the_end_of_an_epoch_does_not_begin_the_next() {
+        for (benched, view) in benches(7).iter().flat_map(|set| (8..15).map(move |v| (set, v))) {
+            let old = Rotation::new((1..=7).collect(), benched);
+            for newcomer in 1..=7 {
+                let new = old.next_epoch(view, benched, &[newcomer]);
+                assert!((view - 1..=view + 1).all(|view| old.leader(view) != new.leader(1)));
+                assert!(
+                    (1..=3).all(|first| ![old.leader(view), newcomer].contains(&new.leader(first)))
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Lengthens the timeouts of views, so that a cluster that is slower than its settings is not stuck.
+//!
+//! The rule: a view gets twice the overrun that f + 1 different leaders have shown in the last lap
+//! of views. Hostile leaders alone are too few to raise that. A view that times out counts as having
+//! overrun all that it was given, so the addition doubles until views succeed. It is gone a lap
+//! after the cause is.
+
+use crate::timing::{MAX_OVERRUN, MAX_OVERRUN_IF_EXCUSED};
+use septet_ledger::Site;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+const WORTH_A_WARNING: Duration = Duration::from_millis(500);
+
+/// What the last lap of views has shown. It outlasts epochs.
+pub struct Backoff {
+    sites: usize,
+    overruns: VecDeque<(Site, Duration)>,
+}
+
+impl Backoff {
+    pub fn new(sites: usize) -> Self {
+        Self { sites, overruns: VecDeque::new() }
+    }
+
+    /// A view of `leader` has ended, so long after the time that the settings allow.
+    pub fn record(&mut self, leader: Site, overrun: Duration) {
+        let before = self.extra();
+        self.overruns.truncate(self.sites - 1);
+        self.overruns.push_front((leader, overrun.min(MAX_OVERRUN)));
+        match (before < WORTH_A_WARNING, self.extra() < WORTH_A_WARNING) {
+            (true, false) => {
+                tracing::warn!("views take much longer than the configured delays allow")
+            }
+            (false, true) => tracing::info!("views are swifter again"),
+            _ => {}
+        }
+    }
+
+    /// Views fail for a cause that more time would not cure, such as dates that differ. Long
+    /// timeouts would only delay the first update after it has passed.
+    pub fn excuse(&mut self) {
+        for (_, overrun) in &mut self.overruns {
+            *overrun = MAX_OVERRUN_IF_EXCUSED.min(*overrun);
+        }
+    }
+
+    /// What is added to the timeouts of the next view.
+    pub fn extra(&self) -> Duration {
+        let latest: BTreeMap<Site, Duration> = self.overruns.iter().rev().copied().collect();
+        let mut overruns = Vec::from_iter(latest.into_values());
+        overruns.sort_unstable();
+        let faults = (self.sites - 1) / 3;
+        2 * overruns.into_iter().nth_back(faults).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLACK: Duration = Duration::from_millis(60);
+
+    /// Plays a lap in which the leaders up to `failing` time out, and the others are on time.
+    fn lap(backoff: &mut Backoff, failing: Site) -> Duration {
+        for leader in 1..=7 {
+            let overrun = if leader <= failing { backoff.extra() + SLACK } else { Duration::ZERO };
+            backoff.record(leader, overrun);
+        }
+        backoff.extra()
+    }
+
+    #[test]
+    fn two_leaders_cannot_lengthen_the_timeouts_however_often_they_lead() {
+        let mut backoff = Backoff::new(7);
+        (0..20).for_each(|view| backoff.record(1 + view % 2, MAX_OVERRUN));
+        assert!(backoff.extra().is_zero());
+    }
+
+    #[test]
+    fn timeouts_grow_while_all_fail_and_are_short_again_after_one_good_lap() {
+        let mut backoff = Backoff::new(7);
+        let extras_ms = [7; 5].map(|failing| lap(&mut backoff, failing).as_millis());
+        assert_eq!(extras_ms, [360, 1_800, 12_000, 12_000, 12_000]);
+        backoff.excuse();
+        assert_eq!(backoff.extra(), 2 * MAX_OVERRUN_IF_EXCUSED);
+        assert!(lap(&mut backoff, 2).is_zero());
+    }
+}

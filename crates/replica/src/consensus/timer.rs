@@ -1,0 +1,190 @@
+//! Decides when this replica gives a view up, and votes to nullify it.
+//!
+//! A replica may do that at any time, so nothing here bears on safety. There are four rules, and
+//! docs/latency.md shows what follows from them.
+//!
+//! 1. A view gets the time that an honest leader can need, by the table of delays.
+//! 2. A leader waits for updates no longer than the pace of blocks, unless the cluster is idle.
+//! 3. A leader that has missed a heartbeat is not waited for. No third site can make it silent.
+//! 4. When f + 1 leaders overrun their time, one of them is honest, and the [`Backoff`] adds more.
+
+use super::{backoff::Backoff, leaders::Leaders};
+use crate::{Peer, shared::Shared, watched::Watched};
+use commonware_runtime::Clock;
+use commonware_utils::sync::Mutex;
+use std::{sync::Arc, time::Duration};
+
+/// What the engine waits for in its current view.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Awaited {
+    /// The leader has named no block yet.
+    Proposal,
+    /// The block, and a quorum of votes for it.
+    Votes,
+}
+
+/// The timer of one epoch's engine.
+pub struct ViewTimer {
+    shared: Arc<Shared>,
+    leaders: Leaders,
+    backoff: Arc<Mutex<Backoff>>,
+    /// The view that the engine is in, and its timing once the engine has begun to wait in it.
+    current: Mutex<(u64, Option<Timed>)>,
+    /// The latest view whose block is known to be notarized and to have updates.
+    busy_view: Watched<u64>,
+}
+
+/// All times are on the replica's uptime.
+#[derive(Clone, Copy)]
+struct Timed {
+    leader: Peer,
+    /// By when an honest leader has proposed, and by when all votes for its block are here.
+    proposal_due: Duration,
+    votes_due: Duration,
+    /// What the back-off adds to both.
+    extra: Duration,
+    has_expired: bool,
+}
+
+impl ViewTimer {
+    pub fn new(shared: Arc<Shared>, leaders: Leaders, backoff: Arc<Mutex<Backoff>>) -> Self {
+        Self {
+            shared,
+            leaders,
+            backoff,
+            current: Mutex::new((1, None)),
+            busy_view: Watched::new(0),
+        }
+    }
+
+    /// The engine has left `view`. It reports that before it waits in the next one.
+    pub fn view_ended(&self, view: u64) {
+        let mut current = self.current.lock();
+        if view < current.0 {
+            return;
+        }
+        if let (_, Some(timed)) = std::mem::replace(&mut *current, (view + 1, None)) {
+            let overrun = match timed.has_expired {
+                true => timed.extra + self.shared.timing.slack,
+                false => self.shared.meter.now().saturating_sub(timed.votes_due).min(timed.extra),
+            };
+            self.backoff.lock().record(timed.leader.site, overrun);
+        }
+    }
+
+    /// The block of `view` is notarized, and has updates.
+    pub fn note_updates(&self, view: u64) {
+        if self.busy_view.get() < view {
+            self.busy_view.update(|busy| *busy = view.max(*busy));
+        }
+    }
+
+    /// Returns once the leader of `view` must propose, even if it has nothing. A voter that is not
+    /// idle has passed on the block that made it so, and the leader then stops idling too.
+    pub fn proposal_time<'a>(&'a self, clock: &impl Clock, view: u64) -> impl Future + Send + 'a {
+        let timing = self.shared.timing;
+        let (paced, idled) = (clock.sleep(timing.pace), clock.sleep(timing.idle));
+        async move {
+            paced.await;
+            commonware_macros::select! {
+                _ = idled => {},
+                _ = self.busy_view.until(|busy| !self.is_idle(view, *busy)) => {},
+            }
+        }
+    }
+
+    /// Hostile leaders alone cannot leave more than f views in a row without updates.
+    fn is_idle(&self, view: u64, busy_view: u64) -> bool {
+        view.saturating_sub(busy_view) > self.shared.cluster.faults() as u64 + 1
+    }
+
+    /// Returns when the engine should give its current view up.
+    pub fn expiry<C: Clock>(
+        self: &Arc<Self>,
+        clock: Arc<C>,
+        awaited: Awaited,
+    ) -> impl Future<Output = ()> + Send + 'static + use<C> {
+        let (timer, timed) = (self.clone(), self.timed());
+        async move {
+            let Shared { timing, meter, budgets, identity, .. } = &*timer.shared;
+            let awaits_peer = awaited == Awaited::Proposal && timed.leader.identity != *identity;
+            let due = if awaits_peer { timed.proposal_due } else { timed.votes_due };
+            while let Some(left) = (due + timed.extra).checked_sub(meter.now())
+                && !left.is_zero()
+            {
+                let silence = || budgets.silence(&timed.leader.identity);
+                if awaits_peer && silence() > timing.missed_heartbeat() + timed.extra {
+                    return tracing::debug!(site = timed.leader.site, "the leader is silent");
+                }
+                clock.sleep(if awaits_peer { left.min(timing.pace) } else { left }).await;
+            }
+            tracing::debug!(site = timed.leader.site, "the leader's view has timed out");
+            timer.current.lock().1.iter_mut().for_each(|timed| timed.has_expired = true);
+        }
+    }
+
+    fn timed(&self) -> Timed {
+        let Shared { timing, meter, site: me, .. } = &*self.shared;
+        let (view, timed) = &mut *self.current.lock();
+        *timed.get_or_insert_with(|| {
+            let leader = self.leaders.of(*view);
+            let is_idle = self.is_idle(*view, self.busy_view.get());
+            let proposes_at = meter.now() + if is_idle { timing.idle } else { timing.pace };
+            Timed {
+                leader,
+                proposal_due: proposes_at + timing.proposal_timeout(*me, leader.site),
+                votes_due: proposes_at + timing.view_timeout(*me, leader.site),
+                extra: self.backoff.lock().extra(),
+                has_expired: false,
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{links::public_key, meter::Meter};
+    use commonware_runtime::{Runner, Supervisor, deterministic};
+    use commonware_utils::ordered::Set;
+    use septet_ledger::Affairs;
+
+    /// How long site 7 waits in `view`, 25 ms from all others, after `before`.
+    fn wait_ms(view: u64, awaited: Awaited, before: impl FnOnce(&ViewTimer)) -> u128 {
+        deterministic::Runner::default().start(|ctx| async move {
+            let mut shared = Shared::for_test();
+            let (clock, start) = (ctx.child("meter"), ctx.current());
+            let uptime = Arc::new(move || clock.current().duration_since(start).unwrap());
+            Arc::get_mut(&mut shared).unwrap().meter = Meter::new(uptime);
+            let affairs = Affairs::at_genesis(&shared.cluster);
+            let members = Set::from_iter_dedup(affairs.roster.identities().iter().map(public_key));
+            let leaders = Leaders::new(&shared, 0, &affairs, &members);
+            let backoff = Arc::new(Mutex::new(Backoff::new(7)));
+            let timer = Arc::new(ViewTimer::new(shared.clone(), leaders, backoff));
+            timer.view_ended(view - 1);
+            before(&timer);
+            timer.expiry(Arc::new(ctx), awaited).await;
+            shared.meter.now().as_millis() / 5 * 5
+        })
+    }
+
+    #[test]
+    fn only_an_idle_cluster_allows_a_leader_to_wait_for_updates() {
+        assert_eq!(wait_ms(2, Awaited::Proposal, |_| {}), 25 + 50 + 60);
+        assert_eq!(wait_ms(2, Awaited::Votes, |_| {}), 25 + 75 + 60);
+        assert_eq!(wait_ms(12, Awaited::Votes, |timer| timer.note_updates(9)), 25 + 75 + 60);
+        assert_eq!(wait_ms(12, Awaited::Votes, |timer| timer.note_updates(8)), 100 + 75 + 60);
+    }
+
+    #[test]
+    fn a_silent_leader_is_waited_for_only_once_it_has_proposed() {
+        let silence_site_2 = |timer: &ViewTimer| {
+            for view in [1, 3, 4, 5, 6] {
+                timer.shared.budgets.charge(timer.leaders.of(view), 1, Duration::from_secs(1));
+            }
+        };
+        assert_eq!(wait_ms(2, Awaited::Proposal, silence_site_2), 0);
+        assert_eq!(wait_ms(2, Awaited::Votes, silence_site_2), 160);
+        assert_eq!(wait_ms(3, Awaited::Proposal, silence_site_2), 135);
+    }
+}
