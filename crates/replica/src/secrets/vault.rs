@@ -50,16 +50,24 @@ impl Folder {
         let made = files.create_dir(&path).and_then(|()| files.flush_dir(secrets_dir));
         made.with_context(|| format!("cannot make {}", path.display()))?;
         let folder = Self { files, path, turn: Mutex::new(()) };
-        if folder.list()?.iter().any(|name| name == UNFINISHED) {
-            folder.erase(UNFINISHED)?;
-        }
+        folder
+            .wipe_unfinished()
+            .with_context(|| format!("cannot tidy {}", folder.path.display()))?;
         // A killed process may have renamed a secret into place and not lived to flush that.
         folder.sync().with_context(|| format!("cannot flush {}", folder.path.display()))?;
         Ok(folder)
     }
 
-    /// Overwrites and removes a file.
-    fn wipe(&self, path: &Path) -> std::io::Result<()> {
+    /// Overwrites and removes the file [`UNFINISHED`], if there is one.
+    ///
+    /// Rule: the folder is flushed first. After a failed flush the disk may still have that file
+    /// under a secret's name, and a crash would leave that secret damaged.
+    fn wipe_unfinished(&self) -> std::io::Result<()> {
+        if !self.files.list(&self.path)?.iter().any(|name| name == UNFINISHED) {
+            return Ok(());
+        }
+        self.sync()?;
+        let path = &self.path.join(UNFINISHED);
         let mut file = self.files.open(path)?;
         file.write(&vec![0; file.size()? as usize])?;
         file.flush()?;
@@ -101,10 +109,8 @@ impl Vault for Folder {
         let _turn = self.turn.lock();
         let body = Zeroizing::new([&[FORMAT], secret].concat());
         let write = || {
-            // A write that failed may have left the file.
-            if self.files.list(&self.path)?.iter().any(|name| name == UNFINISHED) {
-                self.wipe(&unfinished)?;
-            }
+            // A call that failed may have left the file.
+            self.wipe_unfinished()?;
             let mut file = self.files.create(&unfinished)?;
             file.write(&body)?;
             file.write(blake3::hash(&body).as_bytes())?;
@@ -119,11 +125,71 @@ impl Vault for Folder {
         let (unfinished, path) = (self.path.join(UNFINISHED), self.path.join(name));
         let _turn = self.turn.lock();
         let erase = || {
+            self.wipe_unfinished()?;
             // Under its own name, a secret that a crash left half erased would look damaged.
             self.files.rename(&path, &unfinished)?;
-            self.sync()?;
-            self.wipe(&unfinished)
+            self.wipe_unfinished()
         };
         erase().with_context(|| format!("cannot erase {}", path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::files::WritableFile;
+    use std::{fs, io};
+
+    /// Real files. A folder's entries are durable once they are linked into `durable`.
+    struct Disk {
+        durable: PathBuf,
+        flushes_fail: Mutex<bool>,
+    }
+
+    impl FileSystem for Disk {
+        fn flush_dir(&self, dir: &Path) -> io::Result<()> {
+            if *self.flushes_fail.lock() {
+                return Err(io::Error::other("the flush has failed"));
+            }
+            let _absent = fs::remove_dir_all(&self.durable);
+            fs::create_dir_all(&self.durable)?;
+            for name in self.list(dir)?.iter().filter(|name| dir.join(name).is_file()) {
+                fs::hard_link(dir.join(name), self.durable.join(name))?;
+            }
+            Ok(())
+        }
+        fn create_dir(&self, path: &Path) -> io::Result<()> {
+            OsFiles.create_dir(path)
+        }
+        fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+            OsFiles.list(dir)
+        }
+        fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
+            OsFiles.read(path)
+        }
+        fn create(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
+            OsFiles.create(path)
+        }
+        fn open(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
+            OsFiles.open(path)
+        }
+        fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+            OsFiles.rename(from, to)
+        }
+        fn remove(&self, path: &Path) -> io::Result<()> {
+            OsFiles.remove(path)
+        }
+    }
+
+    #[test]
+    fn failed_flushes_and_a_power_loss_leave_no_secret_damaged() {
+        let [cached, after] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let disk =
+            Arc::new(Disk { durable: after.path().join("1"), flushes_fail: Mutex::new(false) });
+        let vault = Folder::open_on(disk.clone(), cached.path(), 1).unwrap();
+        vault.write("key", b"secret").unwrap();
+        *disk.flushes_fail.lock() = true;
+        assert!(vault.erase("key").is_err() && vault.write("mark", b"probe").is_err());
+        assert_eq!(*Folder::open(after.path(), 1).unwrap().read("key").unwrap(), b"secret");
     }
 }
