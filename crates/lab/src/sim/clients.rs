@@ -174,9 +174,12 @@ pub async fn wait_until_all_is_well(world: &World) -> Result<(), Violation> {
             let problem = format!("{HEALING_LIMIT:?} after the faults, {saving} and {sites:?} lag");
             return Err(Violation { promise: Promise::Live, problem });
         }
-        // A replica need not notice damage to its disk. Its site's turn is brought forward.
+        // A replica need not notice lost votes, nor damage to files that it does not read again.
+        // Its site's turn is brought forward. One that cannot serve must heal without help.
         for mut warden in world.sites().map(|site| world.warden(site)) {
-            if warden.is_damaged() && warden.is_settled() {
+            let has_lost_votes = warden.incarnation().has_lost_votes.get();
+            let has_served = warden.replica().is_some_and(|replica| replica.has_served.get());
+            if warden.is_settled() && (has_lost_votes || warden.is_damaged() && has_served) {
                 warden.recover(false);
             }
         }

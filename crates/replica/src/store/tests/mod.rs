@@ -159,25 +159,35 @@ fn to_store((version, step): &(Version, Step)) -> ToStore {
 
 #[test]
 fn every_stored_version_survives_a_power_loss() {
-    let log = &log();
-    let (_, mut disk) = Runner::default().start_and_recover(|ctx| async move {
-        store_imported(&ctx, &log.genesis.zone).await.unwrap();
-    });
-    let mut height = 0;
-    for (next, as_image) in log.versions.iter().zip([false, true, false]) {
-        (_, disk) = Runner::from(disk).start_and_recover(|ctx| async move {
-            let (mut store, found) = reopen(&ctx, log).await;
-            assert_eq!(found, Some(height));
-            match as_image {
-                true => store.replace(&next.0).await.unwrap(),
-                false => store.store(vec![to_store(next)]).await.unwrap(),
-            }
-        });
-        height = next.0.height();
+    enum Way {
+        Step,
+        Image,
+        Fetched,
     }
-    Runner::from(disk).start(|ctx| async move {
-        assert_eq!(reopen(&ctx, log).await.1, Some(log.state().height()));
-    });
+    use Way::*;
+    let log = &log();
+    for ways in [[Step, Image, Step], [Fetched, Fetched, Step], [Step, Image, Fetched]] {
+        let (_, mut disk) = Runner::default().start_and_recover(|ctx| async move {
+            store_imported(&ctx, &log.genesis.zone).await.unwrap();
+        });
+        let mut height = 0;
+        for (next, way) in log.versions.iter().zip(ways) {
+            (_, disk) = Runner::from(disk).start_and_recover(|ctx| async move {
+                let (mut store, found) = reopen(&ctx, log).await;
+                assert_eq!(found, Some(height));
+                let stored = match way {
+                    Step => store.store(vec![to_store(next)]).await,
+                    Image => store.replace(&next.0).await,
+                    Fetched => store.store(vec![ToStore { step: None, ..to_store(next) }]).await,
+                };
+                stored.unwrap();
+            });
+            height = next.0.height();
+        }
+        Runner::from(disk).start(|ctx| async move {
+            assert_eq!(reopen(&ctx, log).await.1, Some(log.state().height()));
+        });
+    }
 }
 
 #[test]
