@@ -27,6 +27,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [warden-machine](warden-machine.md): how seven wardens erased the zone, and the state machine that replaced them.
 - [confining-the-replica](confining-the-replica.md): keeping it away from its warden's key.
 - [sandbox](sandbox.md): a list of allowed system calls, and a reserve on the disk.
+- [starving-the-successor](starving-the-successor.md): why a restart is not enough, and who answers on a full disk.
 - [sockets](sockets.md): why no socket serves two incarnations.
 - [rescue](rescue.md): what three survivors can do.
 - [pending-cards](pending-cards.md): moving a site without taking a working one out.

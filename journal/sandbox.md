@@ -38,6 +38,5 @@ while eight times as many are free.
 
 ## Memory and threads
 
-There is no bound for each incarnation. `RLIMIT_AS` counts addresses and not pages, and `RLIMIT_NPROC` counts all of a user's
-threads, so neither keeps room for a successor. But no allowed call makes memory or a thread that outlasts the process, so the
-restart that the warden makes anyway frees both. No test exhausts either.
+At first we set no bound, and relied on that same restart. [starving-the-successor](starving-the-successor.md) says why that was
+not enough, for the disk either.

@@ -70,7 +70,7 @@ pub enum Report {
     Voting,
     /// Its files are gone. It stays, because its memory may hold the only copy of the zone.
     FilesLost,
-    /// It ends, because the disk has no room for its copy of the zone.
+    /// The disk has no room for it. One that has loaded a version waits for room, and then ends.
     NoRoom,
     /// Its disk does not let it go on as this incarnation. It ends, and says why.
     Unfit,

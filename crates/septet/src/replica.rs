@@ -43,6 +43,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     let (cluster, Handout { config, replaced, .. }) = (handout.cluster()?, handout);
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined {
+        septet_warden::limit_resources(&config)?;
         for gap in septet_warden::confine(&folder, options.incarnation, &options.sources, &ports)? {
             tracing::warn!("{}", gap.warning());
         }

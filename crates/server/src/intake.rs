@@ -35,6 +35,17 @@ pub trait Updates: Send + Sync + 'static {
     fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict>;
 }
 
+/// For a server that only answers queries. It gives this reason.
+pub struct NoUpdates(pub &'static str);
+
+impl Updates for NoUpdates {
+    fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
+        // Extended DNS Error 14 is Not Ready (RFC 8914).
+        let reason = Some((14, self.0.into()));
+        std::future::ready(Verdict { rcode: Rcode::SERVFAIL, reason, option: None }).boxed()
+    }
+}
+
 /// What the sender of an update is told.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verdict {

@@ -44,7 +44,7 @@ pub use crate::fences::Fences;
 use crate::front::Front;
 pub use crate::hatch::{Entrance, Hatch, Porter};
 use crate::intake::Intake;
-pub use crate::intake::{BUSY, KEY_MAY_COME, Updates, Verdict};
+pub use crate::intake::{BUSY, KEY_MAY_COME, NoUpdates, Updates, Verdict};
 pub use crate::respond::{Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};

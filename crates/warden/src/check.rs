@@ -57,6 +57,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     let tried = thread::scope(|scope| scope.spawn(|| confine(folder, 0, &[], &[])).join());
     let gaps = tried.expect("a panic ends the process")?;
     warnings.extend(gaps.into_iter().map(|gap| gap.warning().to_owned()));
+    warnings.extend(crate::sandbox::limits::gap().map(String::from));
     if [0, 1].into_iter().flat_map(|number| handout.peer_ports(number)).any(is_ephemeral) {
         let advice = "keep the peer ports out of net.ipv4.ip_local_port_range";
         warnings.push(format!("a replica can take its successor's ports: {advice}"));

@@ -20,6 +20,7 @@ mod sandbox;
 mod site_key;
 pub mod systemd;
 pub mod tether;
+mod token_bucket;
 
 pub use check::check;
 pub use config::{Config, Pin};
@@ -28,5 +29,5 @@ pub use folder::Folder;
 pub use handout::Handout;
 pub use listeners::{Listeners, retry_while_replica_dies};
 pub use log::{Log, LogFormat};
-pub use sandbox::{Gap, confine, confine_to, confine_to_reading};
+pub use sandbox::{Gap, confine, confine_to, confine_to_reading, limits::limit_resources};
 pub use site_key::SiteKey;

@@ -1,6 +1,6 @@
 //! The site's log file, which the warden writes for itself and for its replicas.
 
-use crate::Folder;
+use crate::{Folder, token_bucket::TokenBucket};
 use anyhow::{Context, Result, bail};
 use serde_json::{Map, Value, json};
 use std::{
@@ -13,6 +13,9 @@ use std::{
 
 /// At this size the file becomes site.log.old, so that logs never fill the disk.
 const MAX_BYTES: u64 = 8 << 20;
+/// What replicas may log. One that floods the log needs an hour to push earlier lines out of it.
+const RELAYED_BYTES_PER_S: f64 = 2_000.0;
+const RELAYED_BURST_BYTES: f64 = 1_000_000.0;
 
 /// How the lines of a log look.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,7 +38,7 @@ impl LogFormat {
 
     /// A replica's line, for its site's log. The number tells two replicas apart, and keeps either
     /// from passing for the warden.
-    pub(crate) fn relayed(self, incarnation: u64, line: &str) -> String {
+    fn relayed(self, incarnation: u64, line: &str) -> String {
         if self == Self::Text {
             return format!("[{incarnation}] {line}\n");
         }
@@ -51,7 +54,10 @@ impl LogFormat {
 pub struct Log {
     path: PathBuf,
     file: Mutex<File>,
-    pub(crate) format: LogFormat,
+    format: LogFormat,
+    /// For the replicas' lines, with the count of those dropped since the last one.
+    /// There is none if the administrator has chosen what is logged.
+    allowance: Option<Mutex<(TokenBucket, u64)>>,
 }
 
 impl Log {
@@ -59,7 +65,27 @@ impl Log {
     pub fn open(folder: &Folder) -> Result<Self> {
         let path = folder.log_file();
         let file = append_to(&path).with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Self { path, file: Mutex::new(file), format: LogFormat::chosen()? })
+        let bucket = TokenBucket::new(RELAYED_BYTES_PER_S, RELAYED_BURST_BYTES);
+        let allowance = env::var_os("SEPTET_LOG").is_none().then(|| Mutex::new((bucket, 0)));
+        Ok(Self { path, file: Mutex::new(file), format: LogFormat::chosen()?, allowance })
+    }
+
+    /// Writes a replica's line, unless the replicas have logged too much or the disk is full.
+    pub(crate) fn relay(mut self: &Self, incarnation: u64, line: &str) {
+        let mut text = self.format.relayed(incarnation, line);
+        if let Some(allowance) = &self.allowance {
+            let (bucket, dropped) = &mut *allowance.lock().expect("a panic ends the process");
+            if *dropped > 0 {
+                let note = format!("{dropped} lines were dropped, for coming too fast");
+                text.insert_str(0, &self.format.relayed(incarnation, &note));
+            }
+            let is_allowed = bucket.take(text.len() as f64);
+            *dropped = if is_allowed { 0 } else { *dropped + 1 };
+            if !is_allowed {
+                return;
+            }
+        }
+        let _ = self.write_all(text.as_bytes());
     }
 }
 

@@ -206,7 +206,7 @@ impl Driver<'_> {
             return Vec::new();
         };
         let mut reports = vec![Report::Loaded, Report::Ready, Report::Active, Report::Established];
-        reports.extend([Report::NoSource, Report::FilesLost]);
+        reports.extend([Report::NoSource, Report::NoRoom, Report::FilesLost]);
         for number in site.disk.secrets.keys().copied().chain([0, u64::MAX]) {
             let kinds = [Report::ActiveIs, Report::Superseded, Report::OutOfRange];
             reports.extend(kinds.map(|kind| kind(number)));

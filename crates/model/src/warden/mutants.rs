@@ -58,7 +58,9 @@ impl Mutant {
             (Self::ForgetsParkedCandidate, Event::Report(_, Report::ActiveIs(_))) => {
                 return Vec::new();
             }
-            (Self::RestartsWithoutCover, Event::Report(new, Report::Loaded)) if new != active => {
+            (Self::RestartsWithoutCover, Event::Report(new, Report::Loaded))
+                if new != active && !site.machine.is_suspended() =>
+            {
                 return Vec::new();
             }
             (Self::LeavesFailedReplicaDown, Event::Exited(number, Exit::Failed)) => {

@@ -7,6 +7,7 @@ mod http;
 mod metrics;
 mod operators;
 mod page;
+mod stand_in;
 mod strays;
 mod unflushed;
 mod warden;
@@ -23,7 +24,7 @@ use commonware_macros::select;
 use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor, tokio as runtime};
 use futures::{FutureExt, future::BoxFuture};
 use septet_ledger::{
-    Cluster, Site, SiteCard,
+    CannotVote, Cluster, Site, SiteCard,
     handover::{Order, Report},
 };
 use septet_server::{Grace, Hatch, Options, Serials, Settings, Sockets, Updates, Verdict};
@@ -113,8 +114,13 @@ pub fn run(setup: Setup) -> anyhow::Result<()> {
 }
 
 fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
+    start_bulk_threads(setup.is_new)?;
+    if let Some(version) = stand_in::version_without_room(&setup)? {
+        return stand_in::run(setup, &version);
+    }
     let Setup { cluster, site, incarnation, data_dir, secrets_dir, listen, .. } = setup;
     let folder = data_dir.join(incarnation.to_string());
+    let disks = [folder.clone(), secrets_dir.clone()];
     let cluster = Arc::new(cluster);
     let vault =
         disk::open_secrets(&secrets_dir, &folder, (&cluster, site, incarnation), setup.is_new)?;
@@ -143,7 +149,6 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
         replica.confirm_date(confirmation);
     }
     replica.shared.allowance.limit(setup.transfer_bytes_per_s, lower_priority);
-    start_bulk_threads(setup.is_new)?;
 
     let mut settings = setup.dns_settings;
     settings.nsid.get_or_insert_with(|| format!("site-{site}"));
@@ -160,6 +165,13 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
             .spawn(move |ctx| async move { running.run(ctx).await });
         ctx.child("standing")
             .spawn(move |ctx| async move { reporting.report_to(ctx, warden::report).await });
+        let shared = replica.shared.clone();
+        ctx.child("room").spawn(move |_| async move {
+            shared.disk_fault.until(|fault| *fault == Some(CannotVote::DiskFailing)).await;
+            if !shared.is_in_force() && stand_in::check_room(&disks, 0).is_err() {
+                warden::report(Report::NoRoom);
+            }
+        });
         select! {
             failure = failure => Err(failure?.context(format!("in {}", folder.display()))),
             ended = obey(&ctx, clients, &replica, doors, about) => ended,

@@ -91,6 +91,19 @@ pub async fn stored_version(
     Ok(if let Found::Sealed(version) = loaded.found { Some(version) } else { None })
 }
 
+/// The newest sealed version in other incarnations' `folders`.
+pub async fn foreign_version<B: Blob>(
+    folders: &[impl DataFolder],
+    cluster: &Cluster,
+) -> anyhow::Result<Option<Arc<Version>>> {
+    let (loader, mut found) =
+        (Loader { cluster, history: None, serials: None }, Found::Remains(<_>::default()));
+    for folder in folders {
+        found.keep_better(loader.foreign::<B>(folder).await?);
+    }
+    Ok(if let Found::Sealed(version) = found { Some(version) } else { None })
+}
+
 impl Loader<'_> {
     /// Reads the replica's own folder.
     pub async fn own(self, storage: &impl Storage) -> anyhow::Result<Loaded> {

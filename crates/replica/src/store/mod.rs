@@ -18,9 +18,9 @@ mod source;
 mod tests;
 
 pub use journal::Journal;
-pub use load::{Found, Loader, stored_version};
+pub use load::{Found, Loader, foreign_version, stored_version};
 pub use records::FROM_DISK;
-pub use room::{NoRoom, Room};
+pub use room::{NoRoom, Room, image_bytes};
 pub use source::{DataFolder, FolderOnDisk, ReadOnlyFile};
 
 use crate::{Runtime, meter::Stage, problems::Problems, shared::Shared};

@@ -5,6 +5,8 @@ use std::{path::PathBuf, sync::Arc};
 
 /// An image leaves at least this much of the disk to the journals.
 const MARGIN_BYTES: u64 = 4 << 20;
+/// A disk with fewer free inodes counts as full.
+const MARGIN_INODES: u64 = 32;
 
 /// In the chain of an error that only a larger disk can mend.
 #[derive(Debug, thiserror::Error)]
@@ -25,12 +27,21 @@ impl Room {
     pub fn of(folder: PathBuf) -> Self {
         Self(Arc::new(move || {
             let disk = rustix::fs::statvfs(&folder).ok().filter(|disk| disk.f_blocks > 0);
-            disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+            disk.map_or(u64::MAX, |disk| match disk.f_files > 0 && disk.f_favail < MARGIN_INODES {
+                true => 0,
+                false => disk.f_bavail.saturating_mul(disk.f_frsize),
+            })
         }))
     }
 
-    pub(super) fn check(&self, bytes: u64) -> Result<(), NoRoom> {
-        match (bytes + MARGIN_BYTES).saturating_sub((self.0)()) {
+    /// How much can still be written.
+    pub fn free_bytes(&self) -> u64 {
+        (self.0)()
+    }
+
+    /// Fails unless `bytes` can be written, and leave a margin.
+    pub fn check(&self, bytes: u64) -> Result<(), NoRoom> {
+        match bytes.saturating_add(MARGIN_BYTES).saturating_sub(self.free_bytes()) {
             0 => Ok(()),
             missing => Err(NoRoom(missing.div_ceil(1_000_000))),
         }

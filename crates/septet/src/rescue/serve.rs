@@ -4,28 +4,16 @@
 
 use super::survivor::Survivor;
 use anyhow::Result;
-use bytes::Bytes;
-use domain::base::iana::Rcode;
 use ed25519_dalek::SigningKey;
 use septet_ledger::Version;
 use septet_replica::remains;
-use septet_server::{Exposed, Options, Updates, Verdict, View};
+use septet_server::{Exposed, NoUpdates, Options, View};
 use septet_warden::{Config, Listeners};
-use std::{fs, future, path::Path, pin::Pin, sync::Arc, thread, time::Duration};
+use std::{fs, path::Path, sync::Arc, thread, time::Duration};
 use tracing::{info, warn};
 
 /// How often it looks for a renewed version.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-struct NoUpdates;
-
-impl Updates for NoUpdates {
-    fn submit(&self, _: Bytes) -> Pin<Box<dyn Future<Output = Verdict> + Send>> {
-        // Extended DNS Error 14 is Not Ready (RFC 8914).
-        let reason = Some((14, "this site has left its cluster, and takes no updates".into()));
-        Box::pin(future::ready(Verdict { rcode: Rcode::SERVFAIL, reason, option: None }))
-    }
-}
 
 /// Runs until the process is ended.
 pub(crate) fn serve(dir: &Path) -> Result<()> {
@@ -59,7 +47,8 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     let _inside = runtime.enter();
     let options = Options { identity, settings: config.dns.clone(), ..Options::default() };
-    let _server = septet_server::serve_with(options, dns, exposed.clone(), Arc::new(NoUpdates))?;
+    let updates = NoUpdates("this site has left its cluster, and takes no updates");
+    let _server = septet_server::serve_with(options, dns, exposed.clone(), Arc::new(updates))?;
     loop {
         thread::sleep(POLL_INTERVAL);
         if std::mem::replace(&mut seen, written()) != seen {

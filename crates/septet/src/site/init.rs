@@ -76,6 +76,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         refuse_stale: false,
         hold_negative: false,
         transfer_mb_per_s: None,
+        memory_mb: None,
         stop_first: false,
         binary: None,
         dns: Default::default(),

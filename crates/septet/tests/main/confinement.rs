@@ -2,7 +2,7 @@
 
 use crate::{
     deploy::init,
-    harness::{Machine, Ports, parent, signal, wait_for},
+    harness::{Machine, Ports},
 };
 use nix::{
     errno::Errno,
@@ -17,7 +17,6 @@ use nix::{
 use septet_warden::{Folder, Gap, confine, confine_to_reading};
 use std::{
     fs::{self, File, Permissions},
-    io,
     net::TcpListener,
     os::unix::{
         fs::{PermissionsExt, symlink},
@@ -48,6 +47,7 @@ fn attack(site: &Machine, warden: i32, round: &str) -> Vec<(&'static str, bool)>
         ("leave a link", symlink("/", path("data/1").join(round)).is_ok()),
         ("plant a successor", fs::create_dir(path("data").join(round)).is_ok()),
         ("change a source", File::options().append(true).open(path("data/0/steps/0")).is_ok()),
+        ("lock a source", File::open(path("data/0/.hold")).is_ok()),
         ("change the pin", File::options().append(true).open(path("site.toml")).is_ok()),
         ("lock out", fs::set_permissions(path("data"), Permissions::from_mode(0o700)).is_ok()),
         ("give orders", UnixStream::connect(site.path("control.sock")).is_ok()),
@@ -66,6 +66,7 @@ fn a_replica_reaches_only_its_own_folders() {
     site.write("site/secrets/2/identity", "secret");
     site.write("site/data/1/stamp", "");
     site.write("site/data/0/steps/0", "inherited");
+    site.write("site/data/0/.hold", "");
     let _control = UnixListener::bind(site.path("control.sock")).unwrap();
     let _store = UnixDatagram::bind(site.path("store")).unwrap();
 
@@ -167,6 +168,7 @@ fn a_replica_makes_no_call_that_outlasts_it_or_feigns_an_operator() {
         ("have a timer kill it", SYS_timer_create, &[]),
         ("have a pipe kill it", SYS_fcntl, &[-1, F_SETOWN]),
         ("have a limit kill it", SYS_prlimit64, &[0, RLIMIT_CPU as i32]),
+        ("raise a limit", SYS_prlimit64, &[0, RLIMIT_AS as i32]),
         ("have a filter kill it", SYS_seccomp, &[]),
         ("type at a terminal", SYS_ioctl, &[-1, TIOCSTI as i32]),
         ("bind a port by MPTCP", SYS_socket, &[AF_INET, SOCK_STREAM, IPPROTO_MPTCP]),
@@ -189,34 +191,6 @@ fn a_replica_listens_only_on_its_own_ports() {
         assert!(can_bind(own));
         assert_eq!(can_bind(successors), gaps.contains(&Gap::Ports));
     });
-}
-
-/// Site 1 lies on a small disk, in a mount namespace that ends with the cluster. The restart of
-/// the old replica also frees whatever memory and threads it has taken.
-#[test]
-fn a_replica_that_takes_every_byte_and_inode_and_hangs_is_replaced_all_the_same() {
-    let (ports, machine) = (Ports::claim(), Machine::new());
-    let options = format!("--dir c --sites 4 --port {} --refresh off", ports.base);
-    machine.up(&options).stop(Signal::SIGTERM);
-    let script = "cp -a c/site-1 old; mount -t tmpfs -o size=160m,nr_inodes=2000 none c/site-1
-        cp -a old/. c/site-1; exec \"$@\"";
-    machine.write("mount.sh", script);
-    let wrappers = "unshare --map-root-user --mount sh -e mount.sh";
-    let up = machine.spawn_under(wrappers, &format!("up {options}"));
-    wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
-    let site = |name: &str| format!("/proc/{}/cwd/c/site-1/{name}", up.pid());
-
-    let hostile = machine.pid_in(&site("replica.pid")).unwrap();
-    signal(hostile, Signal::SIGSTOP);
-    let filler = |number: u32| File::create(site(&format!("data/1/filler-{number}")));
-    let no_bytes = io::copy(&mut io::repeat(1), &mut filler(0).unwrap()).unwrap_err();
-    let no_inodes = (1..).find_map(|number| filler(number).err()).unwrap();
-    assert_eq!([no_bytes.kind(), no_inodes.kind()], [io::ErrorKind::StorageFull; 2]);
-
-    let inside = format!("nsenter -t {} --user --mount --wd --preserve-credentials", up.pid());
-    assert!(machine.spawn_under(&inside, "site recover 1 --dir c").wait().success());
-    assert!(up.stderr().contains("incarnation 1 is restarted"));
-    assert!(parent(hostile).is_none() && !fs::exists(site("data/1")).unwrap());
 }
 
 /// `strace` plays an older kernel, by giving its own answer to a system call.

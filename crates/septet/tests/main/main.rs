@@ -9,6 +9,7 @@ mod long_stop;
 mod monitoring;
 mod panic;
 mod restore;
+mod starvation;
 mod status;
 mod up;
 mod warden;

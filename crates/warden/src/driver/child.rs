@@ -4,7 +4,7 @@
 //! Whatever it writes is untrusted text, of which the warden keeps a bounded amount.
 
 use super::release::Release;
-use crate::{Handout, Log, machine::Exit};
+use crate::{Handout, Log, machine::Exit, token_bucket::TokenBucket};
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
 use septet_ledger::{
@@ -29,8 +29,9 @@ const MAX_REPORT_BYTES: u64 = 64 << 10;
 /// A dead child's last lines are read within this time, unless it left its pipe to another.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// After each report. An honest replica makes a few in a second.
-const REPORT_PAUSE: Duration = Duration::from_millis(1);
+/// Each report may cost the warden a line in its log. An honest replica makes a few in a second.
+const REPORTS_PER_S: u32 = 20;
+const REPORT_BURST: f64 = 100.0;
 
 /// A process that has reported nothing for this long after its start is taken to hang.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
@@ -208,30 +209,36 @@ impl fmt::Display for Ending {
 /// Passes reports on until the pipe closes.
 fn listen(pipe: impl Read, on_report: impl Fn(Report)) -> History {
     let (mut pipe, mut line, mut history) = (BufReader::new(pipe), Vec::new(), History::default());
+    let mut allowance = TokenBucket::new(REPORTS_PER_S.into(), REPORT_BURST);
     while matches!(pipe.by_ref().take(MAX_REPORT_BYTES).read_until(b'\n', &mut line), Ok(1..)) {
         match serde_json::from_slice(&line) {
             Ok(Report::Voting) => history.has_voted = true,
             Ok(Report::Unfit) => history.is_unfit = true,
-            Ok(Report::NoRoom) => history.lacks_room = true,
+            Ok(Report::NoRoom) => {
+                history.lacks_room = true;
+                on_report(Report::NoRoom);
+            }
             Ok(report) => on_report(report),
             Err(_) => {}
         }
         line.clear();
-        thread::sleep(REPORT_PAUSE);
+        while !allowance.take(1.0) {
+            thread::sleep(Duration::from_secs(1) / REPORTS_PER_S);
+        }
     }
     history
 }
 
 /// Copies lines to the log until the pipe closes. Returns the last error, or else the last line.
-fn relay(pipe: impl Read, incarnation: u64, mut log: &Log) -> Option<String> {
+fn relay(pipe: impl Read, incarnation: u64, log: &Log) -> Option<String> {
     let mut pipe = BufReader::new(pipe);
     let (mut last_error, mut last_line) = (None, None);
     let mut bytes = Vec::new();
     while matches!(pipe.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut bytes), Ok(1..)) {
         // Control characters would reach an operator's terminal.
         let line = String::from_utf8_lossy(&bytes).trim_end().replace(char::is_control, " ");
-        // On a full disk the line is lost to the log, but still shown when the replica ends.
-        let _ = log.write_all(log.format.relayed(incarnation, &line).as_bytes());
+        // A line that is lost to the log is still shown when the replica ends.
+        log.relay(incarnation, &line);
         match line.strip_prefix("error: ") {
             Some(error) => last_error = Some(error.to_owned()),
             None => last_line = Some(line),

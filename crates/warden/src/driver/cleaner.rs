@@ -1,4 +1,4 @@
-//! Removes the folders that the machine has found needless, on a thread of its own.
+//! Removes the folders that the machine has found needless, each on a thread of its own.
 //!
 //! Their replica may have been hostile, and may have put anything in them. So no link is followed,
 //! only plain files are opened, and neither the stack nor the open files grow with their depth.
@@ -7,7 +7,6 @@ use super::shrink::Shrinker;
 use crate::{Folder, files};
 use anyhow::{Context, Result};
 use nix::{
-    dir::Dir,
     errno::Errno,
     fcntl::{OFlag, open, openat},
     sys::stat::{FchmodatFlags, Mode, fchmodat},
@@ -20,7 +19,7 @@ use std::{
     io::{self, ErrorKind, Read},
     os::{fd::OwnedFd, unix::fs::MetadataExt},
     path::Path,
-    sync::{Arc, Mutex, MutexGuard, mpsc},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     thread,
     time::Duration,
 };
@@ -28,7 +27,8 @@ use std::{
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// So many files of a data folder are kept open, to be freed gradually. Any more are freed at once.
 const MAX_OPEN_FILES: usize = 256;
-/// No secret comes near this.
+/// An honest replica's secrets come near neither of these. Each file that is overwritten costs a flush.
+const MAX_SECRETS: usize = 256;
 const MAX_SECRET_BYTES: u64 = 1 << 20;
 const UNFOLLOWED: OFlag = OFlag::O_NOFOLLOW.union(OFlag::O_CLOEXEC).union(OFlag::O_NONBLOCK);
 const FOLDER: OFlag = UNFOLLOWED.union(OFlag::O_DIRECTORY);
@@ -37,52 +37,91 @@ const FOLDER: OFlag = UNFOLLOWED.union(OFlag::O_DIRECTORY);
 pub(super) enum Job {
     EraseSecrets(u64),
     DeleteData(u64),
-    /// Say that all before it has been tried.
+    /// Say that all since the last such job has been tried.
     Announce(u64),
 }
 
 pub(super) struct Cleaner {
-    wake: mpsc::SyncSender<()>,
-    queue: Arc<Mutex<Queue>>,
+    folder: Folder,
+    announce: Arc<dyn Fn(u64) + Send + Sync>,
+    /// A job that fails stays here, and is tried again.
+    tasks: Vec<Arc<Task>>,
+    /// Those of them for which the next announcement waits.
+    unannounced: Vec<Arc<Task>>,
     shrinker: Shrinker,
 }
 
-#[derive(Default)]
-struct Queue {
-    /// A job that fails stays here, and is tried again.
-    jobs: Vec<Job>,
-    error: Option<String>,
+struct Task {
+    job: Job,
+    tried: OnceLock<()>,
+    done: OnceLock<()>,
+    error: Mutex<Option<String>>,
 }
 
-fn lock(queue: &Mutex<Queue>) -> MutexGuard<'_, Queue> {
-    queue.lock().expect("a panic ends the process")
+impl Task {
+    fn removes(&self, number: u64) -> bool {
+        [Job::EraseSecrets(number), Job::DeleteData(number)].contains(&self.job)
+            && self.done.get().is_none()
+    }
+
+    fn error(&self) -> MutexGuard<'_, Option<String>> {
+        self.error.lock().expect("a panic ends the process")
+    }
+
+    fn repeat_until_done(&self, attempt: impl Fn() -> Result<()>) {
+        while let Err(error) = attempt() {
+            let text = format!("{error:#}");
+            if self.error().replace(text.clone()).as_ref() != Some(&text) {
+                tracing::warn!("{text}");
+            }
+            let _ = self.tried.set(());
+            thread::sleep(RETRY_INTERVAL);
+        }
+        *self.error() = None;
+        let _ = (self.done.set(()), self.tried.set(()));
+    }
 }
 
 impl Cleaner {
-    pub fn start(folder: Folder, announce: impl Fn(u64) + Send + 'static) -> Self {
-        let (wake, woken) = mpsc::sync_channel(1);
-        let cleaner = Self { wake, queue: Arc::default(), shrinker: Shrinker::default() };
-        let (queue, shrinker) = (cleaner.queue.clone(), cleaner.shrinker.clone());
-        thread::spawn(move || {
-            loop {
-                let has_failed = work(&folder, &queue, &shrinker, &announce);
-                let timeout = if has_failed { RETRY_INTERVAL } else { Duration::MAX };
-                if woken.recv_timeout(timeout) == Err(mpsc::RecvTimeoutError::Disconnected) {
-                    return;
-                }
-            }
-        });
-        cleaner
+    pub fn new(folder: Folder, announce: impl Fn(u64) + Send + Sync + 'static) -> Self {
+        let (tasks, unannounced, shrinker) = Default::default();
+        Self { folder, announce: Arc::new(announce), tasks, unannounced, shrinker }
     }
 
-    pub fn add(&self, job: Job) {
-        lock(&self.queue).jobs.push(job);
-        let _already_woken = self.wake.try_send(());
+    /// Rule: a job waits only for those of the same incarnation, since a hostile one can leave
+    /// folders that take any time to remove.
+    pub fn add(&mut self, job: Job) {
+        self.tasks.retain(|task| task.done.get().is_none());
+        self.unannounced.retain(|task| task.done.get().is_none());
+        let (tried, done, error) = Default::default();
+        let task = Arc::new(Task { job, tried, done, error });
+        let earlier = match job {
+            Job::Announce(_) => std::mem::take(&mut self.unannounced),
+            Job::EraseSecrets(number) | Job::DeleteData(number) => {
+                let earlier = self.tasks.iter().filter(|it| it.removes(number)).cloned().collect();
+                self.tasks.push(task.clone());
+                self.unannounced.push(task.clone());
+                earlier
+            }
+        };
+        let (folder, shrinker, announce) =
+            (self.folder.clone(), self.shrinker.clone(), self.announce.clone());
+        thread::spawn(move || {
+            earlier.iter().for_each(|task: &Arc<Task>| *task.tried.wait());
+            match job {
+                Job::EraseSecrets(n) => {
+                    task.repeat_until_done(|| erase_secrets(&folder.secrets_of(n)))
+                }
+                Job::DeleteData(n) => {
+                    task.repeat_until_done(|| delete_data(&folder.data_of(n), &shrinker))
+                }
+                Job::Announce(n) => announce(n),
+            }
+        });
     }
 
     pub fn is_removing(&self, number: u64) -> bool {
-        let own = [Job::EraseSecrets(number), Job::DeleteData(number)];
-        lock(&self.queue).jobs.iter().any(|job| own.contains(job))
+        self.tasks.iter().any(|task| task.removes(number))
     }
 
     /// Frees without pauses what has been deleted so far, since its room is about to be needed.
@@ -91,36 +130,14 @@ impl Cleaner {
     }
 
     pub fn problem(&self) -> Option<Problem> {
-        lock(&self.queue).error.clone().map(|text| Problem { kind: ProblemKind::DamagedFile, text })
+        let text = self.tasks.iter().find_map(|task| task.error().clone())?;
+        Some(Problem { kind: ProblemKind::DamagedFile, text })
     }
 }
 
-/// Tries each job once. True if one has failed.
-fn work(
-    folder: &Folder,
-    queue: &Mutex<Queue>,
-    shrinker: &Shrinker,
-    announce: &dyn Fn(u64),
-) -> bool {
-    let (jobs, mut error) = (lock(queue).jobs.clone(), None);
-    for job in jobs {
-        let outcome = match job {
-            Job::EraseSecrets(number) => remove(&folder.secrets_of(number), overwrite),
-            Job::DeleteData(number) => delete_data(&folder.data_of(number), shrinker),
-            Job::Announce(number) => {
-                lock(queue).error = error.clone();
-                announce(number);
-                Ok(())
-            }
-        };
-        match outcome {
-            Ok(()) => lock(queue).jobs.retain(|other| *other != job),
-            Err(failure) => error = Some(format!("{failure:#}")),
-        }
-    }
-    let before = std::mem::replace(&mut lock(queue).error, error.clone());
-    error.iter().filter(|_| before != error).for_each(|error| tracing::warn!("{error}"));
-    error.is_some()
+fn erase_secrets(path: &Path) -> Result<()> {
+    let mut budget = 0..MAX_SECRETS;
+    remove(path, |file| budget.next().map_or(Ok(()), |_| overwrite(file)))
 }
 
 /// Its files stay open while they lose their names, so that the disk frees none of them at once.
@@ -156,25 +173,40 @@ fn remove(path: &Path, each: impl FnMut(File) -> io::Result<()>) -> Result<()> {
 }
 
 /// Walks with one open folder, and climbs back by `..`. Nothing else writes there any more.
+///
+/// It resumes each listing where it left off. On ext4 a listing from the start takes as long as
+/// the folder once was large, which would make the time quadratic in its entries.
 fn empty(path: &Path, mut each: impl FnMut(File) -> io::Result<()>) -> io::Result<()> {
-    let (mut folder, mut depth) = (open(path, FOLDER, Mode::empty())?, 0_u64);
+    let (mut folder, mut from, mut positions) = (open(path, FOLDER, Mode::empty())?, 0, Vec::new());
     loop {
-        (folder, depth) = match (remove_entries(&folder, &mut each)?, depth) {
-            (Some(inner), _) => (inner, depth + 1),
-            (None, 0) => return Ok(()),
-            (None, _) => (openat(&folder, "..", FOLDER, Mode::empty())?, depth - 1),
+        (folder, from) = match remove_entries(&folder, from, &mut each)? {
+            Some((inner, position)) => {
+                positions.push(position);
+                (inner, 0)
+            }
+            // Some file systems renumber the entries that are left.
+            None if from != 0 => (folder, 0),
+            None => match positions.pop() {
+                Some(position) => (openat(&folder, "..", FOLDER, Mode::empty())?, position),
+                None => return Ok(()),
+            },
         };
     }
 }
 
-/// Removes entries until it meets a folder that is not empty, and returns that folder.
+/// Removes the entries from `position` on, until it meets a folder that is not empty. Returns
+/// that folder, and its position.
 fn remove_entries(
     folder: &OwnedFd,
+    mut position: i64,
     each: &mut impl FnMut(File) -> io::Result<()>,
-) -> io::Result<Option<OwnedFd>> {
-    for entry in Dir::openat(folder, ".", FOLDER, Mode::empty())?.iter() {
+) -> io::Result<Option<(OwnedFd, i64)>> {
+    let mut entries = rustix::fs::Dir::read_from(folder)?;
+    entries.seek(position)?;
+    for entry in entries {
         let entry = entry?;
-        let name = entry.file_name();
+        let (name, own_position) =
+            (entry.file_name(), std::mem::replace(&mut position, entry.offset()));
         if name == c"." || name == c".." {
             continue;
         }
@@ -185,7 +217,7 @@ fn remove_entries(
             }
             Err(Errno::ENOTEMPTY | Errno::EEXIST) => {
                 let _not_ours = fchmodat(folder, name, Mode::S_IRWXU, FchmodatFlags::FollowSymlink);
-                return Ok(Some(openat(folder, name, FOLDER, Mode::empty())?));
+                return Ok(Some((openat(folder, name, FOLDER, Mode::empty())?, own_position)));
             }
             removed => removed?,
         }
@@ -203,7 +235,7 @@ fn open_plain(folder: &OwnedFd, name: &CStr) -> Option<File> {
 mod tests {
     use super::*;
     use nix::sys::stat::mkdirat;
-    use std::os::unix::fs::symlink;
+    use std::{os::unix::fs::symlink, sync::mpsc};
 
     /// A folder in which a hostile replica has laid its traps for `bait`.
     fn trap(dir: &Path, bait: &Path) {
@@ -218,7 +250,7 @@ mod tests {
     /// Returns the error, if a job has failed.
     fn run(folder: &Folder, job: Job) -> Option<Problem> {
         let (done, announced) = mpsc::channel();
-        let cleaner = Cleaner::start(folder.clone(), move |number| done.send(number).unwrap());
+        let mut cleaner = Cleaner::new(folder.clone(), move |number| done.send(number).unwrap());
         [job, Job::Announce(9)].into_iter().for_each(|job| cleaner.add(job));
         assert_eq!(announced.recv(), Ok(9));
         cleaner.problem()
@@ -253,6 +285,35 @@ mod tests {
         assert_eq!(io::read_to_string(still_open).unwrap(), "\0".repeat(7));
         assert_eq!(fs::read(&bait).unwrap(), b"the site key");
         assert!(!folder.secrets_of(1).exists() && folder.secrets_of(2).join("plain").exists());
+    }
+
+    #[test]
+    fn a_folder_that_takes_long_to_remove_holds_up_no_other_incarnations() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(dir.path());
+        fs::create_dir_all(folder.secrets_of(2)).unwrap();
+        let (done, announced) = mpsc::channel();
+        let mut cleaner = Cleaner::new(folder.clone(), move |number| done.send(number).unwrap());
+        let (job, (tried, done, error)) = (Job::EraseSecrets(1), Default::default());
+        cleaner.tasks.push(Arc::new(Task { job, tried, done, error }));
+        let jobs = [Job::DeleteData(1), Job::Announce(2), Job::EraseSecrets(2), Job::Announce(3)];
+        jobs.into_iter().for_each(|job| cleaner.add(job));
+        assert_eq!(announced.recv(), Ok(3));
+        assert!(!folder.secrets_of(2).exists() && cleaner.is_removing(1));
+    }
+
+    #[test]
+    fn only_so_many_files_are_overwritten_and_all_are_removed() {
+        let dir = tempfile::tempdir().unwrap();
+        let plant = |number| {
+            let inner = dir.path().join(format!("1/{number}"));
+            fs::create_dir_all(&inner).and_then(|()| fs::write(inner.join("file"), "x")).unwrap();
+            File::open(inner.join("file")).unwrap()
+        };
+        let files = Vec::from_iter((0..MAX_SECRETS + 10).map(plant));
+        erase_secrets(&dir.path().join("1")).unwrap();
+        let kept = files.iter().filter(|file| io::read_to_string(*file).unwrap() == "x");
+        assert_eq!((kept.count(), dir.path().join("1").exists()), (10, false));
     }
 
     /// Root may enter any folder, so the test's thread gives that right up.

@@ -5,7 +5,9 @@ mod binary;
 mod child;
 mod cleaner;
 mod operators;
+mod processes;
 mod release;
+mod reports;
 pub(crate) mod reserve;
 mod shrink;
 mod sockets;
@@ -14,10 +16,9 @@ mod tickets;
 pub(crate) use binary::Binary;
 
 use crate::{
-    Folder, Log, SiteKey,
+    Folder, Log,
     control::{self, Call},
-    files,
-    machine::{self, Action, Event, Exit, Machine, Policy, Reason, Schedule, Stage},
+    machine::{Action, Event, Exit, Machine, Policy, Schedule},
 };
 use anyhow::{Context, Result, ensure};
 use child::Child;
@@ -25,7 +26,7 @@ use cleaner::{Cleaner, Job};
 use release::Releases;
 use reserve::Reserve;
 use septet_ledger::{
-    Problem, ProblemKind,
+    Problem,
     handover::{Order, Report},
 };
 use signal_hook::{
@@ -35,7 +36,7 @@ use signal_hook::{
 use sockets::PublicSockets;
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
+    sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
@@ -181,9 +182,7 @@ impl Warden {
             events: VecDeque::new(),
             children: BTreeMap::new(),
             sockets: PublicSockets::default(),
-            cleaner: Cleaner::start(folder.clone(), move |n| {
-                drop(cleaned.send(Message::Cleaned(n)))
-            }),
+            cleaner: Cleaner::new(folder.clone(), move |n| drop(cleaned.send(Message::Cleaned(n)))),
             reserve: Reserve::start(folder.clone()),
             unfit: None,
             no_room: None,
@@ -253,6 +252,10 @@ impl Warden {
             for action in self.machine.step(event) {
                 self.carry_out(action);
             }
+            // The process that may have filled the disk has ended, and cannot fill it again.
+            if self.machine.is_suspended() {
+                self.reserve.keep_for(None);
+            }
         }
         if self.machine.is_down() {
             self.sockets.close();
@@ -264,10 +267,6 @@ impl Warden {
     fn carry_out(&mut self, action: Action) {
         match action {
             Action::Start { number, is_new, is_cold, serve } => {
-                // The process that may have filled the disk has ended.
-                if number == self.machine.active() && self.machine.stage().is_some() {
-                    self.reserve.keep_for(None);
-                }
                 if let Err((exit, error)) = self.spawn(number, is_new, is_cold, serve) {
                     self.note_exit(number, exit, &format!("{error:#}"));
                 }
@@ -304,212 +303,6 @@ impl Warden {
 
     fn order(&mut self, number: u64, order: &Order) {
         self.children.get(&number).into_iter().for_each(|child| child.order(order));
-    }
-
-    fn spawn(
-        &mut self,
-        number: u64,
-        is_new: bool,
-        is_cold: bool,
-        serve: bool,
-    ) -> Result<(), (Exit, anyhow::Error)> {
-        let secrets = self.folder.secrets_of(number);
-        if is_new {
-            self.make_folders(number, is_cold).map_err(|error| (Exit::Failed, error))?;
-        } else if secrets.try_exists().is_ok_and(|exists| !exists) {
-            let lost = anyhow::anyhow!("its identity is lost: {} is missing", secrets.display());
-            return Err((Exit::Unfit, lost));
-        }
-        self.spawn_process(number, is_new, is_cold, serve).map_err(|error| (Exit::Failed, error))
-    }
-
-    /// A later warden takes any folder under `secrets/` for a recovery that it must finish.
-    fn make_folders(&mut self, number: u64, is_cold: bool) -> Result<()> {
-        ensure!(!self.cleaner.is_removing(number), "its folders are still being removed");
-        if !self.folder.secrets_of(number).exists() {
-            files::create_private_dir(&self.folder.secrets_of(number))?;
-            info!(incarnation = number, cold = is_cold, "recovery: candidate");
-        }
-        self.cleaner.hurry();
-        files::create_private_dir(&self.folder.data_of(number))?;
-        info!(incarnation = number, "recovery: prepared");
-        self.releases.reload(&self.folder, Some(self.machine.active()));
-        Ok(())
-    }
-
-    fn spawn_process(
-        &mut self,
-        number: u64,
-        is_new: bool,
-        is_cold: bool,
-        serve: bool,
-    ) -> Result<()> {
-        self.open_sockets()?;
-        let release = self.releases.of(number);
-        let mut command = release.binary.command();
-        command.arg("replica").arg("--dir").arg(self.folder.path());
-        command.arg("--incarnation").arg(number.to_string()).args(is_new.then_some("--new"));
-        let is_source =
-            |other: &u64| !is_cold && *other != number && !self.cleaner.is_removing(*other);
-        for source in self.folder.data_numbers()?.into_iter().rev().filter(is_source) {
-            command.arg("--source").arg(self.folder.data_of(source));
-        }
-        command.args(&self.options.replica_args);
-        let (udp, connections) = self.sockets.pass_to(&mut command, number, serve)?;
-        let (messages, handout) = (self.messages.clone(), self.releases.handout(&release));
-        let on_report =
-            move |pid, report| drop(messages.send(Message::Report(pid, Box::new(report))));
-        let spawned =
-            Child::spawn(command, number, &handout, release.clone(), &self.log, on_report);
-        let mut child =
-            spawned.inspect_err(|error| self.reject(&release, &format!("{error:#}")))?;
-        (child.udp, child.connections) = (udp, Some(connections));
-        let pid = child.pid();
-        self.children.insert(number, child);
-        if number != self.machine.active() {
-            self.folder.set_pid(&self.folder.candidate_pid_file(), pid);
-            info!(incarnation = number, process = pid, "recovery: started");
-        }
-        if serve {
-            self.serve(number);
-        }
-        Ok(())
-    }
-
-    /// Tells the machine of each process that has ended unasked.
-    fn reap(&mut self) {
-        let hangs = |child: &&mut Child| child.is_mute() && self.releases.is_trial(&child.release);
-        if let Some(child) = self.children.values_mut().find(hangs) {
-            child.kill();
-            let release = child.release.clone();
-            self.reject(&release, "it did not start in time");
-        }
-        let dead: Vec<_> = self.children.extract_if(.., |_, child| child.is_dead()).collect();
-        for (number, child) in dead {
-            self.folder.remove_pid(child.pid());
-            let (release, ending) = (child.release.clone(), child.end());
-            if ending.lacks_room {
-                let text = format!("incarnation {number} has no room: {ending}");
-                self.no_room = Some(Problem { kind: ProblemKind::DiskFull, text });
-            } else if ending.exit != Exit::Killed || release.was_killed.swap(true, Relaxed) {
-                // One kill may be an operator's. A second is more likely the kernel's, for lack of memory.
-                self.reject(&release, &ending.to_string());
-            }
-            self.note_exit(number, ending.exit, &ending.to_string());
-        }
-        self.step(Event::Elapsed(Duration::ZERO));
-    }
-
-    fn note_exit(&mut self, number: u64, exit: Exit, what: &str) {
-        let (site, is_active) = (self.releases.site(), number == self.machine.active());
-        let stays_down = is_active && exit != Exit::Unfit && !self.options.restart;
-        let fate = stays_down.then(|| format!("; it stays down until `septet site start {site}`"));
-        warn!("site {site}, incarnation {number}: {what}{}", fate.unwrap_or_default());
-        if is_active && exit == Exit::Unfit {
-            let text = format!("incarnation {number} cannot run: {what}");
-            self.unfit = Some((number, Problem { kind: ProblemKind::Unfit, text }));
-        }
-        if exit == Exit::Failed && self.machine.stage().is_some() {
-            self.events.push_back(Event::CannotStart(self.cannot_restart()));
-        }
-        self.events.push_back(Event::Exited(number, exit));
-    }
-
-    fn on_report(&mut self, pid: u32, report: Report) {
-        let sender = self.children.iter_mut().find(|(_, child)| child.pid() == pid);
-        let Some((&number, child)) = sender else { return };
-        let decisive = machine::Report::of(&report);
-        child.has_reported = true;
-        match report {
-            Report::Fetching(done) => child.fetched = Some(done.clamp(0.0, 1.0)),
-            Report::Loaded => child.is_loaded = true,
-            Report::Ready(keys) => child.keys = Some(keys),
-            // A site that has lost its secrets no longer knows which tickets it signed.
-            Report::Ticketed(member) if self.unfit.is_none() => {
-                self.tickets.on_logged(&member, self.machine.active())
-            }
-            Report::Established => {
-                self.releases.approve(&self.folder, &child.release, self.sockets.settings());
-                self.unfit = None;
-                self.no_room.take_if(|_| self.machine.stage().is_none());
-            }
-            Report::Chartered(charter) => self.releases.learn_zone_key(&self.folder, &charter),
-            Report::Moved(proof) => {
-                let learned = self.releases.learn_cards(&self.folder, &proof);
-                learned.unwrap_or_else(|error| warn!("{error:#}"));
-            }
-            // Rule: no replica can put off its replacement, so this only brings a turn forward.
-            Report::Sealed if self.first_seal_ms.is_none() => {
-                self.folder.set_first_seal_ms(*self.first_seal_ms.insert(unix_ms()));
-                self.turn_at = self.turn_at.min(self.next_turn());
-            }
-            Report::Replaced => self.on_replaced(),
-            // There is nothing to recover before the zone has been signed.
-            Report::TooEarly if self.first_seal_ms.is_none() && number != self.machine.active() => {
-                self.step(Event::CallOff(Reason::Turn));
-            }
-            _ => {}
-        }
-        decisive.into_iter().for_each(|report| self.step(Event::Report(number, report)));
-    }
-
-    /// The site key is read anew each time, so that a damaged file can be restored at any moment.
-    fn sign_ticket(&mut self, number: u64) {
-        let Some(child) = self.children.get_mut(&number) else { return };
-        let Some(keys) = child.keys.take() else { return };
-        let (cluster, site) = (self.releases.cluster().id, self.releases.site());
-        if keys.member.incarnation != number || !keys.is_valid(&cluster, site) {
-            warn!("incarnation {number} has asked for a ticket with invalid keys, and is ended");
-            return child.kill();
-        }
-        self.tickets.on_signed(&keys.member, self.machine.active());
-        let sign = |key: SiteKey| Order::Ticket(key.sign_ticket(&cluster, site, keys));
-        if let Some(ticket) = self.releases.site_key(&self.folder).map(sign) {
-            info!(incarnation = number, "recovery: ticket signed");
-            child.order(&ticket);
-        }
-    }
-
-    fn problems(&self) -> Vec<Problem> {
-        let overdue = self.machine.is_overdue().then(|| Problem {
-            kind: ProblemKind::RecoveryOverdue,
-            text: format!("incarnation {} should have been replaced by now", self.machine.active()),
-        });
-        let of_files =
-            self.releases.problems().chain(self.cleaner.problem()).chain(self.no_room.clone());
-        let unfit = self.unfit.clone().filter(|(number, _)| *number == self.machine.active());
-        let unfit = unfit.map(|(_, problem)| problem);
-        of_files.chain(unfit).chain(overdue).chain(self.tickets.problem()).collect()
-    }
-
-    /// What the recovery is doing, and which fraction of that is done.
-    fn progress(&self) -> Option<(String, Option<f64>)> {
-        let fetched = |number| self.children.get(&number).filter(|it| !it.is_loaded)?.fetched;
-        Some(match self.machine.stage()? {
-            Stage::Pausing => ("another candidate is about to begin: see site.log".into(), None),
-            Stage::CatchingUp(number) => match fetched(number) {
-                Some(done) => (format!("incarnation {number} fetches the zone"), Some(done)),
-                None => (format!("incarnation {number} is catching up"), None),
-            },
-            Stage::Ticketed(number) => (
-                format!("incarnation {number} has a ticket, and waits for a quorum of sites"),
-                None,
-            ),
-        })
-    }
-
-    fn show_progress(&mut self) {
-        let (progress, problems) = (self.progress(), self.problems());
-        if self.shown_at.elapsed() >= PROGRESS_INTERVAL {
-            self.shown_at = Instant::now();
-            let last_step = || ("the old incarnation is being removed".into(), None);
-            let (text, done) = progress.clone().unwrap_or_else(last_step);
-            self.calls.retain_mut(|(_, call)| call.show(&text, done));
-        }
-        let recovery = progress.map(|(text, done)| {
-            text + &done.map(|done| format!(", {:.0}%", 100.0 * done)).unwrap_or_default()
-        });
-        self.children.values_mut().for_each(|child| child.tell(&recovery, &problems));
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! What a hostile replica has written can be deleted only once its successor is in force, since no
 //! warden can tell it from versions and votes. So the warden holds a file with the room for one
-//! more copy of the zone, and closes it when it restarts the old replica during a recovery. The
-//! process that filled the disk has ended by then. The file has no name, so no replica can reach
+//! more copy of the zone, and closes it while the old replica is suspended for a recovery, and
+//! so cannot take that room too. The file has no name, so no replica can reach
 //! it, no backup copies it, and it goes when the warden does.
 
 use crate::Folder;

@@ -14,6 +14,7 @@
 //! |------------|---------|
 //! | `replica`  | when a process is started and restarted, and which one answers queries |
 //! | `recovery` | when a candidate is begun, given up or handed the site |
+//! | `suspension` | when the active replica is kept down for a candidate |
 //! | `folders`  | what is deleted. Nothing else deletes anything |
 //! | `schedule` | when it is the site's turn |
 
@@ -21,6 +22,7 @@ mod folders;
 mod recovery;
 mod replica;
 mod schedule;
+mod suspension;
 #[cfg(test)]
 mod tests;
 
@@ -78,6 +80,8 @@ pub enum Report {
     Loaded,
     /// It has no version, and finds none at any peer.
     NoSource,
+    /// The disk has no room for it. If it has a version it stays, and ends when there is room.
+    NoRoom,
     /// Its files are gone, and it still has its version in memory.
     FilesLost,
     /// It follows its peers closely, and asks for a ticket.
@@ -101,6 +105,7 @@ impl Report {
         Some(match *report {
             handover::Report::Loaded => Self::Loaded,
             handover::Report::NoSource => Self::NoSource,
+            handover::Report::NoRoom => Self::NoRoom,
             handover::Report::FilesLost => Self::FilesLost,
             handover::Report::Ready(..) => Self::Ready,
             handover::Report::Active => Self::Active,
@@ -280,6 +285,7 @@ impl Machine {
 
     fn start(&mut self) {
         self.is_stopped = false;
+        self.end_suspension();
         self.active.start_afresh();
         self.resume_recovery();
     }
@@ -297,11 +303,12 @@ impl Machine {
         let sender = self.replicas_mut().find(|replica| replica.number == number);
         // A process that was told to end is no longer heard.
         let Some(run) = sender.and_then(|replica| replica.run.as_mut()) else { return };
-        let was_alone = run.is_alone;
+        let (was_alone, was_loaded) = (run.is_alone, run.is_loaded);
         run.is_loaded |= report == Report::Loaded;
         match report {
-            Report::Loaded if !is_active => self.on_candidate_loaded(),
+            Report::Loaded if !is_active && !was_loaded => self.on_candidate_loaded(),
             Report::NoSource if !is_active => self.on_no_source(),
+            Report::NoRoom if !is_active && was_loaded => self.on_no_room(),
             Report::FilesLost if is_active => self.on_files_lost(),
             Report::Ready if !is_active => self.grant_ticket(),
             Report::Active if is_active => self.mark_active(),
@@ -312,6 +319,7 @@ impl Machine {
             Report::Established if was_alone => self.on_established(),
             Report::Loaded
             | Report::NoSource
+            | Report::NoRoom
             | Report::FilesLost
             | Report::Ready
             | Report::OutOfRange(_)

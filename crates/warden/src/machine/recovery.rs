@@ -20,7 +20,7 @@ pub const MAX_NUMBER_JUMP: u64 = septet_ledger::MAX_INCARNATION_STEP;
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
 /// As [`HANDOVER_TIMEOUT`], where the active replica was stopped and its vote is surely missing.
 /// It runs from when the candidate has loaded the zone.
-const HANDOVER_TIMEOUT_IF_STOPPED: Duration = Duration::from_secs(5);
+pub(super) const HANDOVER_TIMEOUT_IF_STOPPED: Duration = Duration::from_secs(5);
 /// A recovery is overdue after a refresh period, within these bounds. Both processes are then
 /// restarted from the checked binary, and again after each such time. One that was still loading
 /// gets twice as long the next time.
@@ -28,7 +28,7 @@ const MIN_OVERDUE: Duration = Duration::from_secs(60);
 const MAX_OVERDUE: Duration = Duration::from_secs(600);
 const MAX_OVERDUE_DOUBLINGS: u8 = 3;
 /// After so many failed candidates the active replica may be the cause, say by taking the memory.
-const SUSPICIOUS_FAILURES: u8 = 3;
+pub(super) const SUSPICIOUS_FAILURES: u8 = 3;
 /// The longest pause between candidates, each of which may write a copy of the zone.
 const MAX_CANDIDATE_PAUSE: Duration = Duration::from_secs(10);
 /// A recovery that follows another waits this long, at most, for the old copy of the zone to go.
@@ -61,6 +61,8 @@ pub(super) struct Candidate {
     /// The request that it serves, which passes to the next candidate if this one is given up.
     request: Request,
     has_asked: bool,
+    /// Its process has found no room on the disk, and will end when there is some.
+    pub lacks_room: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -71,22 +73,25 @@ pub(super) struct Recovery {
     /// The incarnation on this disk that a replica last found in the roster.
     named: Option<u64>,
     /// Candidates that were given up.
-    failures: u8,
+    pub failures: u8,
     /// The last one failed on what it may have read from this site's disk.
     distrusts_disk: bool,
     /// How often its time limit has been doubled, once it is overdue.
     doublings: Option<u8>,
-    next_candidate_in: Duration,
+    pub next_candidate_in: Duration,
     overdue_in: Duration,
     /// Runs from the first ticket. It is zero once the active replica has been restarted.
-    handover_in: Option<Duration>,
+    pub handover_in: Option<Duration>,
+    /// How much longer the active replica is suspended. It stays zero until the recovery is overdue.
+    pub suspension: Option<Duration>,
 }
 
 impl Candidate {
     /// One that an earlier warden began, or that was parked.
     pub fn found(number: u64) -> Self {
         let (replica, request) = (Replica::new(number), Request::default());
-        Self { replica, is_fresh: false, is_cold: false, request, has_asked: false }
+        let (is_fresh, is_cold, has_asked, lacks_room) = Default::default();
+        Self { replica, is_fresh, is_cold, request, has_asked, lacks_room }
     }
 
     pub fn stage(&self) -> Stage {
@@ -97,7 +102,10 @@ impl Candidate {
 
 impl Recovery {
     pub fn timeouts(&self) -> impl Iterator<Item = Duration> {
-        [self.next_candidate_in, self.overdue_in].into_iter().chain(self.handover_in)
+        [self.next_candidate_in, self.overdue_in]
+            .into_iter()
+            .chain(self.handover_in)
+            .chain(self.suspension)
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -138,6 +146,7 @@ impl Machine {
                 next_candidate_in: Duration::ZERO,
                 overdue_in,
                 handover_in: None,
+                suspension: None,
             }
         });
         if recovery.reason != reason {
@@ -182,6 +191,7 @@ impl Machine {
         if is_optional && self.folders.after(self.active.number).all(|other| Some(other) == fresh) {
             info!("recovery is called off");
             self.drop_candidate();
+            self.end_suspension();
             (self.request, self.recovery) = (None, None);
             if self.policy.stop_first && !self.is_stopped {
                 self.active.revive();
@@ -212,13 +222,18 @@ impl Machine {
 
     pub(super) fn grant_ticket(&mut self) {
         let (Some(new), Some(recovery)) = (&mut self.candidate, &mut self.recovery) else { return };
-        (new.is_fresh, new.has_asked) = (false, true);
+        let is_first = !std::mem::replace(&mut new.has_asked, true);
+        new.is_fresh = false;
         recovery.handover_in.get_or_insert(HANDOVER_TIMEOUT);
         self.actions.push(Action::Ticket(new.replica.number));
+        if is_first {
+            self.limit_suspension(HANDOVER_TIMEOUT_IF_STOPPED);
+        }
     }
 
     /// The active replica may have the only copy of the zone, even if it was found unfit before.
     pub(super) fn on_no_source(&mut self) {
+        self.end_suspension();
         if !self.is_stopped && !self.active.is_coming() {
             self.active.revive();
         }
@@ -232,6 +247,7 @@ impl Machine {
 
     /// If the other sites have stopped their replicas too, no ticket will be asked for.
     pub(super) fn on_candidate_loaded(&mut self) {
+        self.limit_suspension(HANDOVER_TIMEOUT_IF_STOPPED);
         let is_stopped = self.policy.stop_first && !self.active.is_coming();
         if let Some(recovery) = self.recovery.as_mut().filter(|_| is_stopped) {
             recovery.handover_in.get_or_insert(HANDOVER_TIMEOUT_IF_STOPPED);
@@ -275,6 +291,11 @@ impl Machine {
         if named == active.number || !self.folders.may_be_in_force(named) {
             return;
         }
+        // Rule: the active replica's word displaces no candidate, which will see the roster itself.
+        let is_another = |new: Candidate| new.replica.number != named;
+        if reporter == active.number && self.candidate.is_some_and(is_another) {
+            return;
+        }
         // A fresh candidate has no ticket, so the roster means another incarnation with its number.
         if self.candidate.is_some_and(|new| new.replica.number == named && new.is_fresh) {
             return;
@@ -300,6 +321,7 @@ impl Machine {
 
     /// Makes `number` the active incarnation on the word of another. That deletes nothing.
     fn replace_active(&mut self, number: u64) {
+        self.end_suspension();
         self.end(Action::Retire, self.active.number);
         let fits = |new: Candidate| {
             new.replica.number > number && !share_ports(new.replica.number, number)
@@ -316,7 +338,9 @@ impl Machine {
         self.recover(Reason::Repair, &why);
         let highest = self.replicas().map(|replica| replica.number).max().unwrap_or_default();
         let floor = newest.min(highest + MAX_NUMBER_JUMP);
-        self.recovery.iter_mut().for_each(|recovery| recovery.floor = floor.max(recovery.floor));
+        // Rule: the active replica's word costs one candidate at most, since it may be a lie.
+        let believed = self.recovery.iter_mut().filter(|it| !is_active || it.failures == 0);
+        believed.for_each(|recovery| recovery.floor = floor.max(recovery.floor));
         if !is_active {
             self.give_up(&why);
         }
@@ -334,10 +358,17 @@ impl Machine {
 
     pub(super) fn on_candidate_exit(&mut self, exit: Exit) {
         let Some(new) = &mut self.candidate else { return };
-        let had_loaded = new.replica.is_loaded();
+        let (had_loaded, has_found_room) =
+            (new.replica.is_loaded(), std::mem::take(&mut new.lacks_room));
         new.replica.on_exit();
-        let costs_nothing = new.is_fresh && exit != Exit::Killed;
-        if costs_nothing || exit == Exit::Unfit || new.replica.exits == MAX_EXITS {
+        let costs_nothing = new.is_fresh && exit != Exit::Killed && !has_found_room;
+        let is_given_up = costs_nothing || exit == Exit::Unfit || new.replica.exits == MAX_EXITS;
+        if has_found_room && !is_given_up {
+            self.limit_suspension(self.time_to_load());
+        } else {
+            self.end_suspension();
+        }
+        if is_given_up {
             self.give_up_failing(had_loaded);
         }
     }
@@ -350,8 +381,8 @@ impl Machine {
         if self.is_named(new.replica.number) {
             // The active one has no vote any more, and so its ports go to the next candidate.
             self.replace_active(new.replica.number);
-        } else if self.recovery.is_some_and(|it| it.failures == SUSPICIOUS_FAILURES) {
-            self.restart_active_once();
+        } else if self.is_starved() {
+            self.suspend_active_once();
         }
     }
 
@@ -361,6 +392,7 @@ impl Machine {
         let Some(recovery) = &mut self.recovery else { return };
         recovery.failures = MAX_EXITS.min(recovery.failures + 1);
         recovery.next_candidate_in = backoff(recovery.failures, MAX_CANDIDATE_PAUSE);
+        self.end_suspension();
         if self.policy.stop_first && !self.is_stopped && !self.active.is_unfit {
             self.active.revive();
         }
@@ -387,6 +419,10 @@ impl Machine {
         if recovery.overdue_in.is_zero() {
             return self.on_overdue();
         }
+        if self.is_suspended() {
+            return self.elapse_in_suspension(time);
+        }
+        let Some(recovery) = &mut self.recovery else { return };
         match recovery.handover_in {
             Some(left) if left > time => recovery.handover_in = Some(left - time),
             Some(_) => self.restart_active_once(),
@@ -394,13 +430,14 @@ impl Machine {
         }
     }
 
-    fn overdue_after(&self, doublings: u8) -> Duration {
+    pub(super) fn overdue_after(&self, doublings: u8) -> Duration {
         let period = self.policy.refresh.unwrap_or(MAX_OVERDUE);
         period.clamp(MIN_OVERDUE, MAX_OVERDUE) * (1 << doublings)
     }
 
     /// Rule: an overdue process is restarted from the checked binary, whatever it does or reports.
     fn on_overdue(&mut self) {
+        self.end_suspension();
         let Some(mut recovery) = self.recovery else { return };
         let is_loading = self.replicas().any(|it| it.run.is_some() && !it.is_loaded());
         let doublings = recovery.doublings.unwrap_or_default();
@@ -412,20 +449,21 @@ impl Machine {
             return;
         }
         // Even a candidate that the roster names gives the sockets back now, and so is restarted.
-        self.recovery = Some(Recovery { named: None, ..recovery });
+        self.recovery = Some(Recovery { named: None, suspension: None, ..recovery });
         if let Some(new) = &mut self.candidate {
-            // It may be waiting for a version that only this site's disk has.
+            // A warm one may be reading files without end, which the active replica has laid out.
+            let (replica, hangs) = (new.replica, new.is_fresh && !new.is_cold);
+            // A cold one may be waiting for a version that only this site's disk has.
             new.is_cold = new.request.is_cold;
-            let replica = new.replica;
             // A candidate that has the zone answers until the active replica is back or fails.
             new.replica.run.iter_mut().for_each(|run| run.is_overdue = true);
-            if !replica.is_loaded() && replica.exits > 0 {
+            if !replica.is_loaded() && (replica.exits > 0 || hangs) {
                 self.give_up_failing(false);
             } else if !replica.is_loaded() || replica.is_overdue() {
                 self.end(Action::Retire, replica.number);
             }
         }
-        self.restart_active();
+        if self.is_starved() { self.suspend_active_once() } else { self.restart_active() }
     }
 
     fn restart_active_once(&mut self) {
@@ -442,12 +480,16 @@ impl Machine {
     /// The active incarnation keeps its secrets and votes, and a candidate that has the zone
     /// answers meanwhile. One that was unfit is tried again, in case that finding was false.
     fn restart_active(&mut self) {
+        self.end_active();
+        self.active.revive();
+    }
+
+    pub(super) fn end_active(&mut self) {
         warn!("recovery is held up: incarnation {} is restarted", self.active.number);
         self.recovery.iter_mut().for_each(|recovery| recovery.handover_in = Some(Duration::ZERO));
         if let Some(new) = self.candidate.filter(|new| new.replica.is_loaded()) {
             self.serve(new.replica.number);
         }
         self.end(Action::Retire, self.active.number);
-        self.active.revive();
     }
 }

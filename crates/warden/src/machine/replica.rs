@@ -148,6 +148,7 @@ impl Machine {
         }
         if let Some(mut new) = self.candidate.filter(|new| self.is_due(&new.replica)) {
             new.replica.begin_run();
+            new.lacks_room = false;
             self.candidate = Some(new);
             self.launch(new.replica.number, new.is_fresh, new.is_cold);
         }

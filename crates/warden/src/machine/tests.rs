@@ -353,3 +353,71 @@ fn a_replica_whose_files_are_gone_is_replaced_at_once_and_runs_on_meanwhile() {
         assert!(matches!(site.hear(1, &[FilesLost])[..], [Start { number: 2, .. }]));
     }
 }
+
+#[test]
+fn a_replica_that_starves_its_candidates_stays_down_until_one_has_taken_over() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Turn);
+    for number in [2, 4] {
+        site.on(Event::Exited(number, Exit::Failed));
+        site.wait_s(1);
+    }
+    let actions = [site.on(Event::Exited(6, Exit::Failed)), site.wait_s(10)].concat();
+    assert!(actions.contains(&Retire(1)) && !actions.contains(&start(1, true)));
+    assert_eq!([site.hear(8, &[Loaded, Ready]), site.wait_s(4)].concat(), [Ticket(8)]);
+    assert!(site.hear(8, &[Active]).contains(&EraseSecrets(1)));
+}
+
+#[test]
+fn a_suspended_replica_returns_if_that_does_not_help() {
+    let loads = |site: &mut Site| [site.hear(8, &[Loaded]), site.wait_s(5)].concat();
+    let fails = |site: &mut Site| site.on(Event::Exited(8, Exit::Failed));
+    let hangs = |site: &mut Site| site.wait_s(15);
+    for candidate in [loads, fails, hangs] {
+        let mut site = Site::serving(POLICY);
+        site.on(Event::Turn);
+        for number in [2, 4, 6] {
+            site.wait_s(1);
+            site.on(Event::Exited(number, Exit::Failed));
+        }
+        assert!(site.0.is_suspended() && candidate(&mut site).contains(&Alone(1)));
+    }
+}
+
+#[test]
+fn on_a_disk_that_stays_full_the_replica_is_restarted_each_period_while_its_candidate_answers() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Turn);
+    assert_eq!(site.hear(2, &[Loaded, NoRoom]), [Serve(2), Retire(1)]);
+    for _ in 0..3 {
+        assert_eq!(site.wait_s(5), [start(1, false), Alone(1)]);
+        assert_eq!(site.hear(1, &[Loaded]), [Serve(1), Retire(2), begin(2, false)]);
+        assert_eq!(site.hear(2, &[Loaded, NoRoom]), []);
+        assert_eq!(site.wait_s(55), [Serve(2), Retire(1)]);
+    }
+}
+
+#[test]
+fn a_warm_candidate_that_never_loads_is_followed_by_a_cold_one() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Turn);
+    assert!(site.wait_s(60).contains(&begin(4, true)));
+}
+
+#[test]
+fn a_liar_cannot_put_one_candidate_after_another_out_of_range() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Turn);
+    site.on(Event::Exited(2, Exit::Failed));
+    site.hear(1, &[Superseded(u64::MAX)]);
+    site.on(Event::Exited(4, Exit::Failed));
+    assert_eq!(site.wait_s(1), [begin(6, false)]);
+}
+
+#[test]
+fn a_liar_cannot_have_its_candidates_displace_each_other() {
+    let mut site = Site::ticketed();
+    site.fail_for_good(2);
+    site.hear(4, &[Loaded, ActiveIs(1), Ready]);
+    assert_eq!(site.hear(1, &[ActiveIs(2)]), []);
+}

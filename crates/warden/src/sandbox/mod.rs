@@ -5,8 +5,10 @@
 //! before it reads anything that a stranger or its predecessor wrote. That cannot be undone.
 //!
 //! Landlock limits the files that it opens, the TCP ports that it binds and the processes that it
-//! reaches. A seccomp filter limits it to the system calls in [`syscalls`].
+//! reaches. A seccomp filter limits it to the system calls in [`syscalls`]. Its memory, threads and
+//! open files have [`limits`].
 
+pub(crate) mod limits;
 mod syscalls;
 
 use crate::Folder;
@@ -61,7 +63,7 @@ impl Gap {
 }
 
 /// Confines this thread, and all that it starts, to the two folders of `incarnation`. It may
-/// also read the data folders `sources`, and listen on the TCP `ports`.
+/// also read the stored versions in the data folders `sources`, and listen on the TCP `ports`.
 pub fn confine(
     folder: &Folder,
     incarnation: u64,
@@ -71,8 +73,11 @@ pub fn confine(
     let own = [folder.data_of(incarnation), folder.secrets_of(incarnation)];
     // To flush the entries of its own two.
     let parents = [folder.data_dir(), folder.secrets_dir()];
+    // Not the whole folder: whoever can open the runtime's lock file there can keep its owner out.
+    let versions: Vec<_> =
+        sources.iter().flat_map(|it| [it.join("images"), it.join("steps")]).collect();
     let grants =
-        [(&own[..], READ_AND_WRITE), (&parents, AccessFs::ReadDir.into()), (sources, READ)];
+        [(&own[..], READ_AND_WRITE), (&parents, AccessFs::ReadDir.into()), (&versions, READ)];
     enter(&grants, ports, &[])
 }
 

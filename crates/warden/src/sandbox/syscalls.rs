@@ -129,10 +129,6 @@ fn with_some_arguments() -> Vec<(i64, Vec<Test>)> {
     one_of(SYS_ioctl, 1, &[FS_IOC_FIEMAP]);
     one_of(SYS_prctl, 0, &[PR_SET_NAME, PR_GET_NAME, PR_SET_VMA, PR_GET_AUXV]);
     one_of(SYS_prctl, 0, &[PR_SET_THP_DISABLE, PR_GET_THP_DISABLE, PR_SET_TIMERSLACK]);
-    // Its own limits, except those on CPU time, which the kernel enforces with SIGKILL.
-    for limit in [RLIMIT_NOFILE, RLIMIT_STACK, RLIMIT_AS, RLIMIT_DATA, RLIMIT_FSIZE] {
-        calls.push((SYS_prlimit64, vec![(0, Eq, 0), (1, Eq, limit as c_int)]));
-    }
     calls
 }
 
@@ -153,6 +149,9 @@ pub(super) fn filter(more: &[i64]) -> Result<bool> {
         let conditions = tests.into_iter().map(condition).collect::<Result<_, _>>()?;
         rules.entry(call).or_default().push(SeccompRule::new(conditions)?);
     }
+    // It may read its own limits. Root could raise them, and one on CPU time ends in SIGKILL.
+    let is_zero = |index| SeccompCondition::new(index, SeccompCmpArgLen::Qword, Eq, 0);
+    rules.insert(SYS_prlimit64, vec![SeccompRule::new(vec![is_zero(0)?, is_zero(2)?])?]);
     let refusal = SeccompAction::Errno(ENOSYS as u32);
     let machine = std::env::consts::ARCH.try_into()?;
     let filter = SeccompFilter::new(rules, refusal, SeccompAction::Allow, machine)?;

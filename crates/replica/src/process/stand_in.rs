@@ -1,0 +1,101 @@
+//! What a candidate does if the disk has no room for it: it stands in for the old replica.
+//!
+//! The warden restarts a replica whose recovery is held up, and somebody must answer meanwhile. So
+//! this process loads the zone from the site's other folders and answers marked when it is told to.
+//! It writes nothing, has no keys and talks to no peer. It ends as soon as there is room.
+
+use super::{Setup, UPDATE_GRACE, client_threads, warden};
+use crate::{
+    served::served,
+    store::{self, DataFolder, FolderOnDisk, Room},
+};
+use anyhow::{Context as _, Result, bail};
+use commonware_macros::select;
+use commonware_runtime::{Storage, tokio as runtime};
+use septet_ledger::{
+    Version,
+    handover::{Order, Report},
+};
+use septet_server::{Exposed, Grace, NoUpdates, Options, View};
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// The secrets may lie on a small disk of their own.
+const SECRETS_BYTES: u64 = 256 << 10;
+
+/// Fails unless the disks of the data and of the secrets have room for a copy of so many `bytes`.
+pub fn check_room([data, secrets]: &[PathBuf; 2], bytes: u64) -> Result<()> {
+    Room::of(data.clone()).check(bytes)?;
+    anyhow::ensure!(
+        Room::of(secrets.clone()).free_bytes() >= SECRETS_BYTES,
+        "{} is full",
+        secrets.display()
+    );
+    Ok(())
+}
+
+fn disks(setup: &Setup) -> [PathBuf; 2] {
+    [setup.data_dir.clone(), setup.secrets_dir.clone()]
+}
+
+fn image_bytes(version: &Version) -> u64 {
+    store::image_bytes([&version.state().zone, &version.state().books])
+}
+
+fn file_bytes(folder: &FolderOnDisk) -> u64 {
+    let files = ["images", "steps"].into_iter().flat_map(|name| folder.open_files(name));
+    files.map(|(_, file)| file.size()).fold(0, u64::saturating_add)
+}
+
+/// The version that a new incarnation would inherit, if it could not store it.
+pub fn version_without_room(setup: &Setup) -> Result<Option<Arc<Version>>> {
+    let sources: Vec<_> = setup.sources.iter().cloned().map(FolderOnDisk).collect();
+    let own = FolderOnDisk(setup.data_dir.join(setup.incarnation.to_string()));
+    let most_bytes = sources.iter().map(file_bytes).max().unwrap_or(0);
+    if !setup.is_new || file_bytes(&own) > 0 || check_room(&disks(setup), most_bytes).is_ok() {
+        return Ok(None);
+    }
+    let load =
+        store::foreign_version::<<runtime::Context as Storage>::Blob>(&sources, &setup.cluster);
+    let version = futures::executor::block_on(load)?;
+    Ok(version
+        .filter(|it| it.seal().claim.whole && check_room(&disks(setup), image_bytes(it)).is_err()))
+}
+
+/// Answers from `version` until it is retired, or until the disk has room.
+pub fn run(setup: Setup, version: &Version) -> Result<()> {
+    let (disks, bytes, exposed) = (disks(&setup), image_bytes(version), Exposed::default());
+    exposed.publish(View {
+        fallback: served(&setup.cluster, version).filter(|_| !setup.policy.refuse_stale),
+        newest_seal_s: Some(version.seal().claim.time_s()),
+        cut_off: true,
+        ..View::default()
+    });
+    if let Err(error) = check_room(&disks, bytes) {
+        tracing::warn!("{error:#}; until there is room, this incarnation only stands in");
+    }
+    [Report::Loaded, Report::NoRoom].into_iter().for_each(warden::report);
+    let mut settings = setup.dns_settings;
+    settings.nsid.get_or_insert_with(|| format!("site-{}", setup.site));
+    let (mut orders, mut doors, mut server) = (warden::orders(), Some((setup.dns, settings)), None);
+    client_threads().context("cannot start the threads for clients")?.block_on(async {
+        while check_room(&disks, bytes).is_err() {
+            let order = select! {
+                order = orders.recv() => order.unwrap_or(Order::Retire),
+                _ = tokio::time::sleep(PROBE_INTERVAL) => continue,
+            };
+            if let Some((dns, settings)) = doors.take_if(|_| matches!(order, Order::Serve)) {
+                let options = Options { settings, ..Options::default() };
+                let updates =
+                    Arc::new(NoUpdates("this site's disk is full, and it takes no updates"));
+                server = Some(septet_server::serve_with(options, dns, exposed.clone(), updates)?);
+            } else if matches!(order, Order::Retire) {
+                if let Some(server) = server {
+                    server.stop(Grace { updates: UPDATE_GRACE, queries: UPDATE_GRACE }).await;
+                }
+                std::process::exit(0);
+            }
+        }
+        bail!("the disk was too small, and has room again")
+    })
+}

@@ -1,0 +1,138 @@
+//! A replica that is broken into takes what its warden and its successor need. The test acts for it.
+
+use crate::harness::{Machine, Ports, Running, descendants, dig, parent, signal, wait_for};
+use nix::sys::signal::Signal;
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    thread,
+};
+
+/// A cluster whose site 1 lies on a small disk, in a mount namespace that ends with the cluster.
+struct SmallDisk {
+    up: Running,
+    machine: Machine,
+    ports: Ports,
+}
+
+impl SmallDisk {
+    fn start(megabytes: u32) -> Self {
+        let (ports, machine) = (Ports::claim(), Machine::new());
+        let options = format!("--dir c --sites 4 --port {} --refresh off", ports.base);
+        machine.up(&options).stop(Signal::SIGTERM);
+        let script = format!(
+            "cp -a c/site-1 old; mount -t tmpfs -o size={megabytes}m,nr_inodes=2000 none c/site-1
+            cp -a old/. c/site-1; exec \"$@\""
+        );
+        machine.write("mount.sh", &script);
+        let wrappers = "unshare --map-root-user --mount sh -e mount.sh";
+        let up = machine.spawn_under(wrappers, &format!("up {options}"));
+        wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
+        Self { up, machine, ports }
+    }
+
+    fn path(&self, name: &str) -> String {
+        format!("/proc/{}/cwd/c/site-1/{name}", self.up.pid())
+    }
+
+    fn replica(&self) -> i32 {
+        self.machine.pid_in(&self.path("replica.pid")).unwrap()
+    }
+
+    /// Takes every byte and every inode, with files whose names begin with `prefix`.
+    fn fill(&self, prefix: &str) {
+        let filler = |number: u32| File::create(self.path(&format!("{prefix}-{number}")));
+        let no_bytes = io::copy(&mut io::repeat(1), &mut filler(0).unwrap()).unwrap_err();
+        let no_inodes = (1..).find_map(|number| filler(number).err()).unwrap();
+        assert_eq!([no_bytes.kind(), no_inodes.kind()], [io::ErrorKind::StorageFull; 2]);
+    }
+
+    fn recover(&self) -> Running {
+        let pid = self.up.pid();
+        let inside = format!("nsenter -t {pid} --user --mount --wd --preserve-credentials");
+        self.machine.spawn_under(&inside, "site recover 1 --dir c")
+    }
+}
+
+/// The process of incarnation 1 under this `warden`.
+fn first_incarnation(warden: i32) -> Option<i32> {
+    let arguments = |pid: &i32| fs::read_to_string(format!("/proc/{pid}/cmdline"));
+    let is_first = |pid: &i32| arguments(pid).is_ok_and(|it| it.contains("--incarnation\x001\0"));
+    descendants(warden).into_iter().find(is_first)
+}
+
+#[test]
+fn a_replica_that_takes_every_byte_and_inode_and_hangs_is_replaced_all_the_same() {
+    let site = SmallDisk::start(160);
+    let hostile = site.replica();
+    signal(hostile, Signal::SIGSTOP);
+    site.fill("data/1/filler");
+    assert!(site.recover().wait().success());
+    assert!(site.up.stderr().contains("incarnation 1 is restarted"));
+    assert!(parent(hostile).is_none() && !fs::exists(site.path("data/1")).unwrap());
+}
+
+/// It may have left files that break into each later process of its incarnation.
+#[test]
+fn a_replica_that_fills_the_disk_again_after_each_restart_is_replaced_all_the_same() {
+    let site = SmallDisk::start(160);
+    let warden = parent(site.replica()).unwrap();
+    site.fill("data/1/filler");
+    let mut filler = File::options().append(true).open(site.path("data/1/filler-0")).unwrap();
+    thread::scope(|scope| {
+        let recovery = scope.spawn(|| site.recover().wait());
+        while !recovery.is_finished() {
+            let hostile = first_incarnation(warden);
+            while hostile.and_then(parent).is_some() && !recovery.is_finished() {
+                let _full = filler.write_all(&[1; 1 << 20]);
+            }
+        }
+        assert!(recovery.join().unwrap().success());
+    });
+}
+
+/// The disk is too small for a reserve, and the files that fill it are not the replica's.
+#[test]
+fn a_site_whose_disk_stays_full_answers_while_its_replica_is_restarted() {
+    let site = SmallDisk::start(60);
+    let (first, port) = (site.replica(), site.ports.base + 1);
+    let warden = parent(first).unwrap();
+    site.fill("filler");
+    let mut recovery = site.recover();
+    let mut answers_in_between = 0;
+    wait_for("the restarted replica to serve", || {
+        let reply = dig("127.0.0.1", port, "quill. DNSKEY +dnssec");
+        assert!(!reply.contains("SERVFAIL"), "{reply}");
+        let replica = first_incarnation(warden);
+        answers_in_between += usize::from(replica.is_none() && reply.contains("RRSIG"));
+        replica.filter(|pid| *pid != first)?;
+        let status =
+            format!("curl -s -m 1 http://127.0.0.1:{}/status || true", site.ports.base + 81);
+        site.machine.shell(&status).contains("disk").then_some(())
+    });
+    assert!(answers_in_between > 0);
+    (0..200).for_each(|number| fs::remove_file(site.path(&format!("filler-{number}"))).unwrap());
+    assert!(recovery.wait().success());
+}
+
+#[test]
+fn a_replica_has_bounds_on_its_memory_threads_files_and_log() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let _up = machine.up(&format!("--dir c --sites 4 --port {}", ports.base));
+    let replica = machine.pid_in("c/site-1/replica.pid").unwrap();
+    let about = |pid: i32, name: &str| machine.read(&format!("/proc/{pid}/{name}"));
+    let hard_limit = |pid, name: &str| {
+        let limits = about(pid, "limits");
+        let line = limits.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse().unwrap_or(u64::MAX)
+    };
+    for name in ["Max address space", "Max processes"] {
+        assert!(hard_limit(replica, name) < hard_limit(parent(replica).unwrap(), name), "{name}");
+    }
+    assert!(hard_limit(replica, "Max open files") <= 10_000);
+    assert_eq!(about(replica, "oom_score_adj").trim(), "1000");
+
+    let mut log = File::options().write(true).open(format!("/proc/{replica}/fd/2")).unwrap();
+    (0..6000).for_each(|_| writeln!(log, "{}", "x".repeat(4000)).unwrap());
+    assert!(machine.read("c/site-1/site.log").contains("the warden has started"));
+}

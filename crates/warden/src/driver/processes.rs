@@ -1,0 +1,132 @@
+//! Starts the processes that the machine asks for, and tells it of those that end.
+
+use super::{Message, Warden, child::Child};
+use crate::{
+    files,
+    machine::{Event, Exit},
+};
+use anyhow::{Result, ensure};
+use septet_ledger::{Problem, ProblemKind};
+use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
+use tracing::{info, warn};
+
+impl Warden {
+    pub(super) fn spawn(
+        &mut self,
+        number: u64,
+        is_new: bool,
+        is_cold: bool,
+        serve: bool,
+    ) -> Result<(), (Exit, anyhow::Error)> {
+        let secrets = self.folder.secrets_of(number);
+        if is_new {
+            match self.make_folders(number, is_cold) {
+                // It can answer queries without them.
+                Err(error) if is_lack_of_room(&error) => warn!("{error:#}"),
+                made => made.map_err(|error| (Exit::Failed, error))?,
+            }
+        } else if secrets.try_exists().is_ok_and(|exists| !exists) {
+            let lost = anyhow::anyhow!("its identity is lost: {} is missing", secrets.display());
+            return Err((Exit::Unfit, lost));
+        }
+        self.spawn_process(number, is_new, is_cold, serve).map_err(|error| (Exit::Failed, error))
+    }
+
+    /// A later warden takes any folder under `secrets/` for a recovery that it must finish.
+    fn make_folders(&mut self, number: u64, is_cold: bool) -> Result<()> {
+        ensure!(!self.cleaner.is_removing(number), "its folders are still being removed");
+        if !self.folder.secrets_of(number).exists() {
+            files::create_private_dir(&self.folder.secrets_of(number))?;
+            info!(incarnation = number, cold = is_cold, "recovery: candidate");
+        }
+        self.cleaner.hurry();
+        files::create_private_dir(&self.folder.data_of(number))?;
+        info!(incarnation = number, "recovery: prepared");
+        self.releases.reload(&self.folder, Some(self.machine.active()));
+        Ok(())
+    }
+
+    fn spawn_process(
+        &mut self,
+        number: u64,
+        is_new: bool,
+        is_cold: bool,
+        serve: bool,
+    ) -> Result<()> {
+        self.open_sockets()?;
+        let release = self.releases.of(number);
+        let mut command = release.binary.command();
+        command.arg("replica").arg("--dir").arg(self.folder.path());
+        command.arg("--incarnation").arg(number.to_string()).args(is_new.then_some("--new"));
+        let is_source =
+            |other: &u64| !is_cold && *other != number && !self.cleaner.is_removing(*other);
+        for source in self.folder.data_numbers()?.into_iter().rev().filter(is_source) {
+            command.arg("--source").arg(self.folder.data_of(source));
+        }
+        command.args(&self.options.replica_args);
+        // The C library would reserve 64 MB for each thread, against the limit on address space.
+        command.env("MALLOC_ARENA_MAX", "1");
+        let (udp, connections) = self.sockets.pass_to(&mut command, number, serve)?;
+        let (messages, handout) = (self.messages.clone(), self.releases.handout(&release));
+        let on_report =
+            move |pid, report| drop(messages.send(Message::Report(pid, Box::new(report))));
+        let spawned =
+            Child::spawn(command, number, &handout, release.clone(), &self.log, on_report);
+        let mut child =
+            spawned.inspect_err(|error| self.reject(&release, &format!("{error:#}")))?;
+        (child.udp, child.connections) = (udp, Some(connections));
+        let pid = child.pid();
+        self.children.insert(number, child);
+        if number != self.machine.active() {
+            self.folder.set_pid(&self.folder.candidate_pid_file(), pid);
+            info!(incarnation = number, process = pid, "recovery: started");
+        }
+        if serve {
+            self.serve(number);
+        }
+        Ok(())
+    }
+
+    /// Tells the machine of each process that has ended unasked.
+    pub(super) fn reap(&mut self) {
+        let hangs = |child: &&mut Child| child.is_mute() && self.releases.is_trial(&child.release);
+        if let Some(child) = self.children.values_mut().find(hangs) {
+            child.kill();
+            let release = child.release.clone();
+            self.reject(&release, "it did not start in time");
+        }
+        let dead: Vec<_> = self.children.extract_if(.., |_, child| child.is_dead()).collect();
+        for (number, child) in dead {
+            self.folder.remove_pid(child.pid());
+            let (release, ending) = (child.release.clone(), child.end());
+            if ending.lacks_room {
+                let text = format!("incarnation {number} has no room: {ending}");
+                self.no_room = Some(Problem { kind: ProblemKind::DiskFull, text });
+            } else if ending.exit != Exit::Killed || release.was_killed.swap(true, Relaxed) {
+                // One kill may be an operator's. A second is more likely the kernel's, for lack of memory.
+                self.reject(&release, &ending.to_string());
+            }
+            self.note_exit(number, ending.exit, &ending.to_string());
+        }
+        self.step(Event::Elapsed(Duration::ZERO));
+    }
+
+    pub(super) fn note_exit(&mut self, number: u64, exit: Exit, what: &str) {
+        let (site, is_active) = (self.releases.site(), number == self.machine.active());
+        let stays_down = is_active && exit != Exit::Unfit && !self.options.restart;
+        let fate = stays_down.then(|| format!("; it stays down until `septet site start {site}`"));
+        warn!("site {site}, incarnation {number}: {what}{}", fate.unwrap_or_default());
+        if is_active && exit == Exit::Unfit {
+            let text = format!("incarnation {number} cannot run: {what}");
+            self.unfit = Some((number, Problem { kind: ProblemKind::Unfit, text }));
+        }
+        if exit == Exit::Failed && self.machine.stage().is_some() {
+            self.events.push_back(Event::CannotStart(self.cannot_restart()));
+        }
+        self.events.push_back(Event::Exited(number, exit));
+    }
+}
+
+fn is_lack_of_room(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::StorageFull)
+}

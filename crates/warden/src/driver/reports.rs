@@ -1,0 +1,118 @@
+//! What the warden does with its replicas' reports, and what it tells them for their status.
+
+use super::{PROGRESS_INTERVAL, Warden, unix_ms};
+use crate::{
+    SiteKey,
+    machine::{self, Event, Reason, Stage},
+};
+use septet_ledger::{
+    Problem, ProblemKind,
+    handover::{Order, Report},
+};
+use std::time::Instant;
+use tracing::{info, warn};
+
+impl Warden {
+    pub(super) fn on_report(&mut self, pid: u32, report: Report) {
+        let sender = self.children.iter_mut().find(|(_, child)| child.pid() == pid);
+        let Some((&number, child)) = sender else { return };
+        let decisive = machine::Report::of(&report);
+        child.has_reported = true;
+        match report {
+            Report::Fetching(done) => child.fetched = Some(done.clamp(0.0, 1.0)),
+            Report::Loaded => child.is_loaded = true,
+            Report::Ready(keys) => child.keys = Some(keys),
+            // A site that has lost its secrets no longer knows which tickets it signed.
+            Report::Ticketed(member) if self.unfit.is_none() => {
+                self.tickets.on_logged(&member, self.machine.active())
+            }
+            Report::Established => {
+                self.releases.approve(&self.folder, &child.release, self.sockets.settings());
+                self.unfit = None;
+                self.no_room.take_if(|_| self.machine.stage().is_none());
+            }
+            Report::Chartered(charter) => self.releases.learn_zone_key(&self.folder, &charter),
+            Report::Moved(proof) => {
+                let learned = self.releases.learn_cards(&self.folder, &proof);
+                learned.unwrap_or_else(|error| warn!("{error:#}"));
+            }
+            // Rule: no replica can put off its replacement, so this only brings a turn forward.
+            Report::Sealed if self.first_seal_ms.is_none() => {
+                self.folder.set_first_seal_ms(*self.first_seal_ms.insert(unix_ms()));
+                self.turn_at = self.turn_at.min(self.next_turn());
+            }
+            Report::NoRoom if number != self.machine.active() => {
+                let text =
+                    format!("incarnation {number} has no room: the disk is too small or full");
+                self.no_room = Some(Problem { kind: ProblemKind::DiskFull, text });
+                self.step(Event::CannotStart(self.cannot_restart()));
+            }
+            Report::Replaced => self.on_replaced(),
+            // There is nothing to recover before the zone has been signed.
+            Report::TooEarly if self.first_seal_ms.is_none() && number != self.machine.active() => {
+                self.step(Event::CallOff(Reason::Turn));
+            }
+            _ => {}
+        }
+        decisive.into_iter().for_each(|report| self.step(Event::Report(number, report)));
+    }
+
+    /// The site key is read anew each time, so that a damaged file can be restored at any moment.
+    pub(super) fn sign_ticket(&mut self, number: u64) {
+        let Some(child) = self.children.get_mut(&number) else { return };
+        let Some(keys) = child.keys.take() else { return };
+        let (cluster, site) = (self.releases.cluster().id, self.releases.site());
+        if keys.member.incarnation != number || !keys.is_valid(&cluster, site) {
+            warn!("incarnation {number} has asked for a ticket with invalid keys, and is ended");
+            return child.kill();
+        }
+        self.tickets.on_signed(&keys.member, self.machine.active());
+        let sign = |key: SiteKey| Order::Ticket(key.sign_ticket(&cluster, site, keys));
+        if let Some(ticket) = self.releases.site_key(&self.folder).map(sign) {
+            info!(incarnation = number, "recovery: ticket signed");
+            child.order(&ticket);
+        }
+    }
+
+    fn problems(&self) -> Vec<Problem> {
+        let overdue = self.machine.is_overdue().then(|| Problem {
+            kind: ProblemKind::RecoveryOverdue,
+            text: format!("incarnation {} should have been replaced by now", self.machine.active()),
+        });
+        let of_files =
+            self.releases.problems().chain(self.cleaner.problem()).chain(self.no_room.clone());
+        let unfit = self.unfit.clone().filter(|(number, _)| *number == self.machine.active());
+        let unfit = unfit.map(|(_, problem)| problem);
+        of_files.chain(unfit).chain(overdue).chain(self.tickets.problem()).collect()
+    }
+
+    /// What the recovery is doing, and which fraction of that is done.
+    fn progress(&self) -> Option<(String, Option<f64>)> {
+        let fetched = |number| self.children.get(&number).filter(|it| !it.is_loaded)?.fetched;
+        Some(match self.machine.stage()? {
+            Stage::Pausing => ("another candidate is about to begin: see site.log".into(), None),
+            Stage::CatchingUp(number) => match fetched(number) {
+                Some(done) => (format!("incarnation {number} fetches the zone"), Some(done)),
+                None => (format!("incarnation {number} is catching up"), None),
+            },
+            Stage::Ticketed(number) => (
+                format!("incarnation {number} has a ticket, and waits for a quorum of sites"),
+                None,
+            ),
+        })
+    }
+
+    pub(super) fn show_progress(&mut self) {
+        let (progress, problems) = (self.progress(), self.problems());
+        if self.shown_at.elapsed() >= PROGRESS_INTERVAL {
+            self.shown_at = Instant::now();
+            let last_step = || ("the old incarnation is being removed".into(), None);
+            let (text, done) = progress.clone().unwrap_or_else(last_step);
+            self.calls.retain_mut(|(_, call)| call.show(&text, done));
+        }
+        let recovery = progress.map(|(text, done)| {
+            text + &done.map(|done| format!(", {:.0}%", 100.0 * done)).unwrap_or_default()
+        });
+        self.children.values_mut().for_each(|child| child.tell(&recovery, &problems));
+    }
+}

@@ -1,0 +1,74 @@
+//! Keeps the active replica down for a while, so that it cannot starve its successor.
+//!
+//! The two share memory, threads, the disk and more. A restart frees what a hostile replica has
+//! taken, but the new process reads the files of the old, and may take it all again at once. So if
+//! candidates keep failing or find no room, the active replica stays down until one has taken over.
+//!
+//! The cause may be an innocent one, and the site's vote may be needed. So a suspension is short,
+//! and there is at most one until the recovery is next overdue.
+
+use super::{
+    Machine,
+    recovery::{HANDOVER_TIMEOUT_IF_STOPPED, Recovery, SUSPICIOUS_FAILURES},
+};
+use std::time::Duration;
+
+/// A suspended replica waits for a candidate to load for one part in so many of a refresh period.
+const LOADING_RATIO: u32 = 4;
+
+impl Machine {
+    /// Whether the active replica is kept down for its successor's sake.
+    pub fn is_suspended(&self) -> bool {
+        self.recovery.and_then(|it| it.suspension).is_some_and(|left| !left.is_zero())
+    }
+
+    pub(super) fn is_starved(&self) -> bool {
+        let keep_failing = self.recovery.is_some_and(|it| it.failures >= SUSPICIOUS_FAILURES);
+        match self.candidate.filter(|new| new.replica.is_loaded()) {
+            Some(new) => new.lacks_room,
+            None => keep_failing,
+        }
+    }
+
+    pub(super) fn on_no_room(&mut self) {
+        self.candidate.iter_mut().for_each(|new| new.lacks_room = true);
+        if self.is_starved() {
+            self.suspend_active_once();
+        }
+    }
+
+    pub(super) fn suspend_active_once(&mut self) {
+        let is_loaded = self.candidate.is_some_and(|new| new.replica.is_loaded());
+        let time = if is_loaded { HANDOVER_TIMEOUT_IF_STOPPED } else { self.time_to_load() };
+        let is_due = |it: &&mut Recovery| it.suspension.is_none() && !self.cannot_start;
+        let Some(recovery) = self.recovery.as_mut().filter(is_due) else { return };
+        (recovery.suspension, recovery.next_candidate_in) = (Some(time), Duration::ZERO);
+        self.end_active();
+        self.active.stay_down();
+    }
+
+    pub(super) fn time_to_load(&self) -> Duration {
+        self.overdue_after(0) / LOADING_RATIO
+    }
+
+    /// A suspension that is under way ends after `time` from now.
+    pub(super) fn limit_suspension(&mut self, time: Duration) {
+        if self.is_suspended() {
+            self.recovery.iter_mut().for_each(|recovery| recovery.suspension = Some(time));
+        }
+    }
+
+    pub(super) fn end_suspension(&mut self) {
+        if self.is_suspended() {
+            self.limit_suspension(Duration::ZERO);
+            self.active.revive();
+        }
+    }
+
+    pub(super) fn elapse_in_suspension(&mut self, time: Duration) {
+        match self.recovery.and_then(|it| it.suspension) {
+            Some(left) if left > time => self.limit_suspension(left - time),
+            _ => self.end_suspension(),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Bounds what one replica can take of the machine, so that its warden goes on working.
+//!
+//! These are the resource limits of getrlimit(2), which any user can set. The seccomp filter keeps
+//! the replica from changing them. They leave room for a successor as a rule, but cannot promise
+//! it: that is the job of the warden's suspension of the old replica.
+
+use crate::Config;
+use anyhow::{Context, Result};
+use nix::{
+    sys::{
+        resource::{Resource, getrlimit, setrlimit},
+        sysinfo::sysinfo,
+    },
+    unistd::{getppid, getuid},
+};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+/// Over twice the connections that a replica accepts. As many again can be in flight between its
+/// sockets, and both together are fewer than the 28,232 ports that the kernel hands out.
+const MAX_OPEN_FILES: u64 = 10_000;
+/// The allocator and the threads' stacks reserve about so much address space that they never use.
+const UNUSED_BYTES: u64 = 3 << 29;
+
+/// Limits this whole process for good.
+pub fn limit_resources(config: &Config) -> Result<()> {
+    // When memory runs out, the kernel is to kill a replica and never the warden.
+    let _no_proc = fs::write("/proc/self/oom_score_adj", "1000");
+    let limits = [
+        (Resource::RLIMIT_AS, memory_bytes(config)?.saturating_add(UNUSED_BYTES)),
+        (Resource::RLIMIT_NPROC, threads_of_user()?),
+        (Resource::RLIMIT_NOFILE, MAX_OPEN_FILES),
+    ];
+    limits.into_iter().try_for_each(|(resource, most)| {
+        let (soft, _) = getrlimit(resource)?;
+        setrlimit(resource, most.min(soft), most.min(soft))
+            .with_context(|| format!("cannot lower {resource:?}"))
+    })
+}
+
+/// What an operator should know, if the kernel would not enforce one of the limits.
+pub fn gap() -> Option<&'static str> {
+    getuid()
+        .is_root()
+        .then_some("a replica can take all threads: run the site as a user other than root")
+}
+
+/// Recoveries need memory for two replicas, so they fail and raise alerts long before a growing
+/// zone reaches the default.
+fn memory_bytes(config: &Config) -> Result<u64> {
+    let machine = of_cgroup("memory.max").min(sysinfo()?.ram_total());
+    let default = if config.stop_first { machine } else { machine / 4 * 3 };
+    Ok(config.memory_mb.map_or(default, |mb| u64::from(mb.get()) * 1_000_000))
+}
+
+/// The kernel compares this limit with the threads of the whole user. A replica may add a quarter
+/// of what the site can have, and whatever its siblings hold, a quarter is left for the warden.
+fn threads_of_user() -> Result<u64> {
+    let (mut siblings, mut others) = (0, 0);
+    for process in fs::read_dir("/proc").into_iter().flatten().flatten() {
+        let status = fs::read_to_string(process.path().join("status")).unwrap_or_default();
+        let field = |name: &str| -> Option<u64> {
+            let rest = status.lines().find_map(|line| line.strip_prefix(name))?;
+            rest.split_whitespace().next()?.parse().ok()
+        };
+        if field("Uid:") == Some(getuid().as_raw().into()) {
+            let is_sibling = field("PPid:") == getppid().as_raw().try_into().ok();
+            *if is_sibling { &mut siblings } else { &mut others } += field("Threads:").unwrap_or(0);
+        }
+    }
+    let of_kernel =
+        ["pid_max", "threads-max"].map(|name| number_in(&Path::new("/proc/sys/kernel").join(name)));
+    let of_user = getrlimit(Resource::RLIMIT_NPROC)?.0.saturating_sub(others);
+    let quarter = of_kernel.into_iter().fold(of_user.min(of_cgroup("pids.max")), u64::min) / 4;
+    Ok(others + (siblings + quarter).min(3 * quarter))
+}
+
+/// The least limit in the files with this `name` of the process's cgroup (version 2) and its parents.
+fn of_cgroup(name: &str) -> u64 {
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let own = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or_default();
+    let folder = PathBuf::from(format!("/sys/fs/cgroup{own}"));
+    folder.ancestors().map(|folder| number_in(&folder.join(name))).fold(u64::MAX, u64::min)
+}
+
+/// A file that is missing, or says `max`, sets no limit.
+fn number_in(file: &Path) -> u64 {
+    fs::read_to_string(file).ok().and_then(|text| text.trim().parse().ok()).unwrap_or(u64::MAX)
+}
