@@ -26,7 +26,7 @@ use septet_ledger::{
     Executed, Finalized, Ledger, Period, Roster, State, Step, Unsealed, Unsound, Version,
     update::Verified,
 };
-use septet_zone::trie::Key;
+use septet_zone::Fact;
 use std::{cell::Cell, collections::VecDeque, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 
@@ -273,7 +273,7 @@ impl<E: Runtime> Pipeline<E> {
     }
 
     /// Gives up the work that `sealed` makes needless.
-    fn skip_to(&mut self, sealed: &State, touched: impl FnOnce() -> Option<Vec<Key>>) {
+    fn skip_to(&mut self, sealed: &State, touched: impl FnOnce() -> Option<Vec<Fact>>) {
         let height = sealed.height();
         self.signing.retain(|waiting| waiting.executed.height() > height);
         self.sealing.retain(|waiting| waiting.0.state.height() > height);

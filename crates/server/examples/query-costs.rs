@@ -16,7 +16,7 @@ use septet_server::{
 use septet_zone::answer::{Query, Reply, TCP_REPLY_BYTES, Transport};
 use septet_zone::proof::{Ask, Body, Evidence, Verifier, Wants};
 use septet_zone::testing::LocalSigner;
-use septet_zone::{Name, Snapshot, Validity, nsec3};
+use septet_zone::{Fact, Name, Snapshot, Validity, nsec3};
 
 const DELEGATIONS: usize = 1_000_000;
 const FENCED_LEAVES: u32 = 5000;
@@ -25,7 +25,8 @@ const ROUNDS: usize = 40;
 
 fn main() {
     let level = View { wait_limit: Duration::from_secs(1), ..View::settled(version()) };
-    let keys: Vec<_> = (0..FENCED_LEAVES).map(|i| nsec3::hash(&i.to_be_bytes())).collect();
+    let keys: Vec<_> =
+        (0..FENCED_LEAVES).map(|i| Fact::Records(nsec3::hash(&i.to_be_bytes()))).collect();
     let fenced = View { fences: Fences::of(&keys), fenced: 2, ..level.clone() };
     match &std::env::args().skip(1).collect::<Vec<_>>()[..] {
         [] => time_steps(&level, &fenced),

@@ -1,32 +1,32 @@
-//! The leaves that are about to change.
+//! The facts that are about to change.
 
 use std::sync::Arc;
 
-use septet_zone::trie::Key;
+use septet_zone::{Fact, trie::Key};
 
 /// One lookup in this many gets past the filter in vain.
 const FILTER_BITS_PER_KEY: usize = 32;
 
-/// A set of leaves, made for lookups that miss. It is cheap to clone, and empty by default.
+/// A set of facts, made for lookups that miss. It is cheap to clone, and empty by default.
 #[derive(Clone, Debug, Default)]
 pub struct Fences {
     everything: bool,
     /// A bit for each value of a key's first bytes. Whoever grinds names only gets as far as the
     /// binary search. The length is a power of two.
     filter: Arc<[u64]>,
-    sorted: Arc<[Key]>,
+    sorted: Arc<[Fact]>,
 }
 
 impl Fences {
-    /// Fences around these leaves, given in any order.
-    pub fn of<'a>(keys: impl IntoIterator<Item = &'a Key>) -> Fences {
-        let mut sorted: Vec<Key> = keys.into_iter().copied().collect();
+    /// Fences around these facts, given in any order.
+    pub fn of<'a>(facts: impl IntoIterator<Item = &'a Fact>) -> Fences {
+        let mut sorted: Vec<Fact> = facts.into_iter().copied().collect();
         sorted.sort_unstable();
         sorted.dedup();
         let mut filter =
             vec![0; (sorted.len() * FILTER_BITS_PER_KEY).div_ceil(64).next_power_of_two()];
-        for key in &sorted {
-            let (word, bit) = place(key, filter.len());
+        for fact in &sorted {
+            let (word, bit) = place(fact.key(), filter.len());
             filter[word] |= bit;
         }
         Fences { everything: false, filter: filter.into(), sorted: sorted.into() }
@@ -37,14 +37,14 @@ impl Fences {
         Fences { everything: true, ..Fences::default() }
     }
 
-    /// Whether this leaf is fenced.
+    /// Whether this fact is fenced.
     #[inline]
-    pub fn contains(&self, key: &Key) -> bool {
+    pub fn contains(&self, fact: &Fact) -> bool {
         if self.sorted.is_empty() {
             return self.everything;
         }
-        let (word, bit) = place(key, self.filter.len());
-        self.filter[word] & bit != 0 && self.sorted.binary_search(key).is_ok()
+        let (word, bit) = place(fact.key(), self.filter.len());
+        self.filter[word] & bit != 0 && self.sorted.binary_search(fact).is_ok()
     }
 }
 

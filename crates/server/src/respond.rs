@@ -14,10 +14,10 @@ use std::time::Duration;
 
 use domain::base::Header;
 use domain::base::iana::{ExtendedErrorCode, OptRcode};
-use septet_zone::Snapshot;
 use septet_zone::answer::{Kind, Leaves, Query, Reply, Shows, TCP_REPLY_BYTES, Transport};
 use septet_zone::proof::{Body, Reading, Wants, Witness};
 use septet_zone::trie::Key;
+use septet_zone::{Fact, Snapshot};
 
 use crate::{Fences, Served, Verdict, View};
 
@@ -261,7 +261,8 @@ impl<'a> Out<'a> {
                 self.fail(OptRcode::SERVFAIL, Some(reason))
             }
         };
-        let read_fenced = fences.is_some_and(|set| reading.keys().any(|key| set.contains(key)));
+        let read_fenced =
+            fences.is_some_and(|set| reading.facts().iter().any(|it| set.contains(it)));
         Answer { length, read_fenced, shows: reading.shows() }
     }
 
@@ -304,22 +305,32 @@ fn encode(reading: &Reading, from: &Served, wants: Wants) -> Option<Vec<u8>> {
     Some(body.encode()).filter(|bytes| bytes.len() <= ROOM_BYTES)
 }
 
-/// A snapshot's leaves, noting whether a fenced one is read. A new name changes the link of the
-/// leaf that denied it, so a denial needs no rule of its own.
+/// A snapshot's leaves, noting whether the answer depends on a fenced fact.
 struct Watched<'a> {
     snapshot: &'a Snapshot,
     fences: Option<&'a Fences>,
     read_fenced: Cell<bool>,
 }
 
+impl Watched<'_> {
+    #[inline]
+    fn note(&self, fact: Fact) {
+        if self.fences.is_some_and(|fences| fences.contains(&fact)) {
+            self.read_fenced.set(true);
+        }
+    }
+}
+
 impl Leaves for Watched<'_> {
     #[inline]
     fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
-        let (key, value) = self.snapshot.at_or_covering(hash)?;
-        if self.fences.is_some_and(|fences| fences.contains(key)) {
-            self.read_fenced.set(true);
-        }
-        Some((key, value))
+        self.note(Fact::Records(*hash));
+        self.snapshot.at_or_covering(hash)
+    }
+
+    #[inline]
+    fn note_nsec3(&self, hash: &Key) {
+        self.note(Fact::Nsec3(*hash));
     }
 }
 

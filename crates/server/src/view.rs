@@ -53,7 +53,7 @@ pub struct View {
     /// The [time](septet_zone::Claim::time_s) of the newest seal that the replica has seen. No
     /// signature is sent that has expired by then.
     pub newest_seal_s: Option<u32>,
-    /// The leaves changed by the versions above `exposed`, up to `fenced`.
+    /// The facts changed by the versions above `exposed`, up to `fenced`.
     pub fences: Fences,
     /// The height of the newest fenced version.
     pub fenced: u64,

@@ -10,6 +10,7 @@
 pub mod answer;
 pub mod draft;
 mod export;
+mod fact;
 pub mod import;
 pub mod key;
 pub mod leaf;
@@ -25,6 +26,7 @@ pub mod trie;
 pub use answer::Snapshot;
 pub use draft::{Delegation, Draft, Place, Unsigned, touched};
 pub use export::{export, rdata_text};
+pub use fact::Fact;
 pub use import::{ImportError, Imported, import};
 pub use key::{Validity, ZoneKey};
 pub use leaf::{Leaf, Node, Owner, Record};

@@ -89,7 +89,7 @@ fn a_step_cannot_hide_a_change_that_was_undone() {
         seal: deleted.seal.clone(),
     };
     let touched = |step: &Step| septet_zone::touched(&before.state().zone, &step.zone).len();
-    assert_eq!((touched(added), touched(&merged)), (2, 0));
+    assert_eq!((touched(added), touched(&merged)), (3, 0));
     assert_eq!(before.state().follow(&log.cluster, &merged).err(), Some(Unsound::Leap));
 }
 

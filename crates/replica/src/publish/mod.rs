@@ -24,7 +24,7 @@ use leases::{Fence, Leases, Message, Run};
 use seal_age::SealAge;
 use septet_ledger::{Block, Version};
 use septet_server::{Exposed, Fences, Served, View};
-use septet_zone::trie::{Hash, Key};
+use septet_zone::{Fact, trie::Hash};
 use stall::Stall;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -48,7 +48,7 @@ pub struct Policy {
 pub type Uptime = Arc<dyn Fn() -> Duration + Send + Sync>;
 
 /// The leaves that a version changes, or nothing if it may change any.
-type Touched = Option<Vec<Key>>;
+type Touched = Option<Vec<Fact>>;
 
 /// What the other stages have to tell this one.
 #[derive(Default)]

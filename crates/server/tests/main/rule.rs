@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use septet_server::{Fences, Response, View, Wait};
 use septet_zone::answer::Transport;
 use septet_zone::proof::Wants;
+use septet_zone::{Fact, Name, nsec3};
 
 use crate::fixture::id_and_rcode;
 use crate::views::*;
@@ -78,6 +79,31 @@ fn only_what_a_fenced_version_changes_waits() {
         }
     }
     assert!(at_once(&View { fences: Fences::everything(), ..behind }, &still(1)).is_none());
+}
+
+/// A registrar can change the NSEC3 record of any name, by registering one that hashes just after it.
+#[test]
+fn a_new_next_hash_holds_up_only_the_answers_that_depend_on_it() {
+    let version = version(1);
+    let leaf_at = |name: &str| {
+        let (trie, hash) =
+            (version.snapshot.trie(), nsec3::hash(name.parse::<Name>().unwrap().as_slice()));
+        *trie.at_or_before(&hash).or(trie.last()).unwrap().0
+    };
+    let waits = |relinked: &str, name: &str, dnssec_ok: bool| {
+        let view = View { fences: Fences::of(&[Fact::Nsec3(leaf_at(relinked))]), ..between(1, 2) };
+        let mut plain = query(1, name, Rtype::A);
+        *plain.iter_mut().nth_back(3).unwrap() = u8::from(dnssec_ok) << 7;
+        let waits = whole(&view, &plain).is_none();
+        assert_eq!(whole(&view, &asking(Wants::Digest, 0, &plain)).is_none(), waits);
+        waits
+    };
+    for shared in ["quill.", "*.quill."] {
+        assert!(!waits(shared, "www.still.quill.", true) && !waits(shared, "nothing.quill.", true));
+    }
+    for name in ["still.quill.", "nothing.quill."] {
+        assert!(waits(name, name, true) && !waits(name, name, false));
+    }
 }
 
 #[test]
@@ -165,12 +191,12 @@ fn fences_hold_their_keys_and_no_others() {
     let mut rng = StdRng::seed_from_u64(1);
     for count in [0, 1, 2, 3, 1000] {
         let keys: Vec<[u8; 20]> = (0..count).map(|_| rng.random()).collect();
-        let fences = Fences::of(&keys);
-        assert!(!fences.contains(&rng.random()));
+        let fences = Fences::of(&Vec::from_iter(keys.iter().copied().map(Fact::Records)));
+        assert!(!fences.contains(&Fact::Records(rng.random())));
         for mut key in keys {
-            assert!(fences.contains(&key));
+            assert!(fences.contains(&Fact::Records(key)) && !fences.contains(&Fact::Nsec3(key)));
             key[19] ^= 1;
-            assert!(!fences.contains(&key));
+            assert!(!fences.contains(&Fact::Records(key)));
         }
     }
 }

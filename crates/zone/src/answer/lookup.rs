@@ -14,7 +14,12 @@ use crate::trie::Key;
 pub trait Leaves {
     /// The leaf with this hash, or else the one whose NSEC3 record covers it, and its own hash.
     /// None if this source cannot tell, which makes the answer SERVFAIL.
+    /// The answer then depends on the [records](crate::Fact::Records) at `hash`.
     fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])>;
+
+    /// The answer also depends on the [NSEC3 record](crate::Fact::Nsec3) of a leaf that it has read.
+    #[inline]
+    fn note_nsec3(&self, _hash: &Key) {}
 }
 
 /// A leaf and its hash, which together make an NSEC3 record.

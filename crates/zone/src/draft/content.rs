@@ -5,7 +5,8 @@ use bytes::Bytes;
 use domain::base::iana::Rtype;
 
 use crate::leaf::Rrset;
-use crate::{Name, Node, Owner, Record};
+use crate::trie::Key;
+use crate::{Fact, Name, Node, Owner, Record};
 
 /// The serial is the first of the five numbers that end an SOA's rdata.
 const SERIAL_FROM_END_BYTES: usize = 20;
@@ -65,21 +66,26 @@ pub(super) fn unsigned_node(value: &[u8]) -> Node {
     node
 }
 
-/// Whether a query could tell two unsigned states of a leaf apart, other than by the serial.
-///
-/// The count of children is in no answer. If it counted, each new name would touch the apex,
-/// which nearly every negative answer reads.
-pub(super) fn is_touched(old: Option<&Node>, new: Option<&Node>) -> bool {
-    old.cloned().map(visible) != new.cloned().map(visible)
+/// The facts in which two unsigned states of the leaf at `key` differ.
+pub(super) fn changed_facts(
+    key: Key,
+    old: Option<&Node>,
+    new: Option<&Node>,
+) -> impl Iterator<Item = Fact> + use<> {
+    let records = old.cloned().map(only_records) != new.cloned().map(only_records);
+    let nsec3 = old.map(Node::link) != new.map(Node::link);
+    [records.then_some(Fact::Records(key)), nsec3.then_some(Fact::Nsec3(key))].into_iter().flatten()
 }
 
-/// A leaf's encoding with only that left which [`is_touched`] compares.
-pub(crate) fn content_of(value: &[u8]) -> Bytes {
-    visible(unsigned_node(value)).encode()
+/// A leaf's encoding with only that left which [`Fact::Records`] is about.
+pub(crate) fn records_in(value: &[u8]) -> Bytes {
+    only_records(unsigned_node(value)).encode()
 }
 
-fn visible(mut node: Node) -> Node {
-    node.children = 0;
+/// The count of children is in no answer. If it counted, each new name would touch the apex, which
+/// nearly every negative answer reads.
+fn only_records(mut node: Node) -> Node {
+    (node.children, node.next) = (0, Key::default());
     change_serial(&mut node, |_| 0);
     node
 }

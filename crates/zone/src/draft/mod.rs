@@ -18,7 +18,7 @@ use bytes::Bytes;
 use domain::base::iana::Rtype;
 
 use self::content::{change_serial, records_of, unsigned_node};
-pub(crate) use self::content::{content_of, is_address, lower_case, node_with, soa_serial};
+pub(crate) use self::content::{is_address, lower_case, node_with, records_in, soa_serial};
 use self::unsigned::Signing;
 pub use self::unsigned::{Unsigned, touched};
 use crate::key::DNSKEY_TTL_S;
@@ -228,8 +228,8 @@ impl Draft {
         for key in keys {
             let new = self.finished_node(&key);
             let old = before.remove(&key);
-            if old.as_ref().is_some_and(|old| content::is_touched(old.as_ref(), new.as_ref())) {
-                unsigned.touch(key);
+            if let Some(old) = &old {
+                unsigned.touch(content::changed_facts(key, old.as_ref(), new.as_ref()));
             }
             let still_signed = old.flatten().filter(|_| !renewed.contains(&key));
             unsigned.push(key, new, still_signed.as_ref(), &signing);

@@ -2,10 +2,10 @@
 
 use domain::base::iana::Rtype;
 
-use super::content::{is_touched, unsigned_node};
+use super::content::{changed_facts, unsigned_node};
 use crate::leaf::{Signature, Signer};
 use crate::trie::{Changes, Key, Trie};
-use crate::{Leaf, Name, Node, Validity};
+use crate::{Fact, Leaf, Name, Node, Validity};
 
 /// The leaves that a version changes, and the messages whose signatures they wait for.
 #[derive(Clone, Debug)]
@@ -13,7 +13,7 @@ pub struct Unsigned {
     validity: Validity,
     leaves: Vec<Waiting>,
     messages: Vec<Vec<u8>>,
-    touched: Vec<Key>,
+    touched: Vec<Fact>,
 }
 
 #[derive(Clone, Debug)]
@@ -38,9 +38,8 @@ impl Unsigned {
         &self.messages
     }
 
-    /// The leaves whose content changes, in order. A new serial or a renewed signature is no
-    /// change, but a new link in the NSEC3 chain is.
-    pub fn touched(&self) -> &[Key] {
+    /// The facts that change, in the order of their keys.
+    pub fn touched(&self) -> &[Fact] {
         &self.touched
     }
 
@@ -71,8 +70,8 @@ impl Unsigned {
         Unsigned { validity, leaves: Vec::new(), messages: Vec::new(), touched: Vec::new() }
     }
 
-    pub(super) fn touch(&mut self, key: Key) {
-        self.touched.push(key);
+    pub(super) fn touch(&mut self, facts: impl Iterator<Item = Fact>) {
+        self.touched.extend(facts);
     }
 
     /// Adds a leaf, and a message for each of its RRsets that `old` does not have just so.
@@ -104,10 +103,10 @@ impl Unsigned {
 
 /// The same list as [`Unsigned::touched`], for a version that was fetched and not executed.
 /// `changes` must have been checked against a seal.
-pub fn touched(previous: &Trie, changes: &Changes) -> Vec<Key> {
-    let differs = |key: &Key, new: Option<&[u8]>| {
+pub fn touched(previous: &Trie, changes: &Changes) -> Vec<Fact> {
+    let changed = |key: &Key, new: Option<&[u8]>| {
         let (old, new) = (previous.get(key).map(unsigned_node), new.map(unsigned_node));
-        is_touched(old.as_ref(), new.as_ref())
+        changed_facts(*key, old.as_ref(), new.as_ref())
     };
-    changes.iter().filter(|(key, new)| differs(key, new.as_deref())).map(|(key, _)| *key).collect()
+    changes.iter().flat_map(|(key, new)| changed(key, new.as_deref())).collect()
 }

@@ -152,7 +152,7 @@ impl Node {
         Rrset { rtype: Rtype::NSEC3, ttl, rdatas: vec![rdata.into()], signature }
     }
 
-    fn link(&self) -> Vec<u8> {
+    pub(crate) fn link(&self) -> Vec<u8> {
         let mut types: Vec<Rtype> = self.rrsets.iter().map(|rrset| rrset.rtype).collect();
         if self.is_seal {
             types.push(Rtype::TXT);

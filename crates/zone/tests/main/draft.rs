@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use septet_zone::leaf::Signer;
 use septet_zone::testing::LocalSigner;
 use septet_zone::trie::Key;
-use septet_zone::{Delegation, Draft, Node, Owner, Place, Trie, Unsigned, Validity, nsec3};
+use septet_zone::{Delegation, Draft, Fact, Node, Owner, Place, Trie, Unsigned, Validity, nsec3};
 
 use crate::zones::{APEX, Model, Variant, edit_at_random, import, name, origin};
 
@@ -75,19 +75,21 @@ fn a_change_signs_only_what_it_changes() {
         draft.set_delegation(&name(CUT), Some(delegation));
         let unsigned = finish(&mut draft);
         assert_eq!(signed_types(&unsigned), types);
-        assert_eq!(unsigned.touched(), [key_of(CUT)]);
+        let facts = [Fact::Records(key_of(CUT)), Fact::Nsec3(key_of(CUT))];
+        assert_eq!(unsigned.touched(), &facts[..1 + usize::from(types.contains("NSEC3"))]);
         assert_eq!(draft.serial(), 2);
     }
 }
 
 #[test]
-fn a_new_name_touches_its_predecessor_but_not_its_parent() {
+fn a_new_name_touches_only_the_nsec3_of_its_predecessor_and_nothing_of_its_parent() {
     let (zone, mut draft) = start();
     let predecessor = |cut: &str| *zone.before(&key_of(cut)).or(zone.last()).unwrap().0;
     let mut cuts = (0..).map(|i| format!("n{i}.quill."));
     let cut = cuts.find(|cut| predecessor(cut) != key_of("quill.")).unwrap();
-    let mut expected = [key_of(&cut), predecessor(&cut)];
-    expected.sort();
+    let mut expected =
+        [Fact::Records(key_of(&cut)), Fact::Nsec3(key_of(&cut)), Fact::Nsec3(predecessor(&cut))];
+    expected.sort_by_key(|fact| *fact.key());
     for (variant, types) in [(Some(SECURE), "DS NSEC3 NSEC3 SOA"), (None, "NSEC3 SOA")] {
         set(&mut draft, &cut, variant);
         let unsigned = finish(&mut draft);

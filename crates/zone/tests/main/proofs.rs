@@ -6,7 +6,7 @@ use septet_zone::answer::{Query, Reply, TCP_REPLY_BYTES, Transport};
 use septet_zone::proof::*;
 use septet_zone::testing::LocalSigner;
 use septet_zone::trie::{Hash, Key};
-use septet_zone::{Claim, Draft, Leaf, Seal, Snapshot, Validity, nsec3, seal};
+use septet_zone::{Claim, Draft, Fact, Leaf, Seal, Snapshot, Validity, nsec3, seal};
 
 use crate::asking::*;
 use crate::zones::name;
@@ -149,7 +149,7 @@ fn each_kind_of_lie_has_its_name() {
 }
 
 #[test]
-fn a_digest_changes_exactly_when_a_leaf_that_was_read_is_touched() {
+fn a_digest_changes_exactly_when_a_fact_of_its_answer_is_touched() {
     let old = snapshot("quill.", "");
     let signer = LocalSigner::new(Validity { inception: 1500, expiration: 2500 });
     let mut draft = Draft::new(old.origin().clone(), old.trie().clone());
@@ -162,11 +162,11 @@ fn a_digest_changes_exactly_when_a_leaf_that_was_read_is_touched() {
 
     let apex = nsec3::hash(old.origin().as_slice());
     let children = |zone: &Snapshot| Leaf::new(zone.trie().get(&apex).unwrap()).children();
-    assert!(children(&old) != children(&new) && !unsigned.touched().contains(&apex));
+    assert!(children(&old) != children(&new) && !unsigned.touched().contains(&Fact::Records(apex)));
     let mut seen = [0, 0];
     for question in questions(&old) {
-        let read = prove(&old, &question).leaves;
-        let touched = read.iter().any(|leaf| unsigned.touched().contains(&leaf.key));
+        let reading = Reading::of(old.answerer(), &old, &Query::parse(&question).unwrap()).unwrap();
+        let touched = reading.facts().iter().any(|fact| unsigned.touched().contains(fact));
         assert_eq!(digest(&old, &question) != digest(&new, &question), touched);
         seen[usize::from(touched)] += 1;
     }
