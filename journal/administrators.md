@@ -32,5 +32,5 @@ Cancelling a pending card and renewing signatures give nobody a share, so two op
 An approver may be offline, and know only the genesis file. So `operator approve` no longer refuses a key that it
 does not know: it says so, and `operator submit` checks against the sealed roster.
 
-`site init` without `--administrator` makes the key in the site's folder, which is convenient for a trial and
-wrong in production. `site init`, `site check` and each start of the warden warn until the file has been moved.
+`site init` requires `--administrator`. At first it made the key in the site's folder if none was given, and warned
+until the file had been moved. An attacker who moves would have collected those keys, so the default is gone.

@@ -25,8 +25,9 @@ anyone can then check a charter, so a seal, and so any chunk of any version.
 f + 1 signatures would do today. It takes 2f + 1 because founding keys that are stolen one after another,
 in the minutes before they are all replaced, must not add up to a charter for another key.
 
-That was not enough: an attacker who moves reaches all seven in one refresh period. So the charter now
-serves only until a site has learned the key once. See [review-keys.md](review-keys.md).
+That was not enough: an attacker who moves reaches all seven in one refresh period. So a site pins the key
+once it has learned it ([review-keys.md](review-keys.md)), and the founders sign with keys of the first key period
+([period-keys.md](period-keys.md#what-else-identities-vouched-for)).
 
 The first signing is sealed in steps too, with `whole=false`, where the design has one seal at the end. That
 makes it resumable and transferable by the code that does so for every other version. Such a version is

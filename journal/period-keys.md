@@ -21,6 +21,24 @@ than two sites at once could collect them. Each was shown by a working attack.
 We took the last, and the first as well. A replica also acknowledges a dealing by its digest, and trusts a roster only for a
 minute after a seal. So the key does not rest on the voting keys alone.
 
+## What else identities vouched for
+
+A second attack robbed a running cluster two sites at a time. It never had three shares of one period, but it had three
+identities of every roster, and six of the founders'. With them it made a valid receipt, and a charter for a key of its own. The
+same three identities were a quorum for a guard, for 30 s. All three now rest on voting keys, which the seal names in place of
+the identities. `septet cluster-file` took the key from unsigned status pages, and now takes it from the charter.
+
+For a guard the key alone is not enough, since a TLS session that outlives its period can be stolen in the next.
+
+| Option | |
+|---|---|
+| Identities, and a signed nonce in each probe | It shortens the 30 s to about two, and closes nothing |
+| A new connection before the old one ends | No pause, but the old session can be stolen for as long as they overlap |
+| A tag on each reply, under a key agreed with the voting key | No pause and no overlap, but a second authentication inside TLS |
+| **The site ends its connections with the period, and the guard asks again** | Chosen. Queries wait about three round trips at each handover |
+
+A site that is cut off now shows an old key for as long as that lasts, so a guard no longer calls that a lie.
+
 ## Keys in advance
 
 A site used to log its next key after the last one had been used. An abandoned resharing is followed by another in the same

@@ -110,7 +110,7 @@ impl Receipt {
             rcode: self.rcode.to_int(),
             extended_error: self.extended_error,
             seal: Hex(borsh::to_vec(&self.roster.seal).expect("memory takes any input")),
-            roster: self.roster.identities.iter().map(|key| Hex(key.to_vec())).collect(),
+            roster: self.roster.voting_keys.iter().map(|key| Hex(key.to_vec())).collect(),
             signatures: self.signatures.iter().map(hex_of).collect(),
         };
         serde_json::to_string_pretty(&form).expect("all of it has a JSON form") + "\n"
@@ -166,7 +166,7 @@ struct Hex(#[serde(with = "hex")] Vec<u8>);
 impl Form {
     fn decode(self) -> Option<Receipt> {
         let seal: Seal = borsh::from_slice(&self.seal.0).ok()?;
-        let identities = self.roster.into_iter().map(|key| key.0.try_into().ok());
+        let voting_keys = self.roster.into_iter().map(|key| key.0.try_into().ok());
         let signatures = self.signatures.into_iter();
         let signatures = signatures.map(|(site, hex)| Some((site, hex.0.try_into().ok()?)));
         Some(Receipt {
@@ -174,7 +174,7 @@ impl Form {
             update: self.update.0.into(),
             rcode: Rcode::checked_from_int(self.rcode)?,
             extended_error: self.extended_error,
-            roster: SealedRoster { seal, identities: identities.collect::<Option<_>>()? },
+            roster: SealedRoster { seal, voting_keys: voting_keys.collect::<Option<_>>()? },
             signatures: signatures.collect::<Option<_>>()?,
         })
     }

@@ -1,7 +1,7 @@
 //! From the replies of single sites to the outcome of an update. No I/O, and no clock.
 //!
-//! Rule: only signatures count, of f+1 sites, all by keys of one roster, which is the newest one
-//! known and is recent. A roster has one key for each site, so two incarnations are one voice.
+//! Rule: only signatures count, of f+1 sites, all by keys of one roster, which is recent. A roster
+//! has one key for each site, so two incarnations are one voice.
 
 use crate::{
     Receipt, SignedUpdate,
@@ -138,7 +138,10 @@ impl<'a> Tally<'a> {
         self.trust.offer(&signed.roster);
         let (rcode, extended_error) = (reply.rcode, reply.extended_error);
         self.replies.insert(site, reply);
-        let receipt = self.receipt(rcode, extended_error, now)?;
+        let newest = self.trust.newest()?;
+        let receipt = self.receipt(rcode, extended_error, &newest, now).or_else(|| {
+            self.receipt(rcode, extended_error, &self.earlier_roster(site, &newest)?, now)
+        })?;
 
         let sites: Vec<Site> = receipt.signatures.keys().copied().collect();
         let reason = commonest_reason(sites.iter().map(|site| &self.replies[site]));
@@ -151,9 +154,25 @@ impl<'a> Tally<'a> {
         })
     }
 
+    /// The roster in the reply of `site`, if f+1 replies show its keys and those are not the newest.
+    /// At the end of a key period, the sites that have not yet stored the next may be the first.
+    fn earlier_roster(&self, site: Site, newest: &Vouched) -> Option<Vouched> {
+        let shown = &self.replies.get(&site)?.signed.as_ref()?.roster;
+        let signed = self.replies.values().filter_map(|reply| reply.signed.as_ref());
+        let alike = signed.filter(|it| it.roster.voting_keys == shown.voting_keys);
+        (shown.voting_keys != newest.sealed.voting_keys && alike.count() >= newest.threshold())
+            .then(|| Vouched::new(shown.clone(), &self.trust.origin, &self.trust.key))?
+    }
+
     /// Signatures are checked only once there are enough of them to matter.
-    fn receipt(&mut self, rcode: Rcode, extended_error: u16, now: SystemTime) -> Option<Receipt> {
-        let roster = self.trust.newest().filter(|roster| roster.is_recent(now))?;
+    fn receipt(
+        &mut self,
+        rcode: Rcode,
+        extended_error: u16,
+        roster: &Vouched,
+        now: SystemTime,
+    ) -> Option<Receipt> {
+        roster.is_recent(now).then_some(())?;
         let (zone_key, update) = (self.trust.key, self.digest);
         let finding = Finding { zone_key, update, rcode: rcode.to_int(), extended_error };
         let alike = self.replies.iter_mut().filter(|(_, r)| r.is_signed() && r.says(&finding));
@@ -163,7 +182,7 @@ impl<'a> Tally<'a> {
         }
         let signatures: BTreeMap<_, _> = alike
             .into_iter()
-            .filter_map(|(&site, reply)| Some((site, reply.signature(&finding, site, &roster)?)))
+            .filter_map(|(&site, reply)| Some((site, reply.signature(&finding, site, roster)?)))
             .collect();
         (signatures.len() >= roster.threshold()).then(|| Receipt {
             origin: self.trust.origin.clone(),

@@ -1,7 +1,8 @@
 //! Whose word counts: the newest roster that the zone key has vouched for, while that is recent.
 //!
-//! An attacker who moves from site to site ends up with f+1 keys of some old roster. So a roster
-//! is dropped as soon as any site shows a newer one, and in any case when its seal has aged.
+//! A roster's keys serve one key period, so an attacker who moves never has f+1 of one roster. It
+//! has that many of several, so signatures under different rosters never add up. That a roster must
+//! also be recent is a second line of defence.
 
 use arc_swap::ArcSwapOption;
 use ed25519_dalek::VerifyingKey;
@@ -26,22 +27,24 @@ pub(crate) struct Vouched {
     pub sealed: SealedRoster,
     /// When the log's date was last seen to leap forward, as after a stop or a step of the clocks.
     pub leapt_at: Option<Instant>,
+    /// When it took the place of a roster with other keys.
+    pub rekeyed_at: Option<Instant>,
     keys: Vec<VerifyingKey>,
 }
 
 impl Vouched {
     pub fn new(sealed: SealedRoster, origin: &Name, key: &ZoneKey) -> Option<Self> {
         sealed.verify(origin, key).then_some(())?;
-        let keys = sealed.identities.iter().map(|key| VerifyingKey::from_bytes(key).ok());
-        Some(Self { keys: keys.collect::<Option<_>>()?, sealed, leapt_at: None })
+        let keys = sealed.voting_keys.iter().map(|key| VerifyingKey::from_bytes(key).ok());
+        Some(Self { keys: keys.collect::<Option<_>>()?, sealed, leapt_at: None, rekeyed_at: None })
     }
 
     pub fn key(&self, site: Site) -> Option<&VerifyingKey> {
         self.keys.get(usize::from(site).checked_sub(1)?)
     }
 
-    pub fn names(&self, site: Site, identity: &[u8; 32]) -> bool {
-        self.key(site).is_some_and(|key| key.as_bytes() == identity)
+    pub fn names(&self, site: Site, voting_key: &[u8; 32]) -> bool {
+        self.key(site).is_some_and(|key| key.as_bytes() == voting_key)
     }
 
     /// f+1, by the roster and not by the cluster file.
@@ -97,6 +100,9 @@ impl Trust {
         new.leapt_at = self.newest().and_then(|held| {
             let has_leapt = sealed.seal.claim.time_ms > held.sealed.seal.claim.time_ms + LEAP_MS;
             has_leapt.then(Instant::now).or(held.leapt_at)
+        });
+        new.rekeyed_at = self.newest().and_then(|held| {
+            (held.sealed.voting_keys != sealed.voting_keys).then(Instant::now).or(held.rekeyed_at)
         });
         let (new, height) = (Arc::new(new), sealed.seal.claim.height);
         self.newest.rcu(|held| {

@@ -12,10 +12,10 @@ use crate::audit::VALIDITY;
 use crate::{encode, origin, query, update};
 
 static GENUINE: LazyLock<(ZoneKey, Receipt)> = LazyLock::new(|| {
-    let identities: Vec<_> =
+    let voting_keys: Vec<_> =
         (1..=7).map(|site| site_key(site).verifying_key().to_bytes()).collect();
     let claim =
-        Claim { roster: roster_digest(&identities), time_ms: 1_000_000, ..Claim::default() };
+        Claim { roster: roster_digest(&voting_keys), time_ms: 1_000_000, ..Claim::default() };
     let header = [0, 0, 0x28, 0, 0, 1, 0, 0, 0, 0, 0, 0];
     let update = update::signed(&[&header[..], b"\x05quill\0\0\x06\0\x01"].concat(), VALIDITY);
     let (zone_key, digest) = (LocalSigner::new(VALIDITY).key(), acknowledgment::digest(&update));
@@ -25,7 +25,7 @@ static GENUINE: LazyLock<(ZoneKey, Receipt)> = LazyLock::new(|| {
         update,
         rcode: Rcode::NOERROR,
         extended_error: 0,
-        roster: SealedRoster { seal: query::seal(claim), identities },
+        roster: SealedRoster { seal: query::seal(claim), voting_keys },
         signatures: [1, 4, 7].map(|site| (site, finding.sign(site, &site_key(site)))).into(),
     };
     (zone_key, receipt)

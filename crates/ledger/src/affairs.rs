@@ -133,7 +133,7 @@ impl Affairs {
             Statement::Witness(key) => {
                 let charter = self.charter.as_ref().filter(|c| !c.is_complete(cluster))?;
                 let wanted = charter.key == *key && !charter.witnesses.contains_key(&site);
-                wanted.then_some(card.member.identity)
+                wanted.then_some(card.member.voting_key)
             }
         }
     }

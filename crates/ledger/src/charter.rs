@@ -2,8 +2,10 @@
 //!
 //! The key is made after that file is written. A replica that slept through key generation, or
 //! that starts clean years later, needs some reason to trust the key on a seal that it is shown.
-//! The charter is that reason, and needs no trust in a disk or in any one peer. It is only as
-//! good as the founding keys, so whoever has learned the key once [pins](Cluster::pin) it.
+//! The charter is that reason, and needs no trust in a disk or in any one peer.
+//!
+//! Rule: the founders sign it with their voting keys of the first key period, which are erased with
+//! that period's shares. Their identities last longer, so an attacker who moves could collect them.
 
 use crate::{Cluster, Notice, Site, Statement};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,8 +22,8 @@ pub struct Charter {
 }
 
 impl Charter {
-    /// Whether it has all the witnesses that it needs. It takes 2f + 1, though f + 1 would show
-    /// the key genuine today, because founding keys stolen later must not add up to a forgery.
+    /// Whether it has all the witnesses that it needs. It takes 2f + 1 where f + 1 would do, which
+    /// leaves a margin for founders that never lived to erase their keys.
     pub fn is_complete(&self, cluster: &Cluster) -> bool {
         self.witnesses.len() >= cluster.quorum()
     }
@@ -31,7 +33,7 @@ impl Charter {
         let genuine = |(&site, &signature): (&Site, &[u8; 64])| {
             let notice = Notice { site, statement: Statement::Witness(self.key), signature };
             let founder = cluster.genesis.sites.iter().find(|card| card.id == site);
-            founder.is_some_and(|card| notice.is_signed_by(cluster, &card.member.identity))
+            founder.is_some_and(|card| notice.is_signed_by(cluster, &card.member.voting_key))
         };
         let is_signed = self.is_complete(cluster) && self.witnesses.iter().all(genuine);
         (is_signed && cluster.may_have(&self.key)).then_some(self.key)

@@ -34,8 +34,8 @@ impl Cluster {
         Ok(Self { id: genesis.digest(), origin, group, first_period, pinned, genesis })
     }
 
-    /// Rule: from the first call on, no charter for another key is believed. An attacker who
-    /// breaks into each founding member just before it is replaced can forge one in the end.
+    /// Rule: from the first call on, no charter for another key is believed. That is a
+    /// second line of defence, against copies of the founders' secrets that were never erased.
     pub fn pin(&self, key: ZoneKey) {
         self.pinned.get_or_init(|| key);
     }

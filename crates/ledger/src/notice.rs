@@ -50,7 +50,7 @@ pub enum Statement {
         /// given on a false log counts for nothing on the true one.
         digest: Hash,
     },
-    /// A founding member saw key generation end with this key.
+    /// A founding member saw key generation end with this key. It signs this with its voting key.
     Witness(ZoneKey),
 }
 

@@ -23,7 +23,7 @@ pub struct Member {
     /// The key to which its summands are encrypted.
     #[serde(with = "hex")]
     pub one_time_key: [u8; 32],
-    /// The Ed25519 key of its votes.
+    /// The Ed25519 key of its votes, and of all else that counts towards a quorum.
     #[serde(with = "hex")]
     pub voting_key: [u8; 32],
 }
@@ -86,9 +86,10 @@ impl Roster {
         self.sites.iter().map(|card| card.member.voting_key).collect()
     }
 
-    /// What a seal says of the roster.
+    /// What a seal says of the roster. Rule: clients count sites by these keys, since nobody can
+    /// collect f + 1 of one key period. Identities last through many periods.
     pub fn digest(&self) -> [u8; 32] {
-        septet_zone::proof::roster_digest(&self.identities())
+        septet_zone::proof::roster_digest(&self.voting_keys())
     }
 }
 

@@ -54,7 +54,7 @@ pub fn approve(mandate: &mut Mandate) {
 
 /// The private keys of all incarnations, by their public halves.
 pub struct Keys {
-    /// Of notices.
+    /// Those that sign: the identities, and the voting keys too.
     pub identities: BTreeMap<[u8; 32], SigningKey>,
     /// For summands.
     pub one_time: BTreeMap<[u8; 32], Arc<OneTimeSecret>>,
@@ -68,27 +68,28 @@ impl Keys {
         Self { identities: BTreeMap::new(), one_time: BTreeMap::new(), rng }
     }
 
-    /// Makes a one-time key and a voting key. Nobody votes here, so the latter's secret is dropped.
+    /// Makes a one-time key and a voting key.
     pub fn period_keys(&mut self) -> PeriodKeys {
         let secret = OneTimeSecret::generate(&mut self.rng);
         let one_time_key = secret.public().0;
         self.one_time.insert(one_time_key, secret.into());
-        PeriodKeys { one_time_key, voting_key: self.signing_key().verifying_key().to_bytes() }
+        PeriodKeys { one_time_key, voting_key: self.signing_key() }
     }
 
     /// Makes the keys of an incarnation.
     pub fn member(&mut self, incarnation: u64) -> Member {
-        let secret = self.signing_key();
-        let identity = secret.verifying_key().to_bytes();
-        self.identities.insert(identity, secret);
+        let identity = self.signing_key();
         let PeriodKeys { one_time_key, voting_key } = self.period_keys();
         Member { incarnation, identity, one_time_key, voting_key }
     }
 
-    fn signing_key(&mut self) -> SigningKey {
+    fn signing_key(&mut self) -> [u8; 32] {
         let mut seed = [0; 32];
         self.rng.fill_bytes(&mut seed);
-        SigningKey::from_bytes(&seed)
+        let secret = SigningKey::from_bytes(&seed);
+        let public = secret.verifying_key().to_bytes();
+        self.identities.insert(public, secret);
+        public
     }
 }
 
@@ -231,8 +232,9 @@ impl Log {
 
     /// Signed by the site's incarnation in force.
     pub fn notice(&self, site: Site, statement: Statement) -> Notice {
-        let identity = self.affairs().roster.card(site).unwrap().member.identity;
-        Notice::sign(&self.cluster.id, site, statement, &self.keys.identities[&identity])
+        let Member { identity, voting_key, .. } = self.affairs().roster.card(site).unwrap().member;
+        let key = if matches!(statement, Statement::Witness(_)) { voting_key } else { identity };
+        Notice::sign(&self.cluster.id, site, statement, &self.keys.identities[&key])
     }
 
     /// Signed by the site's warden.

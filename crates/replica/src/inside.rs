@@ -65,6 +65,11 @@ impl Inside {
         self.keyring.identity()
     }
 
+    /// The secret half of its voting key in `roster`, unless that has been erased.
+    pub fn statement_key(&self, roster: &septet_ledger::Roster) -> Option<Arc<SigningKey>> {
+        self.keyring.statement_key(self.shared.site, roster)
+    }
+
     /// Signs its votes, unless it has left the roster.
     pub fn voter(&self) -> Option<Scheme> {
         let (roster, site) = (self.head().1.roster, self.shared.site);

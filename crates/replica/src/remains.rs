@@ -123,10 +123,10 @@ pub fn keyring(secrets_dir: &Path, site: Site, roster: &Roster) -> anyhow::Resul
     Ok(keyring)
 }
 
-/// The identity of each incarnation that still has one. No other secret is read.
-pub fn identities(secrets_dir: &Path) -> Vec<ed25519_dalek::SigningKey> {
-    let read = |number| secrets::identity_in(&Folder::open(secrets_dir, number).ok()?).ok();
-    incarnations(secrets_dir).into_iter().flatten().filter_map(read).collect()
+/// The voting keys of all incarnations. No other secret is read.
+pub fn voting_keys(secrets_dir: &Path) -> Vec<Arc<ed25519_dalek::SigningKey>> {
+    let read = |number| secrets::voting_keys_in(&Folder::open(secrets_dir, number).ok()?).ok();
+    incarnations(secrets_dir).into_iter().flatten().filter_map(read).flatten().collect()
 }
 
 /// Erases the secrets of every incarnation.

@@ -31,7 +31,7 @@ use septet_ledger::{
     Affairs, CannotVote, Cluster, Phase, ProblemKind, Progress, Site, SiteCard, State, Status,
     Version,
 };
-use septet_server::{Exposed, Serials, Verdict};
+use septet_server::{Exposed, Serials, Verdict, tls::ServerKey};
 use std::{net::IpAddr, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
@@ -81,6 +81,7 @@ pub struct Replica {
     notary: Arc<Notary>,
     pub(crate) freshness: Arc<Freshness>,
     exposed: Exposed,
+    tls: ServerKey,
     pub(crate) policy: Policy,
     pub(crate) uptime: Uptime,
     pub(crate) listen: IpAddr,
@@ -164,6 +165,7 @@ impl Replica {
             notary,
             freshness,
             exposed,
+            tls: ServerKey::default(),
             policy,
             uptime,
             listen,
@@ -198,11 +200,11 @@ impl Replica {
         &self.exposed
     }
 
-    /// How its server is to run: under its identity key, and behind its conduct's edge.
+    /// How its server is to run: under its voting key, and behind its conduct's edge.
     pub fn server_options(&self) -> septet_server::Options {
-        let (identity, edge) = (Some(self.keyring.identity().clone()), self.shared.conduct.edge());
+        let (tls, edge) = (self.tls.clone(), self.shared.conduct.edge());
         let serials = self.shared.serials.clone();
-        let mut options = septet_server::Options { identity, edge, serials, ..Default::default() };
+        let mut options = septet_server::Options { tls, edge, serials, ..Default::default() };
         // Each registrar keeps a connection, and they must not take turns to be shut out.
         let registrars = self.shared.cluster.genesis.registrars.len();
         options.limits.tcp_connections += registrars.min(MAX_REGISTRAR_CONNECTIONS);
@@ -370,7 +372,9 @@ impl Replica {
     }
 
     async fn start<E: Runtime>(&self, ctx: &E) -> anyhow::Result<Vec<Task>> {
-        let Self { shared, keyring, intake, freshness, exposed, listen, uptime, .. } = self;
+        let Self {
+            shared, keyring, intake, freshness, exposed, notary, tls, listen, uptime, ..
+        } = self;
         let (server, history) = (&self.server, self.server.history.clone());
         crate::sync::hold_steps_until_caught_up(ctx, shared.clone());
         let (store, state) = self.load(ctx, &history).await?;
@@ -468,6 +472,8 @@ impl Replica {
             task!(light("standstill"), [shared], |ctx| crate::disk_failure::watch_for_standstill(
                 ctx, &shared
             )),
+            task!(light("tls"), [notary, exposed, tls], |_| notary
+                .keep_key_current(&exposed, &tls)),
             task!(light("follow"), [], |ctx| follower.run(ctx)),
             task!(light("serve"), [server, listen], |ctx| server.run(ctx, listen)),
         ])

@@ -12,6 +12,7 @@ use crate::{
 };
 use commonware_macros::select;
 use septet_ledger::{Affairs, Notice, OpenResharing, ProblemKind, Site, Statement, Version};
+use septet_threshold::with_clean_stack;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -173,12 +174,18 @@ impl<E: Runtime> Resharer<E> {
     }
 
     fn say(&mut self, affairs: &Affairs, statement: Statement) {
-        if self.is_new(affairs, &statement) {
-            let (shared, topic) = (&self.shared, statement.topic());
-            let notice =
-                Notice::sign(&shared.cluster.id, shared.site, statement, self.keyring.identity());
-            self.outstanding.insert(topic, (notice, SystemTime::UNIX_EPOCH));
+        if !self.is_new(affairs, &statement) {
+            return;
         }
+        let (shared, topic) = (&self.shared, statement.topic());
+        let voting_key = self.keyring.statement_key(shared.site, &affairs.roster);
+        let key = match (&statement, &voting_key) {
+            (Statement::Witness(_), Some(key)) => key,
+            (Statement::Witness(_), None) => return,
+            _ => self.keyring.identity(),
+        };
+        let sign = || Notice::sign(&shared.cluster.id, shared.site, statement, key);
+        self.outstanding.insert(topic, (with_clean_stack(sign), SystemTime::UNIX_EPOCH));
     }
 
     fn speak(&mut self) {
@@ -192,5 +199,8 @@ impl<E: Runtime> Resharer<E> {
 }
 
 fn is_expected(shared: &Shared, affairs: &Affairs, statement: &Statement) -> bool {
-    affairs.expects(&shared.cluster, shared.site, statement) == Some(shared.identity)
+    affairs.expects(&shared.cluster, shared.site, statement).is_some_and(|key| match statement {
+        Statement::Witness(_) => shared.is_in(&affairs.roster),
+        _ => key == shared.identity,
+    })
 }

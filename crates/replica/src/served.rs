@@ -10,7 +10,7 @@ pub fn served(cluster: &Cluster, version: &Version) -> Option<Arc<Served>> {
     let (state, seal, origin) = (version.state(), version.seal(), cluster.origin.clone());
     let served = || Served {
         snapshot: Snapshot::new(origin, version.key(), state.zone.clone(), seal.clone()),
-        roster: state.affairs.roster.identities(),
+        roster: state.affairs.roster.voting_keys(),
         pauses: ProvenLeaf::of(&state.books, &Pauses::KEY),
         books_root: state.books.root(),
     };

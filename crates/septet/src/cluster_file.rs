@@ -1,4 +1,5 @@
-//! `septet cluster-file`: what clients need to know. The key in it is one that f+1 sites report.
+//! `septet cluster-file`: what clients need to know. The key in it is the one that the charter proves,
+//! so neither a site nor the network is trusted for it.
 
 use crate::{
     genesis, import,
@@ -8,9 +9,8 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use septet_client::Cluster;
-use septet_ledger::{Genesis, Status};
+use septet_ledger::{Genesis, Roster};
 use septet_warden::files;
-use septet_zone::ZoneKey;
 use std::{
     path::PathBuf,
     thread,
@@ -58,20 +58,17 @@ fn wait_for_key(
 ) -> Result<()> {
     let (started, mut progress) = (Instant::now(), Progress::new());
     loop {
-        if let Some((roster, _)) = roster::fetch(founded, cluster) {
+        if let Some(roster) = learn_key(founded, cluster) {
             cluster.replicas = roster.sites.iter().map(entry).collect();
-        }
-        let reports = septet_client::status(cluster);
-        if learn_key(cluster, &reports) {
             return Ok(());
         }
+        let reports = septet_client::status(cluster);
         let answer =
             format!("{} of {} sites answer", reports.iter().flatten().count(), reports.len());
         ensure!(
             started.elapsed() < timeout,
-            "no {} sites report the same key ({answer}): see their logs, and check that they can \
-             reach each other",
-            cluster.threshold()
+            "no site shows a key that the founders have witnessed ({answer}): see the sites' logs, \
+             and check that they can reach each other"
         );
         progress.show(&format!("waiting for the zone key: {answer}"), None);
         thread::sleep(POLL_INTERVAL);
@@ -88,36 +85,9 @@ pub(crate) fn without_key(genesis: &Genesis) -> Result<Cluster> {
     })
 }
 
-/// Fills in the key, and returns true, if so many sites report it that one of them is honest.
-pub(crate) fn learn_key(cluster: &mut Cluster, reports: &[Option<Status>]) -> bool {
-    let texts = reports.iter().flatten().filter_map(|report| report.dnskey.as_deref());
-    let keys: Vec<_> = texts.filter_map(|text| ZoneKey::from_dnskey_text(text).ok()).collect();
-    let votes = |key: &ZoneKey| keys.iter().filter(|other| *other == key).count();
-    let Some(key) = keys.iter().find(|key| votes(key) >= cluster.threshold()) else { return false };
-    cluster.dnskey = key.dnskey_text(&cluster.origin);
-    true
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use septet_client::{RegistrarKey, ReplicaEntry};
-    use septet_zone::Name;
-
-    #[test]
-    fn two_liars_of_seven_cannot_name_the_key() {
-        let origin: Name = "quill.".parse().unwrap();
-        let new_key = || ZoneKey(RegistrarKey::generate(origin.clone()).public_key());
-        let [real, forged] = [new_key(), new_key()].map(|key| key.dnskey_text(&origin));
-        let report = |key: &str| Some(Status { dnskey: Some(key.into()), ..Status::default() });
-        let replicas = (1..=7).map(|id| ReplicaEntry::remote(id, [127, 0, 0, 1].into(), 1, 2));
-        let replicas = replicas.collect();
-        let mut cluster = Cluster { origin, dnskey: String::new(), replicas, registrars: vec![] };
-
-        let mut reports = vec![report(&forged), report(&forged), report(&real), report(&real)];
-        assert!(!learn_key(&mut cluster, &reports));
-        reports.push(report(&real));
-        assert!(learn_key(&mut cluster, &reports));
-        assert_eq!(cluster.dnskey, real);
-    }
+/// Fills in the key, if any site shows a seal under a genuine charter. Gives the newest roster then.
+pub(crate) fn learn_key(founded: &septet_ledger::Cluster, cluster: &mut Cluster) -> Option<Roster> {
+    let (roster, proof) = roster::fetch(founded, cluster)?;
+    cluster.dnskey = proof.summary.charter.key.dnskey_text(&cluster.origin);
+    Some(roster)
 }

@@ -33,7 +33,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed25519_dalek::SigningKey;
 use septet_zone::answer::Transport;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -101,8 +100,8 @@ pub struct Options {
     pub settings: Settings,
     /// Where an IXFR can start, besides the versions that this server has sent.
     pub serials: Arc<Serials>,
-    /// With the replica's identity key, the TCP ports speak [`tls`] too.
-    pub identity: Option<SigningKey>,
+    /// While this is set, the TCP ports speak [`tls`] too.
+    pub tls: tls::ServerKey,
     /// None, except in the lab.
     pub edge: Option<Arc<dyn Edge>>,
 }
@@ -114,7 +113,7 @@ pub fn serve(sockets: Sockets, exposed: Exposed, updates: Arc<dyn Updates>) -> i
 
 /// As [`serve`], with other options.
 pub fn serve_with(
-    Options { limits, settings, serials, identity, edge }: Options,
+    Options { limits, settings, serials, tls, edge }: Options,
     sockets: Sockets,
     exposed: Exposed,
     updates: Arc<dyn Updates>,
@@ -155,7 +154,7 @@ pub fn serve_with(
         seats: seats[1].clone(),
         edge,
         rush: Default::default(),
-        tls: identity.map(tls::acceptor),
+        tls,
         phase: phase.subscribe(),
         limits,
     };

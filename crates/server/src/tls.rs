@@ -1,8 +1,8 @@
-//! TLS 1.3 in which a replica proves its identity key, sent as a raw public key (RFC 7250).
+//! TLS 1.3 in which a replica proves its voting key, sent as a raw public key (RFC 7250).
 //!
 //! There are no certificates and no names. A handshake tells which key is at the other end, and
 //! the client decides whether a sealed roster lists it. Sessions are never resumed, since a ticket
-//! would let its holder go on speaking for a key.
+//! would let its holder go on speaking for a key. For the same reason none outlasts its key.
 
 use std::io;
 use std::sync::{Arc, LazyLock};
@@ -19,8 +19,10 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, ServerConfig, SignatureAlgorithm,
     SignatureScheme,
 };
-use septet_zone::proof::Identity;
+use septet_threshold::with_clean_stack;
+use septet_zone::proof::VotingKey;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// What precedes an Ed25519 key in its SubjectPublicKeyInfo (RFC 8410 §4).
@@ -31,7 +33,7 @@ pub type Stream = tokio_rustls::client::TlsStream<TcpStream>;
 
 /// Shakes hands on a connection to a replica's DNS port, and returns the key that it proved.
 /// **Any key will do here**: the caller must find it in a roster. It also bounds the time.
-pub async fn connect(stream: TcpStream) -> io::Result<(Stream, Identity)> {
+pub async fn connect(stream: TcpStream) -> io::Result<(Stream, VotingKey)> {
     static CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(connector);
     stream.set_nodelay(true)?;
     let name = ServerName::from(stream.peer_addr()?.ip());
@@ -39,8 +41,8 @@ pub async fn connect(stream: TcpStream) -> io::Result<(Stream, Identity)> {
     let Some([key_info]) = stream.get_ref().1.peer_certificates() else {
         return Err(io::Error::other("the server did not send exactly one key"));
     };
-    let identity = key_in(key_info).map_err(io::Error::other)?.to_bytes();
-    Ok((stream, identity))
+    let voting_key = key_in(key_info).map_err(io::Error::other)?.to_bytes();
+    Ok((stream, voting_key))
 }
 
 fn connector() -> TlsConnector {
@@ -54,9 +56,39 @@ fn connector() -> TlsConnector {
     Arc::new(config).into()
 }
 
-pub(crate) fn acceptor(identity: SigningKey) -> TlsAcceptor {
-    let key_info = [KEY_INFO_PREFIX, identity.verifying_key().as_bytes()].concat();
-    let key = CertifiedKey::new(vec![key_info.into()], Arc::new(OwnKey(Arc::new(identity))));
+/// The key that a server proves, or none. Clones share it.
+#[derive(Clone, Default)]
+pub struct ServerKey(watch::Sender<Option<(VerifyingKey, TlsAcceptor)>>);
+
+impl ServerKey {
+    /// Ends all connections that were made under another key.
+    pub fn set(&self, key: Option<Arc<SigningKey>>) {
+        self.0.send_if_modified(|held| {
+            let public = key.as_ref().map(|key| key.verifying_key());
+            let is_new = public != held.as_ref().map(|(public, _)| *public);
+            if is_new {
+                *held = public.zip(key.map(acceptor));
+            }
+            is_new
+        });
+    }
+
+    /// Whether there is a key.
+    pub fn is_set(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+
+    /// The acceptor for the present key, and a future that resolves when that key is given up.
+    pub(crate) fn acceptor(&self) -> Option<(TlsAcceptor, impl Future<Output = ()>)> {
+        let mut keys = self.0.subscribe();
+        let (_, acceptor) = keys.borrow_and_update().clone()?;
+        Some((acceptor, async move { drop(keys.changed().await) }))
+    }
+}
+
+fn acceptor(voting_key: Arc<SigningKey>) -> TlsAcceptor {
+    let key_info = [KEY_INFO_PREFIX, voting_key.verifying_key().as_bytes()].concat();
+    let key = CertifiedKey::new(vec![key_info.into()], Arc::new(OwnKey(voting_key)));
     let mut config = ServerConfig::builder_with_provider(default_provider().into())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3")
@@ -73,7 +105,7 @@ fn key_in(key_info: &[u8]) -> Result<VerifyingKey, Error> {
 }
 
 /// Signs handshakes without handing the secret to the provider. What it signs starts with 64
-/// spaces (RFC 8446 §4.4.3), as nothing else does that an identity key signs.
+/// spaces (RFC 8446 §4.4.3), as nothing else does that a voting key signs.
 #[derive(Clone, Debug)]
 struct OwnKey(Arc<SigningKey>);
 
@@ -89,7 +121,7 @@ impl sign::SigningKey for OwnKey {
 
 impl sign::Signer for OwnKey {
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
-        Ok(self.0.sign(message).to_vec())
+        Ok(with_clean_stack(|| self.0.sign(message)).to_vec())
     }
 
     fn scheme(&self) -> SignatureScheme {

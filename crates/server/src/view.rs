@@ -21,7 +21,7 @@ pub struct Served {
     pub snapshot: Snapshot,
     /// The other half of the seal's root.
     pub books_root: Hash,
-    /// The identity keys behind the seal's roster digest, by site.
+    /// The voting keys behind the seal's roster digest, by site.
     pub roster: Vec<[u8; 32]>,
     /// The entry under `books_root` that lists the log's pauses. Guards need it.
     pub pauses: Option<ProvenLeaf>,

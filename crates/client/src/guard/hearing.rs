@@ -58,7 +58,8 @@ impl Core {
         };
         // The line finds out why a key is not in force, and closes.
         let roster = self.trust.newest();
-        let Some(roster) = roster.filter(|roster| roster.names(heard.site, &heard.identity)) else {
+        let Some(roster) = roster.filter(|roster| roster.names(heard.site, &heard.voting_key))
+        else {
             return Ok(None);
         };
         let (is_low, seal) = (word.height < heard.ask.min_height, proof.as_ref().map(Proven::seal));
@@ -83,10 +84,10 @@ impl Core {
 
     /// A sealed roster is news from whomever it comes.
     fn learn_roster(&self, proven: &Proven) -> Result<(), Lie> {
-        let identities = proven.roster().ok_or(Lie::BadProof)?;
+        let voting_keys = proven.roster().ok_or(Lie::BadProof)?;
         if self.trust.wants(proven.seal()) {
             let seal = proven.seal().clone();
-            self.trust.offer(&SealedRoster { seal, identities: identities.to_vec() });
+            self.trust.offer(&SealedRoster { seal, voting_keys: voting_keys.to_vec() });
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use crate::trust::Vouched;
 use septet_ledger::Site;
 use septet_zone::{
     answer::Shows,
-    proof::{Ask, Identity, Proven, Wants, Witness},
+    proof::{Ask, Proven, VotingKey, Wants, Witness},
 };
 
 /// Questions to one site for one query.
@@ -27,7 +27,7 @@ const MAX_ASKS: u8 = 4;
 #[derive(Default)]
 struct Source {
     site: Site,
-    identity: Identity,
+    voting_key: VotingKey,
     asks: u8,
     owes: Option<Wants>,
     was_asked_for_proof: bool,
@@ -148,7 +148,7 @@ impl<'a> Inquiry<'a> {
     }
 
     /// Takes the reply to a question, or None if nothing came of it.
-    pub fn hear(&mut self, site: Site, identity: Identity, testimony: Option<Testimony>) {
+    pub fn hear(&mut self, site: Site, voting_key: VotingKey, testimony: Option<Testimony>) {
         let Some(source) = self.sources.iter_mut().find(|s| s.site == site) else { return };
         source.owes = None;
         source.was_asked_for_proof |= testimony.is_none();
@@ -157,9 +157,9 @@ impl<'a> Inquiry<'a> {
         match word {
             None => source.is_out = true,
             Some(word) => {
-                let earlier = source.words.filter(|_| source.identity == identity);
+                let earlier = source.words.filter(|_| source.voting_key == voting_key);
                 source.words = Some([earlier.map_or(word, |[first, _]| first), word]);
-                source.identity = identity;
+                source.voting_key = voting_key;
             }
         }
         self.catch_false_digests();
@@ -179,7 +179,7 @@ impl<'a> Inquiry<'a> {
 
     /// The unmarked answer, once there is one. Only words under keys of `roster` count.
     pub fn fresh(&mut self, roster: &Vouched) -> Option<Finding> {
-        let speakers = || self.sources.iter().filter(|s| roster.names(s.site, &s.identity));
+        let speakers = || self.sources.iter().filter(|s| roster.names(s.site, &s.voting_key));
         let is_borne_out = |proof: &Proven| {
             let has_exposed = |&site: &Site| {
                 self.sites.height(site) >= height(proof)

@@ -1,24 +1,25 @@
 //! One worker's TLS connection to one site, kept open, and how well it is doing.
 //!
 //! The handshake only tells which key is at the other end. Each reply is judged with that key
-//! against the roster of the moment, so a change of roster disturbs no other connection.
+//! against the roster of the moment. A site ends the connection with each key period, and is then
+//! dialled again at once.
 
 use super::{Core, Excuse, Lie};
-use crate::{RECENT, link::Backoff, trust::Vouched};
+use crate::{link::Backoff, trust::Vouched};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use domain::base::{MessageBuilder, Rtype};
 use septet_ledger::Site;
 use septet_server::tls;
 use septet_zone::{
     answer::Query,
-    proof::{Ask, Identity, Wants},
+    proof::{Ask, VotingKey, Wants},
 };
 use std::{
     collections::HashMap,
     convert::Infallible,
     io,
     sync::{Mutex, MutexGuard, PoisonError},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -45,7 +46,7 @@ const OVERDUE: Duration = Duration::from_secs(10);
 /// What came of one question.
 pub(super) struct Heard {
     pub site: Site,
-    pub identity: Identity,
+    pub voting_key: VotingKey,
     pub ask: Ask,
     /// None if the connection ended first.
     pub reply: Option<Bytes>,
@@ -67,6 +68,8 @@ pub(super) struct Line {
     pub site: Site,
     state: Mutex<State>,
     has_unsent: Notify,
+    /// When the site last ended a connection, and under which key.
+    closed: Mutex<Option<(Instant, VotingKey)>>,
     /// The first probe has been answered, or the first connection has failed.
     pub tried: watch::Sender<bool>,
 }
@@ -74,7 +77,9 @@ pub(super) struct Line {
 #[derive(Default)]
 struct State {
     /// Some while connected.
-    identity: Option<Identity>,
+    voting_key: Option<VotingKey>,
+    /// A probe has found that key in the roster.
+    was_in_force: bool,
     unsent: Vec<u8>,
     owed: HashMap<u16, (Instant, Ask, Ear)>,
     next_id: u16,
@@ -96,7 +101,8 @@ impl State {
 
 impl Line {
     pub fn new(site: Site) -> Self {
-        Self { site, state: Mutex::default(), has_unsent: Notify::new(), tried: Default::default() }
+        let (state, has_unsent, closed, tried) = Default::default();
+        Self { site, state, has_unsent, closed, tried }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -107,7 +113,7 @@ impl Line {
     pub fn rank(&self, core: &Core, roster: &Vouched, now: Instant) -> Option<Rank> {
         let state = self.state();
         let silence = state.silent_since.map_or(Duration::ZERO, |since| now - since);
-        roster.names(self.site, &state.identity?).then(|| Rank {
+        roster.names(self.site, &state.voting_key?).then(|| Rank {
             is_silent: silence >= SILENCE,
             is_shunned: core.sites.is_shunned(self.site),
             is_stale: state.is_stale,
@@ -123,7 +129,7 @@ impl Line {
     /// Unless this is false, `ear` will get exactly one [`Heard`].
     pub fn ask(&self, ask: Ask, query: &Query, ear: &Ear, now: Instant) -> bool {
         let state = &mut *self.state();
-        if state.identity.is_none() || state.owed.len() >= MAX_IN_FLIGHT {
+        if state.voting_key.is_none() || state.owed.len() >= MAX_IN_FLIGHT {
             return false;
         }
         while state.owed.contains_key(&state.next_id) {
@@ -140,44 +146,64 @@ impl Line {
     }
 
     pub async fn run(&self, core: &Core) {
-        let (mut backoff, mut outside_since) = (Backoff::default(), None);
+        let mut backoff = Backoff::default();
         loop {
             let began = Instant::now();
-            let Err(error) = self.serve(core, &mut outside_since).await;
+            let Err(error) = self.serve(core).await;
             tracing::debug!(site = self.site, %error, "no connection to the replica");
+            let may_have_new_key = self.note_closing(core, &error);
             self.hang_up();
             core.sites.set_height(self.site, 0);
             self.tried.send_replace(true);
-            if began.elapsed() > OVERDUE {
+            if may_have_new_key || began.elapsed() > OVERDUE {
                 backoff = Backoff::default();
             }
-            backoff.wait().await;
+            if !may_have_new_key {
+                backoff.wait().await;
+            }
         }
+    }
+
+    /// True if the site has ended the connection, for the first time under a key that was in force.
+    fn note_closing(&self, core: &Core, error: &io::Error) -> bool {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        let State { voting_key, was_in_force, .. } = *self.state();
+        let is_named = |key: &_| core.trust.newest().is_some_and(|it| it.names(self.site, key));
+        let key = voting_key.filter(|key| was_in_force || is_named(key));
+        let is_closed = matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe);
+        let Some(key) = key.filter(|_| is_closed) else { return false };
+        let mut closed = self.closed.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_first = closed.is_none_or(|(_, last)| last != key);
+        if is_first {
+            *closed = Some((Instant::now(), key));
+        }
+        is_first
+    }
+
+    /// When the site last ended a connection in a way that suggests a new key.
+    pub fn closed_at(&self) -> Option<Instant> {
+        self.closed.lock().unwrap_or_else(PoisonError::into_inner).map(|(at, _)| at)
     }
 
     fn hang_up(&self) {
-        let State { identity, owed, .. } = std::mem::take(&mut *self.state());
+        let State { voting_key, owed, .. } = std::mem::take(&mut *self.state());
         for (_, ask, ear) in owed.into_values() {
-            let identity = identity.unwrap_or_default();
-            let _ = ear.send(Heard { site: self.site, identity, ask, reply: None });
+            let voting_key = voting_key.unwrap_or_default();
+            let _ = ear.send(Heard { site: self.site, voting_key, ask, reply: None });
         }
     }
 
-    async fn serve(
-        &self,
-        core: &Core,
-        outside_since: &mut Option<Instant>,
-    ) -> io::Result<Infallible> {
+    async fn serve(&self, core: &Core) -> io::Result<Infallible> {
         let address = core.sites.address(self.site);
         let connect = async { tls::connect(TcpStream::connect(address).await?).await };
-        let (stream, identity) = timeout(PATIENCE, connect).await??;
-        self.state().identity = Some(identity);
+        let (stream, voting_key) = timeout(PATIENCE, connect).await??;
+        self.state().voting_key = Some(voting_key);
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             biased;
             ended = self.send(writer) => ended,
-            ended = self.receive(reader, core, identity) => ended,
-            ended = self.probe(core, outside_since) => ended,
+            ended = self.receive(reader, core, voting_key) => ended,
+            ended = self.probe(core) => ended,
         }
     }
 
@@ -196,7 +222,7 @@ impl Line {
         &self,
         mut reader: impl AsyncRead + Unpin,
         core: &Core,
-        identity: Identity,
+        voting_key: VotingKey,
     ) -> io::Result<Infallible> {
         let mut input = BytesMut::with_capacity(READ_BYTES);
         loop {
@@ -217,17 +243,13 @@ impl Line {
                 (state.silent_since, state.heard_at) = (None, Some(now));
                 state.note_round_trip(now - sent);
                 // Nobody listens if other sites have already settled the answer.
-                let _ = ear.send(Heard { site: self.site, identity, ask, reply: Some(reply) });
+                let _ = ear.send(Heard { site: self.site, voting_key, ask, reply: Some(reply) });
             }
         }
     }
 
     /// Asks for the apex DNSKEY, which never changes and so never waits.
-    async fn probe(
-        &self,
-        core: &Core,
-        outside_since: &mut Option<Instant>,
-    ) -> io::Result<Infallible> {
+    async fn probe(&self, core: &Core) -> io::Result<Infallible> {
         let mut message = MessageBuilder::new_vec().question();
         message.push((&core.trust.origin, Rtype::DNSKEY)).expect("a vector has room");
         let query = Query::parse(message.as_slice()).expect("it is a query");
@@ -242,7 +264,7 @@ impl Line {
                 };
                 let word = core.hear(&heard, &query).and_then(|testimony| testimony.word);
                 self.state().is_stale = word.is_none();
-                self.check_key(core, &heard.identity, outside_since)?;
+                self.check_key(core, &heard.voting_key)?;
                 self.tried.send_replace(true);
             }
             if self.state().owed.values().any(|(sent, ..)| sent.elapsed() > OVERDUE) {
@@ -261,25 +283,17 @@ impl Line {
         }
     }
 
-    /// Fails if the key is not in force: a new connection may find the site's next incarnation.
-    fn check_key(
-        &self,
-        core: &Core,
-        identity: &Identity,
-        outside_since: &mut Option<Instant>,
-    ) -> io::Result<()> {
+    /// Fails if the key is not in force: a new connection may find the site's next key.
+    fn check_key(&self, core: &Core, voting_key: &VotingKey) -> io::Result<()> {
         let Some(roster) = core.trust.newest() else { return Ok(()) };
-        if roster.names(self.site, identity) {
-            *outside_since = None;
+        if roster.names(self.site, voting_key) {
+            self.state().was_in_force = true;
             return Ok(());
         }
-        let outside = outside_since.get_or_insert_with(Instant::now).elapsed();
-        if roster.sealed.identities.contains(identity) {
-            core.sites.blame(self.site, Lie::Impersonation);
-        } else if outside > RECENT && roster.is_recent(SystemTime::now()) {
-            core.sites.blame(self.site, Lie::WrongKey);
-        } else {
-            core.sites.excuse(self.site, Excuse::Handover);
+        // An honest site that is cut off keeps an old key for as long as that lasts.
+        match roster.sealed.voting_keys.contains(voting_key) {
+            true => core.sites.blame(self.site, Lie::Impersonation),
+            false => core.sites.excuse(self.site, Excuse::Handover),
         }
         Err(io::Error::other("its key is not the one that the roster has for it"))
     }

@@ -28,8 +28,6 @@ pub enum Lie {
     FalseDigest,
     /// The key of another site.
     Impersonation,
-    /// A key that has been outside the roster for longer than a handover takes.
-    WrongKey,
 }
 
 /// What an honest replica may do, too.
@@ -41,7 +39,7 @@ pub enum Excuse {
     Stale,
     /// Others, asked later, answered first.
     Slow,
-    /// Its key has just left the roster, or is about to enter it.
+    /// Its key has left the roster, or is about to enter it.
     Handover,
     /// Its seal is of another history than the one that the guard remembers.
     OtherHistory,
@@ -49,14 +47,13 @@ pub enum Excuse {
 
 impl Lie {
     /// Every one, with its name in logs and metrics.
-    pub(super) const ALL: [(Self, &str); 7] = [
+    pub(super) const ALL: [(Self, &str); 6] = [
         (Self::Malformed, "malformed"),
         (Self::BadSeal, "bad_seal"),
         (Self::BadProof, "bad_proof"),
         (Self::OldSeal, "old_seal"),
         (Self::FalseDigest, "false_digest"),
         (Self::Impersonation, "impersonation"),
-        (Self::WrongKey, "wrong_key"),
     ];
 }
 

@@ -22,7 +22,7 @@ use std::{
 };
 use tokio::{
     sync::mpsc,
-    time::{Instant, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 /// After this a query gets what there is, marked. Hostile sites cannot hold up an honest one's
@@ -31,6 +31,10 @@ const DEADLINE: Duration = Duration::from_millis(1_500);
 /// More sites are asked after twice the usual round trip and this much.
 const HEDGE_SLACK: Duration = Duration::from_millis(5);
 const MAX_HEDGE_GAP: Duration = Duration::from_millis(250);
+/// The time that connections under new keys may take: three round trips, to sites far away.
+const REKEYING: Duration = Duration::from_secs(1);
+const MIN_REKEYING_PAUSE: Duration = Duration::from_millis(2);
+const MAX_REKEYING_PAUSE: Duration = Duration::from_millis(25);
 
 /// How a query was answered.
 #[derive(Clone, Copy)]
@@ -174,7 +178,31 @@ impl Worker {
         Some((inquiry, (2 * slowest + HEDGE_SLACK).min(DEADLINE / 2)))
     }
 
+    /// While the sites change their keys, a query that gets no fresh answer is asked again.
     async fn inquire(&self, query: &Query<'_>) -> Option<Finding> {
+        let (deadline, mut pause) = (Instant::now() + DEADLINE, MIN_REKEYING_PAUSE);
+        loop {
+            let finding = self.inquire_once(query, deadline).await;
+            let is_fresh = finding.as_ref().is_some_and(|finding| !finding.marked);
+            if is_fresh || !self.is_rekeying() || Instant::now() + 2 * pause >= deadline {
+                return finding;
+            }
+            sleep(pause).await;
+            pause = (pause * 3 / 2).min(MAX_REKEYING_PAUSE);
+        }
+    }
+
+    /// Whether a key period has just ended: the roster has new keys, or f+1 sites have hung up.
+    fn is_rekeying(&self) -> bool {
+        let is_recent = |at: Instant| at.elapsed() < REKEYING;
+        let closed = self.lines.iter().filter(|line| line.closed_at().is_some_and(is_recent));
+        self.core.trust.newest().is_some_and(|roster| {
+            roster.rekeyed_at.map(Instant::from).is_some_and(is_recent)
+                || closed.count() >= roster.threshold()
+        })
+    }
+
+    async fn inquire_once(&self, query: &Query<'_>, deadline: Instant) -> Option<Finding> {
         let began = Instant::now();
         let (mut inquiry, mut hedge_gap) = self.open_inquiry(query, began)?;
         let (ear, mut replies) = mpsc::unbounded_channel();
@@ -193,17 +221,17 @@ impl Worker {
                 inquiry.hedge();
                 continue;
             }
-            match timeout_at(hedge_at.min(began + DEADLINE), replies.recv()).await {
+            match timeout_at(hedge_at.min(deadline), replies.recv()).await {
                 Ok(heard) => {
                     let heard = heard.expect("we hold a sender");
-                    inquiry.hear(heard.site, heard.identity, self.core.hear(&heard, query));
+                    inquiry.hear(heard.site, heard.voting_key, self.core.hear(&heard, query));
                     laggards.iter_mut().for_each(|sites| sites.retain(|&site| site != heard.site));
                     if let Some(finding) = inquiry.fresh(&*self.core.trust.newest()?) {
                         laggards.into_iter().flatten().for_each(|site| self.demote(site));
                         return Some(finding);
                     }
                 }
-                Err(_) if began.elapsed() >= DEADLINE => return self.last_look(inquiry),
+                Err(_) if Instant::now() >= deadline => return self.last_look(inquiry),
                 Err(_) if inquiry.is_hopeless(|s| self.reaches(s)) => return inquiry.fall_back(),
                 Err(_) => {
                     laggards.get_or_insert_with(|| inquiry.awaited().collect());

@@ -98,6 +98,22 @@ async fn a_handover_in_the_middle_of_an_update_only_delays_it() {
 }
 
 #[tokio::test]
+async fn sites_that_are_a_key_period_behind_need_not_sign_again() {
+    let ahead = saying(Voice::new(1, &[2; 4], 6)).await;
+    let behind = [2, 3].map(|site| {
+        let (voice, asked) = (Voice::new(site, &FIRST, 5), AtomicUsize::new(0));
+        replica(move |update| match asked.fetch_add(1, Ordering::Relaxed) {
+            0 => voice.reply(update, (Rcode::SERVFAIL, 14, "")),
+            _ => voice.reply(update, SAVED),
+        })
+    });
+    let [second, third] = behind;
+    let client = Client::new(&cluster([ahead, second.await, third.await, DEAD]));
+    let outcome = client.submit(&sign(Duration::from_secs(20)), Instant::now() + FOREVER).await;
+    assert_eq!(outcome, Outcome::Saved { sites: vec![2, 3] });
+}
+
+#[tokio::test]
 async fn a_receipt_survives_its_file_and_no_change() {
     let [a, b] = [1, 2].map(|site| saying(Voice::new(site, &FIRST, 5)));
     let client = Client::new(&cluster([a.await, b.await, DEAD, DEAD]));
@@ -119,7 +135,7 @@ async fn a_receipt_survives_its_file_and_no_change() {
     assert_eq!(changed(&|r| r.update = another.bytes().clone()), InvalidReceipt::Signature(1));
     assert_eq!(changed(&|r| r.rcode = Rcode::REFUSED), InvalidReceipt::Signature(1));
     assert_eq!(changed(&|r| _ = r.signatures.remove(&2)), InvalidReceipt::TooFew);
-    assert_eq!(changed(&|r| r.roster.identities.truncate(1)), InvalidReceipt::Roster);
+    assert_eq!(changed(&|r| r.roster.voting_keys.truncate(1)), InvalidReceipt::Roster);
     let long_ago = seal(&FIRST, Claim { time_ms: now_ms() - 600_000, ..Claim::default() });
     assert_eq!(changed(&|r| r.roster = long_ago.clone()), InvalidReceipt::OldRoster);
 }

@@ -28,11 +28,11 @@ pub fn now_ms() -> u64 {
 /// Seals `claim` with the roster in which each site has the given incarnation.
 pub fn seal(incarnations: &[u8], claim: Claim) -> SealedRoster {
     let keys = incarnations.iter().zip(1..).map(|(incarnation, site)| identity(site, *incarnation));
-    let identities: Vec<_> = keys.map(|key| key.verifying_key().to_bytes()).collect();
-    let roster = septet_zone::proof::roster_digest(&identities);
+    let voting_keys: Vec<_> = keys.map(|key| key.verifying_key().to_bytes()).collect();
+    let roster = septet_zone::proof::roster_digest(&voting_keys);
     let claim = Claim { roster, ..claim };
     let signature = zone_secret().sign(&claim.message(&origin(), &zone_key())).to_bytes();
-    SealedRoster { seal: Seal { claim, signature }, identities }
+    SealedRoster { seal: Seal { claim, signature }, voting_keys }
 }
 
 /// An rcode, and the code and text of an Extended DNS Error.

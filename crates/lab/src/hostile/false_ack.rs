@@ -28,7 +28,8 @@ fn sign(scene: &Scene, message: &[u8]) -> Option<Bytes> {
     let update = acknowledgment::digest(&acknowledgment::asked_for(&message.to_vec().into())?);
     let version = scene.sealed()?;
     let finding = Finding { zone_key: version.key(), update, rcode: 0, extended_error: 0 };
-    let identities = version.state().affairs.roster.identities();
-    let roster = SealedRoster { seal: version.seal().clone(), identities };
-    Some(encode(&Acknowledgment { signature: finding.sign(scene.me().site, scene.key()), roster }))
+    let members = &version.state().affairs.roster;
+    let signature = finding.sign(scene.me().site, &*scene.statement_key(members)?);
+    let roster = SealedRoster { seal: version.seal().clone(), voting_keys: members.voting_keys() };
+    Some(encode(&Acknowledgment { signature, roster }))
 }

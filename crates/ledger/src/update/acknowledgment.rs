@@ -33,13 +33,18 @@ impl Finding {
     }
 
     /// The signature of `site` on this finding.
-    pub fn sign(&self, site: Site, identity: &SigningKey) -> [u8; 64] {
-        identity.sign(&self.message(site)).to_bytes()
+    pub fn sign(&self, site: Site, voting_key: &SigningKey) -> [u8; 64] {
+        voting_key.sign(&self.message(site)).to_bytes()
     }
 
-    /// Whether `signature` is that of `site`, whose key is `identity`.
-    pub fn is_signed_by(&self, site: Site, identity: &VerifyingKey, signature: &[u8; 64]) -> bool {
-        identity.verify_strict(&self.message(site), &Signature::from_bytes(signature)).is_ok()
+    /// Whether `signature` is that of `site`, whose key is `voting_key`.
+    pub fn is_signed_by(
+        &self,
+        site: Site,
+        voting_key: &VerifyingKey,
+        signature: &[u8; 64],
+    ) -> bool {
+        voting_key.verify_strict(&self.message(site), &Signature::from_bytes(signature)).is_ok()
     }
 
     fn message(&self, site: Site) -> [u8; 32] {
@@ -58,23 +63,23 @@ pub fn digest(update: &[u8]) -> [u8; 32] {
 pub struct Acknowledgment {
     /// See [`Finding::sign`].
     pub signature: [u8; 64],
-    /// The newest that the replica has. Around a handover it may not name the signer.
+    /// The newest that the replica has. It has the signer's voting key.
     pub roster: SealedRoster,
 }
 
-/// The identity keys in force, and the seal that says so.
+/// The voting keys in force, and the seal that says so.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct SealedRoster {
     /// Holds the digest of the keys.
     pub seal: Seal,
     /// Of sites 1 to n.
-    pub identities: Vec<[u8; 32]>,
+    pub voting_keys: Vec<[u8; 32]>,
 }
 
 impl SealedRoster {
     /// Whether the zone key vouched for these keys. How long ago is the caller's to judge.
     pub fn verify(&self, origin: &Name, key: &ZoneKey) -> bool {
-        self.seal.claim.roster == roster_digest(&self.identities) && self.seal.verify(origin, key)
+        self.seal.claim.roster == roster_digest(&self.voting_keys) && self.seal.verify(origin, key)
     }
 }
 

@@ -138,18 +138,21 @@ fn another_clusters_versions_are_refused() {
     assert_eq!(version.summary().verify(&ours.cluster), Err(Unsound::Charter));
 }
 
-/// The attacker never holds two sites at once: it leaves each founder as that is replaced.
+/// An attacker who moves collects the identities. The voting keys would take copies of secrets.
 #[test]
 fn all_founding_keys_together_cannot_change_a_key_that_is_known() {
     let (ours, theirs) = (log(1), log(2));
     let genuine = ours.versions[0].0.summary();
     let mut forged = theirs.versions.last().unwrap().0.summary();
     let statement = Statement::Witness(forged.charter.key);
-    let witness = |card: &septet_ledger::SiteCard| {
-        let key = &ours.keys.identities[&card.member.identity];
-        (card.id, Notice::sign(&ours.cluster.id, card.id, statement.clone(), key).signature)
+    let witness = |site, key| {
+        let key = &ours.keys.identities[&key];
+        (site, Notice::sign(&ours.cluster.id, site, statement.clone(), key).signature)
     };
-    forged.charter.witnesses = ours.cluster.genesis.sites.iter().map(witness).collect();
+    let founders = || ours.cluster.genesis.sites.iter();
+    forged.charter.witnesses = founders().map(|it| witness(it.id, it.member.identity)).collect();
+    assert_eq!(forged.verify(&ours.cluster), Err(Unsound::Charter));
+    forged.charter.witnesses = founders().map(|it| witness(it.id, it.member.voting_key)).collect();
     assert_eq!(forged.verify(&ours.cluster), Ok(()));
 
     ours.cluster.pin(genuine.charter.key);
@@ -164,7 +167,7 @@ fn four_stolen_founding_keys_cannot_forge_a_charter() {
     let mut summary = theirs.versions[0].0.summary();
     let statement = Statement::Witness(summary.charter.key);
     let witness = |site: u8, member: septet_ledger::Member| {
-        let key = &ours.keys.identities[&member.identity];
+        let key = &ours.keys.identities[&member.voting_key];
         (site, Notice::sign(&ours.cluster.id, site, statement.clone(), key).signature)
     };
     let founder = |site: u8| ours.cluster.genesis.sites[usize::from(site) - 1].member;

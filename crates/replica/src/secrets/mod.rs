@@ -15,9 +15,9 @@ use commonware_cryptography::ed25519::PrivateKey;
 use commonware_utils::{sync::Mutex, sys_rng};
 use ed25519_dalek::SigningKey;
 use rand_core::CryptoRng;
-use septet_ledger::{Affairs, Member, Period, PeriodKeys, Site};
+use septet_ledger::{Affairs, Member, Period, PeriodKeys, Roster, Site};
 use septet_threshold::{OneTimeKey, OneTimeSecret, Share, Summands, with_clean_stack};
-use series::Series;
+use series::{Series, VotingSecret};
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 use zeroize::Zeroizing;
 
@@ -39,7 +39,7 @@ pub fn create_in(
     rng: &mut impl CryptoRng,
 ) -> anyhow::Result<Member> {
     let one_time_key = Series::<OneTimeSecret>::default().make(vault, 0, rng)?;
-    let voting_key = Series::<PrivateKey>::default().make(vault, 0, rng)?;
+    let voting_key = Series::<VotingSecret>::default().make(vault, 0, rng)?;
     let mut seed = Zeroizing::new([0; 32]);
     rng.fill_bytes(&mut *seed);
     vault.write(IDENTITY, &*seed)?;
@@ -52,7 +52,12 @@ pub fn exist_in(vault: &dyn Vault) -> anyhow::Result<bool> {
     Ok(vault.list()?.iter().any(|name| name == IDENTITY))
 }
 
-pub(crate) fn identity_in(vault: &dyn Vault) -> anyhow::Result<SigningKey> {
+pub(crate) fn voting_keys_in(vault: &dyn Vault) -> anyhow::Result<Vec<Arc<SigningKey>>> {
+    let secrets = Series::<VotingSecret>::read(vault)?.secrets();
+    Ok(secrets.iter().map(|secret| secret.for_statements.clone()).collect())
+}
+
+fn identity_in(vault: &dyn Vault) -> anyhow::Result<SigningKey> {
     Ok(SigningKey::from_bytes(&*key_in(vault, IDENTITY)?))
 }
 
@@ -66,7 +71,7 @@ pub struct Keyring {
     identity: SigningKey,
     vault: Arc<dyn Vault>,
     one_time: Series<OneTimeSecret>,
-    voting: Series<PrivateKey>,
+    voting: Series<VotingSecret>,
     /// The periods whose summands are in the vault, with the share once it has been loaded.
     periods: Mutex<BTreeMap<u64, Option<Arc<Share>>>>,
 }
@@ -117,7 +122,14 @@ impl Keyring {
 
     /// The private half of one of its voting keys.
     pub fn voting_key(&self, key: &[u8; 32]) -> anyhow::Result<Arc<PrivateKey>> {
-        self.voting.secret(key)
+        Ok(self.voting.secret(key)?.for_votes.clone())
+    }
+
+    /// The voting key that `roster` has for `site`, if it is among these secrets. It signs all that
+    /// f + 1 or 2f + 1 sites vouch for together. Use it under [`with_clean_stack`].
+    pub fn statement_key(&self, site: Site, roster: &Roster) -> Option<Arc<SigningKey>> {
+        let secret = self.voting.secret(&roster.card(site)?.member.voting_key).ok()?;
+        Some(secret.for_statements.clone())
     }
 
     /// Its pair of keys with this index, made and stored if there is none yet.

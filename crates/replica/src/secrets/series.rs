@@ -4,8 +4,9 @@ use super::{Vault, key_in, numbered};
 use crate::fitness::Unfit;
 use anyhow::Context as _;
 use commonware_codec::{Copying, DecodeExt as _};
-use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
+use commonware_cryptography::ed25519::PrivateKey;
 use commonware_utils::sync::Mutex;
+use ed25519_dalek::SigningKey;
 use rand_core::CryptoRng;
 use septet_threshold::{OneTimeSecret, with_clean_stack};
 use std::{collections::BTreeMap, sync::Arc};
@@ -30,12 +31,21 @@ impl Secret for OneTimeSecret {
     }
 }
 
-impl Secret for PrivateKey {
+/// One Ed25519 key in the forms of two libraries. What Simplex signs starts with a namespace, and is
+/// longer than the digests that the other form signs.
+pub struct VotingSecret {
+    pub for_votes: Arc<PrivateKey>,
+    pub for_statements: Arc<SigningKey>,
+}
+
+impl Secret for VotingSecret {
     const PREFIX: &str = "voting-key-";
 
     fn with_public(seed: &[u8; 32]) -> (Public, Self) {
-        let secret = Self::decode(Copying(&seed[..])).expect("any 32 bytes are a key");
-        (secret.public_key()[..].try_into().expect("a public key has 32 bytes"), secret)
+        let for_votes = PrivateKey::decode(Copying(&seed[..])).expect("any 32 bytes are a key");
+        let for_statements = Arc::new(SigningKey::from_bytes(seed));
+        let public = for_statements.verifying_key().to_bytes();
+        (public, Self { for_votes: for_votes.into(), for_statements })
     }
 }
 
@@ -61,6 +71,10 @@ impl<S: Secret> Series<S> {
 
     pub fn public(&self, index: u64) -> Option<Public> {
         self.0.lock().get(&index).map(|(public, _)| *public)
+    }
+
+    pub fn secrets(&self) -> Vec<Arc<S>> {
+        self.0.lock().values().map(|(_, secret)| secret.clone()).collect()
     }
 
     pub fn secret(&self, public: &Public) -> anyhow::Result<Arc<S>> {

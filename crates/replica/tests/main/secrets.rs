@@ -65,6 +65,8 @@ impl Site1 {
         let keyring = Keyring::open(vault.clone()).unwrap();
         keys.identities.insert(founders[0].identity, keyring.identity().clone());
         let mut site = Self { log: Log::founded_by(founders, keys, 1), vault, keyring };
+        let voting_key = site.keyring.statement_key(1, &site.log.affairs().roster).unwrap();
+        site.log.keys.identities.insert(founders[0].voting_key, (*voting_key).clone());
         site.log.make_key();
         site.log.idle(0);
         site

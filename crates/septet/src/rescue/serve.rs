@@ -25,7 +25,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         );
     }
     let _lock = folder.lock()?;
-    let identities = remains::identities(&folder.secrets_dir());
+    let voting_keys = remains::voting_keys(&folder.secrets_dir());
     let Listeners { dns, .. } = Listeners::bind(config).or_else(|error| {
         warn!("{error:#}; the last addresses that worked are tried");
         Listeners::bind(&Config::last_good(folder).ok_or(error)?)
@@ -39,33 +39,41 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     }
     let written = || fs::metadata(survivor.version_file()).and_then(|file| file.modified()).ok();
     let (mut seen, version, exposed) = (written(), survivor.version()?, Exposed::default());
-    let roster = &version.state().affairs.roster;
-    let is_named = |key: &SigningKey| roster.site_of(key.verifying_key().as_bytes()).is_some();
-    let identity = identities.into_iter().find(is_named);
-    publish(&survivor, &exposed, version);
+    let options = Options { settings: config.dns.clone(), ..Options::default() };
+    let tls = options.tls.clone();
+    let show = |version: Version| {
+        let named = version.state().affairs.roster.card(config.id).map(|it| it.member.voting_key);
+        let is_named = |key: &&Arc<SigningKey>| Some(key.verifying_key().to_bytes()) == named;
+        if publish(&survivor, &exposed, version) {
+            tls.set(voting_keys.iter().find(is_named).cloned());
+        }
+    };
+    show(version);
 
     let runtime = tokio::runtime::Runtime::new()?;
     let _inside = runtime.enter();
-    let options = Options { identity, settings: config.dns.clone(), ..Options::default() };
     let updates = NoUpdates("this site has left its cluster, and takes no updates");
     let _server = septet_server::serve_with(options, dns, exposed.clone(), Arc::new(updates))?;
     loop {
         thread::sleep(POLL_INTERVAL);
         if std::mem::replace(&mut seen, written()) != seen {
             match survivor.version() {
-                Ok(version) => publish(&survivor, &exposed, version),
+                Ok(version) => show(version),
                 Err(error) => warn!("{error:#}"),
             }
         }
     }
 }
 
-fn publish(survivor: &Survivor, exposed: &Exposed, version: Version) {
+/// False if `version` is refused.
+fn publish(survivor: &Survivor, exposed: &Exposed, version: Version) -> bool {
     if exposed.view().fallback.as_ref().is_some_and(|old| old.height() > version.height()) {
-        return warn!("the new file holds an older version, which is not served");
+        warn!("the new file holds an older version, which is not served");
+        return false;
     }
     let serial = version.seal().claim.serial;
     info!(serial, "this site has withdrawn, and only answers queries");
     let fallback = septet_replica::served(&survivor.cluster, &version);
     exposed.publish(View { fallback, cut_off: true, ..View::default() });
+    true
 }

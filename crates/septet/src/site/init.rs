@@ -1,9 +1,6 @@
 //! `septet site init`: a site makes its own keys. Only its card ever leaves it.
 
-use crate::{
-    operator::{self, Role},
-    process::{note, say},
-};
+use crate::process::say;
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{Site, SiteCard, operators::Operator};
 use septet_warden::{Config, Folder, SiteKey, files};
@@ -14,8 +11,6 @@ use std::{
 };
 
 pub(super) const FIRST_INCARNATION: u64 = 1;
-/// The name of the administrator's key that is made in the site's folder if none is given.
-const ADMINISTRATOR: &str = "administrator";
 
 /// Who a new site is, and where.
 #[derive(Debug, clap::Args)]
@@ -29,10 +24,9 @@ pub struct Options {
     /// The address at which the other sites and registrars reach it
     #[arg(long, value_name = "ADDRESS")]
     host: IpAddr,
-    /// The public file from `septet operator keygen --administrator` [default: make a key here,
-    /// which must then be moved off this machine]
+    /// The public file from `septet operator keygen --administrator`, made on another machine
     #[arg(long, value_name = "FILE")]
-    administrator: Option<PathBuf>,
+    administrator: PathBuf,
     /// The address to listen on, if that is not --host. More can be added in site.toml
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<IpAddr>,
@@ -51,12 +45,9 @@ pub struct Options {
 pub(super) fn run(options: Options) -> Result<()> {
     let Options { id, dir, host, administrator, listen, dns_port, http_port, peer_port } = options;
     ensure!(!host.is_unspecified(), "others cannot reach {host}: give that as --listen instead");
-    let administrator =
-        administrator.map(|path| files::read_json::<Operator>(&path)).transpose()?;
+    let administrator = files::read_json::<Operator>(&administrator)?.public_key;
     let folder = claim(dir)?;
     let _owner = files::AsOwner::of(folder.path())?;
-    let make_one = || operator::create(ADMINISTRATOR, Role::Administrator, folder.path());
-    let administrator = administrator.map_or_else(make_one, Ok)?.public_key;
     for private in [folder.warden_dir(), folder.secrets_dir(), folder.data_dir()] {
         files::create_private_dir(&private)?;
     }
@@ -90,16 +81,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         folder.card_file().display()
     ));
     say(format_args!("card {}", card_digest(&card)));
-    stray_secret(&folder).iter().for_each(|warning| note(format_args!("warning: {warning}")));
     Ok(())
-}
-
-/// A warning, if the administrator's key that `site init` made is still in the site's folder.
-pub(super) fn stray_secret(folder: &Folder) -> Option<String> {
-    let path = folder.path().join(format!("{ADMINISTRATOR}.secret"));
-    path.exists().then(|| {
-        format!("whoever breaks in here gets {}: move it off this machine", path.display())
-    })
 }
 
 /// What operators compare before they approve a card.

@@ -108,7 +108,7 @@ pub fn run(command: Command) -> Result<()> {
 fn check(folder: &Folder) -> Result<()> {
     // What root can read, the service may not.
     let _owner = files::AsOwner::of(folder.path())?;
-    for warning in septet_warden::check(folder)?.into_iter().chain(init::stray_secret(folder)) {
+    for warning in septet_warden::check(folder)? {
         process::note(format_args!("warning: {warning}"));
     }
     say(format_args!("{} is valid, and the site can run", folder.config_file().display()));
@@ -132,7 +132,6 @@ fn run_warden(options: RunOptions) -> Result<()> {
     let id = Config::load_or_last_good(&folder)?.id;
     let log = Arc::new(files::AsOwner::of(folder.path()).and_then(|_owner| Log::open(&folder))?);
     process::log_to_file(log.clone(), if quiet { Level::WARN } else { Level::INFO });
-    init::stray_secret(&folder).iter().for_each(|warning| tracing::warn!("{warning}"));
     if folder.has_withdrawn() {
         return crate::rescue::serve(folder.path());
     }

@@ -120,7 +120,8 @@ pub fn run(
         let args = replica_args(&genesis, card.id)?.into_iter().chain(confirmation.clone());
         wardens.start(card.id, dir.site(card.id), args.collect())?;
     }
-    wait_until_ready(&dir, &mut cluster, &mut wardens, &stop)?;
+    let founded = septet_ledger::Cluster::new(genesis.clone())?;
+    wait_until_ready(&dir, &founded, &mut cluster, &mut wardens, &stop)?;
     if !stop.is_asked() {
         on_ready()?;
         say(welcome::text(&dir, &cluster));
@@ -210,6 +211,7 @@ fn describe(dir: &Dir, genesis: &Genesis, memory: Memory) -> Result<Cluster> {
 /// zone is being signed. Returns once every site answers, or when asked to stop.
 fn wait_until_ready(
     dir: &Dir,
+    founded: &septet_ledger::Cluster,
     cluster: &mut Cluster,
     wardens: &mut Wardens,
     stop: &Stop,
@@ -222,7 +224,7 @@ fn wait_until_ready(
         // Ctrl-C reaches the wardens too.
         wardens.check().or_else(|error| if stop.is_asked() { Ok(()) } else { Err(error) })?;
         let reports = septet_client::status(cluster);
-        if cluster.dnskey.is_empty() && cluster_file::learn_key(cluster, &reports) {
+        if cluster.dnskey.is_empty() && cluster_file::learn_key(founded, cluster).is_some() {
             files::write_json(&dir.cluster_file(), cluster)?;
         }
         if !cluster.dnskey.is_empty() {

@@ -14,6 +14,7 @@ oak   NS  ns.example.net.
 pine  NS  ns.example.net.
 ";
 
+const INIT: &str = "--dir site --administrator dee.administrator";
 pub const JOIN: &str = "site join --dir site --genesis genesis.json --zone quill.zone";
 
 fn host(id: usize) -> String {
@@ -29,7 +30,10 @@ pub fn init(id: usize, port: u16) -> Machine {
     let site = Machine::new();
     let ports =
         format!("--dns-port {} --http-port {} --peer-port {}", port + 1, port + 2, port + 3);
-    site.succeed(&format!("site init {id} --dir site --host {} {ports}", host(id)));
+    let administrator = Machine::new();
+    administrator.succeed("operator keygen dee --administrator");
+    send(&administrator, "dee.administrator", &site, "dee.administrator");
+    site.succeed(&format!("site init {id} {INIT} --host {} {ports}", host(id)));
     site
 }
 
@@ -119,7 +123,10 @@ fn a_site_joins_only_a_genesis_with_its_own_card_and_the_same_zone() {
     sites[0].fail(JOIN, "the zone or its owners differ");
     sites[0].succeed(&join);
     sites[0].fail(&join, "has already joined");
-    sites[0].fail("site init 1 --dir site --host 127.0.0.1", "is not empty");
+    sites[0].fail(&format!("site init 1 {INIT} --host 127.0.0.1"), "is not empty");
+    // A secret that was made here would be there for whoever breaks in.
+    let unapproved = sites[0].run("site init 1 --dir other --host 127.0.0.1", "");
+    assert!(unapproved.code != Some(0) && unapproved.stderr.contains("--administrator"));
 
     sites[1].write("quill.zone", &ZONE.replace("oak", "elm"));
     sites[1].fail(&join, "the zone or its owners differ");
@@ -131,4 +138,22 @@ fn a_site_joins_only_a_genesis_with_its_own_card_and_the_same_zone() {
     sites[2].write("genesis.json", &genesis.to_string());
     sites[2].fail(&join, "does not hold this site's card");
     assert_eq!(fs::read_dir(sites[2].path("site/data")).unwrap().count(), 0);
+}
+
+#[test]
+fn whoever_answers_at_the_sites_addresses_cannot_name_the_zone_key() {
+    let ports = Ports::claim();
+    let sites: Vec<_> = (1..=4).map(|id| init(id, ports.base)).collect();
+    found(&sites, &Machine::new());
+    let dnskey = septet_zone::ZoneKey([9; 32]).dnskey_text(&"quill.".parse().unwrap());
+    let status = septet_ledger::Status { dnskey: Some(dnskey), ..Default::default() };
+    let status = serde_json::to_string(&status).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for id in 1..=4 {
+        let listener = tokio::net::TcpListener::bind((host(id), ports.base + 2));
+        let impostor = axum::Router::new().fallback(status.clone());
+        runtime.spawn(async { axum::serve(listener.await.unwrap(), impostor).await });
+    }
+    sites[0].fail("cluster-file --genesis genesis.json --timeout 1s", "4 of 4 sites answer");
+    assert!(!sites[0].path("cluster.json").exists());
 }

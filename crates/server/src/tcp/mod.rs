@@ -15,7 +15,6 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::Instant;
-use tokio_rustls::TlsAcceptor;
 
 use crate::budget::Budget;
 use crate::front::Front;
@@ -23,6 +22,7 @@ use crate::hatch::is_shortage;
 use crate::room::Seats;
 use crate::rush::Rush;
 use crate::stop::Phase;
+use crate::tls::ServerKey;
 use crate::{Edge, Entrance, Exposed, Hatch, Limits, Updates};
 
 /// The wait after the system has run out of descriptors or memory.
@@ -39,7 +39,7 @@ pub struct Service {
     pub seats: Seats,
     pub rush: Rush,
     pub edge: Option<Arc<dyn Edge>>,
-    pub tls: Option<TlsAcceptor>,
+    pub tls: ServerKey,
     pub phase: watch::Receiver<Phase>,
     pub limits: Limits,
 }

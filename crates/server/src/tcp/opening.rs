@@ -30,13 +30,21 @@ pub async fn serve(
             return Ok(());
         }
     }
-    let Some(acceptor) = service.tls.as_ref().filter(|_| may_be_tls(&input)) else {
+    if !may_be_tls(&input) {
         return connection::serve(reader, writer, input, client, &service, &activity).await;
+    }
+    let Some((acceptor, key_given_up)) = service.tls.acceptor() else { return Ok(()) };
+    let session = async {
+        let from_the_start = tokio::io::join(Cursor::new(input).chain(reader), writer);
+        let secured = in_time(&service, opened, acceptor.accept(from_the_start)).await?;
+        let (reader, writer) = tokio::io::split(secured);
+        connection::serve(reader, writer, BytesMut::new(), client, &service, &activity).await
     };
-    let from_the_start = tokio::io::join(Cursor::new(input).chain(reader), writer);
-    let secured = in_time(&service, opened, acceptor.accept(from_the_start)).await?;
-    let (reader, writer) = tokio::io::split(secured);
-    connection::serve(reader, writer, BytesMut::new(), client, &service, &activity).await
+    tokio::select! {
+        biased;
+        () = key_given_up => Ok(()),
+        ended = session => ended,
+    }
 }
 
 fn may_be_tls(input: &[u8]) -> bool {

@@ -23,8 +23,8 @@ fn identity() -> SigningKey {
 }
 
 fn secured(edge: Option<Arc<dyn Edge>>) -> Fixture {
-    let options =
-        Options { limits: patient(), identity: Some(identity()), edge, ..Options::default() };
+    let options = Options { limits: patient(), edge, ..Options::default() };
+    options.tls.set(Some(identity().into()));
     let server = Fixture::with(options, bind("127.0.0.1:0"));
     server.exposed.publish(between(1, 2));
     server

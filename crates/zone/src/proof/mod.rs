@@ -19,12 +19,12 @@ pub use self::wire::{Ask, Body, Evidence, OPTION_CODE, Proof, ProvenLeaf, Wants,
 use crate::trie::Hash;
 
 /// An Ed25519 public key, by which a replica is known.
-pub type Identity = [u8; 32];
+pub type VotingKey = [u8; 32];
 
-/// What a seal says of the roster whose identity keys these are, by site.
-pub fn roster_digest(identities: &[Identity]) -> Hash {
+/// What a seal says of the roster whose voting keys these are, by site.
+pub fn roster_digest(voting_keys: &[VotingKey]) -> Hash {
     let mut hasher = blake3::Hasher::new_derive_key("septet 1 roster");
-    hasher.update(&(identities.len() as u32).to_le_bytes()).update(identities.as_flattened());
+    hasher.update(&(voting_keys.len() as u32).to_le_bytes()).update(voting_keys.as_flattened());
     hasher.finalize().into()
 }
 
@@ -48,7 +48,7 @@ pub enum ProofError {
     /// A leaf is forged, or of another version.
     #[error("a leaf's path does not lead to the sealed root")]
     BadPath,
-    /// The identity keys are not those of the seal.
+    /// The voting keys are not those of the seal.
     #[error("the roster is not the sealed one")]
     BadRoster,
     /// A name that the answer depends on has neither its leaf nor one that denies it.

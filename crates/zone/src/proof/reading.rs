@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 
-use super::{Identity, Proof, ProvenLeaf};
+use super::{Proof, ProvenLeaf, VotingKey};
 use crate::answer::{Answerer, Leaves, Query, Reply, Shows};
 use crate::draft::records_in;
 use crate::trie::{Hash, Key};
@@ -68,7 +68,7 @@ impl<'a> Reading<'a> {
     }
 
     /// The proof of the leaves. None unless `snapshot` has them.
-    pub fn prove(&self, snapshot: &Snapshot, books: Hash, roster: &[Identity]) -> Option<Proof> {
+    pub fn prove(&self, snapshot: &Snapshot, books: Hash, roster: &[VotingKey]) -> Option<Proof> {
         let leaves = self.leaves.iter().map(|&(key, value)| {
             Some(ProvenLeaf { key: *key, value: value.to_vec(), path: snapshot.trie().prove(key)? })
         });

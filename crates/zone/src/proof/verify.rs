@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
-use super::{Identity, Proof, ProofError, ProvenLeaf, Reading, roster_digest};
+use super::{Proof, ProofError, ProvenLeaf, Reading, VotingKey, roster_digest};
 use crate::answer::{Answerer, Leaves, Query, Reply, Shows};
 use crate::trie::{Hash, Key};
 use crate::{Leaf, Name, Seal, ZoneKey, seal};
@@ -80,7 +80,7 @@ impl Proof {
 /// A proof that has been verified for one query.
 pub struct Proven {
     sealed: Arc<Sealed>,
-    roster: Vec<Identity>,
+    roster: Vec<VotingKey>,
     leaves: Checked,
     digest: Hash,
     shows: Shows,
@@ -92,8 +92,8 @@ impl Proven {
         &self.sealed.seal
     }
 
-    /// The version's identity keys by site, if the proof had them.
-    pub fn roster(&self) -> Option<&[Identity]> {
+    /// The version's voting keys by site, if the proof had them.
+    pub fn roster(&self) -> Option<&[VotingKey]> {
         (!self.roster.is_empty()).then_some(&self.roster)
     }
 

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use domain::base::iana::{ExtendedErrorCode, OptionCode, Rtype};
 
-use super::{Identity, ProofError};
+use super::{ProofError, VotingKey};
 use crate::Seal;
 use crate::answer::{FLAG_TC, Query, TCP_REPLY_BYTES, UDP_REPLY_BYTES, ZONEVERSION};
 use crate::trie::{Hash, Key, Path, Trie, read_at_most};
@@ -91,9 +91,9 @@ pub struct Proof {
     pub seal: Seal,
     /// With the root that the paths lead to, it makes the seal's root.
     pub books_root: Hash,
-    /// The identity keys by site, or none.
+    /// The voting keys by site, or none.
     #[borsh(deserialize_with = "read_at_most::<MAX_SITES, _>")]
-    pub roster: Vec<Identity>,
+    pub roster: Vec<VotingKey>,
     /// In the order of their keys.
     #[borsh(deserialize_with = "read_at_most::<MAX_LEAVES, _>")]
     pub leaves: Vec<ProvenLeaf>,

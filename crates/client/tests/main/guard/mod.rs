@@ -26,7 +26,7 @@ const NEAREST: Mode = Mode::Nearest(Duration::from_secs(20));
 fn assert_nobody_accused(guard: &Guard) {
     let metrics = guard.metrics();
     let lies = metrics.lines().filter(|line| line.starts_with("septet_guard_lies_total"));
-    assert_eq!(lies.filter(|line| line.ends_with(" 0")).count(), 7 * 7, "{metrics}");
+    assert_eq!(lies.filter(|line| line.ends_with(" 0")).count(), 7 * 6, "{metrics}");
 }
 
 /// Answers unmarked from `version`, whatever height is asked for, and then edits the evidence.
@@ -286,6 +286,22 @@ async fn every_site_is_replaced_in_turn_with_no_gap() {
         assert!(!guard.in_reach().contains(&site));
         stage.run(site, (site, 2));
         until("the new key is in force", async || guard.in_reach() == ALL).await;
+    }
+    assert_nobody_accused(&guard);
+}
+
+#[tokio::test]
+async fn a_query_waits_while_all_sites_change_their_keys() {
+    let five = [1, 2, 3, 4, 5];
+    let stage = Stage::new(&five);
+    let guard = stage.guard(Mode::Fresh, &five).await;
+    for period in 2..6 {
+        for site in five {
+            let version = version_with(10 + u64::from(period), 10, &[period; 7], |_| {});
+            stage.show(site, leased(version));
+            stage.rekey(site, period);
+        }
+        assert_eq!(ink(&guard).await, Fresh(10));
     }
     assert_nobody_accused(&guard);
 }

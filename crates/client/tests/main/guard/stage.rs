@@ -70,7 +70,7 @@ pub fn version_after(
     let sealed = seal(roster, claim);
     let snapshot = Snapshot::new(origin(), zone_key(), trie, sealed.seal);
     let pauses = ProvenLeaf::of(&metadata, &Pauses::KEY);
-    Served { snapshot, books_root: metadata.root(), roster: sealed.identities, pauses }
+    Served { snapshot, books_root: metadata.root(), roster: sealed.voting_keys, pauses }
 }
 
 /// A replica that answers unmarked, and lets a query wait for a later version.
@@ -99,6 +99,7 @@ impl Updates for Puppet {
 pub struct Stage {
     sites: Vec<(Sockets, Exposed, Arc<Puppet>)>,
     servers: BTreeMap<u8, Server>,
+    keys: BTreeMap<u8, septet_server::tls::ServerKey>,
 }
 
 impl Stage {
@@ -106,7 +107,7 @@ impl Stage {
     pub fn new(running: &[u8]) -> Self {
         let bind = || Sockets::bind(&[([127, 0, 0, 1], 0).into()], 1).unwrap();
         let sites = (0..7).map(|_| (bind(), Exposed::default(), Arc::default())).collect();
-        let mut stage = Self { sites, servers: BTreeMap::new() };
+        let mut stage = Self { sites, servers: BTreeMap::new(), keys: BTreeMap::new() };
         for &site in running {
             stage.show(site, leased(version(10, 10)));
             stage.run(site, (site, 1));
@@ -117,11 +118,17 @@ impl Stage {
     /// Serves at the address of `site` with the key of some site's incarnation.
     pub fn run(&mut self, site: u8, (keys_site, incarnation): (u8, u8)) {
         let (sockets, exposed, puppet) = &self.sites[usize::from(site) - 1];
-        let (identity, edge) = (Some(identity(keys_site, incarnation)), Some(puppet.clone() as _));
-        let options = Options { identity, edge, ..Options::default() };
+        let options = Options { edge: Some(puppet.clone()), ..Options::default() };
+        options.tls.set(Some(identity(keys_site, incarnation).into()));
+        self.keys.insert(site, options.tls.clone());
         let sockets = Sockets { udp: Vec::new(), ..sockets.try_clone().unwrap() };
         let server = septet_server::serve_with(options, sockets, exposed.clone(), puppet.clone());
         self.servers.insert(site, server.unwrap());
+    }
+
+    /// Gives the running server of `site` another key of its own.
+    pub fn rekey(&self, site: u8, number: u8) {
+        self.keys[&site].set(Some(identity(site, number).into()));
     }
 
     pub fn stop(&mut self, site: u8) {

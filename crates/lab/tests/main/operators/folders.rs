@@ -40,7 +40,10 @@ fn what_root_writes_in_a_sites_folder_is_for_the_service_to_read() {
         }
     };
 
-    shell.succeed("site init 1 --dir new --host 127.0.0.1");
+    let administrator = "administrators/site-1.administrator";
+    shell.succeed(&format!(
+        "site init 1 --dir new --host 127.0.0.1 --administrator {administrator}"
+    ));
     assert_handed_over(&new);
     shell.succeed("site replace --dir site-1");
     cluster.terminate();

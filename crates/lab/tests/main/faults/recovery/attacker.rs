@@ -1,134 +1,15 @@
 //! What was stolen from a site is worthless once that site has been replaced (P4).
 
-use super::*;
-use rayon::prelude::*;
+use super::{loot::*, *};
 use septet_lab::{cluster::executable, delay, dns};
-use septet_ledger::{Candidacy, Notice, Period, ProblemKind, Statement, Step};
+use septet_ledger::{Candidacy, Notice, ProblemKind, Statement};
 use septet_replica::{
     secrets::{self, Keyring},
     wire::{Reply, Request as Question},
 };
 use septet_server::Sockets;
-use septet_threshold::{OneTimeSecret, Share, Summands, frost};
-use std::{
-    collections::{BTreeMap, HashSet},
-    io::{Read, Write},
-    net::{TcpListener, TcpStream},
-    sync::Arc,
-};
-
-const FORGERY: &[u8] = b"what the zone never said";
-
-/// The contents of all files under `folder`, as a burglar finds them while its owner works.
-fn steal(folder: &Path) -> Vec<Vec<u8>> {
-    let take = |(path, _): (PathBuf, u64)| match path.is_dir() {
-        true => steal(&path),
-        false => Vec::from_iter(fs::read(path)),
-    };
-    files(folder).into_iter().flat_map(take).collect()
-}
-
-/// All that the attacker has taken.
-#[derive(Default)]
-struct Loot {
-    files: Vec<Vec<u8>>,
-    /// By their public halves: all that could be one-time keys in the replicas' memory.
-    keys: BTreeMap<[u8; 32], OneTimeSecret>,
-    /// Most of the memory is alike at all sites, and is tried once.
-    tried: HashSet<[u8; 32]>,
-}
-
-impl Loot {
-    /// Takes the sites' files and, if the test runs as root, their replicas' memory.
-    fn rob(&mut self, cluster: &Cluster, sites: &[Site]) {
-        for &site in sites {
-            self.files.extend(steal(&cluster.site_dir(site)));
-            if memory::is_readable() {
-                let memory = memory::steal(cluster.replica(site).unwrap().pid());
-                let mut words = memory::random_words(&memory);
-                words.retain(|word| self.tried.insert(**word));
-                let keys = words.into_par_iter().map(OneTimeSecret::from_bytes);
-                let before = self.keys.len();
-                self.keys.par_extend(keys.map(|key| (key.public().0, key)));
-                assert!(self.keys.len() > before, "the memory of site {site} has yielded nothing");
-            }
-        }
-    }
-}
-
-/// Asks the transfer port of a site that has never been replaced.
-fn ask(cluster: &Cluster, site: Site, question: Question) -> Option<Reply> {
-    let genesis = cluster.genesis();
-    let mut source =
-        TcpStream::connect(genesis.sites[usize::from(site) - 1].transfer_address(1)).unwrap();
-    let question = borsh::to_vec(&(genesis.digest(), question)).unwrap();
-    source.write_all(&[&(question.len() as u32).to_be_bytes()[..], &question].concat()).unwrap();
-    source.read_exact(&mut [0; 4]).ok()?;
-    borsh::BorshDeserialize::deserialize_reader(&mut source).ok()
-}
-
-/// Every step since the founding, from such a site.
-fn all_steps(cluster: &Cluster, site: Site) -> Vec<Step> {
-    let (mut all, mut more) = (Vec::<Step>::new(), true);
-    while more {
-        let after = all.last().map_or(0, |step| step.seal.claim.height);
-        let Some(Reply::Steps(steps, has_more)) =
-            ask(cluster, site, Question::Steps { after, wait: false })
-        else {
-            panic!("site {site} no longer has the whole log");
-        };
-        all.extend(steps.iter().map(|step| borsh::from_slice::<Step>(step).unwrap()));
-        more = has_more;
-    }
-    all
-}
-
-/// Every key period on the log, with its dealings.
-pub fn whole_log(cluster: &Cluster, site: Site) -> Vec<Period> {
-    let steps = all_steps(cluster, site);
-    let entries = steps.iter().flat_map(|step| step.books.values().flatten());
-    entries.flat_map(|entry| borsh::from_slice(entry)).collect()
-}
-
-/// For each period, every share that the loot holds or can decrypt. A file's name is no guide: each
-/// is tried as every kind of secret, of every site and period.
-fn shares(loot: &Loot, log: &[Period]) -> Vec<BTreeMap<Site, Share>> {
-    let bodies: Vec<_> =
-        loot.files.iter().filter_map(|file| file.get(1..file.len().checked_sub(32)?)).collect();
-    let keys: Vec<_> = bodies
-        .iter()
-        .filter_map(|body| Some(OneTimeSecret::from_bytes((*body).try_into().ok()?)))
-        .collect();
-    let share = |period: &Period, site| {
-        let stored = bodies.iter().flat_map(|body| Summands::from_bytes(body));
-        let remembered = period.resharing.recipients.iter().filter_map(|key| loot.keys.get(&key.0));
-        let decrypted = keys
-            .iter()
-            .chain(remembered)
-            .flat_map(|key| period.resharing.receive(&period.dealings, site, key));
-        let share = stored
-            .chain(decrypted)
-            .find_map(|summands| Share::load(&period.sharing, site, &summands).ok());
-        share.map(|share| (site, share))
-    };
-    log.iter().map(|period| (1..=7).filter_map(|site| share(period, site)).collect()).collect()
-}
-
-/// Signs with the zone key, if the shares of any period allow it.
-fn forge(shares: &[BTreeMap<Site, Share>]) -> Option<[u8; 64]> {
-    shares.iter().find_map(|of_period| {
-        let signers: Vec<&Share> = of_period.values().take(3).collect();
-        let commit = |share: &&Share| frost::commit(share, &mut rand::rng()).unwrap();
-        let (nonces, commitments): (Vec<_>, Vec<_>) = signers.iter().map(commit).unzip();
-        let commitments: Vec<_> =
-            signers.iter().map(|share| share.site()).zip(commitments).collect();
-        let respond = |(share, nonces): (&&Share, _)| {
-            Some((share.site(), frost::sign(share, nonces, FORGERY, &commitments).ok()?))
-        };
-        let responses: Vec<_> = signers.iter().zip(nonces).map(respond).collect::<Option<_>>()?;
-        frost::aggregate(signers.first()?.sharing(), FORGERY, &commitments, &responses).ok()
-    })
-}
+use septet_zone::Seal;
+use std::{collections::BTreeMap, io::Write, net::TcpListener, sync::Arc};
 
 #[test]
 fn an_attacker_who_moves_from_site_to_site_never_gets_the_key() {
@@ -152,27 +33,57 @@ fn an_attacker_who_moves_from_site_to_site_never_gets_the_key() {
     // A stolen one-time key opens the period that begins before its own site is replaced.
     assert_eq!(stolen.iter().map(BTreeMap::len).collect::<Vec<_>>(), [2, 1, 2, 1, 2, 1, 2]);
     assert_eq!(forge(&stolen), None);
+    // It has six founders' identities by now, and three of every roster.
+    let (charter, steps) = (forge_charter(&loot, cluster.genesis()), all_steps(&cluster, 7));
+    let receipt = forge_receipt(&loot, &cluster, &steps);
+    assert_eq!((charter.is_some(), receipt.is_some()), (false, false));
 
     loot.rob(&cluster, &[2]);
     let signature = forge(&shares(&loot, &log)).expect("three sites of one period hold the key");
+    assert!(cluster.description().zone_key().unwrap().verify(FORGERY, &signature));
+    assert!(forge_receipt(&loot, &cluster, &steps).is_some());
+}
+
+/// Signs a ticket for site 1 with its stolen site key, for a candidate that never runs. True if
+/// site 3 takes it.
+fn present_stolen_ticket(cluster: &Cluster, number: u64, seal: &Seal) -> bool {
+    let (id, loot) = (cluster.genesis().digest(), cluster.dir().join("loot"));
+    let site_key = fs::read(cluster.site_dir(1).join("warden/site.key")).unwrap();
+    let site_key = ed25519_dalek::SigningKey::from_bytes(site_key.first_chunk().unwrap());
+    let member = secrets::create(&loot, number).unwrap();
+    let keyring = Keyring::open(Arc::new(secrets::Folder::open(&loot, number).unwrap())).unwrap();
+    let candidacy = Candidacy::sign(&id, 1, member, keyring.identity(), seal);
+    let ticket = Notice::sign(&id, 1, Statement::Ticket(candidacy), &site_key);
+    matches!(ask(cluster, 3, Question::Ticket(ticket.into())), Some(Reply::Noted))
+}
+
+/// With site 4 down and a candidate that is silent, a resharing gets its dealings and too few
+/// acknowledgments. The log gives it up after 30 s.
+#[test]
+fn the_dealings_of_an_abandoned_resharing_open_to_no_later_theft() {
+    let cluster = small_cluster().sites(4).start();
+    let has_key = |name| cluster.site_dir(2).join("secrets/1").join(name).exists();
+    wait_until("site 2 has logged keys in advance", || has_key("one-time-key-3"));
+    cluster.stop(4);
+    assert!(present_stolen_ticket(&cluster, 2, &all_steps(&cluster, 3).pop().unwrap().seal));
+    wait_until("the sites have dealt", || whole_log(&cluster, 3).len() == 2);
+    let [mut early, mut late] = [(); 2].map(|()| Loot::of_folder(&cluster.dir().join("loot")));
+    early.rob(&cluster, &[2]);
+
+    wait_until("site 2 has erased the key that it was dealt to", || !has_key("one-time-key-1"));
+    late.rob(&cluster, &[2]);
+    let abandoned = &whole_log(&cluster, 3)[1..2];
+    assert_eq!(abandoned[0].number, 0);
+    assert_eq!(Vec::from_iter(shares(&late, abandoned)[0].keys()), [&1]);
+    let signature = forge(&shares(&early, abandoned)).expect("two of four open those dealings");
     assert!(cluster.description().zone_key().unwrap().verify(FORGERY, &signature));
 }
 
 #[test]
 fn a_stolen_site_key_gives_one_incarnation_and_raises_an_alarm() {
     let cluster = small_cluster().sites(4).start();
-    let (id, loot) = (cluster.genesis().digest(), cluster.dir().join("loot"));
-    let site_key = fs::read(cluster.site_dir(1).join("warden/site.key")).unwrap();
-    let site_key = ed25519_dalek::SigningKey::from_bytes(site_key.first_chunk().unwrap());
     let seal = all_steps(&cluster, 3).pop().unwrap().seal;
-    let present = |number| {
-        let member = secrets::create(&loot, number).unwrap();
-        let keyring =
-            Keyring::open(Arc::new(secrets::Folder::open(&loot, number).unwrap())).unwrap();
-        let candidacy = Candidacy::sign(&id, 1, member, keyring.identity(), &seal);
-        let ticket = Notice::sign(&id, 1, Statement::Ticket(candidacy), &site_key);
-        matches!(ask(&cluster, 3, Question::Ticket(ticket.into())), Some(Reply::Noted))
-    };
+    let present = |number| present_stolen_ticket(&cluster, number, &seal);
     let has_alarm = |site| {
         status(&cluster, site).problems.iter().any(|it| it.kind == ProblemKind::ForeignTicket)
     };

@@ -1,6 +1,6 @@
 //! What a replica has erased from its disk is gone from its memory (P4).
 
-use super::{attacker::whole_log, *};
+use super::{loot::whole_log, *};
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use septet_ledger::Period;
 use std::{

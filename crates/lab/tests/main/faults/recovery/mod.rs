@@ -2,6 +2,7 @@
 
 mod attacker;
 mod disks;
+mod loot;
 mod memory;
 mod outages;
 mod rolling;
