@@ -56,7 +56,10 @@ impl<E: Runtime> Resharer<E> {
             self.work_out(&affairs, stored.as_ref())?;
             self.speak();
             // Until they are erased, old secrets add up with those stolen at other sites.
-            stored.iter().try_for_each(|stored| self.keyring.erase_old(shared.site, stored))?;
+            if let Some(stored) = &stored {
+                self.keyring.erase_old(shared.site, stored)?;
+                self.keyring.erase_if_cancelled(&shared.card().site_key, &stored.roster)?;
+            }
             self.log_keys(&affairs)?;
             self.speak();
             let has_moved = |version: &Option<Arc<Version>>| {

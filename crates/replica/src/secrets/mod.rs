@@ -15,7 +15,7 @@ use commonware_cryptography::ed25519::PrivateKey;
 use commonware_utils::{sync::Mutex, sys_rng};
 use ed25519_dalek::SigningKey;
 use rand_core::CryptoRng;
-use septet_ledger::{Affairs, Member, Period, PeriodKeys, Roster, Site};
+use septet_ledger::{Affairs, Member, Period, PeriodKeys, Roster, Site, Tenure};
 use septet_threshold::{OneTimeKey, OneTimeSecret, Share, Summands, with_clean_stack};
 use series::{Series, VotingSecret};
 use std::{collections::BTreeMap, path::Path, sync::Arc};
@@ -197,8 +197,7 @@ impl Keyring {
             self.voting.erase_below(&*self.vault, logged, voting.collect())?;
         } else if ended().next().is_some() {
             // It has been replaced. A candidate has had no share, and keeps all its keys.
-            self.one_time.erase_below(&*self.vault, u64::MAX, Vec::new())?;
-            self.voting.erase_below(&*self.vault, u64::MAX, Vec::new())?;
+            self.erase_period_keys()?;
         }
         // Rule: a period's summands go once a sealed version of a later period is stored.
         for old in ended() {
@@ -206,6 +205,19 @@ impl Keyring {
             self.periods.lock().remove(old);
         }
         Ok(())
+    }
+
+    /// Rule: a candidate erases its keys once its machine's order is cancelled. They open the
+    /// dealings of the resharing that was given up, and no successor would ever erase them.
+    pub fn erase_if_cancelled(&self, site_key: &[u8; 32], stored: &Roster) -> anyhow::Result<()> {
+        let is_cancelled =
+            stored.tenure(site_key) == Tenure::Absent && self.periods.lock().is_empty();
+        if is_cancelled { self.erase_period_keys() } else { Ok(()) }
+    }
+
+    fn erase_period_keys(&self) -> anyhow::Result<()> {
+        self.one_time.erase_below(&*self.vault, u64::MAX, Vec::new())?;
+        self.voting.erase_below(&*self.vault, u64::MAX, Vec::new())
     }
 }
 

@@ -2,8 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
-    Member, Period, PeriodKeys,
-    testing::{Keys, Log},
+    Member, Notice, Period, PeriodKeys, SiteCard, Statement,
+    operators::Action,
+    testing::{self, Keys, Log},
 };
 use septet_replica::secrets::{Keyring, Vault, create_in};
 use septet_threshold::OneTimeKey;
@@ -263,6 +264,42 @@ fn a_new_incarnation_keeps_its_key_until_it_is_in_force() {
     site.log.finish_resharing();
     site.assert_keeps(&["one-time-key-0"]);
     site.decrypt();
+}
+
+#[test]
+fn a_machine_whose_order_is_cancelled_keeps_no_key_to_what_was_dealt_to_it() {
+    let (Site1 { mut log, .. }, vault) = (Site1::new(), Arc::new(Memory::default()));
+    while !log.state().progress.renewal.whole {
+        log.append(|block| block.sign_more = true);
+    }
+    let member = create_in(&*vault, 1, &mut rand::rng()).unwrap();
+    let (keyring, site_key) = (Keyring::open(vault).unwrap(), testing::site_key(9));
+    log.keys.identities.insert(member.identity, keyring.identity().clone());
+    let public = site_key.verifying_key().to_bytes();
+    let order = |log: &mut Log, action| {
+        let mandate = log.mandate(action);
+        log.append(|block| block.mandates.push(mandate));
+    };
+    let card = SiteCard { site_key: public, ..log.affairs().roster.sites[0].clone() };
+    order(&mut log, Action::ReplaceSite(card));
+    let ticket = Statement::Ticket(log.candidacy(1, member));
+    log.post([Notice::sign(&log.cluster.id, 1, ticket, &site_key)]);
+    log.idle(5_000);
+    let dealings = [2, 3, 4].map(|site| log.dealing(site));
+    log.post(dealings);
+    let open = log.affairs().open.clone().unwrap();
+    let dealt = Vec::from_iter(open.dealings.iter().map(|(site, it)| (*site, (*it.0).clone())));
+    let opens_them = |log: &Log| {
+        keyring.erase_old(1, log.affairs()).unwrap();
+        keyring.erase_if_cancelled(&public, &log.affairs().roster).unwrap();
+        let secret = keyring.one_time_secret(&OneTimeKey(member.one_time_key));
+        secret.is_ok_and(|secret| open.resharing.receive(&dealt, 1, &secret).is_ok())
+    };
+    assert!(opens_them(&log));
+    order(&mut log, Action::CancelReplacement { site: 1 });
+    keyring.erase_old(1, log.affairs()).unwrap();
+    assert!(keyring.first_keys(1).is_some(), "no other rule erases them");
+    assert!(log.affairs().open.is_none() && !opens_them(&log));
 }
 
 #[test]
