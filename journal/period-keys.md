@@ -39,6 +39,18 @@ For a guard the key alone is not enough, since a TLS session that outlives its p
 
 A site that is cut off now shows an old key for as long as that lasts, so a guard no longer calls that a lie.
 
+## Leases
+
+Grants and releases are still authenticated only by the link, and so by an identity. This is open, and was found by reading.
+
+| Option | |
+|---|---|
+| A tag under the share's link key | Nearly free. But a successor has no share before its handover, and its grants must count at once after it |
+| A signature under the voting key, and under the one that the open resharing has pinned | It closes the gap. By estimate, 2% of a core at each replica |
+| A tag under a key that the two voting keys agree on | It closes the gap and is nearly free, but those keys must be erased with the period too |
+
+With any of them a holder must count five grants of *one* period, that of its newest fence.
+
 ## Keys in advance
 
 A site used to log its next key after the last one had been used. An abandoned resharing is followed by another in the same
