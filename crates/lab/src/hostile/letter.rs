@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use commonware_codec::{DecodeExt, Encode, varint::UInt};
-use commonware_consensus::simplex::types;
+use commonware_codec::{DecodeExt, Encode, ReadExt, varint::UInt};
+use commonware_consensus::{simplex::types, types::Round};
 use commonware_cryptography::sha256::Digest;
 use commonware_p2p::utils::mux;
 use septet_ledger::Block;
@@ -47,15 +47,21 @@ impl Letter {
         Vote::decode(self.of_simplex(Lane::Votes)?.1).ok()
     }
 
+    /// The certificate's round, and its tag: 0 notarizes, 1 nullifies and 2 finalizes.
+    pub fn certificate(&self) -> Option<(u8, Round)> {
+        let (_, mut rest) = self.of_simplex(Lane::Certificates)?;
+        Some((u8::read(&mut rest).ok().filter(|tag| *tag <= 2)?, Round::read(&mut rest).ok()?))
+    }
+
     /// To the same peer, with another vote of the same epoch.
     pub fn voting(&self, vote: &Vote) -> Self {
-        let (epoch, _) = self.of_simplex(Lane::Votes).expect("it holds a vote");
-        Self { bytes: in_epoch(epoch, &vote.encode()), ..self.clone() }
+        let (epoch, _) = self.of_simplex(self.lane).expect("it is a message of Simplex");
+        Self { lane: Lane::Votes, bytes: in_epoch(epoch, &vote.encode()), ..self.clone() }
     }
 
     /// Whether it holds a notarization or a nullification, either of which begins the next view.
     pub fn ends_view(&self) -> bool {
-        self.of_simplex(Lane::Certificates).is_some_and(|(_, rest)| matches!(rest[..], [0 | 1, ..]))
+        matches!(self.certificate(), Some((0 | 1, _)))
     }
 
     fn of_simplex(&self, lane: Lane) -> Option<(u64, Bytes)> {

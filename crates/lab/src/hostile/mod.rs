@@ -21,6 +21,7 @@ mod frame;
 mod garble;
 mod grind;
 mod letter;
+pub mod moves;
 mod plan;
 mod replay;
 mod revoke;
@@ -137,6 +138,8 @@ pub struct Hostile {
 #[derive(Default)]
 struct State {
     plan: Plan,
+    /// With the Unix time from which they count.
+    moves: (Arc<[moves::Move]>, Duration),
     registrar: Option<Arc<StolenKey>>,
     /// Its task owns it, so that a replica that has ended is freed.
     inside: Weak<Inside>,
@@ -175,6 +178,15 @@ impl Hostile {
         }
     }
 
+    /// Makes `moves` from now on, besides its role. Their times count from the Unix time `began`.
+    pub fn make_moves(&self, moves: Arc<[moves::Move]>, began: Duration) {
+        let mut state = lock(&self.state);
+        if state.moves.0 != moves {
+            state.moves = (moves, began);
+            self.replanned.notify_one();
+        }
+    }
+
     /// Gives it a registrar's key, for the plans that it follows from now on.
     pub fn collude_with(&self, registrar: StolenKey) {
         lock(&self.state).registrar = Some(Arc::new(registrar));
@@ -193,7 +205,10 @@ impl Hostile {
         let mut state = lock(&self.state);
         let attacks = state.plan.of(self.site);
         tracing::info!("this replica's attacks are now: [{}]", plan::names(&attacks));
-        let behaviours = attacks.iter().map(|attack| attack.behaviour(&state.view)).collect();
+        let mut behaviours = Vec::from_iter(attacks.iter().map(|it| it.behaviour(&state.view)));
+        if !state.moves.0.is_empty() {
+            behaviours.push(Box::new(moves::Player::new(state.moves.0.clone(), state.moves.1)));
+        }
         let scene = Scene::new(inside.clone(), &state.plan, state.registrar.clone());
         let act = Arc::new(Act { scene, behaviours });
         (state.inside, state.act) = (Arc::downgrade(inside), Arc::downgrade(&act));

@@ -4,6 +4,7 @@ use super::{
     Bug, Outcome, Plot, Tally, Trial,
     aim::{Case, Scenario, Search, Victims},
     in_parallel, play_at,
+    search::{self, Arena},
 };
 use crate::hostile::{Plan, Role};
 use anyhow::{Context, Result, ensure};
@@ -16,6 +17,7 @@ use tracing_subscriber::filter::Targets;
 /// Which runs.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("which").required(true))]
+#[command(group = clap::ArgGroup::new("timed").conflicts_with_all(["seeds", "aim", "case"]))]
 pub struct Options {
     /// Run this seed, and show its log
     #[arg(long, group = "which", value_name = "N")]
@@ -67,10 +69,12 @@ pub struct Options {
     #[arg(long, value_name = "FILE", value_parser = read_delays, conflicts_with_all = ["aim", "case"])]
     delays: Option<Delays>,
     /// With --seed: in place of the seed's faults, time a steady load, and end with a line of JSON
-    #[arg(long, conflicts_with_all = ["seeds", "aim", "case"], help_heading = "Measuring")]
+    #[arg(long, group = "timed", help_heading = "Measuring")]
     measure: bool,
     #[command(flatten, next_help_heading = "Measuring")]
     trial: Trial,
+    #[command(flatten, next_help_heading = "Searching")]
+    searching: search::Options,
 }
 
 fn range(text: &str) -> Result<Range<u64>> {
@@ -111,15 +115,25 @@ pub fn run(options: Options) -> Result<bool> {
     #[rustfmt::skip]
     let Options {
         seed, seeds, aim, case, round, every, skip, only, log, first, hostile, plant, delay_ms,
-        delays, measure, trial,
+        delays, measure, trial, searching,
     } = options;
     let uniform = delay_ms.map(|ms| Delays::uniform(Duration::from_millis(ms)));
-    let delays = delays.or(uniform).or(measure.then(Delays::default));
+    let is_composed = searching.search.is_some() || searching.plan.is_some();
+    let delays = delays.or(uniform).or((measure || is_composed).then(Delays::default));
     let last = delays.and_then(|delays| delays.sites()).unwrap_or(7);
     ensure!([4, 7, 10].contains(&last), "a cluster has 4, 7 or 10 sites");
     let named = hostile.iter().map(|role| role.site).chain(trial.struck_sites());
+    let named = named.chain(searching.benched.iter().copied());
     let exist = named.chain(trial.client_at).all(|site| (1..=last).contains(&site));
     ensure!(exist, "the sites are 1 to {last}");
+    if let (true, Some(seed), Some(delays)) = (is_composed, seed, delays) {
+        ensure!(
+            last == 7 && searching.benched.len() <= 2,
+            "it takes 7 sites, and benches 2 at most"
+        );
+        let arena = Arena { seed, delays, trial, benched: searching.benched.clone(), bug: plant };
+        return search::run(&arena, &searching, log);
+    }
     let mut figures = None;
     let mut totals = Totals::default();
     let mut add = |name: String, outcome: Outcome| {

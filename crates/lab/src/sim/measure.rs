@@ -24,7 +24,7 @@ use futures::{
 };
 use rand::RngExt;
 use septet_ledger::Site;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::{ops::Range, str::FromStr, time::Duration};
 
 /// An update that is not saved after this long counts as unsaved.
@@ -35,7 +35,7 @@ const REGISTRARS: u8 = 20;
 
 /// The load and the faults. Each fault lasts to the end.
 #[derive(clap::Args, Clone, Debug)]
-#[group(id = "trial", requires = "measure")]
+#[group(id = "trial", requires = "timed")]
 pub struct Trial {
     /// Updates a second, from 20 registrars
     #[arg(long, value_name = "PER_S", default_value_t = 300)]
@@ -61,6 +61,9 @@ pub struct Trial {
     /// The site beside which the registrars are [default: 2 with --delays, or else beside all]
     #[arg(long, value_name = "ID")]
     pub client_at: Option<Site>,
+    /// Count no acknowledgment of a hostile site, which could as well withhold it
+    #[arg(skip)]
+    pub only_honest_count: bool,
 }
 
 /// Where and when a fault strikes.
@@ -92,7 +95,18 @@ fn percent(text: &str) -> Result<f64> {
 impl Default for Trial {
     fn default() -> Self {
         let (recover_every, kill, cut_off, slow_disk, loss, client_at) = Default::default();
-        Self { updates: 300, seconds: 10, recover_every, kill, cut_off, slow_disk, loss, client_at }
+        let (updates, seconds, only_honest_count) = (300, 10, false);
+        Self {
+            updates,
+            seconds,
+            recover_every,
+            kill,
+            cut_off,
+            slow_disk,
+            loss,
+            client_at,
+            only_honest_count,
+        }
     }
 }
 
@@ -103,7 +117,7 @@ impl Trial {
 }
 
 /// What a run has measured, in simulated time.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Figures {
     /// From send to the acknowledgment that saves an update, which is the third of seven.
     pub saved_p50_ms: u64,
@@ -111,6 +125,10 @@ pub struct Figures {
     pub saved_p99_ms: u64,
     /// The slowest.
     pub saved_max_ms: u64,
+    /// The slowest of those that met no handover. One that is not saved counts for 10 s.
+    pub between_handovers_max_ms: u64,
+    /// The same for those that were on their way while some honest site stored a handover.
+    pub at_handover_max_ms: u64,
     /// When the slowest was sent, by the times in the log.
     pub slowest_sent_at_ms: u64,
     /// Updates that were saved.
@@ -136,6 +154,8 @@ pub struct Meter {
     saved_ms: Vec<u64>,
     /// The sites whose answers count. There are none before the load.
     sound: Vec<Site>,
+    /// When one of them last stored a new epoch.
+    epoch_began_at: Option<Duration>,
 }
 
 impl Meter {
@@ -164,6 +184,14 @@ impl Meter {
         self.saved_ms.push(ms);
     }
 
+    fn waited(&mut self, sent_at: Duration, wait: Duration) {
+        let slowest_ms = match self.epoch_began_at >= Some(sent_at) {
+            true => &mut self.figures.at_handover_max_ms,
+            false => &mut self.figures.between_handovers_max_ms,
+        };
+        *slowest_ms = (wait.as_millis() as u64).max(*slowest_ms);
+    }
+
     pub fn figures(mut self) -> Figures {
         self.saved_ms.sort_unstable();
         let percentile = |p| self.saved_ms.get(self.saved_ms.len() * p / 100).map_or(0, |ms| *ms);
@@ -179,9 +207,21 @@ pub(super) fn script() -> Script {
 
 /// A late update fails the run only at its end, so that the figures show how late it was.
 pub(super) async fn run(world: &World, trial: &Trial, plan: &Plan) -> Result<(), Violation> {
+    prepare(world).await?;
+    time_load(world, trial, plan).await?;
+    let lateness = world.checkers.borrow_mut().live.lateness.take();
+    lateness.map_or(Ok(()), |problem| Err(Violation { promise: Promise::Live, problem }))
+}
+
+/// Returns when the cluster is ready for the load.
+pub(super) async fn prepare(world: &World) -> Result<(), Violation> {
     world.checkers.borrow_mut().live.defers_lateness = true;
     each_link(world, |from, to| world.network.link(from, to, |link| link.is_exact = true));
-    clients::wait_until_all_is_well(world).await?;
+    clients::wait_until_all_is_well(world).await
+}
+
+/// It leaves the judgment of late updates to its caller.
+pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Result<(), Violation> {
     each_link(world, |from, to| world.network.link(from, to, |l| l.loss = trial.loss / 100.0));
     tracing::info!("the load begins");
     plan.0.iter().for_each(|role| take_over(world, role.site, role.attacks.clone()));
@@ -198,8 +238,7 @@ pub(super) async fn run(world: &World, trial: &Trial, plan: &Plan) -> Result<(),
         _ = beside => {},
         violation = clients::ask_steadily(world, Question::Untouched) => return Err(violation),
     }
-    let lateness = world.checkers.borrow_mut().live.lateness.take();
-    lateness.map_or(Ok(()), |problem| Err(Violation { promise: Promise::Live, problem }))
+    Ok(())
 }
 
 fn each_link(world: &World, change: impl Fn(Site, Site)) {
@@ -224,19 +263,22 @@ async fn save(world: &World, trial: &Trial, number: usize) {
     let client_at = trial.client_at.or(delays.sites().map(|_| crate::delay::CLIENTS_SITE));
     let verdict = |site| async move {
         let way = client_at.map_or(Duration::ZERO, |at| delays.one_way(at, site));
-        let (_, rcode, _) = clients::verdict(world, site, update, way).await;
+        let (_, rcode, is_honest) = clients::verdict(world, site, update, way).await;
         world.time.sleep(way).await;
-        rcode
+        rcode == Rcode::NOERROR && (is_honest || !trial.only_honest_count)
     };
     world.meter.borrow_mut().figures.unsaved += 1;
     let verdicts: FuturesUnordered<_> = world.sites().map(verdict).collect();
     let needed = world.setup.cluster.faults() + 1;
-    let acknowledgments = verdicts.filter(|rcode| std::future::ready(*rcode == Rcode::NOERROR));
-    select! {
-        count = acknowledgments.take(needed).count() => if count == needed {
-            world.meter.borrow_mut().saved(sent_at, world.time.now());
-        },
-        () = world.time.sleep(PATIENCE) => {},
+    let acknowledgments = verdicts.filter(|counts| std::future::ready(*counts));
+    let is_saved = select! {
+        count = acknowledgments.take(needed).count() => count == needed,
+        () = world.time.sleep(PATIENCE) => false,
+    };
+    let (mut meter, now) = (world.meter.borrow_mut(), world.time.now());
+    meter.waited(sent_at, if is_saved { now - sent_at } else { PATIENCE });
+    if is_saved {
+        meter.saved(sent_at, now);
     }
 }
 
@@ -279,9 +321,16 @@ async fn recover(world: &World, sites: Vec<Site>, period: Option<Duration>) {
 
 async fn count_handovers(world: &World) {
     let active = || Vec::from_iter(world.sites().map(|s| world.warden(s).incarnation().number));
+    let epoch = |site: &Site| {
+        Some(world.warden(*site).answering()?.replica.stored()?.state().progress.epoch)
+    };
+    let epochs = || Vec::from_iter(world.meter.borrow().sound.iter().map(epoch));
     loop {
-        let before = active();
+        let (before, epochs_before) = (active(), epochs());
         world.time.sleep(TICK).await;
+        if epochs() != epochs_before {
+            world.meter.borrow_mut().epoch_began_at = Some(world.time.now());
+        }
         let changed = active().into_iter().zip(before).filter(|(now, before)| now != before);
         world.meter.borrow_mut().figures.handovers += changed.count() as u64;
     }

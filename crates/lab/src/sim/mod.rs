@@ -12,6 +12,7 @@
 //! | `aim`      | strikes instead at each step of the disks in turn |
 //! | `siege`    | plays a given plan of attack instead |
 //! | `measure`  | plays instead a steady load with given faults, and times it |
+//! | `search`   | plays instead many attacks that it composes, and climbs toward the worst |
 //! | `sleeper`  | plays instead one attack, on a site that is cut off |
 //! | `check`    | holds all that happens against the promises |
 //!
@@ -31,6 +32,7 @@ mod outage;
 mod planted;
 mod process;
 mod script;
+pub mod search;
 mod siege;
 mod site_dir;
 pub mod sleeper;
@@ -83,6 +85,7 @@ enum Plot {
     Aimed(Arc<aim::Aim>),
     Siege(Plan),
     Measure(Trial, Plan),
+    Attack(search::Story),
     Sleeper(sleeper::Loot),
     /// A test of the simulator itself, on four sites.
     #[cfg(test)]
@@ -116,6 +119,22 @@ fn play_at(
     bug: Option<Bug>,
     shown: Option<Targets>,
 ) -> Outcome {
+    on_one_thread(|| play_here(delays, seed, plot, bug, shown))
+}
+
+/// The zone's code spreads work over the pool that it is called in: here, over this one thread.
+fn on_one_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).stack_size(16 << 20).build();
+    pool.expect("a thread can be started").install(work)
+}
+
+fn play_here(
+    delays: Option<Delays>,
+    seed: u64,
+    plot: Plot,
+    bug: Option<Bug>,
+    shown: Option<Targets>,
+) -> Outcome {
     let play = move || {
         let config = deterministic::Config::new()
             .with_seed(seed)
@@ -132,11 +151,7 @@ fn play_at(
             (violation, length, fingerprint, world.meter.take().figures())
         })
     };
-    // The zone's code spreads work over the pool that it is called in: here, over this one thread.
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).stack_size(16 << 20).build();
-    let (played, tally) = pool
-        .expect("a thread can be started")
-        .install(|| log::during(shown, || catch_unwind(AssertUnwindSafe(play))));
+    let (played, tally) = log::during(shown, || catch_unwind(AssertUnwindSafe(play)));
     let (violation, length, fingerprint, figures) = played.unwrap_or_else(|panic| {
         let words = panic.downcast_ref::<String>().map(String::as_str);
         let words = words.or(panic.downcast_ref().copied()).unwrap_or_default();

@@ -7,11 +7,18 @@ use super::{
     warden::Warden,
     world::World,
 };
+use crate::hostile::FORGED_LABEL;
+use bytes::Bytes;
 use clap::ValueEnum;
+use septet_ledger::Block;
+use septet_replica::Inside;
 use septet_server::{Served, View};
 use septet_warden::machine::{Event, Exit, Report};
 use septet_zone::Snapshot;
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    iter::successors,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 /// Each has the effect of a mistake in the replica or the warden.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -37,6 +44,11 @@ pub enum Bug {
     EarlyErasure,
     /// A successor is given its predecessor's share, and never erases it
     KeptShare,
+    /// Execution stops at a forged update, and until it has run, leaders take the updates behind
+    /// the forgery for proposed
+    HiddenUpdates,
+    /// The mempool has one queue for all. A search's registrar signs with the honest one's key
+    SharedQueue,
 }
 
 impl Bug {
@@ -89,6 +101,27 @@ impl Bug {
             let holders = sources.iter().filter(|other| other.0 >= *height).count();
             let are_few = holders <= world.setup.cluster.faults() && holders < sources.len();
             process.tap.drops_out.store(are_few, Relaxed);
+        }
+    }
+
+    /// Changes the block that a replica with this bug proposes.
+    ///
+    /// What follows a forgery is taken out, so that it is not executed. Its digests stay among the
+    /// block's hellos, where later leaders find them.
+    pub(super) fn misjudge(self, block: &mut Block, inside: &Inside) {
+        if self != Self::HiddenUpdates {
+            return;
+        }
+        let digest = |update: &Bytes| *blake3::hash(update).as_bytes().first_chunk().expect("32");
+        let label = FORGED_LABEL.as_bytes();
+        let is_forged = |update: &Bytes| update.windows(label.len()).any(|part| part == label);
+        if let Some(forgery) = block.updates.iter().position(is_forged) {
+            return block.hellos.extend(block.updates.split_off(forgery + 1).iter().map(digest));
+        }
+        let executed = inside.head().0.height;
+        let ancestors = successors(inside.block(&block.parent), |it| inside.block(&it.parent));
+        for ancestor in ancestors.take_while(|ancestor| ancestor.height > executed) {
+            block.updates.retain(|update| !ancestor.hellos.contains(&digest(update)));
         }
     }
 

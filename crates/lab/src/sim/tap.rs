@@ -93,6 +93,9 @@ impl Conduct for Tap {
 
     fn propose(&self, block: &mut Block) {
         self.hostile.propose(block);
+        if let Some((bug, inside)) = self.bug.zip(self.hostile.inside()) {
+            bug.misjudge(block, &inside);
+        }
     }
 
     fn sign(&self, batch: BatchId, share: &Arc<Share>, messages: &[Vec<u8>]) {

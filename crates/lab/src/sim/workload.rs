@@ -4,7 +4,10 @@
 //! k, and adds the delegation `w-k`. So none can take effect twice, or out of its turn.
 
 use super::script::Script;
-use crate::dns::{self, Reply};
+use crate::{
+    dns::{self, Reply},
+    hostile::StolenKey,
+};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use domain::base::iana::{Class, Rcode, Rtype};
@@ -36,6 +39,13 @@ fn name_of(writer: usize) -> String {
 
 fn key_of(registrar: u8) -> SigningKey {
     SigningKey::from_bytes(&[registrar; 32])
+}
+
+pub fn stolen_key(registrar: u8) -> StolenKey {
+    StolenKey {
+        name: format!("r{registrar}.").parse().expect("it is a name"),
+        key: key_of(registrar),
+    }
 }
 
 pub fn registrars(script: &Script) -> Vec<Registrar> {

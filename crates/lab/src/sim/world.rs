@@ -73,6 +73,7 @@ impl World {
             Plot::Aimed(aim) => aim.script(),
             Plot::Siege(_) => super::siege::script(seed),
             Plot::Measure(..) => super::measure::script(),
+            Plot::Attack(_) => super::search::script(),
             Plot::Sleeper(_) => Script::quiet(7),
             #[cfg(test)]
             Plot::Test(_) => Script::quiet(4),
@@ -143,6 +144,7 @@ impl World {
                 Plot::Aimed(aim) => return aim.tell(self).await,
                 Plot::Siege(plan) => return super::siege::strike(self, plan).await,
                 Plot::Measure(trial, plan) => return super::measure::run(self, trial, plan).await,
+                Plot::Attack(story) => return story.tell(self).await,
                 Plot::Sleeper(loot) => return super::sleeper::tell(self, *loot).await,
                 #[cfg(test)]
                 Plot::Test(story) => return story(self).await,
