@@ -17,6 +17,7 @@ use septet_ledger::{
     Site,
     update::acknowledgment::{self, Acknowledgment, Finding},
 };
+use septet_server::{BUSY_ERROR, OVER_SHARE_ERROR};
 use std::{collections::BTreeMap, time::SystemTime};
 
 const MAX_REASON_CHARS: usize = 200;
@@ -91,7 +92,8 @@ impl Reply {
 
     /// Whether the site sent the update away for lack of room.
     pub fn is_busy(&self) -> bool {
-        self.rcode == Rcode::SERVFAIL && self.reason.as_deref() == Some(septet_server::BUSY)
+        self.rcode == Rcode::SERVFAIL
+            && [BUSY_ERROR, OVER_SHARE_ERROR].contains(&self.extended_error)
     }
 
     fn says(&self, finding: &Finding) -> bool {

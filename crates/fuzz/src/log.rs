@@ -172,6 +172,10 @@ fn actions() -> Vec<Action> {
         Action::ReplaceSite(septet_ledger::SiteCard { site_key: public_key, ..card }),
         Action::CancelReplacement { site: 3 },
         Action::ChangeAdministrator { site: 3, public_key },
+        Action::SetQuota {
+            registrar: None,
+            quota: septet_ledger::Quota { growth_mib: 0, outcomes: 2 },
+        },
     ]
 }
 

@@ -187,7 +187,11 @@ fn steal_key(cluster_file: &Path) -> Result<hostile::StolenKey> {
     let registrar = septet_client::Cluster::load(cluster_file)?.registrars.into_iter().next();
     let file = registrar.and_then(|it| it.sig0_private_key_file).context("none is listed")?;
     let key = septet_client::RegistrarKey::load(cluster_file.with_file_name("").join(file))?;
-    Ok(hostile::StolenKey { name: key.name().clone(), key: key.secret().clone() })
+    Ok(hostile::StolenKey {
+        name: key.name().clone(),
+        key: key.secret().clone(),
+        may_add_names: true,
+    })
 }
 
 /// A conduct, honest or not, on the lab's network.

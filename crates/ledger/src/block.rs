@@ -1,12 +1,13 @@
 //! What the replicas agree on.
 
-use crate::{Gravity, Notice, Site, operators::Mandate};
+use crate::{Gravity, Notice, Site, operators::Mandate, update::Request};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use septet_zone::trie::Hash;
+use septet_zone::{Name, trie::Hash};
 use std::{collections::BTreeMap, sync::Arc};
 
-/// One entry of the log. Its contents are claims: execution checks each of them.
+/// One entry of the log. Voters hold its updates to the [`BlockLimits`]. Otherwise its contents are
+/// claims, and execution checks each of them.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Block {
     /// The consensus epoch in which it was proposed.
@@ -42,6 +43,13 @@ pub struct Block {
 impl Block {
     /// The most updates in a block. One honest leader clears what two hostile ones left.
     pub const MAX_UPDATES: usize = 4096;
+    /// The most bytes in those updates.
+    pub const MAX_UPDATE_BYTES: usize = 512 << 10;
+    /// The most that they may [cost](Request::cost_us) together.
+    pub const MAX_COST_US: u32 = 1_000_000;
+    /// The same for those of one signer: about 350 ordinary updates, or two of the costliest. A
+    /// hostile leader can cause this much work for each registrar's key that it holds.
+    pub const MAX_SIGNER_COST_US: u32 = 160_000;
     /// The most notices in a block.
     pub const MAX_NOTICES: usize = 128;
     /// The most mandates in a block.
@@ -54,12 +62,75 @@ impl Block {
         crate::digest("septet 1 block", self)
     }
 
-    /// Whether it keeps to the limits on the work that a block may cause.
+    /// Whether it is small enough to be held before it is judged.
     pub fn is_within_limits(&self) -> bool {
         self.updates.len() <= Self::MAX_UPDATES
             && self.mandates.len() <= Self::MAX_MANDATES
             && self.notices.len() <= Self::MAX_NOTICES
             && borsh::object_length(self).is_ok_and(|bytes| bytes <= Self::MAX_BYTES)
+    }
+}
+
+/// Why a voter refuses the updates of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message says what it means")]
+pub enum Flaw {
+    #[error("a block with a malformed update")]
+    Malformed,
+    #[error("a block with an update that is signed for more than a day")]
+    TooLongLived,
+    #[error("a block with more than one registrar's share")]
+    OverShare,
+    #[error("a block with too many updates")]
+    Full,
+    #[error("a block whose updates are mostly forged")]
+    Forgeries,
+}
+
+/// The limits that follow from a block's bytes alone, applied to one update after another.
+///
+/// Rule: leaders fill blocks by these, and voters judge by them. Execution never stops early, so
+/// every genuine update in a block that wins votes gets an outcome.
+#[derive(Default)]
+pub struct BlockLimits {
+    time_ms: u64,
+    updates: usize,
+    bytes: usize,
+    cost_us: u32,
+    cost_us_by_signer: BTreeMap<Bytes, u32>,
+}
+
+impl BlockLimits {
+    /// For an empty block of this date.
+    pub fn at(time_ms: u64) -> Self {
+        Self { time_ms, ..Self::default() }
+    }
+
+    /// Counts `update`, unless the block cannot take it.
+    pub fn add(&mut self, update: &Request) -> Result<(), Flaw> {
+        let (bytes, cost_us) = (self.bytes + update.bytes().len(), self.cost_us + update.cost_us());
+        let signer = update.signer().as_octets().clone();
+        let signer_cost_us = self.cost_us_by_signer.entry(signer).or_default();
+        if update.is_too_long_lived(self.time_ms) {
+            Err(Flaw::TooLongLived)
+        } else if *signer_cost_us + update.cost_us() > Block::MAX_SIGNER_COST_US {
+            Err(Flaw::OverShare)
+        } else if self.updates == Block::MAX_UPDATES
+            || bytes > Block::MAX_UPDATE_BYTES
+            || cost_us > Block::MAX_COST_US
+        {
+            Err(Flaw::Full)
+        } else {
+            *signer_cost_us += update.cost_us();
+            (self.updates, self.bytes, self.cost_us) = (self.updates + 1, bytes, cost_us);
+            Ok(())
+        }
+    }
+
+    /// Parses and counts `update`, unless the block cannot take it.
+    pub fn add_bytes(&mut self, update: &Bytes, origin: &Name) -> Result<Request, Flaw> {
+        let request = Request::parse(update.clone(), origin).map_err(|_| Flaw::Malformed)?;
+        self.add(&request).map(|()| request)
     }
 }
 

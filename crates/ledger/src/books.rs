@@ -21,8 +21,12 @@ const OPEN: Key = key(0x30);
 const CHARTER: Key = key(0x40);
 const SCHEDULE: Key = key(0x48);
 pub(crate) const REGISTRARS: Key = key(0x50);
+pub(crate) const QUOTAS: Key = key(0x58);
 pub(crate) const OUTCOMES: Key = key(0x60);
 pub(crate) const REPLAY_FLOORS: Key = key(0x68);
+pub(crate) const USAGE: Key = key(0x6c);
+/// Present while the search for outcomes to forget is part of the way through them.
+pub(crate) const FORGETTING: Key = key(0x6e);
 pub(crate) const DECISIONS: Key = key(0x70);
 /// Present while updates are frozen.
 pub(crate) const FROZEN: Key = key(0x78);
@@ -100,6 +104,13 @@ pub(crate) fn name_key(kind: Key, purpose: &str, name: &Name) -> Key {
     let hash = crate::digest(purpose, &name.as_slice().to_ascii_lowercase());
     let mut key = kind;
     key[1..].copy_from_slice(&hash[..19]);
+    key
+}
+
+/// The place of one registrar among the entries of one `kind`.
+pub(crate) fn owner_key(kind: Key, owner: Owner) -> Key {
+    let mut key = kind;
+    key[1..5].copy_from_slice(&owner.0.to_be_bytes());
     key
 }
 

@@ -4,16 +4,16 @@
 //! signature that is still being made, so it runs ahead of signing by as many versions as it likes.
 
 use crate::{
-    Account, Affairs, Block, Cluster, Finalized, MAX_UPDATE_LIFETIME_S, Outcome, Pauses, Period,
-    Progress, Roster, State, books,
+    Account, Affairs, Block, Cluster, Finalized, Outcome, Pauses, Period, Progress, Roster, State,
+    books,
     history::{self, Author},
     operators::{Mandate, Office},
-    outcomes,
+    outcomes, quota,
     update::{Refusal, Request, UpdateId, Verified},
 };
 use bytes::Bytes;
 use septet_zone::{
-    Claim, Draft, Unsigned, ZoneKey,
+    Claim, Draft, Owner, Unsigned, ZoneKey,
     trie::{Changes, Hash, Overlay},
 };
 use std::sync::Arc;
@@ -22,10 +22,6 @@ use std::sync::Arc;
 /// blocks if a leader has pushed the date ahead.
 const RESEAL_MS: u64 = 2_000;
 const RESEAL_BLOCKS: u64 = 32;
-/// What one block may cause. A unit is a changed leaf, an update, or so many bytes of one: each
-/// takes up to about 0.1 ms to execute or sign.
-const MAX_BLOCK_WORK: usize = 8192;
-const BYTES_PER_WORK: usize = 64;
 
 /// The state after the last executed block, signed or not.
 #[derive(Clone)]
@@ -48,12 +44,23 @@ pub struct Executed {
     /// What to sign, and which leaves change.
     pub zone: Unsigned,
     /// The updates that got their outcome in it.
-    pub decided: Vec<UpdateId>,
+    pub decided: Vec<Decided>,
     pub(crate) books: Changes,
     pub(crate) progress: Progress,
     pub(crate) affairs: Affairs,
     pub(crate) claim: Claim,
     pub(crate) key: ZoneKey,
+}
+
+/// An update that got its outcome.
+#[derive(Clone, Copy, Debug)]
+pub struct Decided {
+    /// Which update.
+    pub id: UpdateId,
+    /// Its registrar.
+    pub owner: Owner,
+    /// See [`Request::cost_us`].
+    pub cost_us: u32,
 }
 
 impl Executed {
@@ -138,8 +145,8 @@ impl Ledger {
         self.books.rebase(signed.books.clone(), signed.height());
     }
 
-    /// Executes the next block. `checked` is called for each update that execution comes to, and
-    /// may spare the check of its signature.
+    /// Executes the next block. `checked` is called with the index of each update, and may spare
+    /// the check of its signature.
     ///
     /// # Panics
     ///
@@ -222,7 +229,8 @@ impl Ledger {
         let mut decided = Vec::new();
         if whole {
             changed |= self.run_mandates(&block.mandates);
-            decided = self.run_updates(&block.updates, checked);
+            let run = |(index, update)| self.run_update(update, checked(index));
+            decided = block.updates.iter().enumerate().filter_map(run).collect();
             changed |= !decided.is_empty();
         } else if block.sign_more {
             self.progress.renewal.sign_first(&mut self.zone, self.progress.clock.signing_ms);
@@ -237,6 +245,7 @@ impl Ledger {
             let time_ms = self.progress.clock.signing_ms;
             self.progress.renewal.renew(&mut self.zone, settings, time_ms, block.sign_more);
         }
+        outcomes::forget_expired(&mut self.books, &self.progress, decided.len());
         Some(Executed { decided, ..self.finish(key, period, before.roster, affairs, whole) })
     }
 
@@ -248,73 +257,47 @@ impl Ledger {
         mandates.iter().filter(|mandate| office.take(mandate)).count() > 0
     }
 
-    /// Gives those that got an outcome. Those that are left over stay pending, and are proposed again.
-    fn run_updates(
-        &mut self,
-        updates: &[Bytes],
-        checked: impl Fn(usize) -> Option<Verified>,
-    ) -> Vec<UpdateId> {
-        let (mut work, mut decided) = (0, Vec::new());
-        for (index, update) in updates.iter().enumerate() {
-            if work + self.zone.edited_leaves() >= MAX_BLOCK_WORK {
-                break;
-            }
-            work += 1 + update.len() / BYTES_PER_WORK;
-            match self.run_update(update, checked(index)) {
-                Ok(id) => decided.extend(id),
-                // No honest leader proposes a forgery, so one wasted check is all that it costs.
-                Err(_) => break,
-            }
-        }
-        decided
-    }
-
-    /// Gives nothing for an update that is known or must wait, and fails for one that no registrar signed.
-    fn run_update(
-        &mut self,
-        bytes: &Bytes,
-        checked: Option<Verified>,
-    ) -> Result<Option<UpdateId>, Refusal> {
+    /// Rule: whether an update gets an outcome depends on no other registrar's updates, and on no
+    /// forgery. It gets none only if no registrar signed it, if it has or had one, if the date is
+    /// in doubt, or if its own registrar is [barred](crate::Barred).
+    fn run_update(&mut self, bytes: &Bytes, checked: Option<Verified>) -> Option<Decided> {
         let checked = checked.filter(|checked| checked.request().bytes() == bytes);
         let request = match &checked {
             Some(checked) => checked.request().clone(),
-            None => Request::parse(bytes.clone(), &self.cluster.origin)?,
+            None => Request::parse(bytes.clone(), &self.cluster.origin).ok()?,
         };
-        let (validity, now_s) = (request.validity(), self.progress.time_ms / 1000);
-        let is_too_long = u64::from(validity.expiration) > now_s + MAX_UPDATE_LIFETIME_S;
-        if is_too_long || self.progress.doubts_validity_of(&request) {
-            return Ok(None);
-        }
-        let account: Account = books::decode(
-            self.books.get(&books::account_key(request.signer())).ok_or(Refusal::UnknownKey)?,
-        );
-        // An honest leader may not know yet that the key has changed, so this is no forgery.
-        if account.postdates(&request) || outcomes::is_replay(&self.books, account.owner, &request)
+        let account: Account =
+            books::decode(self.books.get(&books::account_key(request.signer()))?);
+        if request.is_too_long_lived(self.progress.time_ms)
+            || self.progress.doubts_validity_of(&request)
+            || account.postdates(&request)
+            || outcomes::is_replay(&self.books, account.owner, &request)
+            || quota::barred(|key| self.books.get(key), &account).is_some()
         {
-            return Ok(None);
+            return None;
         }
-        let key = &account.registrar.public_key;
+        let (key, owner) = (&account.registrar.public_key, account.owner);
         let update = match checked.filter(|checked| checked.public_key() == key) {
             Some(checked) => checked,
-            None => request.verify(key)?,
+            None => request.verify(key).ok()?,
         };
-        let outcome = self.apply(&update, &account);
-        let decided = (account.owner, update.request());
-        outcomes::remember(&mut self.books, &self.progress, decided, outcome);
-        Ok(Some(update.request().id()))
+        let (outcome, request) = (self.apply(&update, owner), update.request());
+        outcomes::remember(&mut self.books, &self.progress, (owner, request), outcome);
+        Some(Decided { id: request.id(), owner, cost_us: request.cost_us() })
     }
 
-    fn apply(&mut self, update: &Verified, account: &Account) -> Outcome {
-        let (time_ms, author) = (self.progress.time_ms, Author::Registrar(account.owner));
+    fn apply(&mut self, update: &Verified, owner: Owner) -> Outcome {
+        let (time_ms, author) = (self.progress.time_ms, Author::Registrar(owner));
         // Rule: a refusal is final. The date can go back, so one that rests on it is remembered too.
         let (validity, latest_s) =
             (update.request().validity(), self.progress.latest_inception_s());
         Refusal::Expired.unless(u64::from(validity.expiration) >= time_ms / 1000)?;
         Refusal::NotYetValid.unless(u64::from(validity.inception) <= latest_s)?;
-        Refusal::Suspended.unless(!account.suspended)?;
         Refusal::Frozen.unless(self.books.get(&books::FROZEN).is_none())?;
-        update.apply_noting(account.owner, &mut self.zone, |name, change| {
-            history::note(&mut self.books, time_ms, author, name, change);
+        quota::spend(&mut self.books, owner, self.progress.clock.steady_ms, |books, allowance| {
+            update.apply_within(allowance, owner, &mut self.zone, |name, change| {
+                history::note(books, time_ms, author, name, change);
+            })
         })
     }
 
@@ -333,7 +316,6 @@ impl Ledger {
         affairs: Changes,
         bump_serial: bool,
     ) -> Executed {
-        outcomes::forget_expired(&mut self.books, &self.progress);
         for (key, value) in affairs {
             self.books.put(key, value);
         }

@@ -6,8 +6,8 @@
 //! or before it is executed.
 
 use crate::{
-    Block, MAX_CLOCK_SKEW_MS, Outcome, Progress, State,
-    books::{self, OUTCOMES, REPLAY_FLOORS},
+    MAX_CLOCK_SKEW_MS, Outcome, Progress, State, Usage,
+    books::{self, FORGETTING, OUTCOMES, REPLAY_FLOORS},
     update::Request,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,8 +20,9 @@ use std::collections::BTreeMap;
 /// An update whose signature outlives this is not executed yet, since its outcome would have to
 /// be remembered for as long.
 pub const MAX_UPDATE_LIFETIME_S: u64 = 86_400;
-/// The most outcomes forgotten in one version. It exceeds what one block can add.
-const MAX_FORGOTTEN: usize = 2 * Block::MAX_UPDATES;
+/// A version looks at so many expired outcomes, and at two more for each that it adds. A registrar
+/// can have all of its outcomes expire in one second, and no version may be slow for that.
+const SEARCHED_PER_VERSION: usize = 1024;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Entry {
@@ -33,9 +34,7 @@ struct Entry {
 }
 
 fn floor_key(owner: Owner) -> Key {
-    let mut key = REPLAY_FLOORS;
-    key[1..5].copy_from_slice(&owner.0.to_be_bytes());
-    key
+    books::owner_key(REPLAY_FLOORS, owner)
 }
 
 fn floor(books: &Overlay, owner: Owner) -> Option<u32> {
@@ -62,23 +61,37 @@ pub(crate) fn remember(
     let keep_until_s = (progress.clock.steady_ms / 1000 + left_s) as u32;
     let entry = Entry { outcome, owner, keep_until_s };
     books.put(books::outcome_key(request), Some(books::encode(&entry)));
+    Usage::change(books, owner, |usage| usage.outcomes += 1);
 }
 
-pub(crate) fn forget_expired(books: &mut Overlay, progress: &Progress) {
+/// Forgets some of the outcomes whose time has passed, in a version that has `added` so many.
+///
+/// An update that came too late is expired by the date at once, and is still kept for its lifetime.
+/// Each search goes on where the last one stopped, so that such outcomes hide no others.
+pub(crate) fn forget_expired(books: &mut Overlay, progress: &Progress, added: usize) {
+    let start: Option<Key> = books.get(&FORGETTING).map(books::decode);
     let end = books::expiring_from(OUTCOMES, (progress.clock.earliest_ms / 1000) as u32);
-    let by_date = books.iter_from(&OUTCOMES).take_while(|(key, _)| **key < end).take(MAX_FORGOTTEN);
-    let expired: Vec<(Key, Owner)> = by_date
+    let mut by_date = books.iter_from(&start.unwrap_or(OUTCOMES)).take_while(|it| *it.0 < end);
+    let expired: Vec<(Key, Owner)> = (by_date.by_ref().take(SEARCHED_PER_VERSION + 2 * added))
         .map(|(key, value)| (*key, books::decode::<Entry>(value)))
         .filter(|(_, entry)| u64::from(entry.keep_until_s) <= progress.clock.steady_ms / 1000)
         .map(|(key, entry)| (key, entry.owner))
         .collect();
+    let next = by_date.next().map(|(key, _)| *key);
+    drop(by_date);
+    if next != start {
+        books.put(FORGETTING, next.as_ref().map(books::encode));
+    }
     // The keys rise with their expiry, so each registrar's last one stays here.
-    let mut latest = BTreeMap::new();
+    let mut forgotten = BTreeMap::<u32, (u32, u32)>::new();
     for (key, owner) in expired {
         books.put(key, None);
-        latest.insert(owner.0, u32::from_be_bytes([key[1], key[2], key[3], key[4]]));
+        let (count, expiration) = forgotten.entry(owner.0).or_default();
+        *count += 1;
+        *expiration = u32::from_be_bytes([key[1], key[2], key[3], key[4]]);
     }
-    for (owner, expiration) in latest {
+    for (owner, (count, expiration)) in forgotten {
+        Usage::change(books, Owner(owner), |usage| usage.outcomes -= count);
         if floor(books, Owner(owner)) < Some(expiration) {
             books.put(floor_key(Owner(owner)), Some(books::encode(&expiration)));
         }
@@ -90,6 +103,13 @@ pub(crate) fn forget_expired(books: &mut Overlay, progress: &Progress) {
 pub(crate) fn lower_floor(books: &mut Overlay, owner: Owner, date_s: u32) {
     if floor(books, owner) > Some(date_s) {
         books.put(floor_key(owner), Some(books::encode(&date_s)));
+    }
+}
+
+impl Request {
+    /// Whether its signature outlives [`MAX_UPDATE_LIFETIME_S`] from `date_ms`.
+    pub fn is_too_long_lived(&self, date_ms: u64) -> bool {
+        u64::from(self.validity().expiration) > date_ms / 1000 + MAX_UPDATE_LIFETIME_S
     }
 }
 

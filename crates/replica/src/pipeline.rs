@@ -24,10 +24,9 @@ use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use septet_ledger::{
     Executed, Finalized, Ledger, Period, Roster, State, Step, Unsealed, Unsound, Version,
-    update::Verified,
 };
 use septet_zone::Fact;
-use std::{cell::Cell, collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 
 /// No block is executed while this many versions, or signatures, are on their way.
@@ -129,8 +128,7 @@ impl<E: Runtime> Pipeline<E> {
     /// Runs round 1, which is safe for any input, beside the votes that finalize the block.
     fn rehearse(&mut self, held: &Held) -> anyhow::Result<()> {
         let Stages { intake, signer, .. } = &self.stages;
-        let (block, reached) = (&held.block, Cell::new(0));
-        let checked = checked(intake, held, &reached);
+        let (block, checked) = (&held.block, |at| intake.checked(&held.fingerprints[at]));
         let result = match self.speculations.of(&block.parent) {
             Some(parent) => parent.rehearse(block, held.digest, checked),
             None => self.ledger.rehearse(block, held.digest, checked),
@@ -142,7 +140,7 @@ impl<E: Runtime> Pipeline<E> {
         {
             signer.prepare((block.height, held.digest), messages, &signers);
         }
-        self.speculations.add(Speculation { parent: block.parent, result, reached: reached.get() });
+        self.speculations.add(Speculation { parent: block.parent, result });
         Ok(())
     }
 
@@ -163,23 +161,18 @@ impl<E: Runtime> Pipeline<E> {
         }
         let begun_at = shared.meter.now();
         shared.meter.blocks.inc();
-        let reached = Cell::new(0);
         let executed = match self.speculations.finalize(finalized, held.digest) {
-            Some(speculation) => {
-                reached.set(speculation.reached);
-                self.ledger.adopt(speculation.result, finalized)
-            }
-            None => self.ledger.execute(finalized, checked(intake, held, &reached)),
+            Some(speculation) => self.ledger.adopt(speculation.result, finalized),
+            None => self.ledger.execute(finalized, |at| intake.checked(&held.fingerprints[at])),
         };
-        held.reached.get_or_init(|| reached.get());
-        shared.meter.updates.inc_by(reached.get() as u64);
+        shared.meter.updates.inc_by(block.updates.len() as u64);
         if let Some(executed) = &executed {
             let roster = self.ledger.affairs().roster.identities();
             let fence = Fence { height: block.height, roster, is_next: true };
             freshness.fence(fence, Some(executed.zone.touched().to_vec()));
         }
         freshness.executed(block, held.digest);
-        intake.executed(held, executed.as_ref().map_or(Vec::new(), |new| new.decided.clone()));
+        intake.executed(held, executed.as_ref().map_or(&[], |new| &new.decided));
         shared.head.update(|head| {
             head.progress = *self.ledger.progress();
             head.affairs = self.ledger.affairs().clone();
@@ -188,7 +181,7 @@ impl<E: Runtime> Pipeline<E> {
         let Some(executed) = executed else { return Ok(()) };
         let [kept_at, finalized_at] =
             [&held.kept_at, &held.finalized_at].map(|at| at.get().copied().unwrap_or_default());
-        let arrivals = intake.asked_at(&held.fingerprints[..reached.get()]);
+        let arrivals = intake.asked_at(&held.fingerprints);
         shared.meter.executed(block.height, arrivals, [kept_at, finalized_at, begun_at]);
 
         let (signers, height) = (self.signers(&executed.period, &executed.signers)?, block.height);
@@ -309,18 +302,6 @@ impl<E: Runtime> Pipeline<E> {
         shared.sealed.set(Some(version.clone()));
         // The store's own task reports its failure.
         let _ = store.send(ToStore { version, step }).await;
-    }
-}
-
-/// Gives the updates of a block whose signatures are checked, and counts those that are asked for.
-fn checked(
-    intake: &Intake,
-    held: &Held,
-    reached: &Cell<usize>,
-) -> impl Fn(usize) -> Option<Verified> {
-    move |k| {
-        reached.set(k + 1);
-        intake.checked(&held.fingerprints[k])
     }
 }
 

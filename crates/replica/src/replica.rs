@@ -455,7 +455,7 @@ impl Replica {
         Ok(vec![
             linking,
             task!(heavy("gossip"), [intake, shared], |_| intake.listen(&shared, links.gossip.1)),
-            task!(light("intake"), [intake], |ctx| intake.tend(ctx, &gossip)),
+            task!(light("intake"), [intake, shared], |ctx| intake.tend(ctx, &shared, &gossip)),
             task!(light("offers"), [blocks], |_| blocks.listen(links.blocks.1)),
             task!(light("shelve"), [blocks], |_| blocks.write(block_journal)),
             task!(light("epochs"), [], |_| order.run(links.consensus)),

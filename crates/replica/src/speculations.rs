@@ -14,8 +14,6 @@ const MAX_SPECULATIONS: usize = 6;
 pub struct Speculation {
     pub parent: Hash,
     pub result: Rehearsal,
-    /// How many of the block's updates were executed.
-    pub reached: usize,
 }
 
 /// Parents come before their children.

@@ -30,10 +30,8 @@ pub struct Timing {
     pub certification: Duration,
     /// How long an answer from a peer may take before the question is asked again.
     pub retry: Duration,
-    /// The signers are behind when a block that was proposed this long ago is not yet sealed.
+    /// The signers are behind when a block that was final this long ago is not yet sealed.
     pub backlog: Duration,
-    /// A turn that took longer kept the signers idle, and does not show that they are behind.
-    pub turn: Duration,
     /// How often leases are renewed. It adds to what a hostile holder can cost, and each renewal
     /// is a message to every peer, which is most of an idle replica's work.
     pub renewal: Duration,
@@ -77,7 +75,6 @@ impl Timing {
             certification: of(200, 8),
             retry: of(50, 3),
             backlog: of(50, 7),
-            turn: of(25, 2),
             renewal: of(50, 0),
             query_wait,
             connecting: of(50, 2),
@@ -135,16 +132,6 @@ impl Timing {
         missed_view + hostile_views + ordering + publishing + self.pace + 3 * self.slack
     }
 
-    /// `unsealed_at` is when the blocks that are being signed were proposed, newest first.
-    pub(crate) fn are_signers_behind(
-        &self,
-        mut later_at: Duration,
-        unsealed_at: impl Iterator<Item = Duration>,
-    ) -> bool {
-        let turn = |at| std::mem::replace(&mut later_at, at).saturating_sub(at).min(self.turn);
-        unsealed_at.map(turn).sum::<Duration>() > self.backlog
-    }
-
     /// When something was sent that came at `came_at`. Its date is of another site's clock, so it
     /// only places that within one delay.
     pub(crate) fn sent_at(&self, by_date: Duration, came_at: Duration) -> Duration {
@@ -170,17 +157,5 @@ mod tests {
         let (timing, ms) = (Timing::new(&Default::default()), Duration::from_millis);
         let sent_at = [5_000, 8_990, 13_000].map(|by_date| timing.sent_at(ms(by_date), ms(9_000)));
         assert_eq!(sent_at, [8_975, 8_990, 9_000].map(ms));
-    }
-
-    #[test]
-    fn slow_leaders_do_not_make_the_signers_look_behind() {
-        let are_behind = |at_ms: &[u64]| {
-            let at = at_ms.iter().copied().map(Duration::from_millis);
-            let parent_at = Duration::from_millis(at_ms[0]);
-            Timing::new(&Settings::default()).are_signers_behind(parent_at, at)
-        };
-        assert!(are_behind(&[275, 220, 165, 110, 55, 0]));
-        assert!(!are_behind(&[165, 110, 55, 0]));
-        assert!(!are_behind(&[855, 800, 400, 0]));
     }
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use domain::base::iana::{ExtendedErrorCode, Rcode};
+use domain::base::iana::Rcode;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -57,8 +57,12 @@ pub struct Verdict {
     pub option: Option<(u16, Vec<u8>)>,
 }
 
-/// The reason given with SERVFAIL to an update for which there is no room. Clients know it by this
-/// text, and send the update again.
+/// The Extended DNS Error that comes with SERVFAIL if there is no room for an update. Clients send
+/// the update again later. It is from the range for private use (RFC 8914 section 5.2).
+pub const BUSY_ERROR: u16 = 49_152;
+/// The same, if there is no room for more updates of its registrar.
+pub const OVER_SHARE_ERROR: u16 = 49_153;
+/// The text of [`BUSY_ERROR`].
 pub const BUSY: &str = "too many updates are waiting: send the same bytes again later";
 
 /// The reason given with SERVFAIL to a forgery that is dated ahead: its key may yet be admitted.
@@ -74,7 +78,7 @@ impl Verdict {
 
 /// The reply to an update for which there is no room.
 pub fn busy_reply(message: &[u8]) -> Vec<u8> {
-    let reason = Some((ExtendedErrorCode::OTHER.to_int(), BUSY.to_owned()));
+    let reason = Some((BUSY_ERROR, BUSY.to_owned()));
     respond::to_update(message, &Verdict { rcode: Rcode::SERVFAIL, reason, option: None })
 }
 

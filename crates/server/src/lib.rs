@@ -43,7 +43,9 @@ pub use crate::fences::Fences;
 use crate::front::Front;
 pub use crate::hatch::{Entrance, Hatch, Porter};
 use crate::intake::Intake;
-pub use crate::intake::{BUSY, KEY_MAY_COME, NoUpdates, Updates, Verdict};
+pub use crate::intake::{
+    BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Updates, Verdict,
+};
 pub use crate::respond::{Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};

@@ -126,7 +126,7 @@ async fn updates_that_found_no_room_all_get_their_turn_again() {
         let seen = std::sync::Mutex::new(std::collections::BTreeSet::new());
         replica(move |update| {
             let is_new = seen.lock().unwrap().insert(update.to_vec());
-            let full = (Rcode::SERVFAIL, 0, septet_server::BUSY);
+            let full = (Rcode::SERVFAIL, septet_server::BUSY_ERROR, septet_server::BUSY);
             reply(site, 4, update, if is_new { full } else { SAVED })
         })
     };

@@ -1,26 +1,30 @@
 //! Proposes updates in a registrar's name, signed with its own key.
 //!
-//! In turn it slips in one, and as many as a block takes, since each costs a signature check.
+//! In turn it slips in one, as many as a registrar's share of a block, and as many as a block can
+//! hold, since each costs a signature check.
 
 use super::*;
 use ed25519_dalek::SigningKey;
 use septet_ledger::{Cluster, update};
 use septet_zone::Validity;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// The delegation that the forgeries would create, below the origin.
 pub const FORGED_LABEL: &str = "forged";
 
 #[derive(Default)]
 pub struct ForgeUpdates {
-    is_stuffing: AtomicBool,
+    turns: AtomicUsize,
 }
 
 impl Behaviour for ForgeUpdates {
     fn propose(&self, scene: &Scene, block: &mut Block) {
         let room = Block::MAX_UPDATES - block.updates.len();
-        let count = if self.is_stuffing.fetch_not(Relaxed) { room } else { room.min(1) };
-        block.updates.splice(..0, forgeries(scene, count));
+        match self.turns.fetch_add(1, Relaxed) % 3 {
+            0 => drop(block.updates.splice(..0, forgeries(scene, room.min(1)))),
+            1 => drop(scene.add_legally(block, forgeries(scene, room).into_iter())),
+            _ => drop(block.updates.splice(..0, forgeries(scene, room))),
+        }
         scene.did("proposed forged updates");
     }
 }

@@ -124,6 +124,8 @@ pub struct StolenKey {
     pub name: septet_zone::Name,
     /// The secret key.
     pub key: ed25519_dalek::SigningKey,
+    /// The simulator's checks count the zone's names, so there it only deletes absent ones.
+    pub may_add_names: bool,
 }
 
 /// The [`Conduct`] of one run of one replica. It is honest until it is given a [`Plan`].

@@ -41,7 +41,7 @@ impl Behaviour for Replay {
         if !old.is_empty() {
             scene.did("proposed old updates again");
         }
-        block.updates.extend(old.iter().take(Block::MAX_UPDATES - block.updates.len()).cloned());
+        scene.add_legally(block, old.iter().cloned());
         let ancestors =
             std::iter::successors(scene.block(&block.parent), |b| scene.block(&b.parent));
         let honest = ancestors.take_while(|block| block.leader != scene.me().site);

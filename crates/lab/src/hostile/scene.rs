@@ -2,7 +2,8 @@
 
 use super::{Plan, StolenKey, letter::encode, lock};
 use borsh::BorshSerialize;
-use septet_ledger::{Block, Notice, Site, Statement};
+use bytes::Bytes;
+use septet_ledger::{Block, BlockLimits, Notice, Site, Statement};
 use septet_replica::{Inside, Lane, Peer};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -49,6 +50,15 @@ impl Scene {
     /// The registrar's key, if the gang has one.
     pub fn registrar(&self) -> Option<&StolenKey> {
         self.registrar.as_deref()
+    }
+
+    /// Adds `updates` to `block` for as long as voters would accept it. Gives how many it added.
+    pub fn add_legally(&self, block: &mut Block, updates: impl Iterator<Item = Bytes>) -> usize {
+        let (mut limits, before) = (BlockLimits::at(block.time_ms), block.updates.len());
+        let mut fits = |update: &Bytes| limits.add_bytes(update, &self.cluster().origin).is_ok();
+        block.updates.retain(&mut fits);
+        block.updates.extend(updates.take_while(fits));
+        block.updates.len().saturating_sub(before)
     }
 
     /// The replicas in force, by site.

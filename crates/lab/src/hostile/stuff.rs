@@ -1,14 +1,14 @@
 //! A leader that also holds a registrar's key fills its blocks with real and costly updates.
 //!
-//! An honest leader shares a block's room out among registrars, but voters do not check that.
+//! It leaves out all that was waiting, and takes the whole of the share that voters allow one signer.
 
 use super::*;
 use septet_ledger::update::{self, limits::MAX_NAMES};
 use septet_zone::Validity;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// So many updates of [`MAX_NAMES`] new names each reach the bound on a block's work.
-const UPDATES_PER_BLOCK: usize = 16;
+/// Smaller updates than the largest fill the share to its brim.
+const NAMES_PER_UPDATE: usize = MAX_NAMES / 4;
 
 /// Adds its names in one block and deletes them in the next, so the zone does not grow.
 #[derive(Default)]
@@ -20,26 +20,28 @@ impl Behaviour for Stuff {
     fn propose(&self, scene: &Scene, block: &mut Block) {
         let Some(registrar) = scene.registrar() else { return };
         let (deletes, now_s) = (self.has_added.fetch_not(Relaxed), scene.unix_time().as_secs());
+        let deletes = deletes || !registrar.may_add_names;
         let validity = Validity { inception: now_s as u32, expiration: now_s as u32 + 60 };
-        let room = Block::MAX_UPDATES - block.updates.len();
-        for number in 0..UPDATES_PER_BLOCK.min(room) {
+        let update = |number| {
             let message = message(scene, block.height as u16, number, deletes);
-            let signed = update::sign(message, &registrar.name, &registrar.key, validity);
-            block.updates.push(signed.into());
-        }
+            update::sign(message, &registrar.name, &registrar.key, validity).into()
+        };
+        let mut stuffed = Block { time_ms: block.time_ms, ..Block::default() };
+        scene.add_legally(&mut stuffed, (0..).map(update));
+        block.updates = stuffed.updates;
         scene.did("stuffed a block");
     }
 }
 
-/// An unsigned update that adds or deletes as many delegations as one may.
+/// An unsigned update that adds or deletes [`NAMES_PER_UPDATE`] delegations.
 fn message(scene: &Scene, id: u16, number: usize, deletes: bool) -> Vec<u8> {
     /// What follows a record's first label: a pointer to the zone's name, and then its fields.
     const ADD_NS: &[u8] = b"\xc0\x0c\0\x02\0\x01\0\0\0\x3c\0\x0b\x01x\x07example\0";
     const DELETE_NAME: &[u8] = b"\xc0\x0c\0\xff\0\xff\0\0\0\0\0\0";
-    let header = [id, 0x2800, 1, 0, MAX_NAMES as u16, 0].map(u16::to_be_bytes);
+    let header = [id, 0x2800, 1, 0, NAMES_PER_UPDATE as u16, 0].map(u16::to_be_bytes);
     let zone = scene.cluster().origin.as_slice();
     let mut message = [header.as_flattened(), zone, &[0, 6, 0, 1]].concat();
-    for name in 0..MAX_NAMES {
+    for name in 0..NAMES_PER_UPDATE {
         let label = format!("stuffed-{}-{number}-{name}", scene.me().site);
         message.push(label.len() as u8);
         message.extend(label.as_bytes());

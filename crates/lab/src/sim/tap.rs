@@ -51,7 +51,9 @@ struct Seen {
 impl Tap {
     pub fn new(site: Site, bug: Option<Bug>) -> Self {
         let (published, drops_out, seen) = Default::default();
-        Self { hostile: Hostile::new(site), published, drops_out, bug, seen }
+        let hostile = Hostile::new(site);
+        hostile.collude_with(super::workload::stolen_key(super::workload::INTRUDER));
+        Self { hostile, published, drops_out, bug, seen }
     }
 
     pub fn take_sights(&self) -> Vec<Sight> {

@@ -45,6 +45,7 @@ pub fn stolen_key(registrar: u8) -> StolenKey {
     StolenKey {
         name: format!("r{registrar}.").parse().expect("it is a name"),
         key: key_of(registrar),
+        may_add_names: false,
     }
 }
 

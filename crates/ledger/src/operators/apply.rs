@@ -2,9 +2,10 @@
 
 use super::{Action, Decision, Mandate, Objection, membership, records};
 use crate::{
-    Account, Affairs, Cluster, MAX_CLOCK_SKEW_MS, Progress, Registrar, books,
+    Account, Affairs, Cluster, MAX_CLOCK_SKEW_MS, Progress, Registrar, Usage, books,
     history::{self, Author, Change},
     outcomes,
+    update::{held_bytes, records_bytes},
 };
 use bytes::Bytes;
 use ed25519_dalek::VerifyingKey;
@@ -52,6 +53,10 @@ impl Office<'_> {
             Action::SetRecords { name, rtype, ttl, data } => {
                 let (name, change) = records::set(self.zone, name, rtype, *ttl, data)?;
                 self.note(mandate, &name, change);
+            }
+            Action::SetQuota { registrar, quota } => {
+                let account = registrar.as_ref().map(|name| self.account(name)).transpose()?;
+                quota.write(self.books, account.map(|account| account.owner));
             }
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),
@@ -124,6 +129,10 @@ impl Office<'_> {
         let name = books::parse_name(name).ok_or(Objection::Invalid)?;
         match self.zone.find(&name) {
             Place::Delegation { cut, delegation } if cut == name => {
+                let bytes =
+                    held_bytes(&cut, self.zone.origin(), records_bytes(&delegation.records));
+                Usage::change(self.books, delegation.owner, |usage| usage.growth_bytes -= bytes);
+                Usage::change(self.books, owner, |usage| usage.growth_bytes += bytes);
                 self.zone.set_delegation(&cut, Some(Delegation { owner, ..delegation }));
                 Ok(cut)
             }

@@ -12,7 +12,7 @@ mod records;
 
 pub(crate) use apply::{Office, is_key};
 
-use crate::{Cluster, Registrar, Roster, Site, SiteCard, books};
+use crate::{Cluster, Quota, Registrar, Roster, Site, SiteCard, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use septet_zone::{
@@ -46,7 +46,7 @@ pub enum Action {
     AddRegistrar(Registrar),
     /// Gives a registrar another key. The old one is void at once.
     ChangeKey(Registrar),
-    /// Refuses all updates of a registrar. Its delegations stay.
+    /// Executes no update of a registrar. Its delegations stay.
     Suspend { registrar: String },
     /// Ends a suspension.
     Reinstate { registrar: String },
@@ -89,6 +89,8 @@ pub enum Action {
     /// Sets the log's date to that of the sites, however far back that is, and renews every
     /// signature. The sites' date must not be before the Unix time `not_before_s`.
     TakeDateBack { not_before_s: u32 },
+    /// Sets the quota of a registrar, or with none that of all which have no quota of their own.
+    SetQuota { registrar: Option<String>, quota: Quota },
 }
 
 /// All that an approval covers.

@@ -7,6 +7,10 @@ pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;
 /// Prerequisites and changes in one update, together. Bounds its lookups in the zone.
 pub const MAX_RECORDS: usize = 1024;
 
+/// Labels and compression pointers in the names of those records, with compression undone. Two
+/// bytes can repeat a name of 127 labels, or start a chain of thousands of pointers.
+pub const MAX_LABELS: usize = 16 * 1024;
+
 /// The delegations that one update changes, plus the names between them and the apex. Each such
 /// name has an NSEC3 record, so this bounds the signatures that one update can cost.
 pub const MAX_NAMES: usize = 256;
@@ -22,3 +26,13 @@ pub const MAX_GLUE: usize = 4 * MAX_NS;
 
 /// The longest TTL: a week, where resolvers cap it anyway (RFC 8767 section 4). The shortest is 0.
 pub const MAX_TTL_S: u32 = 7 * 86_400;
+
+/// An update may read and rewrite so many bytes of each delegation, counted without compression,
+/// at no further cost. Whatever lies beyond comes out of a token bucket of its registrar's.
+pub const ORDINARY_DELEGATION_BYTES: usize = 1024;
+
+/// The size of that bucket: 15 of the largest delegations.
+pub const REWRITE_BURST_BYTES: u64 = 256 * 1024;
+
+/// The rate at which that bucket fills.
+pub const REWRITE_BYTES_PER_MS: u64 = 1024;

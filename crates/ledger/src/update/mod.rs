@@ -6,7 +6,9 @@
 //! the same result. `docs/updates.md` states the rules for registrars.
 
 pub mod acknowledgment;
+mod allowance;
 mod changes;
+mod cost;
 pub mod limits;
 mod policy;
 mod prerequisites;
@@ -17,6 +19,7 @@ mod sig0;
 mod view;
 mod wire;
 
+pub(crate) use allowance::{Allowance, held_bytes, records_bytes};
 pub use refusal::Refusal;
 pub use request::{Request, UpdateId, Verified};
 pub use sig0::{key_tag, sign};

@@ -1,5 +1,6 @@
 //! A set of records, grouped into RRsets, with the four edits of RFC 2136 section 2.5.
 
+use super::allowance::record_bytes;
 use bytes::Bytes;
 use domain::base::iana::Rtype;
 use septet_zone::{Name, Record};
@@ -21,6 +22,14 @@ pub(super) struct Rrset {
 impl Records {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Their size in a message without compression.
+    pub fn bytes(&self) -> usize {
+        let of = |rrset: &Rrset| -> usize {
+            rrset.rdatas.iter().map(|rdata| record_bytes(&rrset.name, rdata)).sum()
+        };
+        self.rrsets().map(of).sum()
     }
 
     pub fn rrsets(&self) -> impl Iterator<Item = &Rrset> {

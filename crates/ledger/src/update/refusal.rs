@@ -16,7 +16,10 @@ pub enum Refusal {
     // The message.
     #[error("the message is not a well-formed RFC 2136 update")]
     Malformed = 1,
-    #[error("an update has at most {MAX_MESSAGE_BYTES} bytes and {MAX_RECORDS} records: split it")]
+    #[error(
+        "an update has at most {MAX_MESSAGE_BYTES} bytes, {MAX_RECORDS} records and {MAX_LABELS} \
+         labels: split it"
+    )]
     TooLarge = 2,
     #[error("the zone section names a zone or class that is not served here")]
     WrongZone = 3,
@@ -94,10 +97,14 @@ pub enum Refusal {
     NameTooLong = 48,
 
     // The operators' doing.
-    #[error("the registry's operators have suspended this registrar")]
-    Suspended = 50,
     #[error("the registry's operators have frozen updates: sign it again after the thaw")]
     Frozen = 51,
+
+    // The registrar's share.
+    #[error("this registrar's delegations would exceed its quota: delete some, or ask for more")]
+    OverQuota = 52,
+    #[error("too many large delegations at once: split the update, and sign it again in a second")]
+    TooMuchRewriting = 53,
 }
 
 impl Refusal {
@@ -127,6 +134,9 @@ impl Refusal {
             Self::Expired => ExtendedErrorCode::SIGNATURE_EXPIRED,
             Self::NotYetValid => ExtendedErrorCode::SIGNATURE_NOT_YET_VALID,
             Self::WrongZone => ExtendedErrorCode::NOT_AUTHORITATIVE,
+            // From the range for private use (RFC 8914 section 5.2).
+            Self::OverQuota => ExtendedErrorCode::from_int(49_160),
+            Self::TooMuchRewriting => ExtendedErrorCode::from_int(49_161),
             _ if [Rcode::REFUSED, Rcode::NOTAUTH].contains(&self.rcode()) => {
                 ExtendedErrorCode::PROHIBITED
             }

@@ -1,8 +1,9 @@
 //! From a stranger's bytes to an update whose signature has been checked.
 
 use super::{
-    Refusal,
+    Allowance, Refusal,
     changes::{self, Edit},
+    cost, held_bytes,
     limits::{MAX_MESSAGE_BYTES, MAX_RECORDS},
     policy, prerequisites,
     records::Rrset,
@@ -50,6 +51,7 @@ struct Parsed {
     body_bytes: usize,
     sig0: Sig0,
     id: UpdateId,
+    cost_us: u32,
 }
 
 impl Request {
@@ -62,6 +64,7 @@ impl Request {
         let (ztype, zclass) = (Rtype::parse(&mut reader)?, Class::parse(&mut reader)?);
         Refusal::Malformed.unless(ztype == Rtype::SOA)?;
         let records = usize::from(counts.prcount()) + usize::from(counts.upcount());
+        let records_start = reader.pos();
         for _ in 0..records {
             Fields::after_name(&mut reader)?;
         }
@@ -72,13 +75,20 @@ impl Request {
         Refusal::TooLarge.unless(records <= MAX_RECORDS)?;
         Refusal::Unsigned.unless(sig_start.is_some())?;
         let sig0 = Sig0::parse(record)?;
+        let cost_us = cost::cost_us(body, records_start, counts, bytes.len(), origin)?;
         let id = UpdateId(blake3::derive_key("septet 1 update", &sig0::covered(body, record)));
-        Ok(Self(Arc::new(Parsed { body_bytes: body.len(), bytes, sig0, id })))
+        Ok(Self(Arc::new(Parsed { body_bytes: body.len(), bytes, sig0, id, cost_us })))
     }
 
     /// The same for every copy of this update.
     pub fn id(&self) -> UpdateId {
         self.0.id
+    }
+
+    /// What it costs a replica at most, in microseconds of one core, unless it touches large
+    /// delegations.
+    pub fn cost_us(&self) -> u32 {
+        self.0.cost_us
     }
 
     /// The whole message, as it was received.
@@ -94,6 +104,15 @@ impl Request {
     /// When its signature is valid.
     pub fn validity(&self) -> Validity {
         self.0.sig0.validity
+    }
+
+    /// Whether its prerequisites fail in `zone`. Anyone may ask that of the public zone, so this
+    /// needs no signature. It reads at most one large delegation.
+    pub fn fails_prerequisites(&self, zone: &Draft) -> bool {
+        let mut zone = View::new(zone, 0);
+        let sections = wire::sections(&self.0.bytes[..self.0.body_bytes]);
+        let checked = sections.and_then(|(all, _)| prerequisites::check(all, &mut zone));
+        checked.is_err() && zone.rewrite_bytes >= 0
     }
 
     /// Checks the signature, but not its times.
@@ -129,22 +148,31 @@ impl Verified {
 
     /// Applies the update on behalf of `owner`: all of it, or, if it is refused, none.
     pub fn apply(&self, owner: Owner, draft: &mut Draft) -> Result<(), Refusal> {
-        self.apply_noting(owner, draft, |_, _| {})
+        self.apply_within(&mut { Allowance::UNLIMITED }, owner, draft, |_, _| {})
     }
 
-    /// As [`Self::apply`], and tells `note` of each delegation that changes.
-    pub(crate) fn apply_noting(
+    /// As [`Self::apply`], but takes from `allowance`, and tells `note` of each delegation that
+    /// changes.
+    pub(crate) fn apply_within(
         &self,
+        allowance: &mut Allowance,
         owner: Owner,
         draft: &mut Draft,
         mut note: impl FnMut(&Name, Change),
     ) -> Result<(), Refusal> {
-        let Parsed { bytes, body_bytes, .. } = &*self.request.0;
-        let (prerequisites, changes) = wire::sections(&bytes[..*body_bytes])?;
-        let mut zone = View::new(draft);
-        prerequisites::check(prerequisites, &mut zone)?;
-        let edits = changes::edits(changes, owner, &mut zone)?;
-        policy::check(&edits, &mut zone)?;
+        let mut zone = View::new(draft, allowance.rewrite_bytes);
+        let edits = self.edits(owner, &mut zone);
+        allowance.rewrite_bytes = zone.rewrite_bytes;
+        Refusal::TooMuchRewriting.unless(allowance.rewrite_bytes >= 0)?;
+        let edits = edits?;
+
+        let growth = |Edit { cut, before, after }: &Edit| {
+            let held = |records_bytes| held_bytes(cut, draft.origin(), records_bytes);
+            held(after.bytes()) - held(before.bytes())
+        };
+        let growth_bytes: i64 = edits.iter().map(growth).sum();
+        Refusal::OverQuota.unless(growth_bytes <= allowance.growth_bytes.max(0))?;
+        allowance.growth_bytes -= growth_bytes;
 
         for Edit { cut, before, after } in edits {
             note(&cut, Change::between(!before.is_empty(), !after.is_empty()));
@@ -153,6 +181,17 @@ impl Verified {
                 .set_delegation(&cut, (!after.is_empty()).then_some(Delegation { owner, records }));
         }
         Ok(())
+    }
+
+    /// What the update would change, if its prerequisites and the zone's rules allow it.
+    fn edits(&self, owner: Owner, zone: &mut View) -> Result<Vec<Edit>, Refusal> {
+        let Parsed { bytes, body_bytes, .. } = &*self.request.0;
+        let (prerequisites, changes) = wire::sections(&bytes[..*body_bytes])?;
+        prerequisites::check(prerequisites, zone)?;
+        let edits = changes::edits(changes, owner, zone)?;
+        policy::check(&edits, zone)?;
+        edits.iter().for_each(|edit| zone.count_rewriting(edit, owner));
+        Ok(edits)
     }
 }
 

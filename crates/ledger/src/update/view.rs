@@ -4,7 +4,11 @@
 //! at most once for each label that the message spells out, however deep its names are and
 //! however often compression repeats them.
 
-use super::records::Records;
+use super::{
+    allowance::{excess_bytes, records_bytes},
+    changes::Edit,
+    records::Records,
+};
 use bytes::Bytes;
 use septet_zone::{Draft, Name, Owner, Place, seal::SEAL_LABEL};
 use std::{collections::BTreeMap, rc::Rc};
@@ -33,11 +37,14 @@ pub(super) struct Found {
 pub(super) struct View<'a> {
     draft: &'a Draft,
     seen: BTreeMap<Bytes, Found>,
+    /// See [`Allowance`](super::Allowance). Once it is negative the zone is read no more, and
+    /// looks empty: the caller must then refuse the update.
+    pub rewrite_bytes: i64,
 }
 
 impl<'a> View<'a> {
-    pub fn new(draft: &'a Draft) -> Self {
-        Self { draft, seen: BTreeMap::new() }
+    pub fn new(draft: &'a Draft, rewrite_bytes: i64) -> Self {
+        Self { draft, seen: BTreeMap::new(), rewrite_bytes }
     }
 
     pub fn origin(&self) -> &'a Name {
@@ -77,9 +84,23 @@ impl<'a> View<'a> {
         }
     }
 
+    /// Counts what an `edit` of `sender`'s rewrites, besides the delegation as it was read.
+    ///
+    /// A name that comes or goes also rewrites the leaf before it in the NSEC3 chain. That counts
+    /// only if it is the sender's, or one registrar could use up another's allowance.
+    pub fn count_rewriting(&mut self, Edit { cut, before, after }: &Edit, sender: Owner) {
+        self.rewrite_bytes -= (excess_bytes(after.bytes()) - excess_bytes(before.bytes())).max(0);
+        if before.is_empty() != after.is_empty() {
+            let neighbours = path(cut, self.origin()).map(|name| self.draft.neighbour(&name));
+            let own = neighbours.filter(|(owner, _)| *owner == sender);
+            self.rewrite_bytes -= own.map(|(_, bytes)| excess_bytes(bytes)).sum::<i64>();
+        }
+    }
+
     fn step(&mut self, name: &Name) -> Found {
         let read = || {
-            let (standing, records) = match self.draft.find(name) {
+            let place = if self.rewrite_bytes < 0 { Place::Absent } else { self.draft.find(name) };
+            let (standing, records) = match place {
                 Place::Delegation { cut, delegation } => {
                     (Standing::Delegated { cut, owner: delegation.owner }, delegation.records)
                 }
@@ -87,6 +108,10 @@ impl<'a> View<'a> {
                 Place::EmptyNonTerminal => (Standing::AboveOthers, Vec::new()),
                 Place::Absent => (Standing::Free, Vec::new()),
             };
+            // Every update reads the apex.
+            if name != self.draft.origin() {
+                self.rewrite_bytes -= excess_bytes(records_bytes(&records));
+            }
             Found { standing, records: Rc::new(records.into_iter().collect()) }
         };
         self.seen.entry(name.as_octets().clone()).or_insert_with(read).clone()

@@ -79,10 +79,10 @@ fn entry(reader: &mut Reader) -> Result<Entry, Refusal> {
     Ok(Entry { class, record: Record { name, rtype, ttl, rdata } })
 }
 
-/// Expands the names in RDATA and puts them in lower case, as the zone keeps them (RFC 3597
-/// section 4, RFC 4034 section 6.2). Types that a registrar cannot change may be prerequisites.
-fn canonical_rdata(rtype: Rtype, mut reader: Reader) -> Result<Bytes, Refusal> {
-    let (bytes_before, names, bytes_after) = match rtype {
+/// For a type with RDATA of a known form: the bytes before its names, how many names follow, and
+/// the bytes after them. Types that a registrar cannot change may be prerequisites.
+pub(super) fn layout(rtype: Rtype) -> Option<(usize, usize, usize)> {
+    Some(match rtype {
         Rtype::A => (4, 0, 0),
         Rtype::AAAA => (16, 0, 0),
         Rtype::NS | Rtype::CNAME | Rtype::DNAME | Rtype::PTR => (0, 1, 0),
@@ -91,8 +91,14 @@ fn canonical_rdata(rtype: Rtype, mut reader: Reader) -> Result<Bytes, Refusal> {
         Rtype::SRV => (6, 1, 0),
         Rtype::MINFO | Rtype::RP => (0, 2, 0),
         Rtype::SOA => (0, 2, 20),
-        _ => (reader.remaining(), 0, 0),
-    };
+        _ => return None,
+    })
+}
+
+/// Expands the names in RDATA and puts them in lower case, as the zone keeps them (RFC 3597
+/// section 4, RFC 4034 section 6.2).
+fn canonical_rdata(rtype: Rtype, mut reader: Reader) -> Result<Bytes, Refusal> {
+    let (bytes_before, names, bytes_after) = layout(rtype).unwrap_or((reader.remaining(), 0, 0));
     let mut rdata = reader.peek(bytes_before)?.to_vec();
     reader.advance(bytes_before)?;
     for _ in 0..names {

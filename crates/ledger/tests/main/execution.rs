@@ -97,7 +97,11 @@ fn an_update_applies_once_and_is_forgotten_only_when_it_has_expired() {
         assert_eq!(outcome(&log, &first), is_live.then_some(Ok(())));
     }
     log.idle(70_000);
-    assert_eq!(log.state().books.len(), books + 4, "only one history and a replay floor stay");
+    assert_eq!(
+        log.state().books.len(),
+        books + 5,
+        "only one history, a replay floor and usage stay"
+    );
 }
 
 #[test]
@@ -124,10 +128,7 @@ fn a_forged_copy_neither_applies_nor_blocks_the_real_update() {
     let copy = forged(&real);
     assert_eq!(request(&copy).id(), request(&real).id());
     assert!(!run(&mut log, &[&copy]));
-    // A block ends at its first forgery. What stood behind it has no outcome, and may come again.
-    run(&mut log, &[&copy, &real]);
-    assert_eq!(outcome(&log, &real), None);
-    run(&mut log, &[&real, &copy]);
+    run(&mut log, &[&copy, &Bytes::from_static(b"junk"), &real, &copy]);
     assert!(exists(&log, "new"));
     assert_eq!(outcome(&log, &real), Some(Ok(())));
 }

@@ -6,6 +6,7 @@ mod execution;
 mod genesis;
 mod operators;
 mod pauses;
+mod quotas;
 mod renewal;
 mod replacement;
 mod rescue;

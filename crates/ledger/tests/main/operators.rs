@@ -80,28 +80,19 @@ fn a_mandate_works_once_even_if_the_date_goes_back() {
 }
 
 #[test]
-fn an_update_refused_as_frozen_or_suspended_stays_refused() {
-    let (mut log, r1) = (Log::serving(1, 1), || "r1".to_owned());
-    for (stop, go, refusal) in [
-        (Action::Freeze, Action::Thaw, Refusal::Frozen),
-        (
-            Action::Suspend { registrar: r1() },
-            Action::Reinstate { registrar: r1() },
-            Refusal::Suspended,
-        ),
-    ] {
-        order(&mut log, stop).unwrap();
-        let refused = add(&log, "early");
-        run(&mut log, &[&refused]);
-        order(&mut log, go).unwrap();
-        let late = add(&log, "late");
-        run(&mut log, &[&refused, &late]);
-        assert_eq!(
-            (outcome(&log, &refused), outcome(&log, &late)),
-            (Some(Err(refusal)), Some(Ok(())))
-        );
-        assert!(!exists(&log, "early"));
-    }
+fn an_update_refused_as_frozen_stays_refused() {
+    let mut log = Log::serving(1, 1);
+    order(&mut log, Action::Freeze).unwrap();
+    let refused = add(&log, "early");
+    run(&mut log, &[&refused]);
+    order(&mut log, Action::Thaw).unwrap();
+    let late = add(&log, "late");
+    run(&mut log, &[&refused, &late]);
+    assert_eq!(
+        (outcome(&log, &refused), outcome(&log, &late)),
+        (Some(Err(Refusal::Frozen)), Some(Ok(())))
+    );
+    assert!(!exists(&log, "early"));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Runtime,
-    mempool::{Fingerprint, Intake, Room},
+    mempool::{Fingerprint, Intake},
     shared::Shared,
     timing::now_ms,
 };
@@ -33,8 +33,6 @@ use tokio::sync::oneshot;
 /// A replica stops voting when ordering has run this far ahead of its seals, which bounds the
 /// blocks that it holds.
 const MAX_UNSEALED_BLOCKS: u64 = 256;
-/// A leader adds no updates while this many blocks with some are still being signed.
-const MAX_BUSY_BLOCKS: usize = 24;
 /// Batches of the first signing, or of an urgent renewal, in the pipeline at once.
 const MAX_BATCHES: usize = 6;
 
@@ -53,20 +51,6 @@ struct Inner<E> {
     backoff: Arc<Mutex<Backoff>>,
     monitor: Arc<Mutex<LeaderMonitor>>,
     votes: Mutex<Votes>,
-}
-
-/// What a block's unsettled ancestors already hold.
-#[derive(Default)]
-struct Backlog {
-    proposed: BTreeSet<Fingerprint>,
-    /// Updates that execution did not come to. A hostile leader can put any behind a forgery, and
-    /// so they are proposed again at once. No leader is blamed for not knowing of them yet.
-    left_over: BTreeSet<Fingerprint>,
-    unexecuted: Vec<Arc<Block>>,
-    /// Those with work for the signers, newest first: their heights, and when they were proposed.
-    busy: Vec<(u64, Duration)>,
-    /// The heights of those that ask for a batch of signatures.
-    batches: Vec<u64>,
 }
 
 impl<E> Clone for Voter<E> {
@@ -135,25 +119,17 @@ impl<E: Runtime> Inner<E> {
             ..Block::default()
         };
         loop {
-            let (executed, backlog) =
-                (self.shared.head.get().progress.height, self.backlog(parent));
-            let sealed = self.shared.sealed.height();
-            let busy = &backlog.busy[..backlog.busy.partition_point(|block| block.0 > sealed)];
+            let (executed, sealed) =
+                (self.shared.head.get().progress.height, self.shared.sealed.height());
             let wants_batches = self.shared.head.with(|head| {
                 head.affairs.zone_key(&self.shared.cluster).is_some()
                     && head.progress.renewal.wants_batches()
             });
-            let batches = backlog.batches.iter().filter(|height| **height > sealed).count();
-            block.sign_more = wants_batches && batches < MAX_BATCHES;
-            let room = self.room(busy, parent_at);
-            let room = room.behind(backlog.unexecuted.iter().flat_map(|block| &block.updates));
-            let arrivals = self.intake.fill(
-                &self.shared,
-                &mut block,
-                &backlog.proposed,
-                room,
-                now_ms(&self.ctx),
-            );
+            let unsealed = self.ancestors(parent, sealed);
+            block.sign_more =
+                wants_batches && unsealed.filter(|held| held.block.sign_more).count() < MAX_BATCHES;
+            let arrivals =
+                self.intake.fill(&self.shared, &mut block, &self.proposed(parent), parent_time_ms);
             let said = block.notices.len() + block.hellos.len() + block.mandates.len();
             if block.sign_more || block.updates.len() + said > 0 {
                 break;
@@ -181,40 +157,25 @@ impl<E: Runtime> Inner<E> {
         self.shared.timing.sent_at(now.saturating_sub(Duration::from_millis(age_ms)), came_at)
     }
 
-    /// `busy` are the ancestors that are still being signed.
-    fn room(&self, busy: &[(u64, Duration)], parent_at: Duration) -> Room {
-        let proposed_at = busy.iter().map(|block| block.1);
-        match () {
-            _ if busy.len() >= MAX_BUSY_BLOCKS => Room::NONE,
-            _ if self.shared.timing.are_signers_behind(parent_at, proposed_at) => Room::LIGHT,
-            _ => Room::after(self.shared.meter.now().saturating_sub(parent_at).as_millis() as u64),
-        }
+    /// The block `digest` and its ancestors, as far as they are above `height`.
+    fn ancestors(&self, digest: Hash, height: u64) -> impl Iterator<Item = Arc<Held>> {
+        std::iter::successors(self.blocks.get(&digest), |held| self.blocks.get(&held.block.parent))
+            .take_while(move |held| held.block.height > height)
     }
 
-    fn backlog(&self, parent: Hash) -> Backlog {
-        let settled = self.intake.settled_height();
-        let ancestors = std::iter::successors(self.blocks.get(&parent), |held| {
-            self.blocks.get(&held.block.parent)
-        });
-        let mut backlog = Backlog::default();
-        for held in ancestors.take_while(|held| held.block.height > settled) {
-            let block = &held.block;
-            // Execution stops at a forgery. Until it has run, what follows an update that has not
-            // been checked here may be hidden behind one, and is proposed again.
-            let surely_genuine = || self.intake.checked_prefix(&held.fingerprints);
-            let reached = held.reached.get().copied().unwrap_or_else(surely_genuine);
-            backlog.proposed.extend(held.fingerprints[..reached].iter().chain(&held.notices));
-            backlog.left_over.extend(&held.fingerprints[reached..]);
-            backlog.unexecuted.extend(held.reached.get().is_none().then(|| block.clone()));
-            backlog.batches.extend(block.sign_more.then_some(block.height));
-            if block.sign_more || !block.updates.is_empty() {
-                backlog.busy.push((block.height, self.proposed_at(Some(&held), block.time_ms)));
-            }
+    /// What a child of `parent` may leave out. Rule: every genuine update in a block that wins
+    /// votes gets an outcome. A block that is dropped or void is nobody's ancestor, so its updates
+    /// are proposed again at once.
+    fn proposed(&self, parent: Hash) -> BTreeSet<Fingerprint> {
+        let mut proposed = BTreeSet::new();
+        for held in self.ancestors(parent, self.intake.settled_height()) {
+            proposed.extend(held.fingerprints.iter().chain(&held.notices));
         }
-        backlog
+        proposed
     }
 
-    /// Judges only the block's place and time. What it carries is judged by execution.
+    /// Judges the block's place and time, and the limits on its updates. All else that it carries
+    /// is judged by execution.
     async fn verify(&self, view: View, digest: Hash) -> bool {
         // The leader's own copy is usually just behind its vote.
         let held = self.blocks.obtain(&self.ctx, digest, self.shared.timing.retry / 2).await;
@@ -224,6 +185,11 @@ impl<E: Runtime> Inner<E> {
             && (block.parent, block.height) == (parent, parent_height + 1)
             && block.leader == self.leaders.of(block.view).site;
         if !in_place {
+            return false;
+        }
+        let (origin, rng) = (&self.shared.cluster.origin, self.ctx.child("sample"));
+        if let Err(flaw) = self.intake.check(&held, origin, rng) {
+            tracing::debug!(leader = block.leader, "no vote for {flaw}");
             return false;
         }
         // Rule: voters bound a block's date from both sides. Clocks differ, so one that disagrees
@@ -242,14 +208,8 @@ impl<E: Runtime> Inner<E> {
     }
 
     fn review(&self, held: &Held) -> super::Proposal {
-        let mut backlog = self.backlog(held.block.parent);
-        backlog.proposed.append(&mut backlog.left_over);
-        let told_by_ms =
-            now_ms(&self.ctx).saturating_sub(self.shared.timing.retry.as_millis() as u64);
-        let mut review = self.intake.review(held, &backlog.proposed, told_by_ms);
-        // An honest leader holds updates back while the signers are behind.
-        review.censors &= backlog.busy.len() < MAX_BUSY_BLOCKS / 2;
-        review
+        let (proposed, grace) = (self.proposed(held.block.parent), self.shared.timing.retry);
+        self.intake.review(&self.shared, held, &proposed, (now_ms(&self.ctx), grace))
     }
 
     fn view_ended(&self, round: Round, has_block: bool) {

@@ -57,8 +57,6 @@ pub struct Held {
     pub fingerprints: Vec<Fingerprint>,
     /// Of its notices.
     pub notices: Vec<Fingerprint>,
-    /// Once it has been executed: how many of its updates execution came to.
-    pub reached: OnceLock<usize>,
     /// When this replica first kept it, and when it knew it to be finalized.
     pub kept_at: OnceLock<Duration>,
     pub finalized_at: OnceLock<Duration>,
@@ -68,18 +66,9 @@ impl Held {
     pub fn new(block: Arc<Block>) -> Arc<Self> {
         let fingerprints = block.updates.iter().map(|update| fingerprint(update)).collect();
         let notices = block.notices.iter().map(notice_fingerprint).collect();
-        let (digest, (reached, kept_at, finalized_at)) = (block.digest(), Default::default());
+        let (digest, (kept_at, finalized_at)) = (block.digest(), Default::default());
         let bytes = borsh::object_length(&block).unwrap_or(Block::MAX_BYTES);
-        Arc::new(Self {
-            digest,
-            bytes,
-            fingerprints,
-            notices,
-            reached,
-            kept_at,
-            finalized_at,
-            block,
-        })
+        Arc::new(Self { digest, bytes, fingerprints, notices, kept_at, finalized_at, block })
     }
 }
 

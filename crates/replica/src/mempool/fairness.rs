@@ -1,162 +1,148 @@
-//! Shares the cluster among registrars: who gets into a block, and who is sent away.
+//! Shares the cluster among registrars, by the [cost](septet_ledger::update::Request::cost_us) of
+//! their updates. This is fair queueing with a token bucket for each registrar.
 //!
 //! Versions are signed in order, so whatever one registrar puts into a block delays everyone in
-//! the blocks behind it. A registrar with much to do therefore waits in the pool, where it delays
-//! nobody else.
+//! the blocks behind it. A registrar with much to do therefore waits here, where it delays nobody.
 //!
-//! An equal share is no help against thousands of registrars that each ask for a little, as when
-//! they race for names that are about to be dropped. Nearly all such attempts are refused. So a
-//! registrar whose latest updates were refused is in the back [`Row`].
+//! 1. Each registrar's updates become *due* in their order of arrival, at [`RATE_US_PER_MS`]. It
+//!    earns that while they wait, so a hostile leader's turn takes nothing from it.
+//! 2. A leader takes what is due in rounds: one [`QUANTUM_US`] of each registrar, oldest first.
+//!    What a registrar has in unexecuted blocks counts as taken.
+//! 3. A registrar with two seconds of its rate waiting gets no more in.
+//!
+//! All times are on the uptime.
 
-use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-/// What one registrar may have in a block, for each millisecond since the block before.
-const SHARE_PER_MS: usize = 4;
-/// What a block carries while the signers are behind. No honest leader holds anything back from
-/// a lighter block.
-pub const LIGHT_BLOCK: usize = 64;
-/// What may be ordered and not yet executed. That takes a fifth of a second, and more would only
-/// move the queue from the pool, where newcomers can pass it, to the log, where they cannot.
-const MAX_UNEXECUTED: usize = 1_280;
-/// With this many updates waiting, only registrars below an equal share of them get another in.
-const CROWDED: usize = 8_192;
-/// The same, for the back row.
-const CROWDED_BACK: usize = 2_048;
-const OVERDUE_PER_BLOCK: usize = LIGHT_BLOCK / 4;
-/// A refusal counts one, and a saved update minus one. From half of this a registrar is in the back.
-const MAX_REFUSALS: usize = 4;
+/// The cost that becomes due for one registrar in a millisecond: about three ordinary updates.
+const RATE_US_PER_MS: u32 = 1_500;
+/// A registrar has so many times that rate when no other has sent an update for [`ALONE_AFTER`].
+const ALONE_FACTOR: u32 = 2;
+const ALONE_AFTER: Duration = Duration::from_secs(10);
+/// The size of the token bucket: an idle registrar saves up its rate for this long.
+const BURST: Duration = Duration::from_millis(25);
+/// What a registrar may owe for updates that a leader took before they were due here. That may be
+/// a hostile leader's doing, so it is little.
+const MAX_DEBT: Duration = Duration::from_millis(100);
+/// About 64 ordinary updates.
+const QUANTUM_US: u64 = 30_000;
+/// What one registrar may have waiting.
+const MAX_QUEUE_US: u64 = 2_000 * RATE_US_PER_MS as u64;
+/// With so much waiting in all, only registrars below an equal share of it get another update in.
+const CROWDED_US: u64 = 4_000_000;
 
-/// Those in the back get the room that the front leaves, and are the first to be sent away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Row {
-    Front,
-    Back,
-    /// In the back for long. A few come forward in each block, so that none starves.
-    Overdue,
+/// Who hands an update in.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Source {
+    Client,
+    /// A peer has admitted it, so the limits are higher by half. Otherwise each replica would come
+    /// to hold updates of its own, which only its own turns as leader drain.
+    Peer,
 }
 
-/// How much a leader may put into its block, in units of [`weight`].
-#[derive(Clone, Copy)]
-pub struct Room {
-    each: usize,
-    all: usize,
+/// The updates that have no outcome yet, by registrar. Each is known by its number of arrival.
+#[derive(Default)]
+pub struct FairQueue {
+    /// The operators admit a bounded number of registrars.
+    queues: BTreeMap<u32, Queue>,
+    cost_us: u64,
+    /// The registrar that sent last, and when it began to be the only one, unless it always was.
+    last_sender: Option<(u32, Option<Duration>)>,
 }
 
-impl Room {
-    pub const NONE: Self = Self { each: 0, all: 0 };
-    pub const LIGHT: Self = Self { each: LIGHT_BLOCK, all: LIGHT_BLOCK };
+#[derive(Default)]
+struct Queue {
+    /// The cost of each, and when it came.
+    waiting: BTreeMap<u64, (u32, Duration)>,
+    cost_us: u64,
+    /// By this time its rate has covered all of its executed updates.
+    paid_at: Duration,
+}
 
-    pub fn after(parent_age_ms: u64) -> Self {
-        let each = (parent_age_ms as usize).saturating_mul(SHARE_PER_MS).max(LIGHT_BLOCK);
-        Self { each, all: usize::MAX }
+/// An update that a leader may take.
+#[derive(Clone, Copy, Debug)]
+pub struct Due {
+    pub arrival: u64,
+    pub since: Duration,
+    /// The cost of its registrar's earlier updates that are not yet executed.
+    ahead_us: u64,
+    /// The cost of all of its registrar's updates that are not yet executed.
+    pub queue_us: u64,
+}
+
+impl FairQueue {
+    /// Whether `owner` is within its share of the memory for waiting updates.
+    pub fn admits(&self, owner: u32, source: Source) -> bool {
+        let limit = |limit_us| if source == Source::Peer { limit_us * 3 / 2 } else { limit_us };
+        let own_us = self.queues.get(&owner).map_or(0, |queue| queue.cost_us);
+        let equal_share_us = limit(CROWDED_US) / self.queues.len().max(1) as u64;
+        own_us < limit(MAX_QUEUE_US)
+            && (self.cost_us < limit(CROWDED_US) || own_us < equal_share_us)
     }
 
-    /// What is left of it behind updates that are ordered and wait to be executed.
-    pub fn behind<'a>(self, unexecuted: impl Iterator<Item = &'a Bytes>) -> Self {
-        let left = MAX_UNEXECUTED.saturating_sub(unexecuted.map(weight).sum());
-        Self { all: self.all.min(left.max(LIGHT_BLOCK)), ..self }
+    pub fn push(&mut self, owner: u32, arrival: u64, cost_us: u32, now: Duration) {
+        let queue = self.queues.entry(owner).or_default();
+        queue.waiting.insert(arrival, (cost_us, now));
+        queue.cost_us += u64::from(cost_us);
+        self.cost_us += u64::from(cost_us);
+        if self.last_sender.is_none_or(|(last, _)| last != owner) {
+            self.last_sender = Some((owner, self.last_sender.map(|_| now)));
+        }
     }
 
-    /// Takes from each registrar in turn, the front row first. `waiting` is in order of arrival,
-    /// and each registrar's updates stay in that order.
-    pub fn deal<'a>(self, waiting: impl Iterator<Item = (u32, Row, &'a Bytes)>) -> Vec<&'a Bytes> {
-        let (mut places, mut chosen) = (BTreeMap::new(), Vec::new());
-        let mut come_forward = std::iter::repeat_n(Row::Front, OVERDUE_PER_BLOCK);
-        for (owner, row, update) in waiting {
-            let row =
-                if row == Row::Overdue { come_forward.next().unwrap_or(Row::Back) } else { row };
-            let (last_row, ahead) = places.entry(owner).or_insert((row, 0));
-            if *ahead < self.each {
-                *last_row = row.max(*last_row);
-                chosen.push(((*last_row, *ahead), update));
-                *ahead += weight(update);
+    /// Takes an update out, if it is still here.
+    pub fn remove(&mut self, owner: u32, arrival: u64) {
+        if let Some(queue) = self.queues.get_mut(&owner)
+            && let Some((cost_us, _)) = queue.waiting.remove(&arrival)
+        {
+            queue.cost_us -= u64::from(cost_us);
+            self.cost_us -= u64::from(cost_us);
+        }
+    }
+
+    /// Books an executed update, before it is removed. It need not have been here: a registrar
+    /// gains nothing by sending different updates to each site.
+    pub fn charge(&mut self, owner: u32, cost_us: u32, now: Duration) {
+        let time = self.time_for(owner, cost_us, now);
+        let queue = self.queues.entry(owner).or_default();
+        let waiting_since = queue.waiting.values().next().map_or(now, |(_, came_at)| *came_at);
+        let start = queue.paid_at.max(waiting_since.saturating_sub(BURST));
+        queue.paid_at = (start + time).min(now + MAX_DEBT);
+    }
+
+    /// Forgets the registrars that have nothing waiting and a full bucket.
+    pub fn forget_idle(&mut self, now: Duration) {
+        self.queues.retain(|_, queue| !queue.waiting.is_empty() || queue.paid_at + BURST > now);
+    }
+
+    /// The updates that are due by `now`, in the order in which a leader takes them. Those that are
+    /// proposed and not yet executed are among them, since they count against their registrar.
+    pub fn due(&self, now: Duration) -> Vec<Due> {
+        let mut due = Vec::new();
+        for (&owner, queue) in &self.queues {
+            let (mut paid_at, mut ahead_us) = (queue.paid_at, 0);
+            for (&arrival, &(cost_us, came_at)) in &queue.waiting {
+                let start = paid_at.max(came_at.saturating_sub(BURST));
+                if start > now {
+                    break;
+                }
+                let (since, queue_us) = (start.max(came_at), queue.cost_us);
+                due.push(Due { arrival, since, ahead_us, queue_us });
+                paid_at = start + self.time_for(owner, cost_us, now);
+                ahead_us += u64::from(cost_us);
             }
         }
-        chosen.sort_by_key(|(place, _)| *place);
-        let mut total = 0;
-        let fits = |update: &&Bytes| {
-            let has_room = total < self.all;
-            total += weight(update);
-            has_room
-        };
-        chosen.into_iter().map(|(_, update)| update).take_while(fits).collect()
-    }
-}
-
-/// An update of one name weighs 1. One of many weighs about as much as that many.
-pub fn weight(update: &Bytes) -> usize {
-    1 + update.len().saturating_sub(384) / 96
-}
-
-/// Who has how many updates waiting, and in which row.
-#[derive(Default)]
-pub struct Crowd {
-    rows: BTreeMap<Row, Waiting>,
-    /// Only for registrars that have any to their name.
-    refusals: BTreeMap<u32, usize>,
-}
-
-#[derive(Default)]
-struct Waiting {
-    by_owner: BTreeMap<u32, usize>,
-    all: usize,
-}
-
-impl Crowd {
-    pub fn admits(&self, owner: u32) -> bool {
-        self.admits_below(owner, |crowded| crowded)
+        due.sort_unstable_by_key(|due| (due.ahead_us / QUANTUM_US, due.arrival));
+        due
     }
 
-    /// For an update that a peer has admitted. Were it turned away, each replica would come to
-    /// hold a crowd of its own, which only its own turns as leader drain.
-    pub fn admits_from_peer(&self, owner: u32) -> bool {
-        self.admits_below(owner, |crowded| crowded * 3 / 2)
-    }
-
-    fn admits_below(&self, owner: u32, limit: fn(usize) -> usize) -> bool {
-        let row = self.row_of(owner);
-        let limit = limit(if row == Row::Front { CROWDED } else { CROWDED_BACK });
-        let Some(Waiting { by_owner, all }) = self.rows.get(&row) else { return true };
-        *all < limit || by_owner.get(&owner).is_none_or(|waiting| *waiting < limit / by_owner.len())
-    }
-
-    fn row_of(&self, owner: u32) -> Row {
-        match self.refusals.get(&owner) {
-            Some(refusals) if *refusals >= MAX_REFUSALS / 2 => Row::Back,
-            _ => Row::Front,
-        }
-    }
-
-    /// The update leaves by the row that this gives.
-    pub fn enter(&mut self, owner: u32) -> Row {
-        let row = self.row_of(owner);
-        let Waiting { by_owner, all } = self.rows.entry(row).or_default();
-        *by_owner.entry(owner).or_default() += 1;
-        *all += 1;
-        row
-    }
-
-    pub fn leave(&mut self, owner: u32, row: Row) {
-        let Waiting { by_owner, all } = self.rows.entry(row).or_default();
-        *all -= 1;
-        count_down(by_owner, owner);
-    }
-
-    pub fn saved(&mut self, owner: u32) {
-        count_down(&mut self.refusals, owner);
-    }
-
-    pub fn refused(&mut self, owner: u32) {
-        let refusals = self.refusals.entry(owner).or_default();
-        *refusals = MAX_REFUSALS.min(*refusals + 1);
-    }
-}
-
-fn count_down(counts: &mut BTreeMap<u32, usize>, owner: u32) {
-    match counts.get_mut(&owner) {
-        Some(count @ 2..) => *count -= 1,
-        _ => drop(counts.remove(&owner)),
+    /// How long `owner` takes to earn `cost_us`.
+    fn time_for(&self, owner: u32, cost_us: u32, now: Duration) -> Duration {
+        let is_alone = self.last_sender.is_some_and(|(last, since)| {
+            last == owner && since.is_none_or(|since| since + ALONE_AFTER <= now)
+        });
+        let rate = RATE_US_PER_MS * if is_alone { ALONE_FACTOR } else { 1 };
+        Duration::from_nanos(u64::from(cost_us) * 1_000_000 / u64::from(rate))
     }
 }
 
@@ -164,82 +150,85 @@ fn count_down(counts: &mut BTreeMap<u32, usize>, owner: u32) {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_latecomer_is_not_behind_another_registrars_backlog() {
-        let updates: Vec<Bytes> = (0..1001u16).map(|k| k.to_be_bytes().to_vec().into()).collect();
-        let waiting =
-            || updates.iter().enumerate().map(|(k, update)| (k as u32 / 1000, Row::Front, update));
-        for (room, count) in [(Room::after(25), 101), (Room::LIGHT, 64)] {
-            let block = room.deal(waiting());
-            assert_eq!(block.len(), count);
-            assert_eq!(block[..3], [&updates[0], &updates[1000], &updates[1]]);
+    const ORDINARY_US: u32 = 500;
+
+    fn at(ms: u64) -> Duration {
+        Duration::from_secs(100) + Duration::from_millis(ms)
+    }
+
+    /// Registrar 0 has just had an update, so nobody is alone.
+    fn shared() -> FairQueue {
+        let mut queue = FairQueue::default();
+        queue.push(0, 0, ORDINARY_US, at(0));
+        queue.remove(0, 0);
+        queue
+    }
+
+    /// Registrar 1 sends all that it may at time 0, and a block takes what is due every 25 ms.
+    /// Gives the cost of each of the first second's blocks.
+    fn blocks_of_a_backlog(mut queue: FairQueue, cost_us: u32) -> Vec<u32> {
+        for arrival in 1.. {
+            if !queue.admits(1, Source::Client) {
+                break;
+            }
+            queue.push(1, arrival, cost_us, at(0));
         }
-        assert!(Room::NONE.deal(waiting()).is_empty());
+        let block = |number: u64| {
+            let (now, due) = (at(25 * number), queue.due(at(25 * number)));
+            for due in &due {
+                queue.charge(1, cost_us, now);
+                queue.remove(1, due.arrival);
+            }
+            due.len() as u32 * cost_us
+        };
+        (0..40).map(block).collect()
     }
 
     #[test]
-    fn ordering_does_not_run_away_from_execution() {
-        let update = Bytes::from_static(b"one name");
-        let block = |room: Room, unexecuted| {
-            let room = room.behind(std::iter::repeat_n(&update, unexecuted));
-            room.deal((0..5_000).map(|owner| (owner, Row::Front, &update))).len()
-        };
-        assert_eq!(block(Room::after(25), 0), MAX_UNEXECUTED);
-        assert_eq!(block(Room::after(25), 1_000), MAX_UNEXECUTED - 1_000);
-        // A lighter block would pass for censorship.
-        assert_eq!(block(Room::after(25), 5_000), LIGHT_BLOCK);
-        assert_eq!(block(Room::NONE, 0), 0);
+    fn a_backlog_comes_at_an_even_pace_that_depends_only_on_its_cost() {
+        for cost_us in [200, ORDINARY_US, 10_000, 70_000] {
+            let blocks = blocks_of_a_backlog(shared(), cost_us);
+            assert!(blocks.iter().sum::<u32>().abs_diff(1_000 * RATE_US_PER_MS) <= cost_us);
+            assert!(blocks.iter().all(|block| *block <= 25 * RATE_US_PER_MS + cost_us));
+        }
+    }
+
+    #[test]
+    fn a_registrar_that_is_alone_gets_more() {
+        let blocks = blocks_of_a_backlog(FairQueue::default(), ORDINARY_US);
+        assert!(blocks.iter().sum::<u32>() >= 1_999 * RATE_US_PER_MS);
+    }
+
+    #[test]
+    fn a_latecomer_is_not_behind_another_registrars_backlog() {
+        let mut queue = shared();
+        (1..=1_000).for_each(|arrival| queue.push(1, arrival, ORDINARY_US, at(0)));
+        queue.push(2, 1_001, ORDINARY_US, at(500));
+        let order: Vec<u64> = queue.due(at(500)).iter().map(|due| due.arrival).collect();
+        assert_eq!((&order[59..62], order.len()), (&[60, 1_001, 61][..], 1_001));
+    }
+
+    #[test]
+    fn updates_that_only_other_sites_had_count_but_leave_little_debt() {
+        let mut queue = shared();
+        queue.push(1, 1, ORDINARY_US, at(0));
+        (0..100).for_each(|_| queue.charge(1, 70_000, at(0)));
+        assert!(queue.due(at(99)).is_empty());
+        assert_eq!(queue.due(at(100)).len(), 1);
     }
 
     #[test]
     fn a_crowd_turns_away_only_those_who_make_it() {
-        let mut crowd = Crowd::default();
-        while crowd.admits(1) {
-            crowd.enter(1);
-        }
-        crowd.enter(2);
-        assert!(crowd.admits(2) && crowd.admits(3) && !crowd.admits(1));
-        assert!(crowd.admits_from_peer(1));
-        crowd.leave(1, Row::Front);
-        crowd.leave(2, Row::Front);
-        assert!(crowd.admits(1));
-    }
-
-    #[test]
-    fn thousands_that_are_refused_keep_out_nobody_who_is_not() {
-        let (mut crowd, mut waiting) = (Crowd::default(), Vec::new());
-        let (attempt, update) = (Bytes::from_static(b"attempt"), Bytes::from_static(b"update"));
-        (1..=2_000).flat_map(|rival| [rival; 2]).for_each(|rival| crowd.refused(rival));
-        for rival in (1..=2_000).cycle().take(20_000) {
-            if crowd.admits(rival) {
-                waiting.push((rival, crowd.enter(rival), &attempt));
+        let (mut queue, mut arrivals) = (shared(), 1..);
+        for owner in [1, 2] {
+            while queue.admits(owner, Source::Client) {
+                queue.push(owner, arrivals.next().unwrap(), 10_000, at(0));
             }
         }
-        assert_eq!(waiting.len(), CROWDED_BACK);
-        for _ in 0..50 {
-            assert!(crowd.admits(0));
-            waiting.push((0, crowd.enter(0), &update));
-        }
-        let block = Room::LIGHT.deal(waiting.into_iter());
-        assert_eq!((block.len(), &block[..50]), (LIGHT_BLOCK, &[&update; 50][..]));
-
-        crowd.saved(1);
-        assert_eq!([1, 2].map(|rival| crowd.enter(rival)), [Row::Front, Row::Back]);
-    }
-
-    #[test]
-    fn a_registrar_that_comes_forward_does_not_overtake_itself() {
-        let [first, second] = [b"1", b"2"].map(|bytes| Bytes::from_static(bytes));
-        let waiting = [(1, Row::Back, &first), (1, Row::Front, &second)];
-        assert_eq!(Room::LIGHT.deal(waiting.into_iter()), [&first, &second]);
-    }
-
-    #[test]
-    fn the_overdue_get_a_part_of_a_full_block_and_no_more() {
-        let (attempt, update) = (Bytes::from_static(b"attempt"), Bytes::from_static(b"update"));
-        let overdue = (0..2_000).map(|rival| (rival, Row::Overdue, &attempt));
-        let others = (2_000..4_000).map(|owner| (owner, Row::Front, &update));
-        let block = Room::LIGHT.deal(overdue.chain(others));
-        assert_eq!(block.iter().filter(|it| ***it == attempt).count(), OVERDUE_PER_BLOCK);
+        assert!(queue.cost_us < CROWDED_US * 3 / 2);
+        queue.push(3, arrivals.next().unwrap(), ORDINARY_US, at(0));
+        let admitted = [1, 2, 3, 4].map(|owner| queue.admits(owner, Source::Client));
+        assert_eq!(admitted, [false, false, true, true]);
+        assert!(queue.admits(2, Source::Peer));
     }
 }

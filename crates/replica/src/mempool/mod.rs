@@ -1,15 +1,16 @@
 //! Takes updates and notices in, holds them until a leader proposes them, and answers each
 //! update's sender once its outcome is exposed.
 
+mod content;
 mod fairness;
 mod pool;
 mod response;
-
-pub use fairness::Room;
+#[cfg(test)]
+mod tests;
 
 use crate::{
     Runtime,
-    consensus::{Held, Proposal},
+    consensus::Held,
     links::{Inbox, Outbox},
     notary::Notary,
     publish::leases::Run,
@@ -19,29 +20,30 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use content::{NOTICE_BYTES, Signers};
+use fairness::Source;
 use pool::{Pending, Pool};
 use response::{Answer, Unknown, is_for_stranger, judge, judge_unsigned, verdict};
 use septet_ledger::{
-    Block, Notice, Site, Tenure, Version,
+    Decided, Notice, Site, Tenure, Version,
     operators::Mandate,
-    update::{Refusal, Request, UpdateId, Verified, acknowledgment},
+    update::{Refusal, Request, Verified, acknowledgment},
 };
 use septet_server::Verdict;
-use septet_zone::trie::Hash;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use septet_zone::{Draft, trie::Hash};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 const MAX_MANDATES: usize = 64;
 /// After this a sender is told that the outcome is unknown. The update stays pending.
 const WAIT_MS: u64 = 4_000;
+/// Trying the prerequisites of a costlier update could take longer than checking its signature.
+const MAX_TRIED_COST_US: u32 = 1_000;
 /// Updates are passed on to peers in batches, this often.
 const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
 const MAX_GOSSIP_BYTES: usize = 256 << 10;
 /// More than fit in so many bytes, as each has a signature.
 const MAX_GOSSIP_UPDATES: usize = MAX_GOSSIP_BYTES / 64;
-/// Of a block's bytes, those for updates and those for notices.
-const UPDATE_BYTES: usize = 256 << 10;
-const NOTICE_BYTES: usize = Block::MAX_BYTES / 4;
 
 /// Names an update by all of its bytes, its signature too: a forged copy is another update.
 pub type Fingerprint = Hash;
@@ -122,43 +124,59 @@ impl Intake {
             // It may have been saved under the key before.
             return Err(judge(&exposed, &request).unwrap_or(refused(Refusal::BeforeKey)));
         }
-        // Turning an update away must cost less than taking it.
-        let admits = if waiter.is_some() {
-            fairness::Crowd::admits
-        } else {
-            fairness::Crowd::admits_from_peer
-        };
-        let is_crowded_out =
-            known.is_none() && !self.0.with(|pool| admits(&pool.crowd, account.owner.0));
-        if is_crowded_out && judge(&exposed, &request).is_none() {
-            return Err(Err(Unknown::Busy));
+        // Turning an update away must cost less than taking it, so its signature is not checked.
+        let source = if waiter.is_some() { Source::Client } else { Source::Peer };
+        let obstacle = exposed.state().barred(&account).map(Unknown::Barred).or_else(|| {
+            let (signers, origin) = (Signers::of(shared), &shared.cluster.origin);
+            let zone = || Draft::new(origin.clone(), exposed.state().zone.clone());
+            known
+                .is_none()
+                .then(|| self.lacks_room(&request, account.owner.0, source, signers, zone))?
+        });
+        if let Some(obstacle) = obstacle
+            && judge(&exposed, &request).is_none_or(|answer| answer.is_err())
+        {
+            return Err(Err(obstacle));
         }
         let update = match known {
             Some(update) => update,
             None => request.clone().verify(&account.registrar.public_key).map_err(unsigned)?,
         };
+        let now = shared.meter.now();
         let pending = Pending {
-            update,
-            fingerprint,
-            owner: account.owner.0,
-            row: fairness::Row::Front,
-            asked_at: waiter.as_ref().map(|_| shared.meter.now()),
+            asked_at: waiter.as_ref().map(|_| now),
             waiters: Vec::from_iter(waiter),
-            gossip_at_ms: 0,
-            seen_ms: None,
-            told_ms: None,
+            ..Pending::new(update, fingerprint, account.owner.0)
         };
-        self.0.update(|pool| pool.add(pending))
+        self.0.update(|pool| pool.add(pending, now))
+    }
+
+    /// Why a new update of `owner` is turned away, if it is.
+    ///
+    /// Shares are no help against hundreds of registrars that each ask for a little, as when they
+    /// race for names that are about to be dropped. Nearly all such attempts fail on the published
+    /// `zone` already, so those give way while the signers are behind. Their registrars' other
+    /// updates do not.
+    fn lacks_room(
+        &self,
+        request: &Request,
+        owner: u32,
+        source: Source,
+        signers: Signers,
+        zone: impl FnOnce() -> Draft,
+    ) -> Option<Unknown> {
+        let (is_within_share, is_behind) =
+            self.0.with(|pool| (pool.queue.admits(owner, source), pool.are_behind(signers)));
+        if !is_within_share {
+            return Some(Unknown::OverShare);
+        }
+        let may_try = is_behind && request.cost_us() <= MAX_TRIED_COST_US;
+        (may_try && request.fails_prerequisites(&zone())).then_some(Unknown::Busy)
     }
 
     /// The update with this fingerprint, if its signature has been checked here.
     pub fn checked(&self, fingerprint: &Fingerprint) -> Option<Verified> {
         self.0.with(|pool| pool.find(fingerprint))
-    }
-
-    /// How many of these updates, from the first on, have had their signatures checked here.
-    pub fn checked_prefix(&self, updates: &[Fingerprint]) -> usize {
-        self.0.with(|pool| updates.iter().take_while(|f| pool.arrival_of.contains_key(*f)).count())
     }
 
     /// When clients handed these updates in, for those that they handed in here.
@@ -216,70 +234,15 @@ impl Intake {
 
     /// Forgets the notices, mandates and hellos of a finalized block, whatever came of them. The
     /// updates that it `decided` stay until that is exposed.
-    pub fn executed(&self, Held { block, notices, .. }: &Held, decided: Vec<UpdateId>) {
+    pub fn executed(&self, held: &Held, decided: &[Decided]) {
+        let (Held { block, notices, .. }, final_at) = (held, held.finalized_at.get().copied());
         let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
         self.0.with(|pool| {
-            pool.executed(block.height, decided);
+            pool.executed(block.height, decided, final_at.unwrap_or_default());
             pool.notices.retain(|_, notice| !is_in_block(notice));
             pool.mandates.retain(|mandate| !block.mandates.contains(mandate));
             pool.hellos.retain(|_, hello| !block.hellos.contains(hello));
         });
-    }
-
-    /// Fills `block` with what is waiting and not among the `proposed`. Returns a token for
-    /// [`Self::arrival_after`].
-    pub fn fill(
-        &self,
-        shared: &Shared,
-        block: &mut Block,
-        proposed: &BTreeSet<Fingerprint>,
-        room: Room,
-        now_ms: u64,
-    ) -> u64 {
-        let affairs = shared.head.with(|head| head.affairs.clone());
-        self.0.with(|pool| {
-            pool.notices.retain(|_, n| affairs.signer_of(&shared.cluster, n).is_some());
-            let notices =
-                pool.notices.values().filter(|n| !proposed.contains(&notice_fingerprint(n)));
-            block.notices = up_to(notices.cloned(), Block::MAX_NOTICES, NOTICE_BYTES);
-            block.mandates = pool.mandates.iter().take(Block::MAX_MANDATES).cloned().collect();
-            block.hellos = pool.hellos.values().copied().collect();
-            let updates = pool.pending.values().filter(|p| !proposed.contains(&p.fingerprint));
-            let updates = updates.map(|p| (p.owner, p.row_at(now_ms), p.update.request().bytes()));
-            let updates = room.deal(updates);
-            block.updates = up_to(updates.into_iter().cloned(), Block::MAX_UPDATES, UPDATE_BYTES);
-            pool.arrivals
-        })
-    }
-
-    /// Holds a block against what is waiting here and not among the `proposed`. Of the updates
-    /// that it lacks, only those count of which this replica told its leader: others may have
-    /// been kept from it in order to frame it.
-    pub fn review(
-        &self,
-        held: &Held,
-        proposed: &BTreeSet<Fingerprint>,
-        told_by_ms: u64,
-    ) -> Proposal {
-        let included: BTreeSet<_> = held.fingerprints.iter().collect();
-        let weight: usize = held.block.updates.iter().map(fairness::weight).sum();
-        let (mut review, has_room) = (Proposal::default(), weight < fairness::LIGHT_BLOCK);
-        self.0.with(|pool| {
-            for pending in pool
-                .pending
-                .values()
-                .filter(|p| !proposed.contains(&p.fingerprint))
-                .take(Block::MAX_UPDATES)
-            {
-                let is_included = included.contains(&pending.fingerprint);
-                let since_ms = if is_included { pending.seen_ms } else { pending.told_ms };
-                review.had_work_since_ms =
-                    review.had_work_since_ms.into_iter().chain(since_ms).min();
-                review.censors |=
-                    has_room && !is_included && since_ms.is_some_and(|ms| ms <= told_by_ms);
-            }
-        });
-        review
     }
 
     pub async fn arrival_after(&self, token: u64) {
@@ -321,27 +284,14 @@ impl Intake {
 
     /// Passes on the updates for which clients wait here, since `nsupdate` tells only one
     /// replica, and sends away the clients that have waited too long.
-    pub async fn tend(&self, ctx: impl Runtime, outbox: &Outbox<Gossip>) {
+    pub async fn tend(&self, ctx: impl Runtime, shared: &Shared, outbox: &Outbox<Gossip>) {
         loop {
             self.0.until(|pool| !pool.pending.is_empty()).await;
             ctx.sleep(GOSSIP_PERIOD).await;
-            let due = self.0.with(|pool| pool.tick(now_ms(&ctx)));
+            let due = self.0.update(|pool| pool.tick(now_ms(&ctx), shared.meter.now()));
             if !due.is_empty() {
                 outbox.broadcast(&Gossip::Updates(due));
             }
         }
     }
-}
-
-/// The first of `items` that fit both limits.
-fn up_to<T: BorshSerialize>(
-    items: impl Iterator<Item = T>,
-    count: usize,
-    mut bytes: usize,
-) -> Vec<T> {
-    let fits = |item: &T| {
-        let left = borsh::object_length(item).ok().and_then(|length| bytes.checked_sub(length));
-        left.inspect(|left| bytes = *left).is_some()
-    };
-    items.take(count).take_while(fits).collect()
 }

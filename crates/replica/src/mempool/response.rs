@@ -2,16 +2,22 @@
 
 use domain::base::iana::Rcode;
 use septet_ledger::{
-    MAX_CLOCK_SKEW_MS, MAX_UPDATE_LIFETIME_S, Outcome, Version,
+    Account, Barred, MAX_CLOCK_SKEW_MS, Outcome, Version,
     update::{Refusal, Request, Verified},
 };
-use septet_server::{BUSY, Verdict};
+use septet_server::{BUSY, BUSY_ERROR, OVER_SHARE_ERROR, Verdict};
+
+/// An Extended DNS Error from the range for private use (RFC 8914 section 5.2).
+const TOO_MANY_OUTCOMES_ERROR: u16 = 49_154;
 
 /// Why a replica cannot say what became of an update.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Unknown {
     NotReady,
     Busy,
+    /// Its registrar has its share of the waiting updates.
+    OverShare,
+    Barred(Barred),
     TooLongLived,
     DateInDoubt,
     KeyMayCome,
@@ -22,20 +28,18 @@ pub type Answer = Result<Outcome, Unknown>;
 
 /// The answer to a genuine update, unless it must wait for the log.
 pub fn judge(exposed: &Version, request: &Request) -> Option<Answer> {
-    let now_s = exposed.state().progress.time_ms / 1000;
-    match (exposed.state().outcome(request), u64::from(request.validity().expiration)) {
-        (Some(outcome), _) => Some(Ok(outcome)),
+    let state = exposed.state();
+    if let Some(outcome) = state.outcome(request) {
+        Some(Ok(outcome))
+    } else if state.is_below_replay_floor(request) {
         // The date can go back, so only the floor makes expiry final. The log refuses the rest.
-        (None, _) if exposed.state().is_below_replay_floor(request) => {
-            Some(Ok(Err(Refusal::Expired)))
-        }
-        (None, expiration) if expiration > now_s + MAX_UPDATE_LIFETIME_S => {
-            Some(Err(Unknown::TooLongLived))
-        }
-        (None, _) if exposed.state().progress.doubts_validity_of(request) => {
-            Some(Err(Unknown::DateInDoubt))
-        }
-        (None, _) => None,
+        Some(Ok(Err(Refusal::Expired)))
+    } else if request.is_too_long_lived(state.progress.time_ms) {
+        Some(Err(Unknown::TooLongLived))
+    } else if state.progress.doubts_validity_of(request) {
+        Some(Err(Unknown::DateInDoubt))
+    } else {
+        state.barred(&state.account(request.signer())?).map(|why| Err(Unknown::Barred(why)))
     }
 }
 
@@ -58,14 +62,18 @@ pub fn is_for_stranger(answer: Answer) -> bool {
     }
 }
 
+/// The registrar whose present key may have signed `request`.
+pub fn may_be_signed_by(exposed: &Version, request: &Request) -> Option<Account> {
+    exposed.state().account(request.signer()).filter(|account| !account.postdates(request))
+}
+
 pub fn has_lost_key(exposed: &Version, update: &Verified) -> bool {
-    exposed.state().account(update.request().signer()).is_none_or(|account| {
-        account.registrar.public_key != *update.public_key() || account.postdates(update.request())
-    })
+    may_be_signed_by(exposed, update.request())
+        .is_none_or(|account| account.registrar.public_key != *update.public_key())
 }
 
 pub fn verdict(answer: Answer) -> Verdict {
-    // Extended DNS Errors: 0 is Other, 14 is Not Ready (RFC 8914).
+    // Extended DNS Errors: 0 is Other, 14 is Not Ready, 18 is Prohibited (RFC 8914).
     let unknown = |code, why: &str| (Rcode::SERVFAIL, Some((code, why.to_owned())));
     let (rcode, reason) = match answer {
         Ok(Ok(())) => (Rcode::NOERROR, None),
@@ -73,7 +81,15 @@ pub fn verdict(answer: Answer) -> Verdict {
             (refusal.rcode(), Some((refusal.extended_error(), refusal.to_string())))
         }
         Err(Unknown::NotReady) => unknown(14, "this replica is not ready: ask another"),
-        Err(Unknown::Busy) => unknown(0, BUSY),
+        Err(Unknown::Busy) => unknown(BUSY_ERROR, BUSY),
+        Err(Unknown::OverShare) => unknown(
+            OVER_SHARE_ERROR,
+            "this registrar has its share of the waiting updates: send the same bytes again later",
+        ),
+        Err(Unknown::Barred(why @ Barred::Suspended)) => unknown(18, &why.to_string()),
+        Err(Unknown::Barred(why @ Barred::TooManyOutcomes)) => {
+            unknown(TOO_MANY_OUTCOMES_ERROR, &why.to_string())
+        }
         Err(Unknown::TooLongLived) => unknown(0, "its signature must expire within a day"),
         Err(Unknown::DateInDoubt) => unknown(0, "not valid now, unless the sites' date is wrong"),
         Err(Unknown::KeyMayCome) => unknown(0, septet_server::KEY_MAY_COME),

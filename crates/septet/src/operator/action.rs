@@ -6,7 +6,7 @@ use crate::{import, process::now_s, registrar};
 use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
 use septet_ledger::{
-    Site, SiteCard,
+    Quota, Site, SiteCard,
     operators::{Action, Operator},
 };
 use septet_warden::files;
@@ -26,7 +26,7 @@ pub enum Wish {
         /// The new public K*.key file, made under the same name
         key: PathBuf,
     },
-    /// Refuse all updates of a registrar
+    /// Take no updates from a registrar
     Suspend {
         #[arg(value_parser = registrar::parse_name)]
         registrar: String,
@@ -35,6 +35,18 @@ pub enum Wish {
     Reinstate {
         #[arg(value_parser = registrar::parse_name)]
         registrar: String,
+    },
+    /// Set what a registrar may leave in the state
+    SetQuota {
+        /// Without one, it is for every registrar that has no quota of its own
+        #[arg(value_parser = registrar::parse_name)]
+        registrar: Option<String>,
+        /// By how much its delegations may outgrow those that it was given at the import
+        #[arg(long, value_name = "MIB", default_value_t = Quota::DEFAULT.growth_mib)]
+        growth_mib: u32,
+        /// How many of its updates may have an outcome and a signature that has not expired
+        #[arg(long, value_name = "N", default_value_t = Quota::DEFAULT.outcomes)]
+        outcomes: u32,
     },
     /// Give a delegation to another registrar
     Move {
@@ -98,6 +110,9 @@ impl Wish {
             Self::ChangeKey { key } => Action::ChangeKey(registrar::load_public(&key)?),
             Self::Suspend { registrar } => Action::Suspend { registrar },
             Self::Reinstate { registrar } => Action::Reinstate { registrar },
+            Self::SetQuota { registrar, growth_mib, outcomes } => {
+                Action::SetQuota { registrar, quota: Quota { growth_mib, outcomes } }
+            }
             Self::Move { delegation, to, .. } => Action::Move { delegation: text(&delegation), to },
             Self::SetRecords { name, rtype, data, ttl } => {
                 let rtype: Rtype = rtype.parse().ok().context("that is no record type")?;
@@ -154,6 +169,12 @@ pub(super) fn describe(action: &Action, origin: &Name) -> String {
         Action::ChangeKey(new) => format!("void the old key, and give to {}", keyed(new)),
         Action::Suspend { registrar } => format!("suspend registrar {registrar}"),
         Action::Reinstate { registrar } => format!("reinstate registrar {registrar}"),
+        Action::SetQuota { registrar, quota: Quota { growth_mib, outcomes } } => format!(
+            "allow {} {growth_mib} MiB of growth and {outcomes} remembered outcomes",
+            registrar.as_ref().map_or("each registrar without a quota of its own".into(), |name| {
+                format!("registrar {name}")
+            })
+        ),
         Action::Move { delegation, to: None } => format!("move {delegation} to the registry"),
         Action::Move { delegation, to: Some(to) } => format!("move {delegation} to registrar {to}"),
         Action::SetRecords { name, rtype, ttl, data } => {

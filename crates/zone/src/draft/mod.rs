@@ -81,9 +81,14 @@ impl Draft {
         &self.origin
     }
 
-    /// How many leaves now differ from the last finished version.
-    pub fn edited_leaves(&self) -> usize {
-        self.edited.len()
+    /// The leaf whose NSEC3 link changes if the lower-case `name` comes or goes, as of the last
+    /// finished version: its owner, and the bytes of its RDATA and of its glue's names.
+    pub fn neighbour(&self, name: &Name) -> (Owner, usize) {
+        let found = self.finished.before(&key_of(name)).or_else(|| self.finished.last());
+        let leaf = Leaf::new(found.expect("a zone has an apex").1);
+        let rdatas = leaf.rrsets().flat_map(|rrset| rrset.rdatas()).map(<[u8]>::len);
+        let glue = leaf.glue().map(|glue| glue.name.len() + glue.rdata.len());
+        (leaf.owner(), rdatas.chain(glue).sum())
     }
 
     /// The serial of the last version that was finished.

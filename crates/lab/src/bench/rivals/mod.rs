@@ -46,7 +46,7 @@ pub struct Options {
     #[arg(long, value_name = "KIND", group = "rival")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hostile_registrar: Option<hostile::Kind>,
-    /// How many updates it keeps in flight [default: 16 for `fat`, and otherwise 3000]
+    /// How many updates it keeps in flight [default: 16 for `fat`, `wide` and `deep`, and otherwise 3000]
     #[arg(long, value_name = "N", requires = "hostile_registrar", value_parser = value_parser!(u32).range(1..))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hostile_in_flight: Option<u32>,

@@ -5,7 +5,7 @@ use crate::interop::{key, send, sign};
 use futures::{StreamExt, stream};
 use septet_client::{Client, Outcome, SignedUpdate};
 use septet_lab::{Rcode, cluster::PATIENCE, dns};
-use septet_ledger::update::limits::{MAX_MESSAGE_BYTES, MAX_NAMES, MAX_RECORDS};
+use septet_ledger::update::limits::{MAX_LABELS, MAX_MESSAGE_BYTES, MAX_NAMES, MAX_RECORDS};
 use std::{
     sync::{
         Arc,
@@ -57,7 +57,7 @@ fn pour_costly_updates(cluster: &Cluster) -> (tokio::runtime::Runtime, Arc<Atomi
     let (description, key, count) =
         (cluster.description().clone(), key(cluster, "r2"), saved.clone());
     // Each label of a prerequisite's name is a hash and a lookup.
-    let deep = format!("prereq nxdomain {}quill.\n", "a.".repeat(100)).repeat(MAX_RECORDS - 1);
+    let deep = format!("prereq nxdomain {}quill.\n", "a.".repeat(100)).repeat(MAX_LABELS / 105);
     let costly = move |number: u32| match number % 2 {
         0 => sign(&key, &format!("{deep}{}", add("own.quill."))),
         _ => sign(

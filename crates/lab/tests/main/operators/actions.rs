@@ -46,6 +46,16 @@ fn send(cluster: &Cluster, update: &SignedUpdate) -> String {
     }
 }
 
+/// Why the sites give `update` no outcome within a second, if they give none.
+fn obstacle(cluster: &Cluster, update: &SignedUpdate) -> Option<String> {
+    let deadline = Instant::now() + Duration::from_secs(1);
+    let submit = async { Client::new(cluster.description()).submit(update, deadline).await };
+    match tokio::runtime::Runtime::new().unwrap().block_on(submit) {
+        Outcome::Unknown { reason, .. } => Some(reason.unwrap_or_default()),
+        _ => None,
+    }
+}
+
 /// Makes a registrar's key, and gives its private and its public file.
 fn keygen(shell: &Shell, name: &str) -> (PathBuf, String) {
     let printed = shell.succeed(&format!("registrar keygen {name} --dir new-keys"));
@@ -54,23 +64,49 @@ fn keygen(shell: &Shell, name: &str) -> (PathBuf, String) {
 }
 
 #[test]
-fn a_freeze_and_a_suspension_refuse_for_good_and_end_when_told_to() {
+fn a_freeze_refuses_for_good_and_ends_when_told_to() {
     let cluster = cluster();
     let (shell, r1) = (Shell::of(&cluster), cluster.key_file("r1"));
-    for (stop, go, why) in
-        [("freeze", "thaw", "frozen"), ("suspend r1", "reinstate r1", "suspended")]
-    {
+    order(&shell, "freeze");
+    shell.copy("proposal.json", "stop.json");
+    let refused = sign(&cluster, &r1, &add("early"), 0);
+    assert!(send(&cluster, &refused).contains("frozen"));
+    assert!(!cluster.update("r2", &add("frozen")).status.success());
+    order(&shell, "thaw");
+    shell.succeed("operator submit stop.json");
+    assert!(send(&cluster, &refused).contains("frozen"));
+    cluster.save("r1", &add("thawed"));
+    assert_eq!(cluster.query(1, "early.quill.", Rtype::DS).rcode, Rcode::NXDOMAIN);
+}
+
+#[test]
+fn a_suspension_and_a_quota_stop_one_registrar_and_only_what_is_remembered_is_final() {
+    let cluster = cluster();
+    let (shell, r1) = (Shell::of(&cluster), cluster.key_file("r1"));
+    for (label, stop, go, why) in [
+        ("a", "suspend r1", "reinstate r1", "suspended"),
+        ("b", "set-quota r1 --outcomes 1", "set-quota r1", "remembered outcomes"),
+    ] {
         order(&shell, stop);
         shell.copy("proposal.json", "stop.json");
-        let refused = sign(&cluster, &r1, &add("early"), 0);
-        assert!(send(&cluster, &refused).contains(why));
-        assert_eq!(cluster.update("r2", &add(why)).status.success(), why == "suspended");
+        wait_until("all sites have the order", || {
+            let probe = sign(&cluster, &r1, "prereq yxdomain quill.", 0);
+            obstacle(&cluster, &probe).is_some_and(|reason| reason.contains(why))
+        });
+        let update = sign(&cluster, &r1, &add(label), 0);
+        assert!(obstacle(&cluster, &update).is_some());
+        cluster.save("r2", &add(&format!("other-{label}")));
+        assert_eq!(cluster.query(1, &format!("{label}.quill."), Rtype::DS).rcode, Rcode::NXDOMAIN);
         order(&shell, go);
         shell.succeed("operator submit stop.json");
-        assert!(send(&cluster, &refused).contains(why));
-        cluster.save("r1", &add(&format!("after-{why}")));
+        assert_eq!(send(&cluster, &update), "saved");
     }
-    assert_eq!(cluster.query(1, "early.quill.", Rtype::DS).rcode, Rcode::NXDOMAIN);
+    order(&shell, "set-quota r1 --growth-mib 0");
+    let refused = sign(&cluster, &r1, &add("c"), 0);
+    assert!(send(&cluster, &refused).contains("quota"));
+    order(&shell, "set-quota r1");
+    assert!(send(&cluster, &refused).contains("quota"));
+    cluster.save("r1", &add("d"));
     let (code, printed) = try_order(&shell, "suspend nobody");
     assert!(code == Some(1) && printed.contains("no registrar of that name"), "{printed}");
 }

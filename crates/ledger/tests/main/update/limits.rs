@@ -30,6 +30,23 @@ fn size() {
 }
 
 #[test]
+fn labels() {
+    // Each is 100 labels, the zone's, the root, and a pointer or two.
+    let deep = format!("nxdomain {}quill", "a.".repeat(100));
+    assert_eq!(Registry::new().run(&numbered(MAX_LABELS / 104, &deep)), Ok(()));
+    assert_eq!(Registry::new().run(&numbered(MAX_LABELS / 101, &deep)), Err(TooLarge));
+
+    // A chain of 200 pointers lies in one record's data, and 100 owners lead into it.
+    let chain =
+        (0..200_u16).flat_map(|k| (0xc000 | if k == 0 { 12 } else { 32 + 2 * k }).to_be_bytes());
+    let mut chained = message(&[(".", 10, 1, 0, &Vec::from_iter(chain))], &[], &[]);
+    chained[7] = 101;
+    let owner = (0xc000 | (34 + 2 * 199_u16)).to_be_bytes();
+    chained.extend([&owner[..], b"\0\xff\0\xff\0\0\0\0\0\0"].concat().repeat(100));
+    assert_eq!(Registry::new().run_message(&chained), Err(TooLarge));
+}
+
+#[test]
 fn the_deepest_name_fits() {
     let mut registry = Registry::new();
     let cut = format!("{}quill", "a.".repeat(123));

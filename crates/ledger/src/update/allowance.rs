@@ -1,0 +1,49 @@
+//! The costs of an update that depend on the state: what it adds to the zone, and how much it reads
+//! and rewrites of large delegations. A few bytes can change one TTL in a delegation of 17 kB, and
+//! every replica then hashes, stores and sends all of it.
+
+use super::{limits::ORDINARY_DELEGATION_BYTES, view::path};
+use septet_zone::{Name, Record};
+
+/// A leaf's link, signature and place in the trie.
+const LEAF_BYTES: usize = 200;
+/// Type, class, TTL and length.
+const RECORD_FIELD_BYTES: usize = 10;
+
+/// What is left to a registrar. An update takes from it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Allowance {
+    /// Of its quota. An update that adds nothing is never refused for this.
+    pub growth_bytes: i64,
+    /// For what lies beyond [`ORDINARY_DELEGATION_BYTES`] in each delegation that is read or
+    /// written. A refused update takes from it too, and can leave it negative.
+    pub rewrite_bytes: i64,
+}
+
+impl Allowance {
+    pub const UNLIMITED: Self = Self { growth_bytes: i64::MAX / 2, rewrite_bytes: i64::MAX / 2 };
+}
+
+/// The size of a record in a message without compression.
+pub(super) fn record_bytes(name: &Name, rdata: &[u8]) -> usize {
+    name.len() + RECORD_FIELD_BYTES + rdata.len()
+}
+
+pub(crate) fn records_bytes(records: &[Record]) -> usize {
+    records.iter().map(|record| record_bytes(&record.name, &record.rdata)).sum()
+}
+
+/// The part of a delegation's `records_bytes` that an update's own cost does not cover.
+pub(super) fn excess_bytes(records_bytes: usize) -> i64 {
+    records_bytes.saturating_sub(ORDINARY_DELEGATION_BYTES) as i64
+}
+
+/// What a delegation counts towards its owner's quota. The names above it count in full, even if
+/// it shares them, so that deleting it gives back exactly what creating it took.
+pub(crate) fn held_bytes(cut: &Name, origin: &Name, records_bytes: usize) -> i64 {
+    if records_bytes == 0 {
+        return 0;
+    }
+    let leaves: usize = path(cut, origin).map(|name| LEAF_BYTES + name.len()).sum();
+    (leaves + records_bytes) as i64
+}

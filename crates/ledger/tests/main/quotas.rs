@@ -1,0 +1,178 @@
+//! What one registrar may leave in the state, and rewrite there.
+
+use crate::{
+    execution::{add, delete, exists, message, name, outcome, request, run, signed, validity},
+    operators::order,
+};
+use bytes::Bytes;
+use septet_client::{RegistrarKey, script};
+use septet_ledger::{
+    Barred, Outcome, Quota, Registrar, Usage,
+    operators::{Action, Objection},
+    testing::Log,
+    update::{Refusal, limits::REWRITE_BURST_BYTES},
+};
+use septet_zone::{Owner, nsec3};
+use std::time::{Duration, UNIX_EPOCH};
+
+/// Admits another registrar.
+fn admit(log: &mut Log, registrar: &str) -> RegistrarKey {
+    let sig0_name = format!("{registrar}.");
+    let key = RegistrarKey::generate(name(&sig0_name));
+    let new = Registrar { name: registrar.into(), sig0_name, public_key: key.public_key() };
+    order(log, Action::AddRegistrar(new)).unwrap();
+    log.idle(400_000);
+    key
+}
+
+fn sign(log: &Log, key: &RegistrarKey, lines: &str) -> Bytes {
+    let update = script::parse(&format!("{lines}\nsend"), &name("quill.")).unwrap().remove(0);
+    let now = UNIX_EPOCH + Duration::from_millis(log.time_ms);
+    update.sign(key, now, Duration::from_secs(60)).bytes().clone()
+}
+
+fn submit(log: &mut Log, key: &RegistrarKey, lines: &str) -> Outcome {
+    let update = sign(log, key, lines);
+    run(log, &[&update]);
+    outcome(log, &update).unwrap()
+}
+
+fn usage(log: &Log, owner: u32) -> Usage {
+    log.state().usage(Owner(owner))
+}
+
+fn set_quota(log: &mut Log, registrar: Option<&str>, growth_mib: u32, outcomes: u32) {
+    let (registrar, quota) = (registrar.map(str::to_owned), Quota { growth_mib, outcomes });
+    order(log, Action::SetQuota { registrar, quota }).unwrap();
+}
+
+/// Adds a delegation of 15 kB.
+fn fat(label: &str) -> String {
+    let host = format!("{0}.{0}.{0}.{1}.{label}.quill.", "x".repeat(63), "y".repeat(30));
+    let glue = (1..=51).map(|n| format!("update add {host} 60 AAAA 2001:db8::{n}\n"));
+    glue.chain([format!("update add {label}.quill. 60 NS {host}")]).collect()
+}
+
+#[test]
+fn growth_counts_from_the_import_and_a_full_quota_still_lets_a_registrar_shrink() {
+    let mut log = Log::serving(1, 3);
+    set_quota(&mut log, None, 0, 100);
+    let (refused, gone, fits) = (add(&log, "n0"), delete(&log, "d0"), add(&log, "n1"));
+    run(&mut log, &[&refused, &gone, &fits]);
+    let outcomes = [&refused, &gone, &fits].map(|update| outcome(&log, update).unwrap());
+    assert_eq!(outcomes, [Err(Refusal::OverQuota), Ok(()), Ok(())]);
+
+    // A registrar's own quota comes before the one for all, and the refusal stays.
+    set_quota(&mut log, Some("r1"), 1, 100);
+    set_quota(&mut log, None, 0, 100);
+    let (before, deep) = (usage(&log, 1).growth_bytes, add(&log, "a.b.c"));
+    run(&mut log, &[&refused, &deep]);
+    assert!(!exists(&log, "n0") && exists(&log, "a.b.c"));
+    let held = usage(&log, 1).growth_bytes - before;
+    assert!(held > 600, "the names above it count");
+
+    // The bytes go with a delegation that is moved, even beyond the new owner's quota.
+    let r2 = admit(&mut log, "r2");
+    let to = Some("r2".into());
+    order(&mut log, Action::Move { delegation: "a.b.c.quill.".into(), to }).unwrap();
+    assert_eq!([1, 2].map(|owner| usage(&log, owner).growth_bytes), [before, held]);
+    assert_eq!(submit(&mut log, &r2, "update add z.quill. 60 NS x."), Err(Refusal::OverQuota));
+    assert_eq!(submit(&mut log, &r2, "update delete a.b.c.quill."), Ok(()));
+    assert_eq!(usage(&log, 2).growth_bytes, 0);
+
+    let nobody = Action::SetQuota { registrar: Some("r3".into()), quota: Quota::DEFAULT };
+    assert_eq!(order(&mut log, nobody), Err(Objection::NoSuchRegistrar));
+}
+
+#[test]
+fn beyond_its_quota_of_outcomes_a_registrar_leaves_nothing_and_hides_nobody() {
+    let mut log = Log::serving(1, 1);
+    let r2 = admit(&mut log, "r2");
+    set_quota(&mut log, Some("r1"), 1, 2);
+    let [a, b] = ["a", "b"].map(|label| add(&log, label));
+    let late = signed(message("c", true, 0), validity(&log, 0, 600));
+    let others = sign(&log, &r2, "update add z.quill. 60 NS x.");
+    run(&mut log, &[&a, &b, &late, &others]);
+    let outcomes = [&a, &b, &late, &others].map(|update| outcome(&log, update));
+    assert_eq!(outcomes, [Some(Ok(())), Some(Ok(())), None, Some(Ok(()))]);
+    let account = log.state().account(&name("r1.")).unwrap();
+    assert_eq!(log.state().barred(&account), Some(Barred::TooManyOutcomes));
+    assert!(!run(&mut log, &[&late]));
+
+    log.idle(70_000);
+    run(&mut log, &[&a, &late]);
+    assert_eq!((outcome(&log, &late), usage(&log, 1).outcomes), (Some(Ok(())), 1));
+}
+
+#[test]
+fn a_suspended_registrars_update_leaves_nothing_and_can_be_sent_again() {
+    let mut log = Log::serving(1, 1);
+    order(&mut log, Action::Suspend { registrar: "r1".into() }).unwrap();
+    let update = add(&log, "new");
+    assert!(!run(&mut log, &[&update]), "it made a version");
+    order(&mut log, Action::Reinstate { registrar: "r1".into() }).unwrap();
+    run(&mut log, &[&update]);
+    assert_eq!(outcome(&log, &update), Some(Ok(())));
+}
+
+#[test]
+fn outcomes_that_are_kept_past_their_date_keep_no_others_from_being_forgotten() {
+    let mut log = Log::serving(1, 1);
+    let r2 = admit(&mut log, "r2");
+    let stale = |nonce| signed(message("x", true, nonce), validity(&log, -86_400, -100));
+    let stale = Vec::from_iter((0..9_000).map(stale));
+    for some in stale.chunks(4_000) {
+        log.append(|block| block.updates = some.to_vec());
+    }
+    submit(&mut log, &r2, "update add z.quill. 60 NS x.").unwrap();
+    log.idle(400_000);
+    (0..10).for_each(|_| drop(log.idle(2_000)));
+    assert_eq!([1, 2].map(|owner| usage(&log, owner).outcomes), [9_000, 0]);
+}
+
+#[test]
+fn small_updates_cannot_have_large_delegations_rewritten_without_limit() {
+    let mut log = Log::serving(1, 1);
+    let (r2, r3) = (admit(&mut log, "r2"), admit(&mut log, "r3"));
+    for number in 0..32 {
+        log.time_ms += 20;
+        submit(&mut log, &r2, &fat(&format!("fat{number}"))).unwrap();
+    }
+    let touch = |ttl, number| format!("update add fat{number}.quill. {ttl} A 192.0.2.1\n");
+    log.idle(1_000);
+    let all = String::from_iter((0..32).map(|number| touch(1, number)));
+    assert_eq!(submit(&mut log, &r2, &all), Err(Refusal::TooMuchRewriting));
+
+    // One name an update, and by way of the NSEC3 chain. The refusals take nothing from others.
+    let hash = |label: String| nsec3::hash(name(&format!("{label}.quill.")).as_slice());
+    let beside = |number| {
+        let fat = hash(format!("fat{number}"));
+        let is_next =
+            |n: &u32| Some(hash(format!("n{n}"))).is_some_and(|h| h[0] == fat[0] && h > fat);
+        let next = (0..20_000).find(is_next).unwrap_or(number);
+        format!("update add n{next}.quill. 60 NS x.")
+    };
+    for lines in [(0..32).map(|n| touch(2, n)).collect::<Vec<_>>(), (0..32).map(beside).collect()] {
+        log.idle(1_000);
+        let mut updates = Vec::from_iter(lines.iter().map(|line| sign(&log, &r2, line)));
+        updates.push(sign(&log, &r3, "prereq yxrrset fat0.quill. A"));
+        run(&mut log, &Vec::from_iter(&updates));
+        let written: usize =
+            log.versions.last().unwrap().1.zone.values().flatten().map(Bytes::len).sum();
+        assert!(written as u64 <= REWRITE_BURST_BYTES * 5 / 4, "{written} bytes were written");
+        let outcomes = [0, 32].map(|at| outcome(&log, &updates[at]).unwrap());
+        assert_eq!(outcomes, [Ok(()); 2]);
+    }
+}
+
+#[test]
+fn an_updates_cost_covers_its_names_however_they_are_compressed() {
+    let key = RegistrarKey::generate(name("r1."));
+    let log = Log::new(1, 1);
+    let cost = |lines: &str| request(&sign(&log, &key, lines)).cost_us();
+    let ordinary = cost("add ink.quill. 60 NS a.example.\nadd ink.quill. 60 NS b.example.");
+    assert!((350..500).contains(&ordinary), "{ordinary}");
+    let deep = cost(&format!("add {}quill. 60 NS x.", "a.".repeat(120)));
+    let wide = cost(&String::from_iter((0..120).map(|n| format!("add n{n}.quill. 60 NS x.\n"))));
+    assert!(deep > 24_000 && wide > deep, "{deep}, {wide}");
+}

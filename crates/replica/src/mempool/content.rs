@@ -1,0 +1,220 @@
+//! Which updates a leader puts into its block, and what a voter asks of another's.
+
+use super::{
+    Fingerprint, Intake, notice_fingerprint,
+    pool::Pool,
+    response::{judge, may_be_signed_by},
+};
+use crate::{
+    consensus::{Held, Proposal},
+    shared::Shared,
+};
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use rand::{Rng, RngExt};
+use septet_ledger::{Block, BlockLimits, Flaw, Version, update::Request};
+use septet_zone::Name;
+use std::{collections::BTreeSet, time::Duration};
+
+/// Of a block's bytes, those for notices.
+pub(super) const NOTICE_BYTES: usize = Block::MAX_BYTES / 4;
+/// What a block carries while the signers are behind: about 64 ordinary updates.
+const LIGHT_BLOCK_US: u64 = 30_000;
+/// What may be proposed and not yet sealed: so many cores' work for as long as a block takes, and
+/// one full block. More would only move the queue from the mempool, where newcomers can pass it,
+/// to the log, where they cannot.
+const CORES_IN_FLIGHT: u64 = 3;
+/// A voter checks unknown signatures at random, until so many were good or more were forged.
+const SPOT_CHECKS: usize = 8;
+
+/// How far the signers have come, for one who is to fill or judge a block.
+#[derive(Clone, Copy)]
+pub(super) struct Signers {
+    pub sealed_height: u64,
+    /// They are behind if a block that was final this long ago is not yet sealed.
+    pub usual_time: Duration,
+    pub now: Duration,
+}
+
+impl Signers {
+    pub fn of(shared: &Shared) -> Self {
+        let (sealed_height, now) = (shared.sealed.height(), shared.meter.now());
+        Self { sealed_height, usual_time: shared.timing.backlog, now }
+    }
+}
+
+impl Intake {
+    /// Fills `block` with what is waiting and not among the `proposed`, which its unpublished
+    /// ancestors hold. Returns a token for [`Self::arrival_after`].
+    pub fn fill(
+        &self,
+        shared: &Shared,
+        block: &mut Block,
+        proposed: &BTreeSet<Fingerprint>,
+        parent_time_ms: u64,
+    ) -> u64 {
+        let (affairs, signers) = (shared.head.with(|h| h.affairs.clone()), Signers::of(shared));
+        let arrivals = self.0.with(|pool| {
+            pool.notices.retain(|_, n| affairs.signer_of(&shared.cluster, n).is_some());
+            let notices =
+                pool.notices.values().filter(|n| !proposed.contains(&notice_fingerprint(n)));
+            block.notices = up_to(notices.cloned(), Block::MAX_NOTICES, NOTICE_BYTES);
+            block.mandates = pool.mandates.iter().take(Block::MAX_MANDATES).cloned().collect();
+            block.hellos = pool.hellos.values().copied().collect();
+            pool.arrivals
+        });
+        let time_ms = shared.date_to_propose(parent_time_ms, &block.mandates);
+        block.updates = self.0.with(|pool| pool.choose(proposed, signers, time_ms));
+        arrivals
+    }
+
+    /// Whether a voter may accept the updates of a block. The error is for the log file.
+    pub fn check(&self, held: &Held, origin: &Name, rng: impl Rng) -> Result<(), Flaw> {
+        let (exposed, known): (_, Vec<_>) = self.0.with(|pool| {
+            (pool.exposed.clone(), held.fingerprints.iter().map(|f| pool.find(f)).collect())
+        });
+        let (mut limits, mut unchecked) = (BlockLimits::at(held.block.time_ms), Vec::new());
+        for (bytes, known) in held.block.updates.iter().zip(known) {
+            match known {
+                Some(update) => limits.add(update.request())?,
+                None => unchecked.push(limits.add_bytes(bytes, origin)?),
+            }
+        }
+        match exposed.is_some_and(|exposed| is_mostly_forged(unchecked, &exposed, rng)) {
+            true => Err(Flaw::Forgeries),
+            false => Ok(()),
+        }
+    }
+
+    /// Holds a block against what is due here and not among the `proposed`. Of the updates that it
+    /// lacks, only those count of which this replica told its leader, at least `grace` before
+    /// `now_ms`: others may have been kept from the leader in order to frame it.
+    pub fn review(
+        &self,
+        shared: &Shared,
+        held: &Held,
+        proposed: &BTreeSet<Fingerprint>,
+        (now_ms, grace): (u64, Duration),
+    ) -> Proposal {
+        let included: BTreeSet<_> = held.fingerprints.iter().collect();
+        let (mut review, signers) = (Proposal::default(), Signers::of(shared));
+        let cost_us = |bytes: &Bytes| {
+            Request::parse(bytes.clone(), &shared.cluster.origin).map_or(0, |it| it.cost_us())
+        };
+        let mut block_us = held.block.updates.iter().map(cost_us).scan(0, |sum, cost_us| {
+            *sum += u64::from(cost_us);
+            Some(*sum)
+        });
+        self.0.with(|pool| {
+            for due in pool.queue.due(signers.now) {
+                let pending = &pool.pending[&due.arrival];
+                let is_included = included.contains(&pending.fingerprint);
+                let known_ms = if is_included { pending.seen_ms } else { pending.told_ms };
+                let Some(known_ms) = known_ms.filter(|_| !proposed.contains(&pending.fingerprint))
+                else {
+                    continue;
+                };
+                let due_for_ms = signers.now.saturating_sub(due.since).as_millis() as u64;
+                let since_ms = known_ms.max(now_ms.saturating_sub(due_for_ms));
+                review.had_work_since_ms =
+                    review.had_work_since_ms.into_iter().chain([since_ms]).min();
+                // The leader may rightly find that a registrar with a backlog is not due yet.
+                review.censors |= !is_included
+                    && due.queue_us < LIGHT_BLOCK_US
+                    && since_ms + grace.as_millis() as u64 <= now_ms;
+            }
+            // No honest leader holds anything back from a light block, while it has room at all.
+            review.censors &= 2 * pool.in_flight_us(proposed, signers) < window_us(signers);
+        });
+        review.censors = review.censors && block_us.all(|sum_us| sum_us < LIGHT_BLOCK_US);
+        review
+    }
+}
+
+impl Pool {
+    /// The updates for a block of the date `time_ms`.
+    pub(super) fn choose(
+        &self,
+        proposed: &BTreeSet<Fingerprint>,
+        signers: Signers,
+        time_ms: u64,
+    ) -> Vec<Bytes> {
+        let mut left_us = window_us(signers).saturating_sub(self.in_flight_us(proposed, signers));
+        if self.are_behind(signers) {
+            left_us = left_us.min(LIGHT_BLOCK_US);
+        }
+        let (mut limits, mut chosen) = (BlockLimits::at(time_ms), Vec::new());
+        let mut passed_over = BTreeSet::new();
+        for due in self.queue.due(signers.now) {
+            let pending = &self.pending[&due.arrival];
+            if left_us == 0 {
+                break;
+            } else if proposed.contains(&pending.fingerprint)
+                || passed_over.contains(&pending.owner)
+            {
+                continue;
+            }
+            let request = pending.update.request();
+            match limits.add(request) {
+                Ok(()) => {
+                    left_us = left_us.saturating_sub(request.cost_us().into());
+                    chosen.push(request.bytes().clone());
+                }
+                Err(Flaw::TooLongLived) => {}
+                // A registrar's updates stay in their order.
+                Err(_) => drop(passed_over.insert(pending.owner)),
+            }
+        }
+        chosen
+    }
+
+    pub(super) fn are_behind(&self, signers: Signers) -> bool {
+        let oldest = self.being_signed(signers.sealed_height).next();
+        oldest.is_some_and(|block| block.final_at + signers.usual_time < signers.now)
+    }
+
+    /// Rule: only genuine work counts, which is what has an outcome or waits here for one. So no
+    /// forgery or replay in a hostile leader's block takes room from the blocks after it.
+    fn in_flight_us(&self, proposed: &BTreeSet<Fingerprint>, signers: Signers) -> u64 {
+        let waiting = proposed.iter().filter_map(|f| self.pending.get(self.arrival_of.get(f)?));
+        let unexecuted = waiting.filter(|pending| !pending.is_decided);
+        let executed = self.being_signed(signers.sealed_height).map(|block| block.cost_us);
+        unexecuted.map(|pending| pending.update.request().cost_us().into()).chain(executed).sum()
+    }
+}
+
+fn window_us(signers: Signers) -> u64 {
+    CORES_IN_FLIGHT * signers.usual_time.as_micros() as u64 + u64::from(Block::MAX_COST_US)
+}
+
+/// Execution skips a forgery, but only after it has checked the signature. So that a leader cannot
+/// have thousands checked, a voter checks a sample of those that execution would have to check.
+/// A few forgeries always pass, since an honest leader may not know yet that a key has changed.
+fn is_mostly_forged(mut unchecked: Vec<Request>, exposed: &Version, mut rng: impl Rng) -> bool {
+    let (mut good, mut forged) = (0, 0);
+    while good < SPOT_CHECKS && forged <= SPOT_CHECKS && forged + unchecked.len() > SPOT_CHECKS {
+        let request = unchecked.swap_remove(rng.random_range(0..unchecked.len()));
+        if let Some(account) = may_be_signed_by(exposed, &request)
+            && judge(exposed, &request).is_none()
+        {
+            match request.verify(&account.registrar.public_key) {
+                Ok(_) => good += 1,
+                Err(_) => forged += 1,
+            }
+        }
+    }
+    forged > SPOT_CHECKS
+}
+
+/// The first of `items` that fit both limits.
+fn up_to<T: BorshSerialize>(
+    items: impl Iterator<Item = T>,
+    count: usize,
+    mut bytes: usize,
+) -> Vec<T> {
+    let fits = |item: &T| {
+        let left = borsh::object_length(item).ok().and_then(|length| bytes.checked_sub(length));
+        left.inspect(|left| bytes = *left).is_some()
+    };
+    items.take(count).take_while(fits).collect()
+}

@@ -1,0 +1,223 @@
+use super::{content::Signers, pool::Pool, *};
+use rand::{SeedableRng, rngs::StdRng};
+use septet_ledger::{
+    Barred, Block, Flaw, MAX_UPDATE_LIFETIME_S,
+    operators::Action,
+    testing::{Log, registrar_key},
+    update::sign,
+};
+use septet_zone::{Owner, Validity};
+use std::collections::BTreeSet;
+
+const START: Duration = Duration::from_secs(100);
+const USUAL_TIME: Duration = Duration::from_millis(225);
+
+/// An update that changes nothing, and has so many bytes in an ignored record.
+fn padded(log: &Log, (owner, id): (u32, u16), lifetime_s: u32, padding_bytes: u16) -> Bytes {
+    let header = [id, 0x2800, 1, 0, 0, 1].map(u16::to_be_bytes);
+    let zone_and_record = b"\x05quill\0\0\x06\0\x01\0\0\x0a\0\x01\0\0\0\0";
+    let (length, padding) = (padding_bytes.to_be_bytes(), vec![0; padding_bytes.into()]);
+    let message = [header.as_flattened(), zone_and_record, &length, &padding].concat();
+    signed(log, owner, message, lifetime_s)
+}
+
+/// In the name of registrar `owner`, with the key of registrar 1.
+fn signed(log: &Log, owner: u32, message: Vec<u8>, lifetime_s: u32) -> Bytes {
+    let now_s = (log.time_ms / 1000) as u32;
+    let validity = Validity { inception: now_s, expiration: now_s + lifetime_s };
+    sign(message, &format!("r{owner}.").parse().unwrap(), &registrar_key(), validity).into()
+}
+
+/// An update that deletes one name.
+fn ordinary(log: &Log, owner: u32, id: u16) -> Bytes {
+    let header = [id, 0x2800, 1, 0, 1, 0].map(u16::to_be_bytes);
+    let zone_and_record = b"\x05quill\0\0\x06\0\x01\x01x\xc0\x0c\0\xff\0\xff\0\0\0\0\0\0";
+    signed(log, owner, [header.as_flattened(), zone_and_record].concat(), 60)
+}
+
+fn forged(update: &Bytes) -> Bytes {
+    let mut forged = update.to_vec();
+    *forged.iter_mut().rev().nth(10).unwrap() ^= 1;
+    forged.into()
+}
+
+fn request(update: &Bytes) -> Request {
+    Request::parse(update.clone(), &"quill.".parse().unwrap()).unwrap()
+}
+
+fn wait(pool: &mut Pool, owner: u32, update: Bytes) -> Bytes {
+    let verified = request(&update).verify(registrar_key().verifying_key().as_bytes()).unwrap();
+    assert_eq!(pool.add(Pending::new(verified, fingerprint(&update), owner), START), Ok(()));
+    update
+}
+
+/// Exposes the log's last version. Gives the answers of the updates that left the pool.
+fn expose(pool: &mut Pool, log: &Log) -> Vec<Answer> {
+    let version = Arc::new(log.versions.last().unwrap().0.clone());
+    let settled = pool.settle(&version);
+    pool.exposed = Some(version);
+    settled.into_iter().map(|(_, answer)| answer).collect()
+}
+
+/// A leader's choice, so long after the updates came, when nothing has been sealed.
+fn choose(pool: &Pool, log: &Log, ancestors: &[Bytes], after_ms: u64) -> Vec<Bytes> {
+    let proposed: BTreeSet<_> = ancestors.iter().map(|update| fingerprint(update)).collect();
+    let now = START + Duration::from_millis(after_ms);
+    pool.choose(&proposed, Signers { sealed_height: 0, usual_time: USUAL_TIME, now }, log.time_ms)
+}
+
+/// A voter's verdict, when it has none of the updates.
+fn check(log: &Log, updates: Vec<Bytes>) -> Result<(), Flaw> {
+    let (intake, block) = (Intake::default(), Block { updates, ..Block::default() });
+    intake.0.with(|pool| expose(pool, log));
+    let held = Held::new(Block { time_ms: log.time_ms, ..block }.into());
+    intake.check(&held, &log.cluster.origin, StdRng::seed_from_u64(1))
+}
+
+#[test]
+fn a_version_settles_what_it_decided_what_was_skipped_and_what_has_expired() {
+    let (mut log, mut pool) = (Log::serving(1, 1), Pool::default());
+    log.idle(5_000 - log.time_ms % 1_000);
+    expose(&mut pool, &log);
+    let [first, second, _] = [1, 2, 3].map(|id| wait(&mut pool, 1, padded(&log, (1, id), 10, 0)));
+
+    let executed = log.append(|block| block.updates.push(first)).unwrap();
+    pool.executed(executed.height(), &executed.decided, START);
+    assert_eq!(pool.decided_by(&log.versions.last().unwrap().0), Some(vec![1]));
+    pool.executed(executed.height(), &executed.decided, START);
+    assert_eq!(expose(&mut pool, &log).len(), 1);
+
+    // As if its version had been fetched.
+    log.append(|block| block.updates.push(second));
+    assert_eq!(expose(&mut pool, &log).len(), 1);
+
+    let executed = log.idle(11_000).unwrap();
+    pool.executed(executed.height(), &executed.decided, START);
+    assert_eq!(expose(&mut pool, &log).len(), 1);
+    assert!(pool.pending.is_empty() && pool.by_id.is_empty() && pool.decided.is_empty());
+    assert!(pool.queue.due(2 * START).is_empty());
+}
+
+#[test]
+fn one_registrars_padded_updates_leave_room_for_anothers() {
+    let (log, mut pool, mut bytes) = (Log::serving(1, 1), Pool::default(), 0);
+    for id in 0.. {
+        if !pool.queue.admits(1, Source::Peer) {
+            break;
+        }
+        bytes += wait(&mut pool, 1, padded(&log, (1, id), 60, 16_000)).len();
+    }
+    assert!(bytes < 10 << 20, "it holds {bytes} bytes");
+    let others = Vec::from_iter((0..50).map(|id| {
+        assert!(pool.queue.admits(2, Source::Client));
+        wait(&mut pool, 2, ordinary(&log, 2, id))
+    }));
+    let block = choose(&pool, &log, &[], 0);
+    assert!(others.iter().all(|update| block.contains(update)) && block.len() <= 55);
+}
+
+#[test]
+fn after_hostile_turns_one_block_takes_each_registrars_share_of_what_waited() {
+    let (log, mut pool) = (Log::serving(1, 1), Pool::default());
+    let mut waiting = Vec::new();
+    for (owner, count) in [(1, 1_000), (2, 300), (3, 300), (4, 300)] {
+        waiting.extend((0..count).map(|id| wait(&mut pool, owner, ordinary(&log, owner, id))));
+    }
+    // Two ancestors hold forged copies of them all, and replays that are nobody's business.
+    let junk = waiting.iter().map(forged).chain((0..4_000).map(|id| ordinary(&log, 9, id)));
+    let block = choose(&pool, &log, &junk.collect::<Vec<_>>(), 400);
+    let share = (Block::MAX_SIGNER_COST_US / request(&waiting[0]).cost_us()) as usize;
+    let due: BTreeSet<_> = waiting[..share].iter().chain(&waiting[1_000..]).collect();
+    assert!(BTreeSet::from_iter(&block) == due, "it has {} of {}", block.len(), due.len());
+    assert_eq!(check(&log, block.clone()), Ok(()));
+
+    // The next block goes on from there. If this one is dropped or void, it begins anew.
+    assert!(choose(&pool, &log, &block, 450) == waiting[share..2 * share]);
+    assert!(choose(&pool, &log, &[], 450) == block);
+}
+
+#[test]
+fn ordering_does_not_run_away_from_the_signers() {
+    let (log, mut pool, mut proposed) = (Log::serving(1, 1), Pool::default(), Vec::new());
+    for (owner, id) in (1..=20).flat_map(|owner| (0..20).map(move |id| (owner, id))) {
+        wait(&mut pool, owner, padded(&log, (owner, id), 60, 16_000));
+    }
+    (0..10).for_each(|_| proposed.extend(choose(&pool, &log, &proposed, 1_000)));
+    let cost_us = request(&proposed[0]).cost_us();
+    assert_eq!(proposed.len() as u32, 1_675_000_u32.div_ceil(cost_us));
+
+    let decided = Decided { id: request(&proposed[0]).id(), owner: Owner(1), cost_us };
+    pool.executed(1, &[decided], START);
+    assert!(choose(&pool, &log, &[], 200).len() > 30);
+    assert_eq!(choose(&pool, &log, &[], 250).len(), 4, "the signers are behind");
+}
+
+#[test]
+fn a_voter_refuses_a_block_beyond_any_limit() {
+    let log = Log::serving(1, 1);
+    let of = |owners: u32, each: u16, padding_bytes| {
+        let all = (1..=owners).flat_map(|owner| (0..each).map(move |id| (owner, id)));
+        Vec::from_iter(all.map(|whose| padded(&log, whose, 60, padding_bytes)))
+    };
+    assert_eq!(check(&log, of(1, 19, 16_000)), Ok(()));
+    assert_eq!(check(&log, of(1, 20, 16_000)), Err(Flaw::OverShare));
+    assert_eq!(check(&log, of(2, 17, 16_000)), Err(Flaw::Full));
+    assert_eq!(check(&log, vec![Bytes::from_static(b"junk")]), Err(Flaw::Malformed));
+    let long_lived = padded(&log, (1, 0), MAX_UPDATE_LIFETIME_S as u32 + 1, 0);
+    assert_eq!(check(&log, vec![long_lived]), Err(Flaw::TooLongLived));
+}
+
+#[test]
+fn a_voter_lets_a_few_forgeries_pass_and_not_hundreds() {
+    let mut log = Log::serving(1, 1);
+    let genuine = Vec::from_iter((0..300).map(|id| padded(&log, (1, id), 60, 0)));
+    let forgeries = Vec::from_iter(genuine.iter().map(forged));
+    assert_eq!(check(&log, forgeries[..8].to_vec()), Ok(()));
+    assert_eq!(check(&log, [&genuine[..], &forgeries[..20]].concat()), Ok(()));
+    assert_eq!(check(&log, forgeries.clone()), Err(Flaw::Forgeries));
+
+    // Replays cost execution no check, so they do not hide forgeries that would.
+    log.append(|block| block.updates = genuine[20..].to_vec());
+    assert_eq!(check(&log, [&genuine[20..], &forgeries[..20]].concat()), Err(Flaw::Forgeries));
+}
+
+#[test]
+fn a_suspended_registrars_updates_leave_the_pool_and_its_outcomes_stay_known() {
+    let (mut log, mut pool) = (Log::serving(1, 1), Pool::default());
+    let saved = ordinary(&log, 1, 0);
+    log.append(|block| block.updates.push(saved.clone()));
+    expose(&mut pool, &log);
+    wait(&mut pool, 1, ordinary(&log, 1, 1));
+    let order = log.mandate(Action::Suspend { registrar: "r1".into() });
+    log.append(|block| block.mandates.push(order));
+    assert_eq!(expose(&mut pool, &log), [Err(Unknown::Barred(Barred::Suspended))]);
+
+    let (intake, shared) = (Intake::default(), Shared::for_test());
+    intake.0.with(|pool| expose(pool, &log));
+    let answer = |update| intake.admit(&shared, update, Some((0, oneshot::channel().0)));
+    assert_eq!(answer(saved), Err(Ok(Ok(()))));
+    // Not even its signature is checked.
+    let unchecked = forged(&ordinary(&log, 1, 2));
+    assert_eq!(answer(unchecked), Err(Err(Unknown::Barred(Barred::Suspended))));
+}
+
+#[test]
+fn while_the_signers_are_behind_only_hopeless_attempts_are_turned_away() {
+    let (log, intake) = (Log::serving(1, 1), Intake::default());
+    let requiring_absent = |label: &[u8; 2]| {
+        let start = b"\0\0\x28\0\0\x01\0\x01\0\0\0\0\x05quill\0\0\x06\0\x01\x02";
+        let message = [&start[..], label, b"\xc0\x0c\0\xff\0\xfe\0\0\0\0\0\0"].concat();
+        request(&signed(&log, 1, message, 60))
+    };
+    let (hopeless, valid) = (requiring_absent(b"d0"), requiring_absent(b"d1"));
+    let decided = Decided { id: valid.id(), owner: Owner(2), cost_us: 500 };
+    intake.0.with(|pool| pool.executed(1, &[decided], START));
+    let obstacle = |request, now| {
+        let zone = || Draft::new(log.cluster.origin.clone(), log.state().zone.clone());
+        let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
+        intake.lacks_room(request, 1, Source::Client, signers, zone)
+    };
+    assert_eq!(obstacle(&hopeless, START + USUAL_TIME), None);
+    assert_eq!(obstacle(&hopeless, START + 2 * USUAL_TIME), Some(Unknown::Busy));
+    assert_eq!(obstacle(&valid, START + 2 * USUAL_TIME), None);
+}
