@@ -9,6 +9,7 @@ binary. An attack on real processes showed where that falls short.
 | Filled the disk again after its restart, as one could that leaves an exploit in its own files | It took the reserve too, and no candidate ever had room. |
 | Started threads until the user had none left | The warden panicked when it next started a process. The replica could also map 400 GB. |
 | Reported without pause that the log has a vast incarnation number | After one failed candidate, every further one was out of range. |
+| Reported a foreign ticket | The alarm, whose advice is to replace the site, stayed until the warden was restarted. |
 | Wrote 24 MB to its standard error | All that the warden had logged was gone. |
 
 An honest site suffered from the restart too. On a disk that something else kept full no candidate lived to load the zone, so
@@ -30,6 +31,13 @@ We have not measured whether 5 s and 5 s more after the ticket suffice for a zon
 Limits on address space, threads and open files remain, to keep the warden alive. `RLIMIT_DATA` would fit memory better than
 `RLIMIT_AS`, but it counts no page that has been made read-only. The default is three quarters of the machine, and not half: a
 zone that outgrows the limit would end all seven replicas at once, so recoveries must fail, and raise alerts, well before.
+
+## Ports
+
+One thing did outlast the process. The replica cleared `SO_REUSEADDR` on a connection to its peer port, and wrote into it. An
+accomplice at the other end read slowly, so the kernel kept the connection, and ten candidates in a row could not bind that port.
+A filter cannot see the option's value, and the runtime sets it whenever it binds. So the ports are now bound before the sandbox,
+which refuses the option altogether, and `process/peer_ports.rs` replaces the runtime's network with one that adopts those sockets.
 
 ## Who answers on a full disk
 

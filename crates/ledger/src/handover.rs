@@ -55,7 +55,8 @@ pub enum Report {
     /// machine has none, and reports 0.
     ActiveIs(u64),
     /// The log of that version has taken a ticket under the site's key for this other incarnation.
-    Ticketed(Member),
+    /// With it comes the encoding of that version's [`crate::RosterProof`].
+    Ticketed(Member, #[serde(with = "hex")] Vec<u8>),
     /// That roster names this very one.
     Active,
     /// That roster has another machine for the site, and this one is not pending either.

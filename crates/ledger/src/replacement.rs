@@ -68,6 +68,16 @@ impl Roster {
     pub fn machine_of(&self, site: Site, member: &Member) -> Option<&SiteCard> {
         if self.is_outgoing(member) { self.card(site) } else { self.ticketing_card(site) }
     }
+
+    /// Whether `member` is in force, or waits, on the machine with this site key.
+    pub fn names(&self, site_key: &[u8; 32], member: &Member) -> bool {
+        let in_force = self.sites.iter().map(|card| (card.id, &card.member));
+        let mut named = in_force.chain(self.waiting.iter().map(|(site, it)| (*site, it)));
+        named.any(|(site, it)| {
+            (it.incarnation, it.identity) == (member.incarnation, member.identity)
+                && self.machine_of(site, it).is_some_and(|card| card.site_key == *site_key)
+        })
+    }
 }
 
 impl Affairs {

@@ -95,7 +95,7 @@ impl Replica {
         shared.caught_up.until(|caught_up| *caught_up).await;
         report(Report::Loaded);
         let (mut height, mut asked_with) = (0, None);
-        let mut siblings: Vec<Member> = Vec::new();
+        let mut siblings: Vec<(Member, bool)> = Vec::new();
         let keys = self.keyring.first_keys(shared.incarnation);
         loop {
             // Without a quorum no new version comes, and the peers may have been slow to answer.
@@ -113,15 +113,18 @@ impl Replica {
             }
             let (affairs, site_key) = (&version.state().affairs, shared.card().site_key);
             let before = std::mem::take(&mut siblings);
-            siblings.extend(
-                affairs
-                    .incarnations_of(&site_key)
-                    .filter(|it| it.identity != shared.identity)
-                    .copied(),
-            );
-            let is_news =
-                |member: &&Member| before.iter().all(|known| known.identity != member.identity);
-            siblings.iter().filter(is_news).for_each(|member| report(Report::Ticketed(*member)));
+            let others =
+                affairs.incarnations_of(&site_key).filter(|it| it.identity != shared.identity);
+            // One that only an open resharing names is reported again when the roster can prove it.
+            siblings.extend(others.map(|it| (*it, affairs.roster.names(&site_key, it))));
+            let is_news = |(member, is_proven): &&(Member, bool)| {
+                before.iter().all(|(known, was_proven)| {
+                    known.identity != member.identity || was_proven < is_proven
+                })
+            };
+            for (member, _) in siblings.iter().filter(is_news) {
+                report(Report::Ticketed(*member, crate::encode(&RosterProof::of(&version)).into()));
+            }
             // It asks once in each run, and again if the log has no use for that ticket any more.
             let needs_ticket = asked_with
                 .is_none_or(|seal| is_void(shared, affairs, seal) && !is_known(shared, affairs));

@@ -2,7 +2,10 @@
 
 use crate::process;
 use anyhow::{Context, Result};
-use septet_replica::{Conduct, Policy, process::Setup};
+use septet_replica::{
+    Conduct, Policy,
+    process::{PeerPorts, Setup},
+};
 use septet_server::Sockets;
 use septet_warden::{Folder, Handout};
 use std::{io, num::NonZeroU64, path::PathBuf, sync::Arc};
@@ -40,11 +43,12 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let (folder, handout) = (Folder::new(options.dir), Handout::receive(io::stdin().lock())?);
     let ports = handout.peer_ports(options.incarnation);
+    let peer_ports = PeerPorts::bind(handout.config.peer_listen, &ports)?;
     let (cluster, Handout { config, replaced, .. }) = (handout.cluster()?, handout);
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined {
         septet_warden::limit_resources(&config)?;
-        for gap in septet_warden::confine(&folder, options.incarnation, &options.sources, &ports)? {
+        for gap in septet_warden::confine(&folder, options.incarnation, &options.sources)? {
             tracing::warn!("{}", gap.warning());
         }
     }
@@ -59,6 +63,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         sources: options.sources,
         secrets_dir: folder.secrets_dir(),
         listen: config.peer_listen,
+        peer_ports,
         export_to: config.export_to,
         policy: Policy { refuse_stale: config.refuse_stale, hold_negative: config.hold_negative },
         dns,

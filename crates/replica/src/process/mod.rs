@@ -7,12 +7,14 @@ mod http;
 mod metrics;
 mod operators;
 mod page;
+mod peer_ports;
 mod stand_in;
 mod strays;
 mod unflushed;
 mod warden;
 
 pub use disk::open_secrets_on;
+pub use peer_ports::PeerPorts;
 
 use crate::{
     Conduct, Config, Policy, Replica, Unfit,
@@ -23,6 +25,7 @@ use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor, tokio as runtime};
 use futures::{FutureExt, future::BoxFuture};
+use peer_ports::OnPeerPorts;
 use septet_ledger::{
     CannotVote, Cluster, Site, SiteCard,
     handover::{Order, Report},
@@ -75,6 +78,8 @@ pub struct Setup {
     pub secrets_dir: PathBuf,
     /// The address for the peer ports.
     pub listen: IpAddr,
+    /// Those ports.
+    pub peer_ports: PeerPorts,
     /// Who may export the zone, besides loopback and the sites.
     pub export_to: Vec<IpAddr>,
     /// The operator's choices about stale answers.
@@ -156,13 +161,13 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let about = Arc::new(http::Circumstances { born_s, ..Default::default() });
     let doors = Doors { dns: setup.dns, settings, http: setup.http, export_to: setup.export_to };
     let clients = client_threads().context("cannot start the threads for clients")?;
-    let clients = clients.handle();
+    let (clients, ports) = (clients.handle(), setup.peer_ports);
     runner(&folder).start(|ctx| async move {
         let (running, reporting) = (replica.clone(), replica.clone());
         let failure = ctx
             .child("replica")
             .dedicated()
-            .spawn(move |ctx| async move { running.run(ctx).await });
+            .spawn(move |ctx| async move { running.run(OnPeerPorts { inner: ctx, ports }).await });
         ctx.child("standing")
             .spawn(move |ctx| async move { reporting.report_to(ctx, warden::report).await });
         let shared = replica.shared.clone();

@@ -2,7 +2,7 @@
 
 use crate::{
     deploy::init,
-    harness::{Machine, Ports},
+    harness::{Machine, Ports, wait_for},
 };
 use nix::{
     errno::Errno,
@@ -10,14 +10,14 @@ use nix::{
     sys::{
         ptrace,
         signal::{Signal, kill},
-        socket::{AddressFamily, SockFlag, SockType, socketpair},
+        socket::{AddressFamily, SockFlag, SockType, setsockopt, socketpair, sockopt},
     },
     unistd::Pid,
 };
 use septet_warden::{Folder, Gap, confine, confine_to_reading};
 use std::{
     fs::{self, File, Permissions},
-    net::TcpListener,
+    net::{SocketAddr, TcpListener, TcpStream},
     os::unix::{
         fs::{PermissionsExt, symlink},
         net::{UnixDatagram, UnixListener, UnixStream},
@@ -25,6 +25,7 @@ use std::{
     process::Command,
     thread,
 };
+use tokio::net::TcpSocket;
 
 /// To a process that outlives it. What takes a datagram takes a descriptor.
 fn can_send_away(site: &Machine) -> bool {
@@ -77,7 +78,7 @@ fn a_replica_reaches_only_its_own_folders() {
     }
     let confined = || {
         let sources = [site.path("site/data/0")];
-        let gaps = confine(&Folder::new(site.path("site")), 1, &sources, &[]).unwrap();
+        let gaps = confine(&Folder::new(site.path("site")), 1, &sources).unwrap();
         assert_eq!(site.read("site/data/0/steps/0"), "inherited");
         site.write("site/data/1/votes/1", "its own");
         site.write("site/secrets/1/share", "its own");
@@ -118,9 +119,9 @@ fn a_withdrawn_sites_server_cannot_read_its_share() {
     thread::scope(|scope| scope.spawn(confined).join()).unwrap();
 }
 
-/// Runs `act` on a thread that is confined as incarnation 1 of `site`, with these `ports`.
-fn as_replica(site: &Machine, ports: &[u16], act: impl FnOnce(Vec<Gap>) + Send) {
-    let confined = || act(confine(&Folder::new(site.path("site")), 1, &[], ports).unwrap());
+/// Runs `act` on a thread that is confined as incarnation 1 of `site`.
+fn as_replica(site: &Machine, act: impl FnOnce(Vec<Gap>) + Send) {
+    let confined = || act(confine(&Folder::new(site.path("site")), 1, &[]).unwrap());
     thread::scope(|scope| scope.spawn(confined).join()).unwrap();
 }
 
@@ -174,7 +175,7 @@ fn a_replica_makes_no_call_that_outlasts_it_or_feigns_an_operator() {
         ("bind a port by MPTCP", SYS_socket, &[AF_INET, SOCK_STREAM, IPPROTO_MPTCP]),
         ("talk to the kernel", SYS_socket, &[AF_NETLINK, SOCK_DGRAM]),
     ];
-    as_replica(&Machine::new(), &[], |_| {
+    as_replica(&Machine::new(), |_| {
         let open = forbidden.iter().filter(|(_, call, arguments)| reaches_kernel(*call, arguments));
         assert_eq!(open.map(|attack| attack.0).collect::<Vec<_>>(), [""; 0], "a replica can");
         assert!(reaches_kernel(SYS_setpriority, &[PRIO_PROCESS as i32, 0, 19]));
@@ -182,14 +183,26 @@ fn a_replica_makes_no_call_that_outlasts_it_or_feigns_an_operator() {
     });
 }
 
+/// A connection outlives its process while the other end takes its time. One without
+/// `SO_REUSEADDR` would keep a later incarnation, or the next warden, from the port.
 #[test]
-fn a_replica_listens_only_on_its_own_ports() {
+fn a_replica_binds_no_port_and_leaves_no_connection_that_keeps_one_taken() {
     let ports = Ports::claim();
-    let (own, successors) = (ports.base + 1, ports.base + 3);
-    as_replica(&Machine::new(), &[own], |gaps| {
-        let can_bind = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-        assert!(can_bind(own));
-        assert_eq!(can_bind(successors), gaps.contains(&Gap::Ports));
+    let [own, successors] =
+        [1, 3].map(|offset| SocketAddr::from(([127, 0, 0, 1], ports.base + offset)));
+    let listener = TcpListener::bind(own).unwrap();
+    let _accomplice = TcpStream::connect(own).unwrap();
+    as_replica(&Machine::new(), move |gaps| {
+        let can_bind = TcpSocket::new_v4().unwrap().bind(successors).is_ok();
+        assert_eq!(can_bind, gaps.contains(&Gap::Ports));
+        let _ = setsockopt(&listener.accept().unwrap().0, sockopt::ReuseAddr, &false);
+    });
+    wait_for("the port", || {
+        TcpListener::bind(own).ok().map(drop).or_else(|| {
+            // Only a child that another test is just starting may still hold the listener.
+            assert!(TcpStream::connect(own).is_ok() || TcpListener::bind(own).is_ok());
+            None
+        })
     });
 }
 
@@ -211,4 +224,8 @@ fn site_check_names_each_part_of_the_sandbox_that_the_kernel_lacks() {
         let named: Vec<_> = all.into_iter().filter(|gap| said.contains(gap.warning())).collect();
         assert_eq!(named, missing, "{answer}: {said}");
     }
+    let strace = "env -u SEPTET_PARENT strace -f -o /dev/null -e inject=fallocate:retval=0";
+    let mut check = machine.spawn_under(strace, "site check --dir c/site-1");
+    check.wait();
+    assert!((check.stdout() + &check.stderr()).contains("sets no room aside"));
 }

@@ -16,13 +16,14 @@ struct SmallDisk {
 }
 
 impl SmallDisk {
-    fn start(megabytes: u32) -> Self {
+    /// Only its `folder` lies there.
+    fn start(folder: &str, megabytes: u32) -> Self {
         let (ports, machine) = (Ports::claim(), Machine::new());
         let options = format!("--dir c --sites 4 --port {} --refresh off", ports.base);
         machine.up(&options).stop(Signal::SIGTERM);
         let script = format!(
-            "cp -a c/site-1 old; mount -t tmpfs -o size={megabytes}m,nr_inodes=2000 none c/site-1
-            cp -a old/. c/site-1; exec \"$@\""
+            "D=c/site-1/{folder}; cp -a $D old
+            mount -t tmpfs -o size={megabytes}m,nr_inodes=2000 none $D; cp -a old/. $D; exec \"$@\""
         );
         machine.write("mount.sh", &script);
         let wrappers = "unshare --map-root-user --mount sh -e mount.sh";
@@ -63,7 +64,7 @@ fn first_incarnation(warden: i32) -> Option<i32> {
 
 #[test]
 fn a_replica_that_takes_every_byte_and_inode_and_hangs_is_replaced_all_the_same() {
-    let site = SmallDisk::start(160);
+    let site = SmallDisk::start("", 160);
     let hostile = site.replica();
     signal(hostile, Signal::SIGSTOP);
     site.fill("data/1/filler");
@@ -72,10 +73,17 @@ fn a_replica_that_takes_every_byte_and_inode_and_hangs_is_replaced_all_the_same(
     assert!(parent(hostile).is_none() && !fs::exists(site.path("data/1")).unwrap());
 }
 
+#[test]
+fn a_replica_that_fills_the_disk_of_its_secrets_is_replaced_all_the_same() {
+    let site = SmallDisk::start("secrets", 16);
+    site.fill("secrets/1/filler");
+    assert!(site.recover().wait().success());
+}
+
 /// It may have left files that break into each later process of its incarnation.
 #[test]
 fn a_replica_that_fills_the_disk_again_after_each_restart_is_replaced_all_the_same() {
-    let site = SmallDisk::start(160);
+    let site = SmallDisk::start("", 160);
     let warden = parent(site.replica()).unwrap();
     site.fill("data/1/filler");
     let mut filler = File::options().append(true).open(site.path("data/1/filler-0")).unwrap();
@@ -94,7 +102,7 @@ fn a_replica_that_fills_the_disk_again_after_each_restart_is_replaced_all_the_sa
 /// The disk is too small for a reserve, and the files that fill it are not the replica's.
 #[test]
 fn a_site_whose_disk_stays_full_answers_while_its_replica_is_restarted() {
-    let site = SmallDisk::start(60);
+    let site = SmallDisk::start("", 60);
     let (first, port) = (site.replica(), site.ports.base + 1);
     let warden = parent(first).unwrap();
     site.fill("filler");

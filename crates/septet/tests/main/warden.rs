@@ -2,6 +2,7 @@
 
 use crate::harness::{Machine, Ports, dig, parent, signal, wait_for, wait_for_answer};
 use nix::sys::signal::Signal;
+use septet_ledger::{Member, handover::Report};
 use std::{fs, net::TcpStream};
 
 fn wait_until_serving(port: u16) {
@@ -126,4 +127,20 @@ fn a_replica_that_could_not_start_again_is_not_ended_for_a_recovery() {
     wait_for_answer("127.0.0.1", ports.base + 1, "quill. SOA", "status: NOERROR");
     machine.shell("chmod 700 c/site-1/data");
     assert!(recover.wait().success());
+}
+
+/// The test writes to the replica's pipe, as whoever has broken into it could.
+#[test]
+fn a_false_alarm_ends_with_the_replica_that_raised_it() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let _up = machine.up(&format!("--dir c --sites 4 --port {}", ports.base));
+    let member =
+        Member { incarnation: 9, identity: [1; 32], one_time_key: [1; 32], voting_key: [1; 32] };
+    let lie = serde_json::to_string(&Report::Ticketed(member, Vec::new())).unwrap() + "\n";
+    fs::write(format!("/proc/{}/fd/1", machine.pid_in("c/site-1/replica.pid").unwrap()), lie)
+        .unwrap();
+    let status = || machine.shell(&format!("curl -s http://127.0.0.1:{}/status", ports.base + 81));
+    wait_for("the alarm", || status().contains("foreign-ticket").then_some(()));
+    machine.succeed("site recover 1 --dir c");
+    assert!(!status().contains("foreign-ticket"));
 }

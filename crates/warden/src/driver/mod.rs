@@ -291,6 +291,7 @@ impl Warden {
             Action::MarkActive(number) => {
                 info!(incarnation = number, "recovery: handed over");
                 self.has_handed_over = true;
+                self.tickets.on_handover();
                 let _ = std::fs::remove_file(self.folder.candidate_pid_file());
                 self.folder.set_incarnation(number).unwrap_or_else(|error| warn!("{error:#}"));
                 self.turn_at = self.next_turn();

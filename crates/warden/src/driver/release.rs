@@ -7,7 +7,9 @@
 use super::Binary;
 use crate::{Config, Folder, Handout, SiteKey};
 use anyhow::{Context, Result, ensure};
-use septet_ledger::{Charter, Cluster, Problem, ProblemKind, RosterProof, Site, SiteCard, Tenure};
+use septet_ledger::{
+    Charter, Cluster, Member, Problem, ProblemKind, RosterProof, Site, SiteCard, Tenure,
+};
 use septet_zone::ZoneKey;
 use std::{
     sync::{Arc, atomic::AtomicBool},
@@ -220,6 +222,15 @@ impl Releases {
             self.read_cards(folder)?;
         }
         Ok(())
+    }
+
+    /// Whether `proof` is of a sealed roster that has `member` on this machine.
+    pub fn is_in_roster(&self, member: &Member, proof: &[u8]) -> bool {
+        let proof = borsh::from_slice::<RosterProof>(proof).ok();
+        let roster = proof.as_ref().and_then(|proof| proof.verify(&self.cluster));
+        roster
+            .zip(self.good.card())
+            .is_some_and(|(roster, own)| roster.names(&own.site_key, member))
     }
 
     fn read_settings(

@@ -23,8 +23,9 @@ impl Warden {
             Report::Loaded => child.is_loaded = true,
             Report::Ready(keys) => child.keys = Some(keys),
             // A site that has lost its secrets no longer knows which tickets it signed.
-            Report::Ticketed(member) if self.unfit.is_none() => {
-                self.tickets.on_logged(&member, self.machine.active())
+            Report::Ticketed(member, proof) if self.unfit.is_none() => {
+                let is_proven = self.releases.is_in_roster(&member, &proof);
+                self.tickets.on_logged(&member, is_proven, self.machine.active())
             }
             Report::Established => {
                 self.releases.approve(&self.folder, &child.release, self.sockets.settings());

@@ -12,12 +12,19 @@ pub(super) struct TicketWatch {
     forgotten: u64,
     /// The number in the first foreign ticket. Only a restart of the warden clears it.
     foreign: Option<u64>,
+    /// One for which no sealed roster was shown. Rule: a lie does not outlast its incarnation.
+    alleged: Option<u64>,
 }
 
 impl TicketWatch {
     /// `found` are the incarnations that had secrets when the warden started.
     pub fn new(found: impl Iterator<Item = u64>) -> Self {
-        Self { signed: found.map(|number| (number, None)).collect(), forgotten: 0, foreign: None }
+        Self {
+            signed: found.map(|number| (number, None)).collect(),
+            forgotten: 0,
+            foreign: None,
+            alleged: None,
+        }
     }
 
     pub fn on_signed(&mut self, member: &Member, active: u64) {
@@ -26,20 +33,27 @@ impl TicketWatch {
     }
 
     /// A replica has seen `member` on the log. One that is behind also reports predecessors.
-    pub fn on_logged(&mut self, member: &Member, active: u64) {
+    pub fn on_logged(&mut self, member: &Member, is_proven: bool, active: u64) {
         let (number, signed) = (member.incarnation, self.signed.get(&member.incarnation));
         let is_own = signed.is_some_and(|identity| identity.is_none_or(|it| it == member.identity));
         if self.signed.is_empty() {
             // It has lost all its secrets, and so cannot know what it signed before.
             self.forgotten = self.forgotten.max(number);
         } else if number > active.max(self.forgotten) && !is_own && self.foreign.is_none() {
-            self.foreign = Some(number);
+            *if is_proven { &mut self.foreign } else { &mut self.alleged } = Some(number);
             self.problem().inspect(|problem| error!("{}", problem.text));
         }
     }
 
+    pub fn on_handover(&mut self) {
+        self.alleged = None;
+    }
+
     pub fn problem(&self) -> Option<Problem> {
-        let text = format!("this warden did not sign the ticket of incarnation {}", self.foreign?);
+        let text = format!(
+            "this warden did not sign the ticket of incarnation {}",
+            self.foreign.or(self.alleged)?
+        );
         Some(Problem { kind: ProblemKind::ForeignTicket, text })
     }
 }
@@ -55,11 +69,12 @@ mod tests {
     #[test]
     fn a_warden_that_has_lost_its_secrets_suspects_only_later_tickets() {
         let mut watch = TicketWatch::new([].into_iter());
-        watch.on_logged(&member(7, 1), 1);
+        watch.on_logged(&member(7, 1), true, 1);
         watch.on_signed(&member(8, 2), 1);
-        [member(7, 1), member(8, 2)].iter().for_each(|logged| watch.on_logged(logged, 1));
+        [member(7, 1), member(8, 2)].iter().for_each(|logged| watch.on_logged(logged, true, 1));
         assert_eq!(watch.problem(), None);
-        watch.on_logged(&member(8, 3), 1);
+        watch.on_logged(&member(8, 3), true, 1);
+        watch.on_handover();
         assert!(watch.problem().is_some());
     }
 }

@@ -4,8 +4,8 @@
 //! a successor of the attacker's own. The two run as one user, so the replica gives up its rights
 //! before it reads anything that a stranger or its predecessor wrote. That cannot be undone.
 //!
-//! Landlock limits the files that it opens, the TCP ports that it binds and the processes that it
-//! reaches. A seccomp filter limits it to the system calls in [`syscalls`]. Its memory, threads and
+//! Landlock limits the files that it opens and the processes that it reaches, and lets it bind no
+//! TCP port. A seccomp filter limits it to the system calls in [`syscalls`]. Its memory, threads and
 //! open files have [`limits`].
 
 pub(crate) mod limits;
@@ -14,8 +14,8 @@ mod syscalls;
 use crate::Folder;
 use anyhow::{Context, Result};
 use landlock::{
-    ABI, Access, AccessFs, AccessNet, BitFlags, LandlockStatus, NetPort, Ruleset, RulesetAttr,
-    RulesetCreatedAttr, RulesetError, Scope, make_bitflags, path_beneath_rules,
+    ABI, Access, AccessFs, AccessNet, BitFlags, LandlockStatus, Ruleset, RulesetAttr,
+    RulesetCreatedAttr, Scope, make_bitflags, path_beneath_rules,
 };
 use std::path::PathBuf;
 
@@ -63,13 +63,8 @@ impl Gap {
 }
 
 /// Confines this thread, and all that it starts, to the two folders of `incarnation`. It may
-/// also read the stored versions in the data folders `sources`, and listen on the TCP `ports`.
-pub fn confine(
-    folder: &Folder,
-    incarnation: u64,
-    sources: &[PathBuf],
-    ports: &[u16],
-) -> Result<Vec<Gap>> {
+/// also read the stored versions in the data folders `sources`.
+pub fn confine(folder: &Folder, incarnation: u64, sources: &[PathBuf]) -> Result<Vec<Gap>> {
     let own = [folder.data_of(incarnation), folder.secrets_of(incarnation)];
     // To flush the entries of its own two.
     let parents = [folder.data_dir(), folder.secrets_dir()];
@@ -78,25 +73,25 @@ pub fn confine(
         sources.iter().flat_map(|it| [it.join("images"), it.join("steps")]).collect();
     let grants =
         [(&own[..], READ_AND_WRITE), (&parents, AccessFs::ReadDir.into()), (&versions, READ)];
-    enter(&grants, ports, &[])
+    enter(&grants, &[])
 }
 
 /// As [`confine`], for a process that only reads what lies under `public`.
 pub fn confine_to_reading(public: PathBuf) -> Result<Vec<Gap>> {
-    enter(&[(&[public], AccessFs::ReadFile.into())], &[], &[])
+    enter(&[(&[public], AccessFs::ReadFile.into())], &[])
 }
 
 /// As [`confine`], for a command that parses what replicas or other sites have written.
 pub fn confine_to(writable: &[PathBuf], readable: &[PathBuf]) -> Result<Vec<Gap>> {
     let grants = [(writable, READ_AND_WRITE), (readable, AccessFs::ReadFile.into())];
-    enter(&grants, &[], syscalls::TO_WRITE_AS_OWNER)
+    enter(&grants, syscalls::TO_WRITE_AS_OWNER)
 }
 
 /// Some folders, and what may be done under them.
 type Grant<'a> = (&'a [PathBuf], BitFlags<AccessFs>);
 
-fn enter(grants: &[Grant], ports: &[u16], more_calls: &[i64]) -> Result<Vec<Gap>> {
-    let abi = apply_landlock(grants, ports).context("cannot apply Landlock")?;
+fn enter(grants: &[Grant], more_calls: &[i64]) -> Result<Vec<Gap>> {
+    let abi = apply_landlock(grants).context("cannot apply Landlock")?;
     let is_filtered = syscalls::filter(more_calls).context("cannot filter system calls")?;
     let gaps = [
         (Gap::Files, abi < ABI::V1),
@@ -111,8 +106,7 @@ fn enter(grants: &[Grant], ports: &[u16], more_calls: &[i64]) -> Result<Vec<Gap>
 
 /// Landlock also denies the memory and the descriptors of other processes, in /proc too. Returns
 /// the version that the kernel has.
-fn apply_landlock(grants: &[Grant], ports: &[u16]) -> Result<ABI> {
-    let bind = |port: &u16| Ok::<_, RulesetError>(NetPort::new(*port, AccessNet::BindTcp));
+fn apply_landlock(grants: &[Grant]) -> Result<ABI> {
     let status = Ruleset::default()
         .handle_access(AccessFs::from_all(LANDLOCK))?
         .handle_access(AccessNet::BindTcp)?
@@ -121,7 +115,6 @@ fn apply_landlock(grants: &[Grant], ports: &[u16]) -> Result<ABI> {
         .add_rules(grants.iter().flat_map(|(paths, access)| path_beneath_rules(*paths, *access)))?
         // To count its cores.
         .add_rules(path_beneath_rules(["/proc", "/sys"], READ))?
-        .add_rules(ports.iter().map(bind))?
         .restrict_self()?;
     Ok(match status.landlock {
         LandlockStatus::Available { effective_abi, .. } => effective_abi,

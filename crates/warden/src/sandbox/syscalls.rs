@@ -20,7 +20,7 @@ use anyhow::Result;
 use nix::libc::*;
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen,
-    SeccompCmpOp::{self, Eq, Lt, MaskedEq},
+    SeccompCmpOp::{self, Eq, Lt, MaskedEq, Ne},
     SeccompCondition, SeccompFilter, SeccompRule,
 };
 use std::collections::BTreeMap;
@@ -119,10 +119,12 @@ fn with_some_arguments() -> Vec<(i64, Vec<Test>)> {
     for level in [IPPROTO_IP, IPPROTO_IPV6] {
         calls.push((SYS_setsockopt, vec![(1, Eq, level), (2, Lt, FIRST_NETFILTER_OPTION)]));
     }
+    // A connection that lacks this option keeps all others from its port, and outlives the process.
+    calls.push((SYS_setsockopt, vec![(1, Eq, SOL_SOCKET), (2, Ne, SO_REUSEADDR)]));
     let mut one_of = |call, index, values: &[c_int]| {
         calls.extend(values.iter().map(|value| (call, vec![(index, Eq, *value)])));
     };
-    one_of(SYS_setsockopt, 1, &[SOL_SOCKET, IPPROTO_TCP, IPPROTO_UDP]);
+    one_of(SYS_setsockopt, 1, &[IPPROTO_TCP, IPPROTO_UDP]);
     one_of(SYS_fcntl, 1, &[F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_DUPFD, F_DUPFD_CLOEXEC]);
     let requests = [FIONBIO, FIONREAD, FIOCLEX, TIOCOUTQ, TCGETS, TCGETS2, TIOCGWINSZ];
     one_of(SYS_ioctl, 1, &requests.map(|request| request as c_int));

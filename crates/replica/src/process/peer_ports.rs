@@ -1,0 +1,212 @@
+//! A runtime whose listeners were bound before the process entered its sandbox.
+//!
+//! Rule: a confined replica binds no TCP port, and cannot change `SO_REUSEADDR`. A connection
+//! outlives its process for as long as the other end likes, and without that option it would keep
+//! every later incarnation from the port. The runtime's own network cannot adopt a socket.
+
+use super::DEAD_CONNECTION;
+use anyhow::Context as _;
+use commonware_runtime::{
+    self as runtime, BlobVersion, Clock, Error, IoBufs, Metrics, Resolver, Spawner, Storage,
+    Supervisor,
+};
+use commonware_utils::sync::Mutex;
+use rand_core::CryptoRng;
+use socket2::{Domain, SockRef, Socket, Type};
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{IpAddr, Shutdown, SocketAddr},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    net::{TcpListener, TcpStream, tcp},
+    time::timeout,
+};
+
+const BACKLOG: i32 = 1024;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// Sockets that have their addresses, and refuse connections until a stage listens on them.
+#[derive(Clone)]
+pub struct PeerPorts(Arc<Mutex<BTreeMap<SocketAddr, Socket>>>);
+
+impl PeerPorts {
+    /// Binds the `ports` of `host`.
+    pub fn bind(host: IpAddr, ports: &[u16]) -> anyhow::Result<Self> {
+        let bind = |address: SocketAddr| -> io::Result<_> {
+            let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+            socket.set_reuse_address(true)?;
+            socket.set_nonblocking(true)?;
+            socket.bind(&address.into()).map(|()| (address, socket))
+        };
+        let addresses = ports.iter().map(|port| SocketAddr::new(host, *port));
+        let sockets =
+            addresses.map(|at| bind(at).with_context(|| format!("cannot listen on {at}")));
+        Ok(Self(Arc::new(Mutex::new(sockets.collect::<Result<_, _>>()?))))
+    }
+
+    fn listen(&self, address: SocketAddr) -> io::Result<Listener> {
+        let mut idle = self.0.lock();
+        let socket = idle.get(&address).ok_or(io::ErrorKind::AddrInUse)?;
+        socket.listen(BACKLOG)?;
+        let listener = TcpListener::from_std(socket.try_clone()?.into())?;
+        Ok(Listener { listener, address, socket: idle.remove(&address), ports: self.clone() })
+    }
+}
+
+/// When it is dropped, its socket stops listening and can be used again.
+pub struct Listener {
+    listener: TcpListener,
+    address: SocketAddr,
+    socket: Option<Socket>,
+    ports: PeerPorts,
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        let _ = SockRef::from(&self.listener).shutdown(Shutdown::Read);
+        self.ports.0.lock().extend(self.socket.take().map(|socket| (self.address, socket)));
+    }
+}
+
+impl runtime::Listener for Listener {
+    type Sink = Sink;
+    type Stream = Stream;
+
+    async fn accept(&mut self) -> Result<(SocketAddr, Sink, Stream), Error> {
+        let (connection, from) = self.listener.accept().await.map_err(|_| Error::Closed)?;
+        let (sink, stream) = split(connection);
+        Ok((from, sink, stream))
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        Ok(self.address)
+    }
+}
+
+/// Closing the connection resets it, so that nothing of it lingers.
+fn split(connection: TcpStream) -> (Sink, Stream) {
+    let _already_gone = connection.set_nodelay(true).and_then(|()| connection.set_zero_linger());
+    let (reader, writer) = connection.into_split();
+    (Sink(Some(writer)), Stream(Some(BufReader::with_capacity(READ_BUFFER_BYTES, reader))))
+}
+
+/// A call that fails or is cancelled may have sent part of a message, and so closes this half.
+pub struct Sink(Option<tcp::OwnedWriteHalf>);
+
+impl runtime::Sink for Sink {
+    async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
+        let (mut writer, mut bytes) = (self.0.take().ok_or(Error::Closed)?, bytes.into());
+        let sent = timeout(DEAD_CONNECTION, writer.write_all_buf(&mut bytes)).await;
+        sent.map_err(|_| Error::Timeout)?.map_err(|_| Error::SendFailed)?;
+        self.0 = Some(writer);
+        Ok(())
+    }
+}
+
+/// A call that fails or is cancelled may have taken part of a message, and so closes this half.
+pub struct Stream(Option<BufReader<tcp::OwnedReadHalf>>);
+
+impl runtime::Stream for Stream {
+    async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
+        let (mut reader, mut bytes) = (self.0.take().ok_or(Error::Closed)?, vec![0; len]);
+        let received = timeout(DEAD_CONNECTION, reader.read_exact(&mut bytes)).await;
+        received.map_err(|_| Error::Timeout)?.map_err(|_| Error::RecvFailed)?;
+        self.0 = Some(reader);
+        Ok(bytes::Bytes::from(bytes).into())
+    }
+
+    fn peek(&self, max_len: usize) -> &[u8] {
+        let arrived = self.0.as_ref().map_or(&[][..], BufReader::buffer);
+        &arrived[..max_len.min(arrived.len())]
+    }
+}
+
+/// A runtime that listens on `ports`. All but its network is passed through.
+pub struct OnPeerPorts<E> {
+    pub inner: E,
+    pub ports: PeerPorts,
+}
+
+impl<E: Send + Sync + 'static> runtime::Network for OnPeerPorts<E> {
+    type Listener = Listener;
+
+    async fn bind(&self, address: SocketAddr) -> Result<Listener, Error> {
+        self.ports.listen(address).map_err(|_| Error::BindFailed)
+    }
+
+    async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
+        let connected = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+        connected.map_err(|_| Error::Timeout)?.map(split).map_err(|_| Error::ConnectionFailed)
+    }
+}
+
+impl<E: Clock> Clock for OnPeerPorts<E> {
+    fn current(&self) -> SystemTime {
+        self.inner.current()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E> {
+        self.inner.sleep(duration)
+    }
+
+    fn sleep_until(&self, at: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E> {
+        self.inner.sleep_until(at)
+    }
+}
+
+impl<E: Resolver> Resolver for OnPeerPorts<E> {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        self.inner.resolve(host).await
+    }
+}
+
+impl<E: Storage> Storage for OnPeerPorts<E> {
+    type Blob = E::Blob;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(E::Blob, u64, BlobVersion), Error> {
+        self.inner.open_versioned(partition, name, versions).await
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.inner.remove(partition, name).await
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.inner.scan(partition).await
+    }
+}
+
+crate::pass_through!([E: Supervisor] Supervisor(ports) for OnPeerPorts<E>);
+crate::pass_through!([E: Spawner] Spawner(ports) for OnPeerPorts<E>);
+crate::pass_through!([E: Clock] RateClock for OnPeerPorts<E>);
+crate::pass_through!([E: Metrics] Metrics for OnPeerPorts<E>);
+crate::pass_through!([E: CryptoRng] CryptoRng for OnPeerPorts<E>);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_port_takes_connections_only_while_it_has_a_listener() {
+        let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let ports = PeerPorts::bind(address.ip(), &[address.port()]).unwrap();
+        for _ in 0..2 {
+            assert!(TcpStream::connect(address).await.is_err());
+            let mut listener = ports.listen(address).unwrap();
+            assert!(ports.listen(address).is_err());
+            let _client = TcpStream::connect(address).await.unwrap();
+            runtime::Listener::accept(&mut listener).await.unwrap();
+        }
+    }
+}
