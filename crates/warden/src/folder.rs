@@ -307,6 +307,12 @@ impl Folder {
         Ok(Folders::new(secrets, self.data_numbers()?, self.incarnation().ok()))
     }
 
+    /// The incarnations that have either folder, as far as those can be listed.
+    pub(crate) fn numbers(&self) -> BTreeSet<u64> {
+        let list = |dir: &PathBuf| numbers(dir, "").unwrap_or_default();
+        [self.secrets_dir(), self.data_dir()].iter().flat_map(list).collect()
+    }
+
     /// The incarnations that have a data folder.
     pub(crate) fn data_numbers(&self) -> Result<BTreeSet<u64>> {
         numbers(&self.data_dir(), "")

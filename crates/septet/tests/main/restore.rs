@@ -86,3 +86,40 @@ fn status_and_a_guard_find_a_rollback_even_after_the_cluster_has_grown_past_it()
     let advice = damaged["advice"][0].as_str().unwrap();
     assert!(damaged["rollback"].is_null() && advice.contains(file.to_str().unwrap()), "{damaged}");
 }
+
+/// The restored warden's next candidate has the number of the incarnation that is put back.
+#[test]
+fn a_warden_erases_nothing_that_is_put_back_while_it_runs() {
+    let (machine, ports) = (Machine::new(), Ports::claim());
+    let line = format!("--dir c --sites 4 --refresh off --port {}", ports.base);
+    machine.up(&line).stop(Signal::SIGTERM);
+    machine.shell("cp -a c snapshot");
+    let mut up = machine.up(&line);
+    (1..=4).for_each(|site| drop(machine.succeed(&format!("site recover {site} --dir c"))));
+    let add = |name: &str| {
+        let script = format!("update add {name}.quill. 60 NS ns.example.\nsend\n");
+        (machine.update("c", "r1", "", &script).code == Some(0)).then_some(())
+    };
+    add("kept").unwrap();
+    up.stop(Signal::SIGTERM);
+    machine.shell("mv c earlier; mv snapshot c");
+
+    let _up = machine.up(&line);
+    let put_back = |part: &str| {
+        for site in 1..=4 {
+            let path = format!("site-{site}/{part}");
+            machine.succeed(&format!("site stop {site} --dir c"));
+            machine.shell(&format!("mv c/{path} {part}-{site}; mv earlier/{path} c/{path}"));
+        }
+        (1..=4).for_each(|site| drop(machine.succeed(&format!("site start {site} --dir c"))));
+    };
+    put_back("secrets");
+    for site in 1..=4 {
+        let log = || machine.read(&format!("c/site-{site}/site.log"));
+        wait_for("a failure", || log().contains("stamp is missing").then_some(()));
+    }
+    put_back("data");
+    assert!((1..=4).all(|site| machine.path(format!("c/site-{site}/secrets/2/identity")).exists()));
+    wait_for("an update to be saved", || add("after"));
+    wait_for_answer("127.0.0.1", ports.base + 1, "kept.quill. NS", "ns.example.");
+}

@@ -3,7 +3,7 @@
 //! Their replica may have been hostile, and may have put anything in them. So no link is followed,
 //! only plain files are opened, and neither the stack nor the open files grow with their depth.
 
-use super::shrink::Shrinker;
+use super::{inventory::Inode, shrink::Shrinker};
 use crate::{Folder, files};
 use anyhow::{Context, Result};
 use nix::{
@@ -39,6 +39,17 @@ pub(super) enum Job {
     DeleteData(u64),
     /// Say that all since the last such job has been tried.
     Announce(u64),
+}
+
+impl Job {
+    /// The folder that is now where this job removes one.
+    fn target(self, folder: &Folder) -> Option<Inode> {
+        match self {
+            Self::EraseSecrets(number) => Inode::at(&folder.secrets_of(number)),
+            Self::DeleteData(number) => Inode::at(&folder.data_of(number)),
+            Self::Announce(_) => None,
+        }
+    }
 }
 
 pub(super) struct Cleaner {
@@ -106,17 +117,19 @@ impl Cleaner {
         };
         let (folder, shrinker, announce) =
             (self.folder.clone(), self.shrinker.clone(), self.announce.clone());
+        let meant = job.target(&folder);
         thread::spawn(move || {
             earlier.iter().for_each(|task: &Arc<Task>| *task.tried.wait());
-            match job {
-                Job::EraseSecrets(n) => {
-                    task.repeat_until_done(|| erase_secrets(&folder.secrets_of(n)))
+            task.repeat_until_done(|| match job {
+                // While the job waited, another folder may have been put in the place of its own.
+                _ if job.target(&folder).is_some_and(|found| Some(found) != meant) => Ok(()),
+                Job::EraseSecrets(n) => erase_secrets(&folder.secrets_of(n)),
+                Job::DeleteData(n) => delete_data(&folder.data_of(n), &shrinker),
+                Job::Announce(n) => {
+                    announce(n);
+                    Ok(())
                 }
-                Job::DeleteData(n) => {
-                    task.repeat_until_done(|| delete_data(&folder.data_of(n), &shrinker))
-                }
-                Job::Announce(n) => announce(n),
-            }
+            });
         });
     }
 
@@ -300,6 +313,23 @@ mod tests {
         jobs.into_iter().for_each(|job| cleaner.add(job));
         assert_eq!(announced.recv(), Ok(3));
         assert!(!folder.secrets_of(2).exists() && cleaner.is_removing(1));
+    }
+
+    #[test]
+    fn a_job_that_had_to_wait_spares_a_folder_that_has_taken_the_place_of_its_own() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(dir.path());
+        fs::create_dir_all(folder.secrets_of(1)).unwrap();
+        let mut cleaner = Cleaner::new(folder.clone(), drop);
+        let (job, (tried, done, error)) = (Job::DeleteData(1), Default::default());
+        let slow = Arc::new(Task { job, tried, done, error });
+        cleaner.tasks.push(slow.clone());
+        cleaner.add(Job::EraseSecrets(1));
+        fs::rename(folder.secrets_dir(), dir.path().join("aside")).unwrap();
+        fs::create_dir_all(folder.secrets_of(1)).unwrap();
+        slow.tried.set(()).unwrap();
+        cleaner.tasks[1].done.wait();
+        assert!(folder.secrets_of(1).exists());
     }
 
     #[test]

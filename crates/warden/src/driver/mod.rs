@@ -4,6 +4,7 @@
 mod binary;
 mod child;
 mod cleaner;
+mod inventory;
 mod operators;
 mod processes;
 mod release;
@@ -18,11 +19,12 @@ pub(crate) use binary::Binary;
 use crate::{
     Folder, Log,
     control::{self, Call},
-    machine::{Action, Event, Exit, Machine, Policy, Schedule},
+    machine::{Action, Event, Exit, Folders, Machine, Policy, Schedule},
 };
 use anyhow::{Context, Result, ensure};
 use child::Child;
 use cleaner::{Cleaner, Job};
+use inventory::Inventory;
 use release::Releases;
 use reserve::Reserve;
 use septet_ledger::{
@@ -135,7 +137,10 @@ struct Warden {
     options: Options,
     log: Arc<Log>,
     messages: mpsc::SyncSender<Message>,
+    policy: Policy,
     machine: Machine,
+    /// The folders that the machine knows.
+    inventory: Inventory,
     /// When the machine last heard how much time had passed.
     stepped_at: Instant,
     /// Events that the machine's own actions have caused.
@@ -174,10 +179,12 @@ impl Warden {
         let (restart, refresh) = (options.restart, options.refresh);
         let policy = Policy { restart, refresh, stop_first: releases.newest().config.stop_first };
         let cleaned = messages.clone();
-        let incarnations = folder.incarnations()?;
+        let (inventory, incarnations) = (Inventory::take(&folder), folder.incarnations()?);
         let mut warden = Self {
             tickets: TicketWatch::new(incarnations.with_secrets()),
+            policy,
             machine: Machine::new(policy, incarnations),
+            inventory,
             stepped_at: Instant::now(),
             events: VecDeque::new(),
             children: BTreeMap::new(),
@@ -250,6 +257,10 @@ impl Warden {
         self.events.push_back(event);
         while let Some(event) = self.events.pop_front() {
             for action in self.machine.step(event) {
+                if self.inventory.contradicts(action, self.children.is_empty()) {
+                    self.start_over(action);
+                    break;
+                }
                 self.carry_out(action);
             }
             // The process that may have filled the disk has ended, and cannot fill it again.
@@ -262,6 +273,29 @@ impl Warden {
         } else if self.machine.stage().is_none() {
             self.reserve.keep_for(Some(self.machine.active()));
         }
+    }
+
+    /// Drops the machine, and its `refused` action, for one that starts from the folders as they
+    /// are now. That is what a restart of the warden would do.
+    fn start_over(&mut self, refused: Action) {
+        let why = "folders under data/ or secrets/ have been exchanged while the warden ran";
+        warn!("{why}, so it starts again from those that are there now");
+        let is_to_run = matches!(refused, Action::Start { .. })
+            || self.machine.stage().is_some()
+            || !self.children.is_empty();
+        self.children.clear();
+        self.folder.remove_pid_files();
+        self.fail_calls(why);
+        self.events.clear();
+        let (inventory, found) = (Inventory::take(&self.folder), self.folder.incarnations());
+        self.events.extend((is_to_run && found.is_ok()).then_some(Event::Start));
+        let incarnations;
+        (self.inventory, incarnations) = found.map(|it| (inventory, it)).unwrap_or_else(|error| {
+            warn!("{error:#}; the site stays down until `septet site start`");
+            (Inventory::empty(&self.folder), Folders::new([].into(), [].into(), None))
+        });
+        (self.tickets, self.unfit) = (TicketWatch::new(incarnations.with_secrets()), None);
+        self.machine = Machine::new(self.policy, incarnations);
     }
 
     fn carry_out(&mut self, action: Action) {

@@ -88,7 +88,7 @@ impl Warden {
         self.fail_calls(why);
     }
 
-    fn fail_calls(&mut self, why: &str) {
+    pub(super) fn fail_calls(&mut self, why: &str) {
         self.calls.drain(..).for_each(|(_, call)| call.reply(Err(anyhow!("{why}"))));
     }
 }

@@ -20,7 +20,9 @@ impl Warden {
     ) -> Result<(), (Exit, anyhow::Error)> {
         let secrets = self.folder.secrets_of(number);
         if is_new {
-            match self.make_folders(number, is_cold) {
+            let made = self.make_folders(number, is_cold);
+            self.inventory.add(number);
+            match made {
                 // It can answer queries without them.
                 Err(error) if is_lack_of_room(&error) => warn!("{error:#}"),
                 made => made.map_err(|error| (Exit::Failed, error))?,
