@@ -143,6 +143,8 @@ pub enum Void {
     TooFewApprovals,
     #[error("it also needs the approval of the administrators of {0} different sites")]
     TooFewAdministrators(usize),
+    #[error("it also needs the approval of each new key, which shows that somebody holds it")]
+    UnprovenKey,
     #[error("an approval does not verify: the file was changed after it")]
     BadApproval,
     #[error("it has expired, so if it has not taken effect by now it never will")]
@@ -201,6 +203,19 @@ impl Action {
                 | Self::Refound { .. }
         )
     }
+
+    /// The keys that it would put in the place of approvers' keys in `roster`.
+    pub fn new_keys(&self, roster: &Roster) -> Vec<[u8; 32]> {
+        match self {
+            Self::ChangeOperator(Operator { public_key, .. })
+            | Self::ChangeAdministrator { public_key, .. } => vec![*public_key],
+            Self::Refound { operators, .. } => {
+                let is_new = |key: &_| roster.operators.iter().all(|old| old.public_key != *key);
+                operators.iter().map(|operator| operator.public_key).filter(is_new).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
 }
 
 impl Proposal {
@@ -258,7 +273,12 @@ impl Mandate {
         // The pending card's administrator has no say yet.
         let administrators = roster.sites.iter().map(|card| &card.administrator);
         let needed = cluster.faults() + 1;
-        Void::TooFewAdministrators(needed).unless(self.count_approvals(administrators)? >= needed)
+        Void::TooFewAdministrators(needed)
+            .unless(self.count_approvals(administrators)? >= needed)?;
+        // Rule: a new key approves its own order. With two operators' keys that nobody holds,
+        // nothing could ever be ordered again.
+        let new = self.proposal.action.new_keys(roster);
+        Void::UnprovenKey.unless(self.count_approvals(new.iter())? == new.len())
     }
 
     /// How many of `keys` have approved. At most one signature is checked for each.

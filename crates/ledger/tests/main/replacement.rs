@@ -113,14 +113,17 @@ fn a_replaced_wardens_tickets_are_void_even_those_that_wait() {
 #[test]
 fn no_key_gets_two_roles() {
     let mut log = Log::serving(1, 1);
-    for key in [site_key(2), operator_key(1), administrator_key(2)].each_ref().map(public) {
+    for secret in [site_key(2), operator_key(1), administrator_key(2)] {
+        let key = public(&secret);
         for action in [
             Action::ReplaceSite(SiteCard { site_key: key, ..card(&log, 3) }),
             Action::ReplaceSite(SiteCard { administrator: key, ..new_card(&log, 3) }),
             Action::ChangeAdministrator { site: 3, public_key: key },
             Action::ChangeOperator(Operator { name: "o3".into(), public_key: key }),
         ] {
-            assert_eq!(order(&mut log, action), Err(Objection::KeyInUse));
+            let mut mandate = log.mandate(action);
+            mandate.approve(&secret);
+            assert_eq!(post(&mut log, &mandate), Some(Err(Objection::KeyInUse)));
         }
     }
     let mut genesis = log.cluster.genesis.clone();
@@ -163,15 +166,38 @@ fn two_operators_and_two_hostile_sites_get_no_share_and_no_key_trusted() {
 }
 
 #[test]
+fn no_key_is_trusted_that_nobody_has_shown_to_hold() {
+    let (log, new) = (Log::serving(1, 1), SigningKey::from_bytes(&[9; 32]));
+    let (roster, public_key) = (&log.affairs().roster, public(&new));
+    let operator = Operator { name: "o2".into(), public_key };
+    // The third operator stays, and so need not approve.
+    let mut operators = roster.operators.clone();
+    operators[1] = operator.clone();
+    for action in [
+        Action::ChangeOperator(operator),
+        Action::ChangeAdministrator { site: 7, public_key },
+        Action::Refound { estate: [0; 32], step: 1, sites: roster.sites.clone(), operators },
+    ] {
+        let mut mandate = log.mandate(action);
+        assert_eq!(mandate.check_approvals(&log.cluster, roster), Err(Void::UnprovenKey));
+        mandate.approve(&new);
+        assert_eq!(mandate.check_approvals(&log.cluster, roster), Ok(()));
+    }
+}
+
+#[test]
 fn a_changed_key_counts_at_once_and_the_old_one_no_more() {
     let mut log = Log::serving(1, 1);
     let [operator, administrator] = [8, 9].map(|seed| SigningKey::from_bytes(&[seed; 32]));
     let change = Action::ChangeAdministrator { site: 3, public_key: public(&administrator) };
-    order(&mut log, change).unwrap();
+    let mut mandate = log.mandate(change);
+    mandate.approve(&administrator);
+    assert_eq!(post(&mut log, &mandate), Some(Ok(())));
 
     let change =
         Action::ChangeOperator(Operator { name: "o2".into(), public_key: public(&operator) });
     let mut mandate = log.mandate(change);
+    mandate.approve(&operator);
     assert_eq!(post(&mut log, &mandate), None);
     mandate.approve(&administrator);
     assert_eq!(post(&mut log, &mandate), Some(Ok(())));

@@ -135,6 +135,9 @@ impl Terms {
             }
             false => "two operators".into(),
         };
+        let has_new_keys =
+            !proposal.action.new_keys(&Roster::at_genesis(&cluster.genesis)).is_empty();
+        let approvers = approvers + if has_new_keys { ", and with each new key," } else { "" };
         files::write_json(&self.out, &Mandate { proposal, approvals: Vec::new() })?;
         say(format_args!("next, by {approvers} in turn: septet operator approve {out} --key ..."));
         Ok(())
@@ -152,7 +155,7 @@ fn approve(cluster: &Cluster, file: &Path, key_file: &Path, yes: bool) -> Result
     ensure!(mandate.proposal.cluster == cluster.id, "it is for another cluster's genesis file");
     mandate.check_time(now_s())?;
     let founders = Roster::at_genesis(&cluster.genesis);
-    let signer = signer(&founders, key.verifying_key().as_bytes());
+    let signer = signer(&founders, &mandate.proposal.action, key.verifying_key().as_bytes());
     show(cluster, &mandate.proposal);
     if !yes {
         ensure!(io::stdin().is_terminal(), "read the above, and run this again with --yes");
@@ -171,11 +174,12 @@ fn approve(cluster: &Cluster, file: &Path, key_file: &Path, yes: bool) -> Result
 }
 
 /// Who has `key`, as far as `roster` knows. An approver may be offline, and know only the founders.
-fn signer(roster: &Roster, key: &[u8; 32]) -> String {
+fn signer(roster: &Roster, action: &Action, key: &[u8; 32]) -> String {
     let operator = roster.operators.iter().find(|operator| operator.public_key == *key);
     match (operator, roster.sites.iter().find(|card| card.administrator == *key)) {
         (Some(operator), _) => format!("operator {}", printable(&operator.name)),
         (None, Some(card)) => format!("the administrator of site {}", card.id),
+        (None, None) if action.new_keys(roster).contains(key) => "the holder of a new key".into(),
         (None, None) => "someone whose key counts only if an order has brought it in".into(),
     }
 }

@@ -209,6 +209,8 @@ fn an_operators_key_is_changed_with_administrators_approval() {
     let (code, printed) = try_order(&shell, "change-operator new/o3.operator");
     assert!(code == Some(1) && printed.contains("administrators of 2 different"), "{printed}");
     shell.approve_for_sites(&approve, &[1, 4]);
+    shell.fail("operator submit proposal.json", "the approval of each new key");
+    shell.approve(&approve, "../new/o3");
     shell.succeed("operator submit proposal.json");
     shell.succeed("operator submit proposal.json");
 
