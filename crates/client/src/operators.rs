@@ -2,7 +2,7 @@
 
 use crate::{Cluster, ReplicaEntry, http};
 use septet_ledger::{
-    RosterProof, Site,
+    Roster, RosterProof, Site,
     history::{Event, History},
     operators::{Decision, Mandate, SealedDecision},
 };
@@ -65,6 +65,17 @@ pub fn rosters(sites: &Cluster, cluster: &septet_ledger::Cluster) -> Vec<Option<
     let replies = http::get_all(sites, "/roster", MAX_ROSTER_BYTES).into_iter();
     let proofs = replies.map(|reply| borsh::from_slice::<RosterProof>(&reply?).ok());
     proofs.map(|proof| proof.filter(|proof| proof.verify(cluster).is_some())).collect()
+}
+
+/// The newest roster that any site shows under a seal of the key in the cluster file.
+pub fn newest_roster(cluster: &Cluster) -> Option<Roster> {
+    let (key, replies) =
+        (cluster.zone_key().ok()?, http::get_all(cluster, "/roster", MAX_ROSTER_BYTES));
+    let verified = |reply: Option<Vec<u8>>| {
+        let proof: RosterProof = borsh::from_slice(&reply?).ok()?;
+        Some((proof.height(), proof.verify_by_key(&cluster.origin, &key)?.clone()))
+    };
+    Some(replies.into_iter().filter_map(verified).max_by_key(|(height, _)| *height)?.1)
 }
 
 /// The changes of `name` that f + 1 sites tell alike. `None` if fewer answer at all.

@@ -49,6 +49,8 @@ pub enum ProblemKind {
     Stalled,
     /// The site's incarnation has lost its votes or its secrets. Only a quorum can admit a new one.
     Unfit,
+    /// Too few sites can call a machine that is to replace another, at the address on its card.
+    Unreachable,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -67,6 +69,7 @@ impl ProblemKind {
         Self::ForeignTicket,
         Self::Stalled,
         Self::Unfit,
+        Self::Unreachable,
         Self::Other,
     ];
 }

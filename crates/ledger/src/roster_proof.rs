@@ -2,7 +2,7 @@
 
 use crate::{Cluster, Roster, Summary, Version, books};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_zone::trie::Path;
+use septet_zone::{Name, ZoneKey, seal, trie::Path};
 
 /// A roster, and its Merkle path to a seal. No site need be trusted for it, but it may be old.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -30,8 +30,18 @@ impl RosterProof {
     pub fn verify(&self, cluster: &Cluster) -> Option<&Roster> {
         // A re-founded cluster shares its key with its predecessor, but none of its heights.
         let is_own = cluster.genesis.heritage.as_ref().is_none_or(|it| self.height() > it.height);
-        let books = self.path.root(&books::ROSTER, &books::encode(&self.roster));
-        let is_sealed = books == self.summary.roots[1] && self.summary.verify(cluster).is_ok();
+        let is_sealed = self.is_in_books() && self.summary.verify(cluster).is_ok();
         (is_own && is_sealed).then_some(&self.roster)
+    }
+
+    /// The roster, if `key` has sealed it. It may be that of a predecessor with the same key.
+    pub fn verify_by_key(&self, origin: &Name, key: &ZoneKey) -> Option<&Roster> {
+        let Summary { seal, roots: [zone, books], .. } = &self.summary;
+        let is_sealed = seal.claim.root == seal::root(zone, books) && seal.verify(origin, key);
+        (self.is_in_books() && is_sealed).then_some(&self.roster)
+    }
+
+    fn is_in_books(&self) -> bool {
+        self.path.root(&books::ROSTER, &books::encode(&self.roster)) == self.summary.roots[1]
     }
 }

@@ -10,8 +10,8 @@ use crate::{
 };
 use commonware_runtime::Clock;
 use septet_ledger::{
-    Affairs, Candidacy, MAX_INCARNATION_STEP, Member, Notice, RosterProof, SiteCard, Statement,
-    Tenure, handover::Report,
+    Affairs, Candidacy, MAX_INCARNATION_STEP, Member, Notice, ProblemKind, RosterProof, SiteCard,
+    Statement, Tenure, handover::Report,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -131,6 +131,7 @@ impl Replica {
             if let ([Report::ActiveIs(_)], Some(member)) = (&standing[..], keys)
                 && needs_ticket
                 && !shared.is_forked()
+                && is_reachable(ctx, shared, affairs).await
                 && is_close_behind(ctx, shared).await
             {
                 let (cluster, identity) = (&shared.cluster.id, self.keyring.identity());
@@ -203,6 +204,23 @@ fn standing(shared: &Shared, affairs: &Affairs) -> Vec<Report> {
     } else {
         vec![Report::ActiveIs(in_force)]
     }
+}
+
+/// Rule: a new machine takes a site over only once its peers reach it. It can catch up and be dealt
+/// to by dialling out alone, and more than f such machines would leave no quorum to replace them.
+async fn is_reachable(ctx: &impl Runtime, shared: &Arc<Shared>, affairs: &Affairs) -> bool {
+    let card = shared.card();
+    let is_pending = affairs.roster.tenure(&card.site_key) == Tenure::Pending;
+    let is_reachable = !is_pending || sync::is_reached_by_quorum(ctx, shared).await;
+    if is_reachable {
+        shared.problems.clear(ProblemKind::Unreachable);
+    } else {
+        let address = card.transfer_address(shared.incarnation);
+        let text =
+            format!("too few sites reach this machine at {address}, so it does not take over");
+        shared.problems.raise(ProblemKind::Unreachable, text);
+    }
+    is_reachable
 }
 
 /// Whether it stores what its peers have sealed within the time of one view. One that lags more

@@ -75,7 +75,8 @@ fn is_ephemeral(port: u16) -> bool {
     matches!(ends[..], [first, last] if (first..=last).contains(&port))
 }
 
-/// Fails on an address that this machine does not have, or at which no other site could reach it.
+/// Fails on an address that this machine does not have, or at which no other site or no client
+/// could reach it.
 pub(crate) fn check_addresses(config: &Config, card: Option<&SiteCard>) -> Result<()> {
     let addresses = config.dns_listen.iter().chain([&config.http_listen]).map(|to| to.ip());
     for address in addresses.chain([config.peer_listen]) {
@@ -85,11 +86,19 @@ pub(crate) fn check_addresses(config: &Config, card: Option<&SiteCard>) -> Resul
     }
     let host = card.map_or(config.peer_listen, |card| card.host);
     // Only behind address translation do the two differ, and the machine then lacks the card's.
-    let is_translated = UdpSocket::bind((host, 0)).is_err() && !config.peer_listen.is_loopback();
+    let has_host = UdpSocket::bind((host, 0)).is_ok();
+    let is_translated = !has_host && !config.peer_listen.is_loopback();
     let takes_all = config.peer_listen.is_unspecified();
     ensure!(
         config.peer_listen == host || takes_all || is_translated || host.is_loopback(),
         "the other sites call {host}, which cannot reach peer_listen in site.toml"
+    );
+    let takes_queries = |at: &SocketAddr| {
+        at.ip() == host || at.ip().is_unspecified() || !(has_host || at.ip().is_loopback())
+    };
+    ensure!(
+        card.is_none() || config.dns_listen.iter().any(takes_queries),
+        "clients ask {host}, which cannot reach dns_listen in site.toml"
     );
     Ok(())
 }
@@ -109,7 +118,7 @@ mod tests {
         let mut is_accepted = |host, listen: &str| {
             card.host = host;
             let text = format!(
-                "id = 1\ndns_listen = []\nhttp_listen = '127.0.0.1:1'\npeer_listen = '{listen}'"
+                "id = 1\ndns_listen = ['0.0.0.0:1']\nhttp_listen = '127.0.0.1:1'\npeer_listen = '{listen}'"
             );
             check_addresses(&toml::from_str(&text).unwrap(), Some(&card)).is_ok()
         };

@@ -214,8 +214,13 @@ fn only_the_sealed_roster_of_this_cluster_is_believed() {
     let proof = RosterProof::of(&log.versions.last().unwrap().0);
     assert_eq!(proof.verify(&log.cluster), Some(&*log.affairs().roster));
     assert_eq!(proof.verify(&other.cluster), None);
+    let by_key_of = |proof: &RosterProof, log: &Log| {
+        proof.verify_by_key(&log.cluster.origin, &log.versions.last().unwrap().0.key()).is_some()
+    };
+    assert!(by_key_of(&proof, &log) && !by_key_of(&proof, &other));
     // The encoding starts with the number of sites, and the first one's id and address.
     let mut bytes = borsh::to_vec(&proof).unwrap();
     bytes[7] ^= 1;
-    assert_eq!(borsh::from_slice::<RosterProof>(&bytes).unwrap().verify(&log.cluster), None);
+    let forged: RosterProof = borsh::from_slice(&bytes).unwrap();
+    assert!(forged.verify(&log.cluster).is_none() && !by_key_of(&forged, &log));
 }

@@ -19,7 +19,7 @@ mod work;
 pub use allowance::Allowance;
 pub use client::Source;
 pub use history::History;
-pub use peer_rpc::{exchange_marks, present};
+pub use peer_rpc::{exchange_marks, is_reached_by_quorum, present};
 
 use crate::{
     Runtime, encode,
@@ -68,6 +68,10 @@ pub enum Request {
     Ticket(Box<Notice>),
     /// Keep this mark, and show the highest that its signer has left.
     Mark(SignedMark),
+    /// Call this incarnation of the pending machine at the address on its card, and say who answers.
+    CallBack { incarnation: u64 },
+    /// Say who answers here.
+    Identify,
 }
 
 /// What it answers.
@@ -87,6 +91,8 @@ pub enum Reply {
     Mark(SignedMark),
     /// The mark is refused, because the incarnation that answers holds another history.
     Forked(Identity, Box<PausesProof>),
+    /// The incarnation that has answered.
+    Identity(Identity),
 }
 
 impl Reply {

@@ -8,7 +8,7 @@ use crate::{
     shared::Shared,
     watched::Watched,
 };
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use septet_ledger::{Notice, Site};
 use std::{sync::Arc, time::Duration};
 
@@ -47,6 +47,20 @@ pub async fn exchange_marks(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Wa
     };
     let request = || Request::Mark(marks.with(|marks| marks.own.clone()));
     repeat(ctx, shared, MARK_INTERVAL, request, hear).await;
+}
+
+/// Whether so many peers reach this replica, at the address on the pending card, that they are a
+/// quorum with it.
+pub async fn is_reached_by_quorum(ctx: &impl Runtime, shared: &Arc<Shared>) -> bool {
+    let reaches = |site| async move {
+        let mut source = Source::new(ctx.child("call_back"), shared.clone(), site);
+        let request = || Request::CallBack { incarnation: shared.incarnation };
+        let reply = source.ask_either_port(request, part_limit(shared)).await;
+        matches!(reply, Ok(Reply::Identity(identity)) if identity == shared.identity)
+    };
+    let (needed, calls) =
+        (shared.cluster.quorum() - 1, FuturesUnordered::from_iter(shared.peers().map(reaches)));
+    calls.filter(|reaches| std::future::ready(*reaches)).take(needed).count().await == needed
 }
 
 async fn repeat(

@@ -1,7 +1,12 @@
 //! The source's side: hands out sealed versions to the other sites.
 
 use super::{Allowance, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, Table};
-use crate::{Runtime, fitness::SignedMark, mempool::Intake, shared::Shared};
+use crate::{
+    Runtime,
+    fitness::SignedMark,
+    mempool::Intake,
+    shared::{Identity, Shared},
+};
 use anyhow::{Context as _, ensure};
 use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};
@@ -164,6 +169,11 @@ impl Server {
                 Some(Reply::Forked(self.shared.identity, PausesProof::of(&*sealed.get()?)?.into()))
             }
             Request::Mark(mark) => Some(Reply::Mark(self.keep(mark))),
+            Request::Identify => Some(Reply::Identity(self.shared.identity)),
+            Request::CallBack { incarnation } => select! {
+                identity = self.call_back(ctx, incarnation) => identity.map(Reply::Identity),
+                _ = ctx.sleep(super::snapshot::part_limit(&self.shared)) => None,
+            },
             Request::Part { height, table, prefix } => {
                 *pinned = pinned
                     .take()
@@ -190,6 +200,16 @@ impl Server {
                 Some(reply)
             }
         }
+    }
+
+    /// Rule: the address is the roster's, so no caller can have this replica dial a stranger.
+    async fn call_back(&self, ctx: &impl Runtime, incarnation: u64) -> Option<Identity> {
+        let roster = self.shared.head.get().affairs.roster;
+        let address = roster.pending.as_ref()?.card.transfer_address(incarnation);
+        let (mut sink, mut stream) = ctx.dial(self.shared.conduct.route(address)).await.ok()?;
+        super::send(&mut sink, &(self.shared.cluster.id, Request::Identify)).await.ok()?;
+        let reply = super::receive(&mut stream, MAX_REQUEST_BYTES).await.ok()?;
+        if let Reply::Identity(identity) = reply { Some(identity) } else { None }
     }
 
     /// Returns the highest mark of the same signer.

@@ -3,13 +3,18 @@
 mod dates;
 mod screen;
 pub mod summary;
+mod survey;
 
-use crate::process::{note, now_s, say};
+use crate::{
+    process::{note, now_s, say},
+    text::list,
+};
 use anyhow::{Result, ensure};
 use septet_client::{Cluster, Rollback};
 use septet_ledger::{SealedPauses, Site};
-use std::{path::PathBuf, process::ExitCode, thread};
+use std::{path::PathBuf, process::ExitCode};
 use summary::{Health, Summary};
+use survey::Survey;
 
 /// What monitoring plugins exit with when they could not check.
 const UNKNOWN: u8 = 3;
@@ -29,7 +34,7 @@ pub struct Options {
 
 /// Runs the command.
 pub fn run(options: Options) -> Result<ExitCode> {
-    let cluster = match Cluster::load(&options.cluster) {
+    let mut cluster = match Cluster::load(&options.cluster) {
         Ok(cluster) => cluster,
         Err(error) => {
             note(format_args!("error: {error}"));
@@ -38,12 +43,18 @@ pub fn run(options: Options) -> Result<ExitCode> {
     };
     // The date comes first, since a silent site delays the end of the survey.
     let now_s = now_s();
-    let (reports, seals) = thread::scope(|scope| {
-        let seals = scope.spawn(|| septet_client::seals(&cluster));
-        (septet_client::status(&cluster), seals.join().unwrap_or_default())
-    });
-    let (rollback, remarks) = check_for_rollback(&options.rollback, &cluster, seals);
-    let summary = Summary::new(&cluster, &reports, now_s, rollback, remarks);
+    let (Survey { reports, seals, without_dns, .. }, moved) = Survey::following_moves(&mut cluster);
+    let (rollback, mut remarks) = check_for_rollback(&options.rollback, &cluster, seals);
+    if !moved.is_empty() {
+        let advice = format!(
+            "{} is out of date, since sites {} have moved to the addresses above: write it anew with \
+             `septet cluster-file`, and send it to registrars and guards.",
+            options.cluster.display(),
+            list(&moved)
+        );
+        remarks.push((Health::Warning, advice));
+    }
+    let summary = Summary::new(&cluster, &reports, &without_dns, now_s, rollback, remarks);
     if !options.json {
         say(&summary);
         return Ok((summary.health as u8).into());

@@ -81,6 +81,9 @@ pub struct Row {
 pub enum State {
     /// It does not answer.
     Down,
+    /// It says that it serves, and answers no query at the address at which clients ask it.
+    #[serde(rename = "no-dns")]
+    NoDns,
     /// It does.
     #[serde(untagged)]
     Up(Phase),
@@ -96,6 +99,7 @@ impl fmt::Display for State {
 /// The sites that answered, each under the number that the cluster file gives it.
 struct Witnesses<'a> {
     reports: Vec<(Site, &'a Status)>,
+    without_dns: &'a [Site],
     threshold: usize,
     dates: Dates,
 }
@@ -116,11 +120,13 @@ impl Witnesses<'_> {
 }
 
 impl Summary {
-    /// Weighs `reports`, which are in the order of the cluster's replicas. The advice begins with
-    /// `rollback` and `remarks`, which come from this machine's memory of the cluster.
+    /// Weighs `reports`, which are in the order of the cluster's replicas. The sites `without_dns`
+    /// have answered no query. The advice begins with `rollback` and `remarks`, which come from this
+    /// machine's memory of the cluster.
     pub fn new(
         cluster: &Cluster,
         reports: &[Option<Status>],
+        without_dns: &[Site],
         now_s: u64,
         rollback: Option<Rollback>,
         remarks: Vec<(Health, String)>,
@@ -128,6 +134,7 @@ impl Summary {
         let sites = || cluster.replicas.iter().zip(reports.iter().map(Option::as_ref));
         let witnesses = Witnesses {
             reports: sites().filter_map(|(entry, report)| Some((entry.id, report?))).collect(),
+            without_dns,
             threshold: cluster.threshold(),
             dates: Dates::new(reports, now_s),
         };
@@ -173,8 +180,8 @@ impl Summary {
         // A card that is forgotten while pending keeps its claim to a share of the key.
         let replacing = witnesses.reached(|report| report.replacing).map(|site| {
             format!(
-                "Site {site} is being replaced: start its new machine, or take the order back with \
-                 `septet operator propose cancel-replacement {site}`."
+                "Site {site} is being replaced: start its new machine and read that one's site.log, or \
+                 take the order back with `septet operator propose cancel-replacement {site}`."
             )
         });
         let is_stalled =
@@ -259,10 +266,15 @@ impl Row {
         let is_accused = caught_lying_by.len().max(unheard_by.len()) >= witnesses.threshold;
         let cannot_vote = own.and_then(|own| witnesses.dates.cannot_vote(own));
         let brief = |text: &String| printable(text).chars().take(MAX_TEXT_CHARS).collect();
+        let state = match own.map(|own| own.state) {
+            None => State::Down,
+            Some(Phase::Serving) if witnesses.without_dns.contains(&id) => State::NoDns,
+            Some(phase) => State::Up(phase),
+        };
         Self {
             id,
             address: entry.dns_address(),
-            state: own.map_or(State::Down, |own| State::Up(own.state)),
+            state,
             serial: own.and_then(|own| own.serial),
             has_lease: own.is_some_and(|own| own.has_lease),
             cannot_vote,
@@ -279,8 +291,7 @@ impl Row {
             earliest_expiry_s: own.and_then(|own| own.earliest_expiry_s),
             lies: own.map(|own| own.lies.clone()).unwrap_or_default(),
             leads: witnesses.reached(|report| Some(report.not_leading.contains(&id))) != Some(true),
-            is_faulty: is_accused
-                || own.is_none_or(|own| own.state != Phase::Serving || cannot_vote.is_some()),
+            is_faulty: is_accused || state != State::Up(Phase::Serving) || cannot_vote.is_some(),
             caught_lying_by,
             unheard_by,
         }
@@ -320,6 +331,10 @@ impl Row {
             }
             State::Down => format!(
                 "is down: read its site.log, then start its warden or run `septet site start {id}`"
+            ),
+            State::NoDns => format!(
+                "runs, but answers no query at {}: check dns_listen in its site.toml, and the firewalls",
+                self.address
             ),
             // A confirmed date would let the restored sites seal, which forks the history.
             State::Up(_)
@@ -377,6 +392,9 @@ fn advice_on(kind: ProblemKind) -> &'static str {
         ProblemKind::Stalled => "stores no new versions: if others do, check its disk and links",
         ProblemKind::Unfit => {
             "has lost its votes or secrets: a new incarnation takes over once the others are a quorum"
+        }
+        ProblemKind::Unreachable => {
+            "cannot be called at its new machine: check that one's peer ports, and the host on its card"
         }
         ProblemKind::Other => "reports a problem: read its site.log",
     }

@@ -26,7 +26,7 @@ fn summary(change: impl FnOnce(&mut [Option<Status>])) -> Summary {
     };
     let mut reports = vec![Some(sound); 7];
     change(&mut reports);
-    Summary::new(&cluster, &reports, 0, None, Vec::new())
+    Summary::new(&cluster, &reports, &[], 0, None, Vec::new())
 }
 
 fn with(sites: usize, change: impl Fn(&mut Status)) -> Summary {

@@ -144,3 +144,34 @@ fn a_false_alarm_ends_with_the_replica_that_raised_it() {
     machine.succeed("site recover 1 --dir c");
     assert!(!status().contains("foreign-ticket"));
 }
+
+#[test]
+fn a_dns_address_at_which_no_client_asks_is_refused_and_such_a_port_is_a_fault() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let _up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
+    let restart_on = |site: u16, address: &str| {
+        let has_worked =
+            || machine.path(format!("c/site-{site}/warden/last-good-settings")).exists();
+        wait_for("the first settings to have worked", || has_worked().then_some(()));
+        let line = format!("dns_listen = [\"{address}\"]");
+        machine.shell(&format!("sed -i 's/^dns_listen = .*/{line}/' c/site-{site}/site.toml"));
+        let replica = machine.pid_in(&format!("c/site-{site}/replica.pid")).unwrap();
+        signal(parent(replica).unwrap(), Signal::SIGKILL);
+    };
+    let wait_for_status = |words: [&str; 2]| {
+        wait_for(words[0], || {
+            let screen = machine.run("status --cluster c/cluster.json", "").stdout;
+            words.iter().all(|words| screen.contains(words)).then_some(())
+        });
+    };
+    restart_on(1, &format!("127.0.0.2:{}", ports.base + 1));
+    machine.fail("site check --dir c/site-1", "cannot reach dns_listen");
+    wait_for_status(["Site 1, settings-rejected", "4 of 4 sites serving"]);
+    wait_until_serving(ports.base + 1);
+
+    restart_on(2, &format!("127.0.0.1:{}", ports.base + 99));
+    wait_for_status([
+        "Site 2 runs, but answers no query",
+        "3 of 4 sites serving; can take no more",
+    ]);
+}

@@ -108,3 +108,34 @@ fn orders_for_all_sites_at_once_or_for_the_wrong_one_stop_nothing() {
     cluster.stop(2);
     cluster.save("r1", &add("after"));
 }
+
+#[test]
+fn a_machine_takes_over_only_once_its_peers_reach_it_and_status_then_follows_it() {
+    let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
+    let new = approved(&shell, 1, &ports);
+    new.succeed(&submit());
+    new.succeed(&step(RUNBOOK, "site replace"));
+    let file = new.folder.join("new-1/site.toml");
+    let sound = fs::read_to_string(&file).unwrap();
+    // As behind a firewall that lets it dial out, and nobody in.
+    let closed = sound.replace("peer_listen = \"127.0.9.1\"", "peer_listen = \"127.0.9.99\"");
+    fs::write(&file, closed).unwrap();
+    let warden = new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"));
+    let log = || fs::read_to_string(new.folder.join("new-1/site.log")).unwrap_or_default();
+    wait_until("it has decided", || {
+        log().contains("too few sites reach") || log().contains("ticket signed")
+    });
+    assert!(!log().contains("ticket signed"), "{}", log());
+
+    drop(warden);
+    fs::write(&file, sound).unwrap();
+    let _warden = move_in(&new, 1);
+    let follows = || {
+        let screen = shell.run("status --cluster cluster.json").1;
+        screen.contains("4 of 4 sites serving") && screen.contains("sites 1 have moved")
+    };
+    wait_until("status follows the old machine's word", follows);
+    cluster.stop(1);
+    wait_until("status follows without the old machine", follows);
+}

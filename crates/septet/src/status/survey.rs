@@ -1,0 +1,103 @@
+//! All that one run of `septet status` asks of the sites.
+
+use anyhow::Result;
+use domain::base::{Message, MessageBuilder, Rtype};
+use septet_client::{Cluster, ReplicaEntry};
+use septet_ledger::{ProblemKind, Roster, SealedPauses, Site, Status};
+use septet_zone::Name;
+use std::{
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
+    thread,
+    time::Duration,
+};
+
+/// A site's DNS port gets so many queries, and this long for each, before it counts as silent.
+const DNS_ATTEMPTS: usize = 3;
+const DNS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What the sites have shown.
+pub(super) struct Survey {
+    /// In the order of the cluster's replicas.
+    pub reports: Vec<Option<Status>>,
+    pub seals: Vec<(Site, SealedPauses)>,
+    /// The sites that answer no query at the address at which clients ask them.
+    pub without_dns: Vec<Site>,
+    roster: Option<Roster>,
+}
+
+impl Survey {
+    /// Asks the sites of `cluster`, and corrects the address of any that the newest sealed roster
+    /// has elsewhere. Also returns which those are.
+    pub fn following_moves(cluster: &mut Cluster) -> (Self, Vec<Site>) {
+        let (mut survey, mut moved) = (Self::of(cluster), Vec::new());
+        // A replaced machine knows only the moves up to its own, so there can be several rounds.
+        loop {
+            let mut moves = survey.moves(cluster);
+            moves.retain(|new| !moved.contains(&new.id));
+            if moves.is_empty() {
+                moved.sort_unstable();
+                return (survey, moved);
+            }
+            for new in moves {
+                moved.push(new.id);
+                let index = usize::from(new.id) - 1;
+                cluster.replicas[index] = new;
+            }
+            survey = Self::of(cluster);
+        }
+    }
+
+    fn of(cluster: &Cluster) -> Self {
+        thread::scope(|scope| {
+            let seals = scope.spawn(|| septet_client::seals(cluster));
+            let roster = scope.spawn(|| septet_client::operators::newest_roster(cluster));
+            let probes = Vec::from_iter(cluster.replicas.iter().map(|site| {
+                let answers = || answers_queries(site.dns_address(), &cluster.origin);
+                scope.spawn(move || (!answers().unwrap_or(false)).then_some(site.id))
+            }));
+            Self {
+                reports: septet_client::status(cluster),
+                seals: seals.join().unwrap_or_default(),
+                without_dns: probes.into_iter().filter_map(|probe| probe.join().ok()?).collect(),
+                roster: roster.join().unwrap_or_default(),
+            }
+        })
+    }
+
+    /// A cluster file may rightly differ from the cards, as behind address translation. So a card
+    /// counts only if the file's machine has been replaced, or is silent while the card's answers.
+    fn moves(&self, cluster: &Cluster) -> Vec<ReplicaEntry> {
+        let Some(roster) = &self.roster else { return Vec::new() };
+        let replicas = roster.sites.iter().map(crate::roster::entry).collect();
+        let by_cards = Cluster { replicas, ..cluster.clone() };
+        let addresses = |site: &ReplicaEntry| (site.dns_address(), site.http_address());
+        let is_replaced =
+            |report: &Status| report.problems.iter().any(|it| it.kind == ProblemKind::Replaced);
+        let sites = cluster.replicas.iter().zip(&by_cards.replicas).zip(&self.reports);
+        let doubtful = Vec::from_iter(sites.filter(|((old, new), report)| {
+            addresses(old) != addresses(new) && report.as_ref().is_none_or(is_replaced)
+        }));
+        let seals = if doubtful.is_empty() { Vec::new() } else { septet_client::seals(&by_cards) };
+        let has_moved = |new: &ReplicaEntry, report: &Option<Status>| {
+            report.is_some() || seals.iter().any(|(site, _)| *site == new.id)
+        };
+        let moved = doubtful.into_iter().filter(|((_, new), report)| has_moved(new, report));
+        moved.map(|((_, new), _)| new.clone()).collect()
+    }
+}
+
+/// Any reply to a query for the SOA counts, since the site's report says whether it can serve.
+fn answers_queries(site: SocketAddr, origin: &Name) -> Result<bool> {
+    let any: IpAddr =
+        if site.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0))?;
+    socket.connect(site)?;
+    socket.set_read_timeout(Some(DNS_TIMEOUT))?;
+    let mut query = MessageBuilder::new_vec().question();
+    query.push((origin, Rtype::SOA))?;
+    let (query, mut buffer) = (query.finish(), [0; 512]);
+    Ok((0..DNS_ATTEMPTS).any(|_| {
+        let length = socket.send(&query).and_then(|_| socket.recv(&mut buffer)).unwrap_or(0);
+        Message::from_slice(&buffer[..length]).is_ok_and(|reply| reply.header().qr())
+    }))
+}
