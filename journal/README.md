@@ -81,6 +81,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [late-replies](late-replies.md): the wrong answers that were right.
 - [aimed-faults](aimed-faults.md): a fault at every step of the disk, and why 10,010 seeds had missed a total loss.
 - [small-and-emptied-disks](small-and-emptied-disks.md): no third copy of the zone, and a zone that is left in memory only.
+- [operators-mistakes](operators-mistakes.md): folders exchanged under a warden, keys that nobody holds, and addresses that nobody reaches.
 - [stalled-seeds](stalled-seeds.md): nine stalls in which the simulator had ruined one site too many.
 - [hostile-replicas](hostile-replicas.md), [simulation](simulation.md) and [fuzzing](fuzzing.md): what each found.
 - [models](models.md): searching every state of the warden and of the key, and the faults that it found.
