@@ -1,0 +1,51 @@
+# Five more mistakes of an honest operator
+
+One or two plausible mistakes must not lose data or the key, or silence a site. These five were found by following the
+runbooks on seven real sites with one thing done wrong, and each now has a test that fails without its fix.
+
+## Folders put back under a running warden
+
+All sites had been restored from a snapshot of incarnation 1, and their earlier folders held incarnation 2. The wardens
+were left running while `secrets/` was put back, and `data/` three seconds later. Each warden began a candidate with the
+number 2, which failed for want of its data, and which was discarded as having no ticket. That erased all seven shares. With
+both folders exchanged at once the same confusion happened to heal the site, so the first two attempts showed nothing.
+
+| Option | |
+|---|---|
+| Refuse to make a candidate's folder if it exists | Misses a folder that arrives after the candidate was begun. |
+| End the warden, and let systemd restart it | A warden that was started by hand stays down. |
+| A new event for the state machine | The model would have to search disks that change under it, to arrive at what a restart does. |
+| **Remember each folder's inode, and start a new machine when an action names another** | Chosen. The machine is unchanged, and a restart is a case that it already handles. |
+
+It does not notice files that are copied into a folder which it knows. The originals then still exist.
+
+## Keys that nobody holds
+
+`propose-founding --operators` with another cluster's files gave a cluster that could never take an order, and `rescue erase`
+went through. So did `change-operator` with an old file while a second key was lost. A signature inside the public file would
+show only that the key was once held. So a new key must approve the very order that brings it in.
+
+The administrators' keys on cards are not proven in this way: five of seven would have to be wrong, each in a different way.
+Nor are the operators' keys in the first genesis, so give one order before the DS is published.
+
+## A machine that dials out, and that nobody reaches
+
+It caught up, was dealt to, and took its site over. After three such moves no quorum was left to order a fourth. On
+loopback a wrong `--host` does it. Between machines the transfer port refuses a caller from another address than the card's, so
+it takes a closed firewall, which can be opened, or the address of a gateway that translates only outwards, which cannot.
+
+A pending machine now asks for its ticket only when a quorum has called it back. Routine candidates do not: they must get
+tickets without a quorum, and their address has worked before. The call tests one of the four peer ports. A firewall that
+opens only some of them can still stall the cluster until it is corrected, and loses nothing.
+
+## A wrong `dns_listen`
+
+It passed `site check`, and status said OK while the sites were restarted and fell silent one by one, because status asked only
+the HTTP port. The warden now sets aside an address that leaves the card's host out. A different port may be right, behind a
+redirection or under `septet up --port`, so that is still a warning, and status finds it by sending a query.
+
+## A cluster file from before a move
+
+Status called a healthy cluster critical, and after five moves named the rescue. It now reads the sealed roster. Using the
+roster's addresses outright would break a file that rightly differs from the cards, so it follows a card only for a site that is
+silent at the file's address, or has been replaced there.
