@@ -7,13 +7,13 @@ use crate::{
 use bytes::Bytes;
 use septet_client::{RegistrarKey, script};
 use septet_ledger::{
-    Barred, Outcome, Quota, Registrar, Usage,
+    Barred, BlockLimits, Ledger, Outcome, Quota, Registrar, Usage,
     operators::{Action, Objection},
     testing::Log,
     update::{Refusal, limits::REWRITE_BURST_BYTES},
 };
 use septet_zone::{Owner, nsec3};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// Admits another registrar.
 fn admit(log: &mut Log, registrar: &str) -> RegistrarKey {
@@ -175,4 +175,48 @@ fn an_updates_cost_covers_its_names_however_they_are_compressed() {
     let deep = cost(&format!("add {}quill. 60 NS x.", "a.".repeat(120)));
     let wide = cost(&String::from_iter((0..120).map(|n| format!("add n{n}.quill. 60 NS x.\n"))));
     assert!(deep > 24_000 && wide > deep, "{deep}, {wide}");
+}
+
+/// With `--nocapture` it prints the table in `journal/fairness.md`.
+#[test]
+fn one_registrars_fullest_block_takes_few_signatures_and_bytes() {
+    let mut log = Log::serving(1, 5_000);
+    let key = admit(&mut log, "r2");
+    for number in 0..64 {
+        log.time_ms += 20;
+        submit(&mut log, &key, &fat(&format!("fat{number}"))).unwrap();
+    }
+    let (deep, ds) = ("a.".repeat(100), format!("60 DS 1 15 1 {}", "ab".repeat(20)));
+    submit(&mut log, &key, &format!("add {deep}own.quill. 60 NS x.")).unwrap();
+    let lines = |count, line: &dyn Fn(usize) -> String| String::from_iter((0..count).map(line));
+    let create = |name: String| format!("add {name}.quill. 60 NS x.\nadd {name}.quill. {ds}\n");
+    let kinds: [(&str, &dyn Fn(usize) -> String); 7] = [
+        ("ordinary", &|n| create(format!("o{n}"))),
+        ("refused", &|n| format!("yxdomain r{n}.quill.")),
+        ("padded", &|n| lines(210, &|k| format!("nxdomain {n:030}{k:030}.quill.\n"))),
+        ("wide", &|n| lines(64, &|k| create(format!("w{n}-{k}")))),
+        ("deep", &|n| create(format!("{deep}deep{n}"))),
+        ("lookups", &|n| lines(150, &|k| format!("nxdomain {n}-{k}.{deep}own.quill.\n"))),
+        ("fat", &|n| format!("add fat{}.quill. {n} A 192.0.2.1", n % 64)),
+    ];
+    for (kind, script) in kinds {
+        log.idle(2_000);
+        let (before, mut limits) = (log.state().clone(), BlockLimits::at(log.time_ms));
+        let updates = (0..).map(|number| sign(&log, &key, &script(number)));
+        let updates = Vec::from_iter(updates.take_while(|it| limits.add(&request(it)).is_ok()));
+        let executed = log.append(|block| block.updates = updates.clone()).unwrap();
+        let signatures = executed.zone.messages().len();
+        let step_bytes = borsh::object_length(&log.versions.last().unwrap().1).unwrap();
+        assert_eq!(executed.decided.len(), updates.len(), "{kind}");
+        assert!(signatures <= 2_400 && step_bytes <= 1 << 20, "{kind}: {signatures}, {step_bytes}");
+
+        let again = |_| {
+            let (began, mut ledger) = (Instant::now(), Ledger::new(log.cluster.clone(), &before));
+            let executed = ledger.execute(log.blocks.last().unwrap(), |_| None).unwrap();
+            before.assemble(&executed, &vec![[0; 64]; signatures]);
+            began.elapsed()
+        };
+        let (count, time) = (updates.len(), (0..5).map(again).min().unwrap());
+        println!("| {kind} | {count} | {time:.0?} | {signatures} | {} kB |", step_bytes / 1000);
+    }
 }
