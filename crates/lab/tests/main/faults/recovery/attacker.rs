@@ -14,10 +14,13 @@ use std::{collections::BTreeMap, io::Write, net::TcpListener, sync::Arc};
 #[test]
 fn an_attacker_who_moves_from_site_to_site_never_gets_the_key() {
     let cluster = small_cluster().start();
-    let mut loot = Loot::default();
+    let (mut loot, mut steps) = (Loot::default(), all_steps(&cluster, 7));
     for (pair, period) in [([1, 2], 3), ([3, 4], 5), ([5, 6], 7)] {
         loot.rob(&cluster, &pair);
-        pair.into_iter().for_each(|site| cluster.recover(site));
+        for site in pair {
+            cluster.recover(site);
+            record_steps(&cluster, 7, &mut steps);
+        }
         for site in cluster.sites() {
             let secrets =
                 cluster.site_dir(site).join(format!("secrets/{}", incarnation(&cluster, site)));
@@ -28,13 +31,14 @@ fn an_attacker_who_moves_from_site_to_site_never_gets_the_key() {
         }
     }
     loot.rob(&cluster, &[1, 7]);
-    let log = whole_log(&cluster, 7);
+    record_steps(&cluster, 7, &mut steps);
+    let log = sharings(&steps);
     let stolen = shares(&loot, &log);
     // A stolen one-time key opens the period that begins before its own site is replaced.
     assert_eq!(stolen.iter().map(BTreeMap::len).collect::<Vec<_>>(), [2, 1, 2, 1, 2, 1, 2]);
     assert_eq!(forge(&stolen), None);
     // It has six founders' identities by now, and three of every roster.
-    let (charter, steps) = (forge_charter(&loot, cluster.genesis()), all_steps(&cluster, 7));
+    let charter = forge_charter(&loot, cluster.genesis());
     let receipt = forge_receipt(&loot, &cluster, &steps);
     assert_eq!((charter.is_some(), receipt.is_some()), (false, false));
 
@@ -70,7 +74,8 @@ fn the_dealings_of_an_abandoned_resharing_open_to_no_later_theft() {
     let [mut early, mut late] = [(); 2].map(|()| Loot::of_folder(&cluster.dir().join("loot")));
     early.rob(&cluster, &[2]);
 
-    wait_until("site 2 has erased the key that it was dealt to", || !has_key("one-time-key-1"));
+    // A key loses its name before it is overwritten. The one-time key is done with first.
+    wait_until("site 2 has erased the pair that it was dealt to", || !has_key("voting-key-1"));
     late.rob(&cluster, &[2]);
     let abandoned = &whole_log(&cluster, 3)[1..2];
     assert_eq!(abandoned[0].number, 0);

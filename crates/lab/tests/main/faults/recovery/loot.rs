@@ -89,7 +89,14 @@ pub fn ask(cluster: &Cluster, site: Site, question: Question) -> Option<Reply> {
 
 /// Every step since the founding, from such a site.
 pub fn all_steps(cluster: &Cluster, site: Site) -> Vec<Step> {
-    let (mut all, mut more) = (Vec::<Step>::new(), true);
+    let mut all = Vec::new();
+    record_steps(cluster, site, &mut all);
+    all
+}
+
+/// Adds the steps since the last one in `all`. A site keeps only a few megabytes of them.
+pub fn record_steps(cluster: &Cluster, site: Site, all: &mut Vec<Step>) {
+    let mut more = true;
     while more {
         let after = all.last().map_or(0, |step| step.seal.claim.height);
         let Some(Reply::Steps(steps, has_more)) =
@@ -100,7 +107,6 @@ pub fn all_steps(cluster: &Cluster, site: Site) -> Vec<Step> {
         all.extend(steps.iter().map(|step| borsh::from_slice::<Step>(step).unwrap()));
         more = has_more;
     }
-    all
 }
 
 /// The entries of one type that `steps` have written to the books, each with its step.
@@ -114,17 +120,21 @@ fn entries<T: BorshDeserialize>(steps: &[Step]) -> impl Iterator<Item = (&Step, 
 /// Every sharing of the key on the log, with its dealings, in the order in which they were opened.
 /// A resharing that is open or abandoned makes one too, as soon as f + 1 sites have dealt. Those
 /// have the number 0.
-pub fn whole_log(cluster: &Cluster, site: Site) -> Vec<Period> {
-    let steps = all_steps(cluster, site);
-    let unfinished = entries(&steps).filter_map(|(_, open): (_, OpenResharing)| {
+pub fn sharings(steps: &[Step]) -> Vec<Period> {
+    let unfinished = entries(steps).filter_map(|(_, open): (_, OpenResharing)| {
         let dealt = open.dealings.iter().map(|(site, (dealing, _))| (*site, (**dealing).clone()));
         let dealings: Vec<_> = dealt.take(open.next.len() / 3 + 1).collect();
         let sharing = open.resharing.combine(&dealings).ok()?;
         Some(Period { number: 0, sharing, resharing: open.resharing, dealings })
     });
-    let all = unfinished.chain(entries(&steps).map(|(_, period)| period));
+    let all = unfinished.chain(entries(steps).map(|(_, period)| period));
     let by_resharing = all.map(|period| (period.resharing.number, period));
     by_resharing.collect::<BTreeMap<_, _>>().into_values().collect()
+}
+
+/// The [`sharings`] of a short log.
+pub fn whole_log(cluster: &Cluster, site: Site) -> Vec<Period> {
+    sharings(&all_steps(cluster, site))
 }
 
 /// For each period, every share that the loot holds or can decrypt. A file's name is no guide: each
