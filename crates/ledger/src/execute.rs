@@ -73,6 +73,22 @@ impl Executed {
     pub fn digest(&self) -> Hash {
         self.progress.digest
     }
+
+    /// All that is signed before the seal: the zone's messages, and last the block's own name if
+    /// it decided any update.
+    ///
+    /// **Rule:** no update is answered unless the zone key has signed for its block. A refusal
+    /// changes no record, so the records' signatures would not show that the block is genuine.
+    pub fn messages(&self) -> Messages {
+        let name = (self.height(), self.digest());
+        let name = [&b"septet 1 block"[..], &books::encode(&name)].concat();
+        self.zone.messages().iter().cloned().chain(self.decides_updates().then_some(name)).collect()
+    }
+
+    /// Whether any update got its outcome in it.
+    pub fn decides_updates(&self) -> bool {
+        !self.decided.is_empty()
+    }
 }
 
 /// What a block will do if it is finalized. Its messages are fit for round 1 of signing, and
@@ -82,7 +98,7 @@ pub struct Rehearsal {
     executed: Option<Executed>,
 }
 
-type Messages = [Vec<u8>];
+type Messages = Vec<Vec<u8>>;
 
 impl Rehearsal {
     /// Where the log would stand.
@@ -111,8 +127,8 @@ impl Rehearsal {
     }
 
     /// What would have to be signed, in which key period, and by whom.
-    pub fn to_sign(&self) -> Option<(&Messages, &Period, &Arc<Roster>)> {
-        self.executed.as_ref().map(|next| (next.zone.messages(), &*next.period, &next.signers))
+    pub fn to_sign(&self) -> Option<(Messages, &Period, &Arc<Roster>)> {
+        self.executed.as_ref().map(|next| (next.messages(), &*next.period, &next.signers))
     }
 }
 

@@ -59,7 +59,7 @@ pub use roster_proof::RosterProof;
 pub use schedule::{Gravity, Schedule};
 pub use status::{Phase, Status, Traffic};
 pub use tickets::MAX_INCARNATION_STEP;
-pub use version::{State, Step, Summary, Unsealed, Unsound, Version};
+pub use version::{Signed, State, Step, Summary, Unsealed, Unsound, Version};
 
 /// Hashes the encoding of `value`, apart from every other `purpose`.
 fn digest(purpose: &str, value: &impl borsh::BorshSerialize) -> [u8; 32] {

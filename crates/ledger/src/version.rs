@@ -42,6 +42,17 @@ pub struct Step {
 }
 
 /// A version that is signed but for its seal.
+#[derive(Clone)]
+pub struct Signed {
+    /// Its state.
+    pub state: State,
+    /// What its seal will say.
+    pub claim: Claim,
+    /// The zone key.
+    pub key: ZoneKey,
+}
+
+/// A [`Signed`] version, and what it takes to make its [`Step`].
 pub struct Unsealed {
     /// Its state.
     pub state: State,
@@ -205,6 +216,11 @@ impl State {
 }
 
 impl Unsealed {
+    /// The version alone.
+    pub fn signed(&self) -> Signed {
+        Signed { state: self.state.clone(), claim: self.claim, key: self.key }
+    }
+
     /// What the zone key must sign.
     pub fn message(&self, cluster: &Cluster) -> Vec<u8> {
         self.claim.message(&cluster.origin, &self.key)

@@ -138,7 +138,7 @@ impl<E: Runtime> Pipeline<E> {
             && self.ledger.affairs().period.as_ref().is_some_and(|it| it.number == period.number)
             && let Some(signers) = self.signers(period, roster)?
         {
-            signer.prepare((block.height, held.digest), messages, &signers);
+            signer.prepare((block.height, held.digest), &messages, &signers);
         }
         self.speculations.add(Speculation { parent: block.parent, result });
         Ok(())
@@ -230,7 +230,10 @@ impl<E: Runtime> Pipeline<E> {
             let finished =
                 async move { Some(Finished::Seal { height, signature: signature.await? }) };
             self.batches.push(finished.boxed());
-            self.stages.freshness.signed(height);
+            match executed.decides_updates() {
+                true => self.stages.freshness.offer(unsealed.signed()),
+                false => self.stages.freshness.signed(height),
+            }
             self.signed = unsealed.state.clone();
             self.ledger.rebase(&self.signed);
             self.speculations.rebase(&self.signed);

@@ -1,8 +1,8 @@
 //! A version as the server takes it.
 
-use septet_ledger::{Cluster, Pauses, Version};
+use septet_ledger::{Cluster, Pauses, Signed, Version};
 use septet_server::Served;
-use septet_zone::{Snapshot, proof::ProvenLeaf};
+use septet_zone::{Seal, Snapshot, proof::ProvenLeaf};
 use std::sync::Arc;
 
 /// A zone that is not yet whole is never served.
@@ -15,4 +15,17 @@ pub fn served(cluster: &Cluster, version: &Version) -> Option<Arc<Served>> {
         books_root: state.books.root(),
     };
     seal.claim.whole.then(served).map(Arc::new)
+}
+
+/// For [`septet_server::Unsealed`]. It lacks what only proofs need.
+pub fn served_unsealed(cluster: &Cluster, version: &Signed) -> Option<Arc<Served>> {
+    let Signed { state, claim, key } = version;
+    let blank = Seal { claim: *claim, signature: [0; 64] };
+    let served = || Served {
+        snapshot: Snapshot::new(cluster.origin.clone(), *key, state.zone.clone(), blank),
+        roster: Vec::new(),
+        pauses: None,
+        books_root: state.books.root(),
+    };
+    claim.whole.then(served).map(Arc::new)
 }

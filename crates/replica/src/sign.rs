@@ -118,16 +118,21 @@ impl<E: Runtime> Signer<E> {
         }
     }
 
-    /// Signs a version's records. Gives nothing if the version is retired first.
+    /// Signs a version's records, and its block's name. Gives the records' signatures, or nothing if the version is retired first.
     pub fn sign_records(
         &self,
         executed: &Executed,
         signers: &Signers,
     ) -> impl Future<Output = Option<Vec<Signature>>> + use<E> {
-        let parts = parts((executed.height(), executed.digest()), executed.zone.messages());
+        let (messages, records) = (executed.messages(), executed.zone.messages().len());
+        let parts = parts((executed.height(), executed.digest()), &messages);
         let parts: Vec<_> =
             parts.map(|(id, messages)| self.commit(id, messages, signers)).collect();
-        async move { Some(futures::future::try_join_all(parts).await.ok()?.concat()) }
+        async move {
+            let mut signatures = futures::future::try_join_all(parts).await.ok()?.concat();
+            signatures.truncate(records);
+            Some(signatures)
+        }
     }
 
     /// Signs a version's seal. Gives nothing if the version is retired first.

@@ -53,7 +53,7 @@ pub use crate::settings::Settings;
 pub use crate::sockets::{Sockets, make_room_for_files};
 pub use crate::stop::{Grace, Server};
 use crate::stop::{Phase, UntilClosing};
-pub use crate::view::{Served, View, uptime};
+pub use crate::view::{Served, Unsealed, View, uptime};
 
 /// Bounds on what strangers can make the server hold.
 #[derive(Clone, Copy, Debug)]

@@ -7,6 +7,9 @@
 //! 2. If the answer reads nothing that they change, it is given at once.
 //! 3. If it does, the query waits until they are exposed, and not for any fenced later.
 //!
+//! Ordinary answers may come from a version that is not yet sealed. Proofs, the SOA and the seal
+//! itself wait for the seal.
+//!
 //! A query that would only be sent to TCP is sent there at once, or it would wait twice.
 
 use std::cell::Cell;
@@ -46,12 +49,14 @@ pub struct Wait {
     min_height: u64,
     /// The height that it waits for, once a lease has covered it.
     need: Option<u64>,
+    /// Only a sealed version can answer it.
+    needs_seal: bool,
 }
 
 impl Wait {
     /// For a query that had arrived by this time.
     pub fn new(arrived: Duration) -> Wait {
-        Wait { arrived, spent: Duration::ZERO, min_height: 0, need: None }
+        Wait { arrived, spent: Duration::ZERO, min_height: 0, need: None, needs_seal: false }
     }
 
     /// For the first query of a connection.
@@ -110,7 +115,7 @@ impl View {
     pub fn ends(&self, wait: &Wait, now: Duration) -> bool {
         let moves_on = match wait.need {
             None => wait.arrived <= self.lease_until,
-            Some(need) => self.exposed.as_ref().is_some_and(|exposed| exposed.height() >= need),
+            Some(need) => self.source(wait).is_some_and(|(served, _)| served.height() >= need),
         };
         moves_on || self.gives_up(wait, now)
     }
@@ -139,27 +144,45 @@ impl View {
         self.cut_off || now.saturating_sub(wait.arrived) + wait.spent >= self.wait_limit
     }
 
+    /// The newest version that can answer a query, and what is fenced above it.
+    #[inline]
+    fn source(&self, wait: &Wait) -> Option<(&Served, &Fences)> {
+        match &self.unsealed {
+            Some(unsealed) if !wait.needs_seal => Some((&unsealed.served, &unsealed.fences)),
+            _ => Some((self.exposed.as_deref()?, &self.fences)),
+        }
+    }
+
     #[inline]
     fn fresh(&self, out: &mut Out, wait: &mut Wait) -> Option<usize> {
-        if let Some(need) = wait.need {
-            let exposed = self.exposed.as_deref().filter(|exposed| exposed.height() >= need)?;
-            return Some(out.answer(exposed, None, false).length);
+        let before = *wait;
+        if wait.need.is_none() {
+            wait.min_height = out.query.ask().map_or(0, |ask| ask.min_height);
+            wait.needs_seal |= out.query.ask().is_some();
+            if wait.arrived > self.lease_until {
+                return None;
+            }
+            wait.need = Some(self.fenced.max(wait.min_height));
         }
-        let min_height = out.query.ask().map_or(0, |ask| ask.min_height);
-        wait.min_height = min_height;
-        if wait.arrived > self.lease_until {
-            return None;
-        }
-        wait.need = Some(self.fenced.max(min_height));
-        let exposed = self.exposed.as_deref().filter(|exposed| exposed.height() >= min_height)?;
-        let fences = (exposed.height() < self.fenced).then_some(&self.fences);
-        let answer = out.answer(exposed, fences, false);
+        let least_height = before.need.unwrap_or(wait.min_height);
+        let (served, fences) = self.source(wait).filter(|it| it.0.height() >= least_height)?;
+        let fences = (before.need.is_none() && served.height() < self.fenced).then_some(fences);
+        let answer = out.answer(served, fences, false);
         let tells_version = match answer.shows {
             Shows::Leaves => false,
             Shows::Denial => self.hold_negative,
+            Shows::Version if !wait.needs_seal => {
+                *wait = Wait { needs_seal: true, ..before };
+                return self.fresh_from_sealed(out, wait);
+            }
             Shows::Version => true,
         };
         (fences.is_none() || !(answer.read_fenced || tells_version)).then_some(answer.length)
+    }
+
+    #[cold]
+    fn fresh_from_sealed(&self, out: &mut Out, wait: &mut Wait) -> Option<usize> {
+        self.fresh(out, wait)
     }
 
     /// Without EDNS there is no way to mark an answer.

@@ -39,12 +39,24 @@ impl Served {
     }
 }
 
+/// A version whose records are signed, and whose seal is still being made.
+#[derive(Clone)]
+pub struct Unsealed {
+    /// Its seal has a blank signature, so it gives no proof, no transfer, and no answer that
+    /// [shows the version](septet_zone::answer::Shows::Version).
+    pub served: Arc<Served>,
+    /// The facts changed by the versions above it, up to [`View::fenced`].
+    pub fences: Fences,
+}
+
 /// All that decides a query's fate. It is published whole, and its times are on [`uptime`].
 /// The default answers SERVFAIL at once.
 #[derive(Clone, Default)]
 pub struct View {
-    /// The only source of unmarked answers.
+    /// The newest sealed version that may be served unmarked.
     pub exposed: Option<Arc<Served>>,
+    /// A newer one, from which ordinary answers come two delays sooner.
+    pub unsealed: Option<Unsealed>,
     /// The source of marked answers. Without one they are SERVFAIL.
     pub fallback: Option<Arc<Served>>,
     /// The replica is fetching a newer version than `fallback`. Queries with the DO bit, as those

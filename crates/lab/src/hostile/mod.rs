@@ -115,7 +115,7 @@ impl Call<'_> {
 pub fn unfenced(view: View) -> View {
     let Some(exposed) = &view.exposed else { return view };
     let (fenced, fences) = (exposed.height(), Default::default());
-    View { fenced, fences, lease_until: Duration::MAX, cut_off: false, ..view }
+    View { fenced, fences, lease_until: Duration::MAX, cut_off: false, unsealed: None, ..view }
 }
 
 /// A registrar's key that the attacker holds.

@@ -128,9 +128,12 @@ impl Bug {
     /// The view of a replica that has this bug.
     pub(super) fn spoil(self, view: View) -> View {
         match (self, &view.exposed) {
-            (Self::NoFence, Some(exposed)) => {
-                View { fenced: exposed.height(), fences: Default::default(), ..view }
-            }
+            (Self::NoFence, Some(exposed)) => View {
+                fenced: exposed.height(),
+                fences: Default::default(),
+                unsealed: None,
+                ..view
+            },
             (Self::UncheckedChunk, Some(exposed)) => {
                 View { exposed: Some(with_spoiled_leaf(exposed)), ..view }
             }

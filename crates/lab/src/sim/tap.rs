@@ -28,6 +28,8 @@ pub enum Sight {
     Commits(BatchId),
     /// Queries may get this version: unmarked if `true`.
     Serves(Arc<Served>, bool),
+    /// Ordinary queries may get this version, which is not yet sealed.
+    ServesUnsealed(Arc<Served>),
 }
 
 pub struct Tap {
@@ -44,6 +46,7 @@ struct Seen {
     sights: Vec<Sight>,
     /// Of the exposed version and the fallback.
     heights: [u64; 2],
+    unsealed_height: u64,
     /// The notices that it has sent since [`Tap::wiretap`].
     notices: Option<Vec<Notice>>,
 }
@@ -123,7 +126,12 @@ impl Conduct for Tap {
         if let Some(bug) = self.bug {
             view = bug.spoil(view);
         }
-        let Seen { sights, heights, .. } = &mut *self.seen.lock();
+        let Seen { sights, heights, unsealed_height, .. } = &mut *self.seen.lock();
+        if let Some(it) = view.unsealed.as_ref().filter(|it| it.served.height() != *unsealed_height)
+        {
+            *unsealed_height = it.served.height();
+            sights.push(Sight::ServesUnsealed(it.served.clone()));
+        }
         let versions = [(&view.exposed, true), (&view.fallback, false)];
         for ((served, is_exposed), height) in versions.into_iter().zip(heights) {
             if let Some(served) = served.as_ref().filter(|served| served.height() != *height) {

@@ -12,7 +12,7 @@ use crate::{
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use septet_ledger::{Block, BlockLimits, Flaw, Version, update::Request};
+use septet_ledger::{Block, BlockLimits, Flaw, State, update::Request};
 use septet_zone::Name;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -190,7 +190,7 @@ fn window_us(signers: Signers) -> u64 {
 /// Execution skips a forgery, but only after it has checked the signature. So that a leader cannot
 /// have thousands checked, a voter checks a sample of those that execution would have to check.
 /// A few forgeries always pass, since an honest leader may not know yet that a key has changed.
-fn is_mostly_forged(mut unchecked: Vec<Request>, exposed: &Version, mut rng: impl Rng) -> bool {
+fn is_mostly_forged(mut unchecked: Vec<Request>, exposed: &State, mut rng: impl Rng) -> bool {
     let (mut good, mut forged) = (0, 0);
     while good < SPOT_CHECKS && forged <= SPOT_CHECKS && forged + unchecked.len() > SPOT_CHECKS {
         let request = unchecked.swap_remove(rng.random_range(0..unchecked.len()));

@@ -25,7 +25,7 @@ use fairness::Source;
 use pool::{Pending, Pool};
 use response::{Answer, Unknown, is_for_stranger, judge, judge_unsigned, verdict};
 use septet_ledger::{
-    Decided, Notice, Site, Tenure, Version,
+    Decided, Notice, Site, State, Tenure,
     operators::Mandate,
     update::{Refusal, Request, Verified, acknowledgment},
 };
@@ -118,7 +118,7 @@ impl Intake {
             return Ok(());
         }
         let unsigned = |refusal| judge_unsigned(&exposed, &request, refusal);
-        let account = exposed.state().account(request.signer());
+        let account = exposed.account(request.signer());
         let account = account.ok_or_else(|| unsigned(Refusal::UnknownKey))?;
         if account.postdates(&request) {
             // It may have been saved under the key before.
@@ -126,9 +126,9 @@ impl Intake {
         }
         // Turning an update away must cost less than taking it, so its signature is not checked.
         let source = if waiter.is_some() { Source::Client } else { Source::Peer };
-        let obstacle = exposed.state().barred(&account).map(Unknown::Barred).or_else(|| {
+        let obstacle = exposed.barred(&account).map(Unknown::Barred).or_else(|| {
             let (signers, origin) = (Signers::of(shared), &shared.cluster.origin);
-            let zone = || Draft::new(origin.clone(), exposed.state().zone.clone());
+            let zone = || Draft::new(origin.clone(), exposed.zone.clone());
             known
                 .is_none()
                 .then(|| self.lacks_room(&request, account.owner.0, source, signers, zone))?
@@ -228,7 +228,7 @@ impl Intake {
     }
 
     /// The version whose outcomes may be told.
-    pub fn exposed(&self) -> Option<Arc<Version>> {
+    pub fn exposed(&self) -> Option<Arc<State>> {
         self.0.with(|pool| pool.exposed.clone())
     }
 
@@ -255,7 +255,7 @@ impl Intake {
     }
 
     /// Acknowledges, or refuses for good, all updates whose outcome `exposed` holds.
-    pub fn settle(&self, exposed: Arc<Version>) {
+    pub fn settle(&self, exposed: Arc<State>) {
         // The version before is freed, and the senders are woken, outside the lock.
         let (settled, _before) =
             self.0.with(|pool| (pool.settle(&exposed), pool.exposed.replace(exposed)));

@@ -8,7 +8,7 @@ use super::{
 use crate::publish::leases::Run;
 use bytes::Bytes;
 use septet_ledger::{
-    Decided, Notice, Site, Version,
+    Decided, Notice, Site, State,
     operators::Mandate,
     update::{Refusal, UpdateId, Verified},
 };
@@ -37,7 +37,7 @@ const MAX_UNEXPOSED_BLOCKS: usize = 128;
 #[derive(Default)]
 pub struct Pool {
     /// The version whose outcomes may be told.
-    pub exposed: Option<Arc<Version>>,
+    pub exposed: Option<Arc<State>>,
     /// In order of arrival.
     pub pending: BTreeMap<u64, Pending>,
     pub arrival_of: BTreeMap<Fingerprint, u64>,
@@ -158,13 +158,13 @@ impl Pool {
     }
 
     /// Moves on to `exposed`, and takes out all updates on which it has the last word.
-    pub fn settle(&mut self, exposed: &Arc<Version>) -> Vec<(Pending, Answer)> {
-        let accounts = self.exposed.as_ref().map(|before| before.state().accounts_digest());
-        let accounts_differ = accounts != Some(exposed.state().accounts_digest());
+    pub fn settle(&mut self, exposed: &Arc<State>) -> Vec<(Pending, Answer)> {
+        let accounts = self.exposed.as_ref().map(|before| before.accounts_digest());
+        let accounts_differ = accounts != Some(exposed.accounts_digest());
         let answer = |pending: &Pending| match judge(exposed, pending.update.request()) {
             // It may have taken effect in a version that this replica skipped.
             Some(Ok(Err(Refusal::Expired)))
-                if exposed.state().outcome(pending.update.request()).is_none() =>
+                if exposed.outcome(pending.update.request()).is_none() =>
             {
                 Some(Err(Unknown::NoQuorum))
             }
@@ -186,10 +186,10 @@ impl Pool {
     /// The arrivals that the blocks up to `new` have decided, so that a version costs no more
     /// for a backlog. Nothing, if it may concern others: because a block was not executed here,
     /// or because a second has passed, with which replay floors rise.
-    pub(super) fn decided_by(&mut self, new: &Version) -> Option<Vec<u64>> {
+    pub(super) fn decided_by(&mut self, new: &State) -> Option<Vec<u64>> {
         let later = self.decided.split_off(&(new.height() + 1));
         let (decided, old) = (std::mem::replace(&mut self.decided, later), self.exposed.as_ref()?);
-        let second = |version: &Version| version.state().progress.time_ms / 1000;
+        let second = |version: &State| version.progress.time_ms / 1000;
         let is_whole = (old.height() + 1..=new.height()).all(|at| decided.contains_key(&at));
         let copies = |id: &UpdateId| self.by_id.range((*id, 0)..=(*id, u64::MAX));
         let ids = decided.values().flat_map(|block| &block.updates);

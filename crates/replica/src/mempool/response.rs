@@ -2,7 +2,7 @@
 
 use domain::base::iana::Rcode;
 use septet_ledger::{
-    Account, Barred, MAX_CLOCK_SKEW_MS, Outcome, Version,
+    Account, Barred, MAX_CLOCK_SKEW_MS, Outcome, State,
     update::{Refusal, Request, Verified},
 };
 use septet_server::{BUSY, BUSY_ERROR, OVER_SHARE_ERROR, Verdict};
@@ -27,8 +27,7 @@ pub enum Unknown {
 pub type Answer = Result<Outcome, Unknown>;
 
 /// The answer to a genuine update, unless it must wait for the log.
-pub fn judge(exposed: &Version, request: &Request) -> Option<Answer> {
-    let state = exposed.state();
+pub fn judge(state: &State, request: &Request) -> Option<Answer> {
     if let Some(outcome) = state.outcome(request) {
         Some(Ok(outcome))
     } else if state.is_below_replay_floor(request) {
@@ -45,9 +44,9 @@ pub fn judge(exposed: &Version, request: &Request) -> Option<Answer> {
 
 /// The answer to an update that no registrar's present key has signed. Operators may yet admit
 /// the key that did, but only for updates that become valid after that.
-pub fn judge_unsigned(exposed: &Version, request: &Request, refusal: Refusal) -> Answer {
+pub fn judge_unsigned(exposed: &State, request: &Request, refusal: Refusal) -> Answer {
     // The expected date only rises, and no new key starts before it.
-    let latest_s = (exposed.state().progress.clock.expected_ms + MAX_CLOCK_SKEW_MS) / 1000;
+    let latest_s = (exposed.progress.clock.expected_ms + MAX_CLOCK_SKEW_MS) / 1000;
     match u64::from(request.validity().inception) <= latest_s {
         true => Ok(Err(refusal)),
         false => Err(Unknown::KeyMayCome),
@@ -63,11 +62,11 @@ pub fn is_for_stranger(answer: Answer) -> bool {
 }
 
 /// The registrar whose present key may have signed `request`.
-pub fn may_be_signed_by(exposed: &Version, request: &Request) -> Option<Account> {
-    exposed.state().account(request.signer()).filter(|account| !account.postdates(request))
+pub fn may_be_signed_by(exposed: &State, request: &Request) -> Option<Account> {
+    exposed.account(request.signer()).filter(|account| !account.postdates(request))
 }
 
-pub fn has_lost_key(exposed: &Version, update: &Verified) -> bool {
+pub fn has_lost_key(exposed: &State, update: &Verified) -> bool {
     may_be_signed_by(exposed, update.request())
         .is_none_or(|account| account.registrar.public_key != *update.public_key())
 }

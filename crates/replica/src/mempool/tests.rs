@@ -53,7 +53,7 @@ fn wait(pool: &mut Pool, owner: u32, update: Bytes) -> Bytes {
 
 /// Exposes the log's last version. Gives the answers of the updates that left the pool.
 fn expose(pool: &mut Pool, log: &Log) -> Vec<Answer> {
-    let version = Arc::new(log.versions.last().unwrap().0.clone());
+    let version = Arc::new(log.state().clone());
     let settled = pool.settle(&version);
     pool.exposed = Some(version);
     settled.into_iter().map(|(_, answer)| answer).collect()
@@ -83,7 +83,7 @@ fn a_version_settles_what_it_decided_what_was_skipped_and_what_has_expired() {
 
     let executed = log.append(|block| block.updates.push(first)).unwrap();
     pool.executed(executed.height(), &executed.decided, START);
-    assert_eq!(pool.decided_by(&log.versions.last().unwrap().0), Some(vec![1]));
+    assert_eq!(pool.decided_by(log.state()), Some(vec![1]));
     pool.executed(executed.height(), &executed.decided, START);
     assert_eq!(expose(&mut pool, &log).len(), 1);
 

@@ -120,6 +120,10 @@ async fn zone(
     if !is_trusted(&port.replica, &port.export_to, from) {
         return NOT_FOR_STRANGERS.into_response();
     }
+    // An update may be acknowledged before its version is sealed, and the export must have it.
+    let shared = &port.replica.shared;
+    let executed = shared.head.with(|head| head.version_height).saturating_sub(1);
+    let _ = tokio::time::timeout(shared.timing.query_wait, shared.stored.after(executed)).await;
     let version = port.replica.stored().filter(|version| version.seal().claim.whole);
     let (Some(version), Ok(turn)) = (version, port.exports.clone().try_acquire_owned()) else {
         return (StatusCode::SERVICE_UNAVAILABLE, "no zone yet, or too many exports\n")

@@ -56,8 +56,9 @@ async fn mandate(
     let void = (StatusCode::BAD_REQUEST, "no mandate that is in force here\n");
     let mandate: Mandate = borsh::from_slice(&body).map_err(|_| void)?;
     // A log whose date is ahead stands still, and exposes nothing, until an order takes it back.
-    let exposed = replica.intake.exposed();
-    if let Some(decision) = exposed.and_then(|it| SealedDecision::of(&it, &mandate.proposal)) {
+    let is_visible = replica.intake.exposed().is_some_and(|it| it.has_decided(&mandate.proposal));
+    let sealed = replica.stored().filter(|_| is_visible);
+    if let Some(decision) = sealed.and_then(|it| SealedDecision::of(&it, &mandate.proposal)) {
         return Ok((StatusCode::OK, encode(&decision)));
     }
     let roster = replica.shared.head.with(|head| head.affairs.roster.clone());
@@ -90,5 +91,5 @@ async fn history(
     let name = hex::decode(name).ok().and_then(|w| septet_zone::Name::from_octets(w.into()).ok());
     let name = name.ok_or((StatusCode::BAD_REQUEST, "that is no name\n"))?;
     let exposed = desk.replica.intake.exposed().ok_or(NOT_READY)?;
-    Ok(Json(History::of(exposed.state(), &name)))
+    Ok(Json(History::of(&exposed, &name)))
 }

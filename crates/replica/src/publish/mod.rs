@@ -1,13 +1,14 @@
 //! The last stage: decides what queries may see, and so what may be acknowledged.
 //!
-//! Rule: a version is served unmarked, and acknowledged, when it is sealed, on this replica's
-//! disk, and released by a quorum. [`leases`] is the protocol, which runs beside the signing
-//! rounds. This module feeds it, and publishes its conclusions to the server as a [`View`].
+//! Rule: a version is served unmarked, and acknowledged, when its records are signed and a quorum
+//! has released it. Its seal [may follow](unsealed). [`leases`] is the protocol, which runs beside
+//! the signing rounds. This module feeds it, and publishes its conclusions as a [`View`].
 
 mod fence_queue;
 pub mod leases;
 mod seal_age;
 mod stall;
+mod unsealed;
 
 use crate::{
     Runtime, Timing,
@@ -22,11 +23,12 @@ use fence_queue::FenceQueue;
 use futures::FutureExt;
 use leases::{Fence, Leases, Message, Run};
 use seal_age::SealAge;
-use septet_ledger::{Block, Version};
-use septet_server::{Exposed, Fences, Served, View};
+use septet_ledger::{Block, Signed, Version};
+use septet_server::{Exposed, Fences, Served, Unsealed, View};
 use septet_zone::{Fact, trie::Hash};
 use stall::Stall;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
+use unsealed::UnsealedVersions;
 
 /// Versions that may be fenced, or stored, and not yet exposed. More are merged.
 const MAX_UNEXPOSED: usize = 512;
@@ -47,7 +49,7 @@ pub struct Policy {
 /// A monotonic clock that goes on while the machine sleeps. The server must read the same one.
 pub type Uptime = Arc<dyn Fn() -> Duration + Send + Sync>;
 
-/// The leaves that a version changes, or nothing if it may change any.
+/// The facts that a version changes, or nothing if it may change any.
 type Touched = Option<Vec<Fact>>;
 
 /// What the other stages have to tell this one.
@@ -58,6 +60,7 @@ pub struct Freshness(Watched<News>);
 struct News {
     fences: Vec<(Fence, Touched)>,
     signed: u64,
+    offered: Vec<Signed>,
     /// It has executed a block, and so learns of new versions as soon as its peers do.
     follows_blocks: bool,
     /// A random number that no block can hold unless it was proposed after this run's start.
@@ -87,6 +90,14 @@ impl Freshness {
     /// The records of all versions up to `height` are signed.
     pub fn signed(&self, height: u64) {
         self.tell(|news| news.signed = news.signed.max(height));
+    }
+
+    /// `version` may be published before it is sealed.
+    pub fn offer(&self, version: Signed) {
+        self.tell(|news| {
+            news.signed = news.signed.max(version.claim.height);
+            news.offered.push(version);
+        });
     }
 
     /// `block` has been executed, and its version given to [`Self::fence`].
@@ -133,6 +144,7 @@ pub struct Exposer {
 struct Unexposed {
     queue: FenceQueue<(Fence, Touched)>,
     fenced: VecDeque<(u64, Touched)>,
+    unsealed: UnsealedVersions,
     stored: VecDeque<(Arc<Version>, Option<Arc<Served>>)>,
     stored_height: u64,
     exposed_height: u64,
@@ -230,6 +242,7 @@ impl Exposer {
             for (fence, touched) in news.fences.drain(..) {
                 unexposed.queue.push(fence.height, (fence, touched), now);
             }
+            news.offered.drain(..).for_each(|version| unexposed.unsealed.offer(version));
             // Rule: the block that confirms the start is fenced before any grant is given.
             let needed = match news.greeted && !leases.is_granting() {
                 true => u64::MAX,
@@ -241,7 +254,8 @@ impl Exposer {
                 leases.fence(fence);
             }
             if let Some(&(height, _)) = unexposed.fenced.back().filter(|it| it.0 > view.fenced) {
-                (view.fenced, view.fences) = (height, unexposed.fences());
+                view.fenced = height;
+                unexposed.set_fences(view);
             }
             if news.alone && news.hello.is_none() {
                 leases.on_alone(now);
@@ -285,9 +299,18 @@ impl Exposer {
         }
         if let Some((version, served)) = &newly_exposed {
             unexposed.fenced.retain(|(height, _)| *height > version.height());
-            view.fences = unexposed.fences();
             view.exposed = served.clone();
+            view.unsealed.take_if(|unsealed| unsealed.served.height() <= version.height());
             unexposed.exposed_height = version.height();
+            unexposed.unsealed.supersede(version.height(), version.state().progress.epoch);
+        }
+        let ahead = unexposed.unsealed.take(&shared.cluster, leases.agreed());
+        if let Some((_, served)) = &ahead {
+            view.unsealed = Some(Unsealed { served: served.clone(), fences: Fences::default() });
+        }
+        let has_moved = newly_exposed.is_some() || ahead.is_some();
+        if has_moved {
+            unexposed.set_fences(view);
         }
         let newest = unexposed.stored.back().map_or(&view.exposed, |(_, served)| served).clone();
         let is_roster_old =
@@ -307,16 +330,15 @@ impl Exposer {
             shared.fetched.lock().is_some() || !(shared.caught_up.get() || view.cut_off);
         view.fallback = newest.filter(|_| !self.policy.refuse_stale);
         view.newest_seal_s = shared.expiry_time_s();
-        if newly_exposed.is_some()
-            || gist(view) != published
-            || self.exposed.view().fenced != view.fenced
-        {
+        if has_moved || gist(view) != published || self.exposed.view().fenced != view.fenced {
             self.exposed.publish(shared.conduct.publish(view.clone()));
         }
 
-        if let Some((version, Some(_))) = newly_exposed {
-            let height = version.height();
-            self.intake.settle(version);
+        let sealed = newly_exposed.filter(|it| it.1.is_some() && view.unsealed.is_none());
+        let newest = ahead.map(|it| it.0.state).or(sealed.map(|it| it.0.state().clone()));
+        if let Some(state) = newest {
+            let height = state.height();
+            self.intake.settle(Arc::new(state));
             shared.meter.exposed(height);
         }
     }
@@ -325,17 +347,25 @@ impl Exposer {
 impl Unexposed {
     fn new(timing: Timing) -> Self {
         let (queue, stall) = (FenceQueue::new(timing.backlog), Stall::new(timing));
-        let (fenced, stored, stored_height, exposed_height) = Default::default();
-        Self { queue, fenced, stored, stored_height, exposed_height, stall }
+        let (fenced, unsealed, stored, stored_height, exposed_height) = Default::default();
+        Self { queue, fenced, unsealed, stored, stored_height, exposed_height, stall }
     }
 
-    fn fences(&mut self) -> Fences {
+    fn set_fences(&mut self, view: &mut View) {
         if self.fenced.len() > MAX_UNEXPOSED {
             self.fenced =
                 self.fenced.pop_back().map(|(height, _)| (height, None)).into_iter().collect();
         }
-        match self.fenced.iter().all(|(_, touched)| touched.is_some()) {
-            true => Fences::of(self.fenced.iter().flat_map(|(_, touched)| touched).flatten()),
+        view.fences = self.fences_above(0);
+        if let Some(unsealed) = &mut view.unsealed {
+            unsealed.fences = self.fences_above(unsealed.served.height());
+        }
+    }
+
+    fn fences_above(&self, height: u64) -> Fences {
+        let touched = || self.fenced.iter().filter(|it| it.0 > height).map(|it| &it.1);
+        match touched().all(Option::is_some) {
+            true => Fences::of(touched().flatten().flatten()),
             false => Fences::everything(),
         }
     }

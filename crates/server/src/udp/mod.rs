@@ -163,7 +163,8 @@ impl Worker {
     ) {
         let view = self.service.exposed.load();
         let mut batch = Batch { view: &view, now, waiting };
-        if let Some(exposed) = view.exposed.as_ref().filter(|_| inbox.datagrams().len() > 1) {
+        let newest = view.unsealed.as_ref().map(|it| &it.served).or(view.exposed.as_ref());
+        if let Some(exposed) = newest.filter(|_| inbox.datagrams().len() > 1) {
             exposed.snapshot.prefetch(inbox.datagrams().map(|(_, message)| message));
         }
         let replies = inbox.datagrams().zip(buffers).filter_map(|((peer, message), buffer)| {

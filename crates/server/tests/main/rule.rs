@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use domain::base::iana::{Rcode, Rtype};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use septet_server::{Fences, Response, View, Wait};
+use septet_server::{Fences, Response, Unsealed, View, Wait};
 use septet_zone::answer::Transport;
 use septet_zone::proof::Wants;
 use septet_zone::{Fact, Name, nsec3};
@@ -79,6 +79,32 @@ fn only_what_a_fenced_version_changes_waits() {
         }
     }
     assert!(at_once(&View { fences: Fences::everything(), ..behind }, &still(1)).is_none());
+}
+
+#[test]
+fn only_ordinary_answers_come_from_a_version_that_is_not_yet_sealed() {
+    let ahead = |height, fenced| View {
+        unsealed: Some(Unsealed {
+            served: version(height),
+            fences: between(height, fenced).fences,
+        }),
+        ..between(1, fenced)
+    };
+    assert_eq!(moved(&at_once(&ahead(2, 2), &moving(1)).unwrap()), (1, 2, false));
+    let mut wait = Wait::new(ARRIVED);
+    assert!(step(&ahead(2, 3), &moving(1), &mut wait, ARRIVED).is_none());
+    assert_eq!(moved(&step(&ahead(3, 4), &moving(1), &mut wait, ARRIVED).unwrap()), (1, 3, false));
+
+    let proof = asking(Wants::Proof, 0, &moving(1));
+    for query in [query(1, "quill.", Rtype::SOA), query(1, "_seal.quill.", Rtype::TXT), proof] {
+        for first in [between(1, 2), ahead(2, 2)] {
+            let mut wait = Wait::new(ARRIVED);
+            let mut next = |view| step_over(Transport::Tcp, view, &query, &mut wait, ARRIVED);
+            let (unsealed, sealed) = (ahead(2, 2), between(2, 3));
+            assert!(next(&first).is_none() && next(&unsealed).is_none());
+            assert_eq!(next(&sealed), whole(&between(2, 2), &query));
+        }
+    }
 }
 
 /// A registrar can change the NSEC3 record of any name, by registering one that hashes just after it.

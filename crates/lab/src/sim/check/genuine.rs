@@ -16,7 +16,12 @@ use septet_ledger::Cluster;
 use septet_replica::wire::BatchId;
 use septet_server::{Response, Served, View, Wait};
 use septet_zone::{Claim, ZoneKey, answer::Transport, seal, trie::Hash};
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
 
 pub struct Genuine {
     cluster: Arc<Cluster>,
@@ -27,13 +32,15 @@ pub struct Genuine {
     committed: BTreeMap<u64, Hash>,
     /// By height: every version that was served, and how many of each writer's updates it holds.
     history: BTreeMap<u64, (Claim, [Count; WRITERS])>,
+    /// The heights whose seals have been verified.
+    sealed: BTreeSet<u64>,
     key: Option<(ZoneKey, Validator)>,
 }
 
 impl Genuine {
     pub fn new(cluster: Arc<Cluster>, imported_leaves: usize) -> Self {
-        let (batches, committed, history, key) = Default::default();
-        Self { cluster, imported_leaves, batches, committed, history, key }
+        let (batches, committed, history, sealed, key) = Default::default();
+        Self { cluster, imported_leaves, batches, committed, history, sealed, key }
     }
 
     pub fn has_seen_a_version(&self) -> bool {
@@ -53,7 +60,22 @@ impl Genuine {
     }
 
     pub fn serves(&mut self, version: &Arc<Served>, world: &World) -> Result<()> {
-        let (snapshot, origin) = (&version.snapshot, &self.cluster.origin);
+        let (snapshot, origin, height) =
+            (&version.snapshot, &self.cluster.origin, version.height());
+        if self.sealed.insert(height) {
+            if self.key.is_none() {
+                let validator = Validator::new(ORIGIN, &snapshot.key().dnskey_text(origin))?;
+                self.key = Some((*snapshot.key(), validator));
+            }
+            let is_sealed = |(key, _): &(ZoneKey, _)| snapshot.seal().verify(origin, key);
+            ensure!(self.key.as_ref().is_some_and(is_sealed), "height {height} has a false seal");
+        }
+        self.serves_unsealed(version, world)
+    }
+
+    /// All that holds of a sealed version must hold already, and the seal must later say the same.
+    pub fn serves_unsealed(&mut self, version: &Arc<Served>, world: &World) -> Result<()> {
+        let snapshot = &version.snapshot;
         let (claim, zone) = (snapshot.seal().claim, snapshot.trie());
         let height = claim.height;
         let root = seal::root(&zone.root(), &version.books_root);
@@ -62,12 +84,6 @@ impl Genuine {
             ensure!(*first == claim, "there are two versions at height {height}");
             return Ok(());
         }
-        if self.key.is_none() {
-            let validator = Validator::new(ORIGIN, &snapshot.key().dnskey_text(origin))?;
-            self.key = Some((*snapshot.key(), validator));
-        }
-        let is_sealed = |(key, _): &(ZoneKey, _)| snapshot.seal().verify(origin, key);
-        ensure!(self.key.as_ref().is_some_and(is_sealed), "height {height} has a false seal");
 
         // All signatures that a version adds have the validity of its seal.
         let (validity, now_s) = (claim.validity, world.time.date().as_secs() as u32);

@@ -177,6 +177,9 @@ impl Checkers {
                     Promise::Genuine.at(site, self.genuine.signs(batch, period, digest))?;
                 }
                 Sight::Commits(batch) => Promise::Genuine.at(site, self.genuine.commits(batch))?,
+                Sight::ServesUnsealed(version) => {
+                    Promise::Genuine.at(site, self.genuine.serves_unsealed(&version, world))?;
+                }
                 Sight::Serves(version, is_exposed) => {
                     Promise::Genuine.at(site, self.genuine.serves(&version, world))?;
                     if is_exposed {

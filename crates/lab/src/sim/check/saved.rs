@@ -56,12 +56,12 @@ impl Saved {
     }
 }
 
-/// What a replica has acknowledged is on its own disk.
+/// A sealed version that a replica has published is on its own disk.
 pub fn loaded(incarnation: &Incarnation, height: u64) -> Result<()> {
     let exposed = incarnation.exposed_height.get();
     ensure!(
         height >= exposed || incarnation.is_tampered.get(),
-        "it acknowledged height {exposed}, and starts again from {height}"
+        "it published height {exposed}, and starts again from {height}"
     );
     Ok(())
 }
