@@ -58,6 +58,9 @@ pub struct Trial {
     /// Lose this share of the packets between sites. TCP sends each again after two round trips
     #[arg(long, value_name = "PERCENT", default_value_t = 0.0, value_parser = percent)]
     pub loss: f64,
+    /// What a connection between sites carries in one delay, in KiB [default: 256]
+    #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u32).range(1..))]
+    pub window_kib: Option<u32>,
     /// The site beside which the registrars are [default: 2 with --delays, or else beside all]
     #[arg(long, value_name = "ID")]
     pub client_at: Option<Site>,
@@ -95,7 +98,7 @@ fn percent(text: &str) -> Result<f64> {
 impl Default for Trial {
     fn default() -> Self {
         let (recover_every, kill, cut_off, slow_disk, loss, client_at) = Default::default();
-        let (updates, seconds, only_honest_count) = (300, 10, false);
+        let (updates, seconds, window_kib, only_honest_count) = (300, 10, None, false);
         Self {
             updates,
             seconds,
@@ -104,6 +107,7 @@ impl Default for Trial {
             cut_off,
             slow_disk,
             loss,
+            window_kib,
             client_at,
             only_honest_count,
         }
@@ -223,6 +227,8 @@ pub(super) async fn prepare(world: &World) -> Result<(), Violation> {
 /// It leaves the judgment of late updates to its caller.
 pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Result<(), Violation> {
     each_link(world, |from, to| world.network.link(from, to, |l| l.loss = trial.loss / 100.0));
+    let window_bytes = trial.window_kib.map(|kib| kib as usize * 1024);
+    each_link(world, |from, to| world.network.link(from, to, |l| l.window_bytes = window_bytes));
     tracing::info!("the load begins");
     plan.0.iter().for_each(|role| take_over(world, role.site, role.attacks.clone()));
     let honest = world.sites().filter(|site| !plan.gang().contains(site));

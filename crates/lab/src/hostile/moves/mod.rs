@@ -12,7 +12,7 @@
 mod player;
 
 pub(super) use player::Player;
-pub use player::padded_update;
+pub use player::{MAX_PADDING_BYTES, padded_update};
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::ValueEnum;
@@ -49,6 +49,10 @@ pub enum Verb {
     Repeat,
     /// Adds N genuine updates of the gang's registrar to its block.
     Stuff,
+    /// As `stuff`, with updates that are padded to the largest size.
+    StuffPadded,
+    /// Adds N kB of hellos to its block, which the voters pass on with it.
+    Inflate,
     /// Accuses the sites that `to` names in its block.
     Accuse,
     /// Dates its block N ms ahead.

@@ -33,6 +33,9 @@ use std::{
     time::Duration,
 };
 
+/// With its signature an update of so much padding is just within the limit.
+pub const MAX_PADDING_BYTES: u16 = 16_000;
+
 pub struct Player {
     moves: Arc<[Move]>,
     /// The start of the attack, in Unix time.
@@ -258,16 +261,18 @@ fn change(block: &mut Block, step: &Move, at: &Occasion) {
         Verb::Repeat => {
             let before =
                 std::iter::successors(scene.block(&block.parent), |b| scene.block(&b.parent));
-            block.updates.extend(before.take(count).flat_map(|before| before.updates.clone()));
+            scene.add_legally(block, before.take(count).flat_map(|before| before.updates.clone()));
         }
-        Verb::Stuff => {
+        Verb::Stuff | Verb::StuffPadded => {
+            let padding = if step.verb == Verb::Stuff { 8 } else { MAX_PADDING_BYTES };
             let (origin, first) = (&scene.cluster().origin, block.height << 32);
             let numbers = first..first + u64::from(step.amount);
             let update = |number| {
-                Some(padded_update(origin, scene.registrar()?, number, 8, scene.unix_time()))
+                Some(padded_update(origin, scene.registrar()?, number, padding, scene.unix_time()))
             };
-            block.updates.extend(numbers.filter_map(update));
+            scene.add_legally(block, numbers.filter_map(update));
         }
+        Verb::Inflate => block.hellos.resize(block.hellos.len().max(count * 1_000 / 16), [0; 16]),
         Verb::Accuse => {
             let accused = scene.victims().into_iter().filter(|peer| at.reaches(step, *peer));
             block.accusations = accused.map(|peer| (peer.site, u8::MAX)).collect();

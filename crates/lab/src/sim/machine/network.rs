@@ -18,7 +18,6 @@ use std::{
 };
 use tokio::sync::{Notify, mpsc};
 
-/// A sender waits while this much is unread, as it would for a socket's buffers.
 const WINDOW_BYTES: usize = 256 << 10;
 const PACKET_BYTES: usize = 1_400;
 const BACKLOG: usize = 128;
@@ -47,6 +46,9 @@ pub struct Link {
     /// The share of packets that are lost. Each comes two round trips late, as after TCP's tail
     /// loss probe (RFC 8985), and holds up all behind it.
     pub loss: f64,
+    /// A sender waits while this much is unread, as it would for a socket's buffers. So the link
+    /// carries this much in each delay. The default is [`WINDOW_BYTES`].
+    pub window_bytes: Option<usize>,
     /// Until then nothing gets through.
     pub cut_until: Duration,
     /// Until then a message takes up to `lag` more.
@@ -210,12 +212,13 @@ impl runtime::Sink for Sink {
     async fn send(&mut self, bufs: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let (pipe, mut bufs) = (&self.0, bufs.into());
         let network = &pipe.network;
+        let window_bytes = network.link(pipe.ends.0, pipe.ends.1, |link| link.window_bytes);
         loop {
             let Flow { bytes, refused_at, is_broken, .. } = *pipe.flow.lock();
             match refused_at {
                 _ if is_broken => return Err(Error::SendFailed),
                 Some(moment) if moment <= network.time.now() => return Err(Error::SendFailed),
-                _ if bytes < WINDOW_BYTES => break,
+                _ if bytes < window_bytes.unwrap_or(WINDOW_BYTES) => break,
                 Some(moment) => network.time.until(moment).await,
                 None => pipe.for_sender.notified().await,
             }

@@ -58,7 +58,7 @@ fn object(verb: Verb) -> Object {
     match verb {
         Ticket | Shortcut | Register | Pad => Object::Other,
         Censor | CensorNotices | Forge | Repeat | Stuff | Accuse => Object::Block,
-        Postdate | Backdate | Misplace => Object::Block,
+        StuffPadded | Inflate | Postdate | Backdate | Misplace => Object::Block,
         _ => Object::Message,
     }
 }
@@ -182,7 +182,8 @@ impl Mutator {
         match verb {
             Verb::Delay => self.dice.random_range(1..=longest_view_ms),
             Verb::Nullify | Verb::Finalize => self.dice.random_range(0..=longest_view_ms),
-            Verb::Forge | Verb::Stuff => self.pick(&[1, 1, 8, 64]),
+            Verb::Inflate => self.pick(&[100, 500, 2_000]),
+            Verb::Forge | Verb::Stuff | Verb::StuffPadded => self.pick(&[1, 1, 8, 64]),
             Verb::Repeat => self.dice.random_range(1..=7),
             Verb::Postdate | Verb::Backdate => self.pick(&[100, 1_000, 5_000, 9_900, 60_000]),
             Verb::Hello => self.pick(&[20, 100]),

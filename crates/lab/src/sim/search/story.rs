@@ -4,7 +4,7 @@ use super::plan::AttackPlan;
 use crate::{
     hostile::{
         Plan, Role, StolenKey,
-        moves::{Move, Party, Verb, padded_update},
+        moves::{MAX_PADDING_BYTES, Move, Party, Verb, padded_update},
     },
     sim::{
         Bug, Trial,
@@ -22,8 +22,6 @@ use septet_ledger::Site;
 use std::{future::pending, sync::Arc, time::Duration};
 
 const SHORTCUT: Duration = Duration::from_millis(1);
-/// With its signature such an update is just within the limit.
-const PADDING_BYTES: u16 = 16_000;
 
 /// What a run with a plan is given.
 pub struct Story {
@@ -137,7 +135,7 @@ async fn make_outside(world: &World, plan: &AttackPlan, step: &Move) {
         }
         Verb::Register | Verb::Pad => {
             let (origin, key) = (&world.setup.cluster.origin, registrar(world));
-            let padding = if step.verb == Verb::Pad { PADDING_BYTES } else { 8 };
+            let padding = if step.verb == Verb::Pad { MAX_PADDING_BYTES } else { 8 };
             loop {
                 world.time.sleep(Duration::from_secs(1) / step.amount.max(1)).await;
                 if !is_due() {
