@@ -32,6 +32,10 @@ Limits on address space, threads and open files remain, to keep the warden alive
 `RLIMIT_AS`, but it counts no page that has been made read-only. The default is three quarters of the machine, and not half: a
 zone that outgrows the limit would end all seven replicas at once, so recoveries must fail, and raise alerts, well before.
 
+Our first rule gave up every warm candidate that had not loaded when it was overdue. The model's search then did not end: a site
+with an empty disk began new candidates throughout an outage. A slow transfer would have lost its progress in the same way. So
+the rule now takes only a candidate that has not yet turned to its peers.
+
 ## Ports
 
 One thing did outlast the process. The replica cleared `SO_REUSEADDR` on a connection to its peer port, and wrote into it. An

@@ -80,6 +80,8 @@ pub enum Report {
     Loaded,
     /// It has no version, and finds none at any peer.
     NoSource,
+    /// It has read the site's disk, and fetches a version from its peers.
+    Fetching,
     /// The disk has no room for it. If it has a version it stays, and ends when there is room.
     NoRoom,
     /// Its files are gone, and it still has its version in memory.
@@ -105,6 +107,7 @@ impl Report {
         Some(match *report {
             handover::Report::Loaded => Self::Loaded,
             handover::Report::NoSource => Self::NoSource,
+            handover::Report::Fetching(_) => Self::Fetching,
             handover::Report::NoRoom => Self::NoRoom,
             handover::Report::FilesLost => Self::FilesLost,
             handover::Report::Ready(..) => Self::Ready,
@@ -305,6 +308,7 @@ impl Machine {
         let Some(run) = sender.and_then(|replica| replica.run.as_mut()) else { return };
         let (was_alone, was_loaded) = (run.is_alone, run.is_loaded);
         run.is_loaded |= report == Report::Loaded;
+        run.has_read_disk |= matches!(report, Report::Loaded | Report::NoSource | Report::Fetching);
         match report {
             Report::Loaded if !is_active && !was_loaded => self.on_candidate_loaded(),
             Report::NoSource if !is_active => self.on_no_source(),
@@ -319,6 +323,7 @@ impl Machine {
             Report::Established if was_alone => self.on_established(),
             Report::Loaded
             | Report::NoSource
+            | Report::Fetching
             | Report::NoRoom
             | Report::FilesLost
             | Report::Ready

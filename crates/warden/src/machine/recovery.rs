@@ -452,7 +452,8 @@ impl Machine {
         self.recovery = Some(Recovery { named: None, suspension: None, ..recovery });
         if let Some(new) = &mut self.candidate {
             // A warm one may be reading files without end, which the active replica has laid out.
-            let (replica, hangs) = (new.replica, new.is_fresh && !new.is_cold);
+            let is_reading = new.replica.run.is_some_and(|run| !run.has_read_disk);
+            let (replica, hangs) = (new.replica, is_reading && new.is_fresh && !new.is_cold);
             // A cold one may be waiting for a version that only this site's disk has.
             new.is_cold = new.request.is_cold;
             // A candidate that has the zone answers until the active replica is back or fails.

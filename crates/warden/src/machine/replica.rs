@@ -31,6 +31,7 @@ pub(super) struct Replica {
 /// One process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Run {
+    pub has_read_disk: bool,
     pub is_loaded: bool,
     pub is_alone: bool,
     /// Its restart is due, and waits only for the active replica to load.
@@ -108,7 +109,8 @@ impl Replica {
     fn begin_run(&mut self) {
         let has_past = self.exits > 0 || self.is_unfit;
         let steady_in = if has_past { STEADY_AFTER } else { Duration::ZERO };
-        self.run = Some(Run { is_loaded: false, is_alone: false, is_overdue: false, steady_in });
+        let (has_read_disk, is_loaded, is_alone, is_overdue) = Default::default();
+        self.run = Some(Run { has_read_disk, is_loaded, is_alone, is_overdue, steady_in });
     }
 }
 

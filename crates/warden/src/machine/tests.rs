@@ -405,6 +405,16 @@ fn a_warm_candidate_that_never_loads_is_followed_by_a_cold_one() {
 }
 
 #[test]
+fn a_warm_candidate_that_waits_for_its_peers_keeps_what_it_has_fetched() {
+    for report in [Fetching, NoSource] {
+        let mut site = Site::serving(POLICY);
+        site.on(Event::Turn);
+        site.hear(2, &[report]);
+        assert!(site.wait_s(60).contains(&begin(2, false)));
+    }
+}
+
+#[test]
 fn a_liar_cannot_put_one_candidate_after_another_out_of_range() {
     let mut site = Site::serving(POLICY);
     site.on(Event::Turn);
