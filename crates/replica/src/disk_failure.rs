@@ -8,7 +8,7 @@
 //! Meanwhile it serves transfers. If the files of all sites were deleted, that is how their
 //! successors get the zone back onto a disk.
 
-use crate::{Replica, Runtime, Unfit, fitness::OrUnfit, served::served, shared::Shared, store};
+use crate::{Replica, Runtime, Unfit, served::served, shared::Shared, store};
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use septet_ledger::{CannotVote, ProblemKind};
@@ -36,7 +36,7 @@ impl Replica {
                 (CannotVote::LostVersions, ProblemKind::DamagedFile, text.into())
             } else if has_lost_files || failure.is::<Unfit>() || has_no_room_to_start {
                 return;
-            } else if self.probe(ctx).await.is_err_and(|error| !error.is::<Unfit>()) {
+            } else if self.probe(ctx).await.is_err() {
                 let text = format!("{failure:#}; it answers marked until the disk takes writes");
                 (CannotVote::DiskFailing, ProblemKind::DiskFull, text)
             } else {
@@ -82,10 +82,11 @@ impl Replica {
         self.exposed().publish(shared.conduct.publish(view));
     }
 
-    /// The data and the secrets may lie on different disks.
+    /// The data and the secrets may lie on different disks. A mark that cannot be read is no reason
+    /// to wait: a bad sector does not pass, and only a replica that ends is replaced.
     async fn probe(&self, ctx: &impl Runtime) -> anyhow::Result<()> {
         store::probe(ctx).await?;
-        self.keyring.set_mark(self.keyring.mark().or_unfit()?)
+        self.keyring.mark().map_or(Ok(()), |mark| self.keyring.set_mark(mark))
     }
 }
 

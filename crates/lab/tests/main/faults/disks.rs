@@ -180,6 +180,21 @@ fn a_site_votes_again_by_itself_when_its_disk_is_back() {
     load.audit(&cluster);
 }
 
+/// A folder in its place gives a lasting read error, as a bad sector does.
+#[test]
+fn a_replica_whose_mark_cannot_be_read_is_replaced() {
+    let cluster =
+        Cluster::builder().zone(&Zone::new(200)).sites(4).args(["--refresh", "off"]).start();
+    cluster.stop(4);
+    let mark = cluster.site_dir(4).join("secrets/1/mark");
+    fs::remove_file(&mark).and_then(|()| fs::create_dir(&mark)).unwrap();
+    cluster.start(4);
+    wait_until("a new incarnation serves", || {
+        let status = status(&cluster, 4);
+        status.incarnation > 1 && status.state == Phase::Serving
+    });
+}
+
 /// The backup's segments are shorter than those that they overwrite. Newer files stay.
 #[test]
 fn sites_that_have_all_lost_versions_to_a_backup_do_not_vote_until_one_has_them() {
