@@ -104,6 +104,22 @@ stolen voting keys could finalize a false block with the nonce, below a genuine 
 - A client took a seal from the future for recent, however old it was. And after a leap, a guard accused sites that were one
   version behind of replaying an old seal.
 
+## Dates that stay wrong for hours
+
+While no five sites agreed, or the date awaited confirmation, views went on timing out. Simplex prunes its journal only after a
+finalized block, so each left 12 kB and an open file at every site: one in 3.2 s, or 320 MB a day. With 1.5 MB free, all seven
+disks were full after 400 s, and stayed full when the date was right again.
+
+| Option | |
+|---|---|
+| Let the timeouts grow without limit | A site whose own clock is right cannot tell when the others' are, and updates must resume within 10 s. |
+| Finalize empty blocks at the old date | The steady time would run on, and take a long stop in without a confirmation. Hostile leaders could hold the date still. |
+| Stop a site's timeouts while its date is over a day from the log's | It misses three clocks that are an hour ahead, and the order that takes a date back needs views to pass. |
+| **Sites report their dates, and timeouts stop while no five agree** | Chosen: `replica/src/date_quorum.rs`. It costs four small messages a second on each link. |
+
+Views still pile up while dates differ by 10 to 12 s, or while a hostile site reports a date that it does not vote for and the
+honest ones are no quorum.
+
 ## Measured
 
 Seven sites on one machine with a load average of 100 to 180 on 32 cores, one run each. The time is from setting the

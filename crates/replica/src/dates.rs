@@ -4,7 +4,11 @@
 //! the date that uptime allows ([`Clock::range_of`]). Beyond that, going forward takes the site's
 //! administrator, and going back takes an order of the operators.
 
-use crate::{Runtime, shared::Shared};
+use crate::{
+    Runtime,
+    date_quorum::{DateQuorum, DateReport},
+    shared::Shared,
+};
 use commonware_utils::sync::Mutex;
 use septet_ledger::{Block, CannotVote, Clock, DateRange, MAX_CLOCK_SKEW_MS, operators::Mandate};
 use std::{fmt, str::FromStr, sync::OnceLock, time::Duration};
@@ -59,6 +63,7 @@ impl FromStr for Confirmation {
 #[derive(Default)]
 pub struct Dates {
     pub confirmation: OnceLock<Confirmation>,
+    pub quorum: DateQuorum,
     /// The date of the last block that was seen to be new, and the uptime then.
     last_new_block: Mutex<Option<(u64, u64)>>,
     /// The uptime at the last warning about a refused date.
@@ -88,6 +93,9 @@ impl Shared {
         let near = date_ms.saturating_sub(MAX_CLOCK_SKEW_MS)..=date_ms + lead_ms;
         let accepts =
             near.contains(&block.time_ms) && self.may_follow(block.time_ms, &block.mandates);
+        if !accepts {
+            self.dates.quorum.note_refusal(self.head.with(|head| head.progress.height));
+        }
 
         let (now_ms, mut warned_at_ms) = (self.uptime_ms(), self.dates.warned_at_ms.lock());
         if !accepts && warned_at_ms.is_none_or(|at_ms| at_ms + WARNING_GAP_MS <= now_ms) {
@@ -99,6 +107,16 @@ impl Shared {
             );
         }
         accepts
+    }
+
+    /// What this replica tells its peers of its date, while it holds `mandates`.
+    pub fn date_report(&self, mandates: &[Mandate]) -> DateReport {
+        let date_ms = self.date_ms();
+        match () {
+            _ if self.may_follow(date_ms, &[]) => DateReport::Date(date_ms),
+            _ if self.may_follow(date_ms, mandates) => DateReport::HoldsOrder,
+            _ => DateReport::Refused,
+        }
     }
 
     /// Whether the log may move to `date_ms` with a block that carries `mandates`.

@@ -23,6 +23,7 @@ mod budget;
 mod clock;
 mod conduct;
 mod consensus;
+mod date_quorum;
 mod dates;
 mod disk_failure;
 pub mod files;

@@ -455,6 +455,9 @@ impl Replica {
         Ok(vec![
             linking,
             task!(heavy("gossip"), [intake, shared], |_| intake.listen(&shared, links.gossip.1)),
+            task!(light("date_quorum"), [shared, intake, gossip], |ctx| crate::date_quorum::run(
+                ctx, &shared, &intake, &gossip
+            )),
             task!(light("intake"), [intake, shared], |ctx| intake.tend(ctx, &shared, &gossip)),
             task!(light("offers"), [blocks], |_| blocks.listen(links.blocks.1)),
             task!(light("shelve"), [blocks], |_| blocks.write(block_journal)),

@@ -1,12 +1,13 @@
 //! Decides when this replica gives a view up, and votes to nullify it.
 //!
-//! A replica may do that at any time, so nothing here bears on safety. There are four rules, and
+//! A replica may do that at any time, so nothing here bears on safety. There are five rules, and
 //! docs/latency.md shows what follows from them.
 //!
 //! 1. A view gets the time that an honest leader can need, by the table of delays.
 //! 2. A leader waits for updates no longer than the pace of blocks, unless the cluster is idle.
 //! 3. A leader that has missed a heartbeat is not waited for. No third site can make it silent.
 //! 4. When f + 1 leaders overrun their time, one of them is honest, and the [`Backoff`] adds more.
+//! 5. No view is given up while [no quorum agrees on the date](crate::date_quorum).
 
 use super::{backoff::Backoff, leaders::Leaders};
 use crate::{Peer, shared::Shared, watched::Watched};
@@ -105,7 +106,8 @@ impl ViewTimer {
         awaited: Awaited,
     ) -> impl Future<Output = ()> + Send + 'static + use<C> {
         let (timer, timed) = (self.clone(), self.timed());
-        async move {
+        let shared = self.shared.clone();
+        let timeout = async move {
             let Shared { timing, meter, budgets, identity, .. } = &*timer.shared;
             let awaits_peer = awaited == Awaited::Proposal && timed.leader.identity != *identity;
             let due = if awaits_peer { timed.proposal_due } else { timed.votes_due };
@@ -120,6 +122,10 @@ impl ViewTimer {
             }
             tracing::debug!(site = timed.leader.site, "the leader's view has timed out");
             timer.current.lock().1.iter_mut().for_each(|timed| timed.has_expired = true);
+        };
+        async move {
+            timeout.await;
+            shared.dates.quorum.is_lacking.until(|is_lacking| !*is_lacking).await;
         }
     }
 

@@ -11,6 +11,7 @@ mod tests;
 use crate::{
     Runtime,
     consensus::Held,
+    date_quorum::DateReport,
     links::{Inbox, Outbox},
     notary::Notary,
     publish::leases::Run,
@@ -65,6 +66,7 @@ pub enum Gossip {
     Updates(Vec<Bytes>),
     Notice(Box<Notice>),
     Hello(Run),
+    Date(DateReport),
 }
 
 #[derive(Default)]
@@ -227,6 +229,11 @@ impl Intake {
         });
     }
 
+    /// Those that wait for this replica's turn.
+    pub fn mandates(&self) -> Vec<Mandate> {
+        self.0.with(|pool| pool.mandates.clone())
+    }
+
     /// The version whose outcomes may be told.
     pub fn exposed(&self) -> Option<Arc<State>> {
         self.0.with(|pool| pool.exposed.clone())
@@ -271,6 +278,9 @@ impl Intake {
         loop {
             match inbox.recv().await {
                 (peer, Gossip::Hello(hello)) => self.hello(peer.site, hello),
+                (peer, Gossip::Date(report)) => {
+                    shared.dates.quorum.hear(peer.site, report, shared.uptime_ms())
+                }
                 (_, Gossip::Notice(notice)) => drop(self.post(shared, *notice)),
                 (_, Gossip::Updates(updates)) => {
                     // No honest peer passes on a forgery, so a message costs one wasted check.

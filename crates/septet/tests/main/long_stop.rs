@@ -116,3 +116,27 @@ fn sites_that_were_restored_from_an_old_snapshot_are_not_told_to_confirm_the_dat
     let restored = advice_once_all_wait();
     assert!(restored.contains("rolled back") && !restored.contains("--confirm-date"), "{restored}");
 }
+
+/// Only a finalized block prunes the vote journal, so views that time out would fill the disks.
+#[test]
+fn no_views_pile_up_while_the_date_is_unconfirmed() {
+    let (machine, ports) = (Machine::new(), Ports::claim());
+    let options = format!("--dir c --sites 4 --refresh off --port {}", ports.base);
+    found_long_ago(&machine, &options, 1);
+    let vote_files = || machine.shell("ls c/site-1/data/1/votes-*/*").lines().count();
+    let before = vote_files();
+    let run = |site| format!("site run --quiet --dir c/site-{site} --refresh off");
+    let [one, two, three, _four] = [1, 2, 3, 4].map(|site| machine.spawn(&run(site)));
+    // That is reported after 8 s, which is time for some twenty views.
+    wait_for("the stall to be reported", || {
+        machine.shell("cat c/site-1/site.log").contains("problem=stalled").then_some(())
+    });
+    assert!(vote_files() < before + 8, "{before} files have become {}", vote_files());
+
+    let _confirmed = [(1, one), (2, two), (3, three)].map(|(site, mut warden)| {
+        warden.stop(Signal::SIGTERM);
+        start(&machine, site)
+    });
+    let added = machine.update("c", "r1", "", "update add new.quill. 60 NS ns.example.\nsend\n");
+    assert_eq!(added.code, Some(0), "{added:?}");
+}
