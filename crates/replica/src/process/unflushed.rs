@@ -28,8 +28,14 @@ pub fn discard(data: &Path) -> anyhow::Result<()> {
         // An image is large, is never written again, and ends in a record that is read from the disk.
         let keeps_cache = partition.file_name() == "images";
         for path in entries(&partition.path()).map(|entry| entry.path()) {
-            if let Err(error) = discard_in(&path, keeps_cache) {
-                tracing::warn!("cannot check {} for failed flushes: {error}", path.display());
+            match discard_in(&path, keeps_cache) {
+                // The runtime would panic, which is reported as a bug.
+                Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                    return Err(error)
+                        .with_context(|| format!("cannot write to {}", data.display()));
+                }
+                Err(error) => tracing::warn!("cannot check {}: {error}", path.display()),
+                Ok(()) => {}
             }
         }
     }

@@ -76,6 +76,16 @@ fn a_replica_votes_again_after_a_failed_flush_without_a_reboot() {
 }
 
 #[test]
+fn a_read_only_disk_is_named_and_not_taken_for_a_bug() {
+    let Some((cluster, disk)) = cluster_with_thin_disk() else { return };
+    assert!(disk.run(r#"mount -o remount,ro "$0""#));
+    cluster.site_command("start", 4).output().unwrap();
+    wait_until("the warden has said why", || cluster.log(4).contains("stays down"));
+    let log = cluster.log(4);
+    assert!(log.contains("Read-only file system") && !log.contains("panicked"), "{log}");
+}
+
+#[test]
 fn a_vote_file_whose_header_was_never_flushed_is_sound_after_a_reboot() {
     let Some((cluster, disk)) = cluster_with_thin_disk() else { return };
     let votes = files(&cluster.site_dir(4).join("data/1")).into_iter().map(|(path, _)| path);
