@@ -191,3 +191,25 @@ fn an_edge_comes_first_on_every_transport() {
         assert_eq!(moved(&receive(&mut stream).await), (2, 1, true));
     });
 }
+
+#[test]
+fn a_tls_connection_ends_with_its_key() {
+    let options = Options { limits: patient(), ..Options::default() };
+    let (key, next) = (options.tls.clone(), SigningKey::from_bytes(&[2; 32]));
+    key.set(Some(identity().into()));
+    let server = Fixture::with(options, bind("127.0.0.1:0"));
+    server.exposed.publish(between(1, 2));
+    run(&server, async {
+        let (mut stream, _) = connect(server.address).await.unwrap();
+        key.set(Some(identity().into()));
+        send(&mut stream, &still(1)).await;
+        assert_eq!(id_and_rcode(&receive(&mut stream).await), (1, Rcode::NOERROR));
+
+        key.set(Some(next.clone().into()));
+        let _ = stream.write_all(&framed(&still(2))).await.and(stream.flush().await);
+        assert!(stream.read_u16().await.is_err());
+        assert_eq!(connect(server.address).await.unwrap().1, next.verifying_key().to_bytes());
+        key.set(None);
+        assert!(connect(server.address).await.is_err());
+    });
+}
