@@ -14,6 +14,7 @@
 //! | `measure`  | plays instead a steady load with given faults, and times it |
 //! | `search`   | plays instead many attacks that it composes, and climbs toward the worst |
 //! | `sleeper`  | plays instead one attack, on a site that is cut off |
+//! | `split`    | plays instead one attack, on freshness at a handover |
 //! | `check`    | holds all that happens against the promises |
 //!
 //! Computing takes no simulated time, so a run shows what distance and timeouts cost, and nothing of floods.
@@ -36,6 +37,7 @@ pub mod search;
 mod siege;
 mod site_dir;
 pub mod sleeper;
+pub mod split;
 mod tap;
 mod warden;
 mod workload;
@@ -87,6 +89,7 @@ enum Plot {
     Measure(Trial, Plan),
     Attack(search::Story),
     Sleeper(sleeper::Loot),
+    Split,
     /// A test of the simulator itself, on four sites.
     #[cfg(test)]
     Test(fn(&World) -> futures::future::LocalBoxFuture<'_, Result<(), Violation>>),

@@ -32,6 +32,9 @@ pub enum Sight {
     ServesUnsealed(Arc<Served>),
 }
 
+/// Says whether the network loses a message to a peer.
+pub type Loss = Arc<dyn Fn(Lane, Peer, &[u8]) -> bool + Send + Sync>;
+
 pub struct Tap {
     pub hostile: Arc<Hostile>,
     pub published: Notify,
@@ -49,6 +52,7 @@ struct Seen {
     unsealed_height: u64,
     /// The notices that it has sent since [`Tap::wiretap`].
     notices: Option<Vec<Notice>>,
+    loss: Option<Loss>,
 }
 
 impl Tap {
@@ -71,6 +75,11 @@ impl Tap {
         self.seen.lock().notices = Some(Vec::new());
     }
 
+    /// From now on the network loses those of its messages that `loss` chooses.
+    pub fn lose(&self, loss: Option<Loss>) {
+        self.seen.lock().loss = loss;
+    }
+
     pub fn overheard(&self) -> Vec<Notice> {
         self.seen.lock().notices.clone().unwrap_or_default()
     }
@@ -84,7 +93,8 @@ impl Conduct for Tap {
     }
 
     fn diverts(&self) -> bool {
-        self.hostile.diverts() || self.seen.lock().notices.is_some()
+        let seen = self.seen.lock();
+        self.hostile.diverts() || seen.notices.is_some() || seen.loss.is_some()
     }
 
     fn divert(&self, lane: Lane, to: Peer, message: Bytes) {
@@ -93,7 +103,9 @@ impl Conduct for Tap {
         {
             notices.push(*notice);
         }
-        self.hostile.divert(lane, to, message);
+        if !self.seen.lock().loss.as_ref().is_some_and(|loses| loses(lane, to, &message)) {
+            self.hostile.divert(lane, to, message);
+        }
     }
 
     fn propose(&self, block: &mut Block) {

@@ -75,6 +75,7 @@ impl World {
             Plot::Measure(..) => super::measure::script(),
             Plot::Attack(_) => super::search::script(),
             Plot::Sleeper(_) => Script::quiet(7),
+            Plot::Split => super::split::script(),
             #[cfg(test)]
             Plot::Test(_) => Script::quiet(4),
         };
@@ -146,6 +147,7 @@ impl World {
                 Plot::Measure(trial, plan) => return super::measure::run(self, trial, plan).await,
                 Plot::Attack(story) => return story.tell(self).await,
                 Plot::Sleeper(loot) => return super::sleeper::tell(self, *loot).await,
+                Plot::Split => return super::split::tell(self).await,
                 #[cfg(test)]
                 Plot::Test(story) => return story(self).await,
                 Plot::Random => {}

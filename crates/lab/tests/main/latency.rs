@@ -25,3 +25,23 @@ fn leaders_that_revoke_their_blocks_delay_nothing() {
         .map(|attack| measure(apart(25), attack, Trial::default()).saved_max_ms);
     assert!(attacked <= clean + 10, "{attacked} ms against {clean}");
 }
+
+/// Signing takes three delays after a block is final. The holders' leases take the slack and a
+/// renewal more, and 3% of a lease.
+#[test]
+fn holders_that_never_fence_add_less_than_120_ms() {
+    let [clean, attacked] = ["", "6=slow-fence 7=slow-fence"]
+        .map(|attack| measure(apart(100), attack, Trial::default()).saved_max_ms);
+    assert!((clean + 60..clean + 120).contains(&attacked), "{attacked} ms against {clean}");
+}
+
+/// Five honest sites are then just a quorum, so each newcomer must grant and release at once.
+#[test]
+fn handovers_beside_two_hostile_sites_mark_no_answer() {
+    for (one_way_ms, seconds) in [(25, 1.5), (100, 2.0)] {
+        let trial =
+            Trial { recover_every: Some(Duration::from_secs_f64(seconds)), ..Trial::default() };
+        let figures = measure(apart(one_way_ms), "6=grind,slow-fence 7=silent", trial);
+        assert!(figures.handovers > 0 && figures.untouched_query_max_ms == 0, "{figures:?}");
+    }
+}

@@ -138,6 +138,14 @@ fn a_site_that_is_shown_false_finalizations_deals_no_share() {
     assert_eq!(sleeper::attack(sleeper::Loot::VotingKeys).violation, None);
 }
 
+/// `experiments/planted-bugs` shows that this fails without any one of the handover's rules.
+#[test]
+fn two_incarnations_that_grant_to_different_sides_make_no_answer_stale() {
+    let Outcome { violation, tally, .. } = septet_lab::sim::split::attack(0);
+    assert_eq!(violation, None);
+    assert!(tally.contains_key("the victim hears only of leases"), "{tally:#?}");
+}
+
 #[test]
 fn a_share_that_is_kept_too_long_is_caught() {
     expect_caught(Bug::KeptShare, &[Promise::Secret]);

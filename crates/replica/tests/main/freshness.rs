@@ -215,7 +215,7 @@ impl World {
                 self.schedule(Duration::ZERO, who, Event::Renew);
             }
             if self.lagging_until[who] < self.now && self.dice.random_bool(0.6) {
-                let (after, count) = (self.up_to(STEP), [1, 1, 1, 5].choose(&mut self.dice));
+                let (after, count) = (self.up_to(STEP), [1, 1, 5].choose(&mut self.dice));
                 self.schedule(after, who, Event::Fence(*count.unwrap()));
             }
         }
