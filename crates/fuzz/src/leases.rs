@@ -81,9 +81,9 @@ impl World {
             4 => self.in_flight.retain(|(_, to, _)| !is_chosen(*to)),
             5 => self.in_flight.reverse(),
             event => {
-                let said = if event == 6 { Some(take(input)?) } else { None };
+                let said: Option<Message> = if event == 6 { Some(take(input)?) } else { None };
                 for (index, liar) in chosen.flat_map(|i| liars.clone().map(move |it| (i, it))) {
-                    let message = said.unwrap_or(Self::all_is_well(index));
+                    let message = said.clone().unwrap_or(Self::all_is_well(index));
                     self.sites[usize::from(index)].receive(liar, message, now);
                 }
             }
@@ -96,7 +96,13 @@ impl World {
         let most = u64::MAX;
         let grant =
             Grant { to: [to; 16], asked_at_us: most, held_us: most, length_us: most, floor: 0 };
-        Message { run: [9; 16], fenced: most, released: most, ask: None, grant: Some(grant) }
+        Message {
+            run: [9; 16],
+            fenced: most,
+            released: most,
+            grant: Some(grant),
+            ..Message::default()
+        }
     }
 
     fn settle(&mut self) {
@@ -104,7 +110,8 @@ impl World {
             leases.settle(self.now);
             for (addressee, message) in leases.take_messages() {
                 let is_for = |to: &u8| addressee.map_or(*to != from, |it| it == peer(*to).identity);
-                self.in_flight.extend((0..HONEST).filter(is_for).map(|to| (from, to, message)));
+                self.in_flight
+                    .extend((0..HONEST).filter(is_for).map(|to| (from, to, message.clone())));
             }
         }
     }

@@ -15,7 +15,14 @@ impl Behaviour for FalseLease {
             scene.did("granted a lease without end");
             Grant { asked_at_us: u64::MAX, length_us: u64::MAX, floor: 0, ..grant }
         });
-        let as_run = |run| Message { run, fenced: u64::MAX, released: u64::MAX, ask, grant };
+        let as_run = |run| Message {
+            run,
+            fenced: u64::MAX,
+            released: u64::MAX,
+            conditional: None,
+            ask,
+            grant,
+        };
         [run, run.map(|byte| !byte)].map(|run| letter.saying(&as_run(run))).into()
     }
 }

@@ -39,9 +39,9 @@ impl Behaviour for Grind {
     fn send(&self, scene: &Scene, letter: Letter) -> Vec<Letter> {
         Vec::from_iter(match letter.lane {
             _ if scene.is_hostile(letter.to.site) => Some(letter),
-            Lane::Leases => letter
-                .read::<Message>(Lane::Leases)
-                .map(|message| letter.saying(&Message { released: 0, grant: None, ..message })),
+            Lane::Leases => letter.read::<Message>(Lane::Leases).map(|message| {
+                letter.saying(&Message { released: 0, conditional: None, grant: None, ..message })
+            }),
             Lane::Votes => is_vote_cast(scene, &letter).then_some(letter),
             Lane::Blocks => delay_own_block(scene, letter),
             _ => None,

@@ -13,6 +13,6 @@ impl Behaviour for SlowFence {
         if message.fenced > 0 {
             scene.did("kept a fence back");
         }
-        vec![letter.saying(&Message { fenced: 0, released: 0, ..message })]
+        vec![letter.saying(&Message { fenced: 0, released: 0, conditional: None, ..message })]
     }
 }

@@ -8,7 +8,7 @@
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Dice, seq::IndexedRandom};
 use septet_replica::{
     Peer, Timing,
-    leases::{Fence, Grant, Leases, Message},
+    leases::{ConditionalRelease, Fence, Grant, Leases, Message},
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -38,6 +38,7 @@ enum Mutant {
     PredecessorReleasesOn,
     FetchedVersionIsNext,
     SuccessorReleasesAtOnce,
+    ConditionOmitsAHolder,
 }
 
 enum Event {
@@ -328,12 +329,12 @@ impl World {
     }
 
     fn receive(&self, replica: &mut Replica, from: Peer, message: Message, clock: Duration) {
+        let grant = Message { grant: message.grant, ..Message::default() };
         replica.leases.receive(from, message, clock);
         let counted = self.rosters[replica.fenced as usize][usize::from(from.site) - 1];
         if (self.is(Mutant::PredecessorStillCounts) && from.identity[1] < counted)
             || (self.is(Mutant::SuccessorCountsEarly) && from.identity[1] > counted)
         {
-            let grant = Message { grant: message.grant, ..Message::default() };
             replica.leases.receive(peer(from.site, counted), grant, clock);
         }
     }
@@ -343,7 +344,9 @@ impl World {
         let grant = Grant { to: replica.run, asked_at_us: u64::MAX, ..Grant::default() };
         let (fenced, released) = (u64::MAX, u64::MAX);
         let lie = Message { fenced, released, grant: Some(grant), ..Message::default() };
-        LIARS.into_iter().for_each(|site| replica.leases.receive(peer(site, 0), lie, clock));
+        LIARS
+            .into_iter()
+            .for_each(|site| replica.leases.receive(peer(site, 0), lie.clone(), clock));
     }
 
     /// A message for an incarnation that has ended may reach the next one in its place, which no
@@ -357,12 +360,15 @@ impl World {
                 _ => {}
             }
         }
+        if let Some(ConditionalRelease { holders, .. }) = &mut message.conditional {
+            holders.truncate(holders.len() - usize::from(self.is(Mutant::ConditionOmitsAHolder)));
+        }
         let is_for = |place: &usize| to.map_or(*place != who, |to| place_of(&to) == *place);
         for place in (0..PLACES).filter(is_for) {
             if self.dice.random_bool(0.98) {
                 let delay = self.delays[who][place];
                 let after = delay / 2 + self.up_to(delay);
-                self.schedule(after, place, Event::Receive(from, message));
+                self.schedule(after, place, Event::Receive(from, message.clone()));
             }
         }
     }
@@ -407,7 +413,7 @@ fn every_clause_is_needed() {
         NoReleaseQuorum, QuorumOfFour, NoFloor, FloorIsWhatWasReleased, NoWaitAfterStart, NoRunName,
         LeaseFromReceipt, NoHold, ExposeDiskAtStart, NoStartBlock, RestartIsFirstRun,
         PredecessorStillCounts, SuccessorCountsEarly, PredecessorReleasesOn, FetchedVersionIsNext,
-        SuccessorReleasesAtOnce,
+        SuccessorReleasesAtOnce, ConditionOmitsAHolder,
     ];
     let catches =
         |mutant| (0..2_000).find(|seed| World::play(*seed, Some(mutant)).stale_answers > 0);
@@ -433,4 +439,24 @@ fn two_incarnations_of_one_site_are_one_voice() {
         assert_eq!(hear(from), (false, 0), "{from:?}");
     }
     assert_eq!(hear(peer(4, 1)), (true, 9));
+}
+
+/// The holder has restarted on an old disk, so what its earlier run had fenced proves nothing.
+#[test]
+fn only_the_run_that_holds_a_grant_meets_the_condition_of_a_release() {
+    let (now, holder) = (Duration::from_secs(100), peer(2, 1));
+    let roster = (1..=7).map(|site| peer(site, 1).identity).collect();
+    let on_disk = Fence { height: 9, roster, is_next: false };
+    let mut leases = Leases::new(peer(1, 1), [1; 16], 5, Timing::new(&Default::default()), on_disk);
+    let conditional =
+        Some(ConditionalRelease { height: 9, holders: vec![(holder.identity, [2; 16])] });
+    let release = Message { conditional, ..Message::default() };
+    (3..=7).for_each(|site| leases.receive(peer(site, 1), release.clone(), now));
+    let agreed_after = |(from, run, fenced)| {
+        leases.receive(from, Message { run: [run; 16], fenced, ..Message::default() }, now);
+        leases.settle(now);
+        leases.agreed()
+    };
+    let reports = [(holder, 1, 9), (peer(2, 2), 2, 9), (holder, 2, 4), (holder, 2, 9)];
+    assert_eq!(reports.map(agreed_after), [0, 0, 4, 9]);
 }

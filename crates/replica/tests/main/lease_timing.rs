@@ -60,7 +60,7 @@ fn play(timing: Timing, hostile: fn(u64) -> Message) -> (Duration, Duration) {
                 let is_for = |to: &Site| addressee.map_or(to != site, |it| it[0] == *to);
                 for to in (1..=5).filter(is_for) {
                     let at = now + timing.delays.one_way(*site, to);
-                    in_flight.entry((at, to)).or_default().push((*site, message));
+                    in_flight.entry((at, to)).or_default().push((*site, message.clone()));
                 }
             }
         }
@@ -85,12 +85,13 @@ fn a_hostile_holder_keeps_a_version_for_one_lease_however_it_asks() {
 }
 
 /// Its lease is never nearer to its end than the slack, less the allowance for drifting clocks.
+/// And a version is released one delay after it is fenced.
 #[test]
 fn a_far_site_keeps_its_lease_while_two_sites_grant_nothing() {
     for timing in settings().iter().map(Timing::new) {
         let (slowest, least_left) = play(timing, |_| Message::default());
         assert!(least_left + 4 * MS >= timing.slack, "{least_left:?} with {:?}", timing.delays);
-        assert!(slowest <= 2 * timing.delay + 3 * MS, "{slowest:?}");
+        assert!(slowest <= timing.delay + 2 * MS, "{slowest:?}");
     }
 }
 

@@ -218,7 +218,7 @@ fn rewrite(scene: &Scene, verb: Verb, letter: &Letter) -> Option<Letter> {
     };
     Some(match verb {
         Verb::HideFence => letter.saying(&Message { fenced: 0, ..lease()? }),
-        Verb::HideRelease => letter.saying(&Message { released: 0, ..lease()? }),
+        Verb::HideRelease => letter.saying(&Message { released: 0, conditional: None, ..lease()? }),
         Verb::HideGrant => letter.saying(&Message { grant: None, ..lease()? }),
         Verb::Equivocate | Verb::Orphan => match letter.vote() {
             Some(Vote::Notarize(vote)) => {

@@ -4,29 +4,13 @@
 //! for how long the grantor held the ask, as a reply in NTP does. So one message in each direction
 //! renews both leases, and neither end needs to know the other's clock or the delay between them.
 
-use super::{Message, Run};
-use borsh::{BorshDeserialize, BorshSerialize};
+use super::{Grant, Message, Run};
 use std::{collections::BTreeMap, time::Duration};
 
 /// The allowance for clocks that run up to 1% fast or slow.
 const DRIFT_PERCENT: u32 = 3;
 /// Floors of one peer's grants that this replica has yet to reach.
 const MAX_UNREACHED: usize = 32;
-
-/// A promise to release no version above `floor` for a while, unless the holder has fenced it.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Grant {
-    /// The run that asked.
-    pub to: Run,
-    /// As in the ask.
-    pub asked_at_us: u64,
-    /// From the ask's arrival to this grant.
-    pub held_us: u64,
-    /// How long the promise lasts from when it was given.
-    pub length_us: u64,
-    /// What the holder must have fenced before it may use the grant.
-    pub floor: u64,
-}
 
 /// A grantor keeps its promise for this long if it has said `length`.
 pub fn with_drift(length: Duration) -> Duration {
@@ -91,6 +75,11 @@ impl Given {
     /// The most that may be released for this peer's sake.
     pub fn limit(&self) -> Option<u64> {
         self.promises.iter().map(|promise| promise.fenced).min()
+    }
+
+    /// The peer's runs that keep `height` from being released.
+    pub fn runs_below(&self, height: u64) -> impl Iterator<Item = Run> {
+        self.promises.iter().filter(move |promise| promise.fenced < height).map(|it| it.run)
     }
 
     /// When [`Self::limit`] next rises by itself, if it is below `height`.

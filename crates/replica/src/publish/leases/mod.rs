@@ -13,38 +13,27 @@
 //! | a successor | its predecessor | the holder counts the successor only once it has fenced the handover, and the predecessor releases nothing later |
 //! | a predecessor | its successor | it does not count the grant: that has expired, or a quorum had released the handover, which every holder has therefore fenced |
 //!
+//! A grantor does not have to hear the holders itself. With each fence it says whose fences its
+//! release waits for, and each receiver draws the conclusion from what those holders tell it. So a
+//! version is released one network delay after it is fenced, and not two.
+//!
 //! The *handover* is the version whose roster first names the successor. Heights are those of
 //! finalized versions. Times are on this replica's own monotonic clock.
 
 mod grants;
+mod message;
 mod partition;
 
-pub use grants::Grant;
+pub use message::{ConditionalRelease, Grant, Message, Run};
 
 use crate::{links::Peer, shared::Identity, timing::Timing};
-use borsh::{BorshDeserialize, BorshSerialize};
 use grants::{Given, Received, with_drift};
 use partition::PartitionDetector;
 use septet_ledger::{Site, State};
-use std::{collections::BTreeMap, time::Duration};
-
-/// Names one run of a replica. Fences and grants do not outlive it.
-pub type Run = [u8; 16];
-
-/// Each peer is sent one at every renewal, and one whenever the sender has fenced or released more.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Message {
-    /// The sender's.
-    pub run: Run,
-    /// The sender gives no unmarked answer that lacks a version up to this.
-    pub fenced: u64,
-    /// Nor does any holder of its grants.
-    pub released: u64,
-    /// Asks for grants. This is the time of sending in microseconds, on the sender's clock.
-    pub ask: Option<u64>,
-    /// Answers the recipient's latest ask.
-    pub grant: Option<Grant>,
-}
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// A version that this replica's queries no longer pass.
 #[derive(Clone, Debug)]
@@ -99,7 +88,10 @@ pub struct Leases {
 #[derive(Default)]
 struct PeerState {
     site: Site,
+    /// The run that was last heard, and what it said it had fenced.
+    report: (Run, u64),
     released: u64,
+    conditional: Option<ConditionalRelease>,
     heard_at: Duration,
     given: Given,
     received: Received,
@@ -188,16 +180,15 @@ impl Leases {
     /// Sends each of the `linked` peers an ask and a grant. To be called every [`Timing::renewal`].
     pub fn renew(&mut self, linked: impl IntoIterator<Item = Identity>, now: Duration) {
         let ask = (self.is_asking && !self.has_relinquished).then_some(now.as_micros() as u64);
-        let (status, me) = (Message { ask, ..self.status() }, self.me);
-        self.told = (status.fenced, status.released);
+        let me = self.me;
         self.partition.count_renewal();
         for peer in linked.into_iter().filter(|peer| *peer != me.identity) {
             let grant = self.grant(&peer, now);
-            self.outbox.push((Some(peer), Message { grant, ..status }));
+            self.outbox.push((Some(peer), Message { ask, grant, ..self.status() }));
         }
-        self.receive(me, status, now);
+        self.receive(me, Message { ask, ..self.status() }, now);
         let grant = self.grant(&me.identity, now);
-        self.receive(me, Message { grant, ..status }, now);
+        self.receive(me, Message { grant, ..self.status() }, now);
     }
 
     fn grant(&mut self, to: &Identity, now: Duration) -> Option<Grant> {
@@ -210,7 +201,11 @@ impl Leases {
         let peer = self.peers.entry(from.identity).or_default();
         (peer.site, peer.heard_at) = (from.site, now);
         peer.released = peer.released.max(message.released);
+        peer.report = (message.run, message.fenced);
         peer.given.hear(&message, now);
+        if message.conditional.is_some() {
+            peer.conditional = message.conditional;
+        }
         if let Some(grant) = message.grant.filter(|grant| grant.to == self.run) {
             peer.received.add(grant, self.timing.lease(self.me.site, from.site), now);
         }
@@ -224,6 +219,7 @@ impl Leases {
             peer.received.reach(self.fence.height);
             now < peer.heard_at + self.timing.silence || peer.given.limit().is_some()
         });
+        self.apply_conditional_releases();
         self.count_releases();
         // Rule: release a version when every holder has fenced it, or its grant has run out.
         if self.may_release(now) {
@@ -237,7 +233,35 @@ impl Leases {
         let status = self.status();
         if self.told != (status.fenced, status.released) {
             self.told = (status.fenced, status.released);
-            self.outbox.push((None, status));
+            let conditional = self.conditional_release(now);
+            self.outbox.push((None, Message { conditional, ..status }));
+        }
+    }
+
+    /// Grants that are given from now on have a floor of at least this release's height.
+    fn conditional_release(&self, now: Duration) -> Option<ConditionalRelease> {
+        let height = self.releasable;
+        let of_peer = |(identity, peer): (&Identity, &PeerState)| {
+            peer.given.runs_below(height).map(|run| (*identity, run)).collect::<BTreeSet<_>>()
+        };
+        let holders: Vec<_> = self.peers.iter().flat_map(of_peer).collect();
+        let is_of_use = (1..=ConditionalRelease::MAX_HOLDERS).contains(&holders.len());
+        (is_of_use && self.may_release(now)).then_some(ConditionalRelease { height, holders })
+    }
+
+    /// Rule: only the very run that holds a grant can say that it has fenced a version.
+    fn apply_conditional_releases(&mut self) {
+        let fenced_by = |(identity, run): &(Identity, Run)| {
+            let report = self.peers.get(identity).map(|holder| holder.report);
+            report.filter(|(of, _)| of == run).map_or(0, |(_, fenced)| fenced)
+        };
+        let met =
+            |it: &ConditionalRelease| it.holders.iter().map(fenced_by).fold(it.height, u64::min);
+        let heights: Vec<_> =
+            self.peers.values().map(|it| it.conditional.as_ref().map(met)).collect();
+        for (peer, height) in self.peers.values_mut().zip(heights) {
+            peer.released = peer.released.max(height.unwrap_or(0));
+            peer.conditional.take_if(|conditional| conditional.height <= peer.released);
         }
     }
 
@@ -322,7 +346,7 @@ impl Leases {
     fn status(&self) -> Message {
         // One that answers nothing has, in effect, fenced everything.
         let fenced = if self.has_relinquished { u64::MAX } else { self.fence.height };
-        Message { run: self.run, fenced, released: self.released, ask: None, grant: None }
+        Message { run: self.run, fenced, released: self.released, ..Message::default() }
     }
 }
 
