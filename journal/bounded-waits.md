@@ -1,5 +1,7 @@
 # One limit on a query's wait
 
+The limits here still stand. The leases and the handover are now those of [short-leases](short-leases.md).
+
 P5 allows a gap of one lease time and 200 ms: 600 ms by default. [The independent check](independent-check.md)
 kept finding longer ones, and its list of runs has those made for this entry. All figures are from
 8-core virtual machines that ran all seven sites and the load, one run each.

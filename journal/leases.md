@@ -1,4 +1,6 @@
-# Leases, as built
+# Leases, as first built
+
+[short-leases](short-leases.md) has since replaced the lengths, the rules for late holders, and the start of a new incarnation.
 
 ## The problem
 
