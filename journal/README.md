@@ -11,6 +11,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [overlapping-rounds](overlapping-rounds.md): each delay and flush of an update, and the one that could go.
 - [slow-leaders](slow-leaders.md): who loses its turns, and what each attack costs.
 - [burnt-turns](burnt-turns.md): why two hostile leaders cost more than two timeouts, and dead ones less.
+- [view-timer](view-timer.md): four rules for timeouts, and benching that ends no epoch, against none.
+- [unsealed-versions](unsealed-versions.md): taking the seal off an update's path.
 - [long-outages](long-outages.md): five ways in which catching up stalled, and why no simulation had shown them.
 - [link-budgets](link-budgets.md): how much is read from a peer, so that a flood costs little.
 - [fairness](fairness.md): sharing blocks among registrars, and shedding load.

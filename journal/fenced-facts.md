@@ -32,5 +32,5 @@ the gap, as it does for the SOA.
 
 A registrar can still grind names beside one chosen delegation that has no DS. Referrals for it with the DO bit carry the NSEC3
 record that is changing, and wait, as do denials of names in that gap. Their answer really does change, and the old one
-denies a saved name. To let it trail would do that for every new name, so those queries wait: about three delays, and never
+denies a saved name. To let it trail would do that for every new name, so those queries wait: about one delay, and never
 longer than any query may. A DS ends it.

@@ -119,9 +119,10 @@ impl Timing {
         wait + 4 * self.delay + self.slack + self.straggler
     }
 
-    /// A site that has been silent for longer has missed a heartbeat, which is a renewal of leases.
-    pub fn missed_heartbeat(&self) -> Duration {
-        self.renewal + self.slack
+    /// How long a live peer can seem silent: from one renewal of leases to the next, and a round
+    /// trip more if TCP has to send a packet again.
+    pub fn longest_silence(&self, me: Site, peer: Site) -> Duration {
+        self.renewal + self.delays.round_trip(me, peer) + self.slack
     }
 
     /// The longest time from an update's arrival to its third acknowledgment between handovers,

@@ -4,7 +4,8 @@ use septet_lab::{
     hostile::Plan,
     sim::{self, Figures, Trial},
 };
-use septet_ledger::Delays;
+use septet_ledger::{Delays, Settings};
+use septet_replica::Timing;
 use std::time::Duration;
 
 fn apart(one_way_ms: u64) -> Delays {
@@ -43,5 +44,36 @@ fn handovers_beside_two_hostile_sites_mark_no_answer() {
             Trial { recover_every: Some(Duration::from_secs_f64(seconds)), ..Trial::default() };
         let figures = measure(apart(one_way_ms), "6=grind,slow-fence 7=silent", trial);
         assert!(figures.handovers > 0 && figures.untouched_query_max_ms == 0, "{figures:?}");
+    }
+}
+
+#[test]
+fn with_no_fault_an_update_takes_six_delays() {
+    let figures = measure(apart(100), "", Trial::default());
+    assert!(figures.saved_max_ms <= 6 * 100 + 40, "{figures:?}");
+}
+
+#[test]
+fn on_the_map_a_handover_costs_no_timeout() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let trial = Trial { recover_every: Some(Duration::from_secs(2)), ..Trial::default() };
+    let figures = measure(map, "", trial);
+    assert!(figures.handovers > 0 && figures.saved_max_ms <= 1_100, "{figures:?}");
+}
+
+#[test]
+fn two_dead_leaders_in_a_row_cost_less_than_their_timeouts() {
+    let kill = ["6@1", "7@1"].map(|strike| strike.parse().unwrap()).into();
+    let figures = measure(apart(100), "", Trial { kill, ..Trial::default() });
+    assert!(figures.saved_max_ms <= 13 * 100 + 250, "{figures:?}");
+}
+
+#[test]
+fn two_hostile_leaders_in_a_row_keep_no_update_beyond_the_bound() {
+    let bound = Timing::new(&Settings { delays: apart(100), ..Settings::default() }).bound(2);
+    assert!(bound <= Duration::from_secs(2));
+    for attack in ["6=grind,slow-fence 7=grind,slow-fence", "6=withhold 7=withhold"] {
+        let figures = measure(apart(100), attack, Trial::default());
+        assert!((1_000..=bound.as_millis()).contains(&figures.saved_max_ms.into()), "{figures:?}");
     }
 }

@@ -1,8 +1,8 @@
 //! Times every leader, and works out whom this replica accuses, as in Prime and Aardvark.
 //!
 //! A view costs the time for which it kept updates waiting, with a penalty if it produced no block
-//! or left waiting updates out. What it costs beyond the median leader's, and beyond what its
-//! leader's distance explains, is that leader's debt, which decays slowly. So one stall is not held
+//! or left waiting updates out. If it costs much more than the median leader's and its
+//! leader's distance explain, the excess is that leader's debt, which decays slowly. So one stall is not held
 //! against a site, and yet a leader cannot be slow now and then for long enough to show in a p99.
 
 use crate::timing::Timing;
@@ -74,8 +74,7 @@ impl LeaderMonitor {
         for record in self.records.values_mut() {
             record.debt_ms = (record.debt_ms - elapsed_ms as f64 / FORGIVENESS).max(0.0);
         }
-        // A turn far beyond its timeouts tells of this replica's pause, or of a lost quorum.
-        if before != (turn.0, turn.1 - 1) || elapsed_ms as f64 > self.limit_ms() {
+        if before != (turn.0, turn.1 - 1) {
             return;
         }
         let proposal = Some(self.proposal).filter(|seen| seen.0 == turn).unwrap_or_default().1;
@@ -93,8 +92,9 @@ impl LeaderMonitor {
         let mut costs: Vec<f64> = self.records.values().map(|record| record.cost_ms).collect();
         costs.sort_by(f64::total_cmp);
         let median_ms = costs.get(costs.len() / 2).filter(|_| costs.len() > 2 * self.faults);
-        let tolerance_ms = TOLERANCE_MS + self.distance_ms(leader);
-        let wasted_ms = median_ms.map_or(0.0, |median| cost_ms - median * TOLERANCE - tolerance_ms);
+        let near_cost_ms = cost_ms - self.distance_ms(leader);
+        let is_slow = |median_ms: &&f64| near_cost_ms > *median_ms * TOLERANCE + TOLERANCE_MS;
+        let wasted_ms = median_ms.filter(is_slow).map_or(0.0, |median_ms| near_cost_ms - median_ms);
 
         let (wasted_ms, limit_ms) = (wasted_ms.min(self.longest_view_ms()), self.limit_ms());
         let record =

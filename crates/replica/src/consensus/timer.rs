@@ -5,7 +5,7 @@
 //!
 //! 1. A view gets the time that an honest leader can need, by the table of delays.
 //! 2. A leader waits for updates no longer than the pace of blocks, unless the cluster is idle.
-//! 3. A leader that has missed a heartbeat is not waited for. No third site can make it silent.
+//! 3. A leader that has fallen silent is not waited for. No third site can make it silent.
 //! 4. When f + 1 leaders overrun their time, one of them is honest, and the [`Backoff`] adds more.
 //! 5. No view is given up while [no quorum agrees on the date](crate::date_quorum).
 
@@ -108,19 +108,20 @@ impl ViewTimer {
         let (timer, timed) = (self.clone(), self.timed());
         let shared = self.shared.clone();
         let timeout = async move {
-            let Shared { timing, meter, budgets, identity, .. } = &*timer.shared;
-            let awaits_peer = awaited == Awaited::Proposal && timed.leader.identity != *identity;
+            let Shared { timing, meter, budgets, identity, site: me, .. } = &*timer.shared;
+            let Peer { site, identity: leader } = timed.leader;
+            let awaits_peer = awaited == Awaited::Proposal && leader != *identity;
             let due = if awaits_peer { timed.proposal_due } else { timed.votes_due };
-            while let Some(left) = (due + timed.extra).checked_sub(meter.now())
-                && !left.is_zero()
-            {
-                let silence = || budgets.silence(&timed.leader.identity);
-                if awaits_peer && silence() > timing.missed_heartbeat() + timed.extra {
-                    return tracing::debug!(site = timed.leader.site, "the leader is silent");
+            let longest_silence = timing.longest_silence(*me, site) + timed.extra;
+            loop {
+                let left = (due + timed.extra).saturating_sub(meter.now());
+                if left.is_zero() {
+                    break tracing::debug!(site, "the leader's view has timed out");
+                } else if awaits_peer && budgets.silence(&leader) > longest_silence {
+                    break tracing::debug!(site, "a silent leader's turn is cut short");
                 }
                 clock.sleep(if awaits_peer { left.min(timing.pace) } else { left }).await;
             }
-            tracing::debug!(site = timed.leader.site, "the leader's view has timed out");
             timer.current.lock().1.iter_mut().for_each(|timed| timed.has_expired = true);
         };
         async move {
