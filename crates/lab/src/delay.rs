@@ -4,6 +4,9 @@
 //! and so knows both ends of each link. It holds all bytes for the delay, in both directions, on
 //! plain threads: a runtime's timers would add up to a millisecond to every hop.
 //!
+//! The proxy ends each TCP connection, so it plays only the window: [`WINDOW_BYTES`] a round trip.
+//! It has no slow start, congestion or loss.
+//!
 //! A link that is cut takes bytes and delivers none, as TCP does over a broken path. They arrive
 //! when it is healed, unless an end has given up.
 
@@ -11,7 +14,7 @@ use anyhow::{Context, Result};
 use septet_ledger::Site;
 use socket2::{Domain, Socket, Type};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     io::{self, Read, Write},
     net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
     sync::{Arc, Condvar, Mutex, mpsc},
@@ -21,6 +24,8 @@ use std::{
 
 /// Where registrars are on a table of delays, unless told. In `deploy/world.csv` it is Washington.
 pub const CLIENTS_SITE: Site = 2;
+/// About what Linux's default send buffer of 4 MiB lets one connection have unacknowledged.
+const WINDOW_BYTES: usize = 3 << 20;
 const CHUNK_BYTES: usize = 64 * 1024;
 /// In one direction of one link. When they are all under way, the sender waits.
 const CHUNKS_IN_FLIGHT: usize = 1024;
@@ -94,10 +99,19 @@ fn link(a: TcpStream, b: TcpStream, path: &Path) -> io::Result<()> {
 fn relay(mut from: TcpStream, mut to: TcpStream, Path { link, delay, cuts }: Path) {
     let (enter, leave) = mpsc::sync_channel::<(Instant, Vec<u8>)>(CHUNKS_IN_FLIGHT);
     thread::spawn(move || {
-        let mut buffer = vec![0; CHUNK_BYTES];
+        let (mut buffer, mut recent, mut recent_bytes) = (vec![0; CHUNK_BYTES], VecDeque::new(), 0);
         while let Ok(length @ 1..) = from.read(&mut buffer) {
-            if enter.send((Instant::now() + delay, buffer[..length].into())).is_err() {
+            let now = Instant::now();
+            if enter.send((now + delay, buffer[..length].into())).is_err() {
                 break;
+            }
+            recent.push_back((now + 2 * delay, length));
+            recent_bytes += length;
+            while let Some((acknowledged_at, length)) =
+                recent.pop_front_if(|(at, _)| recent_bytes >= WINDOW_BYTES || *at <= now)
+            {
+                thread::sleep(acknowledged_at.saturating_duration_since(Instant::now()));
+                recent_bytes -= length;
             }
         }
     });

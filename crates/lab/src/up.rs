@@ -234,6 +234,10 @@ impl Conduct for LabConduct {
         self.inner.transfer(reply)
     }
 
+    fn transfer_delay(&self, reply: &Reply) -> Duration {
+        self.inner.transfer_delay(reply)
+    }
+
     fn edge(&self) -> Option<Arc<dyn Edge>> {
         self.inner.edge()
     }

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use septet_ledger::Block;
 use septet_server::{Edge, View};
 use septet_threshold::Share;
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 /// Every method's default is what an honest replica does.
 pub trait Conduct: Send + Sync + 'static {
@@ -43,6 +43,11 @@ pub trait Conduct: Send + Sync + 'static {
     /// May change a reply on the transfer port. With none, the connection is left to idle.
     fn transfer(&self, reply: Reply) -> Option<Reply> {
         Some(reply)
+    }
+
+    /// How long such a reply is held back.
+    fn transfer_delay(&self, _reply: &Reply) -> Duration {
+        Duration::ZERO
     }
 
     /// May change the view that queries are about to get.

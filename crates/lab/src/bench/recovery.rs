@@ -41,6 +41,9 @@ pub struct Options {
     #[arg(long, value_name = "KIND:SECONDS", value_delimiter = ',')]
     #[arg(default_value = "cold:85,none:85,warm:85")]
     slots: Vec<Slot>,
+    /// Recover this site each time [default: each honest site in turn]
+    #[arg(long, value_name = "ID")]
+    site: Option<Site>,
     /// Before the load, time an empty Knot secondary of a site, and then one of that Knot
     #[arg(long)]
     knot: bool,
@@ -116,7 +119,7 @@ struct Service {
 }
 
 /// Runs it, with progress and each recovery's log on standard error.
-pub fn run(Options { slots, knot, setting, mut bench }: Options) -> Result<Report> {
+pub fn run(Options { slots, site, knot, setting, mut bench }: Options) -> Result<Report> {
     let mut schedule = Vec::new();
     bench.seconds = WARM_UP_S;
     for slot in slots {
@@ -125,6 +128,7 @@ pub fn run(Options { slots, knot, setting, mut bench }: Options) -> Result<Repor
     }
     bench.refresh = Some("off".into());
     ensure!(bench.dead == 0 && bench.guard.is_none(), "--dead and --guard are for `bench` alone");
+    ensure!(site.is_none_or(|site| (1..=bench.sites).contains(&site)), "there is no such --site");
     bench.check()?;
     super::allow_many_files()?;
     let runtime =
@@ -141,7 +145,8 @@ pub fn run(Options { slots, knot, setting, mut bench }: Options) -> Result<Repor
     let (tell, due) = mpsc::channel();
     let (mut usage, recoveries) = thread::scope(|scope| {
         let (cluster, schedule) = (&cluster, &schedule);
-        let sites = cluster.sites().filter(|site| !gang.contains(site)).cycle();
+        let honest = cluster.sites().filter(|site| !gang.contains(site));
+        let sites = honest.cycle().map(|next| site.unwrap_or(next));
         let recover_all = || due.into_iter().zip(sites).map(|(k, s)| recover(cluster, s, k));
         let recovering = scope.spawn(|| recover_all().collect::<Result<Vec<_>>>());
         let usage = super::load(&bench, cluster, &run, move |_, second| {

@@ -9,6 +9,7 @@ mod bad_chunks;
 mod bad_dealing;
 mod bad_shares;
 mod censor;
+mod drip;
 mod equivocate;
 mod false_ack;
 mod false_lease;
@@ -80,6 +81,10 @@ trait Behaviour: Send + Sync + 'static {
 
     fn transfer(&self, scene: &Scene, reply: Reply) -> Option<Reply> {
         Some(reply)
+    }
+
+    fn transfer_delay(&self, scene: &Scene, reply: &Reply) -> Duration {
+        Duration::ZERO
     }
 
     /// Sees a client's message. It may choose another `view` to answer from, and replace the reply.
@@ -285,6 +290,11 @@ impl Conduct for Hostile {
     fn transfer(&self, reply: Reply) -> Option<Reply> {
         let Some(act) = self.act() else { return Some(reply) };
         act.behaviours.iter().try_fold(reply, |reply, each| each.transfer(&act.scene, reply))
+    }
+
+    fn transfer_delay(&self, reply: &Reply) -> Duration {
+        let Some(act) = self.act() else { return Duration::ZERO };
+        act.behaviours.iter().map(|each| each.transfer_delay(&act.scene, reply)).sum()
     }
 
     fn publish(&self, view: View) -> View {

@@ -60,6 +60,8 @@ pub enum Attack {
     SpoilSockets,
     /// From sites 1 and 4, has an honest leader benched and then hides updates behind a forgery
     Starve,
+    /// Hands out chunks quickly until it is asked for many at once, and then just in time
+    Drip,
     /// Makes each of its views last as long as it can, and helps with nothing
     Grind,
     /// As leader, fills its blocks with costly updates, signed with the first registrar's key
@@ -74,6 +76,7 @@ impl Attack {
             Self::BadDealing => Box::new(bad_dealing::BadDealing),
             Self::BadShares => Box::new(BadShares::telling(&Lie::ALL)),
             Self::Censor => Box::new(censor::Censor { idles: true }),
+            Self::Drip => Box::<drip::Drip>::default(),
             Self::Equivocate => Box::new(equivocate::Equivocate),
             Self::FalseAck => Box::new(false_ack::FalseAck),
             Self::FalseLease => Box::new(false_lease::FalseLease),

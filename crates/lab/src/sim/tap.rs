@@ -134,6 +134,10 @@ impl Conduct for Tap {
         }
     }
 
+    fn transfer_delay(&self, reply: &Reply) -> std::time::Duration {
+        self.hostile.transfer_delay(reply)
+    }
+
     fn publish(&self, mut view: View) -> View {
         if let Some(bug) = self.bug {
             view = bug.spoil(view);

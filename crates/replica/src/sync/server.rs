@@ -117,6 +117,10 @@ impl Server {
                 let steps = if let Reply::Steps(steps, _) = &reply { &steps[..] } else { &[] };
                 let bytes = steps.iter().map(|step| step.len()).sum::<usize>();
                 allowance.spend(ctx, bytes.max(BYTES_PER_REQUEST)).await;
+                let delay = self.shared.conduct.transfer_delay(&reply);
+                if !delay.is_zero() {
+                    ctx.sleep(delay).await;
+                }
                 match self.shared.conduct.transfer(reply) {
                     Some(reply) => super::send(&mut sink, &reply).await,
                     None => Ok(()),
