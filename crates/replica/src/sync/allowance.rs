@@ -34,12 +34,15 @@ impl Allowance {
     pub async fn spend(&self, clock: &impl Clock, bytes: usize) {
         let Some(bytes_per_s) = self.bytes_per_s() else { return };
         let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
+        let now = clock.current();
         let due = {
-            let (mut paid_at, now) = (self.paid_at.lock(), clock.current());
+            let mut paid_at = self.paid_at.lock();
             let from = paid_at.map_or(now, |paid_at| paid_at.max(now));
             *paid_at = Some(from + cost);
             from
         };
-        clock.sleep_until(due).await;
+        if due > now {
+            clock.sleep_until(due).await;
+        }
     }
 }

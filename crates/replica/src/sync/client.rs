@@ -12,9 +12,17 @@ pub struct Source<E: Runtime> {
     pub site: Site,
     ctx: E,
     shared: Arc<Shared>,
-    connection: Option<(SocketAddr, SinkOf<E>, StreamOf<E>)>,
+    connection: Option<Connection<E>>,
     /// Asks the site's other port. This replica's roster may be too old to say which is in use.
     other_port: bool,
+}
+
+struct Connection<E: Runtime> {
+    address: SocketAddr,
+    sink: SinkOf<E>,
+    stream: StreamOf<E>,
+    /// Requests that have been sent, and whose replies have not been read.
+    unanswered: usize,
 }
 
 impl<E: Runtime> Source<E> {
@@ -40,9 +48,19 @@ impl<E: Runtime> Source<E> {
     /// A source that fails, or lacks what is asked, is next tried on its site's other port. It
     /// stays there only while that has news: it may be a candidate's, which lives on steps itself.
     pub async fn ask(&mut self, request: Request, limit: Duration) -> anyhow::Result<Reply> {
+        self.ask_ahead(&[request], limit).await
+    }
+
+    /// Sends all of `requests`, and waits only for the reply to the first. The next call must begin
+    /// with the others, which are not sent again on the same connection.
+    pub(super) async fn ask_ahead(
+        &mut self,
+        requests: &[Request],
+        limit: Duration,
+    ) -> anyhow::Result<Reply> {
         let timeout = self.ctx.sleep(limit);
         let reply = select! {
-            reply = self.exchange(request) => reply,
+            reply = self.exchange(requests) => reply,
             _ = timeout => Err(anyhow::anyhow!("no answer within {limit:?}")),
         };
         let has_no_news = matches!(&reply, Ok(Reply::Steps(steps, _)) if steps.is_empty());
@@ -50,7 +68,7 @@ impl<E: Runtime> Source<E> {
             (self.connection, self.other_port) = (None, !self.other_port);
         } else if has_no_news {
             let usual = self.address(false);
-            self.connection.take_if(|(address, ..)| Some(*address) != usual);
+            self.connection.take_if(|connection| Some(connection.address) != usual);
             self.other_port = false;
         }
         reply
@@ -67,28 +85,30 @@ impl<E: Runtime> Source<E> {
 
     /// A kept connection that fails says nothing about the source, which closes idle ones. So the
     /// same port is dialled once more. Every request may be repeated.
-    async fn exchange(&mut self, request: Request) -> anyhow::Result<Reply> {
+    async fn exchange(&mut self, requests: &[Request]) -> anyhow::Result<Reply> {
         let was_kept = self.connection.is_some();
-        match self.exchange_once(&request).await {
-            Err(_) if was_kept => self.exchange_once(&request).await,
+        match self.exchange_once(requests).await {
+            Err(_) if was_kept => self.exchange_once(requests).await,
             reply => reply,
         }
     }
 
-    async fn exchange_once(&mut self, request: &Request) -> anyhow::Result<Reply> {
+    async fn exchange_once(&mut self, requests: &[Request]) -> anyhow::Result<Reply> {
         // It is taken out, so that an exchange that is cancelled half way leaves none behind.
-        let (address, mut sink, mut stream) = match self.connection.take() {
+        let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => {
                 let address = self.address(self.other_port).context("no such site")?;
                 let (sink, stream) = self.ctx.dial(self.shared.conduct.route(address)).await?;
-                (address, sink, stream)
+                Connection { address, sink, stream, unanswered: 0 }
             }
         };
-        super::send(&mut sink, &(self.shared.cluster.id, request)).await?;
-        let reply: Reply = super::receive(&mut stream, MAX_REPLY_BYTES).await?;
+        for request in &requests[connection.unanswered..] {
+            super::send(&mut connection.sink, &(self.shared.cluster.id, request)).await?;
+        }
+        let reply: Reply = super::receive(&mut connection.stream, MAX_REPLY_BYTES).await?;
         *self.shared.transferred_bytes.lock() += borsh::object_length(&reply)? as u64;
-        self.connection = Some((address, sink, stream));
+        self.connection = Some(Connection { unanswered: requests.len() - 1, ..connection });
         Ok(reply)
     }
 

@@ -14,6 +14,7 @@ pub mod server;
 pub mod snapshot;
 #[cfg(test)]
 mod tests;
+mod window;
 mod work;
 
 pub use allowance::Allowance;

@@ -81,7 +81,7 @@ impl Server {
             let Ok(place) = connections.try_acquire_owned() else { continue };
             let server = self.clone();
             ctx.child("connection").spawn(move |ctx| async move {
-                if let Err(error) = server.converse(&ctx, &bytes, sink, stream).await {
+                if let Err(error) = server.converse(&ctx, bytes, sink, stream).await {
                     tracing::trace!(%from, "a transfer connection ended: {error:#}");
                 }
                 drop(place);
@@ -100,36 +100,30 @@ impl Server {
         (sites > 0).then(|| self.places.lock().entry(from).or_insert_with(new).clone())
     }
 
+    /// Parts are served by a thread of low priority, which stays for as long as parts are asked
+    /// for. It does nothing else, since it must not hold a lock that a vote waits for.
     async fn converse(
-        &self,
+        self: Arc<Self>,
         ctx: &impl Runtime,
-        allowance: &Allowance,
-        mut sink: impl Sink,
-        mut stream: impl Stream,
+        allowance: Arc<Allowance>,
+        sink: impl Sink,
+        stream: impl Stream,
     ) -> anyhow::Result<()> {
-        let mut pinned = None;
+        let is_part = |request: &Request| matches!(request, Request::Part { .. });
+        let mut talk = Conversation { server: self, allowance, sink, stream, pinned: None };
+        let mut request = unless_idle(ctx, talk.receive()).await?;
         loop {
-            let exchange = async {
-                let (cluster, request): Envelope =
-                    super::receive(&mut stream, MAX_REQUEST_BYTES).await?;
-                ensure!(cluster == self.shared.cluster.id, "it belongs to another cluster");
-                let reply = self.reply(ctx, request, &mut pinned).await.unwrap_or(Reply::Lacking);
-                let steps = if let Reply::Steps(steps, _) = &reply { &steps[..] } else { &[] };
-                let bytes = steps.iter().map(|step| step.len()).sum::<usize>();
-                allowance.spend(ctx, bytes.max(BYTES_PER_REQUEST)).await;
-                let delay = self.shared.conduct.transfer_delay(&reply);
-                if !delay.is_zero() {
-                    ctx.sleep(delay).await;
-                }
-                match self.shared.conduct.transfer(reply) {
-                    Some(reply) => super::send(&mut sink, &reply).await,
-                    None => Ok(()),
-                }
-            };
-            select! {
-                done = exchange => done?,
-                _ = ctx.sleep(IDLE) => return Ok(()),
+            while !is_part(&request) {
+                request = unless_idle(ctx, talk.answer(ctx, request)).await?;
             }
+            let parts = ctx.child("parts").dedicated().spawn(move |ctx| async move {
+                talk.server.shared.allowance.give_way();
+                while is_part(&request) {
+                    request = unless_idle(&ctx, talk.answer(&ctx, request)).await?;
+                }
+                anyhow::Ok((talk, request))
+            });
+            (talk, request) = parts.await??;
         }
     }
 
@@ -183,25 +177,18 @@ impl Server {
                     .take()
                     .filter(|v| v.height() == height)
                     .or_else(|| self.history.version(height));
-                let (version, shared) = (pinned.clone()?, self.shared.clone());
+                let state = pinned.as_ref()?.state();
                 self.history.hold();
-                let chunk_bytes = self.chunk_bytes;
-                let part = move |_| async move {
-                    shared.allowance.give_way();
-                    let trie = match table {
-                        Table::Zone => &version.state().zone,
-                        Table::Books => &version.state().books,
-                    };
-                    match super::outline_if_large(trie, prefix, chunk_bytes) {
-                        Some(outline) => Reply::Outline(outline),
-                        None => Reply::Chunk(trie.chunk(prefix).into()),
-                    }
+                let trie = match table {
+                    Table::Zone => &state.zone,
+                    Table::Books => &state.books,
                 };
-                let reply = ctx.child("part").dedicated().spawn(part).await.ok()?;
-                if let Reply::Chunk(chunk) = &reply {
-                    self.shared.allowance.spend(ctx, chunk.len()).await;
+                if let Some(outline) = super::outline_if_large(trie, prefix, self.chunk_bytes) {
+                    return Some(Reply::Outline(outline));
                 }
-                Some(reply)
+                let chunk = trie.chunk(prefix);
+                self.shared.allowance.spend(ctx, chunk.len()).await;
+                Some(Reply::Chunk(chunk.into()))
             }
         }
     }
@@ -226,5 +213,50 @@ impl Server {
             *kept = new;
         }
         kept.clone()
+    }
+}
+
+/// One connection. Requests that were sent ahead wait in its socket, and are answered in order.
+struct Conversation<Out, In> {
+    server: Arc<Server>,
+    allowance: Arc<Allowance>,
+    sink: Out,
+    stream: In,
+    pinned: Option<Arc<Version>>,
+}
+
+impl<Out: Sink, In: Stream> Conversation<Out, In> {
+    async fn receive(&mut self) -> anyhow::Result<Request> {
+        let (cluster, request): Envelope =
+            super::receive(&mut self.stream, MAX_REQUEST_BYTES).await?;
+        ensure!(cluster == self.server.shared.cluster.id, "it belongs to another cluster");
+        Ok(request)
+    }
+
+    /// Returns the next request.
+    async fn answer(&mut self, ctx: &impl Runtime, request: Request) -> anyhow::Result<Request> {
+        let reply = self.server.reply(ctx, request, &mut self.pinned).await;
+        let (reply, conduct) = (reply.unwrap_or(Reply::Lacking), &self.server.shared.conduct);
+        let steps = if let Reply::Steps(steps, _) = &reply { &steps[..] } else { &[] };
+        let bytes = steps.iter().map(|step| step.len()).sum::<usize>();
+        self.allowance.spend(ctx, bytes.max(BYTES_PER_REQUEST)).await;
+        let delay = conduct.transfer_delay(&reply);
+        if !delay.is_zero() {
+            ctx.sleep(delay).await;
+        }
+        if let Some(reply) = conduct.transfer(reply) {
+            super::send(&mut self.sink, &reply).await?;
+        }
+        self.receive().await
+    }
+}
+
+async fn unless_idle<T>(
+    ctx: &impl Runtime,
+    exchange: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    select! {
+        done = exchange => done,
+        _ = ctx.sleep(IDLE) => anyhow::bail!("it is idle"),
     }
 }

@@ -3,6 +3,7 @@
 //! It starts from whatever tries the replica has, and descends only where their hashes differ
 //! from the sealed ones. So an old or damaged disk, or a transfer that broke off, is not wasted.
 //! A source that lies or fails is dropped, and a slow one's parts are given to others as well.
+//! Each connection has a [`Window`] of requests under way, so that a long link is kept full.
 //!
 //! Rule: one correct peer that holds a newer version is enough, whatever the others do. An attempt
 //! has no time limit while more than f sources serve it, since one of them is correct. With fewer
@@ -12,7 +13,8 @@
 use super::{
     Reply, Request,
     client::Source,
-    work::{Place, Work},
+    window::Window,
+    work::{Order, Work},
 };
 use crate::{Runtime, shared::Shared, watched::Watched};
 use anyhow::bail;
@@ -21,20 +23,22 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use septet_ledger::{SealedPauses, Site, Summary, Version};
 use septet_zone::{
     Claim,
-    trie::{Hash, Subtree, Trie},
+    trie::{Subtree, Trie},
 };
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
-/// Each has one request under way, so between distant sites their number sets the speed. Under a
-/// tight limit so many would wait their turn for longer than a source keeps an idle one open.
-const CONNECTIONS_PER_SOURCE: usize = 10;
-const CONNECTIONS_UNDER_TIGHT_LIMIT: usize = 3;
-const TIGHT_BYTES_PER_S: u64 = 5_000_000;
+/// One connection carries at most its send buffer in a round trip, about 13 MB/s at 230 ms.
+const CONNECTIONS_PER_SOURCE: usize = 3;
 const PART_LIMIT: Duration = Duration::from_secs(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Even an idle zone is sealed several times in this.
 const OLD_SEAL_MS: u64 = 10_000;
-/// A source is slow if another sends this many times as much.
+/// A source is slow if another sends this many times as much, also in a round trip of its own.
 const SLOW_RATIO: u64 = 8;
 /// Checkpoints take no more of the disk than this. A transfer that is faster makes none.
 const CHECKPOINT_BYTES_PER_S: u64 = 20 << 20;
@@ -151,12 +155,9 @@ impl Fetcher {
                 .dedicated()
                 .spawn(move |ctx| async move { job.draw_on(&ctx, source, is_spare).await })
         };
-        let is_tight =
-            shared.allowance.bytes_per_s().is_some_and(|limit| limit < TIGHT_BYTES_PER_S);
-        let connections =
-            if is_tight { CONNECTIONS_UNDER_TIGHT_LIMIT } else { CONNECTIONS_PER_SOURCE };
-        let twins =
-            offers.iter().flat_map(|offer| (1..connections).map(|_| (offer.0.twin(), true)));
+        let twins = offers
+            .iter()
+            .flat_map(|offer| (1..CONNECTIONS_PER_SOURCE).map(|_| (offer.0.twin(), true)));
         let twins: Vec<_> = twins.collect();
         let firsts = offers.into_iter().map(|(source, _)| (source, false));
         let workers: Vec<_> = firsts.chain(twins).map(spawn).collect();
@@ -219,12 +220,17 @@ impl Job {
     /// One that stalls or drips has lost its work to the others, mostly before any limit ran out.
     fn name_the_slow(&self) {
         let sent = self.work.with(|work| work.sources.clone());
-        let most = sent.values().copied().max().unwrap_or(0);
-        for (site, chunks) in
-            sent.into_iter().filter(|(_, chunks)| (chunks + 1) * SLOW_RATIO <= most)
-        {
-            self.shared
-                .pass_over(site, format_args!("it sent {chunks} chunks, and another {most}"));
+        let delays = &self.shared.cluster.genesis.settings.delays;
+        let round_trip = |site| delays.round_trip(self.shared.site, site).as_millis().max(1) as u64;
+        for (&site, &chunks) in &sent {
+            let outdoes = |(other, more): &(&Site, &u64)| {
+                let (own, others) = (round_trip(site), round_trip(**other));
+                (chunks + 1) * SLOW_RATIO * own <= **more * others.min(own)
+            };
+            if let Some(most) = sent.iter().filter(outdoes).map(|(_, more)| more).max() {
+                let reason = format!("it sent {chunks} chunks, and another {most}");
+                self.shared.pass_over(site, reason);
+            }
         }
     }
 
@@ -236,41 +242,65 @@ impl Job {
             return;
         }
         let site = source.site;
-        while let Some((place, hash)) = self.work.wait(|work| work.next_for(site)).await {
-            if let Err(error) = self.fetch_part(ctx, &mut source, place, hash).await
-                && self.work.update(|work| work.drop_source(site))
-            {
-                self.shared.pass_over(site, format_args!("{error:#}"));
-            }
+        if let Err(error) = self.fetch_parts(ctx, &mut source).await
+            && self.work.update(|work| work.drop_source(site))
+        {
+            self.shared.pass_over(site, format_args!("{error:#}"));
         }
     }
 
-    async fn fetch_part(
+    /// Returns when the source has failed, or has been dropped for a failure on another connection.
+    async fn fetch_parts(
         &self,
         ctx: &impl Runtime,
         source: &mut Source<impl Runtime>,
-        place: Place,
-        hash: Hash,
     ) -> anyhow::Result<()> {
-        let ((table, prefix), site) = (place, source.site);
-        match source
-            .ask(Request::Part { height: self.height, table, prefix }, part_limit(&self.shared))
-            .await?
-        {
+        let (site, height) = (source.site, self.height);
+        let (mut window, mut asked, mut answered) = (Window::default(), VecDeque::new(), 0);
+        loop {
+            let fill = |work: &mut Work| {
+                // A connection with nothing to do helps with any part. A busy one helps only with
+                // those that it has overtaken, or every source would send all of the last parts.
+                while asked.len() < window.size()
+                    && let Some(order) =
+                        work.next_for(site, if asked.is_empty() { u64::MAX } else { answered })
+                {
+                    asked.push_back(order);
+                }
+                let is_in_use = work.sources.contains_key(&site);
+                (!is_in_use || !asked.is_empty()).then_some(is_in_use)
+            };
+            if !self.work.wait(fill).await {
+                return Ok(());
+            }
+            let request =
+                |&Order { place: (table, prefix), .. }| Request::Part { height, table, prefix };
+            let (requests, since) = (Vec::from_iter(asked.iter().map(request)), ctx.current());
+            let reply = source.ask_ahead(&requests, part_limit(&self.shared)).await?;
+            window.note_reply(since, ctx.current());
+            let order = asked.pop_front().expect("it has waited for an order");
+            answered = order.number;
+            self.shared.allowance.spend(ctx, self.take(site, order, reply)?).await;
+        }
+    }
+
+    /// Checks a part and puts it in place. Returns its length, if it is a chunk.
+    fn take(&self, site: Site, order: Order, reply: Reply) -> anyhow::Result<usize> {
+        let Order { place: place @ (_, prefix), hash, .. } = order;
+        match reply {
             Reply::Chunk(chunk) => {
                 if let Some(subtree) =
                     Subtree::decode(prefix, &chunk).ok().filter(|s| s.hash() == hash)
                 {
                     self.work.update(|work| work.take_chunk(place, site, subtree, chunk.len()));
-                    self.shared.allowance.spend(ctx, chunk.len()).await;
-                    return Ok(());
+                    return Ok(chunk.len());
                 }
             }
             Reply::Outline(outline)
                 if outline.parts().len() > 1 && outline.describes(prefix, &hash) =>
             {
                 self.work.update(|work| work.take_outline(place, site, outline));
-                return Ok(());
+                return Ok(0);
             }
             Reply::Lacking => bail!("it does not hold that version"),
             _ => {}

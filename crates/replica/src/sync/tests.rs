@@ -29,7 +29,14 @@ enum Play {
     Stalling,
     /// It offers the newest version, loses power after a moment, and comes back with the oldest.
     Forgetful,
+    /// As `Ahead`, with small chunks, on a long link that carries many replies at once.
+    Far,
+    /// As `Far` for its first twenty replies on a connection. It sends each later one just in time.
+    Fading,
 }
+
+const FAR_ROUND_TRIP: Duration = Duration::from_millis(330);
+const SMALL_CHUNK_BYTES: usize = 512;
 
 /// Three versions, a few seconds apart, of a zone that takes several chunks.
 fn versions() -> [Arc<Version>; 3] {
@@ -61,6 +68,9 @@ async fn converse(
     (mut sink, mut stream): (impl Sink, impl Stream),
 ) -> anyhow::Result<()> {
     let seconds = Duration::from_secs;
+    if matches!(play, Play::Far | Play::Fading) {
+        return converse_from_afar(ctx, play, version, (sink, stream)).await;
+    }
     loop {
         let (_, request): Envelope = select! {
             request = receive(&mut stream, MAX_REQUEST_BYTES) => request?,
@@ -75,6 +85,34 @@ async fn converse(
             _ => {}
         }
         send(&mut sink, &reply(&version, request, if stalls { 1 } else { CHUNK_BYTES })).await?;
+    }
+}
+
+async fn converse_from_afar(
+    ctx: Context,
+    play: Play,
+    version: Arc<Version>,
+    (mut sink, mut stream): (impl Sink, impl Stream),
+) -> anyhow::Result<()> {
+    let (link, mut on_their_way) = tokio::sync::mpsc::unbounded_channel();
+    let reading = async {
+        while let Ok((_, request)) = receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES).await {
+            let _ = link.send((ctx.current() + FAR_ROUND_TRIP, request));
+        }
+    };
+    let writing = async {
+        for count in 0.. {
+            let Some((due, request)) = on_their_way.recv().await else { break };
+            let pause =
+                Duration::from_secs(if play == Play::Fading && count > 20 { 4 } else { 0 });
+            ctx.sleep_until(due.max(ctx.current() + pause)).await;
+            send(&mut sink, &reply(&version, request, SMALL_CHUNK_BYTES)).await?;
+        }
+        Ok(())
+    };
+    select! {
+        () = reading => Ok(()),
+        ended = writing => ended,
     }
 }
 
@@ -148,6 +186,28 @@ fn a_source_that_refuses_spare_connections_is_kept() {
 fn two_peers_that_stall_each_cost_one_attempt() {
     use Play::*;
     assert_eq!(attempts(&[(1, 1, Stalling), (2, 1, Stalling), (3, 1, Behind), (4, 1, Distant)]), 3);
+}
+
+/// With one request under way on each connection this takes over 50 round trips.
+#[test]
+fn long_links_are_kept_full_and_little_is_fetched_twice_while_two_sources_fade() {
+    let all = versions();
+    Runner::timed(Duration::from_secs(120)).start(|ctx| async move {
+        let play = |site| (site, 1, if site <= 2 { Play::Fading } else { Play::Far });
+        let shared = stage(&ctx, &all, &Vec::from_iter((1..=6).map(play))).await;
+        let (mut fetcher, mut tries, began) =
+            (Fetcher::default(), Default::default(), ctx.current());
+        let fetched = fetcher.newer_than(&ctx, &shared, 0, &mut tries, |_| async {}).await;
+        let round_trips =
+            ctx.current().duration_since(began).unwrap().div_duration_f64(FAR_ROUND_TRIP);
+        let state = fetched.unwrap().state().clone();
+        let whole: usize =
+            [state.zone, state.books].iter().map(|it| it.chunk_bytes(Prefix::ALL)).sum();
+        let outlines =
+            6 * borsh::object_length(&tries[0].outline(Prefix::ALL, SMALL_CHUNK_BYTES)).unwrap();
+        let share = (*shared.transferred_bytes.lock() as usize - outlines) as f64 / whole as f64;
+        assert!(round_trips < 20.0 && share < 1.2, "{round_trips} round trips, {share} times");
+    });
 }
 
 #[test]

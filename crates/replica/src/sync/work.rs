@@ -15,11 +15,21 @@ pub struct Work {
     pub sources: BTreeMap<Site, u64>,
     faults: usize,
     pub fetched_bytes: u64,
+    orders: u64,
+}
+
+/// A part for one source to send. Orders are numbered as they are given.
+#[derive(Clone, Copy)]
+pub struct Order {
+    pub number: u64,
+    pub place: Place,
+    pub hash: Hash,
 }
 
 struct Part {
     hash: Hash,
     asked: BTreeSet<Site>,
+    last_order: u64,
     outlines: Vec<(Site, Outline)>,
 }
 
@@ -31,6 +41,7 @@ impl Work {
             sources: BTreeMap::new(),
             faults,
             fetched_bytes: 0,
+            orders: 0,
         };
         for (table, root) in Table::BOTH.into_iter().zip(summary.roots) {
             work.want((table, Prefix::ALL), root);
@@ -43,23 +54,25 @@ impl Work {
         if hash == EMPTY_HASH {
             *trie = trie.graft(Trie::default().subtree(prefix));
         } else if trie.hash_of(prefix) != hash {
-            self.parts.insert(place, Part { hash, asked: BTreeSet::new(), outlines: Vec::new() });
+            let (asked, last_order, outlines) = Default::default();
+            self.parts.insert(place, Part { hash, asked, last_order, outlines });
         }
     }
 
-    /// Nothing if `site` should wait, and an inner nothing if it should stop.
-    pub fn next_for(&mut self, site: Site) -> Option<Option<(Place, Hash)>> {
-        if !self.sources.contains_key(&site) {
-            return Some(None);
-        }
+    /// A part for `site`, if it is still in use. Only when none is idle is it given what another
+    /// source is working on, and then only what was last ordered before the order `overtaken_by`.
+    pub fn next_for(&mut self, site: Site, overtaken_by: u64) -> Option<Order> {
+        self.sources.get(&site)?;
         let open = || self.parts.iter().filter(|(_, part)| !part.asked.contains(&site));
-        // A part is idle also while its outline awaits agreement. Only when none is idle is a
-        // source given what another is working on.
+        // A part is idle also while its outline awaits agreement.
         let idle = open().find(|(_, part)| part.asked.len() <= part.outlines.len());
-        let place = *idle.or_else(|| open().min_by_key(|(_, part)| part.asked.len()))?.0;
+        let oldest = || open().min_by_key(|(_, part)| part.last_order);
+        let place = *idle.or_else(|| oldest().filter(|it| it.1.last_order < overtaken_by))?.0;
         let part = self.parts.get_mut(&place)?;
+        self.orders += 1;
         part.asked.insert(site);
-        Some(Some((place, part.hash)))
+        part.last_order = self.orders;
+        Some(Order { number: self.orders, place, hash: part.hash })
     }
 
     /// True if it was still in use.
