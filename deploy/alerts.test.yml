@@ -228,3 +228,18 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "Updates take over a second: see septet_update_stage_seconds."
+
+  - name: a link becomes slower than its setting
+    interval: 1m
+    input_series:
+      - { series: 'septet_site_round_trip_seconds{site="3",instance="a"}', values: 0.11x9 0.2x20 }
+      - { series: 'septet_site_configured_round_trip_seconds{site="3",instance="a"}', values: 0.1x30 }
+      - { series: 'septet_round_trip_tolerance_seconds{instance="a"}', values: 0.015x30 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: SeptetLinkSlow }
+      - eval_time: 20m
+        alertname: SeptetLinkSlow
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: "a", site: "3" }
+            exp_annotations:
+              summary: "a is farther from site 3 than the genesis says: check the link."

@@ -87,6 +87,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not hear site {{ $labels.site }}: check the link."
+      - alert: SeptetLinkSlow
+        expr: >
+          septet_site_round_trip_seconds - septet_site_configured_round_trip_seconds
+          > ignoring (site) group_left septet_round_trip_tolerance_seconds
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is farther from site {{ $labels.site }} than the genesis says: check the link."
       # By the log, and not by the site's own word. An hour suits a --refresh of up to 20m.
       - alert: SeptetSiteNotRecovered
         expr: >

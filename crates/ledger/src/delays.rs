@@ -32,6 +32,12 @@ impl Delays {
         Self::filled(None, |_, _| ms)
     }
 
+    /// A table for so many sites, with round trips of at most 4 s.
+    pub fn from_fn(sites: Site, round_trip_ms: impl Fn(Site, Site) -> u16) -> Self {
+        let cell = |a: usize, b: usize| round_trip_ms(a.min(b) as Site + 1, a.max(b) as Site + 1);
+        Self::filled(Some(sites.min(MAX_SITES as Site)), |a, b| cell(a, b).min(MAX_ROUND_TRIP_MS))
+    }
+
     /// Where the two directions of a pair differ, the longer counts.
     fn table(rows: &[Vec<u16>]) -> Result<Self, InvalidGenesis> {
         let n = rows.len();

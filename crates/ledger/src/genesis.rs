@@ -176,6 +176,12 @@ impl Genesis {
 }
 
 impl Settings {
+    /// How far a measured round trip may exceed the configured one before operators are warned. It
+    /// includes some computing, which is one of the things that the slack is for.
+    pub fn round_trip_tolerance_ms(&self) -> u64 {
+        u64::from(self.slack_ms) / 4
+    }
+
     fn check(&self, sites: usize) -> Result<(), InvalidGenesis> {
         ensure(
             (30..=365 * 86_400).contains(&self.signature_lifetime_s),

@@ -1,6 +1,6 @@
 //! What a replica says of itself on its HTTP port. Nothing here is authenticated.
 
-use crate::{CannotVote, Problem, Site};
+use crate::{CannotVote, Problem, Settings, Site};
 use serde::{Deserialize, Serialize};
 
 /// One replica's report.
@@ -43,6 +43,14 @@ pub struct Status {
     pub not_leading: Vec<Site>,
     /// The sites that it does not hear.
     pub silent: Vec<Site>,
+    /// The median of the last few seconds' round trips to each site that it hears.
+    pub round_trips_ms: std::collections::BTreeMap<Site, u16>,
+    /// Those of its genesis.
+    pub settings: Option<Settings>,
+    /// The longest that an update takes between handovers under attack, by those settings.
+    pub bound_ms: Option<u64>,
+    /// The same, if all sites were as far apart as the farthest of `round_trips_ms`.
+    pub measured_bound_ms: Option<u64>,
     /// The incarnation in force at each site, in order.
     pub roster: Vec<u64>,
     /// The sites whose next incarnation has its ticket on the log, and awaits a resharing.

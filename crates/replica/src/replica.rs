@@ -28,8 +28,8 @@ use commonware_cryptography::ed25519::PrivateKey;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use futures::future::select_all;
 use septet_ledger::{
-    Affairs, CannotVote, Cluster, Phase, ProblemKind, Progress, Site, SiteCard, State, Status,
-    Version,
+    Affairs, CannotVote, Cluster, Delays, Phase, ProblemKind, Progress, Site, SiteCard, State,
+    Status, Version,
 };
 use septet_server::{Exposed, Serials, Verdict, tls::ServerKey};
 use std::{net::IpAddr, sync::Arc, time::Duration};
@@ -141,6 +141,7 @@ impl Replica {
             allowance: Default::default(),
             fetched: Default::default(),
             silent: Default::default(),
+            round_trips: Default::default(),
             forked: Default::default(),
             budgets: Budgets::new(cluster.faults()),
             meter: Meter::new(uptime.clone()),
@@ -264,7 +265,14 @@ impl Replica {
             _ => (Phase::Serving, None),
         };
         let settings = &shared.cluster.genesis.settings;
+        let round_trips_ms = shared.round_trips.lock().medians_ms();
+        let bound_ms = |delays| crate::bound_ms(settings, delays, shared.cluster.faults());
+        let uniform = |ms: &u16| Delays::uniform(Duration::from_millis((*ms).into()) / 2);
         Status {
+            settings: Some(*settings),
+            bound_ms: Some(bound_ms(settings.delays)),
+            measured_bound_ms: round_trips_ms.values().max().map(uniform).map(bound_ms),
+            round_trips_ms,
             id: shared.site,
             incarnation: shared.incarnation,
             state,

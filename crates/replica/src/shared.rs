@@ -63,6 +63,7 @@ pub struct Shared {
     pub fetched: Mutex<Option<f64>>,
     /// The sites that it does not hear.
     pub silent: Mutex<Vec<Site>>,
+    pub round_trips: Mutex<crate::round_trips::RoundTrips>,
     /// The sites whose last answer proved another history, and the incarnation that gave it.
     pub forked: Mutex<BTreeMap<Site, Identity>>,
     /// What is read from each peer's link.

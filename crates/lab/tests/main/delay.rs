@@ -1,6 +1,10 @@
 //! The proxy that puts distance between sites.
 
-use septet_lab::{cluster::Ports, delay};
+use septet_lab::{
+    cluster::{Cluster, PATIENCE, Ports, poll},
+    delay,
+    zone::Zone,
+};
 use std::{
     io::{self, Read, Write},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
@@ -31,4 +35,31 @@ fn bytes_arrive_whole_and_late_in_both_directions() {
     stream.shutdown(Shutdown::Write).unwrap();
     stream.read_to_end(&mut echoed).unwrap();
     assert!(echoed == sent);
+}
+
+#[test]
+fn the_lab_plays_a_table_of_delays_and_status_measures_it() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(
+        &file,
+        "site,a,b,c,d\na,0,20,40,60\nb,20,0,80,100\nc,40,80,0,300\nd,60,100,300,0",
+    )
+    .unwrap();
+    let builder = Cluster::builder().lab().zone(&Zone::new(10)).sites(4);
+    let cluster =
+        builder.args(["--refresh", "off", "--delays", file.path().to_str().unwrap()]).start();
+    let links = poll(PATIENCE, || {
+        let mut command = cluster.septet();
+        let output = command.args(["status", "--json", "--cluster"]).arg(cluster.file()).output();
+        let status: serde_json::Value = serde_json::from_slice(&output.unwrap().stdout).ok()?;
+        let times = |link: &serde_json::Value| {
+            link["configured_ms"].as_u64().zip(link["measured_ms"].as_u64())
+        };
+        let links: Vec<_> =
+            status["distances"]["links"].as_array()?.iter().map(times).collect::<Option<_>>()?;
+        Some(links).filter(|links| links[0].1 < links[5].1)
+    });
+    let links = links.expect("every link is measured, and the shortest is below the longest");
+    assert_eq!(Vec::from_iter(links.iter().map(|link| link.0)), [20, 40, 60, 80, 100, 300]);
+    assert!(links.iter().all(|(configured, measured)| measured + 1 >= *configured), "{links:?}");
 }

@@ -36,6 +36,7 @@ impl Collector for Scrape {
         let mut page = Page(encoder);
         self.replica(&mut page)?;
         self.sites(&mut page)?;
+        self.distances(&mut page)?;
         self.updates(&mut page)?;
         queries(&mut page)
     }
@@ -117,6 +118,26 @@ impl Scrape {
         flags.into_iter().try_for_each(|(name, help, set)| {
             page.family(name, help, sites().map(|(label, s)| (label, gauge(set.contains(&s)))))
         })
+    }
+
+    fn distances(&self, page: &mut Page) -> fmt::Result {
+        let (status, shared) = (&self.status, &self.replica.shared);
+        let settings = &shared.cluster.genesis.settings;
+        let seconds = |ms: u64| ConstGauge::new(ms as f64 / 1000.0);
+        let row = |site: Site, ms| (vec![("site", site.to_string())], seconds(ms));
+        let measured = status.round_trips_ms.iter().map(|(site, ms)| row(*site, (*ms).into()));
+        page.family("site_round_trip_seconds", "To a site: the median of 5 s.", measured)?;
+        let configured_ms = |to| settings.delays.round_trip(shared.site, to).as_millis() as u64;
+        let configured = shared.peers().map(|site| row(site, configured_ms(site)));
+        page.family("site_configured_round_trip_seconds", "The same, by the genesis.", configured)?;
+        let help = "How far a measured round trip may exceed the configured one.";
+        let tolerance = seconds(settings.round_trip_tolerance_ms());
+        page.one("round_trip_tolerance_seconds", help, &tolerance)?;
+        let bounds = [("configured", status.bound_ms), ("measured", status.measured_bound_ms)];
+        let bound =
+            |(by, ms): (&str, Option<u64>)| Some((vec![("delays", by.into())], seconds(ms?)));
+        let help = "The longest that an update takes under attack, between handovers.";
+        page.family("update_bound_seconds", help, bounds.into_iter().filter_map(bound))
     }
 
     fn updates(&self, page: &mut Page) -> fmt::Result {

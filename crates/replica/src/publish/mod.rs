@@ -288,6 +288,8 @@ impl Exposer {
         if std::mem::replace(&mut *self.shared.silent.lock(), silent.clone()) != silent {
             tracing::info!(?silent, "the sites in reach have changed");
         }
+        let is_peer = |site| site != self.shared.site && leases.hears(site);
+        self.shared.round_trips.lock().note(leases.round_trips().filter(|it| is_peer(it.0)));
     }
 
     fn publish(&self, leases: &Leases, unexposed: &mut Unexposed, view: &mut View) {

@@ -103,8 +103,7 @@ async fn converse_from_afar(
     let writing = async {
         for count in 0.. {
             let Some((due, request)) = on_their_way.recv().await else { break };
-            let pause =
-                Duration::from_secs(if play == Play::Fading && count > 20 { 4 } else { 0 });
+            let pause = Duration::from_secs(if play == Play::Fading && count > 20 { 4 } else { 0 });
             ctx.sleep_until(due.max(ctx.current() + pause)).await;
             send(&mut sink, &reply(&version, request, SMALL_CHUNK_BYTES)).await?;
         }

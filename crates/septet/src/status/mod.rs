@@ -1,6 +1,7 @@
 //! `septet status`: the whole cluster on one screen, and an exit status for a monitor.
 
 mod dates;
+pub mod distances;
 mod screen;
 pub mod summary;
 mod survey;

@@ -40,6 +40,9 @@ impl Display for Summary {
             let cells = row.iter().enumerate().map(|(i, cell)| format!("{cell:0$}  ", width(i)));
             write!(f, "\n{}", cells.collect::<String>().trim_end())?;
         }
+        if let Some(distances) = &self.distances {
+            write!(f, "\n\n{distances}")?;
+        }
         let recovery = |row: &Row| Some(format!("Site {}: {}.", row.id, row.recovery.as_ref()?));
         let recoveries: Vec<_> = self.replicas.iter().filter_map(recovery).collect();
         let problems = self.replicas.iter().flat_map(|row| {

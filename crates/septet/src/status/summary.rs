@@ -3,7 +3,7 @@
 //! Rule: a site is believed about its own troubles. About the zone or another site it takes f + 1,
 //! so that liars alone can neither hide a fault nor frame an honest site.
 
-use super::dates::Dates;
+use super::{dates::Dates, distances::Distances};
 use crate::text::{list, printable};
 use septet_client::{Cluster, ReplicaEntry, Rollback};
 use septet_ledger::{CannotVote, Phase, Problem, ProblemKind, Site, Status};
@@ -43,6 +43,7 @@ pub struct Summary {
     /// Negative if there are too many already.
     pub faults_to_spare: i64,
     pub replicas: Vec<Row>,
+    pub distances: Option<Distances>,
     pub advice: Vec<String>,
     #[serde(skip)]
     pub now_s: u64,
@@ -156,6 +157,11 @@ impl Summary {
             frozen: witnesses.reached(|report| Some(report.frozen)) == Some(true),
             log_ahead_s: witnesses.dates.log_ahead_s,
             faults_to_spare: cluster.threshold() as i64 - 1 - faults as i64,
+            distances: Distances::new(
+                replicas.len() as Site,
+                &witnesses.reports,
+                witnesses.threshold,
+            ),
             replicas,
             advice: Vec::new(),
             now_s,
@@ -205,6 +211,7 @@ impl Summary {
             replacing.map(|advice| (Health::Warning, advice)),
             too_many.map(|advice| (Health::Critical, advice)),
             self.expiry(witnesses),
+            self.distances.as_ref().and_then(Distances::finding),
             self.frozen.then(|| (Health::Warning, frozen.into())),
         ];
         let of_sites = self.replicas.iter().flat_map(|row| {

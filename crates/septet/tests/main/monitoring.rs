@@ -133,6 +133,8 @@ fn the_page_shows_the_sites_and_a_hostile_report_only_as_text() {
         "Site 6<span class=\"\">down",
         "Site 7<span class=\"\">unheard",
         "Recovery: &lt;img",
+        "– / 50</td>",
+        " ms as configured",
     ];
     shown.iter().for_each(|text| assert!(page.contains(text), "{text} is not in {page}"));
     let absent = ["<img", "NaN", "id=\"serial\">666666", "id=\"serial\">–"];

@@ -172,3 +172,39 @@ fn waiting_is_advised_for_two_unfit_sites_and_not_for_three() {
     let screen = three.to_string();
     assert!(!screen.contains("so wait for") && !screen.contains("Waiting loses"), "{screen}");
 }
+
+#[test]
+fn a_link_is_slow_if_both_of_its_ends_measure_more_than_the_genesis_says() {
+    let on_the_map = |change: fn(u8, &mut Status)| {
+        let delays = include_str!("../../../../deploy/world.csv").parse().unwrap();
+        let settings = septet_ledger::Settings { delays, ..Default::default() };
+        summary(|reports| {
+            for (me, report) in (1..).zip(reports.iter_mut().flatten()) {
+                let measure = |site| (site, delays.round_trip(me, site).as_millis() as u16 + 2);
+                report.round_trips_ms = (1..=7).filter(|site| *site != me).map(measure).collect();
+                report.settings = Some(settings);
+                change(me, report);
+            }
+        })
+    };
+    // Two liars can neither change the table, nor make an honest site's other links look slow.
+    let sound = on_the_map(|me, report| {
+        if me <= 2 {
+            report.settings = Some(Default::default());
+            report.round_trips_ms.extend((3..=7).map(|site| (site, u16::MAX)));
+        }
+    });
+    assert_eq!(sound.health, Health::Ok, "{sound}");
+    assert!(sound.to_string().contains(" 330/328"), "{sound}");
+
+    let slow =
+        on_the_map(|me, report| report.round_trips_ms.extend((me >= 6).then_some((13 - me, 500))));
+    assert_eq!((slow.health, slow.faults_to_spare), (Health::Warning, 2));
+    assert!(
+        slow.advice[0].contains("sites 6-7,") && slow.to_string().contains("!500/328"),
+        "{slow}"
+    );
+    let [sound, slow] = [sound, slow].map(|summary| summary.distances.unwrap());
+    assert_eq!((sound.links.len(), sound.bound_ms), (21, slow.bound_ms));
+    assert!(slow.measured_bound_ms > sound.measured_bound_ms + 500);
+}

@@ -27,5 +27,13 @@ async fn sites(State(replica): State<Arc<Replica>>) -> Json<Value> {
     let roster = shared.head.with(|head| head.affairs.roster.clone());
     let http = roster.sites.iter().map(|card| SocketAddr::new(card.host, card.http_port));
     let origin = shared.cluster.origin.fmt_with_dot().to_string();
-    Json(json!({ "origin": origin, "me": shared.site, "http": http.collect::<Vec<_>>() }))
+    let (settings, sites) = (&shared.cluster.genesis.settings, || shared.cluster.group.sites());
+    let row = |a| Vec::from_iter(sites().map(|b| settings.delays.round_trip(a, b).as_millis()));
+    Json(json!({
+        "origin": origin,
+        "me": shared.site,
+        "http": http.collect::<Vec<_>>(),
+        "round_trips_ms": Vec::from_iter(sites().map(row)),
+        "tolerance_ms": settings.round_trip_tolerance_ms(),
+    }))
 }

@@ -65,6 +65,9 @@ function clean(said) {
     cannotVote: text(said.cannot_vote),
     problems: (Array.isArray(said.problems) ? said.problems : []).slice(0, 4)
       .map((problem) => `${text(problem?.kind)}: ${text(problem?.text)}`),
+    roundTrips: ids.map((id) => number(said.round_trips_ms?.[id])),
+    bound: number(said.bound_ms),
+    measuredBound: number(said.measured_bound_ms),
     silent: sites(said.silent),
     notLeading: sites(said.not_leading),
     liars: ids.filter((id) => number(said.lies?.[id]) > 0),
@@ -131,7 +134,27 @@ function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
     ...(own?.recovery ? [element("p", "quiet", `Recovery: ${own.recovery}`)] : []));
 }
 
-function showZone(sites, reports) {
+/** Each pair's round trip is the lower of what its two ends say. Returns whether any is too long. */
+function showDistances(reports) {
+  const cell = (a, b) => {
+    if (a === b) return element("td", "");
+    const ends = [reports[a - 1]?.roundTrips[b - 1], reports[b - 1]?.roundTrips[a - 1]].filter((ms) => ms != null);
+    const [measured, configured] = [ends.length ? Math.min(...ends) : undefined, cluster.round_trips_ms[a - 1][b - 1]];
+    const tone = measured > configured + cluster.tolerance_ms ? "warning" : "";
+    return element("td", tone, `${figure(measured)} / ${figure(configured)}`);
+  };
+  const heading = (id) => element("th", "", `Site ${id}`);
+  $("#distances table").replaceChildren(element("tr", "", element("th", ""), ...ids.map(heading)),
+    ...ids.map((a) => element("tr", "", heading(a), ...ids.map((b) => cell(a, b)))));
+  // The longest link has two ends, so it takes the word of two sites.
+  const measured = reports.map((report) => report?.measuredBound).filter((ms) => ms != null).sort((a, b) => b - a)[1];
+  const [configured, isSlow] = [reached(reports.map((report) => report?.bound)), $("#distances .warning") != null];
+  $("#bound").textContent = `${isSlow ? "Some links are slower than the genesis says. " : ""}Under attack an update`
+    + ` takes at most ${figure(configured)} ms as configured, and ${figure(measured)} ms as measured.`;
+  return isSlow;
+}
+
+function showZone(sites, reports, hasSlowLinks) {
   const believed = (name) => reached(reports.map((report) => report && report[name]));
   const sound = sites.filter((site) => site.state === "serving").length;
   const spare = faults - (ids.length - sound);
@@ -143,7 +166,7 @@ function showZone(sites, reports) {
   const margin = spare < 0 ? "too many faults" : `can take ${spare || "no"} more fault${spare === 1 ? "" : "s"}`;
   $("#verdict").textContent = `${sound} of ${ids.length} sites sound · ${margin}${frozen ? " · updates frozen" : ""}${ahead}`;
   $("#verdict").className = spare < 0 || left < 0 || ahead ? "critical"
-    : spare < faults || frozen || hasProblems || renewal != null ? "warning" : "ok";
+    : spare < faults || frozen || hasSlowLinks || hasProblems || renewal != null ? "warning" : "ok";
   // Serials wrap around, so they are ranked by height.
   const versions = reports.filter((report) => report?.serial != null && report.height != null);
   versions.sort((a, b) => b.height - a.height || b.serial - a.serial);
@@ -211,7 +234,7 @@ function show(reports, before) {
   $("#updates b").textContent = figure(updates);
   $("#stages b").textContent = figure(sum(stages) || undefined);
   $("#sites").replaceChildren(...sites.map((site) => card(site, queries[site.id - 1])));
-  showZone(sites, reports);
+  showZone(sites, reports, showDistances(reports));
 }
 
 // Each site is asked at its own pace, so that a slow one holds up no other.
