@@ -6,6 +6,7 @@ the real replicas of a whole cluster in one thread, on simulated time, and a see
 
     septet-lab sim --seeds 0..1000                    # on all cores, with what the runs reached
     septet-lab sim --seed 30 --log septet=debug       # one run again, with its log
+    septet-lab sim --seed 1 --measure --log off --delays deploy/world.csv --kill 6@3   # times a steady load
 
 ## What is real
 

@@ -1,6 +1,8 @@
 //! The source's side: hands out sealed versions to the other sites.
 
-use super::{Allowance, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, Table};
+use super::{
+    Allowance, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, Table, history::HOLD_MS,
+};
 use crate::{
     Runtime,
     fitness::SignedMark,
@@ -30,6 +32,8 @@ const BYTES_PER_REQUEST: usize = 16 << 10;
 pub const WAIT_FOR_STEP: Duration = Duration::from_millis(500);
 /// A connection that is quiet for this long is closed, and lets go of its version.
 const IDLE: Duration = Duration::from_secs(10);
+/// For how long one thread serves parts, before the hold on the history is renewed.
+const PARTS_STRETCH: Duration = Duration::from_millis(HOLD_MS / 4);
 
 pub struct Server {
     shared: Arc<Shared>,
@@ -100,8 +104,8 @@ impl Server {
         (sites > 0).then(|| self.places.lock().entry(from).or_insert_with(new).clone())
     }
 
-    /// Parts are served by a thread of low priority, which stays for as long as parts are asked
-    /// for. It does nothing else, since it must not hold a lock that a vote waits for.
+    /// Parts of the pinned version are served by a thread of low priority. It does nothing else,
+    /// since it must not hold a lock that the pipeline waits for, such as the history's.
     async fn converse(
         self: Arc<Self>,
         ctx: &impl Runtime,
@@ -109,16 +113,16 @@ impl Server {
         sink: impl Sink,
         stream: impl Stream,
     ) -> anyhow::Result<()> {
-        let is_part = |request: &Request| matches!(request, Request::Part { .. });
         let mut talk = Conversation { server: self, allowance, sink, stream, pinned: None };
         let mut request = unless_idle(ctx, talk.receive()).await?;
         loop {
-            while !is_part(&request) {
+            while !talk.pin_for(&request) {
                 request = unless_idle(ctx, talk.answer(ctx, request)).await?;
             }
+            let until = ctx.current() + PARTS_STRETCH;
             let parts = ctx.child("parts").dedicated().spawn(move |ctx| async move {
                 talk.server.shared.allowance.give_way();
-                while is_part(&request) {
+                while talk.has_pinned_for(&request) && ctx.current() < until {
                     request = unless_idle(&ctx, talk.answer(&ctx, request)).await?;
                 }
                 anyhow::Ok((talk, request))
@@ -173,12 +177,7 @@ impl Server {
                 _ = ctx.sleep(super::snapshot::part_limit(&self.shared)) => None,
             },
             Request::Part { height, table, prefix } => {
-                *pinned = pinned
-                    .take()
-                    .filter(|v| v.height() == height)
-                    .or_else(|| self.history.version(height));
-                let state = pinned.as_ref()?.state();
-                self.history.hold();
+                let state = pinned.as_ref().filter(|version| version.height() == height)?.state();
                 let trie = match table {
                     Table::Zone => &state.zone,
                     Table::Books => &state.books,
@@ -231,6 +230,20 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
             super::receive(&mut self.stream, MAX_REQUEST_BYTES).await?;
         ensure!(cluster == self.server.shared.cluster.id, "it belongs to another cluster");
         Ok(request)
+    }
+
+    fn has_pinned_for(&self, request: &Request) -> bool {
+        let pinned = self.pinned.as_ref().map(|version| version.height());
+        matches!(request, Request::Part { height, .. } if Some(*height) == pinned)
+    }
+
+    /// If `request` is for a part of a version that is at hand, keeps that and the steps after it.
+    fn pin_for(&mut self, request: &Request) -> bool {
+        let Request::Part { height, .. } = request else { return false };
+        if !self.has_pinned_for(request) {
+            self.pinned = self.server.history.version(*height);
+        }
+        self.pinned.as_ref().inspect(|_| self.server.history.hold()).is_some()
     }
 
     /// Returns the next request.
