@@ -87,16 +87,20 @@ impl Flood {
     }
 }
 
-/// Asks one site for its steps and its zone, again and again.
+/// Asks one site for its zone, and for all steps since its last failure, again and again. Steps
+/// follow only a height that has a version, and a site that lacks them is left for its other port.
 async fn drain(scene: &Scene, site: Site) {
+    let mut since = None;
     loop {
         let height = scene.sealed().map_or(0, |version| version.height());
-        let pair = |back| {
-            let steps = Request::Steps { after: height.saturating_sub(back), wait: false };
+        let after = *since.get_or_insert(height);
+        let pair = |_| {
+            let steps = Request::Steps { after, wait: false };
             [steps, Request::Part { height, table: Table::Zone, prefix: Prefix::ALL }]
         };
-        if scene.ask(site, (1..32).flat_map(pair).collect()).await.is_some() {
-            scene.did("drained a transfer port");
+        match scene.ask(site, (1..32).flat_map(pair).collect()).await {
+            Some(_) => scene.did("drained a transfer port"),
+            None => since = None,
         }
         scene.sleep(TICK).await;
     }
