@@ -182,9 +182,9 @@ fn hostile_on_cue(site: Site, file: &Path) -> Arc<dyn Conduct> {
     hostile
 }
 
-/// The first registrar's key, from the cluster's folder.
+/// The last registrar's key, from the cluster's folder.
 fn steal_key(cluster_file: &Path) -> Result<hostile::StolenKey> {
-    let registrar = septet_client::Cluster::load(cluster_file)?.registrars.into_iter().next();
+    let registrar = septet_client::Cluster::load(cluster_file)?.registrars.pop();
     let file = registrar.and_then(|it| it.sig0_private_key_file).context("none is listed")?;
     let key = septet_client::RegistrarKey::load(cluster_file.with_file_name("").join(file))?;
     Ok(hostile::StolenKey {

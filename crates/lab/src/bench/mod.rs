@@ -103,7 +103,7 @@ fn start_cluster(options: &Options, restart: bool, runtime: &Runtime) -> Result<
     if restart { builder } else { builder.no_restart() }
         .lab()
         .zone(&options.zone())
-        .annex(options.rivals.names(), options.rivals.registrars())
+        .annex(options.rivals.names(), options.rivals.registrars() + options.colluders())
         .sites(options.sites)
         .workers(options.workers)
         .args([match &options.delays {

@@ -2,7 +2,7 @@
 
 use super::{resolvers::Demand, rivals};
 use crate::{
-    hostile::{Plan, Role},
+    hostile::{Attack, Plan, Role},
     zone::Zone,
 };
 use anyhow::{Result, ensure};
@@ -132,6 +132,11 @@ impl Options {
 
     pub(super) fn plan(&self) -> Plan {
         Plan(self.hostile.clone())
+    }
+
+    /// The registrar whose key hostile leaders hold uses up its own share, so it is not measured.
+    pub(super) fn colluders(&self) -> u32 {
+        self.hostile.iter().any(|role| role.attacks.contains(&Attack::Stuff)).into()
     }
 
     pub(super) fn zone(&self) -> Zone {

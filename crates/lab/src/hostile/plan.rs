@@ -64,7 +64,7 @@ pub enum Attack {
     Drip,
     /// Makes each of its views last as long as it can, and helps with nothing
     Grind,
-    /// As leader, fills its blocks with costly updates, signed with the first registrar's key
+    /// As leader, fills its blocks with costly updates, signed with the last registrar's key
     Stuff,
 }
 

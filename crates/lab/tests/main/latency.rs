@@ -77,3 +77,12 @@ fn two_hostile_leaders_in_a_row_keep_no_update_beyond_the_bound() {
         assert!((1_000..=bound.as_millis()).contains(&figures.saved_max_ms.into()), "{figures:?}");
     }
 }
+
+#[test]
+fn leaders_that_stuff_their_blocks_leave_the_next_one_room_for_all_that_waited() {
+    let trial = Trial { updates: 1_500, seconds: 2, ..Trial::default() };
+    let outcome = sim::measure(1, apart(25), trial, "6=stuff 7=stuff".parse().unwrap());
+    let Figures { unsaved, saved_max_ms, .. } = outcome.figures;
+    assert_eq!((outcome.violation, unsaved), (None, 0));
+    assert!(saved_max_ms <= 400, "{saved_max_ms} ms");
+}

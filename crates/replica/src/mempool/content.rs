@@ -1,9 +1,12 @@
 //! Which updates a leader puts into its block, and what a voter asks of another's.
 
 use super::{
-    Fingerprint, Intake, notice_fingerprint,
-    pool::Pool,
+    Fingerprint, Intake,
+    fairness::QUANTUM_US,
+    notice_fingerprint,
+    pool::{ExecutedBlock, Pool},
     response::{judge, may_be_signed_by},
+    window::{InFlight, Signers},
 };
 use crate::{
     consensus::{Held, Proposal},
@@ -14,34 +17,15 @@ use bytes::Bytes;
 use rand::{Rng, RngExt};
 use septet_ledger::{Block, BlockLimits, Flaw, State, update::Request};
 use septet_zone::Name;
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// Of a block's bytes, those for notices.
 pub(super) const NOTICE_BYTES: usize = Block::MAX_BYTES / 4;
-/// What a block carries while the signers are behind: about 64 ordinary updates.
-const LIGHT_BLOCK_US: u64 = 30_000;
-/// What may be proposed and not yet sealed: so many cores' work for as long as a block takes, and
-/// one full block. More would only move the queue from the mempool, where newcomers can pass it,
-/// to the log, where they cannot.
-const CORES_IN_FLIGHT: u64 = 3;
 /// A voter checks unknown signatures at random, until so many were good or more were forged.
 const SPOT_CHECKS: usize = 8;
-
-/// How far the signers have come, for one who is to fill or judge a block.
-#[derive(Clone, Copy)]
-pub(super) struct Signers {
-    pub sealed_height: u64,
-    /// They are behind if a block that was final this long ago is not yet sealed.
-    pub usual_time: Duration,
-    pub now: Duration,
-}
-
-impl Signers {
-    pub fn of(shared: &Shared) -> Self {
-        let (sealed_height, now) = (shared.sealed.height(), shared.meter.now());
-        Self { sealed_height, usual_time: shared.timing.backlog, now }
-    }
-}
 
 impl Intake {
     /// Fills `block` with what is waiting and not among the `proposed`, which its unpublished
@@ -106,27 +90,29 @@ impl Intake {
             Some(*sum)
         });
         self.0.with(|pool| {
+            let in_flight = pool.in_flight(proposed, signers);
             for due in pool.queue.due(signers.now) {
                 let pending = &pool.pending[&due.arrival];
+                if proposed.contains(&pending.fingerprint)
+                    || !in_flight.has_ample_room(pending.owner)
+                {
+                    continue;
+                }
                 let is_included = included.contains(&pending.fingerprint);
                 let known_ms = if is_included { pending.seen_ms } else { pending.told_ms };
-                let Some(known_ms) = known_ms.filter(|_| !proposed.contains(&pending.fingerprint))
-                else {
-                    continue;
-                };
+                let Some(known_ms) = known_ms else { continue };
                 let due_for_ms = signers.now.saturating_sub(due.since).as_millis() as u64;
                 let since_ms = known_ms.max(now_ms.saturating_sub(due_for_ms));
                 review.had_work_since_ms =
                     review.had_work_since_ms.into_iter().chain([since_ms]).min();
                 // The leader may rightly find that a registrar with a backlog is not due yet.
                 review.censors |= !is_included
-                    && due.queue_us < LIGHT_BLOCK_US
+                    && due.queue_us + in_flight.of(pending.owner) < QUANTUM_US
                     && since_ms + grace.as_millis() as u64 <= now_ms;
             }
-            // No honest leader holds anything back from a light block, while it has room at all.
-            review.censors &= 2 * pool.in_flight_us(proposed, signers) < window_us(signers);
         });
-        review.censors = review.censors && block_us.all(|sum_us| sum_us < LIGHT_BLOCK_US);
+        // A leader whose block is not light may have run out of room.
+        review.censors = review.censors && block_us.all(|sum_us| sum_us < QUANTUM_US);
         review
     }
 }
@@ -134,22 +120,18 @@ impl Intake {
 impl Pool {
     /// The updates for a block of the date `time_ms`.
     pub(super) fn choose(
-        &self,
+        &mut self,
         proposed: &BTreeSet<Fingerprint>,
         signers: Signers,
         time_ms: u64,
     ) -> Vec<Bytes> {
-        let mut left_us = window_us(signers).saturating_sub(self.in_flight_us(proposed, signers));
-        if self.are_behind(signers) {
-            left_us = left_us.min(LIGHT_BLOCK_US);
-        }
+        let mut in_flight = self.in_flight(proposed, signers);
         let (mut limits, mut chosen) = (BlockLimits::at(time_ms), Vec::new());
         let mut passed_over = BTreeSet::new();
         for due in self.queue.due(signers.now) {
             let pending = &self.pending[&due.arrival];
-            if left_us == 0 {
-                break;
-            } else if proposed.contains(&pending.fingerprint)
+            if proposed.contains(&pending.fingerprint)
+                || !in_flight.has_room(pending.owner)
                 || passed_over.contains(&pending.owner)
             {
                 continue;
@@ -157,7 +139,7 @@ impl Pool {
             let request = pending.update.request();
             match limits.add(request) {
                 Ok(()) => {
-                    left_us = left_us.saturating_sub(request.cost_us().into());
+                    in_flight.add(pending.owner, request.cost_us());
                     chosen.push(request.bytes().clone());
                 }
                 Err(Flaw::TooLongLived) => {}
@@ -169,22 +151,30 @@ impl Pool {
     }
 
     pub(super) fn are_behind(&self, signers: Signers) -> bool {
-        let oldest = self.being_signed(signers.sealed_height).next();
+        let oldest = being_signed(&self.decided, signers).next();
         oldest.is_some_and(|block| block.final_at + signers.usual_time < signers.now)
     }
 
     /// Rule: only genuine work counts, which is what has an outcome or waits here for one. So no
     /// forgery or replay in a hostile leader's block takes room from the blocks after it.
-    fn in_flight_us(&self, proposed: &BTreeSet<Fingerprint>, signers: Signers) -> u64 {
+    fn in_flight(&mut self, proposed: &BTreeSet<Fingerprint>, signers: Signers) -> InFlight {
+        let are_behind = self.are_behind(signers);
         let waiting = proposed.iter().filter_map(|f| self.pending.get(self.arrival_of.get(f)?));
         let unexecuted = waiting.filter(|pending| !pending.is_decided);
-        let executed = self.being_signed(signers.sealed_height).map(|block| block.cost_us);
-        unexecuted.map(|pending| pending.update.request().cost_us().into()).chain(executed).sum()
+        let unexecuted = unexecuted.map(|it| (it.owner, it.update.request().cost_us()));
+        let executed = being_signed(&self.decided, signers).flat_map(|block| &block.updates);
+        let executed = executed.map(|update| (update.owner.0, update.cost_us));
+        self.window.measure(unexecuted.chain(executed), signers, are_behind)
     }
 }
 
-fn window_us(signers: Signers) -> u64 {
-    CORES_IN_FLIGHT * signers.usual_time.as_micros() as u64 + u64::from(Block::MAX_COST_US)
+/// Those of the executed `blocks` that are not yet sealed, and in which an update got its outcome.
+fn being_signed(
+    blocks: &BTreeMap<u64, ExecutedBlock>,
+    signers: Signers,
+) -> impl Iterator<Item = &ExecutedBlock> {
+    let unsealed = blocks.range(signers.sealed_height + 1..).map(|(_, block)| block);
+    unsealed.filter(|block| !block.updates.is_empty())
 }
 
 /// Execution skips a forgery, but only after it has checked the signature. So that a leader cannot

@@ -25,7 +25,7 @@ const BURST: Duration = Duration::from_millis(25);
 /// a hostile leader's doing, so it is little.
 const MAX_DEBT: Duration = Duration::from_millis(100);
 /// About 64 ordinary updates.
-const QUANTUM_US: u64 = 30_000;
+pub const QUANTUM_US: u64 = 30_000;
 /// What one registrar may have waiting.
 const MAX_QUEUE_US: u64 = 2_000 * RATE_US_PER_MS as u64;
 /// With so much waiting in all, only registrars below an equal share of it get another update in.

@@ -7,6 +7,7 @@ mod pool;
 mod response;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use crate::{
     Runtime,
@@ -21,7 +22,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use content::{NOTICE_BYTES, Signers};
+use content::NOTICE_BYTES;
 use fairness::Source;
 use pool::{Pending, Pool};
 use response::{Answer, Unknown, is_for_stranger, judge, judge_unsigned, verdict};
@@ -34,6 +35,7 @@ use septet_server::Verdict;
 use septet_zone::{Draft, trie::Hash};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
+use window::Signers;
 
 const MAX_MANDATES: usize = 64;
 /// After this a sender is told that the outcome is unknown. The update stays pending.

@@ -4,6 +4,7 @@ use super::{
     Fingerprint, MAX_GOSSIP_BYTES,
     fairness::FairQueue,
     response::{Answer, Unknown, has_lost_key, judge},
+    window::Window,
 };
 use crate::publish::leases::Run;
 use bytes::Bytes;
@@ -49,6 +50,7 @@ pub struct Pool {
     pub arrivals: u64,
     pending_bytes: usize,
     pub queue: FairQueue,
+    pub window: Window,
     /// By site, topic, and whether the sender is the site's pending machine.
     pub notices: BTreeMap<(Site, (u8, Site), bool), Notice>,
     pub hellos: BTreeMap<Site, Run>,
@@ -72,9 +74,8 @@ pub struct Pending {
 }
 
 pub struct ExecutedBlock {
-    /// The updates that got their outcome in it, and their cost.
-    updates: Vec<UpdateId>,
-    pub cost_us: u64,
+    /// The updates that got their outcome in it.
+    pub updates: Vec<Decided>,
     pub final_at: Duration,
 }
 
@@ -143,18 +144,10 @@ impl Pool {
                 self.pending.entry(arrival).and_modify(|pending| pending.is_decided = true);
             }
         }
-        let updates = decided.iter().map(|update| update.id).collect();
-        let cost_us = decided.iter().map(|update| u64::from(update.cost_us)).sum();
-        self.decided.insert(height, ExecutedBlock { updates, cost_us, final_at });
+        self.decided.insert(height, ExecutedBlock { updates: decided.to_vec(), final_at });
         if self.decided.len() > MAX_UNEXPOSED_BLOCKS {
             self.decided.pop_first();
         }
-    }
-
-    /// The executed blocks above `sealed_height` in which an update got its outcome.
-    pub fn being_signed(&self, sealed_height: u64) -> impl Iterator<Item = &ExecutedBlock> {
-        let blocks = self.decided.range(sealed_height + 1..).map(|(_, block)| block);
-        blocks.filter(|block| block.cost_us > 0)
     }
 
     /// Moves on to `exposed`, and takes out all updates on which it has the last word.
@@ -192,7 +185,7 @@ impl Pool {
         let second = |version: &State| version.progress.time_ms / 1000;
         let is_whole = (old.height() + 1..=new.height()).all(|at| decided.contains_key(&at));
         let copies = |id: &UpdateId| self.by_id.range((*id, 0)..=(*id, u64::MAX));
-        let ids = decided.values().flat_map(|block| &block.updates);
+        let ids = decided.values().flat_map(|block| &block.updates).map(|update| &update.id);
         let arrivals = ids.flat_map(copies).map(|(_, arrival)| *arrival);
         (is_whole && second(old) == second(new)).then(|| arrivals.collect())
     }

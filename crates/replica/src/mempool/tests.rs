@@ -1,4 +1,4 @@
-use super::{content::Signers, pool::Pool, *};
+use super::{pool::Pool, *};
 use rand::{SeedableRng, rngs::StdRng};
 use septet_ledger::{
     Barred, Block, Flaw, MAX_UPDATE_LIFETIME_S,
@@ -46,9 +46,13 @@ fn request(update: &Bytes) -> Request {
 }
 
 fn wait(pool: &mut Pool, owner: u32, update: Bytes) -> Bytes {
-    let verified = request(&update).verify(registrar_key().verifying_key().as_bytes()).unwrap();
-    assert_eq!(pool.add(Pending::new(verified, fingerprint(&update), owner), START), Ok(()));
+    wait_from(pool, owner, &update, START);
     update
+}
+
+fn wait_from(pool: &mut Pool, owner: u32, update: &Bytes, now: Duration) {
+    let verified = request(update).verify(registrar_key().verifying_key().as_bytes()).unwrap();
+    assert_eq!(pool.add(Pending::new(verified, fingerprint(update), owner), now), Ok(()));
 }
 
 /// Exposes the log's last version. Gives the answers of the updates that left the pool.
@@ -60,7 +64,7 @@ fn expose(pool: &mut Pool, log: &Log) -> Vec<Answer> {
 }
 
 /// A leader's choice, so long after the updates came, when nothing has been sealed.
-fn choose(pool: &Pool, log: &Log, ancestors: &[Bytes], after_ms: u64) -> Vec<Bytes> {
+fn choose(pool: &mut Pool, log: &Log, ancestors: &[Bytes], after_ms: u64) -> Vec<Bytes> {
     let proposed: BTreeSet<_> = ancestors.iter().map(|update| fingerprint(update)).collect();
     let now = START + Duration::from_millis(after_ms);
     pool.choose(&proposed, Signers { sealed_height: 0, usual_time: USUAL_TIME, now }, log.time_ms)
@@ -112,7 +116,7 @@ fn one_registrars_padded_updates_leave_room_for_anothers() {
         assert!(pool.queue.admits(2, Source::Client));
         wait(&mut pool, 2, ordinary(&log, 2, id))
     }));
-    let block = choose(&pool, &log, &[], 0);
+    let block = choose(&mut pool, &log, &[], 0);
     assert!(others.iter().all(|update| block.contains(update)) && block.len() <= 55);
 }
 
@@ -125,15 +129,15 @@ fn after_hostile_turns_one_block_takes_each_registrars_share_of_what_waited() {
     }
     // Two ancestors hold forged copies of them all, and replays that are nobody's business.
     let junk = waiting.iter().map(forged).chain((0..4_000).map(|id| ordinary(&log, 9, id)));
-    let block = choose(&pool, &log, &junk.collect::<Vec<_>>(), 400);
+    let block = choose(&mut pool, &log, &junk.collect::<Vec<_>>(), 400);
     let share = (Block::MAX_SIGNER_COST_US / request(&waiting[0]).cost_us()) as usize;
     let due: BTreeSet<_> = waiting[..share].iter().chain(&waiting[1_000..]).collect();
     assert!(BTreeSet::from_iter(&block) == due, "it has {} of {}", block.len(), due.len());
     assert_eq!(check(&log, block.clone()), Ok(()));
 
     // The next block goes on from there. If this one is dropped or void, it begins anew.
-    assert!(choose(&pool, &log, &block, 450) == waiting[share..2 * share]);
-    assert!(choose(&pool, &log, &[], 450) == block);
+    assert!(choose(&mut pool, &log, &block, 450) == waiting[share..2 * share]);
+    assert!(choose(&mut pool, &log, &[], 450) == block);
 }
 
 #[test]
@@ -142,14 +146,41 @@ fn ordering_does_not_run_away_from_the_signers() {
     for (owner, id) in (1..=20).flat_map(|owner| (0..20).map(move |id| (owner, id))) {
         wait(&mut pool, owner, padded(&log, (owner, id), 60, 16_000));
     }
-    (0..10).for_each(|_| proposed.extend(choose(&pool, &log, &proposed, 1_000)));
+    (0..10).for_each(|_| proposed.extend(choose(&mut pool, &log, &proposed, 1_000)));
     let cost_us = request(&proposed[0]).cost_us();
     assert_eq!(proposed.len() as u32, 1_675_000_u32.div_ceil(cost_us));
+}
 
-    let decided = Decided { id: request(&proposed[0]).id(), owner: Owner(1), cost_us };
-    pool.executed(1, &[decided], START);
-    assert!(choose(&pool, &log, &[], 200).len() > 30);
-    assert_eq!(choose(&pool, &log, &[], 250).len(), 4, "the signers are behind");
+/// Signers that do 0.4 ms of work in a millisecond, and a block every 25 ms.
+#[test]
+fn on_a_slow_machine_a_backlog_gets_the_spare_time_and_holds_up_nobody() {
+    let (log, mut pool) = (Log::serving(1, 1), Pool::default());
+    (0..4_000).for_each(|id| drop(wait(&mut pool, 1, padded(&log, (1, id), 60, 4_000))));
+    let (mut sealed_at, mut work_us, mut waits) = (vec![START], 0, Vec::new());
+    for number in 1..=400 {
+        let now = START + number * Duration::from_millis(25);
+        let small = ordinary(&log, 2, number as u16);
+        wait_from(&mut pool, 2, &small, now);
+        let sealed_height = sealed_at.iter().filter(|at| **at <= now).count() as u64 - 1;
+        let signers = Signers { sealed_height, usual_time: USUAL_TIME, now };
+        let block = pool.choose(&BTreeSet::new(), signers, log.time_ms);
+        assert!(block.contains(&small));
+
+        let decided = Vec::from_iter(block.iter().map(|update| {
+            let (owner, update) = (Owner(1 + u32::from(*update == small)), request(update));
+            Decided { id: update.id(), owner, cost_us: update.cost_us() }
+        }));
+        pool.executed(number.into(), &decided, now);
+        let cost_us: u32 = decided.iter().map(|update| update.cost_us).sum();
+        let done_at =
+            now.max(sealed_at[sealed_at.len() - 1]) + Duration::from_micros(cost_us.into()) * 5 / 2;
+        sealed_at.push(done_at);
+        work_us += cost_us;
+        waits.push(done_at - now);
+    }
+    let (at_first, later) = (waits.iter().max().unwrap(), waits[100..].iter().max().unwrap());
+    assert!(*at_first < 6 * USUAL_TIME && *later < 3 * USUAL_TIME / 2, "{at_first:?}, {later:?}");
+    assert!(work_us > 3_800_000, "only {work_us} us of 4 s were used");
 }
 
 #[test]
