@@ -15,7 +15,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [unsealed-versions](unsealed-versions.md): taking the seal off an update's path.
 - [long-outages](long-outages.md): five ways in which catching up stalled, and why no simulation had shown them.
 - [link-budgets](link-budgets.md): how much is read from a peer, so that a flood costs little.
-- [fairness](fairness.md): sharing blocks among registrars, and shedding load.
+- [fairness](fairness.md): sharing by cost, the limits on a block, quotas, and shedding load.
 - [rush](rush.md): who waits when a crowd of refused attempts needs more cores than there are.
 - [update-tail](update-tail.md): what made the slowest updates slow, and the least time between blocks.
 
@@ -81,7 +81,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 **Checks**
 
 - [independent-check](independent-check.md) and [separate-machines](separate-machines.md): every run, failures too.
-- [starvation](starvation.md): attacks on the 2 s, three quick fixes, and what still works.
+- [starvation](starvation.md): attacks on the 2 s, three quick fixes, and what still worked.
 - [late-replies](late-replies.md): the wrong answers that were right.
 - [aimed-faults](aimed-faults.md): a fault at every step of the disk, and why 10,010 seeds had missed a total loss.
 - [small-and-emptied-disks](small-and-emptied-disks.md): no third copy of the zone, and a zone that is left in memory only.

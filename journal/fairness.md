@@ -5,18 +5,86 @@
 Versions are signed in order, so whatever one registrar puts into a block delays everyone behind it. And what
 cannot be saved must be sent away for less than it would cost to save.
 
+The first rules counted updates, and gave blocks a "room" and registrars a "row". One registrar within every limit still
+held the others up for 3 to 7 s, and one hostile leader with a registrar's key for 5 ([starvation.md](starvation.md)).
+
 ## The rules
 
-They are in `replica/src/intake/fair.rs`.
+1. **One cost** (`ledger/src/update/cost.rs`), in microseconds of a core, follows from an update's bytes: its signature, its
+   bytes, records and labels, and the names that it may change. [The manual](../docs/updates.md#your-share) has the table.
+2. **Voters enforce it** (`ledger/src/block.rs`): 160 ms for each signer in a block, and 1 s in all. Execution never stops
+   early, so a leader may leave out whatever an ancestor holds.
+3. **Fair queueing** (`replica/src/mempool/fairness.rs`). A registrar's updates become due at 1.5 ms of cost in a
+   millisecond, or 3 if it is alone. It earns that while it waits, so a hostile turn takes nothing from it. It may have 2 s waiting.
+4. **A congestion window** (`mempool/window.rs`) bounds what each registrar has proposed and not yet sealed. While the signers
+   are behind, it shrinks to half of what the busiest has. An update whose prerequisites already fail is then turned away.
+5. **What only the state can tell** (`ledger/src/quota.rs`) is for each registrar, and applies at execution: growth,
+   remembered outcomes, and a token bucket for the bytes of large delegations.
 
-- A leader takes from each registrar in turn, and from none more than 4 names for each millisecond since the
-  block before. A large registrar's backlog waits in the pool, where it delays nobody. The price: no single
-  registrar gets more than about 4,000 names a second, even from an idle cluster.
-- While the signers are behind, blocks carry 64 names. Slow turns do not count as that ([burnt-turns.md](burnt-turns.md)).
-- With 8,192 updates waiting, only registrars below an equal share get another in. The others get SERVFAIL and
-  "too many updates are waiting", before their signature is checked.
+## What one registrar's fullest block takes
 
-[update-tail.md](update-tail.md) has the causes of the tail, one more rule, and later figures.
+`one_registrars_fullest_block_takes_few_signatures_and_bytes` prints this. The time is the best of five runs on one core of a
+busy machine, for execution with every SIG(0) checked and for building the version. A signature takes about 67 µs more.
+
+| Updates | How many fit | Time | Signatures | Bytes to store |
+|---|--:|--:|--:|--:|
+| One new delegation with a DS | 379 | 47 ms | 1,106 | 259 kB |
+| Refused | 465 | 39 ms | 2 | 17 kB |
+| Padded to 16 kB | 5 | 3 ms | 0 | under 1 kB |
+| 64 new delegations with a DS | 10 | 22 ms | 1,860 | 459 kB |
+| One new delegation, 101 labels deep | 7 | 14 ms | 1,353 | 393 kB |
+| 150 prerequisites that deep | 15 | 29 ms | 0 | under 1 kB |
+| A TTL in a delegation of 15 kB; most must wait | 405 | 26 ms | 1 | 278 kB |
+
+So the costliest is about 150 ms, against the 160 that it is charged. Before, a block could change 4,096 names, or write 70 MB
+with 16 updates.
+
+## Options, and what went wrong
+
+- **Forgeries.** Skipping them lets a leader have 4,096 signatures checked, about 0.2 s. Voters could check all before they
+  vote, but that puts each update that they lack on the path of the vote. So they check a sample: at most 16, and they
+  refuse if nine are forged. Only genuine work counts as in flight, so junk takes no room from the next block.
+- **A rate alone fails on a slow machine.** We first kept the light blocks of 64 updates for when the signers are behind.
+  With about 0.4 of a core for each replica, one backlog took the whole of each, and the others' p99 was 2.1 to 4.6 s. With the
+  window it was 0.4 to 0.9 s, but the replicas also got 0.6 to 1.1 cores in those runs. In a unit test with signers at a
+  fixed 0.4, the backlog uses 95% of their time and nobody waits over 340 ms once the window has shrunk. The first burst
+  still costs about a second there.
+- **An empty bucket first refused for good.** Honest writers with delegations of 7 kB then lost updates after an outage, and
+  two fault tests failed. Now their updates get no outcome and are proposed again. Only an update that is too large by itself is refused.
+- **Bytes were priced by CPU time only.** The simulator's search then stalled the cluster with 100 padded updates a second
+  on links of 2.6 MB/s: every site passed each on, and again every 500 ms. Now a byte costs at least 2 µs, gossip has a budget
+  of 1.5 MB/s, and only a registrar's first updates go again. We did not hold back the gossip of updates that a client sent to every
+  site. An attacker need not say that it did, and the charge of censorship rests on prompt gossip.
+- **The quota counts growth since the import**, and not holdings. So it needs no pass over the zone, and one default suits a
+  registrar with a million delegations and one with ten.
+- **A suspension is no longer a final refusal**, since remembering it was a cost that the suspended registrar chose.
+- **Forgetting outcomes could be blocked.** An update that is sent after it has expired is kept for its lifetime, at the
+  front of the order of expiry. With 8,192 of those nothing was forgotten for a day. The search now goes on where it stopped.
+- **The back row is gone** ([rush.md](rush.md)). It held up a racing registrar's valid updates too. Turning hopeless attempts
+  away does not help against `--storm`, whose names are free when the attempts come.
+
+## Measured in virtual time
+
+    septet-lab sim --seed 1 --measure --log off --delay-ms 25 --updates 3000 --seconds 5 --hostile 6=stuff --hostile 7=stuff
+
+Computing takes no time there, so this shows the room in blocks and not the signers' work. All 15,000 updates were saved in
+each run. These are from before the window and the price of a byte, and from when an acknowledgment waited for the seal.
+
+| Attack by two sites | Median, ms | Slowest, ms |
+|---|--:|--:|
+| None | 199 | 234 |
+| `stuff` | 211 | 357 |
+| `starve`, which no longer gets a leader benched | 200 | 238 |
+| `forge-updates` | 211 | 638 |
+
+**The others' p99 beside one registrar has not been measured on a quiet machine with these rules.** At a load average of 130 to
+150, with `bench --size 5000 --seconds 8 --qps 100 --hostile-registrar KIND` and one run each, it was 176 ms with none, 409 beside
+`padded`, 610 beside `wide`, 818 beside `long-lived` and 943 beside `fat-singly`. That misses the target of twice the usual.
+
+## The first rules
+
+All that follows is about the rules that counted updates: 4 names a millisecond for each registrar, blocks of 64 while the
+signers were behind, and an equal share of 8,192 waiting. [update-tail.md](update-tail.md) has more.
 
 ## What the first measurement showed
 

@@ -27,8 +27,8 @@ in ms, and every run is listed.
 **A back row** (`replica/src/intake/fair.rs`). A registrar whose last two updates were refused gets the room that the others
 leave in a block, and is sent away at 2,048 waiting, not 8,192. We expected this to be the cure, and **it was none**. The
 threads for clients were all busy, so the queue was in front of the pool: there 2,020 connections take turns, one update
-each, and a round took longer than the others' gap between updates. It stays for when the signers are the limit, which
-only its unit tests show.
+each, and a round took longer than the others' gap between updates. It has since been removed, because it held up a
+racing registrar's valid updates too ([fairness.md](fairness.md)).
 
 **An error before the signature is checked.** Not built. Each client sends again, about fourteen times in its ten seconds
 and to seven sites, which by our estimate costs more than the update.

@@ -1,8 +1,11 @@
-# Attacks on the 2 s: three quick fixes, and what still works
+# Attacks on the 2 s: three quick fixes, and what still worked
 
 The lab's attackers each did one bad thing, and missed what two do together, and what a registrar can do within the
 limits on an update. It now has `starve`, `grind` and `stuff`, `bench --hostile-registrar`, and `sim --seed N --hostile`,
 which plays one plan in simulated time. Random seeds do not draw the new behaviours, so their faults stay as they were.
+
+The first two fixes below have since given way to a cure, which also ends the attacks of `stuff` and of the registrars:
+see [fairness.md](fairness.md).
 
 ## The fixes
 
@@ -16,7 +19,7 @@ which plays one plan in simulated time. Random seeds do not draw the new behavio
 - **Lateness** was kept by identity, so a hostile warden shed it with each ticket. It is now kept by site. The price is that
   an honest successor gets short leases until its predecessor's debt is half forgiven, for at most a minute.
 
-## What still works
+## What still worked
 
 `septet-lab bench --size 10000 --seconds 12 --qps 100 --delay-ms 25`, one run each, after the fixes. The 32 cores were
 shared, with a load average of 110 to 190, so the figures show which attacks bite and not by how much on a site's own machine.

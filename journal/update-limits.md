@@ -30,7 +30,8 @@ the update. Asking the draft for each of the 900 absent names, which hashes ever
 **What did not help.** We tried a further limit of 8,192 labels per update, with compression undone.
 It cut the worst update to 2.3 ms, but that update then had 1,637 bytes: the cost per byte, which
 is what fills a block, stayed near 1.4 µs. That is about what signing an ordinary update costs per
-byte, at the signing spike's 55 µs a signature. So the limit was dropped.
+byte, at the signing spike's 55 µs a signature. So the limit was dropped. One of 16,384 came back when updates got
+[a cost](fairness.md), which must be cheap to work out, and small enough for one update to delay no other much.
 
 **Strangers.** Before its signature is checked, a message is only framed: the names of its records
 are skipped, not expanded. Records are decoded at execution, which also reports faults in the order

@@ -45,6 +45,8 @@ pub struct Executed {
     pub zone: Unsigned,
     /// The updates that got their outcome in it.
     pub decided: Vec<Decided>,
+    /// Those that got none because their registrar must wait. They are to be proposed again.
+    pub deferred: Vec<Decided>,
     pub(crate) books: Changes,
     pub(crate) progress: Progress,
     pub(crate) affairs: Affairs,
@@ -52,7 +54,7 @@ pub struct Executed {
     pub(crate) key: ZoneKey,
 }
 
-/// An update that got its outcome.
+/// An update that execution has dealt with.
 #[derive(Clone, Copy, Debug)]
 pub struct Decided {
     /// Which update.
@@ -242,12 +244,13 @@ impl Ledger {
             self.zone.publish_key(&key);
             changed = true;
         }
-        let mut decided = Vec::new();
+        let (mut decided, mut deferred) = (Vec::new(), Vec::new());
         if whole {
             changed |= self.run_mandates(&block.mandates);
-            let run = |(index, update)| self.run_update(update, checked(index));
+            let run = |(index, update)| self.run_update(update, checked(index), &mut deferred);
             decided = block.updates.iter().enumerate().filter_map(run).collect();
-            changed |= !decided.is_empty();
+            // Leaders take deferred updates for proposed until a version follows them.
+            changed |= !decided.is_empty() || !deferred.is_empty();
         } else if block.sign_more {
             self.progress.renewal.sign_first(&mut self.zone, self.progress.clock.signing_ms);
             changed = true;
@@ -262,7 +265,11 @@ impl Ledger {
             self.progress.renewal.renew(&mut self.zone, settings, time_ms, block.sign_more);
         }
         outcomes::forget_expired(&mut self.books, &self.progress, decided.len());
-        Some(Executed { decided, ..self.finish(key, period, before.roster, affairs, whole) })
+        Some(Executed {
+            decided,
+            deferred,
+            ..self.finish(key, period, before.roster, affairs, whole)
+        })
     }
 
     /// True if any was decided.
@@ -275,8 +282,13 @@ impl Ledger {
 
     /// Rule: whether an update gets an outcome depends on no other registrar's updates, and on no
     /// forgery. It gets none only if no registrar signed it, if it has or had one, if the date is
-    /// in doubt, or if its own registrar is [barred](crate::Barred).
-    fn run_update(&mut self, bytes: &Bytes, checked: Option<Verified>) -> Option<Decided> {
+    /// in doubt, or if its own registrar is [barred](crate::Barred) or must wait.
+    fn run_update(
+        &mut self,
+        bytes: &Bytes,
+        checked: Option<Verified>,
+        deferred: &mut Vec<Decided>,
+    ) -> Option<Decided> {
         let checked = checked.filter(|checked| checked.request().bytes() == bytes);
         let request = match &checked {
             Some(checked) => checked.request().clone(),
@@ -297,9 +309,16 @@ impl Ledger {
             Some(checked) => checked,
             None => request.verify(key).ok()?,
         };
-        let (outcome, request) = (self.apply(&update, owner), update.request());
+        let request = update.request();
+        let decided = Decided { id: request.id(), owner, cost_us: request.cost_us() };
+        // Only now, so that a forgery is not charged to the registrar that it names.
+        if quota::must_wait(&self.books, owner, self.progress.clock.steady_ms) {
+            deferred.push(decided);
+            return None;
+        }
+        let outcome = self.apply(&update, owner);
         outcomes::remember(&mut self.books, &self.progress, (owner, request), outcome);
-        Some(Decided { id: request.id(), owner, cost_us: request.cost_us() })
+        Some(decided)
     }
 
     fn apply(&mut self, update: &Verified, owner: Owner) -> Outcome {
@@ -352,6 +371,17 @@ impl Ledger {
         };
         let (books, affairs) = (self.books.commit(height), self.affairs.clone());
         let (progress, decided) = (self.progress, Vec::new());
-        Executed { period, signers, zone, decided, books, progress, affairs, claim, key }
+        Executed {
+            period,
+            signers,
+            zone,
+            decided,
+            deferred: Vec::new(),
+            books,
+            progress,
+            affairs,
+            claim,
+            key,
+        }
     }
 }

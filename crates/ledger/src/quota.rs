@@ -53,7 +53,8 @@ pub struct Usage {
     pub growth_bytes: i64,
     /// How many of its outcomes are remembered.
     pub outcomes: u32,
-    /// The steady time at which its token bucket for large delegations is full again.
+    /// The steady time by which its rate has covered what it has read and written of large
+    /// delegations.
     rewrites_paid_ms: u64,
 }
 
@@ -74,6 +75,14 @@ impl Usage {
     }
 }
 
+/// Whether the token bucket of `owner` for large delegations is empty. Its updates then get no
+/// outcome, and are proposed again. So no backlog, and no leader's way of bundling one, brings
+/// about a refusal.
+pub(crate) fn must_wait(books: &Overlay, owner: Owner, steady_ms: u64) -> bool {
+    let owed_ms = Usage::of(|key| books.get(key), owner).rewrites_paid_ms.saturating_sub(steady_ms);
+    owed_ms * REWRITE_BYTES_PER_MS >= REWRITE_BURST_BYTES
+}
+
 /// Runs one update of `owner` within what is left to it, and books what the update took.
 pub(crate) fn spend<R>(
     books: &mut Overlay,
@@ -83,10 +92,9 @@ pub(crate) fn spend<R>(
 ) -> R {
     let get = |key: &Key| books.get(key);
     let (quota, usage) = (Quota::of(get, owner), Usage::of(get, owner));
-    let owed_bytes = usage.rewrites_paid_ms.saturating_sub(steady_ms) * REWRITE_BYTES_PER_MS;
     let before = Allowance {
         growth_bytes: (i64::from(quota.growth_mib) << 20) - usage.growth_bytes,
-        rewrite_bytes: REWRITE_BURST_BYTES.saturating_sub(owed_bytes) as i64,
+        rewrite_bytes: REWRITE_BURST_BYTES as i64,
     };
     let mut left = before;
     let result = update(books, &mut left);

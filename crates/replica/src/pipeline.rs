@@ -172,7 +172,7 @@ impl<E: Runtime> Pipeline<E> {
             freshness.fence(fence, Some(executed.zone.touched().to_vec()));
         }
         freshness.executed(block, held.digest);
-        intake.executed(held, executed.as_ref().map_or(&[], |new| &new.decided));
+        intake.executed(held, executed.as_ref());
         shared.head.update(|head| {
             head.progress = *self.ledger.progress();
             head.affairs = self.ledger.affairs().clone();

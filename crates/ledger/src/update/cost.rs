@@ -15,8 +15,11 @@ use septet_zone::Name;
 
 /// The check of the SIG(0), the remembered outcome, and the acknowledgment.
 const UPDATE_US: usize = 100;
-/// Every site may pass an update on to every other, and a block is hashed, sent and stored.
+/// An update is hashed, sent and stored several times.
 const BYTES_PER_US: usize = 2;
+/// Every site may pass an update on to every other, on links that also carry the votes. So no update
+/// costs less than this for each byte, and a registrar's rate also bounds its share of each link.
+const MIN_US_PER_BYTE: usize = 2;
 const RECORD_US: usize = 5;
 /// Labels are counted with compression undone.
 const LABELS_PER_US: usize = 2;
@@ -60,7 +63,7 @@ pub(super) fn cost_us(
         + records * RECORD_US
         + names.steps / LABELS_PER_US
         + changed_names.min(MAX_NAMES) * NAME_US;
-    Ok(cost_us as u32)
+    Ok(cost_us.max(message_bytes * MIN_US_PER_BYTE) as u32)
 }
 
 /// Follows the names of one message, for at most [`MAX_LABELS`] labels and pointers in all.

@@ -31,7 +31,7 @@ pub const MAX_TTL_S: u32 = 7 * 86_400;
 /// at no further cost. Whatever lies beyond comes out of a token bucket of its registrar's.
 pub const ORDINARY_DELEGATION_BYTES: usize = 1024;
 
-/// The size of that bucket: 15 of the largest delegations.
+/// The size of that bucket, and the most for one update: 15 of the largest delegations.
 pub const REWRITE_BURST_BYTES: u64 = 256 * 1024;
 
 /// The rate at which that bucket fills.

@@ -103,7 +103,7 @@ pub enum Refusal {
     // The registrar's share.
     #[error("this registrar's delegations would exceed its quota: delete some, or ask for more")]
     OverQuota = 52,
-    #[error("too many large delegations at once: split the update, and sign it again in a second")]
+    #[error("the update reads or changes too many large delegations: split it")]
     TooMuchRewriting = 53,
 }
 

@@ -143,7 +143,7 @@ fn small_updates_cannot_have_large_delegations_rewritten_without_limit() {
     let all = String::from_iter((0..32).map(|number| touch(1, number)));
     assert_eq!(submit(&mut log, &r2, &all), Err(Refusal::TooMuchRewriting));
 
-    // One name an update, and by way of the NSEC3 chain. The refusals take nothing from others.
+    // One name an update, and by way of the NSEC3 chain. The rest waits, and no other registrar does.
     let hash = |label: String| nsec3::hash(name(&format!("{label}.quill.")).as_slice());
     let beside = |number| {
         let fat = hash(format!("fat{number}"));
@@ -162,6 +162,10 @@ fn small_updates_cannot_have_large_delegations_rewritten_without_limit() {
         assert!(written as u64 <= REWRITE_BURST_BYTES * 5 / 4, "{written} bytes were written");
         let outcomes = [0, 32].map(|at| outcome(&log, &updates[at]).unwrap());
         assert_eq!(outcomes, [Ok(()); 2]);
+        assert!(updates.iter().any(|update| outcome(&log, update).is_none()));
+        log.idle(1_000);
+        run(&mut log, &Vec::from_iter(&updates));
+        assert!(updates.iter().all(|update| outcome(&log, update) == Some(Ok(()))));
     }
 }
 
@@ -207,7 +211,7 @@ fn one_registrars_fullest_block_takes_few_signatures_and_bytes() {
         let executed = log.append(|block| block.updates = updates.clone()).unwrap();
         let signatures = executed.zone.messages().len();
         let step_bytes = borsh::object_length(&log.versions.last().unwrap().1).unwrap();
-        assert_eq!(executed.decided.len(), updates.len(), "{kind}");
+        assert_eq!(executed.decided.len() + executed.deferred.len(), updates.len(), "{kind}");
         assert!(signatures <= 2_400 && step_bytes <= 1 << 20, "{kind}: {signatures}, {step_bytes}");
 
         let again = |_| {

@@ -65,7 +65,7 @@ pub struct Due {
     pub arrival: u64,
     pub since: Duration,
     /// The cost of its registrar's earlier updates that are not yet executed.
-    ahead_us: u64,
+    pub ahead_us: u64,
     /// The cost of all of its registrar's updates that are not yet executed.
     pub queue_us: u64,
 }

@@ -27,7 +27,7 @@ use fairness::Source;
 use pool::{Pending, Pool};
 use response::{Answer, Unknown, is_for_stranger, judge, judge_unsigned, verdict};
 use septet_ledger::{
-    Decided, Notice, Site, State, Tenure,
+    Executed, Notice, Site, State, Tenure,
     operators::Mandate,
     update::{Refusal, Request, Verified, acknowledgment},
 };
@@ -242,12 +242,17 @@ impl Intake {
     }
 
     /// Forgets the notices, mandates and hellos of a finalized block, whatever came of them. The
-    /// updates that it `decided` stay until that is exposed.
-    pub fn executed(&self, held: &Held, decided: &[Decided]) {
-        let (Held { block, notices, .. }, final_at) = (held, held.finalized_at.get().copied());
+    /// updates that it decided stay until that is exposed.
+    pub fn executed(&self, held: &Held, executed: Option<&Executed>) {
+        let (Held { block, notices, .. }, final_at) =
+            (held, held.finalized_at.get().copied().unwrap_or_default());
         let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
         self.0.with(|pool| {
-            pool.executed(block.height, decided, final_at.unwrap_or_default());
+            pool.executed(block.height, executed.map_or(&[], |it| &it.decided), final_at);
+            // They have taken room in the block, and will take it again.
+            for update in executed.iter().flat_map(|it| &it.deferred) {
+                pool.queue.charge(update.owner.0, update.cost_us, final_at);
+            }
             pool.notices.retain(|_, notice| !is_in_block(notice));
             pool.mandates.retain(|mandate| !block.mandates.contains(mandate));
             pool.hellos.retain(|_, hello| !block.hellos.contains(hello));

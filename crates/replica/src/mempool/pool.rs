@@ -2,7 +2,7 @@
 
 use super::{
     Fingerprint, MAX_GOSSIP_BYTES,
-    fairness::FairQueue,
+    fairness::{FairQueue, QUANTUM_US},
     response::{Answer, Unknown, has_lost_key, judge},
     window::Window,
 };
@@ -26,8 +26,9 @@ const MAX_PENDING: usize = 65_536;
 const MAX_PENDING_BYTES: usize = 64 << 20;
 /// Senders waiting for one update: a client's resends, at most.
 const MAX_WAITERS: usize = 8;
-/// Only the first updates in line are passed on again. The rest wait for room, not for lack of news.
-const MAX_GOSSIP_AGAIN: usize = 1_024;
+/// What a replica passes on to each peer, at most. Votes share the link, so under overload gossip
+/// must give way: an update that misses it is still proposed in this replica's own turn.
+const GOSSIP_BYTES_PER_MS: usize = 1_500;
 const GOSSIP_AGAIN_MS: u64 = 500;
 /// An update is passed on so long before it is due, so a registrar's backlog takes no more of the
 /// links than its share of the blocks does.
@@ -51,6 +52,8 @@ pub struct Pool {
     pending_bytes: usize,
     pub queue: FairQueue,
     pub window: Window,
+    /// The token bucket for gossip: the bytes that were missing from it, and when.
+    gossiped: (usize, u64),
     /// By site, topic, and whether the sender is the site's pending machine.
     pub notices: BTreeMap<(Site, (u8, Site), bool), Notice>,
     pub hellos: BTreeMap<Site, Run>,
@@ -211,12 +214,16 @@ impl Pool {
             }
             pending.seen_ms.get_or_insert(now_ms);
         }
-        let (mut due, mut due_bytes) = (Vec::new(), 0);
-        for (place, soon) in self.queue.due(now + GOSSIP_AHEAD).into_iter().enumerate() {
+        let (owed_bytes, owed_at_ms) = self.gossiped;
+        let paid_bytes =
+            (now_ms.saturating_sub(owed_at_ms) as usize).saturating_mul(GOSSIP_BYTES_PER_MS);
+        let (mut due, mut due_bytes) = (Vec::new(), owed_bytes.saturating_sub(paid_bytes));
+        for soon in self.queue.due(now + GOSSIP_AHEAD) {
             let pending = self.pending.get_mut(&soon.arrival).expect("all in the queue are here");
             let awaited = !pending.waiters.is_empty();
+            // Only a registrar's first updates go again. The rest wait for room, not for news.
             let is_due = pending.told_ms.is_none()
-                || (place < MAX_GOSSIP_AGAIN && pending.gossip_at_ms <= now_ms);
+                || (soon.ahead_us < QUANTUM_US && pending.gossip_at_ms <= now_ms);
             if awaited && is_due && due_bytes < MAX_GOSSIP_BYTES {
                 pending.told_ms.get_or_insert(now_ms);
                 pending.gossip_at_ms = now_ms + GOSSIP_AGAIN_MS;
@@ -225,6 +232,7 @@ impl Pool {
                 due.push(bytes.clone());
             }
         }
+        self.gossiped = (due_bytes, now_ms);
         due
     }
 }

@@ -1,7 +1,7 @@
 use super::{pool::Pool, *};
 use rand::{SeedableRng, rngs::StdRng};
 use septet_ledger::{
-    Barred, Block, Flaw, MAX_UPDATE_LIFETIME_S,
+    Barred, Block, Decided, Flaw, MAX_UPDATE_LIFETIME_S,
     operators::Action,
     testing::{Log, registrar_key},
     update::sign,
@@ -155,7 +155,7 @@ fn ordering_does_not_run_away_from_the_signers() {
 #[test]
 fn on_a_slow_machine_a_backlog_gets_the_spare_time_and_holds_up_nobody() {
     let (log, mut pool) = (Log::serving(1, 1), Pool::default());
-    (0..4_000).for_each(|id| drop(wait(&mut pool, 1, padded(&log, (1, id), 60, 4_000))));
+    (0..4_000).for_each(|id| drop(wait(&mut pool, 1, padded(&log, (1, id), 60, 1_000))));
     let (mut sealed_at, mut work_us, mut waits) = (vec![START], 0, Vec::new());
     for number in 1..=400 {
         let now = START + number * Duration::from_millis(25);
@@ -190,9 +190,9 @@ fn a_voter_refuses_a_block_beyond_any_limit() {
         let all = (1..=owners).flat_map(|owner| (0..each).map(move |id| (owner, id)));
         Vec::from_iter(all.map(|whose| padded(&log, whose, 60, padding_bytes)))
     };
-    assert_eq!(check(&log, of(1, 19, 16_000)), Ok(()));
-    assert_eq!(check(&log, of(1, 20, 16_000)), Err(Flaw::OverShare));
-    assert_eq!(check(&log, of(2, 17, 16_000)), Err(Flaw::Full));
+    assert_eq!(check(&log, of(1, 4, 16_000)), Ok(()));
+    assert_eq!(check(&log, of(1, 5, 16_000)), Err(Flaw::OverShare));
+    assert_eq!(check(&log, of(8, 4, 16_000)), Err(Flaw::Full));
     assert_eq!(check(&log, vec![Bytes::from_static(b"junk")]), Err(Flaw::Malformed));
     let long_lived = padded(&log, (1, 0), MAX_UPDATE_LIFETIME_S as u32 + 1, 0);
     assert_eq!(check(&log, vec![long_lived]), Err(Flaw::TooLongLived));
@@ -251,4 +251,25 @@ fn while_the_signers_are_behind_only_hopeless_attempts_are_turned_away() {
     assert_eq!(obstacle(&hopeless, START + USUAL_TIME), None);
     assert_eq!(obstacle(&hopeless, START + 2 * USUAL_TIME), Some(Unknown::Busy));
     assert_eq!(obstacle(&valid, START + 2 * USUAL_TIME), None);
+}
+
+#[test]
+fn gossip_takes_a_bounded_part_of_a_link_however_long_updates_wait() {
+    let (log, mut pool) = (Log::serving(1, 1), Pool::default());
+    let gossiped = |pool: &mut Pool, seconds: std::ops::Range<u64>| -> usize {
+        pool.pending
+            .values_mut()
+            .for_each(|it| it.waiters = vec![(u64::MAX, oneshot::channel().0)]);
+        let ticks = (seconds.start * 1_000..seconds.end * 1_000).step_by(10);
+        let updates = ticks.flat_map(|ms| pool.tick(ms, START + Duration::from_millis(ms)));
+        updates.map(|update| update.len()).sum()
+    };
+    (0..90).for_each(|id| drop(wait(&mut pool, 1, padded(&log, (1, id), 60, 16_000))));
+    assert!(gossiped(&mut pool, 0..2) > 90 * 16_000);
+    assert!(gossiped(&mut pool, 2..3) < 50_000, "the whole backlog is sent again");
+
+    for (owner, id) in (2..=10).flat_map(|owner| (0..90).map(move |id| (owner, id))) {
+        wait(&mut pool, owner, padded(&log, (owner, id), 60, 16_000));
+    }
+    assert!(gossiped(&mut pool, 3..5) < 3_300_000);
 }
