@@ -68,18 +68,21 @@ with 16 updates.
     septet-lab sim --seed 1 --measure --log off --delay-ms 25 --updates 3000 --seconds 5 --hostile 6=stuff --hostile 7=stuff
 
 Computing takes no time there, so this shows the room in blocks and not the signers' work. All 15,000 updates were saved in
-each run. These are from before the window and the price of a byte, and from when an acknowledgment waited for the seal.
+each run. The earlier runs are from before the window and the price of a byte, when an acknowledgment still waited for the seal.
 
-| Attack by two sites | Median, ms | Slowest, ms |
-|---|--:|--:|
-| None | 199 | 234 |
-| `stuff` | 211 | 357 |
-| `starve`, which no longer gets a leader benched | 200 | 238 |
-| `forge-updates` | 211 | 638 |
+| Attack by two sites | Median, ms | Slowest, ms | Earlier |
+|---|--:|--:|--:|
+| None | not run | not run | 199, 234 |
+| `stuff` | 160 | 309 | 211, 357 |
+| `starve`, which no longer gets a leader benched | 149 | 188 | 200, 238 |
+| `forge-updates` | not run | not run | 211, 638 |
+
+With `sim --seed 1 --delay-ms 100 --plan 'gang=6,7; pad 100'` the median went from 7.5 s to 537 ms, and the marked answers from 661 to none.
 
 **The others' p99 beside one registrar has not been measured on a quiet machine with these rules.** At a load average of 130 to
 150, with `bench --size 5000 --seconds 8 --qps 100 --hostile-registrar KIND` and one run each, it was 176 ms with none, 409 beside
 `padded`, 610 beside `wide`, 818 beside `long-lived` and 943 beside `fat-singly`. That misses the target of twice the usual.
+Those runs were before the price of a byte rose, and before an empty bucket made updates wait.
 
 ## The first rules
 
