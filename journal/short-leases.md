@@ -19,7 +19,7 @@ trip, one renewal (50 ms) and the slack (60 ms), and its grantor keeps it 3% lon
   Its earlier ones end by T + 1.03 × (2D + 110 ms). So the version is released everywhere by **T + 3.06 D + 114 ms**. Signing runs
   beside that, and the later of the two counts.
 - A handover adds nothing to this. The successor may release once a quorum has released the handover, which is 3.06 D + 114 ms after
-  the handover was final. The next version is final at least 3D after that one, so the successor's own grants end later still.
+  the handover was final. The next version is final at least 3D after that one, so the successor's own grants may end later still.
   Its predecessor stays until it has released the handover.
 - A site whose replica has restarted, or whose predecessor died at the handover, releases nothing for one lease. It is one of the
   faults meanwhile.
@@ -40,21 +40,30 @@ leases used to be renewed less often between far sites. Those are real processes
 
 ## Late holders
 
-A holder used to run up a debt for being late, and then got short grants or none. [`experiments/late-holders`](../experiments/late-holders)
-puts that rule back on top of the short leases. Times are in ms.
+A holder used to run up a debt for being late, and then got short grants or none. That rule had needed four corrections, so we first
+deleted it, and measured it against the short leases alone. Times are in ms, and are from before updates were acknowledged ahead of the seal.
 
-| | With the rule: p50, p99, slowest | Longest wait of a query | Without: p50, p99, slowest | Longest wait of a query |
+| | With the debts: p50, p99, slowest | Longest wait of a query | No rule: p50, p99, slowest | Longest wait of a query |
 |---|---|--:|---|--:|
 | D = 25, no fault | | | 198, 228, 232 | 80 |
-| D = 25, `slow-fence` | 194, 229, 232 | 79 | 289, 334, 334 | 189 |
-| D = 100, `slow-fence` | 714, 827, 827 | 303 | 808, 935, 942 | 424 |
-| D = 100, `grind,slow-fence` | 782, 1,757, 1,831 | 303 | 865, 1,821, 1,841 | 416 |
+| D = 25, holders that never report | 194, 229, 232 | 79 | 289, 334, 334 | 189 |
+| D = 100, the same | 714, 827, 827 | 303 | 808, 935, 942 | 424 |
+| D = 100, and `grind` too | 782, 1,757, 1,831 | 303 | 865, 1,821, 1,841 | 416 |
 | D = 25, 1% loss: a name that does not change | | 25 | | 3 |
 | The map, 1% loss: the same | | 393 | | 270 |
 
-The rule wins 100 ms for as long as a holder stays late, and nothing in the worst case, which an attacker can choose. It takes honest
-sites' leases away under packet loss, and it had needed four corrections. We deleted it. **The price is that one overloaded or hostile
-site adds up to 114 ms to every update**, and to the wait of queries for the names that change.
+A rule wins nothing in the worst case, and we took that for a reason to have none. That was wrong. Without one, a single slow or hostile
+site holds up *every* update, and between near sites a lease is several times what an update takes otherwise.
+[`experiments/late-holders`](../experiments/late-holders) is that version.
+
+The rule is now one leaky bucket for each holder. A holder is late if it has not reported what a quorum reported a round trip and half the
+slack ago, which distance alone cannot cause. If that is so at over a fifth of the renewals, its grants have no length until it has been
+punctual for 2 s. Under `slow-fence` the median is 153 ms at D = 25 and 535 ms at D = 100, and the slowest updates, of 295 and 913 ms, are
+among the first. With 1% loss no query for an unchanged name waited at D = 25, and on the map one waited 362 ms. With two slow disks at
+D = 100 the slowest update took 1,402 ms.
+
+The debts forgave one part in 200, so that no p99 showed a late holder. The bucket forgives a fifth, so as to spare honest sites under packet
+loss. **An attacker that stays just within that still raises the p99 by up to a lease.**
 
 ## Releasing in one delay
 

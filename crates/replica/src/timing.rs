@@ -93,7 +93,13 @@ impl Timing {
         self.delays.round_trip(grantor, holder) + self.renewal + self.slack
     }
 
-    /// The same between the two farthest sites. It is the longest that a dead or hostile holder
+    /// How long after a quorum a holder may report a fence before it is late. A finalization that
+    /// its grantor has heard of reaches it within one delay, so distance alone never makes it late.
+    pub fn fence_allowance(&self, grantor: Site, holder: Site) -> Duration {
+        self.delays.round_trip(grantor, holder) + self.slack / 2
+    }
+
+    /// A lease between the two farthest sites. It is the longest that a dead or hostile holder
     /// can put off a site's release of a version, from when that site has fenced it.
     pub fn longest_lease(&self) -> Duration {
         2 * self.delay + self.renewal + self.slack

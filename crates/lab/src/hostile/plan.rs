@@ -40,7 +40,7 @@ pub enum Attack {
     OnePosition,
     /// Runs both rounds of signing on data that is in no block, and asks the others to join in
     Uncommitted,
-    /// Takes leases, and never says what it has fenced
+    /// Takes leases, and only now and then says what it has fenced
     SlowFence,
     /// Grants and releases everything, as two replicas at once
     FalseLease,
@@ -93,7 +93,7 @@ impl Attack {
             Self::Replay => Box::new(replay::Replay::of(view)),
             Self::Revoke => Box::<revoke::Revoke>::default(),
             Self::Silent => Box::new(silent::Silent),
-            Self::SlowFence => Box::new(slow_fence::SlowFence),
+            Self::SlowFence => Box::<slow_fence::SlowFence>::default(),
             Self::SlowLeader => Box::<slow_leader::SlowLeader>::default(),
             Self::SpoilSockets => Box::new(spoil_sockets::SpoilSockets),
             Self::Starve => Box::new(starve::Starve),

@@ -1,18 +1,31 @@
 //! Holds up every release for as long as its leases allow.
 //!
-//! It asks for leases as usual, and never says that it has fenced or released anything.
+//! It owns up to its fences only in an ask, and only once in the time that a query may wait, so as
+//! to look punctual now and then.
 
 use super::*;
 use septet_replica::leases::Message;
 
-pub struct SlowFence;
+#[derive(Default)]
+pub struct SlowFence(Mutex<Admitted>);
+
+#[derive(Default)]
+struct Admitted {
+    fenced: u64,
+    at: Duration,
+}
 
 impl Behaviour for SlowFence {
     fn send(&self, scene: &Scene, letter: Letter) -> Vec<Letter> {
         let Some(message) = letter.read::<Message>(Lane::Leases) else { return vec![letter] };
-        if message.fenced > 0 {
+        let (mut admitted, now) = (lock(&self.0), scene.unix_time());
+        if message.ask.is_some() && now >= admitted.at + scene.timing().query_wait {
+            *admitted = Admitted { fenced: message.fenced, at: now };
+        }
+        if admitted.fenced < message.fenced {
             scene.did("kept a fence back");
         }
-        vec![letter.saying(&Message { fenced: 0, released: 0, conditional: None, ..message })]
+        let (fenced, released) = (admitted.fenced, message.released.min(admitted.fenced));
+        vec![letter.saying(&Message { fenced, released, conditional: None, ..message })]
     }
 }

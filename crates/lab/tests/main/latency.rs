@@ -27,13 +27,11 @@ fn leaders_that_revoke_their_blocks_delay_nothing() {
     assert!(attacked <= clean + 10, "{attacked} ms against {clean}");
 }
 
-/// Signing takes three delays after a block is final. The holders' leases take the slack and a
-/// renewal more, and 3% of a lease.
+/// An update is final within five delays and 27 ms, and released three delays and 120 ms later.
 #[test]
-fn holders_that_never_fence_add_less_than_120_ms() {
-    let [clean, attacked] = ["", "6=slow-fence 7=slow-fence"]
-        .map(|attack| measure(apart(100), attack, Trial::default()).saved_max_ms);
-    assert!((clean + 60..clean + 120).contains(&attacked), "{attacked} ms against {clean}");
+fn holders_that_hide_their_fences_cost_a_lease_and_a_delay() {
+    let figures = measure(apart(100), "6=slow-fence 7=slow-fence", Trial::default());
+    assert!((887..947).contains(&figures.saved_max_ms), "{figures:?}");
 }
 
 /// Five honest sites are then just a quorum, so each newcomer must grant and release at once.
@@ -85,4 +83,11 @@ fn leaders_that_stuff_their_blocks_leave_the_next_one_room_for_all_that_waited()
     let Figures { unsaved, saved_max_ms, .. } = outcome.figures;
     assert_eq!((outcome.violation, unsaved), (None, 0));
     assert!(saved_max_ms <= 400, "{saved_max_ms} ms");
+}
+
+#[test]
+fn holders_that_stay_late_soon_delay_nothing() {
+    let [clean, attacked] = ["", "6=slow-fence 7=slow-fence"]
+        .map(|attack| measure(apart(25), attack, Trial::default()).saved_p50_ms);
+    assert!(attacked <= clean + 15, "{attacked} ms against {clean}");
 }

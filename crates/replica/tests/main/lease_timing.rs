@@ -34,8 +34,8 @@ fn settings() -> [Settings; 4] {
 }
 
 /// Five honest sites at exactly their delays, each of which fences a version every millisecond.
-/// Each also hears `hostile` from sites 6 and 7 that often. Returns the longest time from a fence to
-/// its publication, and the least that was left of any lease.
+/// After a second each also hears `hostile` from sites 6 and 7 that often. Returns the longest time
+/// from a fence to its publication, and the least that was left of any lease.
 fn play(timing: Timing, hostile: fn(u64) -> Message) -> (Duration, Duration) {
     let mut sites = [1, 2, 3, 4, 5].map(|site| (site, running(site, timing)));
     let mut in_flight: BTreeMap<(Duration, Site), Vec<(Site, Message)>> = BTreeMap::new();
@@ -46,7 +46,9 @@ fn play(timing: Timing, hostile: fn(u64) -> Message) -> (Duration, Duration) {
             for (_, messages) in in_flight.extract_if(.., |(at, to), _| *at <= now && to == site) {
                 messages.into_iter().for_each(|(from, it)| leases.receive(peer(from), it, now));
             }
-            [6, 7].into_iter().for_each(|liar| leases.receive(peer(liar), hostile(height), now));
+            for liar in [6, 7].into_iter().filter(|_| height > 1_000) {
+                leases.receive(peer(liar), hostile(height), now);
+            }
             leases.fence(fence(height));
             leases.settle(now);
             if height > 1_000 {
@@ -165,4 +167,30 @@ fn a_holder_is_cut_off_only_when_its_lease_has_stood_still_for_as_long_as_a_quer
     assert_eq!([0, 150, 450].map(|lag| cut_off_after(lag * MS, 4)), [None; 3]);
     assert_eq!(cut_off_after(Duration::ZERO, 3), Some(wait));
     assert_eq!(cut_off_after(5_000 * MS, 6), Some(wait));
+}
+
+/// Site 7 reports its fences 50 ms after a quorum, or 100 ms at the renewals that `is_late` chooses.
+/// Returns at which renewals it is granted a lease.
+fn granted(renewals: u64, is_late: impl Fn(u64) -> bool) -> Vec<bool> {
+    let timing = Timing::new(&Default::default());
+    let mut grantor = running(1, timing);
+    let renew = |count: u64| {
+        let (now, height) = (START + timing.renewal * count as u32, 100 + count);
+        let report = |fenced| Message { fenced, ask: Some(0), ..Message::default() };
+        grantor.fence(fence(height));
+        (2..=5).for_each(|site| grantor.receive(peer(site), report(height), now));
+        grantor.receive(peer(7), report(height - if is_late(count) { 3 } else { 2 }), now);
+        grantor.settle(now);
+        grantor.renew([peer(7).identity], now);
+        grantor.take_messages().iter().any(|(_, it)| it.grant.is_some_and(|it| it.length_us > 0))
+    };
+    (0..renewals).map(renew).collect()
+}
+
+#[test]
+fn a_holder_has_no_lease_while_it_is_mostly_late_and_keeps_it_if_it_is_so_now_and_then() {
+    assert!(!granted(400, |count| count % 50 < 8).contains(&false));
+    assert!(!granted(400, |count| count % 10 < 5)[50..].contains(&true));
+    let once = granted(200, |count| count < 100);
+    assert_eq!([5, 20, 130, 145].map(|count| once[count]), [true, false, false, true]);
 }

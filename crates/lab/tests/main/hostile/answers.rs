@@ -68,11 +68,13 @@ fn two_false_acknowledgments_save_nothing() {
 }
 
 #[test]
-fn sites_that_never_fence_are_waited_out() {
+fn sites_that_fence_late_lose_their_leases() {
     let siege = Siege::by(NEIGHBOURS, "slow-fence");
     siege.has_done("kept a fence back", 256);
-    wait_until("the honest sites have leases", || {
-        siege.statuses(&siege.honest()).iter().filter(|status| status.has_lease).count() == 5
+    wait_until("the honest sites have leases, and the hostile ones none", || {
+        let has_lease =
+            |sites: &[Site]| siege.statuses(sites).iter().filter(|s| s.has_lease).count();
+        (has_lease(&siege.honest()), has_lease(&siege.gang)) == (5, 0)
     });
     siege.assert_withstood();
 }

@@ -54,9 +54,14 @@ impl Given {
         }
     }
 
-    /// Answers the latest ask, unless the peer has not asked for a whole lease.
+    /// Whether the peer has asked within the last `lease`.
+    pub fn is_wanted(&self, lease: Duration, now: Duration) -> bool {
+        self.ask.as_ref().is_some_and(|ask| now < ask.came_at + lease)
+    }
+
+    /// Answers the latest ask.
     pub fn grant(&mut self, floor: u64, length: Duration, now: Duration) -> Option<Grant> {
-        let ask = self.ask.as_ref().filter(|ask| now < ask.came_at + length)?;
+        let ask = self.ask.as_ref()?;
         let until = now + with_drift(length);
         self.promises.push(Promise { run: ask.run, fenced: floor.max(ask.fenced), until });
         Some(Grant {

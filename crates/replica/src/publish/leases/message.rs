@@ -46,7 +46,7 @@ pub struct Grant {
     pub asked_at_us: u64,
     /// From the ask's arrival to this grant.
     pub held_us: u64,
-    /// How long the promise lasts from when it was given.
+    /// How long the promise lasts from when it was given. Zero for a holder that is often late.
     pub length_us: u64,
     /// What the holder must have fenced before it may use the grant.
     pub floor: u64,

@@ -21,6 +21,7 @@
 //! finalized versions. Times are on this replica's own monotonic clock.
 
 mod grants;
+mod lateness;
 mod message;
 mod partition;
 
@@ -28,6 +29,7 @@ pub use message::{ConditionalRelease, Grant, Message, Run};
 
 use crate::{links::Peer, shared::Identity, timing::Timing};
 use grants::{Given, Received, with_drift};
+use lateness::{Lateness, QuorumFences};
 use partition::PartitionDetector;
 use septet_ledger::{Site, State};
 use std::{
@@ -82,6 +84,7 @@ pub struct Leases {
     /// How far a quorum's grants reach.
     lease_until: Duration,
     partition: PartitionDetector,
+    quorum_fences: QuorumFences,
     outbox: Vec<(Option<Identity>, Message)>,
 }
 
@@ -94,6 +97,7 @@ struct PeerState {
     conditional: Option<ConditionalRelease>,
     heard_at: Duration,
     given: Given,
+    lateness: Lateness,
     received: Received,
 }
 
@@ -119,6 +123,7 @@ impl Leases {
             peers: BTreeMap::new(),
             lease_until: Duration::ZERO,
             partition: PartitionDetector::new(&timing),
+            quorum_fences: QuorumFences::default(),
             outbox: Vec::new(),
         }
     }
@@ -193,7 +198,16 @@ impl Leases {
 
     fn grant(&mut self, to: &Identity, now: Duration) -> Option<Grant> {
         let peer = self.peers.get_mut(to).filter(|_| self.is_granting)?;
-        peer.given.grant(self.fence.height, self.timing.lease(self.me.site, peer.site), now)
+        let lease = self.timing.lease(self.me.site, peer.site);
+        if !peer.given.is_wanted(lease, now) {
+            return None;
+        }
+        // What its earlier runs hold up counts too.
+        let fenced = peer.given.limit().into_iter().fold(peer.report.1, u64::min);
+        let allowance = self.timing.fence_allowance(self.me.site, peer.site);
+        peer.lateness.count_renewal(self.quorum_fences.is_overdue(fenced, allowance, now));
+        let length = if peer.lateness.is_excessive() { Duration::ZERO } else { lease };
+        peer.given.grant(self.fence.height, length, now)
     }
 
     /// Takes a peer's message.
@@ -229,6 +243,9 @@ impl Leases {
             self.count_releases();
         }
         self.lease_until = kth_greatest(self.grantors().map(Received::until), self.quorum);
+        let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
+        let fenced = kth_greatest(in_force.map(|peer| peer.report.1), self.quorum);
+        self.quorum_fences.note(fenced.min(self.fence.height), self.timing.longest_lease(), now);
         self.partition.observe(self.lease_until, now);
         let status = self.status();
         if self.told != (status.fenced, status.released) {
