@@ -52,6 +52,8 @@ impl Warden {
             // There is nothing to recover before the zone has been signed.
             Report::TooEarly if self.first_seal_ms.is_none() && number != self.machine.active() => {
                 self.step(Event::CallOff(Reason::Turn));
+                // An earlier warden's candidate stays, and must not keep the active replica down.
+                self.step(Event::Report(number, machine::Report::NoSource));
             }
             _ => {}
         }
