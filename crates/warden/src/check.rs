@@ -16,6 +16,7 @@ use std::{
 
 /// Fails on what the warden would refuse or set aside. Returns what is merely doubtful.
 pub fn check(folder: &Folder) -> Result<Vec<String>> {
+    crate::volumes::check(folder)?;
     let handout = Handout::load(folder)?;
     let Handout { config, genesis, zone_key, .. } = &handout;
     if let Some(good) = Handout::last_good(folder)? {

@@ -21,6 +21,7 @@ mod site_key;
 pub mod systemd;
 pub mod tether;
 mod token_bucket;
+mod volumes;
 
 pub use check::check;
 pub use config::{Config, Pin};

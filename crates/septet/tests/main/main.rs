@@ -1,5 +1,6 @@
 //! The `septet` command, run as an operator would run it.
 
+mod boot;
 mod confinement;
 mod deploy;
 mod formats;
