@@ -63,7 +63,7 @@ with 16 updates.
 - **The back row is gone** ([rush.md](rush.md)). It held up a racing registrar's valid updates too. Turning hopeless attempts
   away does not help against `--storm`, whose names are free when the attempts come.
 
-## Measured in virtual time
+## Measured with these rules
 
     septet-lab sim --seed 1 --measure --log off --delay-ms 25 --updates 3000 --seconds 5 --hostile 6=stuff --hostile 7=stuff
 
@@ -83,6 +83,11 @@ With `sim --seed 1 --delay-ms 100 --plan 'gang=6,7; pad 100'` the median went fr
 150, with `bench --size 5000 --seconds 8 --qps 100 --hostile-registrar KIND` and one run each, it was 176 ms with none, 409 beside
 `padded`, 610 beside `wide`, 818 beside `long-lived` and 943 beside `fat-singly`. That misses the target of twice the usual.
 Those runs were before the price of a byte rose, and before an empty bucket made updates wait.
+
+With the rules as they are now the replicas got only 0.3 to 0.45 of a core each, which the usual load alone used up. The p99 was
+then 523 ms with no attack, **3,132 beside `padded`**, 1,691 beside `fat-singly`, 1,770 beside `wide`, and **2,434 under two
+sites' `stuff`** at 25 ms. Nothing was lost, and memory peaked at 276 MB a replica. So the window does not keep the 2 s on a machine with
+no time to spare. It limits neither what a hostile leader proposes, nor the work of taking updates in and turning them away.
 
 ## The first rules
 
