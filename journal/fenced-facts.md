@@ -18,19 +18,21 @@ That frees every referral and every query without DO. It leaves the two NSEC3 re
 
 | For those two records | Gives | Costs |
 |---|---|---|
-| Fence them, and limit how often a registrar may change them | Every record is fresh | One change holds all denials for three delays, so a p99 allows one in 10 s, with no burst. Honest names fall there by chance: 0.3 a second at 3,000 new names a second in a zone of 20,000, and a test that flips one name in a small zone may hit them every time. They would be refused |
+| Fence them, and limit how often a registrar may change them | Every record is fresh | One change holds all denials for a delay or more, so a p99 allows one in 10 s, with no burst. Honest names fall there by chance: 0.3 a second at 3,000 new names a second in a zone of 20,000, and a test that flips one name in a small zone may hit them every time. They would be refused |
 | Fence them late, and acknowledge such an update later still | Every record is fresh, and nothing is refused | A second kind of fence with a clock, a flag in outcomes, three more delays for unlucky updates, and guards would still wait |
-| **Let their next hashes trail, like the SOA beside them** | No denial waits for another name, and no new mechanism | See below |
+| Let their next hashes trail, like the SOA beside them | No denial waits for another name | It breaks P2: see below |
+| **Fence them** | Every record is fresh, and nothing is refused | A registrar can make signed denials wait |
 
-The first two were weighed by reasoning and not built. We took the third. A name that hashes into one of those two gaps,
-one in two million at 4 million delegations, can be covered by a record in *another* name's denial for the moment between its
-acknowledgment and its publication at that site. A resolver that caches NSEC3 ranges (RFC 8198) then denies it for the
-negative TTL, just as if it had asked a moment sooner. A query for the name itself always waits. `hold_negative` closes
-the gap, as it does for the SOA.
+The first two were weighed by reasoning and not built. We built the third, reckoning that a saved name would be covered only for a moment,
+and only one name in two million. **That was wrong, and the independent check failed on it within the hour.** A site that fences but cannot
+publish keeps its lease, so the trail lasts as long as the fault: two honest sites and a guard denied saved names in 162 and more unmarked answers,
+up to 4.2 s after their acknowledgment. A resolver that caches NSEC3 ranges (RFC 8198) would then deny them for the negative TTL. We took it back.
 
 ## What remains
 
-A registrar can still grind names beside one chosen delegation that has no DS. Referrals for it with the DO bit carry the NSEC3
-record that is changing, and wait, as do denials of names in that gap. Their answer really does change, and the old one
-denies a saved name. To let it trail would do that for every new name, so those queries wait: about one delay, and never
-longer than any query may. A DS ends it.
+An answer that carries an NSEC3 record waits while that record changes, because the old one denies a saved name. So a registrar with ground
+names can still make two kinds of query with the DO bit wait: all denials, and the referrals for a chosen delegation that has no DS. Since
+[the seal left the path](unsealed-versions.md) the wait is one delay and not three. A DS ends it for a delegation.
+
+To end it for all, such an update must be acknowledged only when every lease holder has *published* it, and not merely fenced it.
+That is a second kind of release, and up to a lease more for the update.

@@ -37,7 +37,7 @@ pub struct Config {
     /// Answer SERVFAIL where the answer would be marked as perhaps out of date.
     #[serde(default)]
     pub refuse_stale: bool,
-    /// Make negative answers wait like the SOA, so that no record in them ever trails.
+    /// Make negative answers wait like the SOA, so that the SOA in them never trails.
     #[serde(default)]
     pub hold_negative: bool,
     /// The most that a replica sends and receives in transfers of the zone, in megabytes a second.

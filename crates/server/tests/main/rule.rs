@@ -125,7 +125,10 @@ fn a_new_next_hash_holds_up_only_the_answers_that_depend_on_it() {
         waits
     };
     for shared in ["quill.", "*.quill."] {
-        assert!(!waits(shared, "www.still.quill.", true) && !waits(shared, "nothing.quill.", true));
+        assert!(
+            !waits(shared, "www.still.quill.", true) && !waits(shared, "nothing.quill.", false)
+        );
+        assert!(waits(shared, "nothing.quill.", true), "the record could deny a saved name");
     }
     for name in ["still.quill.", "nothing.quill."] {
         assert!(waits(name, name, true) && !waits(name, name, false));

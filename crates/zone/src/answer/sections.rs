@@ -136,26 +136,16 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
     /// RFC 5155 §7.2.3 and §7.2.4.
     fn no_data(&mut self, entry: Entry<'a>) -> Option<()> {
         let ttl = self.put_negative_soa()?;
-        self.depend_on_nsec3(&entry);
         self.put_nsec3(&entry, ttl);
         Some(())
     }
 
     /// RFC 5155 §7.2.2. One record may prove more than one of the three facts.
-    ///
-    /// Nearly every denial carries the NSEC3 records for the apex and its wildcard, as it does the
-    /// SOA. Like the serial, their next hashes may trail by the versions in flight: otherwise a
-    /// registrar with names that hash beside them could make every denial wait.
     fn no_such_name(&mut self, encloser: Entry<'a>, cover: Entry<'a>) -> Option<()> {
         self.reply.set_authoritative(OptRcode::NXDOMAIN);
         let ttl = self.put_negative_soa()?;
         if self.dnssec {
             let wildcard = self.lookup.wildcard_cover(&encloser)?;
-            self.depend_on_nsec3(&cover);
-            if *encloser.hash != self.zone.apex.hash {
-                self.depend_on_nsec3(&encloser);
-                self.depend_on_nsec3(&wildcard);
-            }
             self.put_nsec3(&encloser, ttl);
             if cover.hash != encloser.hash {
                 self.put_nsec3(&cover, ttl);
@@ -174,10 +164,7 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
         if self.dnssec {
             match cut.leaf.rrset(Rtype::DS) {
                 Some(ds) => self.put_rrset(Section::Authority, name, &ds, ds.ttl),
-                None => {
-                    self.depend_on_nsec3(&cut);
-                    self.put_nsec3(&cut, self.soa()?.1);
-                }
+                None => self.put_nsec3(&cut, self.soa()?.1),
             }
         }
         // All glue below the cut, or else TC (RFC 9471 §3.1).
@@ -287,16 +274,11 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
         }
     }
 
-    fn depend_on_nsec3(&self, entry: &Entry<'a>) {
-        if self.dnssec {
-            self.lookup.leaves.note_nsec3(entry.hash);
-        }
-    }
-
     fn put_nsec3(&mut self, entry: &Entry<'a>, ttl: u32) {
         if !self.dnssec {
             return;
         }
+        self.lookup.leaves.note_nsec3(entry.hash);
         let (label, origin) = (nsec3::label(entry.hash), self.lookup.origin);
         let wire = &mut self.reply.wire;
         let owner_offset = wire.length();
