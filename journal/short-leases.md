@@ -112,6 +112,8 @@ may wait, which between continents is more than the fixed 500 ms that it had.
 On real processes at 25 ms, with `grind,slow-fence` and a refresh period of 20 s, 40 s of load marked 3,300 answers before and none after. The
 machine had a load of 120 on 26 cores. In that run the p99 of queries for unchanged names rose from 37 to 106 ms: with five honest sites every grant
 is needed, and any stall beyond the slack makes queries wait. With no hostile site it was 57 and 45 ms. On such a machine, raise `--slack`.
+A second hostile run, with the rule for late holders and a load of 150, **marked 47 answers**, and its slowest update took 3.2 s. We did not
+find out whether the load or that rule caused them. The table above is also from before that rule. With it, 20 handovers marked nothing.
 
 With 1% packet loss and no hostile site nothing was marked, at any of the three distances. With two hostile sites as well, nothing was at 25 ms,
 and 4 answers were in 40 s at 100 ms. An earlier run of that last case, with the old timeouts for ordering, marked 788.
