@@ -147,6 +147,8 @@ pub struct Figures {
     pub untouched_query_max_ms: u64,
     /// How many of the answers were marked, or SERVFAIL.
     pub marked: u64,
+    /// How often an honest proposal passed over the view of an honest leader with no fault.
+    pub lost_views: u64,
     /// Recoveries that put a new replica in force.
     pub handovers: u64,
 }
@@ -176,6 +178,10 @@ impl Meter {
         if matches!(question, Question::Untouched) {
             figures.untouched_query_max_ms = figures.untouched_query_max_ms.max(ms);
         }
+    }
+
+    pub fn skipped(&mut self, leader: Site) {
+        self.figures.lost_views += u64::from(self.sound.contains(&leader));
     }
 
     fn saved(&mut self, sent_at: Duration, now: Duration) {

@@ -24,6 +24,8 @@ pub enum Sight {
     Loaded(u64),
     /// It signs, in a key period, messages with this digest.
     Signs(BatchId, u64, blake3::Hash),
+    /// Its proposal passes over a view of this leader, which has so come to nothing.
+    Skips(Site),
     /// It opens round 2 of that batch.
     Commits(BatchId),
     /// Queries may get this version: unmarked if `true`.
@@ -110,8 +112,14 @@ impl Conduct for Tap {
 
     fn propose(&self, block: &mut Block) {
         self.hostile.propose(block);
-        if let Some((bug, inside)) = self.bug.zip(self.hostile.inside()) {
-            bug.misjudge(block, &inside);
+        let Some(inside) = self.hostile.inside() else { return };
+        self.bug.inspect(|bug| bug.misjudge(block, &inside));
+        let (progress, affairs) = inside.head();
+        if let Some(parent) = inside.block(&block.parent)
+            && [parent.epoch, progress.epoch] == [block.epoch; 2]
+        {
+            let skipped = (parent.view + 1..block.view).map(|view| affairs.schedule.leader(view));
+            self.seen.lock().sights.extend(skipped.map(Sight::Skips));
         }
     }
 

@@ -11,4 +11,5 @@ mod hostile;
 mod interop;
 mod latency;
 mod operators;
+mod search;
 mod simulation;

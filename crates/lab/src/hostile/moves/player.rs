@@ -150,6 +150,10 @@ impl Behaviour for Player {
         for step in self.moves.iter().filter(|step| self.applies(step, &at)) {
             change(block, step, &at);
         }
+        // Its own links would refuse to send more.
+        let bytes = borsh::object_length(&*block).unwrap_or_default();
+        let excess = bytes.saturating_sub(Block::MAX_BYTES).div_ceil(16);
+        block.hellos.truncate(block.hellos.len().saturating_sub(excess));
     }
 
     fn run<'a>(&'a self, scene: &'a Scene) -> BoxFuture<'a, ()> {

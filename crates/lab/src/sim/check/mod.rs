@@ -176,6 +176,8 @@ impl Checkers {
                 Sight::Signs(batch, period, digest) => {
                     Promise::Genuine.at(site, self.genuine.signs(batch, period, digest))?;
                 }
+                Sight::Skips(_) if !process.is_honest() => {}
+                Sight::Skips(leader) => world.meter.borrow_mut().skipped(leader),
                 Sight::Commits(batch) => Promise::Genuine.at(site, self.genuine.commits(batch))?,
                 Sight::ServesUnsealed(version) => {
                     Promise::Genuine.at(site, self.genuine.serves_unsealed(&version, world))?;

@@ -13,6 +13,9 @@ const PRICE_MS: i64 = 2;
 /// What a broken promise or a marked answer scores beyond any wait.
 const BROKEN_MS: i64 = 100_000;
 
+/// More than this count for no more. They are enough to raise the back-off.
+const MAX_LOST_VIEWS: u64 = 3;
+
 /// What the search climbs toward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Goal {
@@ -24,12 +27,19 @@ pub enum Goal {
     Query,
     /// The median update, which rewards all that does some harm in every lap.
     Median,
+    /// The slowest update in a run in which honest leaders lose views. The bounds assume that none do.
+    LostViews,
 }
 
 impl Goal {
     /// Each with its share of the search.
-    pub const ALL: [(Self, u32); 4] =
-        [(Self::Slowest, 5), (Self::Handover, 2), (Self::Query, 2), (Self::Median, 1)];
+    pub const ALL: [(Self, u32); 5] = [
+        (Self::Slowest, 5),
+        (Self::Handover, 2),
+        (Self::Query, 2),
+        (Self::Median, 1),
+        (Self::LostViews, 2),
+    ];
 
     /// Zero if the run has nothing to show for this goal.
     fn value_ms(self, Finding { figures, violation }: &Finding) -> i64 {
@@ -38,6 +48,9 @@ impl Goal {
             Self::Handover => (figures.at_handover_max_ms, false),
             Self::Query => (figures.query_max_ms, figures.marked > 0),
             Self::Median => (figures.saved_p50_ms, false),
+            Self::LostViews => {
+                (figures.lost_views.min(MAX_LOST_VIEWS) * figures.saved_max_ms, false)
+            }
         };
         ms as i64 + i64::from(is_broken) * BROKEN_MS
     }
@@ -53,9 +66,10 @@ pub struct Finding {
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Figures { between_handovers_max_ms, at_handover_max_ms, .. } = self.figures;
-        let Figures { saved_p50_ms, query_max_ms, marked, .. } = self.figures;
+        let Figures { saved_p50_ms, query_max_ms, marked, lost_views, .. } = self.figures;
         write!(f, "slowest {between_handovers_max_ms} ms, at a handover {at_handover_max_ms}, ")?;
-        write!(f, "median {saved_p50_ms}, query {query_max_ms}, {marked} marked")?;
+        write!(f, "median {saved_p50_ms}, query {query_max_ms}, {marked} marked, ")?;
+        write!(f, "{lost_views} honest views lost")?;
         self.violation.iter().try_for_each(|broken| write!(f, ", {}", broken.replace('\n', " ")))
     }
 }
@@ -101,7 +115,7 @@ impl Archive {
     /// Draws a plan to change. Half of the draws go to the best sixteenth for some goal.
     pub fn parent(&self, dice: &mut Dice) -> Option<&AttackPlan> {
         let (goal, _) = Goal::ALL.choose_weighted(dice, |(_, share)| *share).ok()?;
-        let elites = self.0.get(goal)?;
+        let elites = self.0.get(goal).or(self.0.get(&Goal::Slowest))?;
         let rank = dice.random::<f64>().powi(4) * elites.len() as f64;
         elites.get(rank as usize).map(|elite| &elite.plan)
     }

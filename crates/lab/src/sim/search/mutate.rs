@@ -19,8 +19,14 @@ const MAX_SECONDS: u32 = 12;
 const RECOVERY_SECONDS: u32 = 9;
 const UPDATE_RATES: [u32; 6] = [2, 5, 10, 20, 20, 40];
 /// The ready-made attacks that no moves add up to.
-const LIES: [Attack; 4] =
-    [Attack::BadShares, Attack::BadDealing, Attack::FalseLease, Attack::BadChunks];
+const LIES: [Attack; 6] = [
+    Attack::BadShares,
+    Attack::BadDealing,
+    Attack::FalseLease,
+    Attack::BadChunks,
+    Attack::FalseTime,
+    Attack::ForgeNotices,
+];
 
 /// The source of all changes.
 pub struct Mutator {

@@ -1,0 +1,67 @@
+//! The worst plans that `septet-lab sim --search` has found keep to the bounds, and those that it
+//! found for planted bugs do not. See journal/searching-attacker.md.
+
+use serde_json::Value;
+use std::{fs, process::Command};
+
+/// Whether all claims held, and what was printed.
+fn sim(options: &str, more: [&str; 2]) -> (bool, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_septet-lab"));
+    command.args(["sim", "--log", "off"]).args(options.split_whitespace()).args(more);
+    let output = command.output().unwrap();
+    assert!(!output.stdout.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
+    (output.status.success(), String::from_utf8(output.stdout).unwrap())
+}
+
+/// The plans in a file of tests/plans, each with the last line of options before it.
+fn plans(name: &str) -> Vec<(String, String)> {
+    let path = format!("{}/tests/plans/{name}.txt", env!("CARGO_MANIFEST_DIR"));
+    let (mut options, mut plans) = (String::new(), Vec::new());
+    for line in fs::read_to_string(path).unwrap().lines() {
+        if let Some(given) = line.strip_prefix("# with ") {
+            options = given.to_owned();
+        } else if !line.is_empty() && !line.starts_with('#') {
+            plans.push((options.clone(), line.to_owned()));
+        }
+    }
+    assert!(!plans.is_empty());
+    plans
+}
+
+#[test]
+fn the_worst_plans_keep_to_the_bounds_and_mark_no_answer() {
+    for (options, plan) in plans("worst") {
+        let (have_held, output) = sim(&options, ["--plan", &plan]);
+        assert!(have_held, "septet-lab sim {options} --plan '{plan}'\n{output}");
+    }
+}
+
+#[test]
+fn the_plans_for_planted_bugs_break_the_bounds_only_with_those_bugs() {
+    for (options, plan) in plans("planted") {
+        let (sound, _) = options.split_once("--plant").unwrap();
+        for (options, should_hold) in [(&*options, false), (sound, true)] {
+            let (have_held, output) = sim(options, ["--plan", &plan]);
+            assert_eq!(
+                have_held, should_hold,
+                "septet-lab sim {options} --plan '{plan}'\n{output}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_plan_replays_as_it_ran_in_the_search() {
+    let (options, dir) = ("--seed 3 --delay-ms 50", tempfile::tempdir().unwrap());
+    let plan = "gang=2,3 updates=10 seconds=2 wait=70; censor; delay 90 kind=block to=1,next";
+    let file = dir.path().join("plans.txt");
+    fs::write(&file, format!("# A comment.\n{plan}\n")).unwrap();
+    let (_, found) = sim(&format!("{options} --search 0"), ["--from", file.to_str().unwrap()]);
+    let (_, replayed) = sim(options, ["--plan", plan]);
+    let figures: Value = serde_json::from_str(replayed.lines().last().unwrap()).unwrap();
+    let [slowest, median, query] =
+        ["saved_max_ms", "saved_p50_ms", "query_max_ms"].map(|name| &figures[name]);
+    let expected =
+        format!("slowest {slowest} ms, at a handover 0, median {median}, query {query},");
+    assert!(found.contains(&expected) && found.contains(plan), "{found}\n{replayed}");
+}

@@ -1,0 +1,83 @@
+# An attacker that searches
+
+The lab's attackers each did one bad thing, and for a long time all of them missed that two sites could
+[starve updates for a minute](starvation.md). That attack needed several small moves together. So the simulator now has an
+attacker that composes such moves, and climbs toward the longest wait, a marked answer or a broken promise.
+
+```sh
+septet-lab sim --seed 1 --delay-ms 100 --search 600 > best.txt         # on all cores
+septet-lab sim --seed 2 --delay-ms 100 --search 600 --from best.txt    # climbs on
+septet-lab sim --seed 1 --delay-ms 100 --plan 'gang=6,7; drop kind=block; hide-fence'
+```
+
+A plan is one line: two sites, the honest load, and moves. A move is a verb with conditions on the kind of message, its
+sender and recipient, the view's leader, the lap and the time. `lab/src/hostile/moves` lists the verbs. They drop, delay and
+equivocate, add votes, choose a block's content, time tickets, and act as a registrar. The real replica runs underneath, so
+a plan says only where the gang departs from the protocol. Only honest sites' acknowledgments count. The worst plans are in
+`lab/tests/plans`, and the tests replay them.
+
+## Choices
+
+**Founding once.** A run of 6 simulated seconds took 2.7 s of a core, and 1.8 of those went into making the key and signing
+the zone. The rest has no hot spot: about a third is curve arithmetic. There were three ways to save the founding.
+
+| | Runs a core-second | Price |
+|---|--:|---|
+| Found each time | 0.37 | |
+| Start from saved disks | Not built | A restarted cluster is another state, and must link and catch up first |
+| `fork` the simulator when the cluster is well | 0.73 | One `unsafe` call in the lab, and one seed for each search |
+
+The fork won. A replay does not fork, and a test shows that it gives the same figures. Plans with handovers, or sites 25 ms
+apart, have more to compute, and run at 0.2 to 0.35 a core-second.
+
+**Selection.** With so few runs the search cannot afford a large population. It keeps the three best plans for each goal and
+each pair of sites, and mostly changes the best. The goals are the slowest update between handovers, the slowest at one,
+the longest wait of a query, the median update, and views that honest leaders lose. The last three are steps toward the
+first two. No other method was built, so this one is not known to be the best.
+
+## Does it find what is known?
+
+These searches began with random plans, 100 ms apart.
+
+| Fault | Found at run | Slowest update |
+|---|--:|---|
+| One registrar's padded updates, in the real code before [registrars shared by cost](fairness.md) | 23 | Not saved in 10 s |
+| The same, planted as `shared-queue` | 1, by luck; 3 of 51 runs broke | 6.8 s |
+| Updates hidden behind a forgery, planted as `hidden-updates` | 335, after about 450 core-seconds | 2,075 ms, and 1,239 without the bug |
+
+The first row is less than it seems. Slow links, below, stall that code too. The third is the hiding only, with the sites three
+turns apart as in the original attack. The minute also needed an honest leader benched so that each hostile leader had only
+two honest ones behind it, and today's order of turns is not planted back. Tidied by hand, the same plan takes 2,661 ms. Both
+bugs are planted from outside the replica, and have the effect of the old code without being it.
+
+## What it found
+
+These are from about one core-hour. Some searches began with plans that were written by hand.
+
+| Setting | Claim | Worst | How |
+|---|--:|--:|---|
+| 100 ms apart | 2,000 | 1,936 | Two leaders in a row name a block and never send it, and hide their fences. From random plans it reached 1,912 in 150 runs |
+| The same at a handover | 2,300 | 1,932 | The same, with both hostile wardens recovering again and again |
+| 25 ms apart | 800 | **846** | The same in an idle cluster, where each hostile leader also gets the time for idling |
+| The map | 2,600 | **2,637** | A handover reorders the turns to Sydney, the two hostile sites, Tokyo |
+| The map, at a handover | 3,400 | 2,606 | Only 109 runs, so this says little |
+
+- **A registrar within its share stalled the cluster**, and 661 answers were marked, with 100 updates of 16 kB a second. That
+  was on links of 2.6 MB/s, which is what the simulator's window of 256 KiB carries at 100 ms. Votes and leases wait behind
+  the gossip, and updates that wait are gossiped again. At 13 MB/s (`--window-kib 1300`) 300 a second did no harm.
+  Gossip has since been given [a budget](fairness.md).
+- **An honest leader lost its view**, 25 ms apart. It was given a block's finalization before the block, so it never noted
+  that block's updates, and idled while the voters did not allow for that. This was found by reading, and shown with a
+  plan. It needs `shortcut`, and did not lengthen the slowest update.
+- No plan without a registrar's padding had an answer marked. The longest wait of a query was 905 ms, on the map, where 1,612 are allowed.
+
+## What it cannot see, and what went wrong
+
+- Computing takes no simulated time, so floods and costly updates are left to the benchmarks.
+- `shortcut` makes the gang's links take 1 ms. That is fair where the delay is only an upper bound. On the map it is faster
+  than light, so search there `--without shortcut`.
+- A plan that depends on exact instants loses its sting when the code changes: one fell from 835 to 540 ms. So the tests keep
+  plans whose moves hold in every lap, and after a change to consensus the search should be run again from them.
+- One break soon fills the archive and hides the next. `--without` takes its verb away.
+- The first "broken promise" of a search was the attacker's own block, too large for its own link. The first lost view at
+  100 ms was a miscount at the end of an epoch.
