@@ -32,9 +32,6 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
 
     let mut warnings = Vec::new();
     let card = handout.card().expect("its key is on one");
-    if config.dns_listen.iter().all(|address| address.port() != card.dns_port) {
-        warnings.push(format!("clients ask port {}, which is not in dns_listen", card.dns_port));
-    }
     if config.http_listen.port() != card.http_port {
         warnings.push(format!("operators ask port {}, which is not http_listen", card.http_port));
     }
@@ -63,6 +60,8 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
         let advice = "keep the peer ports out of net.ipv4.ip_local_port_range";
         warnings.push(format!("a replica can take its successor's ports: {advice}"));
     }
+    let peers = handout.cards().filter(|peer| peer.id != config.id);
+    warnings.extend(crate::firewall::check(peers));
     if let Some(active) = folder.incarnation().ok().filter(|_| folder.data_dir().exists()) {
         warnings.extend(reserve::check(folder, active).err().map(|error| format!("{error:#}")));
     }
@@ -94,12 +93,17 @@ pub(crate) fn check_addresses(config: &Config, card: Option<&SiteCard>) -> Resul
         config.peer_listen == host || takes_all || is_translated || host.is_loopback(),
         "the other sites call {host}, which cannot reach peer_listen in site.toml"
     );
-    let takes_queries = |at: &SocketAddr| {
-        at.ip() == host || at.ip().is_unspecified() || !(has_host || at.ip().is_loopback())
+    let Some(asked) = card.map(|card| SocketAddr::new(host, card.dns_port)) else { return Ok(()) };
+    let takes_host = |at: &&SocketAddr| {
+        let is_near = at.ip() == host || at.ip().is_unspecified();
+        at.is_ipv4() == host.is_ipv4() && (is_near || !(has_host || at.ip().is_loopback()))
     };
+    let ports = Vec::from_iter(config.dns_listen.iter().filter(takes_host).map(SocketAddr::port));
+    ensure!(!ports.is_empty(), "clients ask {host}, which cannot reach dns_listen in site.toml");
     ensure!(
-        card.is_none() || config.dns_listen.iter().any(takes_queries),
-        "clients ask {host}, which cannot reach dns_listen in site.toml"
+        config.dns_redirected || ports.contains(&asked.port()),
+        "clients ask {asked}, and dns_listen in site.toml has another port: correct it, or set \
+         dns_redirected"
     );
     Ok(())
 }
@@ -119,7 +123,7 @@ mod tests {
         let mut is_accepted = |host, listen: &str| {
             card.host = host;
             let text = format!(
-                "id = 1\ndns_listen = ['0.0.0.0:1']\nhttp_listen = '127.0.0.1:1'\npeer_listen = '{listen}'"
+                "id = 1\ndns_listen = ['0.0.0.0:1']\ndns_redirected = true\nhttp_listen = '127.0.0.1:1'\npeer_listen = '{listen}'"
             );
             check_addresses(&toml::from_str(&text).unwrap(), Some(&card)).is_ok()
         };
@@ -127,6 +131,25 @@ mod tests {
         if let Ok(own) = own {
             assert!(is_accepted(own, &own.to_string()) && is_accepted(foreign, &own.to_string()));
             assert!(!is_accepted(own, "127.0.0.2"));
+        }
+    }
+
+    #[test]
+    fn one_dns_address_must_take_both_the_cards_host_and_its_port() {
+        let card = septet_ledger::testing::Log::new(1, 0).cluster.genesis.sites[0].clone();
+        let card = SiteCard { host: [127, 0, 0, 1].into(), dns_port: 53, ..card };
+        let is_accepted = |listen: &str| {
+            let rest = "id = 1\nhttp_listen = '127.0.0.1:1'\npeer_listen = '127.0.0.1'";
+            let config = toml::from_str(&format!("{rest}\ndns_listen = {listen}")).unwrap();
+            check_addresses(&config, Some(&card)).is_ok()
+        };
+        for listen in
+            ["['127.0.0.1:53']", "['0.0.0.0:53']", "['0.0.0.0:54']\ndns_redirected = true"]
+        {
+            assert!(is_accepted(listen), "{listen}");
+        }
+        for listen in ["['127.0.0.1:54']", "['127.0.0.1:54', '127.0.0.2:53']", "['[::]:53']"] {
+            assert!(!is_accepted(listen), "{listen}");
         }
     }
 }

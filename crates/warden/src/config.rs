@@ -25,6 +25,9 @@ pub struct Config {
     pub id: Site,
     /// Where it takes queries and updates, over UDP and TCP.
     pub dns_listen: Vec<SocketAddr>,
+    /// Something leads clients from the port on the site's card to another in `dns_listen`.
+    #[serde(default)]
+    pub dns_redirected: bool,
     /// Where it serves its status and the export.
     pub http_listen: SocketAddr,
     /// Where it takes links from its peers, on the ports of its card.

@@ -52,7 +52,13 @@ impl Handout {
 
     /// This site's card.
     pub(crate) fn card(&self) -> Option<&SiteCard> {
-        self.replaced.iter().chain(&self.genesis.sites).find(|card| card.id == self.config.id)
+        self.cards().find(|card| card.id == self.config.id)
+    }
+
+    /// Every site's card.
+    pub(crate) fn cards(&self) -> impl Iterator<Item = &SiteCard> {
+        let newer = |old: &SiteCard| self.replaced.iter().find(|new| new.id == old.id);
+        self.genesis.sites.iter().map(move |card| newer(card).unwrap_or(card))
     }
 
     /// The TCP ports on which `incarnation` listens for the other sites.

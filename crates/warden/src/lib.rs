@@ -11,6 +11,7 @@ mod config;
 pub mod control;
 mod driver;
 pub mod files;
+mod firewall;
 mod folder;
 mod handout;
 mod listeners;

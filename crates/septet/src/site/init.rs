@@ -60,6 +60,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         format: None,
         id,
         dns_listen: vec![SocketAddr::new(listen, dns_port)],
+        dns_redirected: false,
         http_listen: SocketAddr::new(listen, http_port),
         peer_listen: listen,
         workers: None,

@@ -174,6 +174,7 @@ fn configure(dir: &Dir, genesis: &Genesis, port: u16, options: &Options) -> Resu
         let before = Config::load(&folder)?;
         let config = Config {
             dns_listen: ports.dns_addresses(),
+            dns_redirected: ports.dns != card.dns_port,
             http_listen: (HOST, ports.http).into(),
             workers: options.workers.or(Some(share)),
             refuse_stale: options.refuse_stale || before.refuse_stale,

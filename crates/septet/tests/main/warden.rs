@@ -146,7 +146,7 @@ fn a_false_alarm_ends_with_the_replica_that_raised_it() {
 }
 
 #[test]
-fn a_dns_address_at_which_no_client_asks_is_refused_and_such_a_port_is_a_fault() {
+fn a_dns_address_at_which_no_client_asks_is_refused_and_a_broken_redirection_is_a_fault() {
     let (ports, machine) = (Ports::claim(), Machine::new());
     let _up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
     let restart_on = |site: u16, address: &str| {
@@ -169,6 +169,12 @@ fn a_dns_address_at_which_no_client_asks_is_refused_and_such_a_port_is_a_fault()
     wait_for_status(["Site 1, settings-rejected", "4 of 4 sites serving"]);
     wait_until_serving(ports.base + 1);
 
+    restart_on(3, &format!("127.0.0.1:{}", ports.base + 98));
+    machine.fail("site check --dir c/site-3", "has another port");
+    wait_for_status(["Site 3, settings-rejected", "4 of 4 sites serving"]);
+    wait_until_serving(ports.base + 3);
+
+    machine.shell("sed -i 's/^dns_redirected = .*/dns_redirected = true/' c/site-2/site.toml");
     restart_on(2, &format!("127.0.0.1:{}", ports.base + 99));
     wait_for_status([
         "Site 2 runs, but answers no query",

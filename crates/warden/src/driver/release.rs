@@ -300,9 +300,10 @@ impl Releases {
     /// A replica has worked with `release`. That proves no public address but those that are `bound`.
     pub fn approve(&mut self, folder: &Folder, release: &Arc<Release>, bound: Option<&Config>) {
         if let Some(trial) = self.trial.take_if(|trial| Arc::ptr_eq(trial, release)) {
-            let Config { dns_listen, http_listen, workers, .. } =
+            let Config { dns_listen, dns_redirected, http_listen, workers, .. } =
                 bound.unwrap_or(&self.proven.config).clone();
-            let config = Config { dns_listen, http_listen, workers, ..trial.config.clone() };
+            let config =
+                Config { dns_listen, dns_redirected, http_listen, workers, ..trial.config.clone() };
             (self.good.config, self.exempt) = (config.clone(), None);
             self.proven = Release::new(config, trial.binary.clone());
         }

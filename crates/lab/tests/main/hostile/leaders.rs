@@ -154,7 +154,7 @@ fn twins_of_one_site_are_one_voice() {
     let (dns, http) = (ports.first(), ports.first() + 1);
     let config = format!(
         "id = 7\ndns_listen = [\"127.0.0.1:{dns}\"]\nhttp_listen = \"127.0.0.1:{http}\"\n\
-         peer_listen = \"127.0.0.2\"\nworkers = 1\n"
+         peer_listen = \"127.0.0.2\"\ndns_redirected = true\nworkers = 1\n"
     );
     fs::write(twin.join("site.toml"), config).unwrap();
 

@@ -134,6 +134,7 @@ fn a_port_that_is_taken_does_not_become_the_last_that_worked() {
     wait_until_proven(&cluster);
     let other_program = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let taken = other_program.local_addr().unwrap();
+    configure(&cluster, 1, "dns_redirected = true");
     configure(&cluster, 1, &format!("dns_listen = [\"{taken}\"]"));
     let mut check = cluster.septet();
     let warnings =
