@@ -1,5 +1,8 @@
 //! `septet cluster-file`: what clients need to know. The key in it is the one that the charter proves,
 //! so neither a site nor the network is trusted for it.
+//!
+//! Rule: the DS record is printed only once enough approvers have shown that they hold their keys.
+//! Until the parent has it, a cluster that can take no order can simply be founded again.
 
 use crate::{
     genesis, import,
@@ -9,7 +12,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use septet_client::Cluster;
-use septet_ledger::{Genesis, Roster};
+use septet_ledger::{Genesis, Roster, operators::Mandate};
 use septet_warden::files;
 use std::{
     path::PathBuf,
@@ -28,6 +31,9 @@ pub struct Options {
     /// Where to write it. If an earlier one is there, the sites are looked for where that says
     #[arg(long, value_name = "FILE", default_value = "cluster.json")]
     out: PathBuf,
+    /// Print the DS record too. FILE is any proposal that operators and administrators have approved
+    #[arg(long, value_name = "FILE")]
+    ds: Option<PathBuf>,
     /// How long to wait for the sites to make the key
     #[arg(long, value_name = "TIME", default_value = "10m")]
     timeout: humantime::Duration,
@@ -44,9 +50,22 @@ pub fn run(options: Options) -> Result<()> {
             cluster.replicas = earlier.replicas;
         }
     }
-    wait_for_key(&founded, &mut cluster, *options.timeout)?;
+    let roster = wait_for_key(&founded, &mut cluster, *options.timeout)?;
     files::write_json(&options.out, &cluster)?;
-    note(format_args!("wrote {}. The parent zone needs this record:", options.out.display()));
+    note(format_args!("wrote {}", options.out.display()));
+    let Some(approved) = &options.ds else {
+        note("if the parent zone has no DS record yet, see --ds");
+        return Ok(());
+    };
+    let mandate: Mandate = files::read_json(approved)?;
+    mandate.check_operators_and_administrators(&founded, &roster).with_context(|| {
+        format!(
+            "the DS record is withheld, since {} does not show that this cluster can take orders. \
+             If the genesis names keys that nobody holds, found the cluster again",
+            approved.display()
+        )
+    })?;
+    note("the parent zone needs this record:");
     say(cluster.zone_key()?.ds_text(&cluster.origin));
     Ok(())
 }
@@ -55,12 +74,12 @@ fn wait_for_key(
     founded: &septet_ledger::Cluster,
     cluster: &mut Cluster,
     timeout: Duration,
-) -> Result<()> {
+) -> Result<Roster> {
     let (started, mut progress) = (Instant::now(), Progress::new());
     loop {
         if let Some(roster) = learn_key(founded, cluster) {
             cluster.replicas = roster.sites.iter().map(entry).collect();
-            return Ok(());
+            return Ok(roster);
         }
         let reports = septet_client::status(cluster);
         let answer =

@@ -206,16 +206,21 @@ impl Action {
 
     /// The keys that it would put in the place of approvers' keys in `roster`.
     pub fn new_keys(&self, roster: &Roster) -> Vec<[u8; 32]> {
-        match self {
+        let named = match self {
             Self::ChangeOperator(Operator { public_key, .. })
-            | Self::ChangeAdministrator { public_key, .. } => vec![*public_key],
-            Self::Refound { operators, .. } => {
-                let is_new = |key: &_| roster.operators.iter().all(|old| old.public_key != *key);
-                operators.iter().map(|operator| operator.public_key).filter(is_new).collect()
-            }
+            | Self::ChangeAdministrator { public_key, .. } => return vec![*public_key],
+            Self::ReplaceSite(card) => vec![card.administrator],
+            Self::Refound { sites, operators, .. } => approvers(operators, sites).collect(),
             _ => Vec::new(),
-        }
+        };
+        let is_new = |key: &_| approvers(&roster.operators, &roster.sites).all(|old| old != *key);
+        named.into_iter().filter(is_new).collect()
     }
+}
+
+fn approvers(operators: &[Operator], sites: &[SiteCard]) -> impl Iterator<Item = [u8; 32]> {
+    let administrators = sites.iter().map(|card| card.administrator);
+    operators.iter().map(|operator| operator.public_key).chain(administrators)
 }
 
 impl Proposal {
@@ -263,22 +268,34 @@ impl Mandate {
 
     /// Whether enough of the operators and administrators in `roster` have approved it.
     pub fn check_approvals(&self, cluster: &Cluster, roster: &Roster) -> Result<(), Void> {
+        if !self.proposal.action.needs_administrators() {
+            return self.check_operators(cluster, roster);
+        }
+        self.check_operators_and_administrators(cluster, roster)?;
+        // Rule: a new key approves its own order. With too many keys that nobody holds, nothing
+        // could ever be ordered again.
+        let new = self.proposal.action.new_keys(roster);
+        Void::UnprovenKey.unless(self.count_approvals(new.iter())? == new.len())
+    }
+
+    fn check_operators(&self, cluster: &Cluster, roster: &Roster) -> Result<(), Void> {
         Void::OtherCluster.unless(self.proposal.cluster == cluster.id)?;
         Void::TooLarge.unless(self.is_within_limits())?;
         let operators = roster.operators.iter().map(|operator| &operator.public_key);
-        Void::TooFewApprovals.unless(self.count_approvals(operators)? >= APPROVALS)?;
-        if !self.proposal.action.needs_administrators() {
-            return Ok(());
-        }
+        Void::TooFewApprovals.unless(self.count_approvals(operators)? >= APPROVALS)
+    }
+
+    /// Whether those who have approved it could give any order, whatever this one needs.
+    pub fn check_operators_and_administrators(
+        &self,
+        cluster: &Cluster,
+        roster: &Roster,
+    ) -> Result<(), Void> {
+        self.check_operators(cluster, roster)?;
         // The pending card's administrator has no say yet.
         let administrators = roster.sites.iter().map(|card| &card.administrator);
         let needed = cluster.faults() + 1;
-        Void::TooFewAdministrators(needed)
-            .unless(self.count_approvals(administrators)? >= needed)?;
-        // Rule: a new key approves its own order. With two operators' keys that nobody holds,
-        // nothing could ever be ordered again.
-        let new = self.proposal.action.new_keys(roster);
-        Void::UnprovenKey.unless(self.count_approvals(new.iter())? == new.len())
+        Void::TooFewAdministrators(needed).unless(self.count_approvals(administrators)? >= needed)
     }
 
     /// How many of `keys` have approved. At most one signature is checked for each.

@@ -143,7 +143,9 @@ fn two_operators_and_two_hostile_sites_get_no_share_and_no_key_trusted() {
     // A card that is merely pending gives its administrator no say.
     let pending = SigningKey::from_bytes(&[10; 32]);
     let card = SiteCard { administrator: public(&pending), ..new_card(&log, 5) };
-    order(&mut log, Action::ReplaceSite(card)).unwrap();
+    let mut mandate = log.mandate(Action::ReplaceSite(card));
+    mandate.approve(&pending);
+    assert_eq!(post(&mut log, &mandate), Some(Ok(())));
     let stolen = [1, 2].map(operator_key).into_iter().chain([6, 7].map(administrator_key));
     let stolen = Vec::from_iter(stolen.chain([site_key(6), site_key(7), pending, own.clone()]));
     let before = log.affairs().roster.clone();
@@ -173,7 +175,11 @@ fn no_key_is_trusted_that_nobody_has_shown_to_hold() {
     // The third operator stays, and so need not approve.
     let mut operators = roster.operators.clone();
     operators[1] = operator.clone();
+    let mut sites = roster.sites.clone();
+    sites[6].administrator = public_key;
     for action in [
+        Action::ReplaceSite(SiteCard { administrator: public_key, ..new_card(&log, 7) }),
+        Action::Refound { estate: [0; 32], step: 1, sites, operators: roster.operators.clone() },
         Action::ChangeOperator(operator),
         Action::ChangeAdministrator { site: 7, public_key },
         Action::Refound { estate: [0; 32], step: 1, sites: roster.sites.clone(), operators },

@@ -86,9 +86,16 @@ fn four_machines_that_share_only_public_files_save_an_update() {
     }
     let mut wardens: Vec<_> = sites.iter().map(|site| site.spawn("site run --dir site")).collect();
 
-    let ds = sites[0].succeed("cluster-file --genesis genesis.json");
-    assert!(ds.starts_with("quill.") && ds.contains(" DS "), "{ds}");
-    assert_eq!(sites[3].succeed("cluster-file --genesis genesis.json"), ds);
+    // Nobody holds any approver's key, since their machines are gone.
+    assert_eq!(sites[0].succeed("cluster-file --genesis genesis.json"), "");
+    sites[0].succeed("operator propose thaw");
+    for name in ["ann", "bo"] {
+        sites[0].succeed(&format!("operator keygen {name}"));
+        sites[0].succeed(&format!("operator approve proposal.json --key {name}.secret --yes"));
+    }
+    sites[0].fail("cluster-file --genesis genesis.json --ds proposal.json", "is withheld");
+    sites[3].succeed("cluster-file --genesis genesis.json");
+    assert_eq!(sites[3].read("cluster.json"), sites[0].read("cluster.json"));
     send(&sites[0], "cluster.json", &acme, "cluster.json");
     assert!(!acme.read("cluster.json").contains("_dir"));
     wait_for("all sites to serve", || {

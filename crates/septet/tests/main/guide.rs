@@ -16,8 +16,8 @@ use std::{
 /// The user id that services get. It is set inside the namespaces only.
 const SERVICE_UID: &str = "SERVICE_UID";
 /// What the guide says to send.
-const PUBLIC: &str =
-    "card-*.json K*.key *.operator *.administrator genesis.json quill.zone owners.txt cluster.json";
+const PUBLIC: &str = "card-*.json K*.key *.operator *.administrator genesis.json quill.zone owners.txt \
+     cluster.json held.json";
 const NET_BIND_SERVICE_ONLY: &str = "CapEff:\t0000000000000400";
 
 struct Host {

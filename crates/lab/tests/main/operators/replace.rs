@@ -54,7 +54,10 @@ fn a_lost_site_is_replaced_by_a_machine_with_another_key_and_address() {
     new.approve(&approve, "o3");
     new.approve_for_sites(&approve, &[6, 7, 7]);
     new.fail(&submit(), "administrators of 3 different sites");
+    let ds = "cluster-file --genesis genesis.json --out early.json --ds replace-7.json";
+    new.fail(ds, "administrators of 3 different sites");
     new.approve_for_sites(&approve, &[2]);
+    assert!(new.succeed(ds).contains(" IN DS "));
     new.fail(&step(RUNBOOK, "site replace"), "does not have this machine's card");
     new.succeed(&submit());
 
