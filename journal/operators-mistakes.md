@@ -1,4 +1,4 @@
-# Five more mistakes of an honest operator
+# More mistakes of an honest operator
 
 One or two plausible mistakes must not lose data or the key, or silence a site. These five were found by following the
 runbooks on seven real sites with one thing done wrong, and each now has a test that fails without its fix.
@@ -25,9 +25,6 @@ It does not notice files that are copied into a folder which it knows. The origi
 went through. So did `change-operator` with an old file while a second key was lost. A signature inside the public file would
 show only that the key was once held. So a new key must approve the very order that brings it in.
 
-The administrators' keys on cards are not proven in this way: five of seven would have to be wrong, each in a different way.
-Nor are the operators' keys in the first genesis, so give one order before the DS is published.
-
 ## A machine that dials out, and that nobody reaches
 
 It caught up, was dealt to, and took its site over. After three such moves no quorum was left to order a fourth. On
@@ -41,11 +38,51 @@ opens only some of them can still stall the cluster until it is corrected, and l
 ## A wrong `dns_listen`
 
 It passed `site check`, and status said OK while the sites were restarted and fell silent one by one, because status asked only
-the HTTP port. The warden now sets aside an address that leaves the card's host out. A different port may be right, behind a
-redirection or under `septet up --port`, so that is still a warning, and status finds it by sending a query.
+the HTTP port. The warden now sets aside an address that leaves the card's host out. Status also sends
+each site a query.
 
 ## A cluster file from before a move
 
 Status called a healthy cluster critical, and after five moves named the rescue. It now reads the sealed roster. Using the
 roster's addresses outright would break a file that rightly differs from the cards, so it follows a card only for a site that is
 silent at the file's address, or has been replaced there.
+
+The rest was found in a second round, by the same method.
+
+## The founding keys
+
+A genesis that named a rehearsal's operators gave a healthy cluster and a DS record, and could never take an order. A refounding
+with such administrators on its cards could never replace a site, and `rescue erase` went through. We had guessed that five
+administrators' keys would each have to be wrong in a different way, but one stale folder of public files does it.
+
+A new administrator's key on a card now approves the order that brings it in, like any other. For the first genesis:
+
+| Option | |
+|---|---|
+| Approvers sign the genesis, and `site join` checks that | Ten people stand between every trial founding and its first run. |
+| Status warns until an order has been carried out | It shows two operators and no administrator, and nothing is refused. |
+| **`cluster-file` prints the DS only for a proposal with enough approvals** | Chosen. Publishing the DS is the step that cannot be undone. It needs no state on the log. |
+
+Someone can still compute the DS from the DNSKEY or copy the CDS, but not by a slip.
+
+## A wrong port, and `[::]`
+
+Both silenced a serving site at its restart, and `[::]:53` passed `site check` without a warning, though that socket takes no IPv4.
+The warden now sets such settings aside. A port that differs on purpose is declared with `dns_redirected`.
+
+## A forgotten `--site-delay`
+
+With 25 ms in the genesis and 160 ms on the links, updates were saved in 1.3 s and recoveries went through. But no site held a
+lease, each answer took 200 ms, 2 of 17 were marked, and status said OK. Sites now report `slow-links`, from the shortest round
+trip that they have seen to each peer, so that the founder finds out before the DS is published. No order changes the delays later.
+
+## A firewall that opens three of the four peer ports
+
+With the first port closed everywhere, the founding went well and the fourth recovery stalled the cluster. It went on 0.3 s
+after the port was opened. With a transfer port closed, recoveries waited and the cluster served. `site check` now tries all four ports
+of each peer. It misses a firewall that refuses connections as a port without a listener does.
+
+## What is left
+
+With `genesis.json` edited and `warden/last-good-settings` deleted too, every site answers SERVFAIL and calls itself unfit, without
+naming the file. Restoring it heals them. A zone that outgrows an explicit `memory_mb` raises no alert beforehand.
