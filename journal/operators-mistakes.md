@@ -73,8 +73,8 @@ The warden now sets such settings aside. A port that differs on purpose is decla
 ## A forgotten `--site-delay`
 
 With 25 ms in the genesis and 160 ms on the links, updates were saved in 1.3 s and recoveries went through. But no site held a
-lease, each answer took 200 ms, 2 of 17 were marked, and status said OK. Sites now report `slow-links`, from the shortest round
-trip that they have seen to each peer, so that the founder finds out before the DS is published. No order changes the delays later.
+lease, each answer took 200 ms, 2 of 17 were marked, and status said OK. It now [compares the round trips](../docs/monitoring.md#distances)
+with the genesis and warns, so the founder finds out before the DS is published. No order changes the delays later.
 
 ## A firewall that opens three of the four peer ports
 
