@@ -58,7 +58,9 @@ impl<E: Runtime> Resharer<E> {
             // Until they are erased, old secrets add up with those stolen at other sites.
             if let Some(stored) = &stored {
                 self.keyring.erase_old(shared.site, stored)?;
-                self.keyring.erase_if_cancelled(&shared.card().site_key, &stored.roster)?;
+                let site_key = shared.card().site_key;
+                self.keyring.erase_if_cancelled(&site_key, &stored.roster)?;
+                self.keyring.check_first_keys((&site_key, shared.incarnation), &stored.roster)?;
             }
             self.log_keys(&affairs)?;
             self.speak();

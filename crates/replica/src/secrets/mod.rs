@@ -215,6 +215,22 @@ impl Keyring {
         if is_cancelled { self.erase_period_keys() } else { Ok(()) }
     }
 
+    /// Fails if it has yet to come into force, and lacks the keys for a ticket. A version from before
+    /// its machine's order, as a lagging peer may supply, looks like a cancellation and costs them.
+    pub fn check_first_keys(
+        &self,
+        (site_key, incarnation): (&[u8; 32], u64),
+        stored: &Roster,
+    ) -> anyhow::Result<()> {
+        let is_candidate = stored.tenure(site_key) != Tenure::Absent
+            && incarnation > stored.active_number(site_key)
+            && self.periods.lock().is_empty();
+        match is_candidate && self.first_keys(incarnation).is_none() {
+            true => Err(anyhow::anyhow!("it no longer has the keys for a ticket").context(Unfit)),
+            false => Ok(()),
+        }
+    }
+
     fn erase_period_keys(&self) -> anyhow::Result<()> {
         self.one_time.erase_below(&*self.vault, u64::MAX, Vec::new())?;
         self.voting.erase_below(&*self.vault, u64::MAX, Vec::new())

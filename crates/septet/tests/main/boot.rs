@@ -54,3 +54,16 @@ fn a_candidate_from_before_the_first_seal_does_not_keep_the_only_process_down() 
     wait_for("incarnation 1", || log().contains("voting epoch=0").then_some(()));
     assert!(!log().contains("given up"), "{}", log());
 }
+
+#[test]
+fn a_candidate_without_the_keys_for_a_ticket_gives_way_to_another() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let options = format!("--dir c --sites 4 --port {} --refresh off", ports.base);
+    machine.up(&options).stop(Signal::SIGTERM);
+    machine.shell("mkdir c/site-1/data/2 c/site-1/secrets/2");
+    septet_replica::secrets::create(&machine.path("c/site-1/secrets"), 2).unwrap();
+    fs::remove_file(machine.path("c/site-1/secrets/2/one-time-key-0")).unwrap();
+    let _up = machine.up(&options);
+    let is_done = || machine.read("c/site-1/site.log").contains("recovery: done");
+    wait_for("the recovery", || is_done().then_some(()));
+}
