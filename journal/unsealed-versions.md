@@ -25,6 +25,9 @@ dropped, and queries would wait for a delay longer. [Releasing in one delay](sho
 - **The block is genuine.** Its batch also signs its height and digest, since a refusal changes no record.
 - **Its seal can still be made.** A version that ends an epoch, and those after it until it is stored, take the old path. So no share is erased early.
 
+The simulator checks the second point at every honest acknowledgment (`sim/check/durable.rs`). Its aimed scenario `unsealed` holds the
+seals back, and strikes while no site has stored an acknowledged update.
+
 ## Measured
 
 `septet-lab sim --seed 1 --measure --updates 40`, with no fault, in ms.
@@ -37,6 +40,10 @@ dropped, and queries would wait for a delay longer. [Releasing in one delay](sho
 
 The longest waits are for the SOA. An ordinary query for a name that is changing now waits one delay, where it waited three. A guard can prove a change
 at the same moment as before, which is now two delays *after* the acknowledgment; its queries for that name wait until then. `septet export` waits too.
+
+At first only the site that handed the zone out waited, and the client compared its version with the heights that sites had *stored*. One
+liar then made ten exports of ten lack an update that had just been saved. The client now asks each site for a fence that a lease covers,
+and takes no version below the third lowest. If it has to, it warns.
 
 The price: each version has one more signature, and the server holds a second snapshot. If a quorum is lost between an acknowledgment and its seal,
 *marked* answers lack that update until the quorum is back.

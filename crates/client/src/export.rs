@@ -12,7 +12,17 @@ use std::{
 
 /// What one hostile replica can cost, with a slow or an endless reply.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_HEIGHT_BYTES: u64 = 64;
 const MAX_IMAGE_BYTES: u64 = 16 << 30;
+
+/// What was exported.
+#[derive(Clone, Debug)]
+pub struct Exported {
+    /// The zone matches it.
+    pub seal: Seal,
+    /// By the word of f + 1 sites, it has every update that was saved before the export began.
+    pub is_fresh: bool,
+}
 
 /// Why the zone was not exported.
 #[derive(Debug, thiserror::Error)]
@@ -44,22 +54,34 @@ enum Failure {
     Behind(u64),
 }
 
-/// Writes the newest version that can be had as a zone file, and returns its seal. Nothing is
-/// written before all of it has been checked. Blocks.
-pub fn export(cluster: &Cluster, out: impl Write) -> Result<Seal, ExportError> {
-    let snapshot = newest(cluster, cluster.zone_key()?)?;
+/// Writes the newest version that can be had as a zone file. Nothing is written before all of it
+/// has been checked. Blocks.
+pub fn export(cluster: &Cluster, out: impl Write) -> Result<Exported, ExportError> {
+    let saved_height = saved_height(cluster);
+    let snapshot = newest(cluster, cluster.zone_key()?, saved_height.unwrap_or(0))?;
     septet_zone::export(&snapshot, out).map_err(ExportError::Write)?;
-    Ok(snapshot.seal().clone())
+    let seal = snapshot.seal().clone();
+    Ok(Exported { is_fresh: saved_height.is_some_and(|it| it <= seal.claim.height), seal })
 }
 
-fn newest(cluster: &Cluster, key: ZoneKey) -> Result<Snapshot, ExportError> {
+/// A height that covers all saved updates. Stored heights do not show it, since an update is
+/// acknowledged before it is sealed. Of the f + 1 lowest fences, one is an honest site's.
+fn saved_height(cluster: &Cluster) -> Option<u64> {
+    let replies = http::ask_all::<Option<u64>>(cluster, "/fence", MAX_HEIGHT_BYTES);
+    let mut fences: Vec<u64> = replies.into_iter().flatten().flatten().collect();
+    fences.sort_unstable();
+    fences.get(cluster.threshold() - 1).copied()
+}
+
+fn newest(cluster: &Cluster, key: ZoneKey, saved_height: u64) -> Result<Snapshot, ExportError> {
     let heights = status(cluster).into_iter().map(|status| status.map(|status| status.height));
     let mut sources: Vec<_> = heights.zip(&cluster.replicas).collect();
     sources.sort_by_key(|(height, _)| Reverse(*height));
 
     // A liar can claim any height and then hand out an old version, truly sealed. The height
     // that f+1 sites claim has been reached by an honest one, so what is older is a last resort.
-    let floor = sources.get(cluster.threshold() - 1).and_then(|(height, _)| *height).unwrap_or(0);
+    let stored = sources.get(cluster.threshold() - 1).and_then(|(height, _)| *height);
+    let floor = stored.unwrap_or(0).max(saved_height);
     let mut sources: VecDeque<_> = sources.into_iter().map(|(_, replica)| replica).collect();
     let (mut behind, mut failures) = (Vec::new(), Vec::new());
     loop {

@@ -46,7 +46,7 @@ mod update;
 
 pub use client::Client;
 pub use cluster::{Cluster, RegistrarEntry, ReplicaEntry};
-pub use export::{ExportError, export};
+pub use export::{ExportError, Exported, export};
 pub use http::{seals, status};
 pub use key::RegistrarKey;
 pub use receipt::{InvalidReceipt, Receipt};

@@ -30,6 +30,12 @@ fn image((seal, zone): (Seal, Trie)) -> Vec<u8> {
 
 /// Starts a replica that claims a height and hands out an image, and returns its port.
 fn replica(height: u64, image: Vec<u8>) -> u16 {
+    fenced_replica(height, None, image)
+}
+
+/// The same for one that has a lease, if it has a `fence`.
+fn fenced_replica(height: u64, fence: Option<u64>, image: Vec<u8>) -> u16 {
+    let fence = serde_json::to_vec(&fence).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = listener.local_addr().unwrap().port();
     let status = serde_json::to_vec(&Status { height, ..Status::default() }).unwrap();
@@ -37,7 +43,11 @@ fn replica(height: u64, image: Vec<u8>) -> u16 {
         for mut stream in listener.incoming().flatten() {
             let lines = BufReader::new(&stream).lines().map_while(Result::ok);
             let request: String = lines.take_while(|line| !line.is_empty()).collect();
-            let body = if request.starts_with("GET /zone ") { &image } else { &status };
+            let body = match request.split(' ').nth(1) {
+                Some("/zone") => &image,
+                Some("/fence") => &fence,
+                _ => &status,
+            };
             let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len());
             let _ = stream.write_all(&[head.as_bytes(), body].concat());
         }
@@ -56,7 +66,7 @@ const DEAD: u16 = 0;
 fn exported(ports: [u16; 4]) -> Result<u64, ExportError> {
     let cluster = Cluster { dnskey: signer().key().dnskey_text(&origin()), ..cluster(ports) };
     let mut text = Vec::new();
-    let height = export(&cluster, &mut text).map(|seal| seal.claim.height);
+    let height = export(&cluster, &mut text).map(|it| it.seal.claim.height);
     let text = String::from_utf8(text).unwrap();
     match &height {
         Ok(height) => assert!(text.contains(&format!("v{height}.quill.")), "{text}"),
@@ -85,6 +95,25 @@ fn export_is_not_lured_to_an_old_version() {
     // What is stored may be ahead of what is served, at every site.
     let serving = |height| replica(9, image(version(height)));
     assert_eq!(exported([serving(6), serving(8), serving(7), DEAD]).unwrap(), 8);
+}
+
+/// Version 6 is acknowledged, and every site has stored only version 5 when it is first asked.
+#[test]
+fn export_has_an_update_that_is_saved_and_not_yet_sealed_or_says_that_it_may_not() {
+    let exported = |ports| {
+        let cluster = Cluster { dnskey: signer().key().dnskey_text(&origin()), ..cluster(ports) };
+        export(&cluster, Vec::new()).map(|it| (it.seal.claim.height, it.is_fresh)).unwrap()
+    };
+    let site = |fence, serves| fenced_replica(5, fence, image(version(serves)));
+    let liar = |fence| fenced_replica(99, Some(fence), image(version(5)));
+    for fence in [0, 99] {
+        assert_eq!(
+            exported([liar(fence), site(None, 5), site(Some(6), 6), site(Some(6), 6)]),
+            (6, true)
+        );
+    }
+    assert_eq!(exported([liar(5), site(Some(6), 5), site(Some(6), 5), DEAD]), (5, false));
+    assert_eq!(exported([liar(5), site(None, 5), site(None, 5), DEAD]), (5, false));
 }
 
 #[test]

@@ -71,6 +71,7 @@ pub async fn serve(
     let routes = Router::new()
         .route("/status", get(status))
         .route("/seal", get(seal))
+        .route("/fence", get(fence))
         .route("/healthz", get(health))
         .route("/metrics", get(metrics))
         .route("/zone", get(zone))
@@ -99,6 +100,23 @@ async fn status(State(port): State<Arc<Port>>) -> impl IntoResponse {
 async fn seal(State(port): State<Arc<Port>>) -> Json<Option<String>> {
     let proof = port.replica.stored().and_then(|version| PausesProof::of(&version));
     Json(proof.map(|proof| hex::encode(encode(&proof))))
+}
+
+/// A height that covers every update that was acknowledged before this request, or null if no lease
+/// says so in time. Like an unmarked answer, it is what was fenced when a lease covered the arrival.
+async fn fence(State(port): State<Arc<Port>>) -> Json<Option<u64>> {
+    let (replica, exposed) = (&port.replica, port.replica.exposed());
+    let (arrived, mut views) = ((replica.uptime)(), exposed.subscribe());
+    let covered = async {
+        loop {
+            match exposed.view() {
+                view if arrived <= view.lease_until => return Some(view.fenced),
+                view if view.cut_off => return None,
+                _ => views.changed().await.ok()?,
+            }
+        }
+    };
+    Json(tokio::time::timeout(replica.shared.timing.query_wait, covered).await.ok().flatten())
 }
 
 async fn metrics(State(port): State<Arc<Port>>) -> impl IntoResponse {

@@ -94,6 +94,10 @@ fn false_grants_do_not_make_a_cut_off_site_answer_unmarked() {
         siege.honest().into_iter().for_each(|site| assert_not_stale(cluster, site, &name));
     }
     assert!(cluster.query(1, "quill.", Rtype::SOA).marked);
+    let export =
+        cluster.septet().args(["export", "--cluster"]).arg(cluster.file()).output().unwrap();
+    let [zone, warnings] = [&export.stdout, &export.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(zone.contains("new-4.quill.") && !warnings.contains("may lack"), "{warnings}");
     cluster.heal();
     siege.assert_withstood();
 }
