@@ -41,15 +41,29 @@ A site that is cut off now shows an old key for as long as that lasts, so a guar
 
 ## Leases
 
-Grants and releases are still authenticated only by the link, and so by an identity. This is open, and was found by reading.
+Grants and releases were authenticated only by the link, and so by an identity. Both gave stale answers to an attacker who moves.
+
+**Grants.** A site that hears of no new version believes its roster for a minute. In `sim/impostors.rs` the attacker keeps the
+identities of two replaced incarnations, takes two more sites, and has that site answer unmarked without a saved update.
 
 | Option | |
 |---|---|
-| A tag under the share's link key | Nearly free. But a successor has no share before its handover, and its grants must count at once after it |
-| A signature under the voting key, and under the one that the open resharing has pinned | It closes the gap. By estimate, 2% of a core at each replica |
-| A tag under a key that the two voting keys agree on | It closes the gap and is nearly free, but those keys must be erased with the period too |
+| A MAC under the share's link key | A successor has no share before its handover, and its grants must count at once after it |
+| A signature under the voting key | By estimate, 2% of a core at each replica |
+| One such signature for each holder, repeated in every grant | Free, but it is a bearer token, and copies of it would stay in the links' buffers |
+| A MAC under a key that the two voting keys agree on | A replaced holder has erased its own, and still needs leases for its last queries |
+| **A MAC under a key that the grantor's voting key and the holder's identity agree on** | Chosen. Whoever has the holder's identity has that site already |
 
-With any of them a holder must count five grants of *one* period, that of its newest fence.
+The grantor tags each grant under every voting key that it has, which is about five, and so needs to know nothing of the holder's period.
+The holder looks for the key that its newest fence names. A grant that it has accepted stays good across a handover, since a stolen
+key of the last period under an identity that is still in force means that the site is still exposed.
+
+**Releases.** A replaced incarnation keeps its links for a moment, and its peers counted its releases of any version. With two sites
+that were taken just after a handover, that made four. Now each peer applies the rule that only the sender had applied: an incarnation
+releases the handover that replaces it, and nothing later. Releases need no MAC, because the sites whose grants a holder counts have
+not erased their keys, and so are either honest or exposed in the holder's period.
+
+A grant outlives its key by up to one lease. So for freshness, a site counts as exposed from one lease before the break-in.
 
 ## Keys in advance
 

@@ -99,6 +99,12 @@ held for that earlier release, so the holder has fenced the handover, and by rul
 So a candidate can grant from its first link on, and the holders have its grants in hand when they need them. That holds only for a run that
 began before its incarnation had a ticket. After a restart the old rule applies, since an earlier run may have granted or released.
 
+The second half of rule 3 takes the warden's word that the predecessor has ended. When a site moves, the new machine's warden knows
+of no predecessor, and says so at once. An old machine that did not hear of the handover then went on granting to one side of a partition,
+while the new one released to the other. So the roster notes when each site has moved, and for 90 s of steady time only the first half of
+the rule applies to that site. By then no holder trusts the old roster. The price: if the new machine restarts within that time, while
+two other sites are faulty, nothing is acknowledged until the time is up.
+
 Two more things were needed. An incarnation with no vote now follows finalizations, verified, by votes as well as by certificates. Without
 that, queries for names that did not change waited up to 265 ms at each handover (D = 100). And a retiring replica stays for as long as a query
 may wait, which between continents is more than the fixed 500 ms that it had.

@@ -24,7 +24,12 @@ fn peer(index: u8) -> Peer {
 }
 
 fn fence(height: u64) -> Fence {
-    Fence { height, roster: (0..7).map(|index| peer(index).identity).collect(), is_next: true }
+    Fence {
+        height,
+        roster: (0..7).map(|index| peer(index).identity).collect(),
+        is_next: true,
+        ..Fence::default()
+    }
 }
 
 /// No site holds a lease unless it has fenced all that any site may expose.

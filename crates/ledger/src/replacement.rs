@@ -116,7 +116,7 @@ impl Affairs {
             }
             None => self.take(cluster, notice, height, time_ms),
         }
-        self.complete_replacement();
+        self.complete_replacement(time_ms);
     }
 
     /// If `notice` is the pending machine's first ticket: these affairs, with that machine's
@@ -135,10 +135,11 @@ impl Affairs {
     }
 
     /// Puts the pending card in force, if a resharing has just replaced the outgoing incarnation.
-    fn complete_replacement(&mut self) {
+    fn complete_replacement(&mut self, time_ms: u64) {
         let Some(Pending { card, outgoing: Some(identity) }) = &self.roster.pending else { return };
         if self.roster.site_of(identity).is_none() {
             let (card, roster) = (card.clone(), Arc::make_mut(&mut self.roster));
+            roster.moved_at_ms.insert(card.id, time_ms);
             let in_force = roster.card_mut(card.id);
             *in_force = SiteCard { member: in_force.member, ..card };
             roster.pending = None;

@@ -7,7 +7,8 @@ use crate::{
     Lane, Peer, Runtime, Timing,
     consensus::{Blocks, Scheme},
     links::Bypass,
-    secrets::Keyring,
+    publish::leases::Grant,
+    secrets::{Keyring, Tag},
     shared::Shared,
     sync::{Reply, Request, Source},
 };
@@ -68,6 +69,11 @@ impl Inside {
     /// The secret half of its voting key in `roster`, unless that has been erased.
     pub fn statement_key(&self, roster: &septet_ledger::Roster) -> Option<Arc<SigningKey>> {
         self.keyring.statement_key(self.shared.site, roster)
+    }
+
+    /// The tags that make a grant count at its `holder`.
+    pub fn tag_grant(&self, holder: Peer, grant: &Grant) -> Vec<Tag> {
+        self.keyring.tag_grant(&holder.identity, grant)
     }
 
     /// Signs its votes, unless it has left the roster.

@@ -167,8 +167,7 @@ impl<E: Runtime> Pipeline<E> {
         };
         shared.meter.updates.inc_by(block.updates.len() as u64);
         if let Some(executed) = &executed {
-            let roster = self.ledger.affairs().roster.identities();
-            let fence = Fence { height: block.height, roster, is_next: true };
+            let fence = Fence::executed(self.ledger.progress(), self.ledger.affairs());
             freshness.fence(fence, Some(executed.zone.touched().to_vec()));
         }
         freshness.executed(block, held.digest);

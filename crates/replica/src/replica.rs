@@ -441,6 +441,7 @@ impl Replica {
         let exposer = Exposer {
             shared: shared.clone(),
             freshness: freshness.clone(),
+            keyring: keyring.clone(),
             intake: intake.clone(),
             gossip: gossip.clone(),
             exposed: exposed.clone(),

@@ -34,7 +34,6 @@ const MAX_EARLY_PACKETS: usize = 256;
 /// Packets from each site that wait for one batch's task. No site can crowd out another's.
 const MAX_QUEUED_PACKETS: usize = 8;
 const MAX_RETRY: Duration = Duration::from_secs(1);
-const SEAL_PART: u32 = u32::MAX;
 
 pub type Signature = [u8; 64];
 
@@ -45,8 +44,13 @@ pub struct BatchId {
     pub height: u64,
     /// The digest of that version's block. Several may be notarized at one height.
     pub block: Hash,
-    /// Counts the version's batches. The seal's is the highest number.
+    /// Counts the version's batches.
     pub part: u32,
+}
+
+impl BatchId {
+    /// The part that is a version's seal.
+    pub const SEAL_PART: u32 = u32::MAX;
 }
 
 /// One round of one batch, for one site.
@@ -142,7 +146,8 @@ impl<E: Runtime> Signer<E> {
         signers: &Signers,
     ) -> impl Future<Output = Option<Signature>> + use<E> {
         let progress = &unsealed.state.progress;
-        let id = BatchId { height: progress.height, block: progress.digest, part: SEAL_PART };
+        let id =
+            BatchId { height: progress.height, block: progress.digest, part: BatchId::SEAL_PART };
         let signatures = self.commit(id, &[unsealed.message(&self.shared.cluster)], signers);
         async move { signatures.await.ok()?.pop() }
     }

@@ -15,6 +15,7 @@ impl Behaviour for FalseLease {
             scene.did("granted a lease without end");
             Grant { asked_at_us: u64::MAX, length_us: u64::MAX, floor: 0, ..grant }
         });
+        let tags = grant.map_or_else(Vec::new, |grant| scene.tag_grant(letter.to, &grant));
         let as_run = |run| Message {
             run,
             fenced: u64::MAX,
@@ -22,6 +23,7 @@ impl Behaviour for FalseLease {
             conditional: None,
             ask,
             grant,
+            tags: tags.clone(),
         };
         [run, run.map(|byte| !byte)].map(|run| letter.saying(&as_run(run))).into()
     }

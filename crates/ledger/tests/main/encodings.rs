@@ -70,5 +70,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "2a6a44b19ad7ba0c5ed7d0bb39d5f193");
+    assert_eq!(&digest.to_hex()[..32], "6775101f1149a333f610bcaa562aaf08");
 }

@@ -14,6 +14,7 @@ use crate::{
     Runtime, Timing,
     links::{Channel, Outbox, Peer},
     mempool::{Gossip, Intake},
+    secrets::Keyring,
     served::served,
     shared::Shared,
     watched::Watched,
@@ -131,6 +132,7 @@ impl Freshness {
 pub struct Exposer {
     pub shared: Arc<Shared>,
     pub freshness: Arc<Freshness>,
+    pub keyring: Arc<Keyring>,
     pub intake: Arc<Intake>,
     pub gossip: Arc<Outbox<Gossip>>,
     pub exposed: Exposed,
@@ -196,7 +198,10 @@ impl Exposer {
             // Only now that queries see the fences may peers hear of them.
             for (to, message) in leases.take_messages() {
                 match to {
-                    Some(peer) => outbox.send(&peer, &message),
+                    Some(peer) => {
+                        let tags = message.grant.map(|grant| self.keyring.tag_grant(&peer, &grant));
+                        outbox.send(&peer, &Message { tags: tags.unwrap_or_default(), ..message });
+                    }
                     None => outbox.broadcast(&message),
                 }
             }
@@ -208,15 +213,23 @@ impl Exposer {
             select! {
                 _ = self.freshness.0.until(|news| news.unread) => {},
                 _ = shared.stored.after(unexposed.stored_height) => {},
-                (peer, message) = inbox.recv() => leases.receive(peer, message, (self.uptime)()),
+                (peer, message) = inbox.recv() => self.receive(&mut leases, peer, message),
                 _ = ctx.sleep((wake_at - now).max(MIN_SLEEP)) => {},
             }
             for (peer, message) in
                 std::iter::from_fn(|| inbox.recv().now_or_never()).take(MAX_BURST)
             {
-                leases.receive(peer, message, (self.uptime)());
+                self.receive(&mut leases, peer, message);
             }
         }
+    }
+
+    /// Rule: a grant counts only if its grantor has a voting key that the newest fence names.
+    fn receive(&self, leases: &mut Leases, from: Peer, mut message: Message) {
+        let key = leases.voting_key_of(&from.identity);
+        let Message { grant, tags, .. } = &mut message;
+        grant.take_if(|grant| !key.is_some_and(|key| self.keyring.is_tagged_by(key, grant, tags)));
+        leases.receive(from, message, (self.uptime)());
     }
 
     /// Returns whether this replica is surrendering, and the nonce that it waits to see in a block.

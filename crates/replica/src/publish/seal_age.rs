@@ -4,14 +4,11 @@
 //! A seal is recent if its date is close to this site's, or if it covers a block with a nonce that
 //! this replica has just drawn. The second proof needs no date, so a wrong clock costs no lease.
 
-use super::leases::Run;
+use super::leases::{MAX_ROSTER_AGE, Run};
 use septet_ledger::{Block, Progress};
 use septet_zone::trie::Hash;
 use std::{collections::BTreeSet, time::Duration};
 
-/// A replica whose newest seal may be older than this trusts no grant: its roster may be so old
-/// that a quorum of its identities has been stolen, one after the other.
-const MAX_ROSTER_AGE: Duration = Duration::from_secs(60);
 /// With less trust than this left, the replica asks for a proof by a nonce.
 const CHALLENGE_BELOW: Duration = Duration::from_secs(40);
 /// A nonce that no seal has covered for this long is replaced.

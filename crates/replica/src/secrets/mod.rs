@@ -4,16 +4,22 @@
 //! kernel's generator, since one in user space keeps its seed and its last output. Each secret has
 //! one place on the heap, and the stack is cleaned after work with one.
 
+mod grant_keys;
 mod series;
 mod vault;
 
+pub use grant_keys::Tag;
 pub use vault::{Folder, Vault};
 
-use crate::fitness::{Mark, OrUnfit, Unfit};
+use crate::{
+    fitness::{Mark, OrUnfit, Unfit},
+    publish::leases::{Grant, Message},
+};
 use anyhow::Context as _;
 use commonware_cryptography::ed25519::PrivateKey;
 use commonware_utils::{sync::Mutex, sys_rng};
 use ed25519_dalek::SigningKey;
+use grant_keys::GrantKeys;
 use rand_core::CryptoRng;
 use septet_ledger::{Affairs, Member, Period, PeriodKeys, Roster, Site, Tenure};
 use septet_threshold::{OneTimeKey, OneTimeSecret, Share, Summands, with_clean_stack};
@@ -69,6 +75,8 @@ fn key_in(vault: &dyn Vault, name: &str) -> anyhow::Result<Zeroizing<[u8; 32]>> 
 /// All that an incarnation must keep to itself.
 pub struct Keyring {
     identity: SigningKey,
+    /// For the grants that it holds.
+    grant_keys: GrantKeys,
     vault: Arc<dyn Vault>,
     one_time: Series<OneTimeSecret>,
     voting: Series<VotingSecret>,
@@ -82,7 +90,8 @@ impl Keyring {
         let identity = identity_in(&*vault)?;
         let (one_time, voting) = (Series::read(&*vault)?, Series::read(&*vault)?);
         let periods = numbered(&*vault, SUMMANDS)?.into_iter().map(|period| (period, None));
-        Ok(Self { identity, vault, one_time, voting, periods: Mutex::new(periods.collect()) })
+        let (periods, grant_keys) = (Mutex::new(periods.collect()), GrantKeys::default());
+        Ok(Self { identity, grant_keys, vault, one_time, voting, periods })
     }
 
     /// The key of its links and notices.
@@ -130,6 +139,22 @@ impl Keyring {
     pub fn statement_key(&self, site: Site, roster: &Roster) -> Option<Arc<SigningKey>> {
         let secret = self.voting.secret(&roster.card(site)?.member.voting_key).ok()?;
         Some(secret.for_statements.clone())
+    }
+
+    /// Tags a grant under each of its voting keys. The later ones keep the grant good for a holder
+    /// that has fenced the next handover by the time that it arrives.
+    pub fn tag_grant(&self, holder: &[u8; 32], grant: &Grant) -> Vec<Tag> {
+        let secrets = self.voting.secrets();
+        let tag = |it: &Arc<VotingSecret>| it.grant_keys.tag(&it.for_statements, holder, grant);
+        let tags = secrets.iter().take(Message::MAX_TAGS).filter_map(tag);
+        with_clean_stack(|| tags.map(Tag::from).collect())
+    }
+
+    /// Whether one of `tags` shows that the grantor had the private half of `voting_key`.
+    pub fn is_tagged_by(&self, voting_key: &[u8; 32], grant: &Grant, tags: &[Tag]) -> bool {
+        let expected = self.grant_keys.tag(&self.identity, voting_key, grant);
+        // Hashes are compared in constant time.
+        expected.is_some_and(|expected| tags.iter().any(|tag| expected == *tag))
     }
 
     /// Its pair of keys with this index, made and stored if there is none yet.

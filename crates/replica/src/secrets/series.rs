@@ -1,6 +1,6 @@
 //! An incarnation's keys of one kind, numbered in the order in which it made them.
 
-use super::{Vault, key_in, numbered};
+use super::{GrantKeys, Vault, key_in, numbered};
 use crate::fitness::Unfit;
 use anyhow::Context as _;
 use commonware_codec::{Copying, DecodeExt as _};
@@ -36,6 +36,8 @@ impl Secret for OneTimeSecret {
 pub struct VotingSecret {
     pub for_votes: Arc<PrivateKey>,
     pub for_statements: Arc<SigningKey>,
+    /// For the grants that it gives.
+    pub grant_keys: GrantKeys,
 }
 
 impl Secret for VotingSecret {
@@ -45,7 +47,10 @@ impl Secret for VotingSecret {
         let for_votes = PrivateKey::decode(Copying(&seed[..])).expect("any 32 bytes are a key");
         let for_statements = Arc::new(SigningKey::from_bytes(seed));
         let public = for_statements.verifying_key().to_bytes();
-        (public, Self { for_votes: for_votes.into(), for_statements })
+        (
+            public,
+            Self { for_votes: for_votes.into(), for_statements, grant_keys: GrantKeys::default() },
+        )
     }
 }
 

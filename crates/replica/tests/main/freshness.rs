@@ -16,6 +16,8 @@ use std::{collections::BTreeMap, time::Duration};
 const HONEST: usize = 5;
 const PLACES: usize = 2 * HONEST;
 const LIARS: [u8; 2] = [6, 7];
+/// The attacker has the identities of these sites' replaced incarnations.
+const ROBBED: [u8; 2] = [2, 3];
 const NAMES: u8 = 3;
 const STEP: Duration = Duration::from_millis(20);
 const STEPS: u32 = 600;
@@ -167,7 +169,12 @@ impl World {
         }
         let roster = (1..).zip(numbers).chain(LIARS.map(|site| (site, 0)));
         let roster = roster.map(|(site, number)| peer(site, number).identity).collect();
-        Fence { height, roster, is_next: is_next || self.is(Mutant::FetchedVersionIsNext) }
+        Fence {
+            height,
+            roster,
+            is_next: is_next || self.is(Mutant::FetchedVersionIsNext),
+            ..Fence::default()
+        }
     }
 
     fn start(&mut self, me: Peer, on_disk: u64) -> Replica {
@@ -339,14 +346,20 @@ impl World {
         }
     }
 
-    /// The liars grant and release all that there is.
+    /// The liars grant and release all that there is. So do stolen identities, once the handover
+    /// that replaced them is published.
     fn lie(&self, replica: &mut Replica, clock: Duration) {
         let grant = Grant { to: replica.run, asked_at_us: u64::MAX, ..Grant::default() };
         let (fenced, released) = (u64::MAX, u64::MAX);
         let lie = Message { fenced, released, grant: Some(grant), ..Message::default() };
-        LIARS
-            .into_iter()
-            .for_each(|site| replica.leases.receive(peer(site, 0), lie.clone(), clock));
+        let in_force = self.rosters[self.exposed.min(replica.fenced) as usize];
+        let stolen = |site: u8| Some(peer(site, in_force[usize::from(site) - 1].checked_sub(1)?));
+        let liars = LIARS.map(|site| peer(site, 0));
+        for from in ROBBED.into_iter().filter_map(stolen).chain(liars) {
+            if from.identity != replica.me.identity {
+                replica.leases.receive(from, lie.clone(), clock);
+            }
+        }
     }
 
     /// A message for an incarnation that has ended may reach the next one in its place, which no
@@ -427,7 +440,7 @@ fn two_incarnations_of_one_site_are_one_voice() {
     let now = Duration::from_secs(100);
     let roster = (1..=7).map(|site| peer(site, 1).identity).collect();
     let (timing, on_disk) =
-        (Timing::new(&Default::default()), Fence { height: 9, roster, is_next: false });
+        (Timing::new(&Default::default()), Fence { height: 9, roster, ..Fence::default() });
     let mut leases = Leases::new(peer(1, 1), [1; 16], 5, timing, on_disk);
     let mut hear = |from| {
         let grant = Some(Grant { to: [1; 16], asked_at_us: u64::MAX, ..Grant::default() });
@@ -446,7 +459,7 @@ fn two_incarnations_of_one_site_are_one_voice() {
 fn only_the_run_that_holds_a_grant_meets_the_condition_of_a_release() {
     let (now, holder) = (Duration::from_secs(100), peer(2, 1));
     let roster = (1..=7).map(|site| peer(site, 1).identity).collect();
-    let on_disk = Fence { height: 9, roster, is_next: false };
+    let on_disk = Fence { height: 9, roster, ..Fence::default() };
     let mut leases = Leases::new(peer(1, 1), [1; 16], 5, Timing::new(&Default::default()), on_disk);
     let conditional =
         Some(ConditionalRelease { height: 9, holders: vec![(holder.identity, [2; 16])] });

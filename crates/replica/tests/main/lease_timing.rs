@@ -15,7 +15,12 @@ fn peer(site: Site) -> Peer {
 }
 
 fn fence(height: u64) -> Fence {
-    Fence { height, roster: (1..=7).map(|site| peer(site).identity).collect(), is_next: true }
+    Fence {
+        height,
+        roster: (1..=7).map(|site| peer(site).identity).collect(),
+        is_next: true,
+        ..Fence::default()
+    }
 }
 
 /// A replica that has been running for a while by [`START`].

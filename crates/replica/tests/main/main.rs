@@ -2,5 +2,6 @@
 
 mod freshness;
 mod lease_timing;
+mod moved_site;
 mod secrets;
 mod vault;

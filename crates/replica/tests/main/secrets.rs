@@ -6,7 +6,10 @@ use septet_ledger::{
     operators::Action,
     testing::{self, Keys, Log},
 };
-use septet_replica::secrets::{Keyring, Vault, create_in};
+use septet_replica::{
+    leases::Grant,
+    secrets::{Keyring, Vault, create_in},
+};
 use septet_threshold::OneTimeKey;
 use std::{
     collections::BTreeMap,
@@ -337,4 +340,24 @@ fn secrets_from_a_backup_are_found_out_before_a_resharing_needs_them() {
     *site.vault.secrets.lock().unwrap() = backup;
     site.restart();
     assert!(check(&site).unwrap_err().is::<septet_replica::Unfit>());
+}
+
+#[test]
+fn a_grant_is_tagged_for_its_holder_alone_and_under_no_voting_key_that_is_erased() {
+    let (mut site, [holder, other]) = (Site1::new(), [(); 2].map(|()| Site1::new().keyring));
+    let voting_key = |site: &Site1| site.log.affairs().roster.sites[0].member.voting_key;
+    let (identity, grant) = (holder.identity().verifying_key().to_bytes(), Grant::default());
+    site.decrypt();
+    site.log_next_key();
+    let (old_key, before) = (voting_key(&site), site.keyring.tag_grant(&identity, &grant));
+    assert!(holder.is_tagged_by(&old_key, &grant, &before));
+    assert!(!other.is_tagged_by(&old_key, &grant, &before));
+    assert!(!holder.is_tagged_by(&old_key, &Grant { held_us: 1, ..grant }, &before));
+
+    site.log.open_refresh(2);
+    site.log.finish_resharing();
+    site.voting_keys();
+    let (new_key, after) = (voting_key(&site), site.keyring.tag_grant(&identity, &grant));
+    assert!([&before, &after].iter().all(|tags| holder.is_tagged_by(&new_key, &grant, tags)));
+    assert!(!holder.is_tagged_by(&old_key, &grant, &after));
 }

@@ -1,6 +1,6 @@
 //! What replicas say to each other about leases.
 
-use crate::shared::Identity;
+use crate::{secrets::Tag, shared::Identity};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Names one run of a replica. Fences and grants do not outlive it.
@@ -21,6 +21,13 @@ pub struct Message {
     pub ask: Option<u64>,
     /// Answers the recipient's latest ask.
     pub grant: Option<Grant>,
+    /// The grant's MACs, one under each voting key that the sender has.
+    pub tags: Vec<Tag>,
+}
+
+impl Message {
+    /// So many fit in a message. A replica in force has about five voting keys.
+    pub const MAX_TAGS: usize = 16;
 }
 
 /// Releases each version up to `height` that all of `holders` have fenced.

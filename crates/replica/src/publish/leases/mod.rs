@@ -13,6 +13,9 @@
 //! | a successor | its predecessor | the holder counts the successor only once it has fenced the handover, and the predecessor releases nothing later |
 //! | a predecessor | its successor | it does not count the grant: that has expired, or a quorum had released the handover, which every holder has therefore fenced |
 //!
+//! A warden cannot end a predecessor on another machine. So after a site has moved, its successor
+//! waits for that quorum, or until no holder trusts the old roster any more.
+//!
 //! A grantor does not have to hear the holders itself. With each fence it says whose fences its
 //! release waits for, and each receiver draws the conclusion from what those holders tell it. So a
 //! version is released one network delay after it is fenced, and not two.
@@ -20,40 +23,24 @@
 //! The *handover* is the version whose roster first names the successor. Heights are those of
 //! finalized versions. Times are on this replica's own monotonic clock.
 
+mod fence;
 mod grants;
 mod lateness;
 mod message;
 mod partition;
 
+pub use fence::{Fence, MAX_ROSTER_AGE};
 pub use message::{ConditionalRelease, Grant, Message, Run};
 
 use crate::{links::Peer, shared::Identity, timing::Timing};
 use grants::{Given, Received, with_drift};
 use lateness::{Lateness, QuorumFences};
 use partition::PartitionDetector;
-use septet_ledger::{Site, State};
+use septet_ledger::Site;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
-
-/// A version that this replica's queries no longer pass.
-#[derive(Clone, Debug)]
-pub struct Fence {
-    /// Its height.
-    pub height: u64,
-    /// The incarnations that it puts, or leaves, in force.
-    pub roster: Vec<Identity>,
-    /// It is known to be the very next version. One that was fetched may stand for several.
-    pub is_next: bool,
-}
-
-impl Fence {
-    /// For a version that this replica has not executed itself.
-    pub fn fetched(state: &State) -> Self {
-        Self { height: state.height(), roster: state.affairs.roster.identities(), is_next: false }
-    }
-}
 
 /// One replica's side of the protocol: it is both holder and grantor.
 pub struct Leases {
@@ -63,8 +50,8 @@ pub struct Leases {
     timing: Timing,
     /// The newest.
     fence: Fence,
-    /// The newest fenced version that falls within this incarnation's time in force.
-    releasable: u64,
+    /// For each incarnation: the newest fenced version that falls within its time in force.
+    in_force_until: BTreeMap<Identity, u64>,
     released: u64,
     /// Released by a quorum.
     agreed: u64,
@@ -72,8 +59,8 @@ pub struct Leases {
     told: (u64, u64),
     /// This run began before its incarnation had a ticket, so no earlier run has said anything.
     is_first_run: bool,
-    /// For such a run: the first fenced version that names it.
-    handover: Option<u64>,
+    /// The first version that names it, of those that this run has fenced.
+    named_at: Option<u64>,
     /// Grants that this site gave before this run end by then.
     forgotten_until: Option<Duration>,
     is_granting: bool,
@@ -109,13 +96,13 @@ impl Leases {
             run,
             quorum,
             timing,
-            releasable: if on_disk.roster.contains(&me.identity) { on_disk.height } else { 0 },
+            in_force_until: on_disk.roster.iter().map(|it| (*it, on_disk.height)).collect(),
+            named_at: on_disk.roster.contains(&me.identity).then_some(on_disk.height),
             fence: on_disk,
             released: 0,
             agreed: 0,
             told: (0, 0),
             is_first_run: false,
-            handover: None,
             forgotten_until: None,
             is_granting: false,
             is_asking: false,
@@ -161,15 +148,21 @@ impl Leases {
         if fence.height <= self.fence.height {
             return;
         }
-        let was_in_force = self.is_in_force();
-        self.fence = fence;
-        // Rule: an incarnation releases the handover that replaces it, and nothing later.
-        if self.is_in_force() || (was_in_force && self.fence.is_next) {
-            self.releasable = self.fence.height;
+        let before = std::mem::replace(&mut self.fence, fence);
+        // Rule: an incarnation releases the handover that replaces it, and nothing later. Its peers
+        // hold it to that, since an attacker may have kept its identity.
+        let outgoing = before.roster.iter().filter(|_| self.fence.is_next);
+        let signers = outgoing.chain(&self.fence.roster);
+        self.in_force_until.extend(signers.map(|it| (*it, self.fence.height)));
+        self.in_force_until.retain(|it, until| *until > self.agreed || *it == self.me.identity);
+        if self.is_in_force() {
+            self.named_at.get_or_insert(self.fence.height);
         }
-        if self.is_first_run && self.is_in_force() {
-            self.handover.get_or_insert(self.fence.height);
-        }
+    }
+
+    /// The key under which a grant from `identity` must be tagged.
+    pub fn voting_key_of(&self, identity: &Identity) -> Option<&[u8; 32]> {
+        self.fence.voting_keys.get(identity)
     }
 
     /// This replica answers no more. Queries must see that before the next messages are sent.
@@ -179,7 +172,7 @@ impl Leases {
 
     /// Whether it is about to release the handover that replaces it, which its successor waits for.
     pub fn owes_release(&self, now: Duration) -> bool {
-        !self.is_in_force() && self.may_release(now) && self.released < self.releasable
+        !self.is_in_force() && self.may_release(now) && self.released < self.releasable()
     }
 
     /// Sends each of the `linked` peers an ask and a grant. To be called every [`Timing::renewal`].
@@ -238,7 +231,7 @@ impl Leases {
         // Rule: release a version when every holder has fenced it, or its grant has run out.
         if self.may_release(now) {
             let limits = self.peers.values().filter_map(|peer| peer.given.limit());
-            self.released = self.released.max(limits.fold(self.releasable, u64::min));
+            self.released = self.released.max(limits.fold(self.releasable(), u64::min));
             self.receive(self.me, self.status(), now);
             self.count_releases();
         }
@@ -257,7 +250,7 @@ impl Leases {
 
     /// Grants that are given from now on have a floor of at least this release's height.
     fn conditional_release(&self, now: Duration) -> Option<ConditionalRelease> {
-        let height = self.releasable;
+        let height = self.releasable();
         let of_peer = |(identity, peer): (&Identity, &PeerState)| {
             peer.given.runs_below(height).map(|run| (*identity, run)).collect::<BTreeSet<_>>()
         };
@@ -284,16 +277,24 @@ impl Leases {
 
     /// Whether no holder can be counting a grant of this site that this run does not know of.
     fn may_release(&self, now: Duration) -> bool {
-        self.forgotten_until.is_some_and(|until| until <= now)
-            || self.handover.is_some_and(|handover| handover <= self.agreed)
+        let is_alone = self.forgotten_until.is_some_and(|until| until <= now);
+        let is_handed_over = self.named_at.is_some_and(|height| height <= self.agreed);
+        let has_no_earlier_run = self.is_first_run || is_alone;
+        let has_no_predecessor = is_alone && !self.fence.newcomers.contains(&self.me.identity);
+        has_no_earlier_run && (is_handed_over || has_no_predecessor)
+    }
+
+    fn releasable(&self) -> u64 {
+        self.in_force_until.get(&self.me.identity).copied().unwrap_or(0)
     }
 
     /// Rule: a quorum counts sites, never incarnations.
     fn count_releases(&mut self) {
         let mut by_site = BTreeMap::new();
-        for peer in self.peers.values() {
+        for (identity, peer) in &self.peers {
+            let limit = self.in_force_until.get(identity).copied().unwrap_or(0);
             let most = by_site.entry(peer.site).or_insert(0);
-            *most = peer.released.max(*most);
+            *most = peer.released.min(limit).max(*most);
         }
         self.agreed = self.agreed.max(kth_greatest(by_site.into_values(), self.quorum));
     }
@@ -310,7 +311,8 @@ impl Leases {
 
     /// When a grant that holds up a release runs out, which no message announces.
     pub fn next_expiry(&self, now: Duration) -> Option<Duration> {
-        let given = self.peers.values().filter_map(|peer| peer.given.holds_until(self.releasable));
+        let given =
+            self.peers.values().filter_map(|peer| peer.given.holds_until(self.releasable()));
         given.chain(self.forgotten_until).filter(|until| *until > now).min()
     }
 
@@ -342,7 +344,7 @@ impl Leases {
 
     /// Versions up to this may be published, once they are sealed and stored.
     pub fn agreed(&self) -> u64 {
-        self.agreed.min(self.fence.height)
+        self.agreed
     }
 
     /// Whether it is of no use for a query to wait for a lease.
