@@ -21,7 +21,7 @@ A run without faults lists the steps of site 1 in a scenario. A case repeats tha
 
 | Part of a case | Values |
 |---|---|
-| Scenario | A founding, a handover of one site, of a quorum, a resharing seen from another site, an image, a rotation of the journals |
+| Scenario | A founding, a handover of one site, of a quorum, a resharing seen from another site, an image, a rotation of the journals, an update that is acknowledged and not yet sealed |
 | Victims | One of four; five of seven or all four, each when it comes to that step; all four in the same instant |
 | Fault | Power loss, kill, full disk, failed flush. A failed flush keeps its data dirty, drops it, or leaves it readable but never writes it, as ext4 does |
 | Sequel | None; a second fault at a step of the recovery; a blackout in which f disks are lost or damaged; an outage of 9 to 63 s and then a second fault |
@@ -31,6 +31,8 @@ All checkers of the random runs apply, and these were added to both:
 - At each deletion the replica's own loader reads what every crash would leave. The site must still
   hold its newest version, a ticketed incarnation must be superseded before it loses secrets or votes,
   and a share may go only after a seal of a later period, and must be gone 3 s later.
+- At each honest acknowledgment the update is in a finalized block, and five sites have flushed that block or a version that covers it.
+  Hostile and damaged sites count among the five, as they do among the two that may be lost.
 - Once the faults of five sites have ended, updates are saved within 10 s, whatever those sites do.
 - A fault that passes never makes a replica unfit, since it could strike all sites at once.
 

@@ -73,7 +73,8 @@ The last two limits, and the restart, are gone since [no timer runs on the wall 
 
 | Bug | From outside, in the tests | In a patched copy |
 |---|---|---|
-| Acknowledge before the flush | A disk that leaves the last write out: P2 | P2, seed 47 |
+| Publish a sealed version before the flush | A disk that leaves the last write out: P2 | P2, seed 47 |
+| Vote for a block that is not flushed | A disk that never flushes blocks: P2 | |
 | A quorum of 2f for leases | One liar more than f: P2 | P2, seed 32 |
 | No fence | A hook that strips the fences: P2 | P2, seed 5 |
 | An unchecked chunk | A hook that spoils a leaf: P1 | A panic on the spoiled leaf, seed 10 |

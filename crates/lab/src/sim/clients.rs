@@ -103,7 +103,11 @@ async fn save(
         // The liars' may be in already, so the first honest acknowledgment binds all replicas.
         if is_honest {
             let is_news = world.checkers.borrow_mut().saved.acknowledged(writer, count, rcode);
-            if Promise::Saved.at(site, is_news)? {
+            let is_news = Promise::Saved.at(site, is_news)?;
+            world.look_into_all()?;
+            Promise::Saved
+                .at(site, world.checkers.borrow_mut().durable.acknowledged(&update, world))?;
+            if is_news {
                 let questions = [Question::Count(writer), Question::Name(writer, count)];
                 for question in questions.into_iter().chain([Question::Serial]) {
                     ask_all(world, site, question, queries);

@@ -15,6 +15,7 @@
 //! | `search`   | plays instead many attacks that it composes, and climbs toward the worst |
 //! | `sleeper`  | plays instead one attack, on a site that is cut off |
 //! | `split`    | plays instead one attack, on freshness at a handover |
+//! | `impostors` | plays instead one attack, on freshness with stolen identities |
 //! | `check`    | holds all that happens against the promises |
 //!
 //! Computing takes no simulated time, so a run shows what distance and timeouts cost, and nothing of floods.
@@ -26,6 +27,7 @@ mod command;
 mod dates;
 mod disk_faults;
 mod faults;
+pub mod impostors;
 mod log;
 mod machine;
 mod measure;
@@ -90,6 +92,7 @@ enum Plot {
     Attack(search::Story),
     Sleeper(sleeper::Loot),
     Split,
+    Impostors,
     /// A test of the simulator itself, on four sites.
     #[cfg(test)]
     Test(fn(&World) -> futures::future::LocalBoxFuture<'_, Result<(), Violation>>),

@@ -23,8 +23,10 @@ use std::{
 /// Each has the effect of a mistake in the replica or the warden.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Bug {
-    /// Acknowledges before the flush: each flush of stored versions leaves the last write out
+    /// Publishes a sealed version before the flush: each flush of stored versions leaves the last write out
     EarlyAck,
+    /// Votes to finalize a block that is not on disk: the journal of blocks is never flushed
+    UnflushedBlocks,
     /// A quorum of 2f: one site more than f grants and releases everything
     SmallQuorum,
     /// No query waits for a version that is on its way

@@ -26,8 +26,8 @@ pub enum Sight {
     Signs(BatchId, u64, blake3::Hash),
     /// Its proposal passes over a view of this leader, which has so come to nothing.
     Skips(Site),
-    /// It opens round 2 of that batch.
-    Commits(BatchId),
+    /// It opens round 2 of that batch, for this block.
+    Commits(BatchId, Option<Arc<Block>>),
     /// Queries may get this version: unmarked if `true`.
     Serves(Arc<Served>, bool),
     /// Ordinary queries may get this version, which is not yet sealed.
@@ -42,6 +42,8 @@ pub struct Tap {
     pub published: Notify,
     /// A planted bug: it says that it lacks each part of a version that a peer fetches.
     pub drops_out: AtomicBool,
+    /// The network loses the versions that it hands out.
+    pub withholds_versions: AtomicBool,
     bug: Option<Bug>,
     seen: Mutex<Seen>,
 }
@@ -59,10 +61,10 @@ struct Seen {
 
 impl Tap {
     pub fn new(site: Site, bug: Option<Bug>) -> Self {
-        let (published, drops_out, seen) = Default::default();
+        let (published, drops_out, withholds_versions, seen) = Default::default();
         let hostile = Hostile::new(site);
         hostile.collude_with(super::workload::stolen_key(super::workload::INTRUDER));
-        Self { hostile, published, drops_out, bug, seen }
+        Self { hostile, published, drops_out, withholds_versions, bug, seen }
     }
 
     pub fn take_sights(&self) -> Vec<Sight> {
@@ -130,13 +132,19 @@ impl Conduct for Tap {
     }
 
     fn commit(&self, batch: BatchId) {
-        self.seen.lock().sights.push(Sight::Commits(batch));
+        let block = self.hostile.inside().and_then(|inside| inside.block(&batch.block));
+        self.seen.lock().sights.push(Sight::Commits(batch, block));
     }
 
     fn transfer(&self, reply: Reply) -> Option<Reply> {
         match reply {
             Reply::Chunk(_) | Reply::Outline(_) if self.drops_out.load(Relaxed) => {
                 Some(Reply::Lacking)
+            }
+            Reply::Chunk(_) | Reply::Outline(_) | Reply::Steps(..)
+                if self.withholds_versions.load(Relaxed) =>
+            {
+                None
             }
             reply => self.hostile.transfer(reply),
         }

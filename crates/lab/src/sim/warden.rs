@@ -40,6 +40,9 @@ pub fn holds_versions(folder: &str) -> bool {
 
 pub struct Warden {
     pub machine: Arc<Machine>,
+    /// It does not hear that its candidate is in force, and so the replaced replica runs on. That
+    /// one stands for an attacker who has copied its identity.
+    pub keeps_its_replica: bool,
     key: SigningKey,
     run: Option<Run>,
     /// What the simulator knows. The warden itself remembers nothing from one run to the next.
@@ -84,7 +87,16 @@ impl Warden {
         founder.was_in_force.set(true);
         let (run, requests, down_until) = Default::default();
         let incarnations = [(1, founder.into())].into();
-        Self { machine, key, run, incarnations, active: 1, requests, down_until }
+        Self {
+            machine,
+            keeps_its_replica: false,
+            key,
+            run,
+            incarnations,
+            active: 1,
+            requests,
+            down_until,
+        }
     }
 
     /// The incarnation that the warden takes to be active, or did when it last ran.
@@ -349,7 +361,11 @@ impl Warden {
                     if let handover::Report::Ready(keys) = &report {
                         child.candidacy = Some(keys.clone());
                     }
-                    run.events.extend(Report::of(&report).map(|it| Event::Report(number, it)));
+                    let is_heard = |it: &Report| {
+                        !self.keeps_its_replica || matches!(it, Report::Loaded | Report::Ready)
+                    };
+                    let report = Report::of(&report).filter(is_heard);
+                    run.events.extend(report.map(|it| Event::Report(number, it)));
                 }
                 Err(error) => {
                     run.reap(number, judge(&error, &incarnation, process.life())?);

@@ -74,7 +74,7 @@ impl World {
             Plot::Siege(_) => super::siege::script(seed),
             Plot::Measure(..) => super::measure::script(),
             Plot::Attack(_) => super::search::script(),
-            Plot::Sleeper(_) => Script::quiet(7),
+            Plot::Sleeper(_) | Plot::Impostors => Script::quiet(7),
             Plot::Split => super::split::script(),
             #[cfg(test)]
             Plot::Test(_) => Script::quiet(4),
@@ -92,6 +92,7 @@ impl World {
             let machine = Arc::new(Machine::new(site, time.clone(), network.clone(), own_dice));
             machine.condition.lock().skew_ms = script.draw_skew_ms(&mut dice);
             machine.condition.lock().flushes_late = bug == Some(Bug::EarlyAck);
+            machine.condition.lock().skips_block_flushes = bug == Some(Bug::UnflushedBlocks);
             for to in 1..=script.sites {
                 network.link(site, to, |link| link.delay = script.draw_delay(site, to, &mut dice));
             }
@@ -148,6 +149,7 @@ impl World {
                 Plot::Attack(story) => return story.tell(self).await,
                 Plot::Sleeper(loot) => return super::sleeper::tell(self, *loot).await,
                 Plot::Split => return super::split::tell(self).await,
+                Plot::Impostors => return super::impostors::tell(self).await,
                 #[cfg(test)]
                 Plot::Test(story) => return story(self).await,
                 Plot::Random => {}
@@ -228,10 +230,16 @@ impl World {
         }
     }
 
+    /// Shows the checkers what each process has done since the last look.
+    pub fn look_into_all(&self) -> Result<(), Violation> {
+        let (mut checkers, processes) = (self.checkers.borrow_mut(), self.processes.borrow());
+        processes.iter().try_for_each(|(site, process)| checkers.look_into(*site, process, self))
+    }
+
     fn tick(&self) -> Result<(), Violation> {
+        self.look_into_all()?;
         let mut checkers = self.checkers.borrow_mut();
-        for (site, process) in self.processes.borrow().iter() {
-            checkers.look_into(*site, process, self)?;
+        for (_, process) in self.processes.borrow().iter() {
             if let Some(version) = process.replica.stored() {
                 let roster = &version.state().affairs.roster;
                 self.sites().for_each(|site| self.warden(site).note_roster(roster));

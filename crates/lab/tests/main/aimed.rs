@@ -109,6 +109,32 @@ fn expect_found(
     assert_eq!(without.violation, None, "{case} fails without the bug too");
 }
 
+/// Power fails before any site has stored an acknowledged update, and then disks are lost as well.
+#[test]
+fn an_update_that_is_acknowledged_and_not_sealed_survives_power_loss_and_lost_disks() {
+    let search = Search::new(&[Scenario::Unsealed], 0, None).unwrap();
+    let victims = [Victims::AllAtOnce, Victims::Five];
+    let is_wanted = |case: &Case| {
+        (case.harm, case.sequel) == (Harm::PowerLoss, Sequel::LostDisks)
+            && victims.contains(&case.victims)
+    };
+    let (mut failures, mut struck_in_time) = (Vec::new(), Vec::new());
+    search.sweep(search.cases().into_iter().filter(is_wanted), |case, outcome| {
+        failures.extend(outcome.violation.map(|it| format!("septet-lab sim --case {case}: {it}")));
+        let event = "a fault has struck between an acknowledgment and its seal";
+        struck_in_time.extend(outcome.tally.get(event).map(|_| case.victims));
+        true
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+    assert!(victims.iter().all(|it| struck_in_time.contains(it)));
+}
+
+#[test]
+fn a_vote_for_a_block_that_is_not_flushed_fails_the_survey() {
+    let error = Search::new(&[Scenario::Unsealed], 0, Some(Bug::UnflushedBlocks)).err().unwrap();
+    assert!(error.to_string().contains("have flushed"), "{error}");
+}
+
 fn fills_all_disks(case: &Case) -> bool {
     (case.victims, case.harm, case.sequel) == (Victims::All, Harm::FullDisk, Sequel::Peace)
 }

@@ -114,6 +114,11 @@ fn an_acknowledgment_before_the_flush_is_caught() {
 }
 
 #[test]
+fn a_vote_for_a_block_that_is_not_flushed_is_caught() {
+    expect_caught(Bug::UnflushedBlocks, &[Promise::Saved]);
+}
+
+#[test]
 fn a_quorum_of_one_too_few_is_caught() {
     expect_caught(Bug::SmallQuorum, &[Promise::Saved, Promise::Rising]);
 }
@@ -144,6 +149,13 @@ fn two_incarnations_that_grant_to_different_sides_make_no_answer_stale() {
     let Outcome { violation, tally, .. } = septet_lab::sim::split::attack(0);
     assert_eq!(violation, None);
     assert!(tally.contains_key("the victim hears only of leases"), "{tally:#?}");
+}
+
+#[test]
+fn four_identities_stolen_in_two_key_periods_make_no_answer_stale() {
+    let Outcome { violation, tally, .. } = septet_lab::sim::impostors::attack(0);
+    assert_eq!(violation, None);
+    assert!(tally.contains_key("the victim hears four identities of its roster"), "{tally:#?}");
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub enum Scenario {
     Image,
     /// The journals of versions and of votes each begin a new file
     Rotation,
+    /// An update has been acknowledged, and no site has stored its version yet
+    Unsealed,
 }
 
 /// The sites that the fault strikes.
@@ -123,7 +125,10 @@ impl Case {
         };
         let is_plain = self.sequel == Sequel::Peace;
         let is_wanted = match (self.victims, self.harm, self.sequel) {
-            (Victims::AllAtOnce, harm, _) => harm == Harm::PowerLoss && is_plain,
+            (Victims::AllAtOnce, harm, sequel) => {
+                let is_unsealed = self.scenario == Scenario::Unsealed;
+                harm == Harm::PowerLoss && (is_plain || is_unsealed && sequel != Sequel::LongOutage)
+            }
             // A kill differs from a loss of power only by what a later fault finds unflushed.
             (_, Harm::Kill, sequel) => sequel == Sequel::SecondFault,
             (Victims::One, _, Sequel::LostDisks | Sequel::LongOutage) => false,
@@ -131,7 +136,8 @@ impl Case {
             _ => true,
         };
         let is_routine = target.is_routine() && self.scenario != Scenario::Rotation;
-        let is_short = matches!(self.scenario, Scenario::Image | Scenario::Rotation);
+        let is_short =
+            matches!(self.scenario, Scenario::Image | Scenario::Rotation | Scenario::Unsealed);
         let is_costly = self.victims == Victims::Five && !is_short;
         let is_sampled = (!is_routine || one_in(11)) && (!is_costly || one_in(5));
         is_wanted && self.harm.can_strike(target.op) && (is_plain || is_sampled)

@@ -8,11 +8,21 @@ use crate::sim::{
     world::World,
 };
 use septet_ledger::{Affairs, Site};
-use septet_replica::StoreLimits;
-use std::time::Duration;
+use septet_replica::{
+    Lane, StoreLimits,
+    wire::{BatchId, SigningMessage},
+};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 /// Long enough for two images under [`SMALL_STORE`], and for many views.
 const STORING_TIME: Duration = Duration::from_secs(5);
+/// The seals that were nearly made when the losses began are stored by then.
+const SEALING_TIME: Duration = Duration::from_millis(100);
+/// Long enough for a few views, and for a fault to reach all its victims.
+const UNSEALED_TIME: Duration = Duration::from_millis(300);
 
 impl Scenario {
     pub(super) fn script(self, sites: Site) -> Script {
@@ -35,6 +45,7 @@ impl Scenario {
             Self::Handover => 1..=1,
             Self::Handovers => 1..=quorum,
             Self::Resharing => last..=last,
+            Self::Unsealed => return hold_seals_back(world).await,
             Self::Founding | Self::Image | Self::Rotation => return Ok(()),
         };
         replaced.for_each(|site| world.warden(site).recover(false));
@@ -56,6 +67,7 @@ impl Scenario {
             }
             Self::Handover | Self::Handovers | Self::Resharing => is_settled_in(2),
             Self::Image | Self::Rotation => elapsed >= STORING_TIME,
+            Self::Unsealed => !has_unsealed(world),
         }
     }
 
@@ -78,6 +90,38 @@ impl Scenario {
         };
         Some(&steps[first..=after(after(done, Op::Write, "/steps")?, Op::Flush, "/steps")?])
     }
+}
+
+/// Whether an update has been acknowledged that no site has stored.
+pub(super) fn has_unsealed(world: &World) -> bool {
+    let acknowledged = world.checkers.borrow().durable.acknowledged_height();
+    let stored = |site| {
+        let warden = world.warden(site);
+        let running = warden.replica().map(|process| process.replica.stored());
+        running
+            .unwrap_or_else(|| world.version_on(&warden.machine.disk, warden.incarnation().number))
+    };
+    world.sites().filter_map(stored).all(|version| version.height() < acknowledged)
+}
+
+/// The seal usually follows an acknowledgment within milliseconds. So the network loses the rounds
+/// of all seals until an update is acknowledged, and for a while longer.
+async fn hold_seals_back(world: &World) -> Result<(), Violation> {
+    let until = Arc::new(OnceLock::new());
+    for site in world.sites() {
+        let (until, time) = (until.clone(), world.time.clone());
+        let loses = move |lane, _, bytes: &[u8]| {
+            let is_of_seal = |it: SigningMessage| it.batch.part == BatchId::SEAL_PART;
+            until.get().is_none_or(|until| time.now() < *until)
+                && lane == Lane::Signing
+                && borsh::from_slice(bytes).is_ok_and(is_of_seal)
+        };
+        world.warden(site).replica().expect("it runs").tap.lose(Some(Arc::new(loses)));
+    }
+    world.time.sleep(SEALING_TIME).await;
+    world.wait_for("an acknowledgment before its seal", || has_unsealed(world)).await?;
+    until.get_or_init(|| world.time.now() + UNSEALED_TIME);
+    Ok(())
 }
 
 /// Whether the version that site 1 has stored passes `test`.

@@ -2,6 +2,7 @@
 
 use super::{
     Case, Harm, Scenario, Sequel, Victims,
+    scenario::has_unsealed,
     trap::{Cue, Step, Strike, Survey, Trap},
 };
 use crate::{
@@ -90,6 +91,9 @@ impl Aim {
         self.arm(world, case.victims, strike, cue);
         world.wait_for("the aimed step", || self.trap.sprung_at().is_some()).await?;
         self.wait_out(world, strike).await;
+        if self.scenario == Scenario::Unsealed && has_unsealed(world) {
+            tracing::info!("a fault has struck between an acknowledgment and its seal");
+        }
         match case.sequel {
             Sequel::Peace => {}
             Sequel::SecondFault | Sequel::LongOutage => self.strike_again(world, case, dice).await,

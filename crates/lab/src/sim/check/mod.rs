@@ -1,6 +1,7 @@
 //! One checker for each promise of DESIGN.md, section 1. This module shows them what happens.
 
 mod deletion;
+mod durable;
 mod genuine;
 mod live;
 mod rising;
@@ -90,6 +91,7 @@ pub struct Known {
 pub struct Checkers {
     genuine: genuine::Genuine,
     pub saved: saved::Saved,
+    pub durable: durable::Durable,
     pub deletions: deletion::Deletions,
     rising: rising::Rising,
     pub secret: secret::Secret,
@@ -99,11 +101,12 @@ pub struct Checkers {
 impl Checkers {
     /// `leaves` are those of the imported zone.
     pub fn new(cluster: Arc<Cluster>, leaves: usize) -> Self {
-        let (saved, deletions, rising, secret) = Default::default();
+        let (saved, durable, deletions, rising, secret) = Default::default();
         let live = live::Live::new(&cluster);
         Self {
             genuine: genuine::Genuine::new(cluster, leaves),
             saved,
+            durable,
             deletions,
             rising,
             secret,
@@ -178,7 +181,10 @@ impl Checkers {
                 }
                 Sight::Skips(_) if !process.is_honest() => {}
                 Sight::Skips(leader) => world.meter.borrow_mut().skipped(leader),
-                Sight::Commits(batch) => Promise::Genuine.at(site, self.genuine.commits(batch))?,
+                Sight::Commits(batch, block) => {
+                    Promise::Genuine.at(site, self.genuine.commits(batch))?;
+                    block.inspect(|block| self.durable.finalized(block));
+                }
                 Sight::ServesUnsealed(version) => {
                     Promise::Genuine.at(site, self.genuine.serves_unsealed(&version, world))?;
                 }

@@ -56,7 +56,8 @@ impl Saved {
     }
 }
 
-/// A sealed version that a replica has published is on its own disk.
+/// A sealed version that a replica has published is on its own disk. [`super::durable`] covers the
+/// time between an acknowledgment and the seal.
 pub fn loaded(incarnation: &Incarnation, height: u64) -> Result<()> {
     let exposed = incarnation.exposed_height.get();
     ensure!(

@@ -323,6 +323,24 @@ impl Disk {
         Self(Dir::holding(copy.into_iter().collect()))
     }
 
+    /// Whether every possible crash would leave a file in the directory `path` that has `bytes` in it.
+    pub fn safely_holds(&self, path: &str, bytes: &[u8]) -> bool {
+        let holds = |path: &String| {
+            let Ok(file) = self.file(path) else { return false };
+            let file = file.lock();
+            let safe = &file.durable[..file.durable.len().min(file.cached.len())];
+            safe.windows(bytes.len()).rev().any(|part| part == bytes)
+        };
+        self.files(path).iter().rev().filter(|path| self.is_safely_linked(path)).any(holds)
+    }
+
+    fn is_safely_linked(&self, path: &str) -> bool {
+        let (dir, name) = split(path);
+        let durable = self.dir(dir).ok().and_then(|dir| dir.lock().durable.get(name).cloned());
+        let is_linked = durable.zip(self.node(path).ok()).is_some_and(|(kept, now)| kept.is(&now));
+        is_linked && (dir.is_empty() || self.is_safely_linked(dir))
+    }
+
     /// Flips one bit of a file, unless it is empty.
     pub fn flip_bit(&self, path: &str, dice: &mut Dice) {
         let Ok(file) = self.file(path) else { return };

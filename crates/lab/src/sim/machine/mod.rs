@@ -88,6 +88,8 @@ pub struct Condition {
     pub flush: Range<Duration>,
     /// A planted bug: flushes of stored versions return before they are done.
     pub flushes_late: bool,
+    /// A planted bug: a flush of the journal of blocks does nothing.
+    pub skips_block_flushes: bool,
     /// Until then every write fails with ENOSPC.
     pub full_until: Duration,
     /// Until then every flush fails with EIO.
@@ -139,6 +141,7 @@ impl Machine {
             paused_until: Duration::ZERO,
             flush: USUAL_FLUSH,
             flushes_late: false,
+            skips_block_flushes: false,
             full_until: Duration::ZERO,
             failing_until: Duration::ZERO,
             flush_failure: FlushFailure::Retried,

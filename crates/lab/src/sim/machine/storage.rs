@@ -67,8 +67,13 @@ impl Storage for Host {
             return Err(Error::BlobAlreadyOpen(partition.into(), name));
         }
         drop(file);
-        let flushes_late = partition == "steps" && life.machine.condition.lock().flushes_late;
-        Ok((OpenBlob { handle, flushes_late }, size, version))
+        let condition = life.machine.condition.lock();
+        let writes_left_out = match partition {
+            "steps" if condition.flushes_late => 1,
+            "blocks" if condition.skips_block_flushes => u64::MAX,
+            _ => 0,
+        };
+        Ok((OpenBlob { handle, writes_left_out }, size, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -121,7 +126,8 @@ impl ReadOnlyFile for OtherFile {
 
 pub struct OpenBlob {
     handle: steps::Handle,
-    flushes_late: bool,
+    /// A planted bug: each flush leaves out so many of the last writes.
+    writes_left_out: u64,
 }
 
 impl Drop for OpenBlob {
@@ -175,7 +181,7 @@ impl Blob for OpenBlob {
         let life = &self.handle.life;
         let last = life.survive(self.handle.begin_flush()).await?;
         life.machine.flush().await;
-        self.handle.file.lock().flush(last.saturating_sub(self.flushes_late.into()));
+        self.handle.file.lock().flush(last.saturating_sub(self.writes_left_out));
         Ok(())
     }
 
