@@ -56,11 +56,16 @@ These are from about one core-hour. Some searches began with plans that were wri
 
 | Setting | Claim | Worst | How |
 |---|--:|--:|---|
-| 100 ms apart | 2,000 | 1,936 | Two leaders in a row name a block and never send it, and hide their fences. From random plans it reached 1,912 in 150 runs |
+| 100 ms apart | 2,000 | 1,938 | Two leaders in a row name a block and never send it, and hide their fences. From random plans it reached 1,912 in 150 runs |
 | The same at a handover | 2,300 | 1,932 | The same, with both hostile wardens recovering again and again |
 | 25 ms apart | 800 | **846** | The same in an idle cluster, where each hostile leader also gets the time for idling |
 | The map | 2,600 | **2,637** | A handover reorders the turns to Sydney, the two hostile sites, Tokyo |
 | The map, at a handover | 3,400 | 2,606 | Only 109 runs, so this says little |
+
+The table is from before holders that are often late got grants of no length. Since then a gang that always hides its fences
+gains nothing by that, and the first plan takes 1,617 ms. One that hides them for under a second, at the right time, still gets
+1,916. On the map it gets **2,650**, with the sites numbered Dallas, Washington, Frankfurt, Sydney, London, Tokyo, Sao Paulo.
+At 25 ms, 123 runs reached 733, but the sum of the waits that made 846 has not changed.
 
 - **A registrar within its share stalled the cluster**, and 661 answers were marked, with 100 updates of 16 kB a second. That
   was on links of 2.6 MB/s, which is what the simulator's window of 256 KiB carries at 100 ms. Votes and leases wait behind
