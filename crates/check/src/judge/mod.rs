@@ -22,7 +22,9 @@ pub use report::{Check, Report};
 
 /// The time of what never happened.
 const NEVER: Micros = Micros::MAX;
-const DEFAULT_LEASE_MS: u32 = 400;
+/// These two are what SECURITY.md gives for the default delay between sites.
+const DEFAULT_LEASE_MS: u32 = 160;
+const DEFAULT_QUERY_WAIT_MS: u32 = 500;
 
 /// What the judge must know of the cluster.
 #[derive(Args)]
@@ -30,14 +32,21 @@ pub struct Terms {
     /// The sites that were hostile
     #[arg(long, value_name = "ID,..", value_delimiter = ',')]
     pub hostile: Vec<u8>,
-    /// The cluster's lease time
+    /// The cluster's longest lease
     #[arg(long, default_value_t = DEFAULT_LEASE_MS)]
     pub lease_ms: u32,
+    /// The longest that the cluster lets a query wait
+    #[arg(long, default_value_t = DEFAULT_QUERY_WAIT_MS)]
+    pub query_wait_ms: u32,
 }
 
 impl Default for Terms {
     fn default() -> Self {
-        Self { hostile: Vec::new(), lease_ms: DEFAULT_LEASE_MS }
+        Self {
+            hostile: Vec::new(),
+            lease_ms: DEFAULT_LEASE_MS,
+            query_wait_ms: DEFAULT_QUERY_WAIT_MS,
+        }
     }
 }
 

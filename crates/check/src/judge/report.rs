@@ -23,6 +23,7 @@ pub enum Check {
     SameKey,
     Latency,
     Served,
+    QueryWait,
     Marked,
     Unmarked,
     Servfail,
@@ -30,7 +31,7 @@ pub enum Check {
     Evidence,
 }
 
-const CHECKS: [(Check, &str); 21] = [
+const CHECKS: [(Check, &str); 22] = [
     (Check::Valid, "P1 honest answers validate"),
     (Check::Committed, "P1 only what was sent, and not refused, shows"),
     (Check::OneContent, "P1 one content for each serial"),
@@ -47,8 +48,9 @@ const CHECKS: [(Check, &str); 21] = [
     (Check::SameKey, "P4 the key never changes"),
     (Check::Latency, "P5 an outcome within 2 s (time)"),
     (Check::Served, "P5 signed data without a gap (time)"),
+    (Check::QueryWait, "P5 a changing name waits no longer (time)"),
     (Check::Marked, "P5 marks when more than f are gone (time)"),
-    (Check::Unmarked, "P5 no marks in a healthy cluster (time)"),
+    (Check::Unmarked, "P5 no marks while no fault is on (time)"),
     (Check::Servfail, "P5 SERVFAIL in bounded time (time)"),
     (Check::Resumes, "P5 updates within 10 s of a disaster (time)"),
     (Check::Evidence, "each fault and promise was put to the test"),
@@ -60,6 +62,7 @@ impl Check {
             self,
             Self::Latency
                 | Self::Served
+                | Self::QueryWait
                 | Self::Marked
                 | Self::Unmarked
                 | Self::Servfail

@@ -14,8 +14,8 @@ const OUTCOME_WITHIN: Micros = 2 * SECOND;
 const SERVFAIL_WITHIN: Micros = 15 * SECOND;
 /// The recorder pauses for half of this before it tries again.
 const RETRY_WITHIN: Micros = SECOND;
-/// Added to the lease time, for the way to the server and back.
-const ROUND_TRIP: Micros = SECOND / 5;
+/// Added to the time that a query may wait, for the way to the server and back.
+const ROUND_TRIP: Micros = SECOND / 10;
 
 pub fn check(
     history: &History,
@@ -115,7 +115,7 @@ fn check_marks(answers: &[Answer], windows: &Windows, report: &mut Report) {
     let lease = Micros::from(windows.terms.lease_ms) * 1000;
     for answer in answers.iter().filter(|answer| answer.honest && !answer.round.audit) {
         let (from_us, to_us) = (answer.round.sent_us, answer.received_us);
-        if windows.is_healthy(from_us, to_us) {
+        if windows.is_calm(from_us, to_us) {
             report.expect(Check::Unmarked, !answer.content.marked, || answer.to_string());
         } else if windows.is_stranded(answer.server, from_us - lease, to_us) {
             report.expect(Check::Marked, answer.content.marked, || answer.to_string());
@@ -138,10 +138,11 @@ struct Service<'a> {
 impl Service<'_> {
     /// A gap is the wait for one answer, or a run of questions that all got none. An answer about
     /// a changing name may wait as long as the update does, unless updates have stopped.
+    /// A replica promises more than that, which is counted apart.
     /// Only from the wait for an answer is the recorder's own time taken off.
     fn check_gaps(&self, rounds: &[&Round], still: bool, counts: &mut Counts, report: &mut Report) {
         let Self { server, windows, .. } = *self;
-        let one_lease = Micros::from(windows.terms.lease_ms) * 1000 + ROUND_TRIP;
+        let one_wait = Micros::from(windows.terms.query_wait_ms) * 1000 + ROUND_TRIP;
         let mut unanswered_since = None;
         for &round in rounds.iter().filter(|round| round.question.is_for(server)) {
             let received_us = self.received.get(&std::ptr::from_ref(round)).copied();
@@ -150,7 +151,7 @@ impl Service<'_> {
                 None => (unanswered_since.unwrap_or(round.sent_us), round.sent_us),
             };
             let patient = !still && windows.is_live(from_us, to_us);
-            let limit = if patient { OUTCOME_WITHIN } else { one_lease };
+            let limit = if patient { OUTCOME_WITHIN } else { one_wait };
             let up = windows.is_up(server, from_us, to_us.max(round.sent_us + limit));
             unanswered_since = (up && received_us.is_none()).then_some(from_us);
             counts.unanswered += u64::from(unanswered_since.is_some());
@@ -158,11 +159,16 @@ impl Service<'_> {
                 let own = round.own_us.iter().find(|it| it.0 == server && received_us.is_some());
                 let own_us = own.map_or(0, |it| it.1);
                 counts.gaps_with_own_time += u64::from(to_us - from_us > limit);
-                report.expect(Check::Served, to_us - from_us - own_us <= limit, || {
+                let story = || {
                     let [from, to, own] = [from_us, to_us, own_us].map(seconds);
                     let what = if received_us.is_some() { "waited" } else { "got no answer" };
                     format!("{server}: {:?} {what} from {from} to {to}, less {own}", round.question)
-                });
+                };
+                let wait_us = to_us - from_us - own_us;
+                report.expect(Check::Served, wait_us <= limit, story);
+                if patient && received_us.is_some() && matches!(server, Server::Replica(_)) {
+                    report.expect(Check::QueryWait, wait_us <= one_wait, story);
+                }
             }
         }
     }

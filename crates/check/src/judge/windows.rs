@@ -78,8 +78,9 @@ impl<'a> Windows<'a> {
         shared.filter(|fault| fault.effect == Effect::WrongDate).map(|fault| fault.date_step_s)
     }
 
-    pub fn is_healthy(&self, from_us: Micros, to_us: Micros) -> bool {
-        self.faulty(from_us, to_us) == 0
+    /// Whether no site is faulty in this whole stretch, other than up to f hostile ones.
+    pub fn is_calm(&self, from_us: Micros, to_us: Micros) -> bool {
+        self.touching(from_us, to_us).next().is_none() && self.is_live(from_us, to_us)
     }
 
     /// Whether at most f sites are faulty in this whole stretch.

@@ -341,15 +341,29 @@ fn a_late_answer_unless_the_time_was_the_recorders_own() {
 }
 
 #[test]
-fn a_mark_in_a_healthy_cluster() {
-    caught_by(Check::Unmarked, |case| {
-        let mut round =
-            case.round(|round, _| round.question == Question::Soa && !round.zone_version);
-        let message = &mut round.replies[0].message;
-        message.pop();
-        message.extend([6, 0, 15, 0, 2, 0, 3]);
-        case.replay(round);
+fn a_query_for_a_changing_name_that_waits_too_long() {
+    caught_by(Check::QueryWait, |case| {
+        let mut round = case.round(|it, message| is_hot_referral(it, message) && !it.audit);
+        (round.sent_us, round.own_us) = (case.end_us(), Vec::new());
+        round.replies[0].from = vec![(Server::Replica(1), round.sent_us + 600_001)];
+        case.history.rounds.push(round);
     });
+}
+
+#[test]
+fn a_mark_in_a_healthy_cluster_or_beside_two_hostile_sites() {
+    let mut case = REAL.clone();
+    let mut round = case.round(|round, _| round.question == Question::Soa && !round.zone_version);
+    let message = &mut round.replies[0].message;
+    message.pop();
+    message.extend([6, 0, 15, 0, 2, 0, 3]);
+    case.replay(round);
+    for hostile in [vec![], vec![6, 7]] {
+        let terms = Terms { hostile, ..Terms::default() };
+        let marks =
+            |it: &Case| judge(&it.history, &it.faults, &terms).unwrap().violations(Check::Unmarked);
+        assert!(marks(&case) > marks(&REAL));
+    }
 }
 
 #[test]
