@@ -121,14 +121,16 @@ pub fn run(setup: Setup) -> anyhow::Result<()> {
 fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     start_bulk_threads(setup.is_new)?;
     if let Some(version) = stand_in::version_without_room(&setup)? {
-        return stand_in::run(setup, &version);
+        return stand_in::until_there_is_room(setup, &version);
     }
-    let Setup { cluster, site, incarnation, data_dir, secrets_dir, listen, .. } = setup;
-    let folder = data_dir.join(incarnation.to_string());
-    let disks = [folder.clone(), secrets_dir.clone()];
-    let cluster = Arc::new(cluster);
-    let vault =
-        disk::open_secrets(&secrets_dir, &folder, (&cluster, site, incarnation), setup.is_new)?;
+    let Setup { site, incarnation, listen, .. } = setup;
+    let folder = setup.data_dir.join(incarnation.to_string());
+    let owner = (&setup.cluster, site, incarnation);
+    let vault = match disk::open_secrets(&setup.secrets_dir, &folder, owner, setup.is_new) {
+        Ok(vault) => vault,
+        Err(failure) => return stand_in::while_disk_fails(setup, failure),
+    };
+    let (cluster, disks) = (Arc::new(setup.cluster), [folder.clone(), setup.secrets_dir]);
     strays::rename(&folder);
     unflushed::discard(&folder)?;
     let source = |path| Arc::new(FolderOnDisk(path)) as Arc<dyn DataFolder>;

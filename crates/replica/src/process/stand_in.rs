@@ -1,8 +1,8 @@
-//! What a candidate does if the disk has no room for it: it stands in for the old replica.
+//! What a candidate does if the disk has no room for it, or takes no writes: it stands in for the old replica.
 //!
 //! The warden restarts a replica whose recovery is held up, and somebody must answer meanwhile. So
 //! this process loads the zone from the site's other folders and answers marked when it is told to.
-//! It writes nothing, has no keys and talks to no peer. It ends as soon as there is room.
+//! It writes nothing, has no keys and talks to no peer. It ends as soon as the disk is fit again.
 
 use super::{Setup, UPDATE_GRACE, client_threads, warden};
 use crate::{
@@ -12,12 +12,19 @@ use crate::{
 use anyhow::{Context as _, Result, bail};
 use commonware_macros::select;
 use commonware_runtime::{Storage, tokio as runtime};
+use rustix::io::Errno;
 use septet_ledger::{
     Version,
     handover::{Order, Report},
 };
 use septet_server::{Exposed, Grace, NoUpdates, Options, View};
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    io::Write as _,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// The secrets may lie on a small disk of their own.
@@ -32,6 +39,16 @@ pub fn check_room([data, secrets]: &[PathBuf; 2], bytes: u64) -> Result<()> {
         secrets.display()
     );
     Ok(())
+}
+
+/// Whether the disk under `folder` fails a write in a way that no other process can bring about.
+fn is_failing(folder: &Path) -> bool {
+    let path = folder.join("probe");
+    let written =
+        File::create(&path).and_then(|mut file| file.write_all(&[0]).and(file.sync_all()));
+    let _ = std::fs::remove_file(path);
+    let errno = written.err().and_then(|error| Errno::from_io_error(&error));
+    matches!(errno, Some(Errno::IO | Errno::ROFS | Errno::FBIG))
 }
 
 fn disks(setup: &Setup) -> [PathBuf; 2] {
@@ -55,39 +72,65 @@ pub fn version_without_room(setup: &Setup) -> Result<Option<Arc<Version>>> {
     if !setup.is_new || file_bytes(&own) > 0 || check_room(&disks(setup), most_bytes).is_ok() {
         return Ok(None);
     }
-    let load =
-        store::foreign_version::<<runtime::Context as Storage>::Blob>(&sources, &setup.cluster);
-    let version = futures::executor::block_on(load)?;
-    Ok(version
-        .filter(|it| it.seal().claim.whole && check_room(&disks(setup), image_bytes(it)).is_err()))
+    let is_too_large = |it: &Arc<Version>| check_room(&disks(setup), image_bytes(it)).is_err();
+    Ok(inherited(setup)?.filter(is_too_large))
 }
 
-/// Answers from `version` until it is retired, or until the disk has room.
-pub fn run(setup: Setup, version: &Version) -> Result<()> {
-    let (disks, bytes, exposed) = (disks(&setup), image_bytes(version), Exposed::default());
-    exposed.publish(View {
-        fallback: served(&setup.cluster, version).filter(|_| !setup.policy.refuse_stale),
-        newest_seal_s: Some(version.seal().claim.time_s()),
-        cut_off: true,
-        ..View::default()
-    });
+fn inherited(setup: &Setup) -> Result<Option<Arc<Version>>> {
+    let sources: Vec<_> = setup.sources.iter().cloned().map(FolderOnDisk).collect();
+    let load =
+        store::foreign_version::<<runtime::Context as Storage>::Blob>(&sources, &setup.cluster);
+    Ok(futures::executor::block_on(load)?.filter(|version| version.seal().claim.whole))
+}
+
+/// Stands in until the disk has room for `version`.
+pub fn until_there_is_room(setup: Setup, version: &Version) -> Result<()> {
+    let (disks, bytes) = (disks(&setup), image_bytes(version));
     if let Err(error) = check_room(&disks, bytes) {
         tracing::warn!("{error:#}; until there is room, this incarnation only stands in");
     }
     [Report::Loaded, Report::NoRoom].into_iter().for_each(warden::report);
+    run(setup, Some(version), || check_room(&disks, bytes).is_err())?;
+    bail!("the disk was too small, and has room again")
+}
+
+/// Returns `failure`, which a new incarnation met in making its keys. If the disk is to blame, it
+/// first stands in until that takes writes. Candidates that ended at once would make the warden
+/// suspect the old replica of starving them, and keep down the only process that answers.
+pub fn while_disk_fails(setup: Setup, failure: anyhow::Error) -> Result<()> {
+    let secrets = setup.secrets_dir.join(setup.incarnation.to_string());
+    if setup.is_new && is_failing(&secrets) {
+        tracing::warn!("{failure:#}; until the disk takes writes, this incarnation only stands in");
+        let version = inherited(&setup)?.inspect(|_| warden::report(Report::Loaded));
+        run(setup, version.as_deref(), || is_failing(&secrets))?;
+    }
+    Err(failure)
+}
+
+/// Answers from `version`, when it is told to, until it is retired or the disk is fit again.
+fn run(setup: Setup, version: Option<&Version>, is_unfit: impl Fn() -> bool) -> Result<()> {
+    let (exposed, fallback) =
+        (Exposed::default(), version.and_then(|it| served(&setup.cluster, it)));
+    exposed.publish(View {
+        fallback: fallback.filter(|_| !setup.policy.refuse_stale),
+        newest_seal_s: version.map(|version| version.seal().claim.time_s()),
+        cut_off: true,
+        ..View::default()
+    });
     let mut settings = setup.dns_settings;
     settings.nsid.get_or_insert_with(|| format!("site-{}", setup.site));
     let (mut orders, mut doors, mut server) = (warden::orders(), Some((setup.dns, settings)), None);
     client_threads().context("cannot start the threads for clients")?.block_on(async {
-        while check_room(&disks, bytes).is_err() {
+        while is_unfit() {
             let order = select! {
                 order = orders.recv() => order.unwrap_or(Order::Retire),
                 _ = tokio::time::sleep(PROBE_INTERVAL) => continue,
             };
             if let Some((dns, settings)) = doors.take_if(|_| matches!(order, Order::Serve)) {
                 let options = Options { settings, ..Options::default() };
-                let updates =
-                    Arc::new(NoUpdates("this site's disk is full, and it takes no updates"));
+                let updates = Arc::new(NoUpdates(
+                    "this site's disk is full or failing, and it takes no updates",
+                ));
                 server = Some(septet_server::serve_with(options, dns, exposed.clone(), updates)?);
             } else if matches!(order, Order::Retire) {
                 if let Some(server) = server {
@@ -96,6 +139,6 @@ pub fn run(setup: Setup, version: &Version) -> Result<()> {
                 std::process::exit(0);
             }
         }
-        bail!("the disk was too small, and has room again")
+        Ok(())
     })
 }

@@ -35,6 +35,26 @@ fn limit_file_size(cluster: &Cluster, site: Site, bytes: impl std::fmt::Display)
     assert!(Command::new("prlimit").args(limit).status().unwrap().success());
 }
 
+/// New processes inherit the warden's limit, so only the candidates' writes fail.
+#[test]
+fn candidates_whose_writes_fail_do_not_get_the_serving_replica_stopped() {
+    let cluster = small_cluster().sites(4).start();
+    let (load, replica) = (Load::start(&cluster, Weight::Light), cluster.replica(4).unwrap());
+    let status = fs::read_to_string(format!("/proc/{}/status", replica.pid())).unwrap();
+    let warden = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim();
+    let limit_warden = |bytes| {
+        let limit = [format!("--pid={warden}"), format!("--fsize={bytes}:")];
+        assert!(Command::new("prlimit").args(limit).status().unwrap().success());
+    };
+    limit_warden("0");
+    let mut recovery = cluster.site_command("recover", 4).spawn().unwrap();
+    wait_until("a candidate has begun", || cluster.site_dir(4).join("secrets/2").exists());
+    load.wait_for_rounds(20);
+    assert!(cluster.replica(4) == Some(replica) && recovery.try_wait().unwrap().is_none());
+    assert!(!cluster.query(4, "quill.", Rtype::SOA).marked);
+    recovery.kill().and_then(|()| recovery.wait()).unwrap();
+}
+
 /// The smallest limit hits the votes, and the others tear a record of the blocks or the steps.
 #[test]
 fn a_failed_write_stops_that_replica_with_a_clear_error() {
