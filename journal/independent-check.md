@@ -4,15 +4,75 @@ The developers' tests share the developers' reading of the promises. `crates/che
 the documents, without reading the implementation. [docs/promises.md](../docs/promises.md) says what it checks. This page has
 its runs on one machine, and [another](separate-machines.md) those on seven.
 
-**With fences on, no run has broken P1, P2 or P3. At f29949c every run passed**: nine here, three on separate machines, and one beside Larkspur.
-It is the first commit to do so. But each run was made once, and three of the nine pass only because the recorder's own delays are no longer counted.
+**With fences on, no run has lost a saved update, or broken P1 or P3. Six runs broke P2**, while [two NSEC3 records were allowed to trail](#short-leases-and-unsealed-versions).
+Earlier, at f29949c, every run passed: nine here, three on separate machines, and one beside Larkspur.
+It was the first commit to do so. But each run was made once, and three of the nine pass only because the recorder's own delays are no longer counted.
 
 A *gap* is an answer that came too late: as a rule, after 600 ms. A *mark* is an answer that says it may be out of date, which a healthy
 cluster must not give. An update is *late* after 2 s. A *lag* is a time for which the recorder itself was held up, and excuses nothing.
 
-## The final code
+## Short leases and unsealed versions
 
-Commit f29949c, checked by someone who had written none of it and did not read it. Each run was made once, and no limit was changed.
+Checked by someone who had written none of Septet, and who read its code only to explain a failure. Each run was made once for its commit, on 6 cores of a 32-core machine
+whose **load average was 69 to 239**. Not all other work kept off those cores, and seeds 201 and 202 shared them. So the wrong answers count in full,
+but these runs cannot show that the promises of time hold. *Stale* is an unmarked answer with an NSEC3 record that denies a saved name.
+A *wait* is an answer for a changing name that took over 600 ms.
+
+| Commit | Seed | Faults | Load | Cores busy | Longest lag, ms | Updates | Slowest, ms | Stale | Late | Gaps | Waits | Marks | Result |
+|---|--:|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| about 82b003a | 201 | all | 69 to 239 | 92% | 961 | 9,337 | 1,775 | 0 | 0 | 27 | | 0 | Failed |
+| | 202 | disasters | 69 to 239 | 93% | 1,952 | 9,652 | 2,865 | **5** | 83 | 187 | | 438 | Failed |
+| | 203 | liars | 103 to 124 | 93% | 1,052 | 3,289 | 1,119 | **72 and 69** | 0 | 0 | 0 | 224 | Failed |
+| | 204 | disasters | 73 to 143 | 82% | 1,123 | 9,741 | 559 | **2** | 0 | 39 | 0 | 0 | Failed |
+| | 205 | all, 25 ms | 95 to 157 | 92% | 1,319 | 8,744 | 1,801 | **11** | 3 | 12 | 0 | 226 | Failed |
+| | 206 | flooders | 108 to 189 | 88% | 1,352 | 4,798 | 2,022 | 0 | 1 | 0 | 7 | 649 | Failed |
+| f1a598f | 207 | grinders | 139 to 195 | 70% | 766 | 19,296 | 1,220 | **7** | 0 | 0 | 7 | 0 | Failed |
+| | 208 | disasters | 83 to 124 | 64% | 600 | 10,143 | 250 | **4** | 0 | **695** | 0 | 0 | Failed |
+| | 209 | all | 77 to 139 | 66% | 273 | 8,873 | 585 | 0 | 0 | 0 | 0 | 0 | Passed |
+| 9c7ea21 | 210 | liars | 103 to 120 | 44% | 378 | 3,313 | 418 | 0 | 0 | 0 | 0 | 0 | Passed |
+| | 211 | disasters | 104 to 153 | 60% | 359 | 9,484 | 223 | 0 | 0 | 1 | 0 | 0 | Failed |
+| | 212 | all, 25 ms | 116 to 155 | 59% | 453 | 8,695 | 860 | 0 | 0 | 0 | 0 | 0 | Passed |
+| | 203 | liars, after the fix of finding 1 | 116 to 135 | 88% | 935 | 3,258 | 396 | 0 | 0 | 0 | 0 | 0 | Passed |
+
+No other check of safety failed in any run. The slowest update is of those with at most f sites faulty. Of seed 203's two counts the first is of answers over 2 s
+after the acknowledgment, and the second of those sooner. Each run is `septet-check run --dir DIR --seed SEED --guard` with:
+
+| Faults | Arguments |
+|---|---|
+| all | `-- --refresh 40s`, and `--delay-ms 25` where it says so |
+| disasters | `--disasters` |
+| liars | Those of [seed 8](#commit-f29949c) |
+| flooders | Those of seed 32 |
+| grinders | `--updates 100 --kinds recover,kill-all,one-way,stop,relay,split --hostile 2=grind,garble,false-ack --hostile 5=grind,slow-fence,false-time -- --refresh 20s --delay-ms 25` |
+
+What they found:
+
+1. **Unmarked denials denied saved names**, at honest sites and at a guard, for up to 4.2 s after the third acknowledgment. It was always the NSEC3 record
+   for the apex or its wildcard, which had just been [allowed to trail](fenced-facts.md). The check was not changed to excuse that. b5b6f6d fences those records again.
+2. **A site whose writes failed gave no answer until the fault's end**, 7.6 s later (seed 208). Three candidates could not write their keys within 0.4 s, so the warden
+   suspended the old replica, which had been answering. The fourth candidate did not stand in. The load had no part in it.
+3. **At its handover, a site held its TCP queries for 0.6 to 1 s, until about when the old process had ended.** It answered UDP meanwhile. That made the gaps of seed 204
+   and the waits of seed 207, and fits the late proofs of seeds 201, 205 and 206. Eight handovers without faults did not show it: their slowest DNSKEY answer over TCP took 22 ms.
+   The cause was not found. A first guess, the growth of the table of descriptors, was wrong.
+4. A ticket that was signed during an outage had used up its 20 s when the outage was 3.6 s over (seed 205). The warden restarted the old replica in mid-resharing,
+   and the site marked its answers until 6 s after the outage.
+5. At two sites whose every incarnation played `grind`, only two recoveries each, of 11 and 12, reached `done`, and `site recover` took 127 s (seed 207). The handovers themselves were on time.
+
+The other late updates, gaps and marks that were looked at came in seconds when the six cores were over 90% busy, most of them just after a fault. That suggests a lack of cores, and does not prove it.
+Findings 2 to 5 were open at 9c7ea21. d0f69c1 is meant to mend the second, and came after these runs.
+
+The limits follow the documents, and none was loosened. A gap is still 600 ms. From seed 203 on, three checks are stricter: marks are due 240 ms sooner, as leases are shorter;
+no answer may be marked beside two hostile sites; and the waits are judged.
+
+### Disasters
+
+Runs of `--disasters` were made when it was written, at fcd881a. Two were void, because their files were deleted, and **the results of none were kept**.
+So the first on record are seeds 202, 204, 208 and 211 above. They lost no saved update and kept the key, and the check helped no site.
+After each of their 36 judged disasters a new update was saved within 4.1 s of five sound sites answering, where 10 s are promised.
+
+## Commit f29949c
+
+It was checked by someone who had written none of it and did not read it. Each run was made once, and no limit was changed.
 No machines of 8 cores could be had in time, so each run was pinned to 8 cores of one 32-core machine, four at a time on one disk.
 **They were not alone**: by an oversight `peers/compare` ran on that machine throughout. So the figures do not compare with those of earlier commits.
 
