@@ -58,7 +58,8 @@ site holds up *every* update, and between near sites a lease is several times wh
 
 The rule is now one leaky bucket for each holder. A holder is late if it has not reported what a quorum reported a round trip and half the
 slack ago, which distance alone cannot cause. If that is so at over a fifth of the renewals, its grants have no length until it has been
-punctual for 2 s. Under `slow-fence` the median is 153 ms at D = 25 and 535 ms at D = 100, and the slowest updates, of 295 and 913 ms, are
+punctual for 2 s. A new incarnation starts with the fullest bucket of its site.
+Under `slow-fence` the median is 153 ms at D = 25 and 535 ms at D = 100, and the slowest updates, of 295 and 913 ms, are
 among the first. With 1% loss no query for an unchanged name waited at D = 25, and on the map one waited 362 ms. With two slow disks at
 D = 100 the slowest update took 1,402 ms.
 

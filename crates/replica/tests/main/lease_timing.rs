@@ -160,6 +160,7 @@ fn cut_off_after(lag: Duration, grantors: usize) -> Option<Duration> {
         holder.settle(*now);
         let newest_covered = height_at(holder.lease_until() - timing.longest_lease());
         assert!(newest_covered <= height_at(*now - lag).max(fenced + 1), "a floor was not reached");
+        assert!(grantors < 4 || holder.lease_until() + lag >= *now, "the lease does not keep pace");
         holder.is_cut_off()
     };
     let mut renewals = (1..100).map(|renewal| START + timing.renewal * renewal);
@@ -198,4 +199,24 @@ fn a_holder_has_no_lease_while_it_is_mostly_late_and_keeps_it_if_it_is_so_now_an
     assert!(!granted(400, |count| count % 10 < 5)[50..].contains(&true));
     let once = granted(200, |count| count < 100);
     assert_eq!([5, 20, 130, 145].map(|count| once[count]), [true, false, false, true]);
+}
+
+/// Site 7 takes leases and never reports a fence, as a new incarnation in each second.
+#[test]
+fn a_site_does_not_shed_its_lateness_with_its_identity() {
+    let timing = Timing::new(&Default::default());
+    let mut grantor = running(1, timing);
+    let renew = |count: u64| {
+        let (now, height) = (START + timing.renewal * count as u32, 100 + count);
+        let report = |fenced| Message { fenced, ask: Some(0), ..Message::default() };
+        let successor = Peer { site: 7, identity: [100 + (count / 20) as u8; 32] };
+        grantor.fence(fence(height));
+        (2..=5).for_each(|site| grantor.receive(peer(site), report(height), now));
+        grantor.receive(successor, report(0), now);
+        grantor.settle(now);
+        grantor.renew([successor.identity], now);
+        grantor.take_messages().iter().any(|(_, it)| it.grant.is_some_and(|it| it.length_us > 0))
+    };
+    let granted = Vec::from_iter((0..100).map(renew));
+    assert!(granted[0] && !granted[20..].contains(&true), "{granted:?}");
 }

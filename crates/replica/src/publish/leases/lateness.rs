@@ -34,7 +34,7 @@ impl QuorumFences {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lateness(u32);
 
 impl Lateness {

@@ -205,6 +205,12 @@ impl Leases {
 
     /// Takes a peer's message.
     pub fn receive(&mut self, from: Peer, message: Message, now: Duration) {
+        if !self.peers.contains_key(&from.identity) {
+            // Rule: a site does not shed its lateness with its identity.
+            let others = self.peers.values().filter(|other| other.site == from.site);
+            let lateness = others.map(|other| other.lateness).max().unwrap_or_default();
+            self.peers.insert(from.identity, PeerState { lateness, ..PeerState::default() });
+        }
         let peer = self.peers.entry(from.identity).or_default();
         (peer.site, peer.heard_at) = (from.site, now);
         peer.released = peer.released.max(message.released);
