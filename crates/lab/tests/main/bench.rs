@@ -144,8 +144,7 @@ fn hostile_registrars_get_their_updates_decided_and_lose_nothing_for_others() {
     assert!(matches!(beside(1, "padded"), [(1..), 0]));
     assert!(matches!(beside(1, "heavy"), [(1..), 0]));
     assert!(matches!(beside(1, "fat"), [0, (1..)]));
-    assert!(matches!(beside(1, "fat-singly"), [(1..), _]));
-    for kind in ["wide", "deep", "lookups"] {
+    for kind in ["fat-singly", "wide", "deep", "lookups"] {
         assert!(matches!(beside(1, kind), [(1..), 0]), "{kind}");
     }
     assert!(matches!(beside(1, "long-lived"), [0, (1..)]));

@@ -94,6 +94,8 @@ fn a_hostile_registrar_harms_no_other() {
     for refused in [
         numbered(MAX_MESSAGE_BYTES / 60, long),
         "prereq nxdomain x.quill.\n".repeat(MAX_RECORDS + 1),
+        format!("prereq nxdomain {}quill.\n", "a.".repeat(100)).repeat(MAX_RECORDS - 1)
+            + &add("many0.quill."),
         numbered(MAX_NAMES + 1, |n| add(&format!("many{n}.quill."))),
         format!("update delete {VICTIM}"),
         format!("update delete {VICTIM} DS"),

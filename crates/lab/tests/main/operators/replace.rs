@@ -142,3 +142,34 @@ fn a_machine_takes_over_only_once_its_peers_reach_it_and_status_then_follows_it(
     cluster.stop(1);
     wait_until("status follows without the old machine", follows);
 }
+
+/// No successor would ever erase them, and they open whatever was dealt to the machine.
+#[test]
+fn a_running_machine_erases_its_period_keys_when_its_order_is_cancelled() {
+    let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
+    let new = approved(&shell, 1, &ports);
+    new.succeed(&submit());
+    new.succeed(&step(RUNBOOK, "site replace"));
+    // No peer reaches it, so that it stays a candidate.
+    let file = new.folder.join("new-1/site.toml");
+    let sound = fs::read_to_string(&file).unwrap();
+    let closed = sound.replace("peer_listen = \"127.0.9.1\"", "peer_listen = \"127.0.9.99\"");
+    fs::write(&file, closed).unwrap();
+    let _warden = new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"));
+    let log = || fs::read_to_string(new.folder.join("new-1/site.log")).unwrap_or_default();
+    wait_until("it follows the log", || log().contains("too few sites reach"));
+    let list = |folder| fs::read_dir(folder).into_iter().flatten().flatten();
+    let has_keys = || {
+        let mut files = list(new.folder.join("new-1/secrets")).flat_map(|it| list(it.path()));
+        files.any(|file| file.file_name().to_string_lossy().starts_with("one-time-key"))
+    };
+    assert!(has_keys());
+
+    new.succeed(&nth_step(RUNBOOK, "operator propose", 1));
+    for operator in ["o2", "o3"] {
+        shell.approve("operator approve cancel-1.json --key $KEY", operator);
+    }
+    shell.succeed("operator submit cancel-1.json");
+    wait_until("it has erased its one-time keys", || !has_keys());
+}
