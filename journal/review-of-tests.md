@@ -1,0 +1,70 @@
+# A review of the tests that changed since 8a95b90
+
+When a fault test fails, the system is fixed. A test that was itself wrong may be replaced by one as strict, and someone who did not
+write the change checks that. This is that check, for the commits from 8a95b90 to a9e826a. The reviewer wrote none of them.
+
+The reviewer read the diffs of the tests, the simulator's checks, the hostile behaviours, the models and the independent checker, and
+compared the test functions of both ends by name and body, so as to find the deleted ones. A verdict rests on reading unless it gives a run.
+
+**A gap in the record.** The changes between [the previous review](review-changes.md) and 8a95b90 were reviewed too, but the record of
+that review was lost, and it was not repeated. Three of its mends are in 25fb07a, 771850b and 6db8dec.
+
+## Weakened, and now restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `a_site_does_not_shed_its_lateness_with_its_identity` | It was deleted with the rule for late holders (1e24283). The rule came back (f1a598f), and the test did not. | Restored, and **it failed**: each new incarnation of a late site got full leases again. That cost time only. An incarnation now inherits its site's lateness. |
+| `saved::loaded`, in the simulator | It said that what a replica acknowledges is on its own disk. Since acknowledgments come before the seal (646db3a), it covers sealed versions only. | `check/durable.rs` (d4acaaf) requires a flushed block at 2f + 1 sites at each acknowledgment. The gap was real: with the last write left out of each flush of blocks, the other checks failed 3 of 24 seeds, and a direct check of the reviewer's own failed all 24. |
+| `hostile_registrars_get_their_updates_decided_...` | The new case `fat-singly`, which stands in for the old `fat`, allowed any number of refusals. | It allows none, and passes. |
+| `a_hostile_registrar_harms_no_other` | Its deep update shrank from 1,023 prerequisites to 156, the most that are now allowed, and nothing sent the old one. | The old one is sent too, and must be refused. It passes. |
+| `a_holder_that_trails_gets_its_queries_covered_...` | When it was merged into the test of being cut off, the assertion went that a trailing holder's lease keeps pace. | The assertion is back, and holds. |
+
+## Changed after they had failed
+
+| Test | Verdict |
+|---|---|
+| `a_flood_in_every_lane_...`, whose attacker was changed after two timeouts (cd28a3e) | **The attacker was wrong, and the new one is stronger.** The suspect was the new serving thread of low priority. So both attackers ran side by side against it, and logged why each round ended. The old one completed 5 of 3,702 rounds. All others ended because the victim lacked what was asked for, nearly always steps after a height that has no version. The new one completed 399 of 399. No request of either timed out. |
+| `an_attacker_who_moves_from_site_to_site_...` | **Stricter.** It had needed the whole run to fit into the 2 MB of steps that a site keeps. It now records them as they come, as an attacker would. The counts of stolen shares are the same, abandoned resharings are tried too, and so are a charter and a receipt. |
+| `the_dealings_of_an_abandoned_resharing_...` | **As strict.** The second theft now waits until the key has been overwritten, and not only renamed. The promise is about thefts after the erasure. That this was the cause of the failure is inferred, and was not observed. |
+| `holders_that_never_fence_add_less_than_120_ms` | **As strict.** It compared with a run without faults, which had become 195 ms faster, while the attacked run had not become slower. Its successor has absolute limits. Its name is no longer true of the system: until they lose their leases, such holders add about 290 ms at D = 100. |
+| The mutant `ConditionMetByAnotherRun`, never committed | It was harmless, and so could not be caught. A direct test has its place. |
+| The model's mutant `RestartsWithoutCover` | **As strict.** It is narrower, and must still be found under the same promise. |
+
+## Obsolete with their code, or as strict
+
+| Change | Verdict |
+|---|---|
+| `revoke`: the leaders need no longer lose their turns | Obsolete, as voters now ignore a leader's vote to nullify. So is the stopwatch's test of it. The successor is a real test: with Simplex's skips turned on again, `leaders_that_revoke_their_blocks_delay_nothing` failed with 293 ms against 181. |
+| `slow-leader`, retimed | As strong. In the simulator at D = 25 its views took about 148 of the 160 ms allowed, and no honest voter timed out. Its test is unchanged. |
+| `grind`, retimed | As strong. Honest voters wait out its views, and the slowest update took 1,558 ms at D = 100. The test of the bound requires at least 1,000 ms, so a harmless attacker fails it. |
+| `slow-fence`, `false-lease`, `false-ack` | They follow the new messages. `slow-fence` was made simpler and then put back. Its test is as it was. |
+| `stuff` and `replay` fill a block only to the legal limit | Stronger, as a fuller block now gets no vote. `forge-updates` and the mempool's tests still try those. `stuff` has the key of a registrar whose updates are not measured, so it says nothing about the registrar that was robbed. |
+| `fat` must be refused | The limit is new and deliberate. What the old case asked of honest registrars is still asked. |
+| A suspension is no longer a final refusal | A change of design. The tests of a freeze are the same, and new ones cover the suspension. |
+| A forged copy no longer ends a block | Stricter: the real update behind it must be saved in that block. |
+| The mempool's rows and light blocks, the leaping clock, and the first leaders of an epoch | Obsolete. Each property has a successor. A new incarnation now leads last or last but one. A storm of hopeless attempts is now tested only by its rule and on real processes, and no longer with 2,000 registrars. |
+| `freshness.rs` | Stricter: the same seeds and thresholds, 16 mutants for 9, two incarnations side by side, and stolen identities. |
+| `lateness.rs`, now `lease_timing.rs` | As strict, but for the two entries above. A site that hears nobody takes itself for cut off after 500 ms, where it was 300, and one that falls behind after 500, where it was 700. The limit on a query's wait is no longer. |
+| The simulator's retiring replica waits for its queries | It follows the real process. Old and new incarnations overlap for longer. |
+| The simulator excuses less around wrong dates, and requires damaged sites to heal | Stricter. |
+| A measured run reports a missed 2 s at its end | As strict. Other runs still stop at once. |
+| The checker lets a seal's time follow a stepped date | Only in the new disasters, by the size of the step, and at more than f sites. A planted history tests each of these bounds. |
+| The checker's limits follow the short leases | Stricter. The gap is still 600 ms, marks are due sooner, and none is allowed beside hostile sites. |
+| The guard's 7 × 6 counters of lies, the charter's keys, `two_liars_of_seven_...`, the ports of a confined replica, approvals by new keys, `dns_redirected`, facts for leaves, and pinned encodings | They follow the code, and assert the same or more. |
+| The server's test of grants of no length | The call for a lease that it waited for is gone. Its assertions are the same. |
+
+## New tests that had not been seen to fail
+
+Each rule was switched off in turn.
+
+| Rule | Tests that failed |
+|---|---|
+| A signer's share of a block | `one_registrars_fullest_block_...`, `a_voter_refuses_a_block_beyond_any_limit`, `after_hostile_turns_...` |
+| A voter samples signatures | `a_voter_lets_a_few_forgeries_pass_and_not_hundreds` |
+| The window of work in flight | `ordering_does_not_run_away_from_the_signers`, `on_a_slow_machine_...` |
+| The limits on growth, outcomes, rewriting and labels | One test each, in the ledger's `quotas.rs` and `limits.rs` |
+| A new key approves its own order | `no_key_is_trusted_that_nobody_has_shown_to_hold` |
+| A cancelled machine erases its keys | `a_machine_whose_order_is_cancelled_...` |
+| The replica calls that erasure | **No test covered it**, since that one makes the call itself. The new `a_running_machine_erases_its_period_keys_...` does, and fails without the call. |
+
+Two of the reviewer's first mutants proved nothing, and were redone: one multiplied a quota of zero, and Simplex refused the settings of the other.
