@@ -96,6 +96,18 @@ fn updates_hidden_behind_a_forgery_are_saved_in_time_though_an_honest_leader_is_
     }
 }
 
+/// On real processes these timeouts are so short that a busy machine hides what the two waste.
+#[test]
+fn slow_leaders_lose_their_turns_at_the_default_timeouts() {
+    let benched = |plan: &str| {
+        let Outcome { violation, tally, .. } =
+            septet_lab::sim::besiege(1, plan.parse().unwrap(), None);
+        assert_eq!(violation, None);
+        tally.get("a leader has lost its turns").copied().unwrap_or(0)
+    };
+    assert_eq!(["", "6=slow-leader 7=slow-leader"].map(benched), [0, 2]);
+}
+
 fn expect_caught(bug: Bug, promises: &[Promise]) {
     let mut caught = None;
     sweep(0..200, Some(bug), |outcome| {
