@@ -27,6 +27,8 @@ that review was lost, and it was not repeated. Three of its mends are in 25fb07a
 | `an_attacker_who_moves_from_site_to_site_...` | **Stricter.** It had needed the whole run to fit into the 2 MB of steps that a site keeps. It now records them as they come, as an attacker would. The counts of stolen shares are the same, abandoned resharings are tried too, and so are a charter and a receipt. |
 | `the_dealings_of_an_abandoned_resharing_...` | **As strict.** The second theft now waits until the key has been overwritten, and not only renamed. The promise is about thefts after the erasure. That this was the cause of the failure is inferred, and was not observed. |
 | `holders_that_never_fence_add_less_than_120_ms` | **As strict.** It compared with a run without faults, which had become 195 ms faster, while the attacked run had not become slower. Its successor has absolute limits. Its name is no longer true of the system: until they lose their leases, such holders add about 290 ms at D = 100. |
+| `slow_leaders_lose_their_turns_and_again_after_probation`, now with a site delay of 200 ms | **Not as strict by itself, and as strict with a companion.** It failed once at a load of 130. The short timeouts let the attacker waste about 95 ms, which a busy machine's honest leaders do too. The new setting gives it about the time that it had at 8a95b90, but nothing then tested the default. `slow_leaders_lose_their_turns_at_the_default_timeouts` now does, in virtual time. |
+| `a_fetch_that_stalls_while_few_peers_are_ahead_is_found` | **As strict.** The search had ceased to find its planted bug. It gained cases that strike five sites in one instant, and lost none. The same bug must break the same promise. |
 | The mutant `ConditionMetByAnotherRun`, never committed | It was harmless, and so could not be caught. A direct test has its place. |
 | The model's mutant `RestartsWithoutCover` | **As strict.** It is narrower, and must still be found under the same promise. |
 
@@ -35,7 +37,7 @@ that review was lost, and it was not repeated. Three of its mends are in 25fb07a
 | Change | Verdict |
 |---|---|
 | `revoke`: the leaders need no longer lose their turns | Obsolete, as voters now ignore a leader's vote to nullify. So is the stopwatch's test of it. The successor is a real test: with Simplex's skips turned on again, `leaders_that_revoke_their_blocks_delay_nothing` failed with 293 ms against 181. |
-| `slow-leader`, retimed | As strong. In the simulator at D = 25 its views took about 148 of the 160 ms allowed, and no honest voter timed out. Its test is unchanged. |
+| `slow-leader`, retimed | As strong. In the simulator at D = 25 its views took about 148 of the 160 ms allowed, and no honest voter timed out. For its test, see above. |
 | `grind`, retimed | As strong. Honest voters wait out its views, and the slowest update took 1,558 ms at D = 100. The test of the bound requires at least 1,000 ms, so a harmless attacker fails it. |
 | `slow-fence`, `false-lease`, `false-ack` | They follow the new messages. `slow-fence` was made simpler and then put back. Its test is as it was. |
 | `stuff` and `replay` fill a block only to the legal limit | Stronger, as a fuller block now gets no vote. `forge-updates` and the mempool's tests still try those. `stuff` has the key of a registrar whose updates are not measured, so it says nothing about the registrar that was robbed. |
@@ -44,7 +46,7 @@ that review was lost, and it was not repeated. Three of its mends are in 25fb07a
 | A forged copy no longer ends a block | Stricter: the real update behind it must be saved in that block. |
 | The mempool's rows and light blocks, the leaping clock, and the first leaders of an epoch | Obsolete. Each property has a successor. A new incarnation now leads last or last but one. A storm of hopeless attempts is now tested only by its rule and on real processes, and no longer with 2,000 registrars. |
 | `freshness.rs` | Stricter: the same seeds and thresholds, 16 mutants for 9, two incarnations side by side, and stolen identities. |
-| `lateness.rs`, now `lease_timing.rs` | As strict, but for the two entries above. A site that hears nobody takes itself for cut off after 500 ms, where it was 300, and one that falls behind after 500, where it was 700. The limit on a query's wait is no longer. |
+| `lateness.rs`, now `lease_timing.rs` | As strict, but for the two entries above. A site that hears nobody takes itself for cut off after 500 ms, where it was 300, and one that falls behind after 500, where it was 700. The limit on a query's wait has not grown. |
 | The simulator's retiring replica waits for its queries | It follows the real process. Old and new incarnations overlap for longer. |
 | The simulator excuses less around wrong dates, and requires damaged sites to heal | Stricter. |
 | A measured run reports a missed 2 s at its end | As strict. Other runs still stop at once. |
