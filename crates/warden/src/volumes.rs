@@ -1,8 +1,8 @@
-//! Tells a volume that is not mounted yet from a disk that has been lost.
+//! Tells a volume that is not mounted from a disk that has been lost.
 //!
-//! Rule: if `data/` or `secrets/` was a mount point at the last start, the warden waits until it is
-//! one again. It would otherwise begin an incarnation in the folder underneath. That one could take
-//! over, erase the real one's secrets, and then have its own files hidden by the mount.
+//! Rule: if `data/` or `secrets/` was a mount point at the last start, the warden starts no
+//! process while it is not one. It would otherwise begin an incarnation in the folder underneath. That
+//! one could take over, erase the real one's secrets, and then have its own files hidden by the mount.
 
 use crate::{Folder, files};
 use anyhow::{Result, ensure};

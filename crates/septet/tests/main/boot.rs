@@ -2,7 +2,7 @@
 
 use crate::{
     deploy::{JOIN, found, init},
-    harness::{Machine, Ports, wait_for, wait_for_answer},
+    harness::{Machine, Ports, signal, wait_for, wait_for_answer},
 };
 use nix::sys::signal::Signal;
 use std::fs;
@@ -35,6 +35,41 @@ fn no_incarnation_is_begun_under_a_volume_that_is_mounted_late() {
 
         machine.shell(&format!("mv -T {name} c/site-1/{name}"));
         fs::remove_file(machine.path(format!("c/site-1/warden/{name}-is-a-volume"))).unwrap();
+    }
+}
+
+#[test]
+fn no_incarnation_is_begun_under_a_volume_that_drops_out_while_the_site_runs() {
+    for name in ["data", "secrets"] {
+        let (ports, machine) = (Ports::claim(), Machine::new());
+        machine.up(&format!("--dir c --sites 4 --port {}", ports.base)).stop(Signal::SIGTERM);
+        let answers =
+            || wait_for_answer("127.0.0.1", ports.base + 1, "quill. SOA", "status: NOERROR");
+        let mount = format!("mount --bind {name} c/site-1/{name}");
+        machine.shell(&format!("mv c/site-1/{name} {name}; mkdir c/site-1/{name}"));
+        machine.write("mount.sh", &format!("{mount}; exec \"$@\""));
+        let wrappers = "unshare --map-root-user --mount sh -e mount.sh";
+        let warden = machine.spawn_under(wrappers, "site run --dir c/site-1");
+        answers();
+
+        let inside = format!("nsenter -t {} -U -m --wd --preserve-credentials", warden.pid());
+        let replica = wait_for("its process id", || machine.pid_in("c/site-1/replica.pid"));
+        signal(replica, Signal::SIGSTOP);
+        machine.shell(&format!("{inside} umount -l c/site-1/{name}"));
+        signal(replica, Signal::SIGKILL);
+        let has_begun = || {
+            fs::read_dir(machine.path(format!("c/site-1/{name}")))
+                .unwrap()
+                .any(|entry| entry.unwrap().file_name().to_string_lossy().parse::<u64>().is_ok())
+        };
+        let waits = || warden.stderr().contains("no volume is mounted");
+        wait_for("the warden's decision", || (waits() || has_begun()).then_some(()));
+        assert!(!has_begun());
+
+        machine.shell(&format!("{inside} {mount}"));
+        wait_for("a new start", || warden.stderr().contains("mounted again").then_some(()));
+        answers();
+        assert!(!has_begun());
     }
 }
 

@@ -20,6 +20,7 @@ use crate::{
     Folder, Log,
     control::{self, Call},
     machine::{Action, Event, Exit, Folders, Machine, Policy, Schedule},
+    volumes,
 };
 use anyhow::{Context, Result, ensure};
 use child::Child;
@@ -79,7 +80,7 @@ enum Message {
 pub fn run(folder: Folder, options: Options, log: Arc<Log>) -> Result<()> {
     let _lock = folder.lock()?;
     ensure!(!folder.has_withdrawn(), "it has withdrawn from its cluster, and runs no replica");
-    crate::volumes::wait(&folder);
+    volumes::wait(&folder);
     // Descriptors in flight over SCM_RIGHTS are counted for each user against RLIMIT_NOFILE.
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let (sender, messages) = mpsc::sync_channel(MAX_MESSAGES);
@@ -157,6 +158,8 @@ struct Warden {
     unfit: Option<(u64, Problem)>,
     /// A replica has found the disk too small, and no recovery has gone through since.
     no_room: Option<Problem>,
+    /// A process was not started, because a volume has been unmounted.
+    awaits_volume: bool,
     /// Operators who wait for a recovery, each for an incarnation above the number.
     calls: Vec<(u64, Call)>,
     shown_at: Instant,
@@ -194,6 +197,7 @@ impl Warden {
             reserve: Reserve::start(folder.clone()),
             unfit: None,
             no_room: None,
+            awaits_volume: false,
             calls: Vec::new(),
             shown_at: Instant::now(),
             has_handed_over: false,
@@ -219,15 +223,29 @@ impl Warden {
     }
 
     fn time_to_wait(&self) -> Duration {
-        let is_busy =
-            self.machine.stage().is_some() || !self.calls.is_empty() || self.releases.is_on_trial();
+        let is_busy = self.machine.stage().is_some()
+            || !self.calls.is_empty()
+            || self.releases.is_on_trial()
+            || self.awaits_volume;
         let timeouts =
             self.machine.timeout().into_iter().chain(is_busy.then_some(PROGRESS_INTERVAL));
         let due = timeouts.map(|timeout| self.stepped_at + timeout).chain(self.turn_at).min();
         due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now()))
     }
 
+    /// The replica has taken its files for lost, and must run again to find that they are not. If
+    /// they are, because the volume is a new one, it keeps its version in memory for a candidate.
+    fn resume_if_volume_is_back(&mut self) {
+        if self.awaits_volume && volumes::check(&self.folder).is_ok() {
+            self.awaits_volume = false;
+            if self.folder.data_of(self.machine.active()).exists() {
+                self.start_over("a volume has been mounted again", !self.machine.is_down());
+            }
+        }
+    }
+
     fn catch_up_with_time(&mut self) {
+        self.resume_if_volume_is_back();
         let now = Instant::now();
         let elapsed = now - std::mem::replace(&mut self.stepped_at, now);
         let is_due = self.machine.timeout().is_some_and(|timeout| timeout <= elapsed);
@@ -250,7 +268,7 @@ impl Warden {
         let has_only_copy = self.children.get(&active).is_some_and(|child| child.is_loaded)
             && !self.folder.data_of(active).exists()
             && self.children.iter().all(|(number, child)| *number == active || !child.is_loaded);
-        has_only_copy || self.folder.is_unusable()
+        has_only_copy || volumes::check(&self.folder).is_err() || self.folder.is_unusable()
     }
 
     /// Gives the machine `event`, and all that follows from what it decides.
@@ -259,7 +277,13 @@ impl Warden {
         while let Some(event) = self.events.pop_front() {
             for action in self.machine.step(event) {
                 if self.inventory.contradicts(action, self.children.is_empty()) {
-                    self.start_over(action);
+                    let is_to_run = matches!(action, Action::Start { .. })
+                        || self.machine.stage().is_some()
+                        || !self.children.is_empty();
+                    self.start_over(
+                        "folders under data/ or secrets/ have been exchanged",
+                        is_to_run,
+                    );
                     break;
                 }
                 self.carry_out(action);
@@ -276,14 +300,11 @@ impl Warden {
         }
     }
 
-    /// Drops the machine, and its `refused` action, for one that starts from the folders as they
-    /// are now. That is what a restart of the warden would do.
-    fn start_over(&mut self, refused: Action) {
-        let why = "folders under data/ or secrets/ have been exchanged while the warden ran";
-        warn!("{why}, so it starts again from those that are there now");
-        let is_to_run = matches!(refused, Action::Start { .. })
-            || self.machine.stage().is_some()
-            || !self.children.is_empty();
+    /// Drops the machine for one that starts from the folders as they are now. That is what a
+    /// restart of the warden would do.
+    fn start_over(&mut self, cause: &str, is_to_run: bool) {
+        let why = &format!("{cause} while the warden ran");
+        warn!("{why}, so it starts again from the folders that are there now");
         self.children.clear();
         self.folder.remove_pid_files();
         self.fail_calls(why);

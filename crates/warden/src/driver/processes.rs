@@ -4,6 +4,7 @@ use super::{Message, Warden, child::Child};
 use crate::{
     files,
     machine::{Event, Exit},
+    volumes,
 };
 use anyhow::{Result, ensure};
 use septet_ledger::{Problem, ProblemKind};
@@ -18,6 +19,10 @@ impl Warden {
         is_cold: bool,
         serve: bool,
     ) -> Result<(), (Exit, anyhow::Error)> {
+        if let Err(missing) = volumes::check(&self.folder) {
+            self.awaits_volume = true;
+            return Err((Exit::Failed, missing));
+        }
         let secrets = self.folder.secrets_of(number);
         if is_new {
             let made = self.make_folders(number, is_cold);
