@@ -103,8 +103,10 @@ began before its incarnation had a ticket. After a restart the old rule applies,
 The second half of rule 3 takes the warden's word that the predecessor has ended. When a site moves, the new machine's warden knows
 of no predecessor, and says so at once. An old machine that did not hear of the handover then went on granting to one side of a partition,
 while the new one released to the other. So the roster notes when each site has moved, and for 90 s of steady time only the first half of
-the rule applies to that site. By then no holder trusts the old roster. The price: if the new machine restarts within that time, while
-two other sites are faulty, nothing is acknowledged until the time is up.
+the rule applies to that site. By then no holder trusts the old roster. At first a restart forgot that a quorum had released the handover. After a
+power cut from which five sites returned, the new machine among them, nothing was acknowledged for 89.8 s. So the incarnation now notes that
+in a file among its secrets. The price that is left: if it crashes between a handover and that note, within the 90 s and while two other sites
+are faulty, nothing is acknowledged until the time is up or a sixth site returns.
 
 Two more things were needed. An incarnation with no vote now follows finalizations, verified, by votes as well as by certificates. Without
 that, queries for names that did not change waited up to 265 ms at each handover (D = 100). And a retiring replica stays for as long as a query

@@ -81,6 +81,22 @@ fn a_lost_site_is_replaced_by_a_machine_with_another_key_and_address() {
 }
 
 #[test]
+fn a_new_machine_that_restarts_while_f_sites_are_down_holds_up_no_update() {
+    let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
+    let new = approved(&shell, 1, &ports);
+    new.succeed(&submit());
+    let warden = move_in(&new, 1);
+    let secrets = || fs::read_dir(new.folder.join("new-1/secrets")).unwrap().flatten();
+    wait_until("it has noted its move", || secrets().any(|it| it.path().join("moved-in").exists()));
+    cluster.stop(1);
+    cluster.stop(4);
+    drop(warden);
+    let _warden = new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"));
+    cluster.save("r1", &add("after"));
+}
+
+#[test]
 fn orders_for_all_sites_at_once_or_for_the_wrong_one_stop_nothing() {
     let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
     let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());

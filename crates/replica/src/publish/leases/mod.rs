@@ -61,6 +61,8 @@ pub struct Leases {
     is_first_run: bool,
     /// The first version that names it, of those that this run has fenced.
     named_at: Option<u64>,
+    /// An earlier run has seen a quorum release its handover.
+    was_handed_over: bool,
     /// Grants that this site gave before this run end by then.
     forgotten_until: Option<Duration>,
     is_granting: bool,
@@ -103,6 +105,7 @@ impl Leases {
             agreed: 0,
             told: (0, 0),
             is_first_run: false,
+            was_handed_over: false,
             forgotten_until: None,
             is_granting: false,
             is_asking: false,
@@ -284,10 +287,28 @@ impl Leases {
     /// Whether no holder can be counting a grant of this site that this run does not know of.
     fn may_release(&self, now: Duration) -> bool {
         let is_alone = self.forgotten_until.is_some_and(|until| until <= now);
-        let is_handed_over = self.named_at.is_some_and(|height| height <= self.agreed);
         let has_no_earlier_run = self.is_first_run || is_alone;
-        let has_no_predecessor = is_alone && !self.fence.newcomers.contains(&self.me.identity);
-        has_no_earlier_run && (is_handed_over || has_no_predecessor)
+        let has_no_predecessor = is_alone && !self.is_newcomer();
+        has_no_earlier_run && (self.is_handed_over() || has_no_predecessor)
+    }
+
+    fn is_handed_over(&self) -> bool {
+        self.was_handed_over || self.named_at.is_some_and(|height| height <= self.agreed)
+    }
+
+    fn is_newcomer(&self) -> bool {
+        self.fence.newcomers.contains(&self.me.identity)
+    }
+
+    /// Whether its site has just moved, and no holder counts the old machine's grants any more. A
+    /// later run must be told so: with f sites down, no quorum could release anything without it.
+    pub fn has_displaced_old_machine(&self) -> bool {
+        self.is_newcomer() && self.is_handed_over()
+    }
+
+    /// [`Self::has_displaced_old_machine`] has held in a run of this incarnation.
+    pub fn on_old_machine_displaced(&mut self) {
+        self.was_handed_over = true;
     }
 
     fn releasable(&self) -> u64 {
