@@ -10,6 +10,21 @@ pub(crate) const MAX_OVERRUN: Duration = Duration::from_secs(6);
 /// The same while views fail for a cause that more time would not cure.
 pub(crate) const MAX_OVERRUN_IF_EXCUSED: Duration = Duration::from_secs(1);
 
+/// Updates are passed on to peers in batches, this often.
+pub(crate) const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
+/// A registrar's oldest updates are passed on again after this long.
+pub(crate) const GOSSIP_AGAIN_MS: u64 = 500;
+/// An update is passed on so long before it is due, so a registrar's backlog takes no more of the
+/// links than its share of the blocks does.
+pub(crate) const GOSSIP_AHEAD: Duration = Duration::from_millis(100);
+/// The size of a registrar's token bucket: an idle one saves up its rate for this long.
+pub(crate) const BURST: Duration = Duration::from_millis(25);
+/// What a registrar may owe for updates that a leader took before they were due here. That may be
+/// a hostile leader's doing, so it is little.
+pub(crate) const MAX_DEBT: Duration = Duration::from_millis(100);
+/// After this a sender is told that the outcome is unknown. The update stays pending.
+pub(crate) const OUTCOME_WAIT_MS: u64 = 4_000;
+
 /// The timeouts of one cluster.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {

@@ -8,28 +8,37 @@
 //!    earns that while they wait, so a hostile leader's turn takes nothing from it.
 //! 2. A leader takes what is due in rounds: one [`QUANTUM_US`] of each registrar, oldest first.
 //!    What a registrar has in unexecuted blocks counts as taken.
-//! 3. A registrar with two seconds of its rate waiting gets no more in.
+//! 3. A registrar with three and a half seconds of its rate waiting gets no more in.
+//!
+//! All of this counts an update by its [`weight_us`].
 //!
 //! All times are on the uptime.
 
+use crate::timing::{BURST, MAX_DEBT};
 use std::{collections::BTreeMap, time::Duration};
 
 /// The cost that becomes due for one registrar in a millisecond: about three ordinary updates.
 const RATE_US_PER_MS: u32 = 1_500;
 /// A registrar has so many times that rate when no other has sent an update for [`ALONE_AFTER`].
-const ALONE_FACTOR: u32 = 2;
+const ALONE_FACTOR: u32 = 3;
 const ALONE_AFTER: Duration = Duration::from_secs(10);
-/// The size of the token bucket: an idle registrar saves up its rate for this long.
-const BURST: Duration = Duration::from_millis(25);
-/// What a registrar may owe for updates that a leader took before they were due here. That may be
-/// a hostile leader's doing, so it is little.
-const MAX_DEBT: Duration = Duration::from_millis(100);
+/// What an update costs beyond this counts [`LARGE_FACTOR`] times.
+const LARGE_US: u32 = 2_000;
+const LARGE_FACTOR: u32 = 3;
 /// About 64 ordinary updates.
 pub const QUANTUM_US: u64 = 30_000;
-/// What one registrar may have waiting.
-const MAX_QUEUE_US: u64 = 2_000 * RATE_US_PER_MS as u64;
+/// What one registrar may have waiting: over 8,000 ordinary updates. The last of them is due before
+/// its sender is told that the outcome is unknown.
+const MAX_QUEUE_US: u64 = 3_500 * RATE_US_PER_MS as u64;
 /// With so much waiting in all, only registrars below an equal share of it get another update in.
-const CROWDED_US: u64 = 4_000_000;
+const CROWDED_US: u64 = 6_000_000;
+
+/// What an update takes of its registrar's rate. Most of a small update's cost is for signatures,
+/// which several cores share. Most of a large one's is for execution, which has one thread, and all
+/// later updates wait for it. So that thread must have time to spare between two large ones.
+fn weight_us(cost_us: u32) -> u32 {
+    cost_us + (LARGE_FACTOR - 1) * cost_us.saturating_sub(LARGE_US)
+}
 
 /// Who hands an update in.
 #[derive(Clone, Copy, PartialEq)]
@@ -81,7 +90,7 @@ impl FairQueue {
     }
 
     pub fn push(&mut self, owner: u32, arrival: u64, cost_us: u32, now: Duration) {
-        let queue = self.queues.entry(owner).or_default();
+        let (queue, cost_us) = (self.queues.entry(owner).or_default(), weight_us(cost_us));
         queue.waiting.insert(arrival, (cost_us, now));
         queue.cost_us += u64::from(cost_us);
         self.cost_us += u64::from(cost_us);
@@ -103,7 +112,7 @@ impl FairQueue {
     /// Books an executed update, before it is removed. It need not have been here: a registrar
     /// gains nothing by sending different updates to each site.
     pub fn charge(&mut self, owner: u32, cost_us: u32, now: Duration) {
-        let time = self.time_for(owner, cost_us, now);
+        let time = self.time_for(owner, weight_us(cost_us), now);
         let queue = self.queues.entry(owner).or_default();
         let waiting_since = queue.waiting.values().next().map_or(now, |(_, came_at)| *came_at);
         let start = queue.paid_at.max(waiting_since.saturating_sub(BURST));
@@ -186,17 +195,24 @@ mod tests {
 
     #[test]
     fn a_backlog_comes_at_an_even_pace_that_depends_only_on_its_cost() {
-        for cost_us in [200, ORDINARY_US, 10_000, 70_000] {
+        for (cost_us, per_s) in [(200, 7_500), (ORDINARY_US, 3_000), (10_000, 58), (40_000, 13)] {
             let blocks = blocks_of_a_backlog(shared(), cost_us);
-            assert!(blocks.iter().sum::<u32>().abs_diff(1_000 * RATE_US_PER_MS) <= cost_us);
-            assert!(blocks.iter().all(|block| *block <= 25 * RATE_US_PER_MS + cost_us));
+            assert!(blocks.iter().sum::<u32>().abs_diff(per_s * cost_us) <= cost_us);
+            assert!(blocks.iter().all(|block| *block <= (per_s / 40 + 1) * cost_us));
         }
     }
 
     #[test]
     fn a_registrar_that_is_alone_gets_more() {
         let blocks = blocks_of_a_backlog(FairQueue::default(), ORDINARY_US);
-        assert!(blocks.iter().sum::<u32>() >= 1_999 * RATE_US_PER_MS);
+        assert!(blocks.iter().sum::<u32>() >= 2_999 * RATE_US_PER_MS);
+    }
+
+    #[test]
+    fn a_registrar_may_have_eight_thousand_ordinary_updates_waiting() {
+        let mut queue = shared();
+        (1..8_000).for_each(|arrival| queue.push(1, arrival, 630, at(0)));
+        assert!(queue.admits(1, Source::Client));
     }
 
     #[test]

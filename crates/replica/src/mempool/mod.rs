@@ -17,7 +17,7 @@ use crate::{
     notary::Notary,
     publish::leases::Run,
     shared::Shared,
-    timing::now_ms,
+    timing::{GOSSIP_PERIOD, OUTCOME_WAIT_MS, now_ms},
     watched::Watched,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -38,12 +38,8 @@ use tokio::sync::oneshot;
 use window::Signers;
 
 const MAX_MANDATES: usize = 64;
-/// After this a sender is told that the outcome is unknown. The update stays pending.
-const WAIT_MS: u64 = 4_000;
 /// Trying the prerequisites of a costlier update could take longer than checking its signature.
 const MAX_TRIED_COST_US: u32 = 1_000;
-/// Updates are passed on to peers in batches, this often.
-const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
 const MAX_GOSSIP_BYTES: usize = 256 << 10;
 /// More than fit in so many bytes, as each has a signature.
 const MAX_GOSSIP_UPDATES: usize = MAX_GOSSIP_BYTES / 64;
@@ -86,7 +82,7 @@ impl Intake {
         let to_sign = acknowledgment::asked_for(&bytes);
         let bytes = to_sign.clone().unwrap_or(bytes);
         let (waiter, answer) = oneshot::channel();
-        let at_once = self.admit(shared, bytes, Some((now_ms + WAIT_MS, waiter))).err();
+        let at_once = self.admit(shared, bytes, Some((now_ms + OUTCOME_WAIT_MS, waiter))).err();
         let is_stranger = at_once.is_some_and(is_for_stranger);
         let to_sign = to_sign.filter(|_| !is_stranger || notary.has_time_for_stranger(now_ms));
         let notary = notary.clone();

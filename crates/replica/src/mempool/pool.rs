@@ -6,7 +6,10 @@ use super::{
     response::{Answer, Unknown, has_lost_key, judge},
     window::Window,
 };
-use crate::publish::leases::Run;
+use crate::{
+    publish::leases::Run,
+    timing::{GOSSIP_AGAIN_MS, GOSSIP_AHEAD},
+};
 use bytes::Bytes;
 use septet_ledger::{
     Decided, Notice, Site, State,
@@ -29,10 +32,6 @@ const MAX_WAITERS: usize = 8;
 /// What a replica passes on to each peer, at most. Votes share the link, so under overload gossip
 /// must give way: an update that misses it is still proposed in this replica's own turn.
 const GOSSIP_BYTES_PER_MS: usize = 1_500;
-const GOSSIP_AGAIN_MS: u64 = 500;
-/// An update is passed on so long before it is due, so a registrar's backlog takes no more of the
-/// links than its share of the blocks does.
-const GOSSIP_AHEAD: Duration = Duration::from_millis(100);
 /// A replica without a quorum exposes nothing, and forgets what its oldest blocks decided.
 const MAX_UNEXPOSED_BLOCKS: usize = 128;
 
