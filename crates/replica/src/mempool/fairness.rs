@@ -17,7 +17,7 @@
 use crate::timing::{BURST, MAX_DEBT};
 use std::{collections::BTreeMap, time::Duration};
 
-/// The cost that becomes due for one registrar in a millisecond: about three ordinary updates.
+/// The cost that becomes due for one registrar in a millisecond: two or three ordinary updates.
 const RATE_US_PER_MS: u32 = 1_500;
 /// A registrar has so many times that rate when no other has sent an update for [`ALONE_AFTER`].
 const ALONE_FACTOR: u32 = 3;
@@ -27,7 +27,7 @@ const LARGE_US: u32 = 2_000;
 const LARGE_FACTOR: u32 = 3;
 /// About 64 ordinary updates.
 pub const QUANTUM_US: u64 = 30_000;
-/// What one registrar may have waiting: over 8,000 ordinary updates. The last of them is due before
+/// What one registrar may have waiting: about 8,000 ordinary updates. The last of them is due before
 /// its sender is told that the outcome is unknown.
 const MAX_QUEUE_US: u64 = 3_500 * RATE_US_PER_MS as u64;
 /// With so much waiting in all, only registrars below an equal share of it get another update in.
