@@ -1,7 +1,8 @@
 # A review of the tests that changed since 8a95b90
 
 When a fault test fails, the system is fixed. A test that was itself wrong may be replaced by one as strict, and someone who did not
-write the change checks that. This is that check, for the commits from 8a95b90 to a9e826a. The reviewer wrote none of them.
+write the change checks that. This is that check, for the commits from 8a95b90 to 44f5883, and for the changes to `slow_leaders_...` and `a_fetch_that_stalls_...`,
+which were read before they were merged. The reviewer wrote none of them. Nobody has yet checked the reviewer's own mends.
 
 The reviewer read the diffs of the tests, the simulator's checks, the hostile behaviours, the models and the independent checker, and
 compared the test functions of both ends by name and body, so as to find the deleted ones. A verdict rests on reading unless it gives a run.
@@ -45,6 +46,7 @@ that review was lost, and it was not repeated. Three of its mends are in 25fb07a
 | A suspension is no longer a final refusal | A change of design. The tests of a freeze are the same, and new ones cover the suspension. |
 | A forged copy no longer ends a block | Stricter: the real update behind it must be saved in that block. |
 | The mempool's rows and light blocks, the leaping clock, and the first leaders of an epoch | Obsolete. Each property has a successor. A new incarnation now leads last or last but one. A storm of hopeless attempts is now tested only by its rule and on real processes, and no longer with 2,000 registrars. |
+| The pace of a backlog, in `fairness.rs` | It follows new rates and a weight for large updates, with the same tolerance of one update. |
 | `freshness.rs` | Stricter: the same seeds and thresholds, 16 mutants for 9, two incarnations side by side, and stolen identities. |
 | `lateness.rs`, now `lease_timing.rs` | As strict, but for the two entries above. A site that hears nobody takes itself for cut off after 500 ms, where it was 300, and one that falls behind after 500, where it was 700. The limit on a query's wait has not grown. |
 | The simulator's retiring replica waits for its queries | It follows the real process. Old and new incarnations overlap for longer. |
