@@ -82,7 +82,31 @@ With the first port closed everywhere, the founding went well and the fourth rec
 after the port was opened. With a transfer port closed, recoveries waited and the cluster served. `site check` now tries all four ports
 of each peer. It misses a firewall that refuses connections as a port without a listener does.
 
+## An address that is taken off the machine
+
+A site had an anycast address besides its own. The administrator took it off, and corrected `site.toml`, which `site check`
+accepted. But `dns_listen` changes only with a restart of the warden. The next routine recovery ended the old replica and
+could not bind that address for the new one, so the site was silent on all its addresses. Two such sites of four stopped the cluster.
+A restart while the address was absent did the same.
+
+| Option | |
+|---|---|
+| Leave out an address that cannot be bound | It stays silent when it comes back, which is how an anycast site returns. |
+| Bind before the old replica ends, and otherwise give the recovery up | The site is then never refreshed, and a restart still fails. |
+| **`IP_FREEBIND` on every public socket** | Chosen. A typing error is still found, since new settings are checked before they are bound. |
+
+A site that had withdrawn skipped that check, so a wrong port that its warden had set aside silenced it in the middle of a rescue.
+It now makes the same check. That check also refuses a public address on one of the peer ports, which made every other candidate fail.
+
+## Volumes
+
+A volume that was mounted between `site stop` and `site start` got no mark, so the next boot did not wait for it. The warden now looks
+whenever it starts a process. `rescue withdraw` and `rescue erase` did not read the marks, and now refuse while a volume is missing.
+
 ## What is left
+
+A site whose volume was given up, and whose mark was not deleted, waits at its next start and logs which file to delete. It cannot tell
+files that were moved back from an old copy under the mount point.
 
 With `genesis.json` edited and `warden/last-good-settings` deleted too, every site answers SERVFAIL and calls itself unfit, without
 naming the file. Restoring it heals them. A zone that outgrows an explicit `memory_mb` raises no alert beforehand.

@@ -50,7 +50,7 @@ pub use crate::respond::{Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};
 pub use crate::settings::Settings;
-pub use crate::sockets::{Sockets, make_room_for_files};
+pub use crate::sockets::{Sockets, listen_even_if_absent, make_room_for_files};
 pub use crate::stop::{Grace, Server};
 use crate::stop::{Phase, UntilClosing};
 pub use crate::view::{Served, Unsealed, View, uptime};

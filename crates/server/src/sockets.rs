@@ -1,5 +1,8 @@
 //! The DNS sockets. The warden makes them and keeps them open, so that queries wait in the kernel
 //! while a replica restarts. Each incarnation inherits UDP sockets of its own, and no listener.
+//!
+//! Rule: every socket has `IP_FREEBIND`. An anycast or IPv6 address may be taken off the machine at
+//! any time, and the next incarnation must still get its sockets for all the others.
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener, UdpSocket};
@@ -36,6 +39,16 @@ impl Sockets {
     /// Binds one TCP listener and `workers` UDP sockets, at least one, to each address. Port 0
     /// picks a free port. An IPv6 wildcard address does not stand for IPv4 too.
     pub fn bind(addresses: &[SocketAddr], workers: usize) -> io::Result<Sockets> {
+        for &address in addresses {
+            let mut any_port = address;
+            any_port.set_port(0);
+            UdpSocket::bind(any_port).map_err(|e| explain(address, e))?;
+        }
+        Self::bind_even_if_absent(addresses, workers)
+    }
+
+    /// As [`Self::bind`]. An address that the machine lacks is served from when it has it.
+    pub fn bind_even_if_absent(addresses: &[SocketAddr], workers: usize) -> io::Result<Sockets> {
         let mut sockets = Sockets::default();
         for &address in addresses {
             let (tcp, udp) = bind_address(address, workers).map_err(|e| explain(address, e))?;
@@ -103,6 +116,12 @@ fn bind_address(address: SocketAddr, workers: usize) -> io::Result<(TcpListener,
     }
 }
 
+/// Like [`TcpListener::bind`], but the machine need not have the address yet.
+pub fn listen_even_if_absent(address: SocketAddr) -> io::Result<TcpListener> {
+    // The standard library's `[::]` takes IPv4 too.
+    if address.ip().is_unspecified() { TcpListener::bind(address) } else { bind_tcp(address) }
+}
+
 fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = open(address, Type::STREAM)?;
     socket.set_reuse_address(true)?;
@@ -139,6 +158,8 @@ fn open(address: SocketAddr, kind: Type) -> io::Result<Socket> {
     if address.is_ipv6() {
         socket.set_only_v6(true)?;
     }
+    // Linux takes this option for IPv6 too.
+    socket.set_freebind_v4(true)?;
     Ok(socket)
 }
 

@@ -5,7 +5,7 @@ use crate::{
     driver::{Binary, reserve},
     files,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use septet_ledger::SiteCard;
 use std::{
     io::ErrorKind,
@@ -75,15 +75,21 @@ fn is_ephemeral(port: u16) -> bool {
     matches!(ends[..], [first, last] if (first..=last).contains(&port))
 }
 
-/// Fails on an address that this machine does not have, or at which no other site or no client
-/// could reach it.
-pub(crate) fn check_addresses(config: &Config, card: Option<&SiteCard>) -> Result<()> {
+/// Fails on an address that this machine does not have.
+pub(crate) fn check_own_addresses(config: &Config) -> Result<()> {
     let addresses = config.dns_listen.iter().chain([&config.http_listen]).map(|to| to.ip());
     for address in addresses.chain([config.peer_listen]) {
         UdpSocket::bind((address, 0)).with_context(|| {
             format!("cannot listen on {address}: give site.toml an address of this machine")
         })?;
     }
+    Ok(())
+}
+
+/// Fails on an address that this machine does not have, or at which no other site or no client
+/// could reach it.
+pub(crate) fn check_addresses(config: &Config, card: Option<&SiteCard>) -> Result<()> {
+    check_own_addresses(config)?;
     let host = card.map_or(config.peer_listen, |card| card.host);
     // Only behind address translation do the two differ, and the machine then lacks the card's.
     let has_host = UdpSocket::bind((host, 0)).is_ok();
@@ -93,7 +99,13 @@ pub(crate) fn check_addresses(config: &Config, card: Option<&SiteCard>) -> Resul
         config.peer_listen == host || takes_all || is_translated || host.is_loopback(),
         "the other sites call {host}, which cannot reach peer_listen in site.toml"
     );
-    let Some(asked) = card.map(|card| SocketAddr::new(host, card.dns_port)) else { return Ok(()) };
+    let Some(card) = card else { return Ok(()) };
+    let asked = SocketAddr::new(host, card.dns_port);
+    let peer_ports = card.peer_port..=card.peer_port.saturating_add(3);
+    let mut public = config.dns_listen.iter().chain([&config.http_listen]);
+    if let Some(at) = public.find(|at| peer_ports.contains(&at.port())) {
+        bail!("{at} in site.toml takes one of the four peer ports, which recoveries need");
+    }
     let takes_host = |at: &&SocketAddr| {
         let is_near = at.ip() == host || at.ip().is_unspecified();
         at.is_ipv4() == host.is_ipv4() && (is_near || !(has_host || at.ip().is_loopback()))
@@ -132,6 +144,18 @@ mod tests {
             assert!(is_accepted(own, &own.to_string()) && is_accepted(foreign, &own.to_string()));
             assert!(!is_accepted(own, "127.0.0.2"));
         }
+    }
+
+    #[test]
+    fn no_public_address_may_take_a_peer_port() {
+        let card = septet_ledger::testing::Log::new(1, 0).cluster.genesis.sites[0].clone();
+        let card = SiteCard { host: [127, 0, 0, 1].into(), dns_port: 53, peer_port: 5320, ..card };
+        let is_accepted = |port| {
+            let rest = "id = 1\ndns_listen = ['127.0.0.1:53']\npeer_listen = '127.0.0.1'";
+            let config = toml::from_str(&format!("{rest}\nhttp_listen = '127.0.0.1:{port}'"));
+            check_addresses(&config.unwrap(), Some(&card)).is_ok()
+        };
+        assert_eq!([5319, 5320, 5323, 5324].map(is_accepted), [true, false, false, true]);
     }
 
     #[test]

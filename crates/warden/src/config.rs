@@ -98,6 +98,12 @@ impl Config {
         Some(Handout::last_good(folder).ok()??.config)
     }
 
+    /// Fails on addresses that the warden of the site in `folder` would set aside.
+    pub fn check_addresses(&self, folder: &Folder) -> Result<()> {
+        let good = Handout::last_good(folder).unwrap_or_default();
+        crate::check::check_addresses(self, good.as_ref().and_then(Handout::card))
+    }
+
     /// Replaces the settings of the site in `folder`.
     pub fn save(&self, folder: &Folder) -> Result<()> {
         let (path, text) = (folder.config_file(), self.text()?);

@@ -23,12 +23,12 @@ pub struct Listeners {
 }
 
 impl Listeners {
-    /// Opens them.
+    /// Opens them, also for addresses that the machine lacks just now. New settings are checked first.
     pub fn bind(config: &Config) -> Result<Self> {
         let half_the_cores = thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
         let workers = config.workers.map_or(half_the_cores, usize::from);
-        let dns = Sockets::bind(&config.dns_listen, workers)?;
-        let http = TcpListener::bind(config.http_listen)
+        let dns = Sockets::bind_even_if_absent(&config.dns_listen, workers)?;
+        let http = septet_server::listen_even_if_absent(config.http_listen)
             .with_context(|| format!("cannot listen for HTTP on {}", config.http_listen))?;
         Ok(Self { dns, http })
     }

@@ -1,6 +1,6 @@
 //! Tells a volume that is not mounted from a disk that has been lost.
 //!
-//! Rule: if `data/` or `secrets/` was a mount point at the last start, the warden starts no
+//! Rule: if `data/` or `secrets/` has been seen to be a mount point, the warden starts no
 //! process while it is not one. It would otherwise begin an incarnation in the folder underneath. That
 //! one could take over, erase the real one's secrets, and then have its own files hidden by the mount.
 
@@ -29,7 +29,7 @@ fn is_volume(folder: &Folder, dir: &Path) -> bool {
 }
 
 /// Fails if a volume that the site has had is missing.
-pub(crate) fn check(folder: &Folder) -> Result<()> {
+pub fn check(folder: &Folder) -> Result<()> {
     for (dir, mark) in marked_folders(folder) {
         ensure!(
             !mark.exists() || is_volume(folder, &dir),
@@ -41,7 +41,7 @@ pub(crate) fn check(folder: &Folder) -> Result<()> {
     Ok(())
 }
 
-/// Returns once no volume is missing, and notes those that are there for the next start.
+/// Returns once no volume is missing.
 pub(crate) fn wait(folder: &Folder) {
     if let Err(missing) = check(folder) {
         warn!("the warden waits, since {missing}");
@@ -49,6 +49,10 @@ pub(crate) fn wait(folder: &Folder) {
     while check(folder).is_err() {
         thread::sleep(PROBE_INTERVAL);
     }
+}
+
+/// Marks the volumes that are there. One may be mounted while the warden runs.
+pub(crate) fn note(folder: &Folder) {
     for (dir, mark) in marked_folders(folder) {
         if is_volume(folder, &dir) && !mark.exists() {
             files::write(&mark, "").unwrap_or_else(|error| warn!("{error:#}"));

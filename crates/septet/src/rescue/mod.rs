@@ -167,6 +167,8 @@ pub fn run(command: Command) -> Result<()> {
 /// Also for a lost site that has turned up, and never withdrew.
 fn erase(dir: &Path, successor: &Path) -> Result<()> {
     let Survivor { folder, config, cluster } = Survivor::before_withdrawal(dir)?;
+    // The share would stay on a volume that is not mounted.
+    septet_warden::check_volumes(&folder)?;
     safety::check_successor(&cluster, &genesis::load_cluster(successor)?)?;
     let _lock = (!folder.has_withdrawn()).then(|| folder.lock()).transpose()?;
     let _owner = AsOwner::of(folder.path())?;

@@ -26,7 +26,8 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     }
     let _lock = folder.lock()?;
     let voting_keys = remains::voting_keys(&folder.secrets_dir());
-    let Listeners { dns, .. } = Listeners::bind(config).or_else(|error| {
+    let bound = config.check_addresses(folder).and_then(|()| Listeners::bind(config));
+    let Listeners { dns, .. } = bound.or_else(|error| {
         warn!("{error:#}; the last addresses that worked are tried");
         Listeners::bind(&Config::last_good(folder).ok_or(error)?)
     })?;

@@ -40,6 +40,8 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
             "a site that has withdrawn has only marked answers: take refuse_stale out of site.toml"
         );
         let _lock = folder.lock()?;
+        // An old copy may lie under the mount point, and a testimony is given only once.
+        septet_warden::check_volumes(folder)?;
         store_testimony(&survivor, losses)?;
         folder.withdraw()?;
     }

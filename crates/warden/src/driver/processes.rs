@@ -23,6 +23,7 @@ impl Warden {
             self.awaits_volume = true;
             return Err((Exit::Failed, missing));
         }
+        volumes::note(&self.folder);
         let secrets = self.folder.secrets_of(number);
         if is_new {
             let made = self.make_folders(number, is_cold);

@@ -71,6 +71,7 @@ impl Releases {
                 let replaced = folder.replaced(&genesis)?;
                 let good = Handout { config, genesis, zone_key: None, replaced };
                 good.site_key(folder)?;
+                crate::check::check_own_addresses(&good.config)?;
                 let binary = Binary::load(good.config.binary.as_ref())?;
                 (good, binary)
             }
