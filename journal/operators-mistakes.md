@@ -98,6 +98,12 @@ A restart while the address was absent did the same.
 A site that had withdrawn skipped that check, so a wrong port that its warden had set aside silenced it in the middle of a rescue.
 It now makes the same check. That check also refuses a public address on one of the peer ports, which made every other candidate fail.
 
+## A machine that is rebuilt under the wrong number
+
+Site 5's machine got `site init 4`. The order went through, the sound site 4 was put out, and status counted one machine twice:
+"7 of 7 sites serving". The log now refuses a card with another site's address and peer ports. A wrong number at a new address is
+still for the approvers to notice.
+
 ## Volumes
 
 A volume that was mounted between `site stop` and `site start` got no mark, so the next boot did not wait for it. The warden now looks

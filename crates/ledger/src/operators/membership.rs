@@ -15,6 +15,11 @@ pub(super) fn replace_site(affairs: &mut Affairs, new: &SiteCard) -> Decision {
     if new.administrator != old.administrator {
         check_new_key(roster, &new.administrator)?;
     }
+    // A machine that was rebuilt under the wrong number would put a sound site out.
+    let is_there = |other: &SiteCard| {
+        other.id != new.id && other.host == new.host && other.peer_port.abs_diff(new.peer_port) < 4
+    };
+    Objection::AddressInUse.unless(!roster.sites.iter().any(is_there))?;
     affairs.begin_replacement(new.clone());
     Ok(())
 }

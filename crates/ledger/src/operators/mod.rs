@@ -189,6 +189,8 @@ pub enum Objection {
     NoReplacementPending,
     #[error("there is no operator of that name")]
     NoSuchOperator,
+    #[error("another site has that address and peer port: is the card's number right?")]
+    AddressInUse,
 }
 
 impl Action {

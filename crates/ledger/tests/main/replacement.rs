@@ -58,6 +58,16 @@ fn a_pending_card_changes_nothing_and_only_one_is_pending() {
 }
 
 #[test]
+fn a_card_may_have_its_own_sites_address_and_no_others() {
+    let mut log = Log::serving(1, 1);
+    let mut replace_at = |site| {
+        let card = SiteCard { host: card(&log, site).host, ..new_card(&log, 4) };
+        order(&mut log, Action::ReplaceSite(card))
+    };
+    assert_eq!([replace_at(5), replace_at(4)], [Err(Objection::AddressInUse), Ok(())]);
+}
+
+#[test]
 fn a_cancelled_card_never_takes_over_even_from_an_open_resharing() {
     let mut log = Log::serving(1, 1);
     let (old, member, other) = (card(&log, 3), log.keys.member(2), log.keys.member(2));
