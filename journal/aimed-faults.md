@@ -62,6 +62,9 @@ the planted one. It reached the very state, with five sites behind an image that
 the small zone fitted one chunk, which arrived before any source had dropped out. With chunks of 2 kB,
 and lost disks drawn mostly among the victims, two of the four cases at that step found it.
 
+When the timing of ordering changed, the search lost the planted one. Each of five victims waits for its own step, and two now came to
+it a version later. So the search for an image also strikes five sites in one instant.
+
 ## What it found
 
 | Case | Bug | Fix |

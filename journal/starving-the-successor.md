@@ -49,3 +49,6 @@ Giving up the reserve before the restart would hand it to a hostile replica. Not
 without room loads the zone all the same and answers marked, with no keys and no files. It cannot become a true candidate,
 since Landlock cannot grant folders that could not be made. It ends when there is room, and if the old replica is down just then,
 the site is silent for one loading.
+
+The independent check then found that a disk which *fails* writes killed three candidates in 0.4 s, and so had a sound replica suspended for
+7.6 s. A candidate that cannot write its keys for such a reason now stands in too, and counts as no failure until the disk works.

@@ -54,6 +54,8 @@ A leader is allowed what the table says that its distance costs. In 100 s on the
 - A view that was cut short for silence did not count towards the back-off. With two hostile sites and 1% loss, TCP's stalls made honest leaders
   look silent, every view failed, and 139 of 400 updates were not saved. It counts now, and silence allows for one retransmission. All 400 are
   then saved, the slowest in 5.2 s at D = 100.
+- Views that fail while voters wait for the signers had lengthened the timeouts once before, and the new back-off let them again. The
+  seed that was kept from the first time caught it.
 - The monitor ignored views that were far longer than their timeout, so it was blind exactly while the back-off was on.
 - It charged a slow leader only what exceeded the tolerance. With timeouts this short that took 50 s to bench one at D = 100.
 

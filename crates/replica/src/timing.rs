@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// The most that one view's overrun counts for. The back-off adds twice that to a timeout.
 pub(crate) const MAX_OVERRUN: Duration = Duration::from_secs(6);
-/// The same while views fail for a cause that more time would not cure.
-pub(crate) const MAX_OVERRUN_IF_EXCUSED: Duration = Duration::from_secs(1);
+/// The same while views fail because the sites' dates differ, which more time would not cure.
+pub(crate) const MAX_OVERRUN_IF_DATES_DIFFER: Duration = Duration::from_secs(1);
 
 /// Updates are passed on to peers in batches, this often.
 pub(crate) const GOSSIP_PERIOD: Duration = Duration::from_millis(10);

@@ -147,7 +147,10 @@ fn a_zone_that_is_erased_for_an_emptied_candidate_is_found() {
 
 #[test]
 fn a_fetch_that_stalls_while_few_peers_are_ahead_is_found() {
-    let wanted = |case: &Case| (case.victims, case.sequel) == (Victims::Five, Sequel::LostDisks);
+    let wanted = |case: &Case| {
+        matches!(case.victims, Victims::Five | Victims::FiveAtOnce)
+            && case.sequel == Sequel::LostDisks
+    };
     expect_found(Bug::StalledFetch, Scenario::Image, wanted, (Promise::Live, "are sound since"));
 }
 

@@ -11,7 +11,7 @@ use crate::{
     Runtime,
     mempool::{Fingerprint, Intake},
     shared::Shared,
-    timing::now_ms,
+    timing::{MAX_OVERRUN_IF_DATES_DIFFER, now_ms},
 };
 use commonware_actor::Feedback;
 use commonware_consensus::{
@@ -196,7 +196,7 @@ impl<E: Runtime> Inner<E> {
         // abstains, and does not call the block invalid. It looks again while the view lasts, which
         // can be long after an outage, since its clock may be set right meanwhile.
         while !self.shared.accepts_date(block, parent_time_ms) {
-            self.backoff.lock().excuse();
+            self.backoff.lock().limit(MAX_OVERRUN_IF_DATES_DIFFER);
             self.ctx.sleep(self.shared.timing.certification).await;
         }
         self.wait_for_signers(view.round).await;
@@ -275,7 +275,6 @@ impl<E: Runtime> Inner<E> {
 
     async fn wait_for_signers(&self, round: Round) {
         if let Some(height) = self.awaited_seal(round) {
-            self.backoff.lock().excuse();
             self.shared.sealed.after(height).await;
         }
     }
@@ -334,6 +333,10 @@ impl<E: Runtime> Reporter for Voter<E> {
             Activity::Nullification(votes) => {
                 self.0.view_ended(votes.round(), false);
                 timer.view_ended(votes.view().get());
+                // A view that fails while the voters wait for the signers needs no longer timeout.
+                if self.0.awaited_seal(votes.round()).is_some() {
+                    self.0.backoff.lock().limit(Duration::ZERO);
+                }
             }
             _ => {}
         }

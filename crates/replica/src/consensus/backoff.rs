@@ -5,7 +5,7 @@
 //! overrun all that it was given, so the addition doubles until views succeed. It is gone a lap
 //! after the cause is.
 
-use crate::timing::{MAX_OVERRUN, MAX_OVERRUN_IF_EXCUSED};
+use crate::timing::MAX_OVERRUN;
 use septet_ledger::Site;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -32,18 +32,18 @@ impl Backoff {
         self.overruns.push_front((leader, overrun.min(MAX_OVERRUN)));
         match (before < WORTH_A_WARNING, self.extra() < WORTH_A_WARNING) {
             (true, false) => {
-                tracing::warn!("views take much longer than the configured delays allow")
+                tracing::warn!("ordering timeouts are now longer: the sites are slower than set")
             }
-            (false, true) => tracing::info!("views are swifter again"),
+            (false, true) => tracing::info!("ordering timeouts are short again"),
             _ => {}
         }
     }
 
     /// Views fail for a cause that more time would not cure, such as dates that differ. Long
     /// timeouts would only delay the first update after it has passed.
-    pub fn excuse(&mut self) {
+    pub fn limit(&mut self, most: Duration) {
         for (_, overrun) in &mut self.overruns {
-            *overrun = MAX_OVERRUN_IF_EXCUSED.min(*overrun);
+            *overrun = most.min(*overrun);
         }
     }
 
@@ -84,8 +84,8 @@ mod tests {
         let mut backoff = Backoff::new(7);
         let extras_ms = [7; 5].map(|failing| lap(&mut backoff, failing).as_millis());
         assert_eq!(extras_ms, [360, 1_800, 12_000, 12_000, 12_000]);
-        backoff.excuse();
-        assert_eq!(backoff.extra(), 2 * MAX_OVERRUN_IF_EXCUSED);
+        backoff.limit(SLACK);
+        assert_eq!(backoff.extra(), 2 * SLACK);
         assert!(lap(&mut backoff, 2).is_zero());
     }
 }

@@ -37,6 +37,8 @@ pub enum Victims {
     All,
     /// All four, in the instant when site 1 comes to the step
     AllAtOnce,
+    /// Sites 1 to 5 of seven, in the instant when site 1 comes to the step
+    FiveAtOnce,
 }
 
 /// The fault.
@@ -89,14 +91,14 @@ pub struct Case {
 impl Victims {
     /// The size of the cluster. Four sites show the same as seven, at a third of the cost.
     pub(super) fn sites(self) -> Site {
-        if self == Self::Five { 7 } else { 4 }
+        if self.last() == 5 { 7 } else { 4 }
     }
 
     /// The victims are the sites from 1 to this.
     pub(super) fn last(self) -> Site {
         match self {
             Self::One => 1,
-            Self::Five => 5,
+            Self::Five | Self::FiveAtOnce => 5,
             Self::All | Self::AllAtOnce => 4,
         }
     }
@@ -125,6 +127,11 @@ impl Case {
         };
         let is_plain = self.sequel == Sequel::Peace;
         let is_wanted = match (self.victims, self.harm, self.sequel) {
+            // The other two then store what the five have just sealed, and are ahead of them all.
+            (Victims::FiveAtOnce, harm, sequel) => {
+                (self.scenario, harm, sequel)
+                    == (Scenario::Image, Harm::PowerLoss, Sequel::LostDisks)
+            }
             (Victims::AllAtOnce, harm, sequel) => {
                 let is_unsealed = self.scenario == Scenario::Unsealed;
                 harm == Harm::PowerLoss && (is_plain || is_unsealed && sequel != Sequel::LongOutage)

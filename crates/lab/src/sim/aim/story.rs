@@ -78,7 +78,10 @@ impl Aim {
         let target = survey.targets.get(case.step).ok_or_else(|| no_such("step"))?;
         let cue = |site| {
             let comes_to_it = survey.taken.contains(&(site, target.clone()));
-            match site == 1 || (comes_to_it && case.victims != Victims::AllAtOnce) {
+            match site == 1
+                || (comes_to_it
+                    && !matches!(case.victims, Victims::AllAtOnce | Victims::FiveAtOnce))
+            {
                 true => Cue::At(target.clone()),
                 false => Cue::WithTheFirst,
             }

@@ -17,9 +17,11 @@ fn silent_sites_are_not_waited_for() {
     siege.assert_withstood();
 }
 
+/// The timeouts let each waste 270 ms. With less, a busy machine makes honest leaders as slow.
 #[test]
 fn slow_leaders_lose_their_turns_and_again_after_probation() {
-    let siege = Siege::by(NEIGHBOURS, "slow-leader");
+    let builder = Cluster::builder().zone(&Zone::new(200)).args(["--site-delay", "200ms"]);
+    let siege = Siege::of(builder, NEIGHBOURS, "slow-leader");
     siege.has_done("delayed its proposal", 8).both_lose_their_turns();
 
     siege.cluster.attack("");
