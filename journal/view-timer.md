@@ -56,6 +56,10 @@ A leader is allowed what the table says that its distance costs. In 100 s on the
   then saved, the slowest in 5.2 s at D = 100.
 - Views that fail while voters wait for the signers had lengthened the timeouts once before, and the new back-off let them again. The
   seed that was kept from the first time caught it.
+- We wrote that a wrong idea of who leads is no danger. But Simplex accuses the supposed leader of equivocating, and its link was then cut for
+  10 s. The searching attacker found it, with 801 marked answers, and seven real machines probably met it too. An engine now keeps its epoch's
+  last schedule, and a link is cut only for a flood of accusations.
+- After a partition the timeouts stayed long for a lap, and one hostile leader used that to break the 2 s. One view on time now caps them.
 - The monitor ignored views that were far longer than their timeout, so it was blind exactly while the back-off was on.
 - It charged a slow leader only what exceeded the tolerance. With timeouts this short that took 50 s to bench one at D = 100.
 

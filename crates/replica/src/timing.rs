@@ -25,6 +25,10 @@ pub(crate) const MAX_DEBT: Duration = Duration::from_millis(100);
 /// After this a sender is told that the outcome is unknown. The update stays pending.
 pub(crate) const OUTCOME_WAIT_MS: u64 = 4_000;
 
+/// The same once a view has succeeded on time, as after a partition. What is left covers lost
+/// packets, and lets no hostile leader use the long timeouts that the partition called for.
+pub(crate) const MAX_OVERRUN_ONCE_ON_TIME: Duration = Duration::from_millis(250);
+
 /// The timeouts of one cluster.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {

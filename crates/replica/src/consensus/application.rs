@@ -326,13 +326,13 @@ impl<E: Runtime> Reporter for Voter<E> {
             Activity::Finalization(finalization) => {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
-                timer.view_ended(round.view().get());
+                timer.view_ended(round.view().get(), true);
             }
             Activity::Notarization(votes) => self.0.view_ended(votes.round(), true),
-            Activity::Certification(votes) => timer.view_ended(votes.view().get()),
+            Activity::Certification(votes) => timer.view_ended(votes.view().get(), true),
             Activity::Nullification(votes) => {
                 self.0.view_ended(votes.round(), false);
-                timer.view_ended(votes.view().get());
+                timer.view_ended(votes.view().get(), false);
                 // A view that fails while the voters wait for the signers needs no longer timeout.
                 if self.0.awaited_seal(votes.round()).is_some() {
                     self.0.backoff.lock().limit(Duration::ZERO);

@@ -2,7 +2,7 @@
 //!
 //! The log gives two laps' notice of a change, so all replicas that keep up make it in the same
 //! view. One that lags takes the wrong site for the leader of some views. That costs its vote in
-//! them, and is no danger: Simplex is safe whoever proposes.
+//! them. Simplex is safe whoever proposes, but [may accuse](super::simplex::TolerantBlocker) that site.
 
 use super::Scheme;
 use crate::{Peer, shared::Shared};
@@ -11,7 +11,7 @@ use commonware_consensus::{
     types::{Participant, Round},
 };
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_utils::ordered::Set;
+use commonware_utils::{ordered::Set, sync::Mutex};
 use septet_ledger::{Affairs, Schedule, SiteCard};
 use std::sync::Arc;
 
@@ -20,8 +20,8 @@ use std::sync::Arc;
 pub struct Leaders {
     shared: Arc<Shared>,
     epoch: u64,
-    /// Stands in for the log's once the log has left the epoch.
-    first_schedule: Arc<Schedule>,
+    /// The newest of this epoch that was seen. The engine runs on after the log has left the epoch.
+    schedule: Arc<Mutex<Arc<Schedule>>>,
     /// The voters in the order of their sites, each with its place among Simplex's participants.
     members: Arc<[(Peer, Participant)]>,
 }
@@ -39,7 +39,12 @@ impl Leaders {
             (peer, Participant::new(place.expect("the participants are the roster") as u32))
         };
         let members = affairs.roster.sites.iter().map(member).collect();
-        Self { shared: shared.clone(), epoch, first_schedule: affairs.schedule.clone(), members }
+        Self {
+            shared: shared.clone(),
+            epoch,
+            schedule: Arc::new(Mutex::new(affairs.schedule.clone())),
+            members,
+        }
     }
 
     /// The leader of `view`.
@@ -53,10 +58,12 @@ impl Leaders {
     }
 
     fn member(&self, view: u64) -> (Peer, Participant) {
-        let site = self.shared.head.with(|head| match head.progress.epoch == self.epoch {
-            true => head.affairs.schedule.leader(view),
-            false => self.first_schedule.leader(view),
+        let newest = self.shared.head.with(|head| {
+            (head.progress.epoch == self.epoch).then(|| head.affairs.schedule.clone())
         });
+        let mut schedule = self.schedule.lock();
+        *schedule = newest.unwrap_or_else(|| schedule.clone());
+        let site = schedule.leader(view);
         self.members[usize::from(site) - 1]
     }
 }

@@ -50,7 +50,7 @@ use leaders::Leaders;
 use monitor::LeaderMonitor;
 use observer::Observer;
 use septet_ledger::{Affairs, Progress};
-use simplex::{Alarm, EngineRuntime};
+use simplex::{Alarm, EngineRuntime, TolerantBlocker};
 use std::{collections::BTreeMap, sync::Arc};
 use timer::ViewTimer;
 
@@ -195,7 +195,7 @@ impl<E: Runtime> Order<E> {
         let config = Config {
             scheme,
             elector: leaders,
-            blocker: self.blocker.clone(),
+            blocker: TolerantBlocker::new(self.blocker.clone(), self.shared.clone()),
             automaton: voter.clone(),
             relay: voter.clone(),
             reporter: voter,

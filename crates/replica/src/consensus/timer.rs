@@ -10,7 +10,7 @@
 //! 5. No view is given up while [no quorum agrees on the date](crate::date_quorum).
 
 use super::{backoff::Backoff, leaders::Leaders};
-use crate::{Peer, shared::Shared, watched::Watched};
+use crate::{Peer, shared::Shared, timing::MAX_OVERRUN_ONCE_ON_TIME, watched::Watched};
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -59,7 +59,7 @@ impl ViewTimer {
     }
 
     /// The engine has left `view`. It reports that before it waits in the next one.
-    pub fn view_ended(&self, view: u64) {
+    pub fn view_ended(&self, view: u64, has_block: bool) {
         let mut current = self.current.lock();
         if view < current.0 {
             return;
@@ -69,7 +69,11 @@ impl ViewTimer {
                 true => timed.extra + self.shared.timing.slack,
                 false => self.shared.meter.now().saturating_sub(timed.votes_due).min(timed.extra),
             };
-            self.backoff.lock().record(timed.leader.site, overrun);
+            let mut backoff = self.backoff.lock();
+            if has_block && self.shared.meter.now() <= timed.votes_due {
+                backoff.limit(MAX_OVERRUN_ONCE_ON_TIME);
+            }
+            backoff.record(timed.leader.site, overrun);
         }
     }
 
@@ -168,7 +172,7 @@ mod tests {
             let leaders = Leaders::new(&shared, 0, &affairs, &members);
             let backoff = Arc::new(Mutex::new(Backoff::new(7)));
             let timer = Arc::new(ViewTimer::new(shared.clone(), leaders, backoff));
-            timer.view_ended(view - 1);
+            timer.view_ended(view - 1, true);
             before(&timer);
             timer.expiry(Arc::new(ctx), awaited).await;
             shared.meter.now().as_millis() / 5 * 5

@@ -37,7 +37,7 @@ pub enum Victims {
     All,
     /// All four, in the instant when site 1 comes to the step
     AllAtOnce,
-    /// Sites 1 to 5 of seven, in the instant when site 1 comes to the step
+    /// Sites 1 to 5 of seven, as soon as the first of them comes to the step
     FiveAtOnce,
 }
 

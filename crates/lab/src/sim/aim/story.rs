@@ -78,10 +78,7 @@ impl Aim {
         let target = survey.targets.get(case.step).ok_or_else(|| no_such("step"))?;
         let cue = |site| {
             let comes_to_it = survey.taken.contains(&(site, target.clone()));
-            match site == 1
-                || (comes_to_it
-                    && !matches!(case.victims, Victims::AllAtOnce | Victims::FiveAtOnce))
-            {
+            match site == 1 || (comes_to_it && case.victims != Victims::AllAtOnce) {
                 true => Cue::At(target.clone()),
                 false => Cue::WithTheFirst,
             }
@@ -122,7 +119,9 @@ impl Aim {
     /// Returns just before the fault ends, so that a second trap sees the first step after it.
     async fn wait_out(&self, world: &World, strike: Strike) {
         let sprung_at = self.trap.sprung_at().expect("the trap has sprung");
-        while self.trap.has_victims_left() && world.time.now() < sprung_at + GRACE {
+        let is_at_once = self.case.as_ref().is_some_and(|it| it.0.victims == Victims::FiveAtOnce);
+        let grace = if is_at_once { Duration::ZERO } else { GRACE };
+        while self.trap.has_victims_left() && world.time.now() < sprung_at + grace {
             world.time.sleep(TICK).await;
         }
         self.trap.spring();

@@ -5,12 +5,16 @@
 //!   [`ViewTimer`]. This could go if the application could expire a view.
 //! - **Disk errors.** Simplex panics on them, so the [`Alarm`] keeps them from it. This could go if
 //!   the engine returned errors.
+//! - **Accusations.** Simplex has a peer cut off for one vote that may be honest, so a
+//!   [`TolerantBlocker`] stands between. This could go if it said why it accuses.
 //! - **New files.** Simplex makes a file for each view, and the [`Spare`] one is made in advance.
 
 mod alarm;
+mod blocker;
 mod spare;
 
 pub use alarm::Alarm;
+pub use blocker::TolerantBlocker;
 
 use super::timer::{Awaited, ViewTimer};
 use crate::Runtime;
