@@ -25,10 +25,6 @@ pub(crate) const MAX_DEBT: Duration = Duration::from_millis(100);
 /// After this a sender is told that the outcome is unknown. The update stays pending.
 pub(crate) const OUTCOME_WAIT_MS: u64 = 4_000;
 
-/// The same once a view has succeeded on time, as after a partition. What is left covers lost
-/// packets, and lets no hostile leader use the long timeouts that the partition called for.
-pub(crate) const MAX_OVERRUN_ONCE_ON_TIME: Duration = Duration::from_millis(250);
-
 /// The timeouts of one cluster.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -148,6 +144,12 @@ impl Timing {
     /// trip more if TCP has to send a packet again.
     pub fn longest_silence(&self, me: Site, peer: Site) -> Duration {
         self.renewal + self.delays.round_trip(me, peer) + self.slack
+    }
+
+    /// The most that earlier overruns count for once a view has succeeded on time. That covers lost
+    /// packets, and lets no hostile leader use the long timeouts that a partition called for.
+    pub fn overrun_once_on_time(&self) -> Duration {
+        6 * self.delay + self.slack
     }
 
     /// The longest time from an update's arrival to its third acknowledgment between handovers,

@@ -11,6 +11,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// A leader may waste one part in this many of the time.
 const FORGIVENESS: f64 = 400.0;
+/// A debt is at most this much over the limit. That decays in 30 s, so a leader that is no longer slow
+/// does not stand accused when its first term ends.
+const MAX_EXCESS_MS: f64 = 30_000.0 / FORGIVENESS;
 /// A view may cost this much more than the median leader's. An honest leader's takes two delays, and
 /// three if the leader before it kept its block from some.
 const TOLERANCE: f64 = 1.5;
@@ -51,7 +54,7 @@ impl Record {
     fn waste(&mut self, wasted_ms: f64, limit_ms: f64) {
         let weight = if self.debt_ms > 0.0 { WEIGHT } else { 1.0 };
         self.wasted_ms += weight * (wasted_ms - self.wasted_ms);
-        self.debt_ms = (self.debt_ms + wasted_ms).min(1.1 * limit_ms);
+        self.debt_ms = (self.debt_ms + wasted_ms).min(limit_ms + MAX_EXCESS_MS);
     }
 }
 

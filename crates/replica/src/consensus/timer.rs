@@ -10,7 +10,7 @@
 //! 5. No view is given up while [no quorum agrees on the date](crate::date_quorum).
 
 use super::{backoff::Backoff, leaders::Leaders};
-use crate::{Peer, shared::Shared, timing::MAX_OVERRUN_ONCE_ON_TIME, watched::Watched};
+use crate::{Peer, shared::Shared, watched::Watched};
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -71,7 +71,7 @@ impl ViewTimer {
             };
             let mut backoff = self.backoff.lock();
             if has_block && self.shared.meter.now() <= timed.votes_due {
-                backoff.limit(MAX_OVERRUN_ONCE_ON_TIME);
+                backoff.limit(self.shared.timing.overrun_once_on_time());
             }
             backoff.record(timed.leader.site, overrun);
         }
