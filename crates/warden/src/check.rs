@@ -28,6 +28,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     }
     handout.site_key(folder)?;
     Binary::load(config.binary.as_ref())?;
+    check_own_addresses(config, Config::last_good(folder).as_ref())?;
     check_addresses(config, handout.card())?;
 
     let mut warnings = Vec::new();
@@ -75,9 +76,14 @@ fn is_ephemeral(port: u16) -> bool {
     matches!(ends[..], [first, last] if (first..=last).contains(&port))
 }
 
-/// Fails on an address that this machine does not have.
-pub(crate) fn check_own_addresses(config: &Config) -> Result<()> {
-    let addresses = config.dns_listen.iter().chain([&config.http_listen]).map(|to| to.ip());
+/// Fails on an address that this machine does not have. A public one that has worked in the `good`
+/// settings may be absent, as when an anycast site is drained for an upgrade.
+pub(crate) fn check_own_addresses(config: &Config, good: Option<&Config>) -> Result<()> {
+    let public = |config: &Config| {
+        Vec::from_iter(config.dns_listen.iter().chain([&config.http_listen]).map(SocketAddr::ip))
+    };
+    let proven = good.map(public).unwrap_or_default();
+    let addresses = public(config).into_iter().filter(|address| !proven.contains(address));
     for address in addresses.chain([config.peer_listen]) {
         UdpSocket::bind((address, 0)).with_context(|| {
             format!("cannot listen on {address}: give site.toml an address of this machine")
@@ -86,10 +92,8 @@ pub(crate) fn check_own_addresses(config: &Config) -> Result<()> {
     Ok(())
 }
 
-/// Fails on an address that this machine does not have, or at which no other site or no client
-/// could reach it.
+/// Fails on an address at which no other site or no client could reach this machine.
 pub(crate) fn check_addresses(config: &Config, card: Option<&SiteCard>) -> Result<()> {
-    check_own_addresses(config)?;
     let host = card.map_or(config.peer_listen, |card| card.host);
     // Only behind address translation do the two differ, and the machine then lacks the card's.
     let has_host = UdpSocket::bind((host, 0)).is_ok();

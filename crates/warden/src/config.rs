@@ -101,6 +101,7 @@ impl Config {
     /// Fails on addresses that the warden of the site in `folder` would set aside.
     pub fn check_addresses(&self, folder: &Folder) -> Result<()> {
         let good = Handout::last_good(folder).unwrap_or_default();
+        crate::check::check_own_addresses(self, good.as_ref().map(|good| &good.config))?;
         crate::check::check_addresses(self, good.as_ref().and_then(Handout::card))
     }
 

@@ -119,11 +119,14 @@ fn an_address_that_is_taken_off_the_machine_silences_no_other() {
     };
 
     machine.shell(&format!("{inside} sh -ec '{}'", addresses("del")));
+    machine.shell("sed -i 's/^hold_negative = .*/hold_negative = true/' c/site-1/site.toml");
+    let mut check = machine.spawn_under(&inside, "site check --dir c/site-1");
+    assert!(check.wait().success(), "a site that is drained takes no new settings");
     let recovery = machine.spawn("site recover 1 --dir c");
     let has_failed = || warden.stderr().contains("cannot take the site's port");
     let has_ended = || recovery.stdout().contains("has taken over") || has_failed();
     wait_for("the recovery", || has_ended().then_some(()));
-    assert!(!has_failed());
+    assert!(!has_failed() && warden.stderr().matches("site.toml has changed").count() == 2);
     assert_answers("127.0.0.1");
 
     warden.stop(Signal::SIGTERM);

@@ -71,7 +71,7 @@ impl Releases {
                 let replaced = folder.replaced(&genesis)?;
                 let good = Handout { config, genesis, zone_key: None, replaced };
                 good.site_key(folder)?;
-                crate::check::check_own_addresses(&good.config)?;
+                crate::check::check_own_addresses(&good.config, None)?;
                 let binary = Binary::load(good.config.binary.as_ref())?;
                 (good, binary)
             }
@@ -250,7 +250,9 @@ impl Releases {
         if config == self.proven.config || self.rejected.is_some() {
             return Ok(());
         }
-        crate::check::check_addresses(&config, self.good.card())
+        let good = self.saved.as_ref().map(|saved| &saved.config);
+        crate::check::check_own_addresses(&config, good)
+            .and_then(|()| crate::check::check_addresses(&config, self.good.card()))
             .map_err(|error| (ProblemKind::SettingsRejected, error))?;
         if self.trial.is_some() {
             self.exempt = self.exempt.and(exempt);
