@@ -22,6 +22,12 @@ warden follows in one step. Using the numbers up then takes 2^40 resharings.
 **The limits belong to the site key, not the site.** Otherwise a hostile old warden could keep voiding the first ticket of the
 machine that is to replace it, or spend its rate.
 
+**An order voids its machine's earlier tickets.** The log forgets the limits of a site key whose card has left the roster. We
+overlooked that the same card can be ordered again, after a cancellation or when a site moves back. Each old ticket of that machine
+then counted anew, so a thief who had once robbed one of its candidates was dealt the site's share. Keeping the limits for good would not
+stop a ticket that was held back during the first order. Refusing a site key that was used before would, but then operators could not undo a
+cancellation.
+
 **The pool checks the whole ticket.** A leader holds one ticket for each site. One with a false seal of a great height is never
 logged and never void, so a single such signature could have displaced the honest ticket for good.
 

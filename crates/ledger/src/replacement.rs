@@ -146,8 +146,11 @@ impl Affairs {
         }
     }
 
-    pub(crate) fn begin_replacement(&mut self, card: SiteCard) {
-        Arc::make_mut(&mut self.roster).pending = Some(Pending { card, outgoing: None });
+    /// The block at `height` has ordered `card`.
+    pub(crate) fn begin_replacement(&mut self, card: SiteCard, height: u64) {
+        let roster = Arc::make_mut(&mut self.roster);
+        roster.void_tickets_under(card.site_key, height);
+        roster.pending = Some(Pending { card, outgoing: None });
     }
 
     pub(crate) fn cancel_replacement(&mut self) {

@@ -6,6 +6,8 @@
 //! - A ticket replaces a waiting one only if its seal is later.
 //! - Rule: a ticket is void, even while it waits, once its site's incarnation has changed since its
 //!   seal. Of all that a thief signs at one time, one at most ever comes into force.
+//! - Rule: a ticket is also void if its seal is older than its machine's order. A machine may have
+//!   been ordered before, and the log forgets the limits of one that has left the roster.
 //! - Its number lies above the one in force, but not so far that a thief could use the numbers up.
 //! - Each resharing costs the whole cluster work and keys, so a site's tickets have a rate limit.
 
@@ -46,6 +48,11 @@ impl Roster {
     pub(crate) fn void_tickets(&mut self, site: Site, height: u64) {
         self.waiting.remove(&site);
         let site_key = self.ticket_key(site).expect("the site is in the roster");
+        self.void_tickets_under(site_key, height);
+    }
+
+    /// No ticket under this site key counts any more if its seal is below `height`.
+    pub(crate) fn void_tickets_under(&mut self, site_key: [u8; 32], height: u64) {
         self.ticket_limits.entry(site_key).or_default().min_seal_height = height;
     }
 }

@@ -61,7 +61,9 @@ impl Office<'_> {
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),
             Action::TakeDateBack { .. } => self.take_date_back(mandate)?,
-            Action::ReplaceSite(card) => membership::replace_site(self.affairs, card)?,
+            Action::ReplaceSite(card) => {
+                membership::replace_site(self.affairs, card, self.progress.height)?
+            }
             Action::CancelReplacement { site } => {
                 membership::cancel_replacement(self.affairs, *site)?
             }

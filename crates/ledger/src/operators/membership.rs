@@ -5,7 +5,7 @@ use crate::{Affairs, Roster, Site, SiteCard, Tenure};
 use std::sync::Arc;
 
 /// Makes `new` the pending card. See [`crate::replacement`] for what follows.
-pub(super) fn replace_site(affairs: &mut Affairs, new: &SiteCard) -> Decision {
+pub(super) fn replace_site(affairs: &mut Affairs, new: &SiteCard, height: u64) -> Decision {
     let roster = &affairs.roster;
     let old = roster.card(new.id).ok_or(Objection::Invalid)?;
     let has_ports = (1..=u16::MAX - 3).contains(&new.peer_port);
@@ -20,7 +20,7 @@ pub(super) fn replace_site(affairs: &mut Affairs, new: &SiteCard) -> Decision {
         other.id != new.id && other.host == new.host && other.peer_port.abs_diff(new.peer_port) < 4
     };
     Objection::AddressInUse.unless(!roster.sites.iter().any(is_there))?;
-    affairs.begin_replacement(new.clone());
+    affairs.begin_replacement(new.clone(), height);
     Ok(())
 }
 

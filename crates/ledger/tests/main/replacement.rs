@@ -1,6 +1,9 @@
 //! A site's new machine takes over only once it has a share, and only with administrators' approval.
 
-use crate::operators::{order, post};
+use crate::{
+    operators::{order, post},
+    resharing::assert_void,
+};
 use ed25519_dalek::SigningKey;
 use septet_ledger::{
     Member, Notice, RosterProof, Site, SiteCard, Statement, Tenure,
@@ -119,6 +122,52 @@ fn a_replaced_wardens_tickets_are_void_even_those_that_wait() {
         assert_eq!(roster.tenure(&old.site_key), Tenure::Absent);
         assert!(roster.moved_at_ms.keys().copied().eq(3..=site));
     }
+}
+
+/// The thief has kept the secrets of a candidate on the new machine, and that candidate's ticket.
+#[test]
+fn a_ticket_from_before_its_machines_order_gives_a_thief_no_share() {
+    for was_logged in [true, false] {
+        let mut log = Log::serving(1, 1);
+        replace(&mut log, 3).unwrap();
+        let robbed = log.keys.member(2);
+        let kept = new_ticket(&log, 3, robbed);
+        log.post(was_logged.then(|| kept.clone()));
+        order(&mut log, Action::CancelReplacement { site: 3 }).unwrap();
+        let working = log.open_refresh(3);
+        log.finish_resharing();
+
+        replace(&mut log, 3).unwrap();
+        let honest = log.keys.member(3);
+        let fresh = new_ticket(&log, 3, honest);
+        log.post([kept]);
+        log.idle(5_000);
+        if log.affairs().open.is_some() {
+            log.finish_resharing();
+        }
+        assert_eq!(card(&log, 3).member, working, "the thief has a share");
+        log.post([fresh]);
+        reshare(&mut log);
+        assert_eq!(card(&log, 3).member, honest);
+    }
+}
+
+#[test]
+fn a_site_that_moves_back_to_an_old_machine_revives_none_of_its_tickets() {
+    let mut log = Log::serving(1, 1);
+    let (first_machine, robbed) = (card(&log, 3), log.keys.member(2));
+    let logged = log.ticket(3, robbed);
+    log.post([logged.clone()]);
+    reshare(&mut log);
+    replace(&mut log, 3).unwrap();
+    let member = log.keys.member(2);
+    log.post([new_ticket(&log, 3, member)]);
+    reshare(&mut log);
+    log.open_refresh(5);
+    log.finish_resharing();
+
+    order(&mut log, Action::ReplaceSite(first_machine)).unwrap();
+    assert_void(&mut log, logged);
 }
 
 #[test]
