@@ -138,9 +138,14 @@ impl Intake {
         {
             return Err(Err(obstacle));
         }
+        // The log's date can go back, so the key before may have signed it whatever its inception.
+        let miskeyed = |refusal| {
+            let earlier = judge(&exposed, &request).filter(|_| account.first_inception_s > 0);
+            earlier.filter(Result::is_ok).unwrap_or_else(|| unsigned(refusal))
+        };
         let update = match known {
             Some(update) => update,
-            None => request.clone().verify(&account.registrar.public_key).map_err(unsigned)?,
+            None => request.clone().verify(&account.registrar.public_key).map_err(miskeyed)?,
         };
         let now = shared.meter.now();
         let pending = Pending {

@@ -1,9 +1,9 @@
 use super::{pool::Pool, *};
 use rand::{SeedableRng, rngs::StdRng};
 use septet_ledger::{
-    Barred, Block, Decided, Flaw, MAX_UPDATE_LIFETIME_S,
+    Barred, Block, Decided, Flaw, MAX_UPDATE_LIFETIME_S, Registrar,
     operators::Action,
-    testing::{Log, registrar_key},
+    testing::{Log, registrar_key, site_key},
     update::sign,
 };
 use septet_zone::{Owner, Validity};
@@ -230,6 +230,39 @@ fn a_suspended_registrars_updates_leave_the_pool_and_its_outcomes_stay_known() {
     // Not even its signature is checked.
     let unchecked = forged(&ordinary(&log, 1, 2));
     assert_eq!(answer(unchecked), Err(Err(Unknown::Barred(Barred::Suspended))));
+}
+
+/// One hostile leader dates the update's block ahead, and the other dates the order's block back.
+#[test]
+fn an_update_that_was_saved_under_an_earlier_key_is_never_refused() {
+    let mut log = Log::serving(1, 1);
+    (2..=3).for_each(|leader| drop(log.append(|block| block.leader = leader)));
+    let true_ms = log.time_ms;
+    log.time_ms += 15_000;
+    let saved = ordinary(&log, 1, 0);
+    log.time_ms = true_ms;
+    let hostile_block = |log: &mut Log, ahead_ms: u64, updates, mandates| {
+        log.append(|block| {
+            (block.updates, block.mandates) = (updates, mandates);
+            block.time_ms += ahead_ms;
+        })
+    };
+    hostile_block(&mut log, 9_000, vec![saved.clone()], Vec::new());
+    let answer = |log: &Log| {
+        let (intake, shared) = (Intake::default(), Shared::for_test());
+        intake.0.with(|pool| expose(pool, log));
+        intake.admit(&shared, saved.clone(), Some((0, oneshot::channel().0)))
+    };
+    assert_eq!(answer(&log), Err(Ok(Ok(()))));
+
+    let public_key = site_key(1).verifying_key().to_bytes();
+    let registrar = Registrar { public_key, ..log.cluster.genesis.registrars[0].clone() };
+    let order = log.mandate(Action::ChangeKey(registrar));
+    hostile_block(&mut log, 0, Vec::new(), vec![order]);
+    log.idle(10_000);
+    assert_eq!(answer(&log), Err(Ok(Ok(()))));
+    log.idle(100_000);
+    assert_eq!(answer(&log), Err(Ok(Err(Refusal::Expired))), "that is no receipt");
 }
 
 #[test]
