@@ -16,6 +16,7 @@
 //! | `sleeper`  | plays instead one attack, on a site that is cut off |
 //! | `split`    | plays instead one attack, on freshness at a handover |
 //! | `impostors` | plays instead one attack, on freshness with stolen identities |
+//! | `unfinalized` | plays instead one attack, with views that are never finalized |
 //! | `check`    | holds all that happens against the promises |
 //!
 //! Computing takes no simulated time, so a run shows what distance and timeouts cost, and nothing of floods.
@@ -41,6 +42,7 @@ mod site_dir;
 pub mod sleeper;
 pub mod split;
 mod tap;
+pub mod unfinalized;
 mod warden;
 mod workload;
 mod world;
@@ -93,6 +95,7 @@ enum Plot {
     Sleeper(sleeper::Loot),
     Split,
     Impostors,
+    Unfinalized,
     /// A test of the simulator itself, on four sites.
     #[cfg(test)]
     Test(fn(&World) -> futures::future::LocalBoxFuture<'_, Result<(), Violation>>),

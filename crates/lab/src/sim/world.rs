@@ -74,7 +74,7 @@ impl World {
             Plot::Siege(_) => super::siege::script(seed),
             Plot::Measure(..) => super::measure::script(),
             Plot::Attack(_) => super::search::script(),
-            Plot::Sleeper(_) | Plot::Impostors => Script::quiet(7),
+            Plot::Sleeper(_) | Plot::Impostors | Plot::Unfinalized => Script::quiet(7),
             Plot::Split => super::split::script(),
             #[cfg(test)]
             Plot::Test(_) => Script::quiet(4),
@@ -150,6 +150,7 @@ impl World {
                 Plot::Sleeper(loot) => return super::sleeper::tell(self, *loot).await,
                 Plot::Split => return super::split::tell(self).await,
                 Plot::Impostors => return super::impostors::tell(self).await,
+                Plot::Unfinalized => return super::unfinalized::tell(self).await,
                 #[cfg(test)]
                 Plot::Test(story) => return story(self).await,
                 Plot::Random => {}

@@ -164,6 +164,13 @@ fn two_incarnations_that_grant_to_different_sides_make_no_answer_stale() {
 }
 
 #[test]
+fn views_that_are_never_finalized_slow_down_and_the_cluster_goes_on_afterwards() {
+    let Outcome { violation, tally, .. } = septet_lab::sim::unfinalized::attack(0);
+    assert_eq!(violation, None);
+    assert!(tally.contains_key("ordering pauses, as no view is finalized"), "{tally:#?}");
+}
+
+#[test]
 fn four_identities_stolen_in_two_key_periods_make_no_answer_stale() {
     let Outcome { violation, tally, .. } = septet_lab::sim::impostors::attack(0);
     assert_eq!(violation, None);

@@ -31,7 +31,7 @@ use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 /// A replica stops voting when ordering has run this far ahead of its seals, which bounds the
-/// blocks that it holds.
+/// finalized blocks that it holds. The [throttle](super::throttle) bounds the others.
 const MAX_UNSEALED_BLOCKS: u64 = 256;
 /// Batches of the first signing, or of an urgent renewal, in the pipeline at once.
 const MAX_BATCHES: usize = 6;
@@ -103,6 +103,7 @@ impl<E: Runtime> Inner<E> {
     async fn propose(&self, view: View) -> Digest {
         let (timing, parent) = (self.shared.timing, view.parent.1.0);
         let mut time_is_up = pin!(self.timer.proposal_time(&self.ctx, view.round.view().get()));
+        self.timer.permit(view.round.view().get()).await;
         self.wait_for_signers(view.round).await;
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
         let parent_at = self.proposed_at(self.blocks.get(&parent).as_deref(), parent_time_ms);
@@ -177,6 +178,7 @@ impl<E: Runtime> Inner<E> {
     /// Judges the block's place and time, and the limits on its updates. All else that it carries
     /// is judged by execution.
     async fn verify(&self, view: View, digest: Hash) -> bool {
+        self.timer.permit(view.round.view().get()).await;
         // The leader's own copy is usually just behind its vote.
         let held = self.blocks.obtain(&self.ctx, digest, self.shared.timing.retry / 2).await;
         let (block, parent) = (&held.block, view.parent.1.0);
@@ -326,7 +328,7 @@ impl<E: Runtime> Reporter for Voter<E> {
             Activity::Finalization(finalization) => {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
-                timer.view_ended(round.view().get(), true);
+                timer.view_finalized(round.view().get());
             }
             Activity::Notarization(votes) => self.0.view_ended(votes.round(), true),
             Activity::Certification(votes) => timer.view_ended(votes.view().get(), true),

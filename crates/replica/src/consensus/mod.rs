@@ -14,6 +14,7 @@ mod monitor;
 mod observer;
 mod scheme;
 mod simplex;
+mod throttle;
 mod timer;
 mod votes;
 

@@ -1,6 +1,6 @@
 //! Decides when this replica gives a view up, and votes to nullify it.
 //!
-//! A replica may do that at any time, so nothing here bears on safety. There are five rules, and
+//! A replica may do that at any time, so nothing here bears on safety. There are six rules, and
 //! docs/latency.md shows what follows from them.
 //!
 //! 1. A view gets the time that an honest leader can need, by the table of delays.
@@ -8,12 +8,16 @@
 //! 3. A leader that has fallen silent is not waited for. No third site can make it silent.
 //! 4. When f + 1 leaders overrun their time, one of them is honest, and the [`Backoff`] adds more.
 //! 5. No view is given up while [no quorum agrees on the date](crate::date_quorum).
+//! 6. After many views without a finalization, the [`Throttle`] makes some of them last long.
 
-use super::{backoff::Backoff, leaders::Leaders};
+use super::{backoff::Backoff, leaders::Leaders, throttle::Throttle};
 use crate::{Peer, shared::Shared, watched::Watched};
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 /// What the engine waits for in its current view.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,6 +37,9 @@ pub struct ViewTimer {
     current: Mutex<(u64, Option<Timed>)>,
     /// The latest view whose block is known to be notarized and to have updates.
     busy_view: Watched<u64>,
+    throttle: Mutex<Throttle>,
+    /// The first view in which this run's engine has waited.
+    first_view: OnceLock<u64>,
 }
 
 /// All times are on the replica's uptime.
@@ -44,6 +51,9 @@ struct Timed {
     votes_due: Duration,
     /// What the back-off adds to both.
     extra: Duration,
+    /// The throttle's pause. A seal above this height ends it, since voters may have waited for that.
+    paused_until: Duration,
+    sealed_height: u64,
     has_expired: bool,
 }
 
@@ -55,6 +65,8 @@ impl ViewTimer {
             backoff,
             current: Mutex::new((1, None)),
             busy_view: Watched::new(0),
+            throttle: Mutex::default(),
+            first_view: OnceLock::new(),
         }
     }
 
@@ -64,6 +76,7 @@ impl ViewTimer {
         if view < current.0 {
             return;
         }
+        self.throttle.lock().view_ended(view);
         if let (_, Some(timed)) = std::mem::replace(&mut *current, (view + 1, None)) {
             let overrun = match timed.has_expired {
                 true => timed.extra + self.shared.timing.slack,
@@ -75,6 +88,29 @@ impl ViewTimer {
             }
             backoff.record(timed.leader.site, overrun);
         }
+    }
+
+    /// The block of `view` is final, which also ends that view.
+    pub fn view_finalized(&self, view: u64) {
+        self.view_ended(view, true);
+        self.throttle.lock().finalized(view);
+    }
+
+    /// Never returns if this replica is neither to propose nor to vote for a block in `view`.
+    pub async fn permit(&self, view: u64) {
+        if self.throttle.lock().pause(view).is_some() {
+            std::future::pending().await
+        }
+    }
+
+    /// A run does not pause in its first view, or restarts could keep a pause from ever ending.
+    fn pause(&self, view: u64) -> Duration {
+        let is_first = *self.first_view.get_or_init(|| view) == view;
+        let pause = self.throttle.lock().pause(view).filter(|_| !is_first);
+        if let Some(pause) = pause {
+            tracing::warn!(?pause, "ordering pauses, as no view is finalized");
+        }
+        pause.unwrap_or_default()
     }
 
     /// The block of `view` is notarized, and has updates.
@@ -116,6 +152,13 @@ impl ViewTimer {
             let Peer { site, identity: leader } = timed.leader;
             let awaits_peer = awaited == Awaited::Proposal && leader != *identity;
             let due = if awaits_peer { timed.proposal_due } else { timed.votes_due };
+            let pause = timed.paused_until.saturating_sub(meter.now());
+            if !pause.is_zero() {
+                commonware_macros::select! {
+                    _ = clock.sleep(pause) => {},
+                    _ = timer.shared.sealed.after(timed.sealed_height) => {},
+                }
+            }
             let longest_silence = timing.longest_silence(*me, site) + timed.extra;
             loop {
                 let left = (due + timed.extra).saturating_sub(meter.now());
@@ -146,6 +189,8 @@ impl ViewTimer {
                 proposal_due: proposes_at + timing.proposal_timeout(*me, leader.site),
                 votes_due: proposes_at + timing.view_timeout(*me, leader.site),
                 extra: self.backoff.lock().extra(),
+                paused_until: meter.now() + self.pause(*view),
+                sealed_height: self.shared.sealed.height(),
                 has_expired: false,
             }
         })

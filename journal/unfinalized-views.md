@@ -1,0 +1,31 @@
+# Views that are never finalized
+
+**The problem.** Simplex keeps a file and an open descriptor for each view until a later view is finalized. The rule that stops
+ordering 256 blocks ahead of the seals counts only finalized blocks. So two hostile sites that vote to notarize and never to finalize,
+with one honest site cut off, kept views going at full speed while nothing was pruned. That is one fault more than P5 allows, but the
+attacker controls the network, and the harm outlasted the attack.
+
+The simulator had 1,938 files at each honest site after 75 s. Real processes made 17 a second, and a replica may have 10,000
+descriptors. With that limit lowered to 1,000, every running replica ended after about a minute. With the attack over and all seven
+restarted as honest sites, none served: a start opens every file again.
+
+| Option | Against it |
+|---|---|
+| Vote for no block beyond some depth | Only a new view can be finalized, so the cluster would never go on |
+| Stand still until a quorum says that it would finalize, as [for dates](wrong-dates.md) | Hostile sites say so, and do not |
+| Lengthen every view | The site that returns does not know by how much. It votes to nullify each view early, and then cannot finalize it |
+| Close idle files | Blocks, files and Simplex's own state still grow at full speed, by up to 2 MB for each hostile view |
+| Pause in every eighth view, for longer and longer | Updates resume only when the present pause has ended |
+
+We took the last. The first 128 views are free. The pause then starts at 250 ms, doubles every 64 views, and stays at ten minutes.
+By that arithmetic an hour leaves about 800 views, a day fewer than 2,000, and each further day 1,150. A pause is at most an eighth of
+the time for which the attack has lasted. A replica does not pause in the view that it starts in, so restarting the sites ends a pause. So does a
+new seal, because views also fail while the voters wait for the signers.
+
+The same run on real processes then had 413 files after 135 s, and all seven served after the restart.
+
+**What we guessed wrong.** The first attack stopped by itself at 308 files. The hostile replicas counted their own votes, finalized in
+private, and then obeyed the limit of 256 blocks. The test keeps such votes from them too.
+
+**What remains.** This slows the growth and does not bound it: about a week of the attack still uses up the descriptors, and hostile
+leaders' blocks add up to 1 GB on the first day. A bound needs Simplex to prune views that are not final.
