@@ -244,7 +244,8 @@ fn rewrite(scene: &Scene, verb: Verb, letter: &Letter) -> Option<Letter> {
 
 /// It follows from the hostile leader's block, so accomplices agree on it without a word.
 fn rival(scene: &Scene, verb: Verb, block: &Block) -> Option<Block> {
-    let rival = Block { time_ms: block.time_ms + 1, updates: Vec::new(), ..block.clone() };
+    let time_ms = block.time_ms.wrapping_add(1);
+    let rival = Block { time_ms, updates: Vec::new(), ..block.clone() };
     match verb {
         _ if !scene.is_hostile(block.leader) => None,
         Verb::Orphan => scene.block(&block.parent).map(|skipped| Block {
@@ -281,8 +282,8 @@ fn change(block: &mut Block, step: &Move, at: &Occasion) {
             let accused = scene.victims().into_iter().filter(|peer| at.reaches(step, *peer));
             block.accusations = accused.map(|peer| (peer.site, u8::MAX)).collect();
         }
-        Verb::Postdate => block.time_ms += u64::from(step.amount),
-        Verb::Backdate => block.time_ms -= u64::from(step.amount),
+        Verb::Postdate => block.time_ms = block.time_ms.saturating_add(step.amount.into()),
+        Verb::Backdate => block.time_ms = block.time_ms.saturating_sub(step.amount.into()),
         Verb::Misplace => block.height += 1,
         _ => {}
     }

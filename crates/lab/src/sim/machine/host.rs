@@ -16,6 +16,8 @@ use std::{
 
 /// The warden's number, where a replica has that of its incarnation.
 pub const WARDEN: u64 = 0;
+/// The real runtime shortens a sleep that would overflow its clock, and the simulated one panics.
+const FOR_EVER: Duration = Duration::from_secs(1000 * 365 * 86_400);
 
 /// What the tasks of one process share.
 pub struct Life {
@@ -74,7 +76,7 @@ impl Clock for Host {
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
-        self.inner.sleep(duration)
+        self.inner.sleep(duration.min(FOR_EVER))
     }
 
     /// As in the real runtime, a sleep that has begun takes no notice of a clock that is set.
