@@ -74,7 +74,40 @@ At 25 ms, 123 runs reached 733, but the sum of the waits that made 846 has not c
 - **An honest leader lost its view**, 25 ms apart. It was given a block's finalization before the block, so it never noted
   that block's updates, and idled while the voters did not allow for that. This was found by reading, and shown with a
   plan. It needs `shortcut`, and did not lengthen the slowest update.
-- No plan without a registrar's padding had an answer marked. The longest wait of a query was 905 ms, on the map, where 1,612 are allowed.
+- In that first core-hour, no plan without a registrar's padding had an answer marked. The longest wait of a query was 905 ms, on the map, where 1,612 are allowed.
+
+## Twenty-two core-hours
+
+Twelve searches ran for 14 minutes on 8 cores each, with seeds 101 to 112, on the replica of 8a642fd. They made 25,061 runs. All but one began
+from the plans above. They had `--window-kib` for 13 MB/s, and on the map `--without shortcut`. **None broke a promise of safety.**
+
+| Setting | Also | Slowest between handovers, ms | At a handover | Marked answers |
+|---|---|--:|--:|--:|
+| 25 ms: claims 800 and 875 | | **873**, with 5 updates a second | 727 | 0 |
+| | `--recover-every 4` | 791 | 712 | **7** |
+| | 3 and 5 benched | 735 | 729 | 0 |
+| 100 ms: 2,000 and 2,300 | | 1,933 | 1,547 | 0 |
+| | From random plans | 1,913 | 1,907 | 0 |
+| | `--recover-every 4` | 1,914 | 1,914 | **2** |
+| | 3 and 4 benched | 1,909 | 1,920 | 0 |
+| | `--recover-every 4`, 2 benched | 1,888 | 2,027 | 0 |
+| The map: 2,600 and 3,400 | | 2,574 | 2,471 | 0 |
+| | `--recover-every 4` | **2,623** | 2,625 | 0 |
+| | 1 and 2 benched | **2,651** | 2,658 | **801** |
+| | `--recover-every 4`, 6 benched | 2,400 | 2,607 | 0 |
+
+The times are close to those of the first core-hour. The marked answers were new:
+
+- **An honest site cut another honest site off.** Once a replica's log had left an epoch, its old engine went by the schedule with which
+  that epoch began. If sites had been benched since, it named another leader than the others did. When their block was notarized, Simplex took
+  that honest leader for an equivocator, and closed the link for 10 s. Beside two hostile sites, all five honest ones then marked answers.
+  The engine now keeps the epoch's last schedule, and a few accusations close no link. Two of the plans are tests.
+- **A successor took the sockets too early**, when it had links to only two honest sites, and marked 7 answers in 60 ms. The gang had hurried
+  the handover with `shortcut`. This is not mended.
+- **Two queries for the SOA waited 1.09 s at a successor**, and were marked. That plan also has `shortcut`. It is not explained.
+
+**A fifth of the runs were wasted.** With `false-time` the attacker's own arithmetic overflowed, and so did the simulator's clock in a sleep without
+end. In nine of the searches those panics filled the archive for the slowest update, so their figures between handovers are weaker than the time suggests. Both are mended.
 
 ## What it cannot see, and what went wrong
 

@@ -6,6 +6,9 @@ again without reading the implementation. [Its page](independent-check.md) expla
 **At f29949c all three parts passed.** No round has found a break of P1, P2 or P3, or a saved update lost. But six of the eight
 [earlier rounds](#earlier-rounds) failed some check of time, and each part was run only once.
 
+[Between continents](#between-continents), and with hostile sites, safety held as well. But at b5b6f6d **three targets were missed**:
+the time with two slow disks, the time with two sites cut off, and that no answer is marked beside two hostile sites.
+
 ## Results
 
 Commit f29949c, seed 1, by [the schedule](#the-schedule) below. No site was hostile.
@@ -44,6 +47,62 @@ Replicas were being replaced throughout.
 - The target of a p99 under 400 ms at 25 ms is met with no fault and with two sites down. It is **missed under seven of the
   other faults**, all of which lasted 15 s or less. With two slow disks it was 1,113 ms, against 725 at cb05c7b.
 - After all sites had been without power for 5 s, the slowest update took 6.4 s at 25 ms, and 8.5 s at 75. With three sites cut off for 10 s, it took 11.6 s.
+
+## Between continents
+
+Commit b5b6f6d, with the round trips of [world.csv](../deploy/world.csv) between the sites, and the recorder in Washington (site 2).
+The machines are [as below](#the-set-up), but with `--delays` and `--refresh 2m`, so there is a handover every 17 s. The check had
+`--lease-ms 1512`. Each run was made once, on a newly founded cluster, and its rows followed each other. The recorder's delays
+were taken away for the audit, which otherwise takes as long as the load.
+
+**In no run was a saved update lost, an unmarked answer stale, or an update left without an outcome.** Times are in ms from the send to
+the third acknowledgment. The percentiles are of saved updates, and the slowest is of refused ones too. An update is *at a handover* if an epoch
+began while it waited. Marks are among the recorder's answers, of which there are about 5,000 a second.
+
+| Run | Fault | For | Saved | p50 | p99 | Slowest | At a handover | Target | Marked | Benched |
+|---|---|--:|--:|--:|--:|--:|--:|---|---|---|
+| 1 | None, and no query load | 56 s | 7,439 | 618 | 787 | 828 | 907 | p99 850, handover 1,100 | 0 | |
+| | None | 31 s | 3,936 | 620 | 815 | 907 | 845 | The same | 0 | |
+| | 3 and 4 killed | 35 s | 4,623 | 833 | 1,489 | 1,633 | 1,594 | 1,900 | Only at those, as they start | 3, 4 |
+| | 1 and 2 cut off | 35 s | 4,411 | 945 | 1,697 | **2,054** | 1,459 | 1,900 | Only at those | 1, 2 |
+| | 4 and 5 with 20 disk operations a second | 35 s | 3,853 | 934 | 2,036 | **2,230** | 1,549 | 1,900 | Only at those | 5, then 4 |
+| 2 | 4 and 5 `grind,slow-fence` | 60 s | 7,470 | 841 | 1,481 | 1,658 | 1,199 | 2,600, handover 3,400 | 0 | 4, 5 |
+| 3 | 4 and 5 `withhold` | 60 s | 8,316 | 640 | 1,221 | 1,481 | 1,050 | The same | **10,788, at all sites** | 4, 5 |
+| 4 | 1 and 4 `starve` | 60 s | 8,383 | 673 | 1,001 | 1,613 | 1,065 | The same | 0 | |
+| 5 | None | 32 s | 4,264 | 618 | 810 | 875 | 867 | p99 850, handover 1,100 | 0 | |
+| | All without power | 5 s | 1,379 | 621 | 7,871 | 7,965 | 871 | Nothing lost | 397, as they start | |
+| | 1% of packets lost | 60 s | 7,510 | 743 | 1,309 | 1,510 | 1,482 | Nothing lost or stale | 0 | **6, 7** |
+| 6 | The same, and 4 and 5 `grind,slow-fence` | 62 s | 5,078 | 1,370 | 4,565 | 4,865 | 2,825 | Nothing lost or stale | 12, at 4 and 5 | 4, 5, then 4 and **6** |
+
+The check passed runs 2, 3 and 4, and **failed 1, 5 and 6** for time alone. At that commit it did not judge marks beside hostile sites.
+Today it would fail run 3.
+
+- **Slow disks:** 181 updates took over 2 s. Two neighbours in the order of leaders were slow, and they were benched only
+  within 17 and 30 s, in place of the sites that had been cut off. The simulator gives 2.0 s for the same two sites, so the miss is not the machines' doing.
+- **Cut off:** three updates took over 2 s, all sent just as the partition healed. Before that the slowest took 1,930 ms, also over the target.
+- **`withhold`:** these attackers sign nothing, so a seal needs all five honest sites. From the end of one epoch, site 1 did not hear
+  site 3 for 5.4 s. Updates were still acknowledged, but no version was sealed for 6 s, and every site marked the answers that wait for a seal or a change.
+  **We do not know why that link was silent.** A further four minutes with the links' debug log and 42 handovers did not show it again, and were not judged.
+  The search found [a way in which honest links were closed](searching-attacker.md#twenty-two-core-hours) at a handover, which is mended since. But that lasted 10 s, so it may not be this.
+- **Packet loss:** each site lost 1% of all that it sent, replies to the recorder included, and packets were up to 60 kB. Honest Sydney and Sao Paulo
+  were benched, and 23 answers took 2 to 2.9 s. With hostile sites as well, 2,178 updates took over 2 s, the recorder got only 200 a second
+  out, and Sydney took a hostile site's place on the bench. Without loss, Sydney was never benched.
+- The query load began late in run 1 through a mistake in its script. Run 2 was begun twice: the first time only one site was started, and nothing was recorded.
+
+### A cold recovery in Sydney
+
+Seven more machines had 4 million delegations (1.27 GB), `1=bad-chunks 5=drip`, and 300 updates a second. The plain TCP streams came from
+the four honest sources, two of them from Washington, under the same query load.
+
+| Queries a second at each site | Fetching | Useful MB/s | Five TCP streams, MB/s | Whole recovery | Slowest update | Queries lost in Sydney | Check |
+|--:|--:|--:|--:|--:|--:|--:|---|
+| 30,000 | 15.2 s | 83 | 49 | 27.8 s | 919 ms | 0 | Passed |
+| 120,000 | 17.9 s | 71 | 47 | 29.0 s | 1,101 ms | Up to 24% of 10 s | **Failed:** 357 gaps |
+
+That is 150 to 170% of five plain streams, where the target is 80%, since a transfer has three connections to each source. No answer was marked
+or wrong. In the second run the four cores also made the queries, and in Washington ran the recorder, and three sites lost queries.
+A first measurement of TCP had only four working streams, and gave 33 MB/s.
+**6 GB was not run**, as the disks were too small. At these rates it would take about two minutes.
 
 ## The set-up
 
