@@ -74,6 +74,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 - [benchmark](benchmark.md): what it measures, and how it knows that an answer is right.
 - [baseline](baseline.md): the first whole version.
+- [update-path-measured](update-path-measured.md): the rewritten update path on real processes, and why large updates weigh more.
 - [update-speed](update-speed.md), [query-speed](query-speed.md), [recovery-speed](recovery-speed.md).
 - [long-links](long-links.md): a window of requests, so that a transfer fills a link between continents.
 - [query-crew](query-crew.md): fewer, fuller query threads, and what the kernel keeps.

@@ -15,7 +15,7 @@ held the others up for 3 to 7 s, and one hostile leader with a registrar's key f
 2. **Voters enforce it** (`ledger/src/block.rs`): 160 ms for each signer in a block, and 1 s in all. Execution never stops
    early, so a leader may leave out whatever an ancestor holds.
 3. **Fair queueing** (`replica/src/mempool/fairness.rs`). A registrar's updates become due at 1.5 ms of cost in a
-   millisecond, or 3 if it is alone. It earns that while it waits, so a hostile turn takes nothing from it. It may have 2 s waiting.
+   millisecond, or 4.5 if it is alone, and [large ones count more](update-path-measured.md#what-was-changed). It earns that while it waits, so a hostile turn takes nothing from it. It may have 3.5 s waiting.
 4. **A congestion window** (`mempool/window.rs`) bounds what each registrar has proposed and not yet sealed. While the signers
    are behind, it shrinks to half of what the busiest has. An update whose prerequisites already fail is then turned away.
 5. **What only the state can tell** (`ledger/src/quota.rs`) is for each registrar, and applies at execution: growth,
@@ -79,7 +79,7 @@ each run. The earlier runs are from before the window and the price of a byte, w
 
 With `sim --seed 1 --delay-ms 100 --plan 'gang=6,7; pad 100'` the median went from 7.5 s to 537 ms, and the marked answers from 661 to none.
 
-**The others' p99 beside one registrar has not been measured on a quiet machine with these rules.** At a load average of 130 to
+[update-path-measured.md](update-path-measured.md) has the others' p99 beside one registrar on a quiet machine. What follows is older. At a load average of 130 to
 150, with `bench --size 5000 --seconds 8 --qps 100 --hostile-registrar KIND` and one run each, it was 176 ms with none, 409 beside
 `padded`, 610 beside `wide`, 818 beside `long-lived` and 943 beside `fat-singly`. That misses the target of twice the usual.
 Those runs were before the price of a byte rose, and before an empty bucket made updates wait.
