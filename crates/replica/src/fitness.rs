@@ -125,7 +125,7 @@ pub async fn run(
     let vouch_and_mark = async {
         select! {
             _ = marks.until(|marks| marks.heard_from.len() + 1 >= shared.cluster.quorum()) => {},
-            _ = ctx.sleep(shared.timing.certification) => {},
+            _ = ctx.sleep(shared.timing.exchange) => {},
         }
         let heard = marks.with(|marks| marks.highest_heard).and(kept);
         // The peers forget their marks when they restart, so the evidence is kept first.

@@ -85,7 +85,7 @@ pub fn start<E: Runtime>(
         // A restarted peer may be the fifth vote, so it must be found again at once.
         dial_frequency: Duration::from_millis(20),
         dial_timeout: Duration::from_secs(2) + shared.timing.retry,
-        handshake_timeout: Duration::from_secs(5) + shared.timing.certification,
+        handshake_timeout: Duration::from_secs(5) + shared.timing.exchange,
         peer_connection_cooldown: Duration::from_millis(200),
         // A reader takes one ping in half this time, and holds up all that is behind the next. So
         // a stalled link must be dead before two can pile up. Leases keep a live one busy.

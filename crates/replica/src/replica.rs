@@ -358,7 +358,10 @@ impl Replica {
         let is_enough = matches!(&own, Found::Sealed(version)
             if shared.is_in(&version.state().affairs.roster) && version.height() >= stored_before);
         let sources = if is_enough { &[] } else { &self.sources[..] };
-        let version = match store.inherit(own, sources, loader).await? {
+        let own_version = if let Found::Sealed(it) = &own { Some(it.clone()) } else { None };
+        // If a newer version cannot be written, its own is still good for marked answers.
+        let inherited = store.inherit(own, sources, loader).await;
+        let version = match inherited.inspect_err(|_| shared.stored.set(own_version))? {
             Found::Genesis(state) => return Ok((store, state)),
             Found::Sealed(version) => version,
             Found::Remains(mut tries) => loop {

@@ -196,7 +196,7 @@ impl<E: Runtime> Resharer<E> {
     fn speak(&mut self) {
         let now = self.ctx.current();
         for (notice, again_at) in self.outstanding.values_mut().filter(|said| said.1 <= now) {
-            *again_at = now + self.shared.timing.certification;
+            *again_at = now + self.shared.timing.exchange;
             self.intake.post(&self.shared, notice.clone());
             self.gossip.broadcast(&Gossip::Notice(notice.clone().into()));
         }

@@ -230,6 +230,6 @@ async fn is_close_behind(ctx: &impl Runtime, shared: &Arc<Shared>) -> bool {
     let Some((_, summary)) = offers.get(shared.cluster.faults()) else { return false };
     commonware_macros::select! {
         _ = shared.stored.after(summary.seal.claim.height - 1) => true,
-        _ = ctx.sleep(shared.timing.certification) => false,
+        _ = ctx.sleep(shared.timing.exchange) => false,
     }
 }

@@ -42,7 +42,7 @@ pub struct Timing {
     /// How long after a quorum's votes another vote may come, before its site is sent the block.
     pub straggler: Duration,
     /// A generous time for an exchange of several messages that no update waits for.
-    pub certification: Duration,
+    pub exchange: Duration,
     /// How long an answer from a peer may take before the question is asked again.
     pub retry: Duration,
     /// The signers are behind when a block that was final this long ago is not yet sealed.
@@ -87,7 +87,7 @@ impl Timing {
             pace: of(25, 0),
             idle: of(200, 0).saturating_sub(of(0, 2)).clamp(of(25, 0), of(100, 0)),
             straggler: of(10, 0),
-            certification: of(200, 8),
+            exchange: of(200, 8),
             retry: of(50, 3),
             backlog: of(50, 7),
             renewal: of(50, 0),

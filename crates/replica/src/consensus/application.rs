@@ -199,7 +199,7 @@ impl<E: Runtime> Inner<E> {
         // can be long after an outage, since its clock may be set right meanwhile.
         while !self.shared.accepts_date(block, parent_time_ms) {
             self.backoff.lock().limit(MAX_OVERRUN_IF_DATES_DIFFER);
-            self.ctx.sleep(self.shared.timing.certification).await;
+            self.ctx.sleep(self.shared.timing.exchange).await;
         }
         self.wait_for_signers(view.round).await;
         self.blocks.keep(&held);

@@ -319,7 +319,7 @@ impl Blocks {
             // One that was away hears of old finalizations first, whose blocks nobody has kept.
             let stale = latest;
             let superseded = async move {
-                clock.sleep(self.shared.timing.certification).await;
+                clock.sleep(self.shared.timing.exchange).await;
                 newer_than(Some(stale)).await
             };
             select! {

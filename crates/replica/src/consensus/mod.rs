@@ -215,7 +215,7 @@ impl<E: Runtime> Order<E> {
             view_retention: ViewDelta::new(8),
             // A new engine has heard nobody, and would split the vote on a far leader.
             skip: SkipPolicy::Disabled,
-            fetch_timeout: NonZeroDuration::new_panic(timing.certification),
+            fetch_timeout: NonZeroDuration::new_panic(timing.exchange),
             fetch_retry_delay: timing.pace,
             // The application forwards, also blocks that are certified after their view.
             forward: ForwardPolicy::Disabled,

@@ -40,7 +40,7 @@ impl Follower {
     /// Waits for a height that f + 1 peers have. What fewer have may be a liar's to withhold, and
     /// then it is this replica's vote that the others need in order to seal it again.
     async fn catch_up(&self, ctx: &impl Runtime) {
-        let (shared, limit) = (&self.shared, 2 * self.shared.timing.certification);
+        let (shared, limit) = (&self.shared, 2 * self.shared.timing.exchange);
         let offered = || async {
             let offers = snapshot::survey(ctx, shared, limit).await;
             offers.get(shared.cluster.faults()).map(|(_, summary)| summary.seal.claim.height)

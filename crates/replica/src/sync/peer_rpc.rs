@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 /// Hands a ticket to the peers, any of which can put it in a block. Never ends.
 pub async fn present(ctx: &impl Runtime, shared: &Arc<Shared>, ticket: &Notice) {
     let request = || Request::Ticket(ticket.clone().into());
-    repeat(ctx, shared, shared.timing.certification, request, |_, _| {}).await;
+    repeat(ctx, shared, shared.timing.exchange, request, |_, _| {}).await;
 }
 
 /// Has the peers keep all their steps, which this replica will need once it has read its disk or

@@ -48,7 +48,7 @@ const MAX_DOUBLINGS: u32 = 6;
 type Offer<E> = (Source<E>, Summary);
 
 pub fn part_limit(shared: &Shared) -> Duration {
-    PART_LIMIT + shared.timing.certification
+    PART_LIMIT + shared.timing.exchange
 }
 
 /// Asks every peer for its newest version. The answers come newest first, one for each site.

@@ -16,7 +16,11 @@ use crate::sim::{
 };
 use anyhow::{Result, ensure};
 use septet_ledger::{Site, Version};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 /// It covers the retirement of an old replica, whose secrets go only when it has ended.
 const ERASING_LIMIT: Duration = Duration::from_secs(3);
@@ -59,19 +63,26 @@ pub fn is_watched(path: &str, by: u64) -> bool {
 pub struct Deletions {
     /// The greatest height that a ticketed incarnation of each site has held durably.
     stored: BTreeMap<Site, u64>,
+    /// Sites whose data the simulator has destroyed since their deletions were last judged.
+    destroyed: BTreeSet<Site>,
     /// The key period of each healthy site's stored version, and since when it has had it.
     period_since: BTreeMap<Site, (u64, Duration)>,
 }
 
 impl Deletions {
-    /// The simulator itself has destroyed data at `site`.
+    /// The simulator itself has destroyed data at `site`, which it has stopped. The deletions that
+    /// are not yet judged came before that, so they still answer for what the site had stored.
     pub fn forget(&mut self, site: Site) {
-        self.stored.remove(&site);
+        self.destroyed.insert(site);
     }
 
     pub fn look_at(&mut self, warden: &Warden, world: &World) -> Result<()> {
         let deletions = std::mem::take(&mut warden.machine.condition.lock().deletions);
-        deletions.iter().try_for_each(|deletion| self.judge(deletion, warden, world))
+        deletions.iter().try_for_each(|deletion| self.judge(deletion, warden, world))?;
+        if self.destroyed.remove(&warden.machine.site) {
+            self.stored.remove(&warden.machine.site);
+        }
+        Ok(())
     }
 
     fn judge(&mut self, deletion: &Deletion, warden: &Warden, world: &World) -> Result<()> {
