@@ -10,6 +10,9 @@ pub(crate) const MAX_OVERRUN: Duration = Duration::from_secs(6);
 /// The same while views fail because the sites' dates differ, which more time would not cure.
 pub(crate) const MAX_OVERRUN_IF_DATES_DIFFER: Duration = Duration::from_secs(1);
 
+/// One site's return shortens the timeouts at most this often.
+pub(crate) const RETURN_INTERVAL: Duration = Duration::from_secs(30);
+
 /// Updates are passed on to peers in batches, this often.
 pub(crate) const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
 /// A registrar's oldest updates are passed on again after this long.

@@ -79,7 +79,7 @@ impl ViewTimer {
         self.throttle.lock().view_ended(view);
         if let (_, Some(timed)) = std::mem::replace(&mut *current, (view + 1, None)) {
             let overrun = match timed.has_expired {
-                true => timed.extra + self.shared.timing.slack,
+                true => timed.extra.min(self.extra()) + self.shared.timing.slack,
                 false => self.shared.meter.now().saturating_sub(timed.votes_due).min(timed.extra),
             };
             let mut backoff = self.backoff.lock();
@@ -159,15 +159,17 @@ impl ViewTimer {
                     _ = timer.shared.sealed.after(timed.sealed_height) => {},
                 }
             }
-            let longest_silence = timing.longest_silence(*me, site) + timed.extra;
             loop {
-                let left = (due + timed.extra).saturating_sub(meter.now());
+                let extra = timer.extra().min(timed.extra);
+                let longest_silence = timing.longest_silence(*me, site) + extra;
+                let left = (due + extra).saturating_sub(meter.now());
                 if left.is_zero() {
                     break tracing::debug!(site, "the leader's view has timed out");
                 } else if awaits_peer && budgets.silence(&leader) > longest_silence {
                     break tracing::debug!(site, "a silent leader's turn is cut short");
                 }
-                clock.sleep(if awaits_peer { left.min(timing.pace) } else { left }).await;
+                let may_change = awaits_peer || !extra.is_zero();
+                clock.sleep(if may_change { left.min(timing.pace) } else { left }).await;
             }
             timer.current.lock().1.iter_mut().for_each(|timed| timed.has_expired = true);
         };
@@ -175,6 +177,15 @@ impl ViewTimer {
             timeout.await;
             shared.dates.quorum.is_lacking.until(|is_lacking| !*is_lacking).await;
         }
+    }
+
+    /// What the back-off adds now.
+    fn extra(&self) -> Duration {
+        let (absent, mut backoff) = (self.shared.silent.lock().clone(), self.backoff.lock());
+        if backoff.has_site_returned(absent, self.shared.meter.now()) {
+            backoff.limit(self.shared.timing.slack);
+        }
+        backoff.extra()
     }
 
     fn timed(&self) -> Timed {
@@ -188,7 +199,7 @@ impl ViewTimer {
                 leader,
                 proposal_due: proposes_at + timing.proposal_timeout(*me, leader.site),
                 votes_due: proposes_at + timing.view_timeout(*me, leader.site),
-                extra: self.backoff.lock().extra(),
+                extra: self.extra(),
                 paused_until: meter.now() + self.pause(*view),
                 sealed_height: self.shared.sealed.height(),
                 has_expired: false,
