@@ -116,3 +116,44 @@ files that were moved back from an old copy under the mount point.
 
 With `genesis.json` edited and `warden/last-good-settings` deleted too, every site answers SERVFAIL and calls itself unfit, without
 naming the file. Restoring it heals them. A zone that outgrows an explicit `memory_mb` raises no alert beforehand.
+
+## A fifth round
+
+It found seven faults. Four are fixed, and three are open, one of them serious.
+
+| Mistake | What it did | Now |
+|---|---|---|
+| `site.log` made by root, or `SEPTET_LOG_FORMAT=JSON` | The site exited at its start. | It warns, and logs to standard error or as text. |
+| `secrets/` or `data/` on tmpfs | Nothing warned, and a joint outage lost the key. | `site check` and the warden's start warn. They do not refuse, since trials and tests use tmpfs. |
+| A bad `rescue/version`, or a new genesis copied over `genesis.json` | A survivor that had withdrawn exited at a restart. | It warns, and serves its testimony's version, or uses the last genesis that worked. |
+| `site recover --cold` at a `forked` site | It erased the only copy of that history. | It refuses without `--erase-fork`. |
+
+These fixes have limits. A testimony's version is older than the renewed one, and its signatures may have expired. The other rescue
+commands still need the right `genesis.json`. The command learns of a fork from the replica's status, so it does not protect a site
+whose replica is stopped, or has not yet met its peers.
+
+### Open: survivors that lock onto different estates
+
+This one is serious, since it can keep a rescue from renewing the signatures.
+
+1. Lose sites 1 to 3 under load, such that site 7's testimony changes the estate. Withdraw sites 4 to 7.
+2. Settle at 4 and 5 without the testimony of 7, and at 6 and 7 with it.
+3. Approve a renewal for each estate, and start `rescue renew` at each site. The signers never meet, and nothing is signed.
+4. `rescue settle` with the other set of files now fails with "already signed or dealt for another estate". No three sites can agree.
+
+It also happens when 4 to 6 have renewed, 7 turns up, and 6 is lost: 7 cannot settle without its own testimony, and 4 and 5 cannot settle with it.
+
+There are three causes in `crates/septet/src/rescue`. `renew.rs` calls `take_step` before the signers have met, `Survivor::set_estate`
+enforces that lock, and `testimony.rs` demands the site's own testimony. The suggested cure, which has not been tried, is to lock
+after `Mesh::join`, and to accept any f+1 valid testimonies.
+
+Until then there are two ways out, both by hand. If nothing was signed or dealt, delete `rescue/used.json` and settle again. That file is
+what keeps one serial from standing for two versions, so never delete it otherwise. For a late survivor, copy `rescue/estate` to it from a
+signer. Updates that only its testimony held are then lost.
+
+### Open: two minor faults
+
+- Deal at a survivor, move `rescue/estate` away, and run `rescue settle`. It says "first run `septet rescue settle` here", because
+  `set_estate` compares the new estate with the missing file. Put the file back.
+- Stop a site, copy `data/1` to `data/20270101` as a backup, and start it. The warden takes the copy for an incarnation and deletes it,
+  and `site recover` then hangs. Keep backups outside `data/` and `secrets/`.

@@ -18,6 +18,11 @@ pub fn status(cluster: &Cluster) -> Vec<Option<Status>> {
     ask_all(cluster, "/status", MAX_STATUS_BYTES)
 }
 
+/// What one replica says of itself, if it answers within three seconds.
+pub fn status_of(replica: &ReplicaEntry) -> Option<Status> {
+    serde_json::from_reader(get(replica, "/status", REQUEST_TIMEOUT, MAX_STATUS_BYTES).ok()?).ok()
+}
+
 /// The newest seal of each replica that shows a genuine one. It asks as [`status`] does.
 pub fn seals(cluster: &Cluster) -> Vec<(Site, SealedPauses)> {
     let Ok(key) = cluster.zone_key() else { return Vec::new() };

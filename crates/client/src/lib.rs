@@ -47,7 +47,7 @@ mod update;
 pub use client::Client;
 pub use cluster::{Cluster, RegistrarEntry, ReplicaEntry};
 pub use export::{ExportError, Exported, export};
-pub use http::{seals, status};
+pub use http::{seals, status, status_of};
 pub use key::RegistrarKey;
 pub use receipt::{InvalidReceipt, Receipt};
 pub use rollback::{Rollback, RollbackDetector};

@@ -40,7 +40,7 @@ pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
     umask(umask(Mode::S_IRWXG | Mode::S_IRWXO) - Mode::S_IRWXU);
     // With a handler, a write past `ulimit -f` fails with an error and does not kill silently.
     let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
-    tether::fasten().and(LogFormat::chosen()).and_then(|_| command()).unwrap_or_else(|error| {
+    tether::fasten().and_then(|_| command()).unwrap_or_else(|error| {
         note(format_args!("error: {error:#}"));
         ExitCode::FAILURE
     })
@@ -77,7 +77,7 @@ pub(crate) fn log_to_stderr() {
 
 /// Logs to a site's file, and repeats on standard error what is at least as grave as `shown`.
 pub(crate) fn log_to_file(log: Arc<Log>, shown: Level) {
-    log_to(log.and(io::stderr.with_max_level(shown)));
+    if log.has_file() { log_to(log.and(io::stderr.with_max_level(shown))) } else { log_to(log) }
 }
 
 fn log_to(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) {

@@ -31,7 +31,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     check_own_addresses(config, Config::last_good(folder).as_ref())?;
     check_addresses(config, handout.card())?;
 
-    let mut warnings = Vec::new();
+    let mut warnings = crate::volumes::in_memory(folder);
     let card = handout.card().expect("its key is on one");
     if config.http_listen.port() != card.http_port {
         warnings.push(format!("operators ask port {}, which is not http_listen", card.http_port));

@@ -201,6 +201,14 @@ impl Folder {
         Ok(cluster)
     }
 
+    /// The cluster in which a replica of this site last worked, if genesis.json no longer holds it.
+    pub fn displaced_cluster(&self) -> Option<Cluster> {
+        let good = crate::Handout::last_good(self).ok()??;
+        let is_displaced = !self.genesis().is_ok_and(|genesis| genesis == good.genesis);
+        let zone_key = good.zone_key.or_else(|| Some(self.zone_key().ok()??.0));
+        crate::Handout { zone_key, ..good }.cluster().ok().filter(|_| is_displaced)
+    }
+
     /// The zone key, if the site knows it. A record that an operator wrote may lack the checksum.
     pub(crate) fn zone_key(&self) -> Result<Option<ZoneKey>> {
         let path = self.zone_key_file();

@@ -1,7 +1,7 @@
 //! The site's log file, which the warden writes for itself and for its replicas.
 
 use crate::{Folder, token_bucket::TokenBucket};
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use serde_json::{Map, Value, json};
 use std::{
     env,
@@ -53,7 +53,8 @@ impl LogFormat {
 #[derive(Debug)]
 pub struct Log {
     path: PathBuf,
-    file: Mutex<File>,
+    /// None if it cannot be opened. The lines then go to standard error.
+    file: Option<Mutex<File>>,
     format: LogFormat,
     /// For the replicas' lines, with the count of those dropped since the last one.
     /// There is none if the administrator has chosen what is logged.
@@ -61,13 +62,27 @@ pub struct Log {
 }
 
 impl Log {
-    /// Continues the log of the site in `folder`.
-    pub fn open(folder: &Folder) -> Result<Self> {
+    /// Continues the log of the site in `folder`, and says what is wrong with it. No fault of a log
+    /// may keep a site from serving, so text and standard error stand in.
+    pub fn open(folder: &Folder) -> (Self, Vec<String>) {
         let path = folder.log_file();
-        let file = append_to(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        let mut warnings = Vec::new();
+        let file = append_to(&path).map(Mutex::new).inspect_err(|error| {
+            let path = path.display();
+            warnings.push(format!("cannot open {path}: {error}; the log goes to standard error"));
+        });
+        let format = LogFormat::chosen().unwrap_or_else(|error| {
+            warnings.push(format!("{error}; the log is written as text"));
+            LogFormat::Text
+        });
         let bucket = TokenBucket::new(RELAYED_BYTES_PER_S, RELAYED_BURST_BYTES);
         let allowance = env::var_os("SEPTET_LOG").is_none().then(|| Mutex::new((bucket, 0)));
-        Ok(Self { path, file: Mutex::new(file), format: LogFormat::chosen()?, allowance })
+        (Self { path, file: file.ok(), format, allowance }, warnings)
+    }
+
+    /// False if its lines go to standard error.
+    pub fn has_file(&self) -> bool {
+        self.file.is_some()
     }
 
     /// Writes a replica's line, unless the replicas have logged too much or the disk is full.
@@ -91,7 +106,10 @@ impl Log {
 
 impl Write for &Log {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let mut file = self.file.lock().expect("a panic ends the process");
+        let Some(file) = &self.file else {
+            return io::stderr().write_all(bytes).map(|()| bytes.len());
+        };
+        let mut file = file.lock().expect("a panic ends the process");
         if file.metadata()?.len() >= MAX_BYTES {
             // This fails if an operator has moved the file away, which is as good.
             let _ = fs::rename(&self.path, self.path.with_added_extension("old"));
@@ -124,7 +142,7 @@ mod tests {
     fn the_log_keeps_its_newest_lines_within_two_files() {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::new(dir.path());
-        let log = Log::open(&folder).unwrap();
+        let (log, _) = Log::open(&folder);
         for _ in 0..5 * MAX_BYTES / 4096 {
             (&log).write_all(&[b'.'; 4096]).unwrap();
         }

@@ -6,7 +6,7 @@
 
 use crate::{Folder, files};
 use anyhow::{Result, ensure};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statfs, statx};
 use std::{
     path::{Path, PathBuf},
     thread,
@@ -15,6 +15,9 @@ use std::{
 use tracing::warn;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How statfs(2) names tmpfs and ramfs.
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// Each folder that may have a volume of its own, with the empty file that says that it has.
 fn marked_folders(folder: &Folder) -> [(PathBuf, PathBuf); 2] {
@@ -41,6 +44,22 @@ pub fn check(folder: &Folder) -> Result<()> {
     Ok(())
 }
 
+/// A warning for each folder that lies in memory. It is no error, since a trial may want that.
+pub(crate) fn in_memory(folder: &Folder) -> Vec<String> {
+    let warning = |(dir, _): (PathBuf, _)| {
+        // A folder that has not been made yet will lie where the site's does.
+        let kind = statfs(&dir).or_else(|_| statfs(folder.path())).ok()?.f_type;
+        MEMORY_FILE_SYSTEMS.contains(&(kind as u32)).then(|| {
+            format!(
+                "{} lies in memory, so an outage of all sites can lose the key and saved updates: \
+                 move it to a disk",
+                dir.display()
+            )
+        })
+    };
+    marked_folders(folder).into_iter().filter_map(warning).collect()
+}
+
 /// Returns once no volume is missing.
 pub(crate) fn wait(folder: &Folder) {
     if let Err(missing) = check(folder) {
@@ -57,5 +76,19 @@ pub(crate) fn note(folder: &Folder) {
         if is_volume(folder, &dir) && !mark.exists() {
             files::write(&mark, "").unwrap_or_else(|error| warn!("{error:#}"));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_folder_in_memory_raises_a_warning() {
+        let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = Folder::new(dir.path());
+        assert_eq!(in_memory(&folder).len(), 2);
+        std::os::unix::fs::symlink("/proc", folder.data_dir()).unwrap();
+        assert!(matches!(&in_memory(&folder)[..], [it] if it.contains("secrets lies in memory")));
     }
 }

@@ -17,7 +17,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Runs until the process is ended.
 pub(crate) fn serve(dir: &Path) -> Result<()> {
-    let survivor = Survivor::open(dir)?;
+    let survivor = Survivor::for_serving(dir)?;
     let Survivor { folder, config, .. } = &survivor;
     if config.refuse_stale {
         warn!(
@@ -39,7 +39,14 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         warn!("{}", gap.warning());
     }
     let written = || fs::metadata(survivor.version_file()).and_then(|file| file.modified()).ok();
-    let (mut seen, version, exposed) = (written(), survivor.version()?, Exposed::default());
+    let (mut seen, exposed) = (written(), Exposed::default());
+    let version = survivor.version().or_else(|error| {
+        warn!(
+            "{error:#}; the version in the testimony is tried, whose signatures may have expired: \
+             copy rescue/version from another signer, or renew again"
+        );
+        survivor.testified_version()
+    })?;
     let options = Options { settings: config.dns.clone(), ..Options::default() };
     let tls = options.tls.clone();
     let show = |version: Version| {

@@ -20,6 +20,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+use tracing::warn;
 
 pub const ESTATE: &str = "estate";
 const VERSION: &str = "version";
@@ -53,6 +54,15 @@ impl Survivor {
         Ok(survivor)
     }
 
+    /// As [`Self::open`], for a site that must answer even if genesis.json was overwritten.
+    pub fn for_serving(dir: &Path) -> Result<Self> {
+        let folder = Folder::open(dir)?;
+        let Some(cluster) = folder.displaced_cluster() else { return Self::open(dir) };
+        let file = folder.genesis_file();
+        warn!("{} has changed, and the last one that worked is used: restore it", file.display());
+        Ok(Self { config: Config::load_or_last_good(&folder)?, folder, cluster: cluster.into() })
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join("rescue").join(name)
     }
@@ -64,13 +74,20 @@ impl Survivor {
 
     /// The renewed version, or else the one in its own testimony.
     pub fn version(&self) -> Result<Version> {
-        let (path, seal, rest) = if self.version_file().exists() {
-            let (seal, rest) = bundle::open(&self.version_file(), VERSION)?;
-            (self.version_file(), seal, rest)
-        } else {
-            let (head, rest) = bundle::open::<Testimony>(&self.path(TESTIMONY), TESTIMONY)?;
-            (self.path(TESTIMONY), head.summary.seal, rest)
-        };
+        if !self.version_file().exists() {
+            return self.testified_version();
+        }
+        let (seal, rest) = bundle::open(&self.version_file(), VERSION)?;
+        self.verified(&self.version_file(), seal, rest)
+    }
+
+    /// The version that it had when it withdrew.
+    pub fn testified_version(&self) -> Result<Version> {
+        let (head, rest) = bundle::open::<Testimony>(&self.path(TESTIMONY), TESTIMONY)?;
+        self.verified(&self.path(TESTIMONY), head.summary.seal, rest)
+    }
+
+    fn verified(&self, path: &Path, seal: Seal, rest: bundle::Rest) -> Result<Version> {
         Version::verify(&self.cluster, rest.tries()?, seal)
             .with_context(|| format!("{} is not to be believed", path.display()))
     }

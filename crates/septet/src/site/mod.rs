@@ -16,13 +16,14 @@ use crate::{
     progress::Progress,
 };
 use anyhow::{Context, Result, bail, ensure};
-use septet_ledger::Site;
+use septet_client::ReplicaEntry;
+use septet_ledger::{CannotVote, Site};
 use septet_warden::{Config, Folder, Log, control::Request, files};
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use tracing::Level;
+use tracing::{Level, warn};
 
 /// What can be done to a site.
 #[derive(Debug, clap::Subcommand)]
@@ -53,6 +54,9 @@ pub enum Command {
         /// Fetch all state from the other sites, and use nothing on this one's disk
         #[arg(long)]
         cold: bool,
+        /// Go on even if the site reports `forked`, and erase the history that it holds
+        #[arg(long, requires = "cold")]
+        erase_fork: bool,
     },
 }
 
@@ -101,7 +105,12 @@ pub fn run(command: Command) -> Result<()> {
         Command::Run(options) => run_warden(options),
         Command::Start(target) => ask(&target, Request::Start),
         Command::Stop(target) => ask(&target, Request::Stop),
-        Command::Recover { target, cold } => ask(&target, Request::Recover { cold }),
+        Command::Recover { target, cold, erase_fork } => {
+            if cold && !erase_fork {
+                ensure_not_forked(&target)?;
+            }
+            ask(&target, Request::Recover { cold })
+        }
     }
 }
 
@@ -130,14 +139,28 @@ fn run_warden(options: RunOptions) -> Result<()> {
         );
     }
     let id = Config::load_or_last_good(&folder)?.id;
-    let log = Arc::new(files::AsOwner::of(folder.path()).and_then(|_owner| Log::open(&folder))?);
+    let (log, warnings) = files::AsOwner::of(folder.path()).map(|_owner| Log::open(&folder))?;
+    let log = Arc::new(log);
     process::log_to_file(log.clone(), if quiet { Level::WARN } else { Level::INFO });
+    warnings.iter().for_each(|warning| warn!("{warning}"));
     if folder.has_withdrawn() {
         return crate::rescue::serve(folder.path());
     }
     let (restart, Refresh(refresh)) = (!no_restart, refresh);
     let options = septet_warden::Options { replica_args, restart, stopped, refresh };
     septet_warden::run(folder, options, log).with_context(|| format!("site {id}"))
+}
+
+/// A replica that is silent passes, since a cold recovery is how a broken one is replaced.
+fn ensure_not_forked(&Target { id, ref dir }: &Target) -> Result<()> {
+    let http = Config::load_or_last_good(&find(id, dir)?)?.http_listen;
+    let status = septet_client::status_of(&ReplicaEntry::remote(id, http.ip(), 0, http.port()));
+    ensure!(
+        status.is_none_or(|status| status.cannot_vote != Some(CannotVote::Forked)),
+        "site {id} holds another history than its peers, and may have the only copy of saved \
+         updates: see docs/runbooks/rollback.md. To erase that history, add --erase-fork"
+    );
+    Ok(())
 }
 
 fn ask(&Target { id, ref dir }: &Target, request: Request) -> Result<()> {

@@ -81,6 +81,7 @@ pub fn run(folder: Folder, options: Options, log: Arc<Log>) -> Result<()> {
     let _lock = folder.lock()?;
     ensure!(!folder.has_withdrawn(), "it has withdrawn from its cluster, and runs no replica");
     volumes::wait(&folder);
+    volumes::in_memory(&folder).iter().for_each(|warning| tracing::warn!("{warning}"));
     // Descriptors in flight over SCM_RIGHTS are counted for each user against RLIMIT_NOFILE.
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let (sender, messages) = mpsc::sync_channel(MAX_MESSAGES);

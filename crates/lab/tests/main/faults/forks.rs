@@ -93,7 +93,10 @@ fn a_site_that_was_not_restored_keeps_its_history_until_a_cold_recovery() {
     expect_forked(&cluster, 4);
     assert_eq!(status(&cluster, 1).cannot_vote, None);
 
-    assert!(cluster.site_command("recover", 4).arg("--cold").output().unwrap().status.success());
+    let cold = |flags: &[&str]| cluster.site_command("recover", 4).args(flags).output().unwrap();
+    assert!(String::from_utf8_lossy(&cold(&["--cold"]).stderr).contains("add --erase-fork"));
+    expect_forked(&cluster, 4);
+    assert!(cold(&["--cold", "--erase-fork"]).status.success());
     warm.wait().unwrap();
     wait_until("it has joined the new history", || has(&cluster, 4, NEWER));
     cluster.stop(1);

@@ -227,3 +227,30 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
         shell.succeed("history last.quill. --cluster new-cluster.json").contains("created by r1")
     );
 }
+
+#[test]
+fn a_survivor_serves_despite_a_bad_version_genesis_log_file_and_log_format() {
+    let mut cluster = Cluster::builder().zone(&Zone::new(200)).sites(4).start();
+    let (shell, dir) = (Shell::of(&cluster).at(1).with("LOST", "3,4"), cluster.site_dir(1));
+    wait_until("its settings have worked", || dir.join("warden/last-good-settings").exists());
+    cluster.kill_all();
+    shell.succeed(&step(RENEW, "rescue withdraw"));
+
+    fs::write(dir.join("rescue/version"), "septet version 1\n").unwrap();
+    let mut other = cluster.genesis();
+    other.sites[3].http_port += 100;
+    septet_warden::files::write_json(&dir.join("genesis.json"), &other).unwrap();
+    // Not even root can append to a folder.
+    fs::remove_file(dir.join("site.log")).unwrap();
+    fs::create_dir(dir.join("site.log")).unwrap();
+    let shell = shell.with("SEPTET_LOG_FORMAT", "JSON");
+    let mut server = shell.spawn("site run --dir $DIR 2>stderr");
+    let printed = || fs::read_to_string(shell.folder.join("stderr")).unwrap_or_default();
+    wait_until("it serves", || {
+        assert!(server.0.try_wait().unwrap().is_none(), "{}", printed());
+        standing(cluster.dns_address(1)).is_some()
+    });
+    for culprit in ["rescue/version:", "genesis.json", "site.log", "SEPTET_LOG_FORMAT"] {
+        assert_eq!(printed().matches(culprit).count(), 1, "{}", printed());
+    }
+}
