@@ -63,7 +63,7 @@ the small zone fitted one chunk, which arrived before any source had dropped out
 and lost disks drawn mostly among the victims, two of the four cases at that step found it.
 
 When the timing of ordering changed, the search lost the planted one. Each of five victims waits for its own step, and two now came to
-it a version later. So the search for an image also strikes five sites in one instant.
+it a version later. So the search for an image also strikes five sites as soon as the first of them comes to the step.
 
 ## What it found
 
@@ -86,6 +86,8 @@ it a version later. So the search for an image also strikes five sites in one in
 Those are the 22,169 cases of round 0. They move with the code, and `--aim --every 0` counts them. Every
 23rd case of round 1, 947 in all, took 1.1 CPU-seconds each on a busy machine, and none failed. In a profile
 of handover cases, most of the time was Curve25519.
+
+At bc3e640 the whole search had 25,432 cases, and none failed.
 
 ## Not covered
 

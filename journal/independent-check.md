@@ -11,6 +11,25 @@ It was the first commit to do so. But each run was made once, and three of the n
 A *gap* is an answer that came too late: as a rule, after 600 ms. A *mark* is an answer that says it may be out of date, which a healthy
 cluster must not give. An update is *late* after 2 s. A *lag* is a time for which the recorder itself was held up, and excuses nothing.
 
+## Commit bc3e640
+
+Eight runs on new seeds, each made once, four at a time on 8 cores each, beside other work. **Five passed, and three failed on time.** None had a wrong answer or
+lost an update, and no update was late.
+
+| Seed | Faults | Updates | Slowest, ms | Result |
+|--:|---|--:|--:|---|
+| 8329440 | disasters | 10,116 | 173 | **Failed**: 2,324 gaps. A site answered SERVFAIL for the 23 s that its disk was full |
+| 8329441 | disasters | 9,716 | 148 | Passed |
+| 8329442 | all | 8,875 | 330 | **Failed**: 3 gaps, at least two of them at the guard as two sites went deaf. Not diagnosed |
+| 8329443 | all, 25 ms | 8,870 | 392 | Passed |
+| 8329444 | liars | 3,279 | 334 | Passed |
+| 8329445 | flooders | 4,919 | 604 | **Failed**: one marked proof. Not diagnosed |
+| 8329446 | grinders | 12,835 | 725 | Passed |
+| 8329447 | 150 updates a second, 25 ms | 17,767 | 438 | Passed |
+
+In the first, the disk filled during a handover. By the log and the code, a restarted candidate had the sockets, and failed to write a newer version from its
+predecessor's folder before it had published its own. Since 0567ea9 it answers marked from its own. That fix has no test, and **the check has not been repeated since**.
+
 ## Short leases and unsealed versions
 
 Checked by someone who had written none of Septet, and who read its code only to explain a failure. Each run was made once for its commit, on 6 cores of a 32-core machine

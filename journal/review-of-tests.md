@@ -72,3 +72,14 @@ Each rule was switched off in turn.
 | The replica calls that erasure | **No test covered it**, since that one makes the call itself. The new `a_running_machine_erases_its_period_keys_...` does, and fails without the call. |
 
 Two of the reviewer's first mutants proved nothing, and were redone: one multiplied a quota of zero, and Simplex refused the settings of the other.
+
+## Later changes
+
+Two further reviewers read the changes up to 824ec22, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| The check on deletions judges those that came before the simulator destroyed a site's data, and only then forgets what the site had stored | As strict. Seed 104027 failed because it did so in the other order |
+| Five victims fall as soon as the first comes to the step | As strict: the same bug must be found, and the old cases remain |
+| A plan of the searching attacker waits 3,100 ms and not 2,397 | Stricter: only the new one marks answers without the fix |
+| The test of a forked site passes `--erase-fork` | Stricter: it also shows that `--cold` alone is refused and keeps the history |

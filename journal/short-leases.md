@@ -105,7 +105,7 @@ of no predecessor, and says so at once. An old machine that did not hear of the 
 while the new one released to the other. So the roster notes when each site has moved, and for 90 s of steady time only the first half of
 the rule applies to that site. By then no holder trusts the old roster. At first a restart forgot that a quorum had released the handover. After a
 power cut from which five sites returned, the new machine among them, nothing was acknowledged for 89.8 s. So the incarnation now notes that
-in a file among its secrets. The price that is left: if it crashes between a handover and that note, within the 90 s and while two other sites
+in a file among its secrets. The price that is left: if it crashes between the logging of its ticket and that note, within the 90 s and while two other sites
 are faulty, nothing is acknowledged until the time is up or a sixth site returns.
 
 Two more things were needed. An incarnation with no vote now follows finalizations, verified, by votes as well as by certificates. Without

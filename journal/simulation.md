@@ -87,6 +87,17 @@ seeds it gave 1,165,931 answers and none was stale. Each of its nine mutants was
 
 ## The runs
 
+### With the real warden, bad disks and bad clocks
+
+| Commit | Seeds | Failed | |
+|---|---|--:|---|
+| bc3e640 | 100,000 to 109,999 | 8 | Seven missed the 2 s just after an outage. In six, a view failed as a site returned, and cost the long timeout that the outage had called for: a site's return now shortens it. In 104027 the check on deletions was wrong. **103439 still fails**: two sites had lost their disks, and two others crash during their handover |
+| 6a3051f | 110,000 to 119,999 | 4 | **All still fail, and none is diagnosed.** 111623, 112009 and 119090 miss the 2 s. In 117146 every date is 23.8 hours ahead, and a valid update is refused for good with NOTAUTH |
+
+A run ends at its first failure, so it does not show how late those updates are. No run lost a saved update or gave a stale answer.
+
+### Earlier
+
 Seeds 0 to 3,999, before the first three fixes above, had 8 failures. After all fixes, at commit
 489d3b6, seeds 0 to 10,079 had none. They simulated 30 hours, and took 2.2 CPU-seconds each on twelve
 virtual machines of 8 cores. The tests run 36 fixed seeds and 8 new ones. With the planted bugs they
