@@ -11,6 +11,23 @@ It was the first commit to do so. But each run was made once, and three of the n
 A *gap* is an answer that came too late: as a rule, after 600 ms. A *mark* is an answer that says it may be out of date, which a healthy
 cluster must not give. An update is *late* after 2 s. A *lag* is a time for which the recorder itself was held up, and excuses nothing.
 
+## Commit b6dc536
+
+The same eight kinds of run as [below](#commit-bc3e640), on new seeds, each made once. **Seven passed.** None had a wrong answer, a lost or late update, or a gap.
+
+| Seed | Faults | Updates | Slowest, ms | Result |
+|--:|---|--:|--:|---|
+| 8346800 | disasters | 11,148 | 622 | Passed |
+| 8346801 | disasters | 10,182 | 77 | Passed |
+| 8346802 | all | 8,785 | 371 | Passed |
+| 8346803 | all, 25 ms | 8,816 | 509 | Passed |
+| 8346804 | liars | 3,259 | 335 | Passed |
+| 8346805 | flooders | 5,990 | 557 | Passed |
+| 8346806 | grinders | 9,542 | 528 | **Failed**: two marked proofs |
+| 8346807 | 150 updates a second, 25 ms | 17,641 | 513 | Passed |
+
+Both proofs were marked 220 ms after they were asked for, as was the one of seed 8329445. The cause is not known.
+
 ## Commit bc3e640
 
 Eight runs on new seeds, each made once, four at a time on 8 cores each, beside other work. **Five passed, and three failed on time.** None had a wrong answer or
@@ -28,7 +45,7 @@ lost an update, and no update was late.
 | 8329447 | 150 updates a second, 25 ms | 17,767 | 438 | Passed |
 
 In the first, the disk filled during a handover. By the log and the code, a restarted candidate had the sockets, and failed to write a newer version from its
-predecessor's folder before it had published its own. Since 0567ea9 it answers marked from its own. That fix has no test, and **the check has not been repeated since**.
+predecessor's folder before it had published its own. Since 0567ea9 it answers marked from its own. That fix has no test, and the fault depends on a race, so the runs below do not confirm it.
 
 ## Short leases and unsealed versions
 
