@@ -33,7 +33,7 @@ pub struct Clock {
     /// The date that uptime allows. It is zero until the first block.
     pub expected_ms: u64,
     /// The date that has surely been reached: the last on which the wall clocks and the uptimes
-    /// agreed, carried on a little slower than the steady time, and never past the log's date.
+    /// agreed, carried on a little slower than f + 1 sites' uptimes, and never past the log's date.
     pub earliest_ms: u64,
     /// The date from which a signature's lifetime counts, and by which signatures are renewed. It
     /// is never before the log's date, and only an order takes it back.
@@ -51,6 +51,9 @@ struct Reading {
     uptime_ms: Option<u64>,
     /// The steady time by this site's word alone.
     steady_ms: u64,
+    /// The earliest date by this site's word alone. The steady time cannot carry that date on: it
+    /// takes one outage in by several leaps, and the date may have been agreed between them.
+    earliest_ms: u64,
 }
 
 /// Where a date lies, seen from the expected date.
@@ -97,11 +100,13 @@ impl Clock {
             self.confirmed_ms = date_ms;
             self.set_date(date_ms);
         } else {
+            self.read_uptime(block);
             let by_date = self.steady_ms + date_ms.saturating_sub(parent_ms);
-            let steady_ms = self.read_uptime(block, faults).unwrap_or(by_date);
+            let steady_ms = self.reached(faults, |it| it.steady_ms).unwrap_or(by_date);
             // No true gap is as long, since voters would have refused the date.
             let elapsed_ms = steady_ms.saturating_sub(self.steady_ms).min(2 * MAX_DATE_STEP_MS);
             self.pass(elapsed_ms, date_ms);
+            self.update_earliest(date_ms, faults);
         }
     }
 
@@ -115,9 +120,9 @@ impl Clock {
     /// Rule: what a replaced replica said of its uptime is void, or an attacker who moves from site
     /// to site could collect f + 1 false readings.
     pub(crate) fn forget_uptime(&mut self, site: Site) {
-        let steady_ms = self.steady_ms;
+        let Self { steady_ms, earliest_ms, .. } = *self;
         if let Some(Some(reading)) = self.reading_of(site) {
-            *reading = Reading { uptime_ms: None, steady_ms };
+            *reading = Reading { uptime_ms: None, steady_ms, earliest_ms };
         }
     }
 
@@ -132,21 +137,38 @@ impl Clock {
         self.readings.get_mut(usize::from(site).checked_sub(1)?)
     }
 
-    /// Notes the leader's uptime, and gives the steady time that f + 1 sites have reached, if so
-    /// many have led. One of them is honest, so f liars can neither hasten it nor hold it up.
-    fn read_uptime(&mut self, block: &Block, faults: usize) -> Option<u64> {
-        let now_ms = self.steady_ms;
-        let reading = self.reading_of(block.leader)?;
-        // Across a reboot the difference is less than the time that has passed, and never more.
-        let own_ms = reading.and_then(|last| {
-            Some(last.steady_ms.saturating_add(block.uptime_ms.saturating_sub(last.uptime_ms?)))
-        });
-        let steady_ms = own_ms.unwrap_or(0).max(now_ms);
-        *reading = Some(Reading { uptime_ms: Some(block.uptime_ms), steady_ms });
+    /// Carries the leader's reading on by its uptime.
+    fn read_uptime(&mut self, block: &Block) {
+        let Self { mut steady_ms, mut earliest_ms, .. } = *self;
+        let Some(reading) = self.reading_of(block.leader) else { return };
+        if let Some(last @ Reading { uptime_ms: Some(before_ms), .. }) = *reading {
+            // Across a reboot the difference is less than the time that has passed, and never more.
+            let passed_ms = block.uptime_ms.saturating_sub(before_ms);
+            let surely_passed_ms = passed_ms - passed_ms.div_ceil(UPTIME_ERROR);
+            steady_ms = steady_ms.max(last.steady_ms.saturating_add(passed_ms));
+            earliest_ms = earliest_ms.max(last.earliest_ms.saturating_add(surely_passed_ms));
+        }
+        *reading = Some(Reading { uptime_ms: Some(block.uptime_ms), steady_ms, earliest_ms });
+    }
 
-        let mut reached: Vec<u64> = self.readings.iter().flatten().map(|it| it.steady_ms).collect();
+    /// The `time` that f + 1 sites have reached, if so many have led. One of them is honest, so f
+    /// liars can neither hasten it nor hold it up.
+    fn reached(&self, faults: usize, time: impl Fn(&Reading) -> u64) -> Option<u64> {
+        let mut reached: Vec<u64> = self.readings.iter().flatten().map(time).collect();
         reached.sort_unstable();
         reached.into_iter().nth_back(faults)
+    }
+
+    fn update_earliest(&mut self, date_ms: u64, faults: usize) {
+        for reading in self.readings.iter_mut().flatten() {
+            reading.earliest_ms = reading.earliest_ms.min(date_ms);
+        }
+        let by_uptimes_ms = self.reached(faults, |it| it.earliest_ms).unwrap_or(0);
+        let earliest_ms = match self.agrees_with(date_ms) {
+            true => self.expected_ms,
+            false => self.earliest_ms.max(by_uptimes_ms),
+        };
+        self.earliest_ms = earliest_ms.min(date_ms);
     }
 
     fn pass(&mut self, elapsed_ms: u64, date_ms: u64) {
@@ -156,9 +178,6 @@ impl Clock {
 
         let (expected_ms, most_ms) = (self.expected_ms + elapsed_ms, slew_ms(EXPECTED_SLEW));
         self.expected_ms = date_ms.clamp(expected_ms - most_ms, expected_ms + most_ms);
-        let least_ms = self.earliest_ms + elapsed_ms - slew_ms(UPTIME_ERROR);
-        self.earliest_ms = if self.agrees_with(date_ms) { self.expected_ms } else { least_ms };
-        self.earliest_ms = self.earliest_ms.min(date_ms);
 
         // Rule: a step back never shortens a signature's life. The signing time goes on without it.
         let latest_ms = date_ms.max(self.expected_ms);

@@ -249,6 +249,22 @@ fn uptimes_that_ran_fast_through_an_outage_refuse_no_valid_update_in_a_step() {
 }
 
 #[test]
+fn an_outage_that_the_steady_time_takes_in_by_two_leaps_refuses_no_valid_update_in_a_step() {
+    let mut sites = Sites::new();
+    sites.log.time_ms += 23 * HOUR_MS as u64;
+    // The uptimes of sites 5 to 7 ran fast, and those sites lead only once the step has begun.
+    for leader in 1..=7 {
+        let is_fast = leader >= 5;
+        sites.error_ms = if is_fast { 5 * HOUR_MS } else { 0 };
+        sites.append(|block| {
+            block.leader = leader;
+            block.uptime_ms += u64::from(is_fast) * 23 * HOUR_MS as u64 / 100;
+        });
+    }
+    assert_saved_after(sites, 5 * HOUR_MS, 0);
+}
+
+#[test]
 fn an_order_takes_a_wrong_date_back_and_renews_what_was_signed_meanwhile() {
     let mut sites = Sites::new();
     sites.error_ms = YEAR_MS;
