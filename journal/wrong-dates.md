@@ -14,7 +14,7 @@ faults, and one more stopped all updates.
 | The date | What five sites' wall clocks say. It can go back | Seals, and the lifetimes of updates and orders |
 | The steady time | The time that three sites' uptimes have reached | Every timeout of the ledger |
 | The expected date | The last date that people gave, carried on by the steady time | The limit on the date |
-| The earliest date | The last date on which clocks and uptimes agreed, carried on at 63/64 of the steady time, and never past the date | Refusing and forgetting expired updates |
+| The earliest date | The last date on which clocks and uptimes agreed, carried on at 63/64 of three sites' uptimes, and never past the date | Refusing and forgetting expired updates |
 | The signing time | The latest date so far, carried on by the steady time | When signatures end, and their renewal |
 
 - A site votes for a date within 10 s of its own and within a day of the expected date. A later one needs its
@@ -84,6 +84,12 @@ In six of 2,000 seeds a registrar with the true time got NOTAUTH. Each had a sto
 All but the first are closed by the earliest date, which no step and no fast uptime takes past the true one. The price is memory: after all machines were off for some
 hours, outcomes are kept for a little more than that much longer, until the expected date has absorbed the stop.
 
+Seed 117146, one of 20,000, then showed that the earliest date could pass the true one after all. It was carried on by the steady time,
+which takes one outage in by several leaps, as sites with faster uptimes come to lead. After a stop of 23 hours the first leap
+agreed with the date, so the earliest date was set to the true one. Then all clocks were stepped forward, and a later leap, the
+difference between two sites' uptimes, was added on top. Limiting each block's part to 10 s would have made that error small, but not
+zero. Now each site's reading carries its own earliest date, from that site's previous block, and the third highest counts.
+
 ## A wrong date at one site
 
 A site trusts its leases only for a minute after a recent seal, and judged "recent" by its own date. So a site that was a
@@ -117,8 +123,13 @@ disks were full after 400 s, and stayed full when the date was right again.
 | Stop a site's timeouts while its date is over a day from the log's | It misses three clocks that are an hour ahead, and the order that takes a date back needs views to pass. |
 | **Sites report their dates, and timeouts stop while no five agree** | Chosen: `replica/src/date_quorum.rs`. It costs four small messages a second on each link. |
 
-Views still pile up while dates differ by 10 to 12 s, or while a hostile site reports a date that it does not vote for and the
-honest ones are no quorum.
+At first each site compared the reported dates itself, with a tolerance of 12 s to allow for their time on the way. Voters allow 10 s.
+So with dates at +11.8 s, 0 and -11.8 s, views ran and none was finalized. A tolerance of 10 s would still have been a second rule, which
+knows neither the delay between two other sites nor what they have confirmed. Now a report names the sites whose dates its sender would vote for,
+and timeouts run if five name one site that has turns as leader. That takes a second round of reports, 250 ms.
+
+Views still pile up while a hostile site reports what it does not vote for and the honest ones are no quorum, or while dates
+differ by 10 s to within the few milliseconds by which a block is slower than a report.
 
 ## Measured
 

@@ -4,9 +4,11 @@
 //! timed out would leave a file, an open descriptor and a block at every site, for as long as the
 //! dates are wrong or unconfirmed. Full disks would then keep the log from ever moving again.
 //!
-//! So each site tells the others its date, and one that has refused a block for its date waits until
-//! a quorum agrees. A hostile site can keep the timeouts running with a lie, but cannot stop them
-//! while a quorum of honest sites agrees.
+//! So each site tells the others its date, and which of their dates it would vote for. One that has
+//! refused a block for its date waits until a quorum would vote for one leader's. A hostile site can
+//! keep the timeouts running with a lie, but cannot stop them while a quorum of honest sites agrees.
+//!
+//! Rule: this module has no tolerance of its own. A report is judged by the rule that judges a block.
 
 use crate::{
     Runtime,
@@ -17,24 +19,22 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_utils::sync::Mutex;
-use septet_ledger::{MAX_CLOCK_SKEW_MS, Site};
-use std::{collections::BTreeMap, time::Duration};
+use septet_ledger::Site;
+use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// A site whose last report is older counts as down.
 const REPORT_LIFETIME_MS: u64 = 5_000;
-/// Allows for the time that a report was on its way.
-const TOLERANCE_MS: u64 = MAX_CLOCK_SKEW_MS + 2_000;
 
-/// Which blocks a site would vote for.
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum DateReport {
-    /// Those near this date, in milliseconds since 1970.
-    Date(u64),
-    /// None: its date is too far from the log's.
-    Refused,
+/// The date that a site would propose, and those that it would vote for.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct DateReport {
+    /// In milliseconds since 1970.
+    pub date_ms: u64,
+    /// The sites whose reported dates it accepts. It is among them unless it refuses its own.
+    pub accepts: BTreeSet<Site>,
     /// It holds an order that takes the log's date back, and waits for its turn to propose that.
-    HoldsOrder,
+    pub holds_order: bool,
 }
 
 /// What one run of a replica knows of its peers' dates.
@@ -57,18 +57,30 @@ impl DateQuorum {
         *self.refused_at.lock() = Some(height);
     }
 
-    /// Whether any site could propose a block whose date `quorum` sites accept.
-    fn exists(&self, quorum: usize, uptime_ms: u64) -> bool {
-        let mut dates_ms = Vec::new();
-        for (report, at_ms) in self.reports.lock().values() {
-            match (report, uptime_ms.saturating_sub(*at_ms)) {
-                (DateReport::Refused, _) | (_, REPORT_LIFETIME_MS..) => {}
-                (DateReport::HoldsOrder, _) => return true,
-                (DateReport::Date(ms), age_ms) => dates_ms.push(ms.saturating_add(age_ms)),
-            }
-        }
-        let voters = |ms: u64| dates_ms.iter().filter(move |it| it.abs_diff(ms) <= TOLERANCE_MS);
-        dates_ms.iter().any(|leaders_ms| voters(*leaders_ms).count() >= quorum)
+    /// The sites whose reported dates, carried on to `uptime_ms`, pass the test `accepts`.
+    pub fn accepted(&self, uptime_ms: u64, accepts: impl Fn(u64) -> bool) -> BTreeSet<Site> {
+        let mut reports = self.recent(uptime_ms);
+        reports.retain(|_, report| accepts(report.date_ms));
+        reports.into_keys().collect()
+    }
+
+    /// Whether a site that is not `benched` could propose a date that `quorum` sites accept.
+    fn exists(&self, quorum: usize, benched: &[Site], uptime_ms: u64) -> bool {
+        let reports = self.recent(uptime_ms);
+        let voters = |leader| reports.values().filter(|it| it.accepts.contains(leader)).count();
+        let mut leaders = reports.iter().filter(|(site, _)| !benched.contains(site));
+        reports.values().any(|report| report.holds_order)
+            || leaders.any(|(site, own)| own.accepts.contains(site) && voters(site) >= quorum)
+    }
+
+    /// The reports of the sites that are up, with their dates carried on to `uptime_ms`.
+    fn recent(&self, uptime_ms: u64) -> BTreeMap<Site, DateReport> {
+        let carried_on = |(site, (report, at_ms)): (&Site, &(DateReport, u64))| {
+            let age_ms = uptime_ms.saturating_sub(*at_ms);
+            let date_ms = report.date_ms.saturating_add(age_ms);
+            (age_ms < REPORT_LIFETIME_MS).then(|| (*site, DateReport { date_ms, ..report.clone() }))
+        };
+        self.reports.lock().iter().filter_map(carried_on).collect()
     }
 }
 
@@ -79,12 +91,14 @@ pub async fn run(ctx: impl Runtime, shared: &Shared, intake: &Intake, gossip: &O
     loop {
         let (now_ms, report) = (shared.uptime_ms(), shared.date_report(&intake.mandates()));
         if shared.is_in_force() {
-            quorum.hear(shared.site, report, now_ms);
+            quorum.hear(shared.site, report.clone(), now_ms);
             gossip.broadcast(&Gossip::Date(report));
         }
-        let height = shared.head.with(|head| head.progress.height);
+        let (height, benched) = shared
+            .head
+            .with(|head| (head.progress.height, Vec::from_iter(head.affairs.schedule.out())));
         let is_lacking = *quorum.refused_at.lock() == Some(height)
-            && !quorum.exists(shared.cluster.quorum(), now_ms);
+            && !quorum.exists(shared.cluster.quorum(), &benched, now_ms);
         if is_lacking != quorum.is_lacking.get() {
             quorum.is_lacking.set(is_lacking);
             match is_lacking {
@@ -98,20 +112,36 @@ pub async fn run(ctx: impl Runtime, shared: &Shared, intake: &Intake, gossip: &O
 
 #[cfg(test)]
 mod tests {
-    use super::{DateReport::*, *};
+    use super::*;
+    use crate::dates::is_near;
+
+    /// What each site knows once sites with these dates have exchanged two rounds of reports.
+    fn exchanged(dates_ms: &[u64]) -> DateQuorum {
+        let quorum = DateQuorum::default();
+        for (site, &date_ms) in (1..).zip(dates_ms).chain((1..).zip(dates_ms)) {
+            let accepts = quorum.accepted(0, |theirs_ms| is_near(theirs_ms, date_ms));
+            quorum.hear(site, DateReport { date_ms, accepts, holds_order: false }, 0);
+        }
+        quorum
+    }
 
     #[test]
-    fn five_sites_must_be_near_one_leader_unless_an_order_waits() {
-        let exists = |reports: &[DateReport], age_ms| {
-            let quorum = DateQuorum::default();
-            (1..).zip(reports).for_each(|(site, report)| quorum.hear(site, *report, 0));
-            quorum.exists(5, age_ms)
-        };
-        let dates = |seconds: &[u64]| Vec::from_iter(seconds.iter().map(|s| Date(s * 1000)));
-        assert!(exists(&[dates(&[0, 0, 10, 20, 20]), vec![Refused, Date(u64::MAX)]].concat(), 9));
-        assert!(!exists(&dates(&[0, 0, 0, 0, 15, 15, 15]), 0));
-        assert!(!exists(&[dates(&[0; 4]), vec![Refused; 3]].concat(), 0));
-        assert!(!exists(&dates(&[0; 7]), REPORT_LIFETIME_MS));
-        assert!(exists(&[Refused, HoldsOrder], 0));
+    fn dates_that_voters_refuse_make_no_quorum() {
+        let spread = |ms: u64| exchanged(&[0, 0, 0, ms, 2 * ms, 2 * ms, 2 * ms]);
+        assert!(spread(10_000).exists(5, &[], 0));
+        assert!(!spread(10_001).exists(5, &[], 0));
+        assert!(!spread(11_800).exists(5, &[], 0));
+        assert!(!spread(10_000).exists(5, &[4], 0), "the only site near enough never leads");
+    }
+
+    #[test]
+    fn five_sites_that_are_up_must_accept_one_leader_unless_an_order_waits() {
+        let quorum = exchanged(&[0, 0, 0, 0, 0, u64::MAX]);
+        assert!(quorum.exists(5, &[1, 2], 9));
+        assert!(!quorum.exists(5, &[], REPORT_LIFETIME_MS));
+        quorum.hear(5, DateReport::default(), 0);
+        assert!(!quorum.exists(5, &[], 0));
+        quorum.hear(5, DateReport { holds_order: true, ..DateReport::default() }, 0);
+        assert!(quorum.exists(5, &[], 0));
     }
 }

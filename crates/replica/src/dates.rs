@@ -89,10 +89,9 @@ impl Shared {
         let date_ms = self.date_ms();
         // A hostile leader can put the log ahead by the whole skew, and the next one builds on that.
         let is_least_step = block.time_ms == parent_ms + 1;
-        let lead_ms = if is_least_step { 2 * MAX_CLOCK_SKEW_MS } else { MAX_CLOCK_SKEW_MS };
-        let near = date_ms.saturating_sub(MAX_CLOCK_SKEW_MS)..=date_ms + lead_ms;
-        let accepts =
-            near.contains(&block.time_ms) && self.may_follow(block.time_ms, &block.mandates);
+        let is_timely = is_near(block.time_ms, date_ms)
+            || (is_least_step && is_near(block.time_ms, date_ms + MAX_CLOCK_SKEW_MS));
+        let accepts = is_timely && self.may_follow(block.time_ms, &block.mandates);
         if !accepts {
             self.dates.quorum.note_refusal(self.head.with(|head| head.progress.height));
         }
@@ -112,10 +111,11 @@ impl Shared {
     /// What this replica tells its peers of its date, while it holds `mandates`.
     pub fn date_report(&self, mandates: &[Mandate]) -> DateReport {
         let date_ms = self.date_ms();
-        match () {
-            _ if self.may_follow(date_ms, &[]) => DateReport::Date(date_ms),
-            _ if self.may_follow(date_ms, mandates) => DateReport::HoldsOrder,
-            _ => DateReport::Refused,
+        let would_vote = |their_ms| is_near(their_ms, date_ms) && self.may_follow(their_ms, &[]);
+        DateReport {
+            date_ms,
+            accepts: self.dates.quorum.accepted(self.uptime_ms(), would_vote),
+            holds_order: !self.may_follow(date_ms, &[]) && self.may_follow(date_ms, mandates),
         }
     }
 
@@ -159,6 +159,11 @@ impl Shared {
             _ => None,
         }
     }
+}
+
+/// Whether a site whose own date is `own_ms` finds a leader's `date_ms` close enough to vote for.
+pub fn is_near(date_ms: u64, own_ms: u64) -> bool {
+    date_ms.abs_diff(own_ms) <= MAX_CLOCK_SKEW_MS
 }
 
 fn difference_ms(later_ms: u64, earlier_ms: u64) -> i64 {
