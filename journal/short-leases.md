@@ -102,11 +102,21 @@ began before its incarnation had a ticket. After a restart the old rule applies,
 
 The second half of rule 3 takes the warden's word that the predecessor has ended. When a site moves, the new machine's warden knows
 of no predecessor, and says so at once. An old machine that did not hear of the handover then went on granting to one side of a partition,
-while the new one released to the other. So the roster notes when each site has moved, and for 90 s of steady time only the first half of
-the rule applies to that site. By then no holder trusts the old roster. At first a restart forgot that a quorum had released the handover. After a
-power cut from which five sites returned, the new machine among them, nothing was acknowledged for 89.8 s. So the incarnation now notes that
-in a file among its secrets. The price that is left: if it crashes between the logging of its ticket and that note, within the 90 s and while two other sites
-are faulty, nothing is acknowledged until the time is up or a sixth site returns.
+while the new one released to the other. Two more rules prevent that.
+
+4. **While the resharing that moves a site is open, a holder counts the site only if both of its machines grant.**
+5. **A replica acknowledges a dealing of that resharing only once a quorum has released the version that opened it.**
+
+The handover takes an honest site's acknowledgment. So by then every holder has fenced that version, and counts the old machine's grants only
+together with the new one's, which the new one honours like any others. The new machine has to remember nothing.
+
+| Option | |
+|---|---|
+| For 90 s after a move, only the first half of rule 3 applies. By then no holder trusts the old roster | Built first. After a power cut from which five sites returned, the new machine among them, nothing was acknowledged for 89.8 s. |
+| Also note in a file that a quorum has released the handover | Built second. A crash between the ticket and the note still cost the 90 s. |
+| Trust a roster for 5 s, not 60 s | Every stall of the log would mark answers. |
+| Count none of the site's grants during the resharing | With two faulty sites, every move would mark answers. |
+| **Rules 4 and 5** | Chosen. The price: a new machine that dies after its ticket makes its site one of the faults from the opening of the resharing, and not from its end. |
 
 Two more things were needed. An incarnation with no vote now follows finalizations, verified, by votes as well as by certificates. Without
 that, queries for names that did not change waited up to 265 ms at each handover (D = 100). And a retiring replica stays for as long as a query

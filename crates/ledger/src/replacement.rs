@@ -4,11 +4,12 @@
 //!    dialled, votes, recovers, and can testify in a rescue. The new one may fetch the zone.
 //! 2. The new machine's first ticket shows that it runs and has caught up. From then on only its
 //!    tickets count for the site, so a hostile old warden cannot outbid it.
-//! 3. The resharing that deals to the new machine puts its card in the roster.
+//! 3. The resharing that deals to the new machine puts its card in the roster. While it is open, the
+//!    site counts towards a read lease only if both machines grant one.
 //!
 //! Rule: one card is pending at a time, and until step 3 the operators can cancel it.
 
-use crate::{Affairs, Cluster, Member, Notice, Roster, Site, SiteCard, Statement};
+use crate::{Affairs, Cluster, Member, Notice, OpenResharing, Roster, Site, SiteCard, Statement};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
@@ -88,6 +89,24 @@ impl Affairs {
         })
     }
 
+    /// If the open resharing would move a site: the identities on its old machine and on its new one.
+    pub fn moving(&self) -> Option<[[u8; 32]; 2]> {
+        let Pending { card, outgoing } = self.roster.pending.as_ref()?;
+        let (old, new) =
+            ((*outgoing)?, self.open.as_ref()?.next[usize::from(card.id) - 1].identity);
+        (old != new).then_some([old, new])
+    }
+
+    /// Whether a replica may acknowledge dealings, if it knows that a quorum has released the
+    /// versions up to `released_height`.
+    ///
+    /// Rule: a site moves only once no lease rests on its old machine's grants alone. That is so when
+    /// a quorum has released the version that opened the resharing, since every holder has fenced it.
+    pub fn may_acknowledge(&self, released_height: u64) -> bool {
+        let is_released = |open: &Arc<OpenResharing>| open.resharing.number <= released_height;
+        self.moving().is_none() || self.open.as_ref().is_some_and(is_released)
+    }
+
     /// As [`Self::expects`], but also knows the first ticket of a pending machine.
     pub fn signer_of(&self, cluster: &Cluster, notice: &Notice) -> Option<[u8; 32]> {
         let switched = self.switched_by(cluster, notice);
@@ -116,7 +135,7 @@ impl Affairs {
             }
             None => self.take(cluster, notice, height, time_ms),
         }
-        self.complete_replacement(time_ms);
+        self.complete_replacement();
     }
 
     /// If `notice` is the pending machine's first ticket: these affairs, with that machine's
@@ -135,11 +154,10 @@ impl Affairs {
     }
 
     /// Puts the pending card in force, if a resharing has just replaced the outgoing incarnation.
-    fn complete_replacement(&mut self, time_ms: u64) {
+    fn complete_replacement(&mut self) {
         let Some(Pending { card, outgoing: Some(identity) }) = &self.roster.pending else { return };
         if self.roster.site_of(identity).is_none() {
             let (card, roster) = (card.clone(), Arc::make_mut(&mut self.roster));
-            roster.moved_at_ms.insert(card.id, time_ms);
             let in_force = roster.card_mut(card.id);
             *in_force = SiteCard { member: in_force.member, ..card };
             roster.pending = None;

@@ -39,8 +39,6 @@ pub struct Roster {
     pub waiting_since_ms: u64,
     /// The machine that is to replace one of the sites.
     pub pending: Option<Pending>,
-    /// For each site that has moved: the steady time at which its present machine took over.
-    pub moved_at_ms: BTreeMap<Site, u64>,
     /// The operators, with their present keys.
     pub operators: Vec<Operator>,
     /// By identity: the keys that each incarnation has logged for later resharings.
@@ -60,7 +58,6 @@ impl Roster {
             waiting_since_ms: 0,
             ticket_limits: BTreeMap::new(),
             pending: None,
-            moved_at_ms: BTreeMap::new(),
             operators: genesis.operators.clone(),
         }
     }

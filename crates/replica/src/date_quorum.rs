@@ -20,7 +20,10 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_utils::sync::Mutex;
 use septet_ledger::Site;
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// A site whose last report is older counts as down.

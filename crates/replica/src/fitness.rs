@@ -152,7 +152,6 @@ pub async fn run(
     };
     select! {
         failure = vouch_and_mark => failure,
-        failure = remember_move(&shared, &keyring) => failure,
         _ = sync::exchange_marks(&ctx, &shared, &marks) => Ok(()),
         (epoch, finding) = shared.damaged_votes.wait(Option::take) => {
             let own = marks.with(|marks| marks.own.mark);
@@ -160,17 +159,6 @@ pub async fn run(
             Err(finding)
         },
     }
-}
-
-/// Carries [`Shared::has_displaced_old_machine`] from run to run. Ends only with an error.
-async fn remember_move(shared: &Shared, keyring: &Keyring) -> anyhow::Result<()> {
-    if keyring.has_moved_in()? {
-        shared.has_displaced_old_machine.set(true);
-    } else {
-        shared.has_displaced_old_machine.until(|has| *has).await;
-        keyring.set_moved_in()?;
-    }
-    std::future::pending().await
 }
 
 /// Passes on an error of the vote journal of `epoch`. If it is damage, [`run`] first records that

@@ -138,7 +138,7 @@ impl Replica {
             has_lost_files: Watched::default(),
             damaged_votes: Watched::default(),
             has_voted: Watched::default(),
-            has_displaced_old_machine: Watched::default(),
+            released: Watched::default(),
             allowance: Default::default(),
             fetched: Default::default(),
             silent: Default::default(),

@@ -96,6 +96,9 @@ impl<E: Runtime> Resharer<E> {
                 {
                     self.deal(affairs, open)?;
                 }
+                if !affairs.may_acknowledge(self.shared.released.get()) {
+                    return Ok(());
+                }
                 self.acknowledge(affairs, open)
             }
             None => {

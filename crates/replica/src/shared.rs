@@ -57,8 +57,8 @@ pub struct Shared {
     pub damaged_votes: Watched<Option<(u64, anyhow::Error)>>,
     /// It has added to that journal since it started.
     pub has_voted: Watched<bool>,
-    /// Its site has moved, and no holder counts the old machine's grants any more.
-    pub has_displaced_old_machine: Watched<bool>,
+    /// The height of the newest version that it knows a quorum to have released.
+    pub released: Watched<u64>,
     /// What its transfers may use.
     pub allowance: crate::sync::Allowance,
     /// How far a transfer has come, while one runs.

@@ -120,7 +120,6 @@ fn a_replaced_wardens_tickets_are_void_even_those_that_wait() {
         let roster = &log.affairs().roster;
         assert!(roster.waiting.is_empty() && roster.pending.is_none());
         assert_eq!(roster.tenure(&old.site_key), Tenure::Absent);
-        assert!(roster.moved_at_ms.keys().copied().eq(3..=site));
     }
 }
 

@@ -193,12 +193,8 @@ impl Exposer {
                 self.intake.hello(shared.site, hello);
                 self.gossip.broadcast(&Gossip::Hello(hello));
             }
-            if shared.has_displaced_old_machine.get() {
-                leases.on_old_machine_displaced();
-            } else if leases.has_displaced_old_machine() {
-                shared.has_displaced_old_machine.set(true);
-            }
             leases.settle(now);
+            shared.released.set(leases.agreed());
             self.publish(&leases, &mut unexposed, &mut view);
             // Only now that queries see the fences may peers hear of them.
             for (to, message) in leases.take_messages() {

@@ -32,8 +32,6 @@ const IDENTITY: &str = "identity";
 const SUMMANDS: &str = "summands-";
 /// No secret, but kept here because it must not go back with the data.
 const MARK: &str = "mark";
-/// No secret either. It says that no holder counts the grants of the site's old machine any more.
-const MOVED_IN: &str = "moved-in";
 
 /// Makes a new incarnation's keys under `secrets_dir`, and gives their public halves.
 pub fn create(secrets_dir: &Path, incarnation: u64) -> anyhow::Result<Member> {
@@ -124,15 +122,6 @@ impl Keyring {
     /// Takes no lock that signing needs, since it waits for the disk.
     pub(crate) fn set_mark(&self, mark: Mark) -> anyhow::Result<()> {
         self.vault.write(MARK, &crate::encode(&mark))
-    }
-
-    /// Whether [`Self::set_moved_in`] was ever called.
-    pub(crate) fn has_moved_in(&self) -> anyhow::Result<bool> {
-        Ok(self.vault.list()?.iter().any(|name| name == MOVED_IN))
-    }
-
-    pub(crate) fn set_moved_in(&self) -> anyhow::Result<()> {
-        self.vault.write(MOVED_IN, &[])
     }
 
     /// The private half of one of its one-time keys.

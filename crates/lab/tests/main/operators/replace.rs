@@ -87,12 +87,30 @@ fn a_new_machine_that_restarts_while_f_sites_are_down_holds_up_no_update() {
     let new = approved(&shell, 1, &ports);
     new.succeed(&submit());
     let warden = move_in(&new, 1);
-    let secrets = || fs::read_dir(new.folder.join("new-1/secrets")).unwrap().flatten();
-    wait_until("it has noted its move", || secrets().any(|it| it.path().join("moved-in").exists()));
     cluster.stop(1);
     cluster.stop(4);
     drop(warden);
     let _warden = new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"));
+    cluster.save("r1", &add("after"));
+}
+
+#[test]
+fn a_new_machine_that_crashes_before_its_handover_holds_up_no_update_when_it_returns() {
+    let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
+    let new = approved(&shell, 1, &ports);
+    new.succeed(&submit());
+    new.succeed(&step(RUNBOOK, "site replace"));
+    let run = || new.spawn(&(step(RUNBOOK, "site run") + " --refresh off"));
+    let (warden, seen) = (run(), || cluster.status().swap_remove(1));
+    let has_moved = || seen().is_some_and(|it| it.replacing.is_none() && it.key_period > 1);
+    let has_ticket = || seen().is_some_and(|it| it.waiting == [1]);
+    wait_until("its ticket is on the log", || has_ticket() || has_moved());
+    drop(warden);
+    wait_until("the others have completed the move", has_moved);
+    cluster.stop(1);
+    cluster.stop(4);
+    let _warden = run();
     cluster.save("r1", &add("after"));
 }
 

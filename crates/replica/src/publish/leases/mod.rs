@@ -13,8 +13,9 @@
 //! | a successor | its predecessor | the holder counts the successor only once it has fenced the handover, and the predecessor releases nothing later |
 //! | a predecessor | its successor | it does not count the grant: that has expired, or a quorum had released the handover, which every holder has therefore fenced |
 //!
-//! A warden cannot end a predecessor on another machine. So after a site has moved, its successor
-//! waits for that quorum, or until no holder trusts the old roster any more.
+//! A warden cannot end a predecessor on another machine, so its grants may never expire. But while
+//! the resharing that moves a site is open, a holder needs grants from both of the site's machines.
+//! And that resharing ends only after a quorum has released the version that opened it.
 //!
 //! A grantor does not have to hear the holders itself. With each fence it says whose fences its
 //! release waits for, and each receiver draws the conclusion from what those holders tell it. So a
@@ -61,8 +62,6 @@ pub struct Leases {
     is_first_run: bool,
     /// The first version that names it, of those that this run has fenced.
     named_at: Option<u64>,
-    /// An earlier run has seen a quorum release its handover.
-    was_handed_over: bool,
     /// Grants that this site gave before this run end by then.
     forgotten_until: Option<Duration>,
     is_granting: bool,
@@ -105,7 +104,6 @@ impl Leases {
             agreed: 0,
             told: (0, 0),
             is_first_run: false,
-            was_handed_over: false,
             forgotten_until: None,
             is_granting: false,
             is_asking: false,
@@ -287,28 +285,8 @@ impl Leases {
     /// Whether no holder can be counting a grant of this site that this run does not know of.
     fn may_release(&self, now: Duration) -> bool {
         let is_alone = self.forgotten_until.is_some_and(|until| until <= now);
-        let has_no_earlier_run = self.is_first_run || is_alone;
-        let has_no_predecessor = is_alone && !self.is_newcomer();
-        has_no_earlier_run && (self.is_handed_over() || has_no_predecessor)
-    }
-
-    fn is_handed_over(&self) -> bool {
-        self.was_handed_over || self.named_at.is_some_and(|height| height <= self.agreed)
-    }
-
-    fn is_newcomer(&self) -> bool {
-        self.fence.newcomers.contains(&self.me.identity)
-    }
-
-    /// Whether its site has just moved, and no holder counts the old machine's grants any more. A
-    /// later run must be told so: with f sites down, no quorum could release anything without it.
-    pub fn has_displaced_old_machine(&self) -> bool {
-        self.is_newcomer() && self.is_handed_over()
-    }
-
-    /// [`Self::has_displaced_old_machine`] has held in a run of this incarnation.
-    pub fn on_old_machine_displaced(&mut self) {
-        self.was_handed_over = true;
+        let is_handed_over = self.named_at.is_some_and(|height| height <= self.agreed);
+        is_alone || (self.is_first_run && is_handed_over)
     }
 
     fn releasable(&self) -> u64 {
@@ -327,9 +305,15 @@ impl Leases {
     }
 
     /// Rule: a holder counts only grants from the roster of its newest fence, which has one
-    /// incarnation of each site.
+    /// incarnation of each site. Of a moving site's two machines, the one that grants less counts.
     fn grantors(&self) -> impl Iterator<Item = &Received> {
-        self.fence.roster.iter().filter_map(|identity| Some(&self.peers.get(identity)?.received))
+        let of = |identity: &Identity| Some(&self.peers.get(identity)?.received);
+        self.fence.roster.iter().filter_map(move |identity| match &self.fence.moving {
+            Some([old, new]) if old == identity => {
+                Some(std::cmp::min_by_key(of(old)?, of(new)?, |it| it.until()))
+            }
+            _ => of(identity),
+        })
     }
 
     fn is_in_force(&self) -> bool {
