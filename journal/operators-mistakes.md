@@ -132,28 +132,13 @@ These fixes have limits. A testimony's version is older than the renewed one, an
 commands still need the right `genesis.json`. The command learns of a fork from the replica's status, so it does not protect a site
 whose replica is stopped, or has not yet met its peers.
 
-### Open: survivors that lock onto different estates
+### Survivors that locked onto different estates
 
-This one is serious, since it can keep a rescue from renewing the signatures.
+Two of four survivors settled with a testimony that the other two lacked, and each pair started `rescue renew`. Nothing was signed,
+but no three could ever agree again. Nor could a survivor that turned up after a renewal stand in for a signer.
+[The rescue's entry](rescue.md#survivors-that-disagree) has the cure.
 
-1. Lose sites 1 to 3 under load, such that site 7's testimony changes the estate. Withdraw sites 4 to 7.
-2. Settle at 4 and 5 without the testimony of 7, and at 6 and 7 with it.
-3. Approve a renewal for each estate, and start `rescue renew` at each site. The signers never meet, and nothing is signed.
-4. `rescue settle` with the other set of files now fails with "already signed or dealt for another estate". No three sites can agree.
+### Open: a minor fault
 
-It also happens when 4 to 6 have renewed, 7 turns up, and 6 is lost: 7 cannot settle without its own testimony, and 4 and 5 cannot settle with it.
-
-There are three causes in `crates/septet/src/rescue`. `renew.rs` calls `take_step` before the signers have met, `Survivor::set_estate`
-enforces that lock, and `testimony.rs` demands the site's own testimony. The suggested cure, which has not been tried, is to lock
-after `Mesh::join`, and to accept any f+1 valid testimonies.
-
-Until then there are two ways out, both by hand. If nothing was signed or dealt, delete `rescue/used.json` and settle again. That file is
-what keeps one serial from standing for two versions, so never delete it otherwise. For a late survivor, copy `rescue/estate` to it from a
-signer. Updates that only its testimony held are then lost.
-
-### Open: two minor faults
-
-- Deal at a survivor, move `rescue/estate` away, and run `rescue settle`. It says "first run `septet rescue settle` here", because
-  `set_estate` compares the new estate with the missing file. Put the file back.
 - Stop a site, copy `data/1` to `data/20270101` as a backup, and start it. The warden takes the copy for an incarnation and deletes it,
   and `site recover` then hangs. Keep backups outside `data/` and `secrets/`.

@@ -23,8 +23,23 @@ A site withdraws for good before it testifies, even for a mere renewal. We consi
 letting the old cluster resume. But it would go on from the estate's height and serial, which the renewal
 has by then given to other content. The cost is that operators must decide that the others are lost.
 
-The estate never changes afterwards. Each renewal or founding adds a rising step to its serial and height,
+The estate never changes once it has been signed. Each renewal or founding adds a rising step to its serial and height,
 so a survivor that sat one out still holds the same estate as the others.
+
+## Survivors that disagree
+
+Different sets of testimonies can give different estates, since one may hold a notarized block that the others lack. At first a survivor
+had to include its own testimony, and was bound to its estate on starting `rescue renew` or `rescue deal`. Two pairs of four survivors
+could so be bound to two estates with nothing signed, and the signatures would run out. A survivor that turned up late could not join the others.
+
+- **A site is bound only once all signers have met over one proposal.** So the signers of the last meeting can always sign.
+- **A dealing binds no estate.** Dealers never meet, and a second dealing already needs `--abandon`, which gives up the whole successor.
+- **Any f + 1 testimonies will do,** since any f + 1 sound ones hold every saved update. A site whose own is left out compares the estate with
+  the final blocks in it, and refuses without `--drop-own` if one is missing.
+
+The other option was to let signers move on to a later estate. That may follow another fork of notarized blocks, and so take back what
+resolvers have seen, and the steps of two estates could give one serial to two versions. The price of keeping the first is that updates
+which only a late survivor holds must be sent again after the re-founding.
 
 ## Renewal
 

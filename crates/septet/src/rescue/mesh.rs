@@ -61,7 +61,10 @@ impl Mesh {
             let (link, _) = listener.accept().context("cannot take a connection")?;
             links.extend(greet(link, Some(HELLO_TIMEOUT)).ok().filter(|(site, _)| *site > me));
         }
-        Ok(Self { me, links })
+        let mesh = Self { me, links };
+        // A signer may have left since its greeting, or still be waiting for another.
+        mesh.exchange(())?;
+        Ok(mesh)
     }
 
     /// One round: gives what each signer says, this one included.

@@ -53,9 +53,12 @@ pub enum Command {
     Settle {
         #[command(flatten)]
         at: At,
-        /// This site's own among them
+        /// Those of at least 3 of 7 sites. If others have signed already, the same as they used
         #[arg(value_name = "TESTIMONY", required = true)]
         testimonies: Vec<PathBuf>,
+        /// Give up saved updates that only this site's own testimony holds, if it is left out
+        #[arg(long)]
+        drop_own: bool,
     },
     /// Propose that the survivors sign the estate anew
     ProposeRenewal {
@@ -147,7 +150,9 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Withdraw { at, out, losses, .. } => withdraw::run(&at.dir, &out, &losses),
         Command::Examine { at, losses } => withdraw::examine(&at.dir, &losses),
-        Command::Settle { at, testimonies } => testimony::settle(&survivor(at)?, &testimonies),
+        Command::Settle { at, testimonies, drop_own } => {
+            testimony::settle(&survivor(at)?, &testimonies, drop_own)
+        }
         Command::ProposeRenewal { at, signers, terms } => {
             renew::propose(&survivor(at)?, signers, &terms)
         }

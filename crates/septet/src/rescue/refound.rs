@@ -5,7 +5,7 @@
 
 use super::{
     bundle, safety,
-    survivor::{ESTATE, Survivor},
+    survivor::{ESTATE, Purpose, Step, Survivor},
 };
 use crate::{
     genesis,
@@ -81,7 +81,8 @@ pub fn deal(survivor: &Survivor, file: &Path, out: &Path, abandon: bool) -> Resu
     let resharing = draft.first_resharing().context("a draft has a heritage")?;
     let dealing = resharing.deal(me, Some(&share), &mut UnwrapErr(SysRng))?;
     heritage(&mut draft)?.dealings.push((me, dealing));
-    survivor.take_step(*step, &proposal, sites, abandon)?;
+    let purpose = Purpose::Dealing { sites, abandon };
+    survivor.take_step(&Step { number: *step, proposal: &proposal, estate: &estate, purpose })?;
     files::write_json(out, &draft)?;
     say(format_args!("site {me} has dealt: send {} to whoever runs `rescue found`", out.display()));
     Ok(())

@@ -3,7 +3,10 @@
 //! Rule: a nonce is used once. Nonces exist only in memory, for the two rounds of one batch, so
 //! no crash or restored disk can bring one back. What is kept is each batch's finished signatures.
 
-use super::{mesh::Mesh, survivor::Survivor};
+use super::{
+    mesh::Mesh,
+    survivor::{Purpose, Step, Survivor},
+};
 use crate::{
     operator::Terms,
     process::{note, now_s, say},
@@ -63,10 +66,15 @@ pub fn run(survivor: &Survivor, file: &Path) -> Result<()> {
     let (share, folder) = (survivor.share(&estate)?, survivor.path("signatures"));
     files::create_private_dir(&folder)?;
     let _lock = files::Lock::take(&folder, "a renewal is already running here")?;
-    survivor.take_step(*step, &proposal, &[], false)?;
+    let renewal =
+        Step { number: *step, proposal: &proposal, estate: &estate, purpose: Purpose::Renewal };
+    survivor.check_step(&renewal)?;
 
     note("waiting for the other signers");
     let mesh = Mesh::join(me, (survivor.config.peer_listen, port).into(), &signers, proposal.id())?;
+    // Rule: a site is bound to its estate only once all signers are known to hold it. Otherwise
+    // survivors could be bound to different ones, so that no f + 1 could ever sign.
+    survivor.take_step(&renewal)?;
     let mut signer =
         Signer { mesh, share, key: estate.key(), folder, batches: 0, made: 0, kept: 0 };
     let (started, mut progress) = (Instant::now(), Progress::new());

@@ -5,7 +5,7 @@ use super::{
     testimony::{TESTIMONY, Testimony},
 };
 use crate::process::now_s;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use septet_ledger::{
     Cluster, SiteCard, Version,
     operators::{Action, Mandate, Proposal},
@@ -38,6 +38,40 @@ struct Used {
     proposal: String,
     /// The sites of the new cluster, if it has dealt to one.
     dealt_to: Vec<SiteCard>,
+    /// The id of the estate that it has signed, in this or an earlier step.
+    signed: Option<String>,
+}
+
+impl Used {
+    /// Rule: a site signs one estate only. Resolvers may have seen its signatures, so another
+    /// estate could take data back, or give one serial to two versions. A dealing binds no estate:
+    /// the next one gives the whole successor up, with `--abandon`.
+    fn check_estate(&self, estate: &Estate) -> Result<()> {
+        match &self.signed {
+            Some(signed) if *signed != hex::encode(estate.id()) => bail!(
+                "this site has already signed another estate, {signed}: \
+                 settle with the same testimonies as then, here and at the other survivors"
+            ),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// One approved use of a site's share.
+pub struct Step<'a> {
+    pub number: u32,
+    pub proposal: &'a Proposal,
+    pub estate: &'a Estate,
+    pub purpose: Purpose<'a>,
+}
+
+pub enum Purpose<'a> {
+    Renewal,
+    /// `abandon` gives up the successor of an earlier dealing.
+    Dealing {
+        sites: &'a [SiteCard],
+        abandon: bool,
+    },
 }
 
 impl Survivor {
@@ -126,16 +160,14 @@ impl Survivor {
             Action::Renew { estate: id, .. } | Action::Refound { estate: id, .. } => {
                 id == estate.id()
             }
-            _ => anyhow::bail!("{} orders no step of a rescue", file.display()),
+            _ => bail!("{} orders no step of a rescue", file.display()),
         };
         ensure!(is_named, "this site has another estate: did all settle the same files?");
         Ok((mandate.proposal, estate))
     }
 
-    /// Once something has been signed or dealt, another estate could take it back.
     pub fn set_estate(&self, estate: &Estate) -> Result<()> {
-        let is_fixed = self.used()?.step > 0 && self.estate()?.id() != estate.id();
-        ensure!(!is_fixed, "this site has already signed or dealt for another estate");
+        self.used()?.check_estate(estate)?;
         bundle::write(&self.path(ESTATE), ESTATE, &estate.id(), estate.state())
     }
 
@@ -155,17 +187,25 @@ impl Survivor {
         Ok(self.used()?.step + 1)
     }
 
-    /// Notes, before the share is used, that it is used for `proposal`. Steps only rise, so no
-    /// serial or height stands for two versions. Once there may be a successor, they are its own.
-    /// `deals_to` is empty for a renewal. `abandon` gives up the successor of an earlier dealing.
-    pub fn take_step(
-        &self,
-        step: u32,
-        proposal: &Proposal,
-        deals_to: &[SiteCard],
-        abandon: bool,
-    ) -> Result<()> {
-        let (used, proposal) = (self.used()?, hex::encode(proposal.id()));
+    /// Notes, before the share is used, that it is used for `step`.
+    pub fn take_step(&self, step: &Step) -> Result<()> {
+        files::write_json(&self.path("used.json"), &self.used_after(step)?)
+    }
+
+    /// Fails if [`Self::take_step`] would, and notes nothing.
+    pub fn check_step(&self, step: &Step) -> Result<()> {
+        self.used_after(step).map(drop)
+    }
+
+    /// Steps only rise, so no serial or height stands for two versions. Once there may be a
+    /// successor, they are its own.
+    fn used_after(&self, Step { number, proposal, estate, purpose }: &Step) -> Result<Used> {
+        let (used, step, proposal) = (self.used()?, *number, hex::encode(proposal.id()));
+        used.check_estate(estate)?;
+        let (deals_to, abandon, signed) = match *purpose {
+            Purpose::Renewal => (&[][..], false, Some(hex::encode(estate.id()))),
+            Purpose::Dealing { sites, abandon } => (sites, abandon, used.signed),
+        };
         ensure!(
             !deals_to.is_empty() || used.dealt_to.is_empty(),
             "this site has dealt to a new cluster, and signs no more"
@@ -186,7 +226,6 @@ impl Survivor {
                  it does not answer: start that one, or give it up with --abandon"
             );
         }
-        let used = Used { step, proposal, dealt_to: deals_to.to_vec() };
-        files::write_json(&self.path("used.json"), &used)
+        Ok(Used { step, proposal, dealt_to: deals_to.to_vec(), signed })
     }
 }

@@ -8,14 +8,18 @@ use crate::{
     process::{note, say},
     text::list,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ed25519_dalek::{Signature, VerifyingKey};
-use septet_ledger::{Block, Roster, Site, SiteCard, Summary, Version, rescue::Estate};
+use septet_ledger::{
+    Block, Cluster, Roster, Site, SiteCard, Summary, Version,
+    rescue::{Estate, Tip},
+};
 use septet_replica::remains;
+use septet_zone::trie::Hash;
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{self, Read},
     path::{Path, PathBuf},
@@ -58,39 +62,101 @@ fn check_signature<'a>(path: &Path, mut cards: impl Iterator<Item = &'a SiteCard
     Ok(())
 }
 
-pub fn settle(survivor: &Survivor, paths: &[PathBuf]) -> Result<()> {
+/// What some testimonies hold together.
+struct Evidence {
+    cluster: Arc<Cluster>,
+    /// The newest version in any of them.
+    base: Version,
+    blocks: BTreeMap<Hash, Arc<Block>>,
+    certificates: Vec<Bytes>,
+}
+
+impl Evidence {
+    fn new(cluster: &Arc<Cluster>, heard: Vec<(Testimony, Rest, &Path)>) -> Result<Self> {
+        let blocks = heard.iter().flat_map(|(said, ..)| &said.blocks);
+        let blocks = blocks.map(|block| (block.digest(), block.clone())).collect();
+        let certificates = heard.iter().flat_map(|(said, ..)| said.certificates.clone()).collect();
+        let newest = heard.into_iter().max_by_key(|(said, ..)| said.summary.seal.claim.height);
+        let (said, rest, path) = newest.context("there is no testimony")?;
+        let base = Version::verify(cluster, rest.tries()?, said.summary.seal)
+            .with_context(|| format!("the version in {} is not to be believed", path.display()))?;
+        Ok(Self { cluster: cluster.clone(), base, blocks, certificates })
+    }
+
+    /// As [`Estate::settle`], with the certificates that `counts` picks.
+    fn settle(&self, counts: impl Fn(&Tip) -> bool) -> (Estate, bool) {
+        let tips = |epoch, roster: &Roster| {
+            let tips = remains::tips(&self.cluster, &self.certificates, epoch, roster);
+            tips.into_iter().filter(&counts).collect()
+        };
+        Estate::settle(self.cluster.clone(), &self.base, &self.blocks, tips)
+    }
+
+    /// Whether `estate`, which was settled from this, includes the final state `other`.
+    fn includes(&self, estate: &Estate, other: &Estate) -> bool {
+        let parent = |digest: &Hash| self.blocks.get(digest).map(|block| block.parent);
+        let mut chain = std::iter::successors(Some(estate.state().progress.digest), parent);
+        other.state().height() <= self.base.height()
+            || chain.any(|digest| digest == other.state().progress.digest)
+    }
+}
+
+fn open<'a>(cluster: &Cluster, path: &'a Path) -> Result<(Testimony, Rest, &'a Path)> {
+    let (testimony, rest): (Testimony, Rest) = bundle::open(path, TESTIMONY)?;
+    ensure!(testimony.cluster == cluster.id, "{} is of another cluster", path.display());
+    Ok((testimony, rest, path))
+}
+
+/// Fails if this site's own testimony, which is not in `evidence`, shows that a block was final and
+/// `estate` lacks it. That takes a damaged disk or a lie at one of the sites that were heard.
+fn check_own(survivor: &Survivor, evidence: &Evidence, estate: &Estate) -> Result<()> {
+    let (cluster, path) = (&survivor.cluster, survivor.path(TESTIMONY));
+    let mut own = Evidence::new(cluster, vec![open(cluster, &path)?])?;
+    own.blocks.extend(evidence.blocks.clone());
+    let (saved, _) = own.settle(|tip| tip.is_final);
+    ensure!(
+        evidence.includes(estate, &saved),
+        "it holds final blocks up to height {}, with serial {}, which the others lack",
+        saved.state().height(),
+        saved.serial()
+    );
+    Ok(())
+}
+
+pub fn settle(survivor: &Survivor, paths: &[PathBuf], drop_own: bool) -> Result<()> {
     let cluster = &survivor.cluster;
     // Other sites wrote these files. No thread has been started yet, so this binds them all.
     let own = [survivor.path(""), survivor.folder.secrets_dir()];
     for gap in septet_warden::confine_to(&own, paths)? {
         note(format_args!("warning: {}", gap.warning()));
     }
-    let (mut heard, mut bodies) = (Vec::new(), Vec::new());
-    for path in paths {
-        let (testimony, rest): (Testimony, Rest) = bundle::open(path, TESTIMONY)?;
-        ensure!(testimony.cluster == cluster.id, "{} is of another cluster", path.display());
-        bodies.push((testimony.summary.seal.clone(), rest, path));
-        heard.push((testimony, path));
-    }
-    let sites = Vec::from_iter(BTreeSet::from_iter(heard.iter().map(|(said, _)| said.site)));
-    ensure!(sites.contains(&survivor.config.id), "this site's own testimony is not among them");
+    let heard = paths.iter().map(|path| open(cluster, path)).collect::<Result<Vec<_>>>()?;
+    let authors = Vec::from_iter(heard.iter().map(|(said, _, path)| (said.site, *path)));
+    let sites = Vec::from_iter(BTreeSet::from_iter(authors.iter().map(|(site, _)| *site)));
     ensure!(sites.len() > cluster.faults(), "it takes those of {} sites", cluster.faults() + 1);
 
-    let newest = bodies.into_iter().max_by_key(|(seal, ..)| seal.claim.height);
-    let (seal, rest, path) = newest.context("there is no testimony")?;
-    let base = Version::verify(cluster, rest.tries()?, seal)
-        .with_context(|| format!("the version in {} is not to be believed", path.display()))?;
-    let blocks = heard.iter().flat_map(|(said, _)| &said.blocks);
-    let blocks = blocks.map(|block| (block.digest(), block.clone())).collect();
-    let certificates: Vec<_> =
-        heard.iter().flat_map(|(said, _)| said.certificates.clone()).collect();
-    let tips = |epoch, roster: &Roster| remains::tips(cluster, &certificates, epoch, roster);
-    let (estate, has_gap) = Estate::settle(cluster.clone(), &base, &blocks, tips);
-    for (testimony, path) in &heard {
+    let evidence = Evidence::new(cluster, heard)?;
+    let (base, (estate, has_gap)) = (&evidence.base, evidence.settle(|_| true));
+    for (site, path) in authors {
         // Until a replacement is sealed, its site's old machine may speak for it.
         let cards =
             base.state().affairs.roster.sites.iter().chain(&estate.state().affairs.roster.sites);
-        check_signature(path, cards.filter(|card| card.id == testimony.site))?;
+        check_signature(path, cards.filter(|card| card.id == site))?;
+    }
+    if !sites.contains(&survivor.config.id) {
+        match check_own(survivor, &evidence, &estate) {
+            Ok(()) => note(
+                "warning: this site's own testimony is left out. It shows no saved update that the \
+                 estate lacks. Even so, add it at every survivor, unless one has signed already",
+            ),
+            Err(why) if drop_own => note(format_args!(
+                "warning: this site's own testimony is given up, so saved updates may be lost: {why:#}"
+            )),
+            Err(why) => bail!(
+                "without this site's own testimony, saved updates may be lost: {why:#}. Add it at \
+                 every survivor, or if one has signed already, give them up with --drop-own"
+            ),
+        }
     }
 
     survivor.set_estate(&estate)?;

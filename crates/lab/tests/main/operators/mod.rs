@@ -2,6 +2,7 @@
 
 mod actions;
 mod dates;
+mod estates;
 mod folders;
 mod replace;
 mod rescue;

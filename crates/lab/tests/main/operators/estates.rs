@@ -1,0 +1,111 @@
+//! Survivors of a rescue that settle different sets of testimonies. Four sites, so two can sign.
+
+use super::*;
+use septet_lab::zone::Zone;
+use std::{net::TcpStream, thread};
+
+/// Withdraws all sites. Only 3 and 4 hold the last update, since 1 and 2 have lost it from their
+/// disks. So the testimonies of 1 and 2 give one estate, and those of 3 and 4 a later one.
+fn survivors() -> (Cluster, Shell) {
+    let builder = Cluster::builder().zone(&Zone::new(20)).sites(4).no_restart();
+    let mut cluster = builder.args(["--refresh", "off"]).start();
+    let shell = Shell::of(&cluster);
+    let run = |script: &str| {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(&shell.folder).status();
+        assert!(status.unwrap().success(), "{script}");
+    };
+    cluster.save("r1", &add("first"));
+    cluster.kill_all();
+    run("for n in 1 2; do cp -a site-$n/data old-$n; done");
+    cluster.up_again();
+    cluster.save("r1", &add("last"));
+    let is_stored = |site| cluster.query(site, "last.quill.", Rtype::DS).rcode == Rcode::NOERROR;
+    let serial = cluster.sites().filter_map(|site| cluster.serial(site)).max();
+    wait_until("all have it", || {
+        cluster.sites().all(|it| is_stored(it) && cluster.serial(it) >= serial)
+    });
+    cluster.kill_all();
+    run("for n in 1 2; do rm -r site-$n/data; mv old-$n site-$n/data; done");
+    for (site, lost) in [(1, "3,4"), (2, "3,4"), (3, "1,2"), (4, "1,2")] {
+        let withdraw = "rescue withdraw --dir $DIR --out testimony-$N --for-good --lost";
+        shell.at(site).succeed(&format!("{withdraw} {lost}"));
+    }
+    (cluster, shell)
+}
+
+fn settle([first, second]: [Site; 2]) -> String {
+    format!("rescue settle --dir $DIR testimony-{first} testimony-{second}")
+}
+
+/// Has a renewal of the first signer's estate approved, and gives the command that signs it.
+fn approved(shell: &Shell, [first, second]: [Site; 2], file: &str) -> String {
+    let propose =
+        format!("rescue propose-renewal --dir $DIR --signers {first},{second} --out {file}");
+    shell.at(first).succeed(&propose);
+    let approve = format!("operator approve {file} --key $KEY");
+    ["o1", "o2"].iter().for_each(|operator| shell.approve(&approve, operator));
+    format!("rescue renew --dir $DIR {file}")
+}
+
+/// Gives the serial that the signers have signed.
+fn renew(shell: &Shell, signers: [Site; 2], file: &str) -> u32 {
+    let sign = &approved(shell, signers, file);
+    let [printed, _] = thread::scope(|scope| {
+        let signers = signers.map(|site| scope.spawn(move || shell.at(site).succeed(sign)));
+        signers.map(|signer| signer.join().unwrap())
+    });
+    printed.split_once("serial ").unwrap().1.split(' ').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_signer_that_met_no_other_can_still_settle_anew_and_a_late_one_can_stand_in() {
+    let (cluster, shell) = survivors();
+    shell.at(1).succeed(&settle([1, 2]));
+    let alone = shell.at(1).spawn(&approved(&shell, [1, 3], "unmet.json"));
+    let address = cluster.genesis().sites[0].link_address(0);
+    wait_until("it waits for the other signer", || TcpStream::connect(address).is_ok());
+    drop(alone);
+
+    let [first, _] = [1, 3].map(|site| shell.at(site).succeed(&settle([1, 3])));
+    let renewed = renew(&shell, [1, 3], "first.json");
+    shell.at(1).fail(&settle([1, 2]), "already signed another estate");
+    fs::remove_file(cluster.site_dir(1).join("rescue/estate")).unwrap();
+    shell.at(1).fail(&settle([1, 2]), "already signed another estate");
+    assert_eq!(shell.at(1).succeed(&settle([1, 3])), first);
+
+    assert!(shell.at(2).succeed(&settle([1, 3])).contains("no saved update"));
+    assert!(renew(&shell, [1, 2], "second.json") > renewed);
+}
+
+#[test]
+fn a_late_survivor_gives_up_its_saved_updates_only_when_told_to() {
+    let (_cluster, shell) = survivors();
+    [1, 2].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([1, 2]))));
+    let renewed = renew(&shell, [1, 2], "first.json");
+    shell.at(3).fail(&settle([1, 2]), "saved updates may be lost");
+    let printed = shell.at(3).succeed(&(settle([1, 2]) + " --drop-own"));
+    assert!(printed.contains("saved updates may be lost"), "{printed}");
+    assert!(renew(&shell, [1, 3], "second.json") > renewed);
+}
+
+#[test]
+fn a_site_that_has_only_dealt_can_deal_another_estate_by_abandoning_the_first() {
+    let ((_cluster, shell), ports) = (survivors(), Ports::reserve().unwrap());
+    for site in 1..=4 {
+        let init = "site init $N --dir new-$N --host $HOST --administrator";
+        shell.at(site).init(&format!("{init} administrators/site-$N.administrator"), site, &ports);
+    }
+    let deal = |testimonies, file: &str| {
+        shell.at(1).succeed(&settle(testimonies));
+        let propose = "rescue propose-founding --dir $DIR --cards new-*/card.json --out";
+        shell.at(1).succeed(&format!("{propose} {file}"));
+        let approve = format!("operator approve {file} --key $KEY");
+        ["o1", "o2"].iter().for_each(|operator| shell.approve(&approve, operator));
+        shell.approve_for_sites(&approve, &[1, 2]);
+        format!("rescue deal --dir $DIR {file} --out dealt-{file}")
+    };
+    shell.at(1).succeed(&deal([1, 2], "first.json"));
+    let again = deal([1, 3], "second.json");
+    shell.at(1).fail(&again, "give it up with --abandon");
+    shell.at(1).succeed(&(again + " --abandon"));
+}
