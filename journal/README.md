@@ -25,6 +25,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [signature-scheme](signature-scheme.md): deterministic two-round Schnorr against FROST, ROAST and RSA.
 - [period-keys](period-keys.md): what added up across key periods, and the keys that end with one.
 - [tickets](tickets.md): why a ticket carries a seal.
+- [token](token.md): how the warden uses a PKCS#11 token, and why in a process of its own.
 - [charter](charter.md): why a replica trusts the zone key.
 - [handover](handover.md): replacing a replica without a gap.
 - [warden-machine](warden-machine.md): how seven wardens erased the zone, and the state machine that replaced them.

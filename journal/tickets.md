@@ -33,5 +33,5 @@ logged and never void, so a single such signature could have displaced the hones
 
 **The rate** is eight tickets at once, and then one in 5 s. It was chosen, not measured: a site needs one in ten minutes.
 
-**What remains.** A thief with a copy of the key can go on signing. The warden reports `foreign-ticket`, and the cure is to
+**What remains.** A thief with a copy of the key can go on signing, which a [token](token.md) prevents. The warden reports `foreign-ticket`, and the cure is to
 replace the site. A site that is restored from a backup gives the same report, since its warden has forgotten what it signed.

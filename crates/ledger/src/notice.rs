@@ -95,7 +95,8 @@ impl Candidacy {
 }
 
 impl Statement {
-    fn signed_bytes(&self, cluster: &Hash, site: Site) -> Hash {
+    /// What the signature of a [`Notice`] covers.
+    pub fn signed_bytes(&self, cluster: &Hash, site: Site) -> Hash {
         crate::digest("septet 1 notice", &(cluster, site, self))
     }
 

@@ -51,6 +51,8 @@ pub enum ProblemKind {
     Unfit,
     /// Too few sites can call a machine that is to replace another, at the address on its card.
     Unreachable,
+    /// The PKCS#11 token that holds the site key does not sign, so no recovery can end.
+    TokenUnavailable,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -70,6 +72,7 @@ impl ProblemKind {
         Self::Stalled,
         Self::Unfit,
         Self::Unreachable,
+        Self::TokenUnavailable,
         Self::Other,
     ];
 }

@@ -26,12 +26,13 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
             zone_key.is_none() || good.zone_key.is_none() || good.zone_key == *zone_key;
         ensure!(is_same_key, "{} holds another key than before", key_file.display());
     }
-    handout.site_key(folder)?;
+    let token_warnings = handout.site_key(folder)?.test()?;
     Binary::load(config.binary.as_ref())?;
     check_own_addresses(config, Config::last_good(folder).as_ref())?;
     check_addresses(config, handout.card())?;
 
     let mut warnings = crate::volumes::in_memory(folder);
+    warnings.extend(token_warnings);
     let card = handout.card().expect("its key is on one");
     if config.http_listen.port() != card.http_port {
         warnings.push(format!("operators ask port {}, which is not http_listen", card.http_port));

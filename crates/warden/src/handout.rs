@@ -77,7 +77,7 @@ impl Handout {
              cluster's, or has the site been replaced?",
             folder.genesis_file().display(),
             self.config.id,
-            folder.site_key_file().display(),
+            key.file().display(),
         );
         Ok(key)
     }

@@ -21,6 +21,7 @@ mod sandbox;
 mod site_key;
 pub mod systemd;
 pub mod tether;
+pub mod token;
 mod token_bucket;
 mod volumes;
 

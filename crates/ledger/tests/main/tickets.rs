@@ -83,3 +83,48 @@ fn a_sites_tickets_are_limited_in_rate_and_one_that_was_refused_counts_later() {
     log.post([refused]);
     assert_eq!(waiting(&log), Some(members[9]));
 }
+
+/// A warden's turn: it signs one ticket, and the log finishes all resharings that follow. The thief
+/// acts before the ticket is signed, before it is logged, and while a resharing is open.
+fn turn(log: &mut Log, mut thief: impl FnMut(&mut Log)) -> Member {
+    thief(log);
+    let (honest, notice) = ticket(log, active(log).incarnation + 1);
+    thief(log);
+    log.post([notice]);
+    log.idle(5_000);
+    thief(log);
+    while log.affairs().open.is_some() {
+        log.finish_resharing();
+        log.idle(5_000);
+    }
+    honest
+}
+
+/// The thief signs a ticket for each seal of its time. It has seven moments, one before the turns
+/// and three in each. At any two it presents the oldest that counts, or at any one all of them.
+#[test]
+fn whatever_a_thief_has_signed_it_has_lost_the_site_after_two_turns() {
+    let mut held_after_one_turn = 0;
+    let plans =
+        (0..3_u32.pow(7)).map(|plan| [0, 1, 2, 3, 4, 5, 6].map(|k| plan / 3_u32.pow(k) % 3));
+    for plan in plans.filter(|plan| plan.iter().sum::<u32>() <= 2) {
+        let mut log = Log::serving(1, 3);
+        let stock: Vec<_> = (1..=4).map(|k| ticket(&mut log, 1_000 * k)).collect();
+        let mut acts = plan.into_iter();
+        let mut thief = |log: &mut Log| {
+            let counts = |notice: &Notice| log.affairs().accepts(&log.cluster, notice);
+            let usable = stock.iter().map(|(_, notice)| notice.clone()).filter(counts);
+            let count = [0, 1, stock.len()][acts.next().unwrap() as usize];
+            let presented: Vec<_> = usable.take(count).collect();
+            log.post(presented);
+        };
+        thief(&mut log);
+        log.idle(5_000);
+        let first = turn(&mut log, &mut thief);
+        held_after_one_turn += usize::from(active(&log) != first);
+        let second = turn(&mut log, &mut thief);
+        assert_eq!(active(&log), second, "{plan:?}");
+        stock.into_iter().for_each(|(_, notice)| assert_void(&mut log, notice));
+    }
+    assert!(held_after_one_turn > 0, "the thief has never had the site");
+}

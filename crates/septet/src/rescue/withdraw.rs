@@ -35,6 +35,8 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     let Survivor { folder, config, .. } = &survivor;
     let key = SiteKey::load(folder)?;
     if !folder.has_withdrawn() {
+        // A withdrawal cannot be undone, and is of no use without a signed testimony.
+        key.test()?;
         ensure!(
             !config.refuse_stale,
             "a site that has withdrawn has only marked answers: take refuse_stale out of site.toml"
@@ -48,7 +50,7 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     let path = survivor.path(TESTIMONY);
     let mut stored =
         File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let signature = key.sign(&testimony::digest(&mut stored)?);
+    let signature = key.sign(&testimony::digest(&mut stored)?)?;
     stored.rewind()?;
     files::write_with(out, |file| io::copy(&mut stored, file).and(file.write_all(&signature)))?;
     say(format_args!("site {} has withdrawn", config.id));

@@ -40,18 +40,28 @@ pub struct Options {
     #[arg(long, value_name = "PORT", default_value_t = 5320)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=65532))]
     peer_port: u16,
+    #[command(flatten)]
+    token: Option<super::token::Options>,
 }
 
 pub(super) fn run(options: Options) -> Result<()> {
-    let Options { id, dir, host, administrator, listen, dns_port, http_port, peer_port } = options;
+    let Options { id, dir, host, administrator, listen, dns_port, http_port, peer_port, token } =
+        options;
     ensure!(!host.is_unspecified(), "others cannot reach {host}: give that as --listen instead");
     let administrator = files::read_json::<Operator>(&administrator)?.public_key;
     let folder = claim(dir)?;
     let _owner = files::AsOwner::of(folder.path())?;
-    for private in [folder.warden_dir(), folder.secrets_dir(), folder.data_dir()] {
+    files::create_private_dir(&folder.warden_dir())?;
+    let site_key = match token {
+        Some(token) => token.settings().and_then(|it| SiteKey::create_in_token(&folder, id, it)),
+        None => SiteKey::create(&folder),
+    };
+    // The folder is left empty, so that the command can be repeated once the token works.
+    let site_key =
+        site_key.inspect_err(|_| drop(fs::remove_dir_all(folder.warden_dir())))?.public();
+    for private in [folder.secrets_dir(), folder.data_dir()] {
         files::create_private_dir(&private)?;
     }
-    let site_key = SiteKey::create(&folder)?.public();
     let member = septet_replica::secrets::create(&folder.secrets_dir(), FIRST_INCARNATION)?;
     folder.set_incarnation(FIRST_INCARNATION)?;
 

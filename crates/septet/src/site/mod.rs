@@ -5,6 +5,7 @@ mod init;
 mod join;
 mod refresh;
 mod replace;
+mod token;
 
 pub(crate) use confirm::ConfirmDate;
 pub(crate) use init::card_digest;
@@ -34,6 +35,11 @@ pub enum Command {
     Join(join::Options),
     /// Learn where the sites are, after one was replaced. On its new machine, this takes the place of `join`
     Replace(replace::Options),
+    /// Move a site's key from its file into a PKCS#11 token. The site may be running
+    MoveKey(token::MoveOptions),
+    /// Use a token once, for a warden or another command
+    #[command(hide = true)]
+    TokenHelper,
     /// Check a site's settings, keys and machine. It may be running
     Check {
         /// The site's folder
@@ -101,6 +107,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Init(options) => init::run(options),
         Command::Join(options) => join::run(options),
         Command::Replace(options) => replace::run(options),
+        Command::MoveKey(options) => token::move_key(options),
+        Command::TokenHelper => septet_warden::token::run_helper(),
         Command::Check { dir } => check(&Folder::open(dir)?),
         Command::Run(options) => run_warden(options),
         Command::Start(target) => ask(&target, Request::Start),

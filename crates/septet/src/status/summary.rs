@@ -392,6 +392,9 @@ fn advice_on(kind: ProblemKind) -> &'static str {
         ProblemKind::KeysReused => {
             "has been dealt to twice under one key: if that lasts, run `septet site recover` there"
         }
+        ProblemKind::TokenUnavailable => {
+            "cannot sign with its token, and so cannot recover: see docs/runbooks/token.md"
+        }
         ProblemKind::ForeignTicket => {
             "has a ticket that it did not sign: unless it was restored from a backup, its site key \
              is stolen, so see docs/runbooks/replace-a-site.md"

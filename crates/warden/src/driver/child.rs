@@ -8,7 +8,7 @@ use crate::{Handout, Log, machine::Exit, token_bucket::TokenBucket};
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
 use septet_ledger::{
-    Candidacy, Problem,
+    Candidacy, Member, Problem,
     handover::{Order, Report, retirement_limit},
 };
 use septet_server::{Porter, Sockets};
@@ -54,6 +54,8 @@ pub(super) struct Child {
     pub is_loaded: bool,
     pub fetched: Option<f64>,
     pub keys: Option<Candidacy>,
+    /// The ticket that has been signed for it, until the machine grants it.
+    pub ticket: Option<(Member, Vec<u8>)>,
     started: Instant,
     retirement_limit: Duration,
     orders: mpsc::SyncSender<String>,
@@ -103,6 +105,7 @@ impl Child {
             is_loaded: false,
             fetched: None,
             keys: None,
+            ticket: None,
             started: Instant::now(),
             retirement_limit: retirement_limit(&handout.genesis.settings),
             orders,

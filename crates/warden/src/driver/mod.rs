@@ -11,6 +11,7 @@ mod release;
 mod reports;
 pub(crate) mod reserve;
 mod shrink;
+mod signer;
 mod sockets;
 mod tickets;
 
@@ -36,6 +37,7 @@ use signal_hook::{
     consts::{SIGCHLD, SIGINT, SIGTERM},
     iterator::Signals,
 };
+use signer::{Signed, Signer};
 use sockets::PublicSockets;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -74,6 +76,8 @@ enum Message {
     Report(u32, Box<Report>),
     /// The cleaner has tried all that came before [`Action::Recovered`] for this incarnation.
     Cleaned(u64),
+    /// The site key has been used, or could not be.
+    Signed(Box<Signed>),
 }
 
 /// Supervises the site in `folder` until SIGINT or SIGTERM.
@@ -101,7 +105,9 @@ pub fn run(folder: Folder, options: Options, log: Arc<Log>) -> Result<()> {
             Message::Call(call) => warden.on_call(call),
             Message::Report(pid, report) => warden.on_report(pid, *report),
             Message::Cleaned(number) => warden.on_recovered(number),
+            Message::Signed(signed) => warden.on_signed(*signed),
         }
+        warden.use_site_key_if_due();
         warden.show_progress();
     }
     let report = warden.stop();
@@ -154,6 +160,7 @@ struct Warden {
     sockets: PublicSockets,
     cleaner: Cleaner,
     reserve: Reserve,
+    signer: Signer,
     tickets: TicketWatch,
     /// Why the active incarnation cannot run, until a replica takes part in consensus again.
     unfit: Option<(u64, Problem)>,
@@ -186,6 +193,7 @@ impl Warden {
         let cleaned = messages.clone();
         let (inventory, incarnations) = (Inventory::take(&folder), folder.incarnations()?);
         let mut warden = Self {
+            signer: Signer::new(),
             tickets: TicketWatch::new(incarnations.with_secrets()),
             policy,
             machine: Machine::new(policy, incarnations),
@@ -231,6 +239,7 @@ impl Warden {
         let timeouts =
             self.machine.timeout().into_iter().chain(is_busy.then_some(PROGRESS_INTERVAL));
         let due = timeouts.map(|timeout| self.stepped_at + timeout).chain(self.turn_at).min();
+        let due = due.into_iter().chain(self.signer.due_at()).min();
         due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now()))
     }
 
@@ -344,7 +353,7 @@ impl Warden {
                 }
             }
             Action::Alone(number) => self.order(number, &Order::Alone),
-            Action::Ticket(number) => self.sign_ticket(number),
+            Action::Ticket(number) => self.give_ticket(number),
             Action::MarkActive(number) => {
                 info!(incarnation = number, "recovery: handed over");
                 self.has_handed_over = true;

@@ -268,6 +268,7 @@ impl Releases {
     }
 
     /// The key for a ticket. Without it the site still runs, and cannot replace its replica.
+    /// It is read anew each time, so that a damaged file can be restored at any moment.
     pub fn site_key(&mut self, folder: &Folder) -> Option<SiteKey> {
         let key = self.good.site_key(folder);
         let problem = key.as_ref().err().map(|error| Problem {

@@ -1,16 +1,10 @@
 //! What the warden does with its replicas' reports, and what it tells them for their status.
 
 use super::{PROGRESS_INTERVAL, Warden, unix_ms};
-use crate::{
-    SiteKey,
-    machine::{self, Event, Reason, Stage},
-};
-use septet_ledger::{
-    Problem, ProblemKind,
-    handover::{Order, Report},
-};
+use crate::machine::{self, Event, Reason, Stage};
+use septet_ledger::{Problem, ProblemKind, handover::Report};
 use std::time::Instant;
-use tracing::{info, warn};
+use tracing::warn;
 
 impl Warden {
     pub(super) fn on_report(&mut self, pid: u32, report: Report) {
@@ -21,7 +15,7 @@ impl Warden {
         match report {
             Report::Fetching(done) => child.fetched = Some(done.clamp(0.0, 1.0)),
             Report::Loaded => child.is_loaded = true,
-            Report::Ready(keys) => child.keys = Some(keys),
+            Report::Ready(keys) => return self.on_ready(number, keys),
             // A site that has lost its secrets no longer knows which tickets it signed.
             Report::Ticketed(member, proof) if self.unfit.is_none() => {
                 let is_proven = self.releases.is_in_roster(&member, &proof);
@@ -60,23 +54,6 @@ impl Warden {
         decisive.into_iter().for_each(|report| self.step(Event::Report(number, report)));
     }
 
-    /// The site key is read anew each time, so that a damaged file can be restored at any moment.
-    pub(super) fn sign_ticket(&mut self, number: u64) {
-        let Some(child) = self.children.get_mut(&number) else { return };
-        let Some(keys) = child.keys.take() else { return };
-        let (cluster, site) = (self.releases.cluster().id, self.releases.site());
-        if keys.member.incarnation != number || !keys.is_valid(&cluster, site) {
-            warn!("incarnation {number} has asked for a ticket with invalid keys, and is ended");
-            return child.kill();
-        }
-        self.tickets.on_signed(&keys.member, self.machine.active());
-        let sign = |key: SiteKey| Order::Ticket(key.sign_ticket(&cluster, site, keys));
-        if let Some(ticket) = self.releases.site_key(&self.folder).map(sign) {
-            info!(incarnation = number, "recovery: ticket signed");
-            child.order(&ticket);
-        }
-    }
-
     fn problems(&self) -> Vec<Problem> {
         let overdue = self.machine.is_overdue().then(|| Problem {
             kind: ProblemKind::RecoveryOverdue,
@@ -86,7 +63,12 @@ impl Warden {
             self.releases.problems().chain(self.cleaner.problem()).chain(self.no_room.clone());
         let unfit = self.unfit.clone().filter(|(number, _)| *number == self.machine.active());
         let unfit = unfit.map(|(_, problem)| problem);
-        of_files.chain(unfit).chain(overdue).chain(self.tickets.problem()).collect()
+        of_files
+            .chain(unfit)
+            .chain(overdue)
+            .chain(self.tickets.problem())
+            .chain(self.signer.problem())
+            .collect()
     }
 
     /// What the recovery is doing, and which fraction of that is done.
@@ -94,6 +76,11 @@ impl Warden {
         let fetched = |number| self.children.get(&number).filter(|it| !it.is_loaded)?.fetched;
         Some(match self.machine.stage()? {
             Stage::Pausing => ("another candidate is about to begin: see site.log".into(), None),
+            Stage::CatchingUp(number)
+                if self.children.get(&number).is_some_and(|it| it.keys.is_some()) =>
+            {
+                (format!("incarnation {number} waits for the site key to sign its ticket"), None)
+            }
             Stage::CatchingUp(number) => match fetched(number) {
                 Some(done) => (format!("incarnation {number} fetches the zone"), Some(done)),
                 None => (format!("incarnation {number} is catching up"), None),

@@ -3,6 +3,7 @@
 //! Rule: a replica that is broken into must not reach the site key, or it could sign a ticket for
 //! a successor of the attacker's own. The two run as one user, so the replica gives up its rights
 //! before it reads anything that a stranger or its predecessor wrote. That cannot be undone.
+//! It also puts a [token](crate::token) out of reach: its PIN, files, devices and Unix sockets.
 //!
 //! Landlock limits the files that it opens and the processes that it reaches, and lets it bind no
 //! TCP port. A seccomp filter limits it to the system calls in [`syscalls`]. Its memory, threads and

@@ -6,6 +6,7 @@ mod estates;
 mod folders;
 mod replace;
 mod rescue;
+mod token;
 
 use septet_lab::{
     Rcode, Rtype,

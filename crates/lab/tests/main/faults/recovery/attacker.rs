@@ -48,17 +48,24 @@ fn an_attacker_who_moves_from_site_to_site_never_gets_the_key() {
     assert!(forge_receipt(&loot, &cluster, &steps).is_some());
 }
 
-/// Signs a ticket for site 1 with its stolen site key, for a candidate that never runs. True if
-/// site 3 takes it.
-fn present_stolen_ticket(cluster: &Cluster, number: u64, seal: &Seal) -> bool {
+/// Signs a ticket for site 1 with its stolen site key, for a candidate that never runs.
+fn stolen_ticket(cluster: &Cluster, number: u64, seal: &Seal) -> Notice {
     let (id, loot) = (cluster.genesis().digest(), cluster.dir().join("loot"));
     let site_key = fs::read(cluster.site_dir(1).join("warden/site.key")).unwrap();
     let site_key = ed25519_dalek::SigningKey::from_bytes(site_key.first_chunk().unwrap());
     let member = secrets::create(&loot, number).unwrap();
     let keyring = Keyring::open(Arc::new(secrets::Folder::open(&loot, number).unwrap())).unwrap();
     let candidacy = Candidacy::sign(&id, 1, member, keyring.identity(), seal);
-    let ticket = Notice::sign(&id, 1, Statement::Ticket(candidacy), &site_key);
-    matches!(ask(cluster, 3, Question::Ticket(ticket.into())), Some(Reply::Noted))
+    Notice::sign(&id, 1, Statement::Ticket(candidacy), &site_key)
+}
+
+/// True if site 3 takes it.
+fn present(cluster: &Cluster, ticket: &Notice) -> bool {
+    matches!(ask(cluster, 3, Question::Ticket(ticket.clone().into())), Some(Reply::Noted))
+}
+
+fn present_stolen_ticket(cluster: &Cluster, number: u64, seal: &Seal) -> bool {
+    present(cluster, &stolen_ticket(cluster, number, seal))
 }
 
 /// With site 4 down and a candidate that is silent, a resharing gets its dealings and too few
@@ -100,6 +107,32 @@ fn a_stolen_site_key_gives_one_incarnation_and_raises_an_alarm() {
     wait_until_replaced(&cluster, 1, 1_000);
     wait_until("the alarm is raised", || has_alarm(1));
     assert!(!present(2_000), "what the thief signed in advance still counts");
+}
+
+/// Each ticket has a later seal and a higher number than the last, so each could follow the last.
+#[test]
+fn tickets_that_a_thief_has_signed_in_advance_do_not_keep_the_site() {
+    let cluster = small_cluster().sites(4).start();
+    let mut steps = Vec::new();
+    let stock = [1_000, 2_000, 3_000].map(|number| {
+        let known = steps.len();
+        cluster.save("r1", &format!("update add n{number}.quill. 3600 NS ns.example."));
+        wait_until("there is a later seal", || {
+            record_steps(&cluster, 3, &mut steps);
+            steps.len() > known
+        });
+        stolen_ticket(&cluster, number, &steps.last().unwrap().seal)
+    });
+    // A warden that signs would void them all with its later seal.
+    cluster.stop(1);
+    assert!(present(&cluster, &stock[0]));
+    wait_until("the thief has the site", || status(&cluster, 3).roster[0] == 1_000);
+    let any_counts = || stock.iter().any(|ticket| present(&cluster, ticket));
+    assert!(!any_counts(), "the thief can name its own successor");
+
+    cluster.start(1);
+    wait_until_replaced(&cluster, 1, 1_000);
+    assert!(!any_counts() && status(&cluster, 3).roster[0] < 2_000);
 }
 
 /// An impostor's ways to the peers. Without their transfer ports it never learns that it is

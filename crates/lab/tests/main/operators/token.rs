@@ -1,0 +1,238 @@
+//! docs/runbooks/token.md, with SoftHSM2 for a token.
+
+use super::*;
+use nix::sys::signal::Signal;
+use septet_lab::cluster::{PATIENCE, Process, poll};
+use septet_ledger::{ProblemKind, Status};
+use septet_warden::{Folder, Gap};
+use std::thread;
+
+const RUNBOOK: &str = include_str!("../../../../../docs/runbooks/token.md");
+const REPLACE: &str = include_str!("../../../../../docs/runbooks/replace-a-site.md");
+const RENEW: &str = include_str!("../../../../../docs/runbooks/renew-signatures.md");
+const MODULE: &str = "/usr/lib/softhsm/libsofthsm2.so";
+
+/// The files of one token.
+struct SoftHsm(PathBuf);
+
+impl SoftHsm {
+    fn new(cluster: &Cluster) -> Self {
+        let token = Self(cluster.dir().join("hsm"));
+        fs::create_dir_all(token.path("tokens")).unwrap();
+        token.plug_in("tokens");
+        token.run("softhsm2-util --init-token --free --label septet --so-pin 87654321 --pin 4711");
+        token.run("umask 077; echo 4711 > pin; mkdir none");
+        token
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.join(name)
+    }
+
+    fn run(&self, script: &str) {
+        let mut command = Command::new("sh");
+        command.args(["-ec", script]).current_dir(&self.0).env("SOFTHSM2_CONF", self.path("conf"));
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{script}: {output:?}");
+    }
+
+    /// The library finds the tokens that are in this folder.
+    fn plug_in(&self, folder: &str) {
+        let text = format!("directories.tokendir = {}\n", self.path(folder).display());
+        septet_warden::files::write(&self.path("conf"), text).unwrap();
+    }
+
+    /// The library blocks when it opens its settings.
+    fn hang(&self) {
+        self.run("mkfifo pipe; mv pipe conf");
+    }
+
+    fn shell(&self, shell: &Shell) -> Shell {
+        let shell = shell.with("LABEL", "septet").with("MODULE", MODULE);
+        shell.with("PIN_FILE", self.path("pin").display())
+    }
+
+    /// The runbook's command, for this token.
+    fn step(&self, start: &str) -> String {
+        format!(
+            "{} --token-env SOFTHSM2_CONF={}",
+            step(RUNBOOK, start),
+            self.path("conf").display()
+        )
+    }
+}
+
+/// Four sites, of which the first has moved its key into the token. Gives that site's shell.
+fn cluster_with_token() -> (Cluster, SoftHsm, Shell) {
+    let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let token = SoftHsm::new(&cluster);
+    let shell = token.shell(&Shell::of(&cluster).at(1));
+    let key_file = cluster.site_dir(1).join("warden/site.key");
+    shell.with("LABEL", "another").fail(&token.step("site move-key"), "is not present");
+    assert!(key_file.exists());
+    shell.succeed(&token.step("site move-key"));
+    assert!(!key_file.exists());
+    assert!(!shell.succeed(&step(RUNBOOK, "site check")).contains("token"));
+    (cluster, token, shell)
+}
+
+fn status(cluster: &Cluster) -> Status {
+    cluster.status().remove(0).unwrap_or_default()
+}
+
+fn wait_for_problem(cluster: &Cluster, words: &str) {
+    wait_until(&format!("site 1 reports {words:?}"), || {
+        let mut problems = status(cluster).problems.into_iter();
+        problems.any(|it| it.kind == ProblemKind::TokenUnavailable && it.text.contains(words))
+    });
+}
+
+fn wait_until_recovered(cluster: &Cluster, incarnation: u64) {
+    wait_until("the recovery has gone on by itself", || {
+        let status = status(cluster);
+        status.incarnation == incarnation && status.has_lease && status.problems.is_empty()
+    });
+}
+
+fn set_timeout(cluster: &Cluster, seconds: u32) {
+    let path = cluster.site_dir(1).join("warden/token.toml");
+    let edit = |line: &str| match line.starts_with("timeout_s") {
+        true => format!("timeout_s = {seconds}\n"),
+        false => format!("{line}\n"),
+    };
+    let text: String = fs::read_to_string(&path).unwrap().lines().map(edit).collect();
+    septet_warden::files::write(&path, text).unwrap();
+}
+
+fn about(process: Process, name: &str) -> String {
+    let bytes = fs::read(format!("/proc/{}/{name}", process.pid())).unwrap_or_default();
+    String::from_utf8_lossy(&bytes).into()
+}
+
+fn helper(cluster: &Cluster) -> Option<Process> {
+    let is_helper = |process: &Process| about(*process, "cmdline").contains("token-helper");
+    cluster.processes().into_iter().find(is_helper)
+}
+
+#[test]
+fn a_site_serves_while_its_token_is_gone_or_hangs_and_recovers_when_it_is_back() {
+    let (cluster, token, shell) = cluster_with_token();
+    let (check, recover) = (step(RUNBOOK, "site check"), step(RUNBOOK, "site recover"));
+    shell.succeed(&recover);
+
+    token.plug_in("none");
+    let replica = cluster.replica(1).unwrap();
+    shell.fail(&check, "is not present");
+    shell.fail(&recover, "is not present");
+    wait_for_problem(&cluster, "is not present");
+    cluster.stop(4);
+    cluster.save("r1", &add("gone"));
+    assert!(replica.is_alive());
+    cluster.start(4);
+    token.plug_in("tokens");
+    wait_until_recovered(&cluster, 3);
+
+    set_timeout(&cluster, 1);
+    token.hang();
+    shell.fail(&check, "has not answered within 1 s");
+    shell.fail(&recover, "has not answered within 1 s");
+    wait_for_problem(&cluster, "has not answered");
+    // The warden goes on with all else while one and the same helper hangs.
+    set_timeout(&cluster, 3_600);
+    let hung = poll(PATIENCE, || {
+        let hung = helper(&cluster)?;
+        cluster.kill(1);
+        cluster.start(1);
+        cluster.stop(4);
+        cluster.save("r1", &add("hung"));
+        cluster.start(4);
+        Some(hung).filter(|hung| hung.is_alive())
+    });
+    assert_no_process_has_the_token(&cluster, &token);
+    assert!(hung.is_some(), "the warden waits for its helper");
+    token.plug_in("tokens");
+    helper(&cluster).into_iter().for_each(|hung| drop(hung.signal(Signal::SIGKILL)));
+    wait_until_recovered(&cluster, 4);
+}
+
+/// Apart from a helper.
+fn assert_no_process_has_the_token(cluster: &Cluster, token: &SoftHsm) {
+    let helper = helper(cluster);
+    for process in cluster.processes().into_iter().filter(|it| Some(*it) != helper) {
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", process.pid())).into_iter().flatten();
+        let mut open = descriptors.flatten().filter_map(|it| fs::read_link(it.path()).ok());
+        assert!(!open.any(|path| path.starts_with(&token.0)));
+        assert!(!about(process, "maps").contains("softhsm"));
+        assert!(!about(process, "environ").contains(token.0.to_str().unwrap()));
+    }
+}
+
+#[test]
+fn a_refused_pin_is_not_presented_again_and_no_replica_can_read_the_token() {
+    let (cluster, token, shell) = cluster_with_token();
+    let (check, recover) = (step(RUNBOOK, "site check"), step(RUNBOOK, "site recover"));
+    // Another token with that label, and with another PIN.
+    token.run("mkdir other; echo directories.tokendir = $PWD/other > other.conf");
+    token.run(
+        "SOFTHSM2_CONF=other.conf softhsm2-util --init-token --free --label septet \
+         --so-pin 87654321 --pin 0815",
+    );
+    token.plug_in("other");
+    shell.fail(&recover, "has refused the PIN");
+    // The right token would take the PIN, from the warden or from a new process.
+    token.plug_in("tokens");
+    shell.fail(&check, "has refused the PIN");
+    for _ in 0..2 {
+        shell.fail(&recover, "has refused the PIN");
+    }
+    assert_eq!(status(&cluster).incarnation, 1);
+    token.run("touch pin");
+    wait_until("the site has recovered", || status(&cluster).incarnation > 1);
+    shell.succeed(&check);
+
+    let (site, mut paths) = (cluster.site_dir(1), vec![token.path("pin"), token.path("tokens")]);
+    paths.extend([site.join("warden/token.toml"), MODULE.into(), "/dev/null".into()]);
+    let readable = || paths.iter().filter(|path| fs::File::open(path).is_ok()).count();
+    assert_eq!(readable(), paths.len());
+    let as_replica = || {
+        let gaps = septet_warden::confine(&Folder::new(&site), 2, &[]).unwrap();
+        assert!(readable() == 0 || gaps.contains(&Gap::Files));
+    };
+    thread::scope(|scope| scope.spawn(as_replica).join()).unwrap();
+    token.run("mv pin ../site-1/secrets/pin; ln -s ../site-1/secrets/pin pin");
+    shell.fail(&check, "a replica could reach");
+}
+
+#[test]
+fn a_key_that_was_made_in_a_token_takes_a_site_over_and_signs_its_testimony() {
+    let mut cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let (token, ports) = (SoftHsm::new(&cluster), Ports::reserve().unwrap());
+    let shell = token.shell(&Shell::of(&cluster));
+    let new = shell.with("N", 1).with("DIR", "new-1");
+    let new = new.with("ADMINISTRATOR", "administrators/site-1.administrator");
+    let init = token.step("site init");
+    new.with("HOST", "127.0.9.1").with("MODULE", "/dev/null").fail(&init, "cannot load");
+    new.init(&init, 1, &ports);
+    assert!(!cluster.dir().join("new-1/warden/site.key").exists());
+
+    shell.copy("new-1/card.json", "card.json");
+    new.succeed(&step(REPLACE, "operator propose"));
+    let approve = step(REPLACE, "operator approve");
+    ["o1", "o2"].iter().for_each(|operator| new.approve(&approve, operator));
+    new.approve_for_sites(&approve, &[1, 2, 3]);
+    new.succeed(&replace::submit());
+    let warden = replace::move_in(&new, 1);
+    new.succeed(&step(RUNBOOK, "site recover"));
+    assert!(!new.succeed(&step(RUNBOOK, "site check")).contains("token"));
+
+    drop(warden);
+    cluster.kill_all();
+    let survivors = [new, shell.at(2)].map(|shell| shell.with("LOST", "3,4"));
+    let withdraw = step(RENEW, "rescue withdraw");
+    token.plug_in("none");
+    survivors[0].fail(&withdraw, "is not present");
+    assert!(!Folder::new(cluster.dir().join("new-1")).has_withdrawn());
+    token.plug_in("tokens");
+    survivors.iter().for_each(|survivor| drop(survivor.succeed(&withdraw)));
+    survivors[1].succeed(&step(RENEW, "rescue settle"));
+}

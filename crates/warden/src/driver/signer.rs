@@ -1,0 +1,131 @@
+//! Uses the site key on a thread of its own, since a token may be slow, hung or gone.
+//!
+//! A ticket is signed before the machine hears that its candidate is ready, and leaves the warden
+//! only when the machine grants it. So to the machine a token that does not sign is a candidate that
+//! is still catching up: the active replica is not restarted for a handover that cannot begin.
+
+use super::{Message, Warden};
+use crate::machine::{self, Event};
+use anyhow::Result;
+use septet_ledger::{Candidacy, Notice, Problem, ProblemKind, Statement, handover::Order};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+use tracing::{info, warn};
+
+/// How often the key is tested, so that a token's failure shows before a recovery needs it.
+const TEST_INTERVAL: Duration = Duration::from_secs(30);
+/// The pause after a failure.
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+/// One use of the site key is under way at most.
+pub(super) struct Signer {
+    /// When the next use begins. `None` while one is under way.
+    due_at: Option<Instant>,
+    problem: Option<Problem>,
+}
+
+/// The keys and the signature of a ticket, or `None` after a mere test.
+pub(super) type Signed = Result<Option<(Candidacy, [u8; 64])>>;
+
+impl Signer {
+    pub fn new() -> Self {
+        Self { due_at: Some(Instant::now()), problem: None }
+    }
+
+    pub fn due_at(&self) -> Option<Instant> {
+        self.due_at
+    }
+
+    pub fn problem(&self) -> Option<Problem> {
+        self.problem.clone()
+    }
+
+    fn set_problem(&mut self, problem: Option<Problem>) {
+        match &problem {
+            _ if problem == self.problem => {}
+            Some(problem) => warn!(problem = %problem.kind, "{}", problem.text),
+            None => info!("the token signs again"),
+        }
+        self.problem = problem;
+    }
+}
+
+impl Warden {
+    /// Incarnation `number` asks for a ticket. Only a candidate gets one.
+    pub(super) fn on_ready(&mut self, number: u64, keys: Candidacy) {
+        let is_candidate = number != self.machine.active();
+        let Some(child) = self.children.get_mut(&number).filter(|_| is_candidate) else { return };
+        let (cluster, site) = (self.releases.cluster().id, self.releases.site());
+        if keys.member.incarnation != number || !keys.is_valid(&cluster, site) {
+            warn!("incarnation {number} has asked for a ticket with invalid keys, and is ended");
+            return child.kill();
+        }
+        child.keys = Some(keys);
+        if self.signer.problem.is_none() {
+            self.signer.due_at = self.signer.due_at.map(|_| Instant::now());
+        }
+    }
+
+    /// Begins to sign the ticket for which a candidate waits, or else to test the key.
+    pub(super) fn use_site_key_if_due(&mut self) {
+        if self.signer.due_at.is_none_or(|due| due > Instant::now()) {
+            return;
+        }
+        self.signer.due_at = Some(Instant::now() + RETRY_PAUSE);
+        let Some(key) = self.releases.site_key(&self.folder) else { return };
+        let keys = self.children.values().rev().find_map(|child| child.keys.clone());
+        let (cluster, site) = (self.releases.cluster().id, self.releases.site());
+        let work = move || {
+            let Some(keys) = keys else { return key.test().map(|_| None) };
+            let digest = Statement::Ticket(keys.clone()).signed_bytes(&cluster, site);
+            Ok(Some((keys, key.sign(&digest)?)))
+        };
+        let messages = self.messages.clone();
+        let report = move || drop(messages.send(Message::Signed(work().into())));
+        if thread::Builder::new().spawn(report).is_ok() {
+            self.signer.due_at = None;
+        }
+    }
+
+    pub(super) fn on_signed(&mut self, signed: Signed) {
+        self.signer.set_problem(signed.as_ref().err().map(|error| Problem {
+            kind: ProblemKind::TokenUnavailable,
+            text: format!("{error:#}; no recovery can end until the token signs"),
+        }));
+        if let Ok(Some((keys, signature))) = signed {
+            self.on_ticket_signed(keys, signature);
+        }
+        let is_awaited = self.children.values().any(|child| child.keys.is_some());
+        let pause = match self.signer.problem() {
+            Some(problem) if is_awaited => {
+                self.fail_calls(&problem.text);
+                RETRY_PAUSE
+            }
+            Some(_) => RETRY_PAUSE,
+            None if is_awaited => Duration::ZERO,
+            None => TEST_INTERVAL,
+        };
+        self.signer.due_at = Some(Instant::now() + pause);
+    }
+
+    /// The ticket is dropped if its candidate has ended meanwhile, or has asked for another.
+    fn on_ticket_signed(&mut self, keys: Candidacy, signature: [u8; 64]) {
+        let (member, number) = (keys.member, keys.member.incarnation);
+        let Some(child) = self.children.get_mut(&number) else { return };
+        let Some(keys) = child.keys.take_if(|asked| *asked == keys) else { return };
+        let (site, statement) = (self.releases.site(), Statement::Ticket(keys));
+        let ticket = borsh::to_vec(&Notice { site, statement, signature });
+        child.ticket = Some((member, ticket.expect("a vector takes any input")));
+        self.step(Event::Report(number, machine::Report::Ready));
+    }
+
+    pub(super) fn give_ticket(&mut self, number: u64) {
+        let Some(child) = self.children.get_mut(&number) else { return };
+        let Some((member, ticket)) = child.ticket.take() else { return };
+        self.tickets.on_signed(&member, self.machine.active());
+        info!(incarnation = number, "recovery: ticket signed");
+        child.order(&Order::Ticket(ticket));
+    }
+}
