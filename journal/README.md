@@ -13,7 +13,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [burnt-turns](burnt-turns.md): why two hostile leaders cost more than two timeouts, and dead ones less.
 - [view-timer](view-timer.md): four rules for timeouts, and benching that ends no epoch, against none.
 - [unsealed-versions](unsealed-versions.md): taking the seal off an update's path.
-- [unfinalized-views](unfinalized-views.md): views that are never finalized used up every descriptor, and now slow down.
+- [unfinalized-views](unfinalized-views.md): views that are never finalized used up every descriptor, and now slow down until the absent site returns.
+- [vote-journal](vote-journal.md): one file for all views, where Simplex wants one for each.
 - [long-outages](long-outages.md): five ways in which catching up stalled, and why no simulation had shown them.
 - [link-budgets](link-budgets.md): how much is read from a peer, so that a flood costs little.
 - [fairness](fairness.md): sharing by cost, the limits on a block, quotas, and shedding load.

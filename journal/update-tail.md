@@ -31,7 +31,7 @@ took a replica from 1.92 to 1.73 cores beside the mover, and the p99 only from 1
   for replies.
 - TCP clients have their own threads, and a version settles only the updates that it decided.
 - At most 1,280 names are ordered and not yet executed. The client's resends queue for their turn, where they polled.
-- The vote journal's next file, which costs three flushes, is made while nobody waits (`order/spare.rs`). The mean
+- The vote journal's next file, which costs three flushes, was made while nobody waits, until [views came to share a file](vote-journal.md). The mean
   time to order went from 7 ms to 5, between two machines and with other changes.
 
 ## The pace

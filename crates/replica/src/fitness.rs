@@ -10,17 +10,15 @@
 
 use crate::{
     Runtime,
-    consensus::journal_of,
+    consensus::{StoredVotes, journal_of},
     encode,
     secrets::Keyring,
     shared::{Identity, Shared},
     sync,
     watched::Watched,
 };
-use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
-use commonware_runtime::Error;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use septet_ledger::{CannotVote, ProblemKind, SealedPauses, Site};
 use std::{io, sync::Arc, time::Duration};
@@ -49,9 +47,6 @@ impl<T> OrUnfit<T> for anyhow::Result<T> {
         })
     }
 }
-
-/// The view of a mark that no journal reaches, so that its epoch sees no further vote.
-const DAMAGED: u64 = u64::MAX;
 
 /// The vote journal of `epoch` reaches `view`, and a version at `height` is stored.
 #[derive(
@@ -135,17 +130,19 @@ pub async fn run(
         check(&ctx, &shared, heard, "a peer shows").await?;
         marks.update(|marks| marks.own = sign(heard));
         regain(&shared, heard.height).await;
-        let at_start = reach(&ctx, &shared).await?;
+        let epoch = shared.head.with(|head| head.progress.epoch);
+        let at_start = (epoch, StoredVotes::read(&ctx, epoch).await?.last_view().unwrap_or(0));
         shared.disk_is_sound.set(true);
         loop {
             ctx.sleep(MARK_INTERVAL).await;
-            let (reached, own) = (reach(&ctx, &shared).await?, marks.with(|marks| marks.own.mark));
-            let mark = own.and(reached);
+            let ((epoch, view), own) =
+                (*shared.journaled_view.lock(), marks.with(|it| it.own.mark));
+            let mark = own.and(Mark { epoch, view, height: shared.stored.height() });
             if mark != own {
                 keyring.set_mark(mark)?;
                 marks.update(|marks| marks.own = sign(mark));
             }
-            if (reached.epoch, reached.view) > (at_start.epoch, at_start.view) {
+            if (epoch, view) > at_start {
                 shared.has_voted.set(true);
             }
         }
@@ -153,22 +150,7 @@ pub async fn run(
     select! {
         failure = vouch_and_mark => failure,
         _ = sync::exchange_marks(&ctx, &shared, &marks) => Ok(()),
-        (epoch, finding) = shared.damaged_votes.wait(Option::take) => {
-            let own = marks.with(|marks| marks.own.mark);
-            keyring.set_mark(Mark { epoch: epoch.max(own.epoch), view: DAMAGED, ..own })?;
-            Err(finding)
-        },
     }
-}
-
-/// Passes on an error of the vote journal of `epoch`. If it is damage, [`run`] first records that
-/// and then ends the replica: Simplex cuts damage off, so that the next run would not see it.
-pub async fn record(shared: &Shared, epoch: u64, error: anyhow::Error) -> anyhow::Error {
-    if !error.is::<Unfit>() {
-        return error;
-    }
-    shared.damaged_votes.set(Some((epoch, error)));
-    std::future::pending().await
 }
 
 /// Waits until the replica has stored a version at `height` or above.
@@ -186,43 +168,20 @@ async fn regain(shared: &Shared, height: u64) {
 async fn check(ctx: &impl Runtime, shared: &Shared, mark: Mark, who: &str) -> anyhow::Result<()> {
     let stored_epoch = shared.stored.get().map_or(0, |version| version.state().progress.epoch);
     // It never votes in an epoch before that of its stored version.
-    if mark.epoch < stored_epoch
-        || views(ctx, mark.epoch).await?.last() >= Some(&mark.view)
-        || (mark.epoch, mark.view) == (0, 0)
-    {
+    let Mark { epoch, view, .. } = mark;
+    if epoch < stored_epoch || (epoch, view) == (0, 0) {
         return Ok(());
     }
-    let (Mark { epoch, view, .. }, journal) = (mark, journal_of(mark.epoch));
-    let loss = match view {
-        DAMAGED => {
-            anyhow::anyhow!("its vote journal is damaged: an earlier run found that in {journal}")
-        }
-        _ => anyhow::anyhow!(
-            "its disk has gone back: {who} that it got to view {view} of epoch {epoch}, \
-             and its vote journal {journal} ends before that"
-        ),
-    };
-    Err(loss.context(Unfit))
-}
-
-/// How far the store and the journal reach. The very last view may not have reached the disk yet.
-async fn reach(ctx: &impl Runtime, shared: &Shared) -> anyhow::Result<Mark> {
-    let epoch = shared.head.with(|head| head.progress.epoch);
-    let view = views(ctx, epoch).await?.into_iter().nth_back(1);
-    let (epoch, view) = view.map_or((0, 0), |view| (epoch, view));
-    Ok(Mark { epoch, view, height: shared.stored.height() })
-}
-
-/// Simplex keeps a file for each recent view, named by its number.
-async fn views(ctx: &impl Runtime, epoch: u64) -> anyhow::Result<Vec<u64>> {
-    let names = match ctx.scan(&journal_of(epoch)).await {
-        Err(Error::PartitionMissing(_)) => Vec::new(),
-        names => names.with_context(|| format!("cannot list {}", journal_of(epoch)))?,
-    };
-    let number = |name: Vec<u8>| Some(u64::from_be_bytes(name.try_into().ok()?));
-    let mut views: Vec<u64> = names.into_iter().filter_map(number).collect();
-    views.sort_unstable();
-    Ok(views)
+    let votes = StoredVotes::read(ctx, epoch).await?;
+    if votes.last_view() >= Some(view) {
+        return Ok(());
+    }
+    let loss = anyhow::anyhow!(
+        "its disk has gone back: {who} that it got to view {view} of epoch {epoch}, \
+         and its vote journal {} ends before that",
+        journal_of(epoch)
+    );
+    Err(votes.damage().unwrap_or(loss.context(Unfit)))
 }
 
 #[cfg(test)]
@@ -303,16 +262,6 @@ mod tests {
             assert!(start(&ctx, &shared, &keyring).await.is_none());
             assert!(shared.forked.lock().keys().eq(&[1, 2]));
             assert!(shared.disk_is_sound.get() && !shared.is_forked());
-        });
-    }
-
-    #[test]
-    fn damage_to_the_vote_journal_is_remembered() {
-        with_replica(|ctx, shared, keyring| async move {
-            shared.damaged_votes.set(Some((0, anyhow::anyhow!("torn").context(Unfit))));
-            for _ in 0..2 {
-                assert!(start(&ctx, &shared, &keyring).await.unwrap().is::<Unfit>());
-            }
         });
     }
 

@@ -2,7 +2,7 @@
 
 use crate::{
     Runtime,
-    consensus::{Scheme, journal_of},
+    consensus::{Scheme, StoredVotes, journal_of},
     process::runner,
     secrets::{self, Folder, Keyring},
     store::{Journal, stored_version},
@@ -13,9 +13,7 @@ use commonware_codec::{Decode, Encode};
 use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
 use commonware_parallel::Sequential;
-use commonware_runtime::{ReadOptions, Runner as _, buffer::paged::CacheRef};
-use commonware_storage::journal::segmented::variable as votes;
-use commonware_utils::{NZU16, NZUsize};
+use commonware_runtime::Runner as _;
 use septet_ledger::{Block, Cluster, Roster, Site, Version, rescue::Tip};
 use std::{fs, path::Path, sync::Arc};
 
@@ -70,17 +68,8 @@ impl Remains {
     }
 
     async fn add_certificates(&mut self, ctx: impl Runtime, epoch: u64) -> anyhow::Result<()> {
-        let config = votes::Config {
-            partition: journal_of(epoch),
-            compression: None,
-            codec_config: Scheme::certificate_codec_config_unbounded(),
-            page_cache: CacheRef::new(NZU16!(4096), NZUsize!(64)),
-            write_buffer: NZUsize!(16 << 10),
-        };
-        let journal = votes::Journal::<_, Entry>::init(ctx, config).await?;
-        let mut replay = journal.replay(0, 0, NZUsize!(64 << 10), ReadOptions::DONT_CACHE).await?;
-        while let Some(item) = replay.next().await {
-            if let (.., entry @ (Entry::Notarization(_) | Entry::Finalization(_))) = item? {
+        for entry in StoredVotes::read(&ctx, epoch).await?.replay(ctx).await? {
+            if matches!(entry, Entry::Notarization(_) | Entry::Finalization(_)) {
                 self.certificates.push(entry.encode());
             }
         }

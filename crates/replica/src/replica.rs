@@ -136,12 +136,13 @@ impl Replica {
             disk_is_sound: Watched::default(),
             disk_fault: Watched::default(),
             has_lost_files: Watched::default(),
-            damaged_votes: Watched::default(),
+            journaled_view: Default::default(),
             has_voted: Watched::default(),
             released: Watched::default(),
             allowance: Default::default(),
             fetched: Default::default(),
             silent: Default::default(),
+            returns: Default::default(),
             round_trips: Default::default(),
             forked: Default::default(),
             budgets: Budgets::new(cluster.faults()),
@@ -425,6 +426,7 @@ impl Replica {
             blocks: blocks.clone(),
             intake: intake.clone(),
             blocker: links.blocker,
+            segment_bytes: self.store_limits.segment_bytes,
         };
         let stages = Stages {
             shared: shared.clone(),

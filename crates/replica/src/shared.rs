@@ -53,8 +53,8 @@ pub struct Shared {
     pub disk_fault: Watched<Option<CannotVote>>,
     /// Its data folder was emptied while it ran, so its version is in memory only.
     pub has_lost_files: Watched<bool>,
-    /// An epoch whose vote journal has been found damaged, and the finding.
-    pub damaged_votes: Watched<Option<(u64, anyhow::Error)>>,
+    /// The latest epoch and view of which this run has flushed anything to that journal.
+    pub journaled_view: Mutex<(u64, u64)>,
     /// It has added to that journal since it started.
     pub has_voted: Watched<bool>,
     /// The height of the newest version that it knows a quorum to have released.
@@ -65,6 +65,8 @@ pub struct Shared {
     pub fetched: Mutex<Option<f64>>,
     /// The sites that it does not hear.
     pub silent: Mutex<Vec<Site>>,
+    /// Those that have come back.
+    pub returns: Mutex<crate::consensus::Returns>,
     pub round_trips: Mutex<crate::round_trips::RoundTrips>,
     /// The sites whose last answer proved another history, and the incarnation that gave it.
     pub forked: Mutex<BTreeMap<Site, Identity>>,

@@ -10,8 +10,10 @@ pub(crate) const MAX_OVERRUN: Duration = Duration::from_secs(6);
 /// The same while views fail because the sites' dates differ, which more time would not cure.
 pub(crate) const MAX_OVERRUN_IF_DATES_DIFFER: Duration = Duration::from_secs(1);
 
-/// One site's return shortens the timeouts at most this often.
-pub(crate) const RETURN_INTERVAL: Duration = Duration::from_secs(30);
+/// A site's return ends the throttle's pause after each of these times. The second is for a site
+/// that had not caught up by the first. Updates must be saved again within 10 s.
+pub(crate) const PAUSES_END_AFTER_RETURN: [Duration; 2] =
+    [Duration::from_millis(250), Duration::from_secs(5)];
 
 /// Updates are passed on to peers in batches, this often.
 pub(crate) const GOSSIP_PERIOD: Duration = Duration::from_millis(10);

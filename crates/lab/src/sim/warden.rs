@@ -158,9 +158,18 @@ impl Warden {
     /// A warden that restarts after the loss of its disk takes its first candidate for active. That
     /// one has no vote, so the damage lasts until a roster has named it or a successor.
     pub fn is_damaged(&self) -> bool {
-        let voter = self.incarnations.range(..=self.active).rfind(|(_, it)| it.was_in_force.get());
-        let first = voter.map_or(0, |(number, _)| *number);
+        let first = self.voter().map_or(0, |voter| voter.number);
         self.incarnations.range(first..).any(|(_, known)| known.is_damaged())
+    }
+
+    /// Whether the simulator has taken the votes of the incarnation that is in force. Its stand-in
+    /// answers queries, but the site has no vote until it has been handed over.
+    pub fn has_lost_its_voter(&self) -> bool {
+        self.voter().is_some_and(|voter| voter.has_lost_votes.get())
+    }
+
+    fn voter(&self) -> Option<&Rc<Incarnation>> {
+        self.incarnations.range(..=self.active).map(|(_, it)| it).rfind(|it| it.was_in_force.get())
     }
 
     /// Some replica has stored `roster`. Keys are compared, as a lost disk's numbers are used again.

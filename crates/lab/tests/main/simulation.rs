@@ -5,9 +5,9 @@ use std::process::Command;
 
 /// Each once showed a bug: see journal/simulation.md. A seed's faults stay the same as the code
 /// changes, though they come to fall on other instants of the protocol.
-const ONCE_FAILED: [u64; 20] = [
-    8, 9, 30, 33, 49, 95, 126, 224, 1358, 1365, 3051, 3501, 94103, 100094, 100451, 104027, 104182,
-    104822, 106937, 109859,
+const ONCE_FAILED: [u64; 24] = [
+    8, 9, 30, 33, 49, 95, 126, 224, 1358, 1365, 3051, 3501, 94103, 100094, 100451, 103439, 104027,
+    104182, 104822, 106937, 109859, 111623, 112009, 119090,
 ];
 const FIXED: std::ops::Range<u64> = 0..24;
 /// Their long outages span several epochs, which few others do.

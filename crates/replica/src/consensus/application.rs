@@ -4,6 +4,7 @@ use super::{
     Blocks, Held, Leaders, Order, Scheme,
     backoff::Backoff,
     monitor::{LeaderMonitor, Turn},
+    throttle,
     timer::ViewTimer,
     votes::Votes,
 };
@@ -142,6 +143,8 @@ impl<E: Runtime> Inner<E> {
                 _ = self.shared.head.until(|head| head.progress.height > executed) => {},
             }
         }
+        let finalized_view = self.blocks.finalized_view(block.epoch);
+        throttle::fit(&mut block, finalized_view);
         block.time_ms = self.shared.date_to_propose(parent_time_ms, &block.mandates);
         block.uptime_ms = self.shared.uptime_ms();
         self.shared.conduct.propose(&mut block);
@@ -189,6 +192,8 @@ impl<E: Runtime> Inner<E> {
         if !in_place {
             return false;
         }
+        let needed_view = throttle::finalization_needed(block, held.bytes);
+        self.blocks.finalization_of(block.epoch, needed_view).await;
         let (origin, rng) = (&self.shared.cluster.origin, self.ctx.child("sample"));
         if let Err(flaw) = self.intake.check(&held, origin, rng) {
             tracing::debug!(leader = block.leader, "no vote for {flaw}");

@@ -5,7 +5,7 @@
 //! overrun all that it was given, so the addition doubles until views succeed. It is gone a lap
 //! after the cause is.
 
-use crate::timing::{MAX_OVERRUN, RETURN_INTERVAL};
+use crate::timing::MAX_OVERRUN;
 use septet_ledger::Site;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -18,14 +18,11 @@ const WORTH_A_WARNING: Duration = Duration::from_millis(500);
 pub struct Backoff {
     sites: usize,
     overruns: VecDeque<(Site, Duration)>,
-    /// The sites that were out of reach when it last looked, and when each last came back.
-    absent: Vec<Site>,
-    returned_at: BTreeMap<Site, Duration>,
 }
 
 impl Backoff {
     pub fn new(sites: usize) -> Self {
-        Self { sites, overruns: VecDeque::new(), absent: Vec::new(), returned_at: BTreeMap::new() }
+        Self { sites, overruns: VecDeque::new() }
     }
 
     /// A view of `leader` has ended, so long after the time that the settings allow.
@@ -48,17 +45,6 @@ impl Backoff {
         for (_, overrun) in &mut self.overruns {
             *overrun = most.min(*overrun);
         }
-    }
-
-    /// Whether a site has come back into reach. The views may have failed for want of its vote, and
-    /// the first ones that it joins may fail too. A site cannot have that count over and over.
-    pub fn has_site_returned(&mut self, absent: Vec<Site>, now: Duration) -> bool {
-        let mut returned = std::mem::replace(&mut self.absent, absent);
-        let is_due =
-            |site| self.returned_at.get(&site).is_none_or(|at| now >= *at + RETURN_INTERVAL);
-        returned.retain(|site| !self.absent.contains(site) && is_due(*site));
-        self.returned_at.extend(returned.iter().map(|site| (*site, now)));
-        !returned.is_empty()
     }
 
     /// What is added to the timeouts of the next view.
@@ -91,16 +77,6 @@ mod tests {
         let mut backoff = Backoff::new(7);
         (0..20).for_each(|view| backoff.record(1 + view % 2, MAX_OVERRUN));
         assert!(backoff.extra().is_zero());
-    }
-
-    #[test]
-    fn a_site_that_comes_and_goes_counts_as_returning_only_now_and_then() {
-        let mut backoff = Backoff::new(7);
-        let returns_at = |second: &u64| {
-            let absent = Vec::from_iter(second.is_multiple_of(2).then_some(6));
-            backoff.has_site_returned(absent, Duration::from_secs(*second))
-        };
-        assert!((0..70).filter(returns_at).eq([1, 31, 61]));
     }
 
     #[test]

@@ -52,7 +52,7 @@ pub enum Message {
 pub struct Held {
     pub block: Arc<Block>,
     pub digest: Hash,
-    bytes: usize,
+    pub bytes: usize,
     /// Of its updates, in order.
     pub fingerprints: Vec<Fingerprint>,
     /// Of its notices.
@@ -91,6 +91,10 @@ struct Shelf {
 impl Shelf {
     fn kept(&self, digest: &Hash) -> Option<Arc<Held>> {
         self.kept.get(digest).map(|kept| kept.0.clone())
+    }
+
+    fn finalized_view(&self, epoch: u64) -> u64 {
+        self.finalized.get(&epoch).map_or(0, |(view, _)| *view)
     }
 
     fn find(&self, digest: &Hash) -> Option<Arc<Held>> {
@@ -205,6 +209,16 @@ impl Blocks {
             let latest = shelf.finalized.entry(epoch).or_default();
             *latest = (view, digest).max(*latest);
         });
+    }
+
+    /// The latest view of `epoch` that is known to be finalized.
+    pub fn finalized_view(&self, epoch: u64) -> u64 {
+        self.shelf.with(|shelf| shelf.finalized_view(epoch))
+    }
+
+    /// Waits until that is at least `view`.
+    pub async fn finalization_of(&self, epoch: u64, view: u64) {
+        self.shelf.until(|shelf| shelf.finalized_view(epoch) >= view).await;
     }
 
     /// The height of the latest finalized block of `epoch`, as far as it is known.

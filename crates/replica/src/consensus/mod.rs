@@ -12,18 +12,22 @@ mod blocks;
 mod leaders;
 mod monitor;
 mod observer;
+mod returns;
 mod scheme;
 mod simplex;
 mod throttle;
 mod timer;
+mod vote_journal;
 mod votes;
 
 pub use blocks::{Blocks, Held, Message as BlockMessage};
 pub use monitor::Proposal;
+pub use returns::Returns;
 pub use scheme::Scheme;
+pub use vote_journal::{StoredVotes, journal_of};
 
 use crate::{
-    Runtime, fitness,
+    Runtime,
     links::RawChannel,
     mempool::Intake,
     secrets::Keyring,
@@ -43,10 +47,10 @@ use commonware_p2p::{
     utils::mux::{MuxHandle, Muxer, SubReceiver, SubSender},
 };
 use commonware_parallel::Sequential;
-use commonware_runtime::{Handle, buffer::paged::CacheRef};
+use commonware_runtime::Handle;
 use commonware_utils::sync::Mutex;
-use commonware_utils::{NZU16, NZUsize, NonZeroDuration};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use commonware_utils::{NZUsize, NonZeroDuration};
+use futures::{StreamExt, stream::FuturesUnordered};
 use leaders::Leaders;
 use monitor::LeaderMonitor;
 use observer::Observer;
@@ -54,6 +58,7 @@ use septet_ledger::{Affairs, Progress};
 use simplex::{Alarm, EngineRuntime, TolerantBlocker};
 use std::{collections::BTreeMap, sync::Arc};
 use timer::ViewTimer;
+use vote_journal::{Sections, VoteJournal};
 
 type Sender<E> = crate::lane::Sending<E>;
 type EpochChannels<E> = [(SubSender<Sender<E>>, SubReceiver<PublicKey>); 3];
@@ -68,6 +73,8 @@ pub struct Order<E: Runtime> {
     pub blocks: Arc<Blocks>,
     pub intake: Arc<Intake>,
     pub blocker: lookup::Oracle<PublicKey>,
+    /// Of the store. A file of votes grows by no more than that either.
+    pub segment_bytes: u64,
 }
 
 impl<E: Runtime> Order<E> {
@@ -101,8 +108,9 @@ impl<E: Runtime> Order<E> {
                 ahead = Some((epoch + 1, open(&mut muxes, epoch + 1).await?));
                 if let Some(scheme) = self.scheme(epoch, &affairs)? {
                     let alarm = Alarm::default();
+                    let sections = self.open_journal(epoch, &alarm).await?;
                     let state = (&progress, &affairs);
-                    let engine = self.engine(state, scheme, &backoff, &monitor, &alarm, channels);
+                    let engine = self.engine(state, scheme, &backoff, &monitor, sections, channels);
                     engines.insert(epoch, (engine, alarm));
                 } else {
                     self.observe(epoch, &affairs, channels);
@@ -118,10 +126,8 @@ impl<E: Runtime> Order<E> {
                 let _absent = self.ctx.remove(&journal_of(cleaned_below), None).await;
                 cleaned_below += 1;
             }
-            let mut alarms: FuturesUnordered<_> = engines
-                .iter()
-                .map(|(&of, (_, alarm))| alarm.clone().raised().map(move |error| (of, error)))
-                .collect();
+            let mut alarms: FuturesUnordered<_> =
+                engines.values().map(|(_, alarm)| alarm.clone().raised()).collect();
             let raised = async {
                 match alarms.next().await {
                     Some(error) => error,
@@ -136,12 +142,23 @@ impl<E: Runtime> Order<E> {
             };
             let is_later = |progress: &Progress| progress.epoch > stored_epoch;
             select! {
-                (of, error) = raised => return Err(fitness::record(&self.shared, of, error).await),
+                error = raised => return Err(error),
                 _ = current => bail!("the ordering engine of epoch {epoch} stopped"),
                 _ = self.shared.head.until(|head| head.progress.epoch > epoch) => {},
                 _ = self.shared.stored.until(|v| v.as_ref().is_some_and(|v| is_later(&v.state().progress))) => {},
             }
         }
+    }
+
+    async fn open_journal(&self, epoch: u64, alarm: &Alarm) -> anyhow::Result<Sections<E>> {
+        let shared = self.shared.clone();
+        let on_flushed = move |view| {
+            let mut latest = shared.journaled_view.lock();
+            *latest = (epoch, view).max(*latest);
+        };
+        let file_bytes = self.segment_bytes.min(vote_journal::FILE_BYTES);
+        let journal = VoteJournal::open(self.ctx.child("votes"), epoch, file_bytes, on_flushed);
+        Ok(Sections::new(self.ctx.child("sections"), journal.await?, alarm.clone()))
     }
 
     /// Follows `epoch` without a vote, until it has ended.
@@ -184,7 +201,7 @@ impl<E: Runtime> Order<E> {
         scheme: Scheme,
         backoff: &Arc<Mutex<Backoff>>,
         monitor: &Arc<Mutex<LeaderMonitor>>,
-        alarm: &Alarm,
+        sections: Sections<E>,
         [votes, certificates, repairs]: EpochChannels<E>,
     ) -> Handle<()> {
         let (epoch, timing) = (progress.epoch, self.shared.timing);
@@ -206,9 +223,9 @@ impl<E: Runtime> Order<E> {
             mailbox_size: NZUsize!(1024),
             epoch: Epoch::new(epoch),
             floor: Floor::Genesis(Digest(progress.anchor)),
-            replay_buffer: NZUsize!(64 << 10),
-            write_buffer: NZUsize!(16 << 10),
-            page_cache: CacheRef::new(NZU16!(4096), NZUsize!(64)),
+            replay_buffer: vote_journal::BUFFER_BYTES,
+            write_buffer: vote_journal::BUFFER_BYTES,
+            page_cache: vote_journal::page_cache(),
             leader_timeout: simplex::PROPOSAL_TIMEOUT,
             certification_timeout: simplex::VIEW_TIMEOUT,
             timeout_retry: timing.retry,
@@ -220,7 +237,7 @@ impl<E: Runtime> Order<E> {
             // The application forwards, also blocks that are certified after their view.
             forward: ForwardPolicy::Disabled,
         };
-        let ctx = EngineRuntime::new(ctx.child("simplex"), timer, alarm.clone());
+        let ctx = EngineRuntime::new(ctx.child("simplex"), timer, sections);
         Engine::new(ctx, config).start(votes, certificates, repairs)
     }
 }
@@ -235,8 +252,4 @@ async fn open<E: Runtime>(
         repairs.register(epoch)
     );
     opened.map(Into::into).context("the peer links have failed")
-}
-
-pub fn journal_of(epoch: u64) -> String {
-    format!("votes-{epoch}")
 }

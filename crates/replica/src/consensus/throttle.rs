@@ -1,15 +1,17 @@
 //! Slows views down while none of them is finalized.
 //!
-//! Simplex keeps a file and an open descriptor for each view until a later one is finalized, and
-//! opens them all again at a start. Two hostile sites that vote for blocks and never finalize them
-//! can keep views going at full speed while one honest site is cut off. Within ten minutes no
-//! honest replica could then start any more. Views cannot simply stop, since only a new one can be
-//! finalized.
+//! Simplex keeps each view, and the replica its block, until a later one is finalized. Two hostile
+//! sites that vote for blocks and never finalize them can keep views going at full speed while one
+//! honest site is cut off. Views cannot simply stop, since only a new one can be finalized.
 //!
 //! **Rule:** after many views without a finalization, a replica abstains in every eighth view, and
 //! gives it up only after a pause that grows exponentially. All choose the same views, so a quorum
 //! must wait. The other views keep their timeouts, so a site that returns need not know of the pauses.
+//! Its [return](super::returns) ends the pause.
+//!
+//! **Rule:** a block that is so many views after the last finalization must be small.
 
+use septet_ledger::Block;
 use std::{collections::BTreeSet, time::Duration};
 
 /// So many views without a finalization are not slowed down.
@@ -19,11 +21,30 @@ const PERIOD: u64 = 8;
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const VIEWS_PER_DOUBLING: usize = 64;
 const MAX_PAUSE: Duration = Duration::from_secs(600);
+/// There is room for the mandate that confirms a date, without which no block may be finalized.
+const SMALL_BLOCK_BYTES: usize = 8 << 10;
+const SMALL_MANDATE_BYTES: usize = 1 << 10;
+
+/// The view that must be known to be finalized before `block` may have a vote.
+pub fn finalization_needed(block: &Block, bytes: usize) -> u64 {
+    if bytes <= SMALL_BLOCK_BYTES { 0 } else { block.view.saturating_sub(FREE_VIEWS as u64) }
+}
+
+/// Makes a leader's own block small, unless `finalized_view` is recent enough.
+pub fn fit(block: &mut Block, finalized_view: u64) {
+    let bytes = borsh::object_length(block).unwrap_or(Block::MAX_BYTES);
+    if finalized_view < finalization_needed(block, bytes) {
+        (block.updates, block.notices) = Default::default();
+        block
+            .mandates
+            .retain(|it| borsh::object_length(it).is_ok_and(|n| n <= SMALL_MANDATE_BYTES));
+    }
+}
 
 /// What one epoch's engine has not been able to prune.
 #[derive(Default)]
 pub struct Throttle {
-    /// Only those that it has been through: one that was away has no files for the others.
+    /// Only those that it has been through: one that was away keeps nothing for the others.
     unfinalized_views: BTreeSet<u64>,
 }
 
@@ -37,6 +58,11 @@ impl Throttle {
         self.unfinalized_views.retain(|ended| *ended > view);
     }
 
+    /// Whether the last finalization is of one of the last few views.
+    pub fn keeps_up(&self) -> bool {
+        self.unfinalized_views.len() < PERIOD as usize
+    }
+
     /// How long this replica waits in `view`, if it abstains there.
     pub fn pause(&self, view: u64) -> Option<Duration> {
         let doublings = self.unfinalized_views.len().checked_sub(FREE_VIEWS)? / VIEWS_PER_DOUBLING;
@@ -48,6 +74,17 @@ impl Throttle {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn far_from_a_finalization_only_small_blocks_are_proposed_or_voted_for() {
+        let updates = vec![vec![0; 10_000].into()];
+        let mut block = Block { view: 200, updates, ..Block::default() };
+        assert_eq!([8_000, 10_000].map(|bytes| finalization_needed(&block, bytes)), [0, 72]);
+        fit(&mut block, 72);
+        assert_eq!(block.updates.len(), 1);
+        fit(&mut block, 71);
+        assert!(block.updates.is_empty());
+    }
 
     #[test]
     fn a_day_without_a_finalization_leaves_two_thousand_views_and_a_late_one_excuses_few() {

@@ -9,6 +9,8 @@
 //! 4. When f + 1 leaders overrun their time, one of them is honest, and the [`Backoff`] adds more.
 //! 5. No view is given up while [no quorum agrees on the date](crate::date_quorum).
 //! 6. After many views without a finalization, the [`Throttle`] makes some of them last long.
+//!
+//! The [return](super::returns) of a site takes back what the fourth and the sixth have added.
 
 use super::{backoff::Backoff, leaders::Leaders, throttle::Throttle};
 use crate::{Peer, shared::Shared, watched::Watched};
@@ -45,14 +47,16 @@ pub struct ViewTimer {
 /// All times are on the replica's uptime.
 #[derive(Clone, Copy)]
 struct Timed {
+    view: u64,
     leader: Peer,
     /// By when an honest leader has proposed, and by when all votes for its block are here.
     proposal_due: Duration,
     votes_due: Duration,
     /// What the back-off adds to both.
     extra: Duration,
-    /// The throttle's pause. A seal above this height ends it, since voters may have waited for that.
-    paused_until: Duration,
+    began: Duration,
+    /// The throttle's. A seal above this height ends it, since voters may have waited for that.
+    pause: Duration,
     sealed_height: u64,
     has_expired: bool,
 }
@@ -93,7 +97,11 @@ impl ViewTimer {
     /// The block of `view` is final, which also ends that view.
     pub fn view_finalized(&self, view: u64) {
         self.view_ended(view, true);
-        self.throttle.lock().finalized(view);
+        let mut throttle = self.throttle.lock();
+        throttle.finalized(view);
+        if throttle.keeps_up() {
+            self.shared.returns.lock().renew();
+        }
     }
 
     /// Never returns if this replica is neither to propose nor to vote for a block in `view`.
@@ -152,12 +160,8 @@ impl ViewTimer {
             let Peer { site, identity: leader } = timed.leader;
             let awaits_peer = awaited == Awaited::Proposal && leader != *identity;
             let due = if awaits_peer { timed.proposal_due } else { timed.votes_due };
-            let pause = timed.paused_until.saturating_sub(meter.now());
-            if !pause.is_zero() {
-                commonware_macros::select! {
-                    _ = clock.sleep(pause) => {},
-                    _ = timer.shared.sealed.after(timed.sealed_height) => {},
-                }
+            while timer.is_paused(&timed) {
+                clock.sleep(timing.retry).await;
             }
             loop {
                 let extra = timer.extra().min(timed.extra);
@@ -179,10 +183,18 @@ impl ViewTimer {
         }
     }
 
+    fn is_paused(&self, timed: &Timed) -> bool {
+        let now = self.shared.meter.now();
+        now < timed.began + timed.pause
+            && self.shared.sealed.height() <= timed.sealed_height
+            && self.throttle.lock().pause(timed.view).is_some()
+            && !self.shared.returns.lock().ends_pause(timed.began, now)
+    }
+
     /// What the back-off adds now.
     fn extra(&self) -> Duration {
-        let (absent, mut backoff) = (self.shared.silent.lock().clone(), self.backoff.lock());
-        if backoff.has_site_returned(absent, self.shared.meter.now()) {
+        let mut backoff = self.backoff.lock();
+        if self.shared.returns.lock().take_news() {
             backoff.limit(self.shared.timing.slack);
         }
         backoff.extra()
@@ -196,11 +208,13 @@ impl ViewTimer {
             let is_idle = self.is_idle(*view, self.busy_view.get());
             let proposes_at = meter.now() + if is_idle { timing.idle } else { timing.pace };
             Timed {
+                view: *view,
                 leader,
                 proposal_due: proposes_at + timing.proposal_timeout(*me, leader.site),
                 votes_due: proposes_at + timing.view_timeout(*me, leader.site),
                 extra: self.extra(),
-                paused_until: meter.now() + self.pause(*view),
+                began: meter.now(),
+                pause: self.pause(*view),
                 sealed_height: self.shared.sealed.height(),
                 has_expired: false,
             }

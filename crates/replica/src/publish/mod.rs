@@ -299,7 +299,9 @@ impl Exposer {
     /// A missing link between two sites shows in nothing else until two more have failed.
     fn note_silence(&self, leases: &Leases) {
         let silent: Vec<_> = self.shared.peers().filter(|site| !leases.hears(*site)).collect();
-        if std::mem::replace(&mut *self.shared.silent.lock(), silent.clone()) != silent {
+        let before = std::mem::replace(&mut *self.shared.silent.lock(), silent.clone());
+        if before != silent {
+            self.shared.returns.lock().note(&before, &silent, self.shared.meter.now());
             tracing::info!(?silent, "the sites in reach have changed");
         }
         let is_peer = |site| site != self.shared.site && leases.hears(site);

@@ -19,7 +19,11 @@ mod tests;
 
 pub use journal::Journal;
 pub use load::{Found, Loader, foreign_version, stored_version};
+pub(crate) use prune::unlink;
 pub use records::FROM_DISK;
+#[cfg(test)]
+pub(crate) use records::open as open_records;
+pub(crate) use records::{Flaw, Reader, Writer};
 pub use room::{NoRoom, Room, image_bytes};
 pub use source::{DataFolder, FolderOnDisk, ReadOnlyFile};
 
@@ -32,7 +36,6 @@ use commonware_utils::sync::Mutex;
 use load::Loaded;
 use pace::Pace;
 use prune::StoredFile;
-use records::Flaw;
 use septet_ledger::{ProblemKind, State, Version};
 use septet_zone::{Seal, trie::Trie};
 use std::sync::Arc;

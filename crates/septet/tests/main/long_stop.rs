@@ -117,21 +117,38 @@ fn sites_that_were_restored_from_an_old_snapshot_are_not_told_to_confirm_the_dat
     assert!(restored.contains("rolled back") && !restored.contains("--confirm-date"), "{restored}");
 }
 
+/// The latest view with which a record of site 1's vote journal begins.
+fn last_journaled_view(machine: &Machine) -> u64 {
+    let mut last = 0;
+    for path in machine.shell("realpath c/site-1/data/1/votes-*/*").lines() {
+        let file = std::fs::read(path).unwrap();
+        let mut rest = file.get(4096..).unwrap_or_default();
+        // Its length, a checksum, the oldest view, the number of sections, and the first one's view.
+        while let Some(head) = rest.get(..36) {
+            last = last.max(u64::from_le_bytes(head[28..].try_into().unwrap()));
+            let length = u32::from_be_bytes(head[..4].try_into().unwrap());
+            rest = rest.get(16 + length as usize..).unwrap_or_default();
+        }
+    }
+    assert!(last > 0, "no vote was found");
+    last
+}
+
 /// Only a finalized block prunes the vote journal, so views that time out would fill the disks.
 #[test]
 fn no_views_pile_up_while_the_date_is_unconfirmed() {
     let (machine, ports) = (Machine::new(), Ports::claim());
     let options = format!("--dir c --sites 4 --refresh off --port {}", ports.base);
     found_long_ago(&machine, &options, 1);
-    let vote_files = || machine.shell("ls c/site-1/data/1/votes-*/*").lines().count();
-    let before = vote_files();
+    let before = last_journaled_view(&machine);
     let run = |site| format!("site run --quiet --dir c/site-{site} --refresh off");
     let [one, two, three, _four] = [1, 2, 3, 4].map(|site| machine.spawn(&run(site)));
     // That is reported after 8 s, which is time for some twenty views.
     wait_for("the stall to be reported", || {
         machine.shell("cat c/site-1/site.log").contains("problem=stalled").then_some(())
     });
-    assert!(vote_files() < before + 8, "{before} files have become {}", vote_files());
+    let after = last_journaled_view(&machine);
+    assert!(after < before + 8, "view {before} has become {after}");
 
     let _confirmed = [(1, one), (2, two), (3, three)].map(|(site, mut warden)| {
         warden.stop(Signal::SIGTERM);

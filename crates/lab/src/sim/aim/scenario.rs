@@ -86,7 +86,7 @@ impl Scenario {
         let first = steps[..middle].iter().rposition(is(Op::Write, "/steps")).unwrap_or(0);
         let done = match self {
             Self::Image => after(after(middle, Op::Delete, "/images")?, Op::Delete, "/steps")?,
-            _ => after(after(middle, Op::Delete, "/votes-")?, Op::Create, "/votes-")?,
+            _ => after(after(middle, Op::Create, "/votes-")?, Op::Delete, "/votes-")?,
         };
         Some(&steps[first..=after(after(done, Op::Write, "/steps")?, Op::Flush, "/steps")?])
     }

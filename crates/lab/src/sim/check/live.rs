@@ -193,6 +193,7 @@ fn height_if_correct(site: Site, world: &World) -> Option<u64> {
     let is_correct = process.is_honest()
         && process.has_served.get()
         && !process.incarnation.has_lost_votes.get()
+        && !warden.has_lost_its_voter()
         && !warden.lacks_its_candidate()
         && is_well
         && condition.skew_ms.abs() <= HARMLESS_SKEW_MS;

@@ -86,12 +86,12 @@ fn a_read_only_disk_is_named_and_not_taken_for_a_bug() {
 }
 
 #[test]
-fn a_vote_file_whose_header_was_never_flushed_is_sound_after_a_reboot() {
+fn no_vote_goes_to_a_file_whose_header_was_never_flushed() {
     let Some((cluster, disk)) = cluster_with_thin_disk() else { return };
     let votes = files(&cluster.site_dir(4).join("data/1")).into_iter().map(|(path, _)| path);
     let votes = votes.filter(|path| path.to_string_lossy().contains("votes-")).max().unwrap();
     let header = fs::read(&files(&votes)[0].0).unwrap()[..4096].to_vec();
-    // As the runtime leaves the file of a view to come, when it fails to flush its header.
+    // As the runtime leaves the next file, when it fails to flush its header.
     let file = votes.join(format!("{:016x}", 1 << 20));
     wait_until("a flush has failed", || {
         disk.fill_pool();
@@ -103,5 +103,9 @@ fn a_vote_file_whose_header_was_never_flushed_is_sound_after_a_reboot() {
     cluster.save("r1", "update add after.quill. 3600 NS ns.example.");
     cluster.stop(4);
     disk.remount();
-    assert!(fs::read(&file).unwrap() == header, "votes would follow a header of zeros");
+    let left = files(&votes);
+    assert!(!left.is_empty() && !file.exists(), "{left:?}");
+    for (path, _) in left {
+        assert!(fs::read(path).unwrap().starts_with(&header), "votes follow a header of zeros");
+    }
 }

@@ -7,21 +7,21 @@
 //!   the engine returned errors.
 //! - **Accusations.** Simplex has a peer cut off for one vote that may be honest, so a
 //!   [`TolerantBlocker`] stands between. This could go if it said why it accuses.
-//! - **New files.** Simplex makes a file for each view, and the [`Spare`] one is made in advance.
+//! - **Files.** Simplex makes one for each view, and is given the [`Sections`] of a single one.
 
 mod alarm;
 mod blocker;
-mod spare;
 
 pub use alarm::Alarm;
 pub use blocker::TolerantBlocker;
 
-use super::timer::{Awaited, ViewTimer};
+use super::{
+    timer::{Awaited, ViewTimer},
+    vote_journal::{Section, Sections},
+};
 use crate::Runtime;
-use alarm::Guarded;
 use commonware_runtime::{BlobVersion, Clock, Error, Storage};
 use futures::future::Either;
-use spare::Spare;
 use std::{
     ops::RangeInclusive,
     sync::Arc,
@@ -35,21 +35,19 @@ pub const PROPOSAL_TIMEOUT: Duration = DECADE.saturating_mul(2);
 /// What the engine is configured with, in place of the time that it waits for a view's votes.
 pub const VIEW_TIMEOUT: Duration = DECADE.saturating_mul(4);
 
-/// A runtime with a [`ViewTimer`], an [`Alarm`] on its files and a [`Spare`] one. All else is
-/// passed through.
+/// A runtime with a [`ViewTimer`], and [`Sections`] for files. All else is passed through.
 pub struct EngineRuntime<E: Storage> {
-    spare: Arc<Spare<E>>,
+    sections: Arc<Sections<E>>,
     inner: E,
     timer: Arc<ViewTimer>,
     /// For the timer's sleeps, which outlive the call that starts them.
     clock: Arc<E>,
-    alarm: Alarm,
 }
 
 impl<E: Runtime> EngineRuntime<E> {
-    pub fn new(inner: E, timer: Arc<ViewTimer>, alarm: Alarm) -> Self {
+    pub fn new(inner: E, timer: Arc<ViewTimer>, sections: Sections<E>) -> Self {
         let clock = Arc::new(inner.child("timer"));
-        Self { spare: Arc::new(Spare::new()), inner, timer, clock, alarm }
+        Self { sections: Arc::new(sections), inner, timer, clock }
     }
 }
 
@@ -73,7 +71,7 @@ impl<E: Runtime> Clock for EngineRuntime<E> {
 }
 
 impl<E: Runtime> Storage for EngineRuntime<E> {
-    type Blob = Guarded<E::Blob>;
+    type Blob = Section<E>;
 
     async fn open_versioned(
         &self,
@@ -81,25 +79,20 @@ impl<E: Runtime> Storage for EngineRuntime<E> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        let opening = self.spare.open(&self.inner, partition, name, versions);
-        let path = format!("{partition}/{}", hex::encode(name));
-        let (blob, size, version) = self.alarm.guard(&path, opening).await?;
-        Ok((Guarded::new(blob, path, self.alarm.clone()), size, version))
+        self.sections.open_versioned(partition, name, versions).await
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.alarm.guard(partition, self.inner.remove(partition, name)).await?;
-        let Some(name) = name else { return Ok(()) };
-        self.alarm.guard(partition, self.spare.renew(&self.inner, partition, name)).await
+        self.sections.remove(partition, name).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.inner.scan(partition).await
+        self.sections.scan(partition).await
     }
 }
 
-crate::pass_through!([E: Runtime] Supervisor(spare, timer, clock, alarm) for EngineRuntime<E>);
-crate::pass_through!([E: Runtime] Spawner(spare, timer, clock, alarm) for EngineRuntime<E>);
+crate::pass_through!([E: Runtime] Supervisor(sections, timer, clock) for EngineRuntime<E>);
+crate::pass_through!([E: Runtime] Spawner(sections, timer, clock) for EngineRuntime<E>);
 crate::pass_through!([E: Runtime] RateClock for EngineRuntime<E>);
 crate::pass_through!([E: Runtime] Metrics for EngineRuntime<E>);
 crate::pass_through!([E: Runtime] CryptoRng for EngineRuntime<E>);

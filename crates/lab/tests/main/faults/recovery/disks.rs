@@ -4,7 +4,6 @@
 use super::*;
 
 const SITE: Site = 4;
-/// Found only once Simplex has been started, but before it has read enough to vote.
 const DAMAGED_JOURNAL: &str = "its vote journal is damaged";
 /// Of each file that the runtime stores.
 const HEADER_BYTES: usize = 4096;
@@ -21,7 +20,7 @@ fn survive(cluster: &Cluster, load: &Load, finding: &str, harm: impl FnOnce(&Pat
     let log = cluster.log(SITE).split_off(logged);
     assert!(log.contains(finding), "no {finding:?} in:\n{log}");
     let has_voted = |line: &str| line.starts_with(&format!("[{old}]")) && line.contains("voting");
-    assert!(finding == DAMAGED_JOURNAL || !log.lines().any(has_voted), "it voted:\n{log}");
+    assert!(!log.lines().any(has_voted), "it voted:\n{log}");
 }
 
 /// A copy of the site's folder, from a while before the site is next stopped.

@@ -1,0 +1,77 @@
+//! Notes when a silent site comes back into reach, which ends the waits that its absence caused.
+//!
+//! While an honest site is away, hostile ones can make every view fail. Nobody can tell that from a
+//! slow cluster, so the [back-off](super::backoff) and the [throttle](super::throttle) both grow.
+//! Only the site's return shows that they are no longer needed, and a hostile site can feign one.
+//!
+//! **Rule:** each site's return counts a few times from one finalization to the next. So hostile
+//! sites can put those two off only so often, and cannot use up an honest site's turns.
+
+use crate::timing::PAUSES_END_AFTER_RETURN;
+use septet_ledger::Site;
+use std::time::Duration;
+
+const MAX_RETURNS: usize = 4;
+
+/// The returns that have counted since ordering last kept up.
+#[derive(Default)]
+pub struct Returns {
+    /// Each with its time on the replica's uptime.
+    counted: Vec<(Site, Duration)>,
+    is_news: bool,
+}
+
+impl Returns {
+    /// The silent sites have changed from `before` to `after`.
+    pub fn note(&mut self, before: &[Site], after: &[Site], now: Duration) {
+        for site in before.iter().filter(|site| !after.contains(site)) {
+            if self.counted.iter().filter(|earlier| earlier.0 == *site).count() < MAX_RETURNS {
+                self.counted.push((*site, now));
+                self.is_news = true;
+            }
+        }
+    }
+
+    /// A recent view has been finalized.
+    pub(super) fn renew(&mut self) {
+        self.counted.clear();
+    }
+
+    /// Whether a return has counted since the last call.
+    pub(super) fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.is_news)
+    }
+
+    /// Whether a pause that began at `began` is over by `now`.
+    pub(super) fn ends_pause(&self, began: Duration, now: Duration) -> bool {
+        let ends = |(_, at): &(Site, Duration)| PAUSES_END_AFTER_RETURN.map(|after| *at + after);
+        self.counted.iter().flat_map(ends).any(|end| began < end && end <= now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn counts(returns: &mut Returns, site: Site, second: u64) -> bool {
+        returns.note(&[site], &[], Duration::from_secs(second));
+        returns.take_news()
+    }
+
+    #[test]
+    fn a_site_that_comes_and_goes_uses_up_only_its_own_returns_until_a_view_is_finalized() {
+        let mut returns = Returns::default();
+        assert_eq!((0..1_000).filter(|second| counts(&mut returns, 6, *second)).count(), 4);
+        assert!(counts(&mut returns, 1, 1_000));
+        returns.renew();
+        assert!(counts(&mut returns, 6, 1_001));
+    }
+
+    #[test]
+    fn a_return_ends_two_pauses() {
+        let (mut returns, s) = (Returns::default(), Duration::from_secs);
+        counts(&mut returns, 1, 100);
+        let end = |began| (began..1_000).find(|now| returns.ends_pause(s(began), s(*now)));
+        assert_eq!([10, 103, 107].map(end), [Some(101), Some(105), None]);
+    }
+}
