@@ -118,6 +118,8 @@ together with the new one's, which the new one honours like any others. The new 
 | Count none of the site's grants during the resharing | With two faulty sites, every move would mark answers. |
 | **Rules 4 and 5** | Chosen. The price: a new machine that dies after its ticket makes its site one of the faults from the opening of the resharing, and not from its end. |
 
+With the new machine killed just before its handover, and five sites restarted, an update is now saved after 1.2 s (one run, on real processes).
+
 Two more things were needed. An incarnation with no vote now follows finalizations, verified, by votes as well as by certificates. Without
 that, queries for names that did not change waited up to 265 ms at each handover (D = 100). And a retiring replica stays for as long as a query
 may wait, which between continents is more than the fixed 500 ms that it had.

@@ -87,7 +87,7 @@ hours, outcomes are kept for a little more than that much longer, until the expe
 Seed 117146, one of 20,000, then showed that the earliest date could pass the true one after all. It was carried on by the steady time,
 which takes one outage in by several leaps, as sites with faster uptimes come to lead. After a stop of 23 hours the first leap
 agreed with the date, so the earliest date was set to the true one. Then all clocks were stepped forward, and a later leap, the
-difference between two sites' uptimes, was added on top. Limiting each block's part to 10 s would have made that error small, but not
+830 s by which two sites' uptimes differed, was added on top. Limiting each block's part to 10 s would have made that error small, but not
 zero. Now each site's reading carries its own earliest date, from that site's previous block, and the third highest counts.
 
 ## A wrong date at one site
@@ -128,6 +128,10 @@ So with dates at +11.8 s, 0 and -11.8 s, views ran and none was finalized. A tol
 knows neither the delay between two other sites nor what they have confirmed. Now a report names the sites whose dates its sender would vote for,
 and timeouts run if five name one site that has turns as leader. That takes a second round of reports, 250 ms.
 
+With those dates on real processes, one run each, the vote journal grew by 7 files in 20 s before, and by none now. Updates were saved
+1.9 s after the clocks were set right. The price: with three sites 11.8 s behind, an update used to get through now and then, since a voter
+looks again at a block from the future while its view lasts. Now the cluster mostly waits, as it does for any larger difference.
+
 Views still pile up while a hostile site reports what it does not vote for and the honest ones are no quorum, or while dates
 differ by 10 s to within the few milliseconds by which a block is slower than a report.
 
@@ -160,7 +164,9 @@ partly expired by its own date. It now reads such a version without DO.
 - If all machines lose power and come back with a date within 10 s of their last seal, nothing shows that it is wrong, and
   updates with the true time are refused as not yet valid. The same holds once a step has lasted sixteen times its size.
 - While wrong dates stop all seals, no site can prove its roster recent, so answers are marked after a minute.
-- A step of more than a day that also *lasts* more than a day is a long stop, and needs a confirmation.
+- A step of more than a day that also *lasts* more than a day is a long stop, and needs a confirmation, although updates should resume
+  within 10 s of any step's end. A cure that is not built: a site whose warden has run since the site last led takes a date as confirmed
+  if it is the expected date, carried on by its own uptime since that block, to within 1/64 of that time.
 - If the log stands still for longer than a signature lasts, and the clocks are stepped back meanwhile, the first two blocks
   afterwards can sign too early an expiry. The renewal that the third block starts replaces those signatures. This was found by
   reading, and needs a lifetime of less than a day.
