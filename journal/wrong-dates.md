@@ -166,7 +166,8 @@ partly expired by its own date. It now reads such a version without DO.
 - While wrong dates stop all seals, no site can prove its roster recent, so answers are marked after a minute.
 - A step of more than a day that also *lasts* more than a day is a long stop, and needs a confirmation, although updates should resume
   within 10 s of any step's end. A cure that is not built: a site whose warden has run since the site last led takes a date as confirmed
-  if it is the expected date, carried on by its own uptime since that block, to within 1/64 of that time.
+  if it is the expected date, carried on by its own uptime since that block, to within 1/64 of that time. It would
+  have to leave out time spent suspended, which a machine takes from the same hardware clock as its date.
 - If the log stands still for longer than a signature lasts, and the clocks are stepped back meanwhile, the first two blocks
   afterwards can sign too early an expiry. The renewal that the third block starts replaces those signatures. This was found by
   reading, and needs a lifetime of less than a day.
