@@ -29,9 +29,10 @@ left to a second rule: no PIN is presented while the token says that it is the l
 **An existing key can be imported.** That is weaker than a new key, since old copies stay valid. But a new key takes five people's approval,
 and without the import most running sites would keep their files.
 
-**Two periods.** The test of a stolen key offered its second ticket with the seal of the first, so it passed without the Rule that a change of
-incarnation voids tickets. The ledger's test now gives the thief a ticket for every seal of its time, and tries each moment
-to present them around two turns of the warden. One turn is not always enough: a thief's resharing that is open voids the warden's first ticket.
+**Two periods.** The test of a stolen key on real processes offered its second ticket with the seal of the first. It still passed when we removed
+the Rule that a change of incarnation voids tickets. A new one gives the thief three later seals, and fails without that Rule. A test of the ledger
+tries 36 plans for presenting such tickets around two turns of the warden, and fails if a ticket's seal may be old. One turn is not always
+enough: a thief's resharing that is open voids the warden's first ticket. Neither test measures time; that turns come once a period is tested apart.
 
 **What was not tested.** Only SoftHSM2 2.6.1, which never locks. So the checks for a locked token and for the last try have met no real
 token, nor have the curve's second name and the settings for the unit. A token that is reached over TCP can be reached by a replica
