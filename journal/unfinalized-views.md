@@ -1,6 +1,6 @@
 # Views that are never finalized
 
-**The problem.** Simplex keeps a file and an open descriptor for each view until a later view is finalized. The rule that stops
+**The problem.** Simplex kept a file and an open descriptor for each view until a later view is finalized. The rule that stops
 ordering 256 blocks ahead of the seals counts only finalized blocks. So two hostile sites that vote to notarize and never to finalize,
 with one honest site cut off, kept views going at full speed while nothing was pruned. That is one fault more than P5 allows, but the
 attacker controls the network, and the harm outlasted the attack.
@@ -27,5 +27,24 @@ The same run on real processes then had 413 files after 135 s, and all seven ser
 **What we guessed wrong.** The first attack stopped by itself at 308 files. The hostile replicas counted their own votes, finalized in
 private, and then obeyed the limit of 256 blocks. The test keeps such votes from them too.
 
-**What remains.** This slows the growth and does not bound it: about a week of the attack still uses up the descriptors, and hostile
-leaders' blocks add up to 1 GB on the first day. A bound needs Simplex to prune views that are not final.
+## Descriptors, blocks, and the end of a pause
+
+That slowed the growth, but a week of the attack still used up the descriptors, hostile leaders' blocks added up to 1 GB on the first day,
+and updates resumed up to ten minutes after the attack.
+
+- **Descriptors:** all views now [share one file](vote-journal.md).
+- **Blocks:** a notarized block cannot be dropped, since the next finalization may cover it. So a block that is more than 128 views after the
+  last finalization gets votes only if it is under 8 kB. Honest leaders leave the updates for the block after the next finalization.
+- **The pause** ends 250 ms after a silent site has come back, and once more after 5 s in case it had not caught up. It also ends with a
+  finalization. Hostile sites can come and go, so each site's return [counts four times](view-timer.md#a-sites-return) until a recent view is finalized.
+  An old finalization renews nothing, as the attacker may have kept one for every view.
+
+The test has the attack last 136 s, with both hostile sites returning 16 times. When the honest site returns, updates must be saved within 2 s.
+
+**What remains.** An attacker who controls the network can make every attempt fail, and each attempt is a view that Simplex keeps. So there is no bound on
+both the views and the time to resume, unless Simplex learns to prune views that are not final.
+
+- Views still grow in memory, by 1,150 a day. A restart forgets which returns have counted, and with one every ten minutes hostile sites can make that about 20,000.
+  That is arithmetic, and the memory for each view was not measured.
+- A pause runs its course, ten minutes at most, if the attack ends with no site having been silent, or if the honest site has been let back four times in vain.
+  Restarting the sites ends it.

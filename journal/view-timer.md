@@ -13,7 +13,7 @@ skip policy, and a table of who had lately asked for whose blocks. Nobody could 
 ## The timer
 
 Simplex takes two fixed timeouts. We give it two that are decades long, and its runtime hands a sleep of that length to our own timer
-(`consensus/timer.rs`). That is a smaller trick than bending its clock, and lets one function decide. Its four rules are at the top of that file.
+(`consensus/timer.rs`). That is a smaller trick than bending its clock, and lets one function decide. Its rules are at the top of that file.
 
 - **Three delays suffice if blocks are forwarded.** Simplex can forward to all whose vote it has not seen, but at a quorum two honest votes
   are always missing, so each block would travel 20 times and not 6. We wait 10 ms for those votes first.
@@ -63,7 +63,45 @@ A leader is allowed what the table says that its distance costs. In 100 s on the
 - The monitor ignored views that were far longer than their timeout, so it was blind exactly while the back-off was on.
 - It charged a slow leader only what exceeded the tolerance. With timeouts this short that took 50 s to bench one at D = 100.
 
-## Not built
+## A site's return
 
-A leader with a slow disk sends heartbeats, and so costs the timeout for a proposal. It could say that it abstains. That would save 2 D twice,
-in the laps before it is benched, for a fifth rule.
+Seeds 111623 and 112009 missed the 2 s after an outage. Hostile sites had helped to nullify views while honest ones were away, so the back-off had grown.
+A site's return takes it back, but counted only once in 30 s. An ordinary restart shortly before had used that up.
+
+We looked for one rule in place of the back-off's exceptions, and there is none that looks only at views. Two hostile sites that are late beside an
+absent honest one look the same as a slow honest site beside two that abstain, and the second needs longer timeouts. Only the return tells them apart.
+
+| A return counts | Against it |
+|---|---|
+| Always | A hostile site that comes and goes keeps a slow cluster from ever finalizing |
+| Once in 30 s | These seeds. And two hostile sites can still reset the back-off every 15 s, for ever |
+| **Four times for each site, from one finalization to the next** | In a slow cluster hostile sites can make the back-off start over eight times after each finalization |
+
+The same count now [ends the throttle's pause](unfinalized-views.md). Updates resume 0.3 and 0.6 s after those two outages.
+
+## A leader that is behind
+
+A leader with a slow disk sends heartbeats, and so cost the whole timeout for a proposal. It could say that it abstains, but it learns of
+a slow flush only late, and one that has just returned does not know that it is behind. Its votes are no measure either, since hostile
+sites can leave an honest one nothing to vote for. But every site passes on each certificate. So a leader whose certificate for a view is not here a
+round trip and 110 ms after ours is treated as silent (`consensus/laggards.rs`). Times are in ms, from one run each at 20 updates a second.
+
+| | Before: p50, slowest | After |
+|---|---|---|
+| The map, London and Tokyo with slow disks | 888, 1,996 | 829, 1,329 |
+| The same, beginning 0.9 s later | 923, 1,997 | 798, 1,698 |
+| The map, Dallas and Washington | 961, 1,888 | 845, 1,569 |
+| D = 100, two slow disks | 617, 1,419 | 563, 1,153 |
+| D = 25, two slow disks | 173, 570 | 158, 350 |
+| The map, 1% loss | 861, 1,992 | 846, 1,476 |
+| D = 100, 1% loss and two `grind` | 2,229, 4,524 | 1,766, 4,525 |
+| The map, a handover every 2 s | 619, 811 | 626, 823 |
+
+A short search from the worst plans, of 151 runs, cost no honest leader a view. Separate machines have not been run since.
+
+## Left as it is
+
+- **An idle cluster under attack**, 25 ms apart, takes 873 ms, where a busy one keeps to 800. Each hostile leader gets the 100 ms for idling. Halving
+  that would mend it, and make every idle cluster run half as many views again, for ever.
+- **The worst attack on the map** took 2,651 ms, against a target of 2,600. Two hostile views each last as long as an honest leader may need if it depends on
+  the farthest voter, and nobody knows that they are hostile. By the argument, `--slack 50ms` takes 50 ms off.

@@ -51,6 +51,15 @@ fn with_no_fault_an_update_takes_six_delays() {
     assert!(figures.saved_max_ms <= 6 * 100 + 40, "{figures:?}");
 }
 
+/// They are neighbours in the order of leaders, and neither is ever silent.
+#[test]
+fn on_the_map_two_leaders_with_slow_disks_are_not_waited_for() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let slow_disk = ["4@2", "5@2"].map(|strike| strike.parse().unwrap()).into();
+    let figures = measure(map, "", Trial { slow_disk, ..Trial::default() });
+    assert!(figures.saved_max_ms <= 1_900, "{figures:?}");
+}
+
 #[test]
 fn on_the_map_a_handover_costs_no_timeout() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();

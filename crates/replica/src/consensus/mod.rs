@@ -9,6 +9,7 @@
 mod application;
 mod backoff;
 mod blocks;
+mod laggards;
 mod leaders;
 mod monitor;
 mod observer;
@@ -210,6 +211,14 @@ impl<E: Runtime> Order<E> {
         let timer = Arc::new(ViewTimer::new(self.shared.clone(), leaders.clone(), backoff.clone()));
         let ctx = self.ctx.child("epoch").with_attribute("number", epoch);
         let voter = Voter::new(ctx.child("voter"), self, &leaders, &timer, backoff, monitor);
+        let certificates = (
+            certificates.0,
+            laggards::Certificates {
+                inner: certificates.1,
+                scheme: scheme.clone(),
+                laggards: timer.laggards.clone(),
+            },
+        );
         let config = Config {
             scheme,
             elector: leaders,

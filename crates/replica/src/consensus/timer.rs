@@ -5,15 +5,20 @@
 //!
 //! 1. A view gets the time that an honest leader can need, by the table of delays.
 //! 2. A leader waits for updates no longer than the pace of blocks, unless the cluster is idle.
-//! 3. A leader that has fallen silent is not waited for. No third site can make it silent.
+//! 3. A leader that has fallen silent or [behind](super::laggards) is not waited for. No third site
+//!    can make it either.
 //! 4. When f + 1 leaders overrun their time, one of them is honest, and the [`Backoff`] adds more.
 //! 5. No view is given up while [no quorum agrees on the date](crate::date_quorum).
 //! 6. After many views without a finalization, the [`Throttle`] makes some of them last long.
 //!
 //! The [return](super::returns) of a site takes back what the fourth and the sixth have added.
 
-use super::{backoff::Backoff, leaders::Leaders, throttle::Throttle};
-use crate::{Peer, shared::Shared, watched::Watched};
+use super::{backoff::Backoff, laggards::Laggards, leaders::Leaders, throttle::Throttle};
+use crate::{
+    Peer,
+    shared::{Identity, Shared},
+    watched::Watched,
+};
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 use std::{
@@ -40,6 +45,7 @@ pub struct ViewTimer {
     /// The latest view whose block is known to be notarized and to have updates.
     busy_view: Watched<u64>,
     throttle: Mutex<Throttle>,
+    pub laggards: Arc<Mutex<Laggards>>,
     /// The first view in which this run's engine has waited.
     first_view: OnceLock<u64>,
 }
@@ -70,6 +76,7 @@ impl ViewTimer {
             current: Mutex::new((1, None)),
             busy_view: Watched::new(0),
             throttle: Mutex::default(),
+            laggards: Arc::default(),
             first_view: OnceLock::new(),
         }
     }
@@ -82,6 +89,7 @@ impl ViewTimer {
         }
         self.throttle.lock().view_ended(view);
         if let (_, Some(timed)) = std::mem::replace(&mut *current, (view + 1, None)) {
+            self.laggards.lock().view_ended(view, self.shared.meter.now());
             let overrun = match timed.has_expired {
                 true => timed.extra.min(self.extra()) + self.shared.timing.slack,
                 false => self.shared.meter.now().saturating_sub(timed.votes_due).min(timed.extra),
@@ -171,6 +179,8 @@ impl ViewTimer {
                     break tracing::debug!(site, "the leader's view has timed out");
                 } else if awaits_peer && budgets.silence(&leader) > longest_silence {
                     break tracing::debug!(site, "a silent leader's turn is cut short");
+                } else if awaits_peer && timer.is_behind(&leader, longest_silence) {
+                    break tracing::debug!(site, "a lagging leader's turn is cut short");
                 }
                 let may_change = awaits_peer || !extra.is_zero();
                 clock.sleep(if may_change { left.min(timing.pace) } else { left }).await;
@@ -181,6 +191,14 @@ impl ViewTimer {
             timeout.await;
             shared.dates.quorum.is_lacking.until(|is_lacking| !*is_lacking).await;
         }
+    }
+
+    /// Older views prove nothing: a broken link may have lost their certificates, and stalled ordering.
+    fn is_behind(&self, leader: &Identity, allowance: Duration) -> bool {
+        let Shared { timing, meter, .. } = &*self.shared;
+        let latest = meter.now().saturating_sub(allowance);
+        let earliest = latest.saturating_sub(timing.longest_view(timing.idle));
+        self.laggards.lock().is_behind(leader, earliest..latest)
     }
 
     fn is_paused(&self, timed: &Timed) -> bool {
