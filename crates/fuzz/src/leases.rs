@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use septet_ledger::Settings;
-use septet_replica::leases::{Fence, Grant, Leases, Message};
+use septet_replica::leases::{Fence, Grant, Heights, Leases, Message};
 use septet_replica::{Peer, Timing};
 
 use crate::{encode, take};
@@ -50,11 +50,15 @@ pub fn run(mut input: &[u8]) -> bool {
             break;
         }
         world.settle();
-        let agreed = world.sites.iter().map(Leases::agreed).max().unwrap();
-        for (leases, fenced) in world.sites.iter().zip(world.fenced) {
+        let agreed = world.sites.iter().map(Leases::agreed).reduce(Heights::higher).unwrap();
+        for (leases, records) in world.sites.iter().zip(world.fenced) {
+            let fenced = Heights { records, ..leases.fenced() };
             let is_covered = leases.lease_until() >= world.now;
-            assert!(!is_covered || fenced >= agreed, "a stale answer: {fenced} < {agreed}");
-            was_tested |= is_covered && agreed > 0;
+            assert!(
+                !is_covered || fenced.reaches(agreed),
+                "a stale answer: {fenced:?}, {agreed:?}"
+            );
+            was_tested |= is_covered && agreed.records > 0;
         }
     }
     was_tested
@@ -72,7 +76,8 @@ impl World {
             0 => self.now += Duration::from_millis(2 * u64::from(choice)),
             1 => chosen.map(usize::from).for_each(|index| {
                 self.fenced[index] += 1;
-                self.sites[index].fence(fence(self.fenced[index]));
+                let fence = Fence { is_contended: event >= 128, ..fence(self.fenced[index]) };
+                self.sites[index].fence(fence, now);
             }),
             2 => chosen.map(usize::from).for_each(|index| {
                 self.sites[index].renew((0..HONEST).map(|to| peer(to).identity), now);
@@ -99,12 +104,17 @@ impl World {
     /// The most useful lie: all is fenced and released, and here is a lease for ever.
     fn all_is_well(to: u8) -> Message {
         let most = u64::MAX;
-        let grant =
-            Grant { to: [to; 16], asked_at_us: most, held_us: most, length_us: most, floor: 0 };
+        let grant = Grant {
+            to: [to; 16],
+            asked_at_us: most,
+            held_us: most,
+            length_us: most,
+            floor: Heights::both(0),
+        };
         Message {
             run: [9; 16],
-            fenced: most,
-            released: most,
+            fenced: Heights::MAX,
+            released: Heights::MAX,
             grant: Some(grant),
             ..Message::default()
         }

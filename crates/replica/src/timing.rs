@@ -55,6 +55,9 @@ pub struct Timing {
     /// How often leases are renewed. It adds to what a hostile holder can cost, and each renewal
     /// is a message to every peer, which is most of an idle replica's work.
     pub renewal: Duration,
+    /// An NSEC3 record is fenced ahead of its publication about once in this time, at most. The
+    /// answers that carry it then wait for a delay, which is under a quarter of a percent of the time.
+    pub nsec3_fence_period: Duration,
     /// How long a query may wait in all, and a lease or publication stand still before none waits.
     pub query_wait: Duration,
     /// The part of that which a connection's first query is taken to have spent on a truncated
@@ -96,6 +99,7 @@ impl Timing {
             retry: of(50, 3),
             backlog: of(50, 7),
             renewal: of(50, 0),
+            nsec3_fence_period: of(2_000, 400),
             query_wait,
             connecting: of(50, 2),
             unsteady: of(4_000, 0),

@@ -2,7 +2,7 @@
 //! everything, its grants have no floor and no end, and it says all that under two names.
 
 use super::*;
-use septet_replica::leases::{Grant, Message};
+use septet_replica::leases::{Grant, Heights, Message};
 
 pub struct FalseLease;
 
@@ -13,13 +13,13 @@ impl Behaviour for FalseLease {
         };
         let grant = grant.map(|grant| {
             scene.did("granted a lease without end");
-            Grant { asked_at_us: u64::MAX, length_us: u64::MAX, floor: 0, ..grant }
+            Grant { asked_at_us: u64::MAX, length_us: u64::MAX, floor: Heights::both(0), ..grant }
         });
         let tags = grant.map_or_else(Vec::new, |grant| scene.tag_grant(letter.to, &grant));
         let as_run = |run| Message {
             run,
-            fenced: u64::MAX,
-            released: u64::MAX,
+            fenced: Heights::MAX,
+            released: Heights::MAX,
             conditional: None,
             ask,
             grant,

@@ -5,7 +5,7 @@
 //! do. It casts no vote for an honest leader, signs nothing, and grants and releases nothing.
 
 use super::{letter::Vote, *};
-use septet_replica::leases::Message;
+use septet_replica::leases::{Heights, Message};
 use septet_zone::trie::Hash;
 
 pub struct Grind;
@@ -40,7 +40,12 @@ impl Behaviour for Grind {
         Vec::from_iter(match letter.lane {
             _ if scene.is_hostile(letter.to.site) => Some(letter),
             Lane::Leases => letter.read::<Message>(Lane::Leases).map(|message| {
-                letter.saying(&Message { released: 0, conditional: None, grant: None, ..message })
+                letter.saying(&Message {
+                    released: Heights::both(0),
+                    conditional: None,
+                    grant: None,
+                    ..message
+                })
             }),
             Lane::Votes => is_vote_cast(scene, &letter).then_some(letter),
             Lane::Blocks => delay_own_block(scene, letter),

@@ -4,14 +4,14 @@
 //! to look punctual now and then.
 
 use super::*;
-use septet_replica::leases::Message;
+use septet_replica::leases::{Heights, Message};
 
 #[derive(Default)]
 pub struct SlowFence(Mutex<Admitted>);
 
 #[derive(Default)]
 struct Admitted {
-    fenced: u64,
+    fenced: Heights,
     at: Duration,
 }
 
@@ -22,10 +22,10 @@ impl Behaviour for SlowFence {
         if message.ask.is_some() && now >= admitted.at + scene.timing().query_wait {
             *admitted = Admitted { fenced: message.fenced, at: now };
         }
-        if admitted.fenced < message.fenced {
+        if !admitted.fenced.reaches(message.fenced) {
             scene.did("kept a fence back");
         }
-        let (fenced, released) = (admitted.fenced, message.released.min(admitted.fenced));
+        let (fenced, released) = (admitted.fenced, message.released.lower(admitted.fenced));
         vec![letter.saying(&Message { fenced, released, conditional: None, ..message })]
     }
 }

@@ -11,6 +11,7 @@ mod question;
 pub use check::Checker;
 pub use plan::Change;
 pub(crate) use proof::Validator;
+pub(crate) use proof::{denies, nsec3_hash};
 pub use question::{Question, Subject};
 
 use crate::zone::{Delegation, Zone};

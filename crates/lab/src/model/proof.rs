@@ -124,7 +124,7 @@ impl Validator {
         let nsec3s = reply.authority.iter().filter(|record| record.rtype == Rtype::NSEC3);
         let links: Vec<_> = nsec3s.map(|r| Link::parse(r, origin)).collect::<Result<_>>()?;
         let matching = |name: &str| {
-            let link = links.iter().find(|link| link.hash == hash(name));
+            let link = links.iter().find(|link| link.hash == nsec3_hash(name));
             link.with_context(|| format!("no NSEC3 matches {name}"))
         };
         let needed = match denial {
@@ -136,7 +136,7 @@ impl Validator {
             Denial::NoName(name) => {
                 matching(origin)?;
                 for absent in [name, &format!("*.{origin}")] {
-                    let hash = hash(absent);
+                    let hash = nsec3_hash(absent);
                     ensure!(links.iter().any(|link| link.covers(hash)), "no NSEC3 covers {absent}");
                 }
                 3
@@ -179,12 +179,18 @@ impl<'a> Link<'a> {
     }
 }
 
+/// Whether an NSEC3 record in `reply` says that no name has this hash.
+pub(crate) fn denies(reply: &Reply, origin: &str, hash: [u8; 20]) -> bool {
+    reply.records(Rtype::NSEC3).any(|it| Link::parse(it, origin).is_ok_and(|it| it.covers(hash)))
+}
+
 fn wire(name: &str) -> Vec<u8> {
     let mut wire = Vec::new();
     dns::push_name(&mut wire, name);
     wire
 }
 
-fn hash(name: &str) -> [u8; 20] {
+/// The NSEC3 hash of a name, which has its final dot.
+pub(crate) fn nsec3_hash(name: &str) -> [u8; 20] {
     Sha1::digest(wire(name)).into()
 }

@@ -96,7 +96,7 @@ async fn save(
     let update = workload::update(writer, count, OWNER, world.time.date());
     let send = |site| verdict(world, site, &update, dice.random_range(TICK / 10..MAX_WAY_TO_SITE));
     let mut verdicts: FuturesUnordered<_> = world.sites().map(send).collect();
-    let mut acknowledgments = 0;
+    let (mut acknowledgments, mut is_first) = (0, true);
     while acknowledgments <= world.setup.cluster.faults() {
         let (site, rcode, is_honest) = verdicts.next().await.expect("most sites are honest");
         acknowledgments += usize::from(rcode == Rcode::NOERROR);
@@ -112,6 +112,9 @@ async fn save(
                 for question in questions.into_iter().chain([Question::Serial]) {
                     ask_all(world, site, question, queries);
                 }
+            }
+            if std::mem::take(&mut is_first) {
+                ask_all(world, site, Question::Beside(writer, count), queries);
             }
         }
     }

@@ -9,6 +9,7 @@ use super::{
     clients,
     faults::{self, take_over},
     machine::Crash,
+    neighbour,
     script::Script,
     workload::{self, Question},
     world::{TICK, World},
@@ -25,7 +26,7 @@ use futures::{
 use rand::RngExt;
 use septet_ledger::Site;
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, str::FromStr, time::Duration};
+use std::{num::NonZeroU32, ops::Range, str::FromStr, time::Duration};
 
 /// An update that is not saved after this long counts as unsaved.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -43,6 +44,9 @@ pub struct Trial {
     /// How long the load lasts
     #[arg(long, value_name = "S", default_value_t = 10)]
     pub seconds: u32,
+    /// Updates a second by which one more registrar changes the NSEC3 records in others' answers
+    #[arg(long, value_name = "PER_S", requires = "measure")]
+    pub neighbour: Option<NonZeroU32>,
     /// Recover one site this often, in turn among those that have no fault
     #[arg(long, value_name = "S", value_parser = seconds)]
     pub recover_every: Option<Duration>,
@@ -102,6 +106,7 @@ impl Default for Trial {
         Self {
             updates,
             seconds,
+            neighbour: None,
             recover_every,
             kill,
             cut_off,
@@ -145,6 +150,12 @@ pub struct Figures {
     pub query_max_ms: u64,
     /// The same among the queries for a delegation that no update changes.
     pub untouched_query_max_ms: u64,
+    /// How many of those waited at all, in thousandths.
+    #[serde(default)]
+    pub untouched_waited_permille: u64,
+    /// The same for the denials of one name, which are asked for only beside a hostile neighbour.
+    #[serde(default)]
+    pub denials_waited_permille: u64,
     /// How many of the answers were marked, or SERVFAIL.
     pub marked: u64,
     /// How often an honest proposal passed over the view of an honest leader with no fault.
@@ -158,10 +169,27 @@ pub struct Figures {
 pub struct Meter {
     figures: Figures,
     saved_ms: Vec<u64>,
+    untouched: Waits,
+    denials: Waits,
     /// The sites whose answers count. There are none before the load.
     sound: Vec<Site>,
     /// When one of them last stored a new epoch.
     epoch_began_at: Option<Duration>,
+}
+
+#[derive(Default)]
+struct Waits {
+    queries: u64,
+    waited: u64,
+}
+
+impl Waits {
+    /// Returns how many have waited so far, in thousandths and rounded up.
+    fn note(&mut self, wait_ms: u64) -> u64 {
+        self.queries += 1;
+        self.waited += u64::from(wait_ms > 0);
+        (1000 * self.waited).div_ceil(self.queries)
+    }
 }
 
 impl Meter {
@@ -175,8 +203,13 @@ impl Meter {
         figures.queries += 1;
         figures.marked += u64::from(is_marked);
         figures.query_max_ms = figures.query_max_ms.max(ms);
-        if matches!(question, Question::Untouched) {
-            figures.untouched_query_max_ms = figures.untouched_query_max_ms.max(ms);
+        match question {
+            Question::Untouched => {
+                figures.untouched_query_max_ms = figures.untouched_query_max_ms.max(ms);
+                figures.untouched_waited_permille = self.untouched.note(ms);
+            }
+            Question::Absent => figures.denials_waited_permille = self.denials.note(ms),
+            _ => {}
         }
     }
 
@@ -209,10 +242,11 @@ impl Meter {
     }
 }
 
-pub(super) fn script() -> Script {
+pub(super) fn script(trial: &Trial) -> Script {
     let (poll, max_thinking) = (Duration::from_millis(50), Duration::from_millis(500));
     let (delegations, bulk_registrars) = (DELEGATIONS, REGISTRARS);
-    Script { delegations, bulk_registrars, skew_ms: 0, poll, max_thinking, ..Script::quiet(7) }
+    let quiet = Script { has_neighbour: trial.neighbour.is_some(), ..Script::quiet(7) };
+    Script { delegations, bulk_registrars, skew_ms: 0, poll, max_thinking, ..quiet }
 }
 
 /// A late update fails the run only at its end, so that the figures show how late it was.
@@ -245,8 +279,16 @@ pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Resu
         let recoveries = recover(world, sound.collect(), trial.recover_every);
         futures::join!(strike(world, trial), recoveries, count_handovers(world))
     };
+    let denials = async {
+        let Some(per_s) = trial.neighbour else { return std::future::pending().await };
+        select! {
+            () = neighbour::attack(world, per_s.get()) => unreachable!("it never ends"),
+            violation = clients::ask_steadily(world, Question::Absent) => violation,
+        }
+    };
     select! {
         () = load(world, trial) => {},
+        violation = denials => return Err(violation),
         _ = beside => {},
         violation = clients::ask_steadily(world, Question::Untouched) => return Err(violation),
     }

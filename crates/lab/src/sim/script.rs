@@ -24,6 +24,8 @@ pub struct Script {
     pub delegations: usize,
     /// Further registrars, which share those delegations, for a measured load.
     pub bulk_registrars: u8,
+    /// The zone has the ground names of [`super::neighbour`].
+    pub has_neighbour: bool,
     /// The shortest keeps signatures being renewed.
     pub lifetime_s: u32,
     pub policy: Policy,
@@ -58,6 +60,7 @@ impl Script {
             sites: if is_large || dice.random() { 4 } else { 7 },
             delays: None,
             bulk_registrars: 0,
+            has_neighbour: false,
             delegations: if is_large { 2_000 } else { 8 },
             lifetime_s: if !is_large && dice.random_ratio(1, 4) { 300 } else { 86_400 },
             policy: Policy { refuse_stale: false, hold_negative: dice.random_ratio(1, 4) },
@@ -88,6 +91,7 @@ impl Script {
             sites,
             delays: None,
             bulk_registrars: 0,
+            has_neighbour: false,
             delegations: 8,
             lifetime_s: 86_400,
             policy: Policy::default(),

@@ -3,10 +3,11 @@
 //! The k-th update of writer `w` requires that the DS of `w` has the key tag k - 1, changes it to
 //! k, and adds the delegation `w-k`. So none can take effect twice, or out of its turn.
 
-use super::script::Script;
+use super::{neighbour, script::Script};
 use crate::{
     dns::{self, Reply},
     hostile::StolenKey,
+    model::nsec3_hash,
 };
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -35,6 +36,19 @@ pub struct Progress {
 
 fn name_of(writer: usize) -> String {
     format!("w{writer}.{ORIGIN}")
+}
+
+/// The delegation that an update of `writer` adds.
+pub fn added_by(writer: usize, count: Count) -> String {
+    format!("w{writer}-{count}.{ORIGIN}")
+}
+
+/// A name that does not exist, and whose hash is a little below that of `name`. So it is most likely
+/// denied by the NSEC3 record that denied `name` before that was added.
+fn beside(name: &str) -> String {
+    let place = |name: &str| u64::from_be_bytes(*nsec3_hash(name).first_chunk().expect("20 bytes"));
+    let (goal, candidates) = (place(name), (0..100).map(|k| format!("x{k}.{ORIGIN}")));
+    candidates.min_by_key(|it| goal.wrapping_sub(place(it))).expect("there are some")
 }
 
 fn key_of(registrar: u8) -> SigningKey {
@@ -75,10 +89,13 @@ pub fn zone(script: &Script) -> Result<Trie> {
     let owner = |name: &septet_zone::Name| {
         let k =
             name.to_string().strip_prefix('d').and_then(|it| it.split('.').next()?.parse().ok());
-        Owner(k.map_or(OWNER, |k| owner_of(script, k)).into())
+        let other = if name.to_string().starts_with('g') { INTRUDER } else { OWNER };
+        Owner(k.map_or(other, |k| owner_of(script, k)).into())
     };
     let mut text = format!("{ORIGIN} 60 SOA ns.example. a.example. 1 60 60 60 60\n");
     let names = (0..delegations).map(|k| format!("d{k}.{ORIGIN}")).chain((0..WRITERS).map(name_of));
+    let names = names
+        .chain(script.has_neighbour.then(|| neighbour::names(0).cloned()).into_iter().flatten());
     text.extend(names.chain([ORIGIN.into()]).map(|name| format!("{name} 60 NS ns.example.\n")));
     text.extend((0..WRITERS).map(|w| format!("{} 60 DS 0 15 2 {}\n", name_of(w), "00".repeat(32))));
     Ok(import(&ORIGIN.parse()?, "the simulated zone", text.as_bytes(), owner)?.trie)
@@ -87,7 +104,7 @@ pub fn zone(script: &Script) -> Result<Trie> {
 /// The update that brings `writer` to `count`, signed at a Unix time.
 pub fn update(writer: usize, count: Count, registrar: u8, now: Duration) -> Bytes {
     let ds = |count: Count| [&count.to_be_bytes()[..], &[15, 2], &[0; 32]].concat();
-    let (name, new_name) = (name_of(writer), format!("w{writer}-{count}.{ORIGIN}"));
+    let (name, new_name) = (name_of(writer), added_by(writer, count));
     let records = [
         (&name, Rtype::DS, Class::IN, 0, ds(count - 1)),
         (&name, Rtype::DS, Class::ANY, 0, Vec::new()),
@@ -111,7 +128,7 @@ pub fn bulk_update(script: &Script, number: usize, now: Duration) -> Bytes {
 type Record<'a> = (&'a String, Rtype, Class, u32, Vec<u8>);
 
 /// The first of `records` are the prerequisites.
-fn signed(records: &[Record], prerequisites: u8, registrar: u8, now: Duration) -> Bytes {
+pub fn signed(records: &[Record], prerequisites: u8, registrar: u8, now: Duration) -> Bytes {
     // The opcode UPDATE, and one zone (RFC 2136, section 2).
     let changes = records.len() as u8 - prerequisites;
     let mut message = vec![0, 0, 0x28, 0, 0, 1, 0, prerequisites, 0, changes, 0, 0];
@@ -135,8 +152,12 @@ pub enum Question {
     Count(usize),
     /// The delegation that one of its updates adds.
     Name(usize, Count),
-    /// A delegation that no update changes.
+    /// A name that never exists, next to that one in the NSEC3 chain.
+    Beside(usize, Count),
+    /// An unsigned delegation that no update changes.
     Untouched,
+    /// A name that never exists.
+    Absent,
 }
 
 impl Question {
@@ -150,7 +171,9 @@ impl Question {
             Self::Serial => (ORIGIN.into(), Rtype::SOA),
             Self::Untouched => (format!("d0.{ORIGIN}"), Rtype::NS),
             Self::Count(writer) => (name_of(writer), Rtype::DS),
-            Self::Name(writer, count) => (format!("w{writer}-{count}.{ORIGIN}"), Rtype::NS),
+            Self::Name(writer, count) => (added_by(writer, count), Rtype::NS),
+            Self::Beside(writer, count) => (beside(&added_by(writer, count)), Rtype::NS),
+            Self::Absent => (format!("absent.{ORIGIN}"), Rtype::NS),
         };
         let mut query = Vec::new();
         dns::push_query(&mut query, 0, &name, rtype, dnssec);
@@ -159,7 +182,7 @@ impl Question {
 
     pub fn writer(self) -> Option<usize> {
         match self {
-            Self::Serial | Self::Untouched => None,
+            Self::Serial | Self::Beside(..) | Self::Untouched | Self::Absent => None,
             Self::Count(writer) | Self::Name(writer, _) => Some(writer),
         }
     }
@@ -168,7 +191,7 @@ impl Question {
     pub fn counts(self, reply: &Reply) -> Result<RangeInclusive<Count>> {
         let tag = || reply.records(Rtype::DS).next()?.rdata.first_chunk().copied();
         Ok(match self {
-            Self::Serial | Self::Untouched => 0..=Count::MAX,
+            Self::Serial | Self::Beside(..) | Self::Untouched | Self::Absent => 0..=Count::MAX,
             Self::Count(_) => tag().map(Count::from_be_bytes).map(|k| k..=k).context("no DS")?,
             Self::Name(_, count) if reply.rcode == Rcode::NXDOMAIN => 0..=count - 1,
             Self::Name(_, count) => count..=Count::MAX,

@@ -72,7 +72,7 @@ impl World {
             Plot::Random => Script::draw(seed, bug),
             Plot::Aimed(aim) => aim.script(),
             Plot::Siege(_) => super::siege::script(seed),
-            Plot::Measure(..) => super::measure::script(),
+            Plot::Measure(trial, _) => super::measure::script(trial),
             Plot::Attack(_) => super::search::script(),
             Plot::Sleeper(_) | Plot::Impostors | Plot::Unfinalized => Script::quiet(7),
             Plot::Split => super::split::script(),

@@ -60,6 +60,18 @@ fn on_the_map_two_leaders_with_slow_disks_are_not_waited_for() {
     assert!(figures.saved_max_ms <= 1_900, "{figures:?}");
 }
 
+/// Only the first few changes are fenced. Without the deferral, half of those queries waited.
+#[test]
+fn a_registrar_that_keeps_changing_others_nsec3_records_makes_no_query_wait() {
+    let trial = Trial { neighbour: 23.try_into().ok(), seconds: 15, ..Trial::default() };
+    let outcome = sim::measure(1, apart(25), Trial { updates: 5, ..trial }, Plan::default());
+    let Figures { untouched_waited_permille, denials_waited_permille, saved_max_ms, .. } =
+        outcome.figures;
+    assert_eq!(outcome.violation, None);
+    assert!(untouched_waited_permille.max(denials_waited_permille) <= 10, "{:?}", outcome.figures);
+    assert!((6 * 25 + 40..=7 * 25 + 40).contains(&saved_max_ms), "{:?}", outcome.figures);
+}
+
 #[test]
 fn on_the_map_a_handover_costs_no_timeout() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();

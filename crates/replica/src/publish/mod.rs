@@ -1,9 +1,11 @@
 //! The last stage: decides what queries may see, and so what may be acknowledged.
 //!
-//! Rule: a version is served unmarked, and acknowledged, when its records are signed and a quorum
-//! has released it. Its seal [may follow](unsealed). [`leases`] is the protocol, which runs beside
-//! the signing rounds. This module feeds it, and publishes its conclusions as a [`View`].
+//! Rule: a version is served unmarked when its records are signed and a quorum has released it. It is
+//! acknowledged when a quorum has released its NSEC3 records too, which is at the same moment unless
+//! it is [contended](contention). Its seal [may follow](unsealed). [`leases`] is the protocol, which
+//! runs beside the signing rounds. This module feeds it, and publishes its conclusions as a [`View`].
 
+mod contention;
 mod fence_queue;
 pub mod leases;
 mod seal_age;
@@ -20,11 +22,12 @@ use crate::{
     watched::Watched,
 };
 use commonware_macros::select;
+use contention::Contention;
 use fence_queue::FenceQueue;
 use futures::FutureExt;
 use leases::{Fence, Leases, Message, Run};
 use seal_age::SealAge;
-use septet_ledger::{Block, Signed, Version};
+use septet_ledger::{Block, Signed, State, Version};
 use septet_server::{Exposed, Fences, Served, Unsealed, View};
 use septet_zone::{Fact, trie::Hash};
 use stall::Stall;
@@ -33,6 +36,8 @@ use unsealed::UnsealedVersions;
 
 /// Versions that may be fenced, or stored, and not yet exposed. More are merged.
 const MAX_UNEXPOSED: usize = 512;
+/// More that wait to be acknowledged are passed over: a later version covers them.
+const MAX_UNACKNOWLEDGED: usize = 64;
 /// Timers are no finer than this.
 const MIN_SLEEP: Duration = Duration::from_millis(1);
 /// Messages taken in before conclusions are drawn.
@@ -146,7 +151,12 @@ pub struct Exposer {
 struct Unexposed {
     queue: FenceQueue<(Fence, Touched)>,
     fenced: VecDeque<(u64, Touched)>,
+    contention: Contention,
+    /// The view has the fences of NSEC3 records up to this height.
+    nsec3_fenced: u64,
     unsealed: UnsealedVersions,
+    /// Published versions, whose outcomes may not be told yet.
+    unacknowledged: VecDeque<State>,
     stored: VecDeque<(Arc<Version>, Option<Arc<Served>>)>,
     stored_height: u64,
     exposed_height: u64,
@@ -178,8 +188,7 @@ impl Exposer {
         let mut unexposed = Unexposed::new(timing);
         let (mut renew_at, mut has_said_hello) = (Duration::ZERO, false);
         loop {
-            let (is_surrendering, hello) =
-                self.read_news(&mut ctx, &mut leases, &mut unexposed, &mut view);
+            let (is_surrendering, hello) = self.read_news(&mut ctx, &mut leases, &mut unexposed);
             let now = (self.uptime)();
             let is_renewing = now >= renew_at;
             if is_renewing {
@@ -194,8 +203,10 @@ impl Exposer {
                 self.gossip.broadcast(&Gossip::Hello(hello));
             }
             leases.settle(now);
-            shared.released.set(leases.agreed());
-            self.publish(&leases, &mut unexposed, &mut view);
+            self.publish(&mut leases, &mut unexposed, &mut view, now);
+            let released = leases.agreed().records.min(leases.agreed().nsec3);
+            shared.released.set(released);
+            self.acknowledge(released, &mut unexposed.unacknowledged);
             // Only now that queries see the fences may peers hear of them.
             for (to, message) in leases.take_messages() {
                 match to {
@@ -239,12 +250,12 @@ impl Exposer {
         ctx: &mut impl Runtime,
         leases: &mut Leases,
         unexposed: &mut Unexposed,
-        view: &mut View,
     ) -> (bool, Option<Run>) {
         let stored =
             self.shared.stored.get().filter(|version| version.height() > unexposed.stored_height);
         if let Some(version) = stored {
             unexposed.stored_height = version.height();
+            unexposed.contention.fit(version.state().zone.len());
             unexposed.stored.truncate(MAX_UNEXPOSED - 1);
             unexposed.stored.push_back((version.clone(), served(&self.shared.cluster, &version)));
         }
@@ -253,7 +264,9 @@ impl Exposer {
         self.freshness.0.with(|news| {
             news.unread = false;
             let now = (self.uptime)();
-            for (fence, touched) in news.fences.drain(..) {
+            for (mut fence, touched) in news.fences.drain(..) {
+                fence.is_contended =
+                    touched.as_ref().is_some_and(|facts| unexposed.contention.note(facts, now));
                 unexposed.queue.push(fence.height, (fence, touched), now);
             }
             news.offered.drain(..).for_each(|version| unexposed.unsealed.offer(version));
@@ -265,11 +278,7 @@ impl Exposer {
             for (fence, touched) in unexposed.queue.take_due(needed, unexposed.exposed_height, now)
             {
                 unexposed.fenced.push_back((fence.height, touched));
-                leases.fence(fence);
-            }
-            if let Some(&(height, _)) = unexposed.fenced.back().filter(|it| it.0 > view.fenced) {
-                view.fenced = height;
-                unexposed.set_fences(view);
+                leases.fence(fence, now);
             }
             if news.alone && news.hello.is_none() {
                 leases.on_alone(now);
@@ -308,11 +317,16 @@ impl Exposer {
         self.shared.round_trips.lock().note(leases.round_trips().filter(|it| is_peer(it.0)));
     }
 
-    fn publish(&self, leases: &Leases, unexposed: &mut Unexposed, view: &mut View) {
-        let shared = &self.shared;
+    fn publish(
+        &self,
+        leases: &mut Leases,
+        unexposed: &mut Unexposed,
+        view: &mut View,
+        now: Duration,
+    ) {
+        let (shared, agreed) = (&self.shared, leases.agreed().records);
         let mut newly_exposed = None;
-        while let Some(next) = unexposed.stored.pop_front_if(|(v, _)| v.height() <= leases.agreed())
-        {
+        while let Some(next) = unexposed.stored.pop_front_if(|(v, _)| v.height() <= agreed) {
             newly_exposed = Some(next);
         }
         if let Some((version, served)) = &newly_exposed {
@@ -322,12 +336,26 @@ impl Exposer {
             unexposed.exposed_height = version.height();
             unexposed.unsealed.supersede(version.height(), version.state().progress.epoch);
         }
-        let ahead = unexposed.unsealed.take(&shared.cluster, leases.agreed());
+        let ahead = unexposed.unsealed.take(&shared.cluster, agreed);
         if let Some((_, served)) = &ahead {
             view.unsealed = Some(Unsealed { served: served.clone(), fences: Fences::default() });
         }
         let has_moved = newly_exposed.is_some() || ahead.is_some();
+        let sealed = newly_exposed.filter(|it| it.1.is_some() && view.unsealed.is_none());
+        if let Some(state) = ahead.map(|it| it.0.state).or(sealed.map(|it| it.0.state().clone())) {
+            let fenced = leases.fenced();
+            leases.on_published(state.height());
+            if leases.fenced() != fenced {
+                leases.settle(now);
+            }
+            unexposed.unacknowledged.truncate(MAX_UNACKNOWLEDGED - 1);
+            unexposed.unacknowledged.push_back(state);
+        }
+        let fenced = leases.fenced();
+        let has_moved =
+            has_moved || (view.fenced, unexposed.nsec3_fenced) != (fenced.records, fenced.nsec3);
         if has_moved {
+            (view.fenced, unexposed.nsec3_fenced) = (fenced.records, fenced.nsec3);
             unexposed.set_fences(view);
         }
         let newest = unexposed.stored.back().map_or(&view.exposed, |(_, served)| served).clone();
@@ -351,22 +379,33 @@ impl Exposer {
         if has_moved || gist(view) != published || self.exposed.view().fenced != view.fenced {
             self.exposed.publish(shared.conduct.publish(view.clone()));
         }
+    }
 
-        let sealed = newly_exposed.filter(|it| it.1.is_some() && view.unsealed.is_none());
-        let newest = ahead.map(|it| it.0.state).or(sealed.map(|it| it.0.state().clone()));
-        if let Some(state) = newest {
+    /// Tells the outcomes of the newest published version up to `released`.
+    fn acknowledge(&self, released: u64, published: &mut VecDeque<State>) {
+        let due = std::iter::from_fn(|| published.pop_front_if(|it| it.height() <= released));
+        if let Some(state) = due.last() {
             let height = state.height();
             self.intake.settle(Arc::new(state));
-            shared.meter.exposed(height);
+            self.shared.meter.exposed(height);
         }
     }
 }
 
 impl Unexposed {
     fn new(timing: Timing) -> Self {
-        let (queue, stall) = (FenceQueue::new(timing.backlog), Stall::new(timing));
-        let (fenced, unsealed, stored, stored_height, exposed_height) = Default::default();
-        Self { queue, fenced, unsealed, stored, stored_height, exposed_height, stall }
+        Self {
+            queue: FenceQueue::new(timing.backlog),
+            fenced: VecDeque::new(),
+            contention: Contention::new(timing),
+            nsec3_fenced: 0,
+            unsealed: UnsealedVersions::default(),
+            unacknowledged: VecDeque::new(),
+            stored: VecDeque::new(),
+            stored_height: 0,
+            exposed_height: 0,
+            stall: Stall::new(timing),
+        }
     }
 
     fn set_fences(&mut self, view: &mut View) {
@@ -381,11 +420,17 @@ impl Unexposed {
     }
 
     fn fences_above(&self, height: u64) -> Fences {
-        let touched = || self.fenced.iter().filter(|it| it.0 > height).map(|it| &it.1);
-        match touched().all(Option::is_some) {
-            true => Fences::of(touched().flatten().flatten()),
-            false => Fences::everything(),
+        let versions = || self.fenced.iter().filter(|it| it.0 > height);
+        if versions().any(|(_, touched)| touched.is_none()) {
+            return Fences::everything();
         }
+        Fences::of(versions().flat_map(|(height, touched)| {
+            let is_deferred = *height > self.nsec3_fenced;
+            touched
+                .iter()
+                .flatten()
+                .filter(move |it| !(is_deferred && matches!(it, Fact::Nsec3(_))))
+        }))
     }
 }
 

@@ -2,13 +2,14 @@
 //!
 //! Two of seven sites grant, fence and release everything. The others meet unbounded delays, loss,
 //! pauses, restarts, handovers and drifting clocks. The property: an answer for a name holds every
-//! version of it that any honest replica had exposed before the query arrived. Each mutant undoes
-//! one clause of the rule from outside, and must break the property.
+//! version of it that any honest replica had exposed before the query arrived, and an NSEC3 record
+//! every version that any had acknowledged. Each mutant undoes one clause of the rule from outside,
+//! and must break the property.
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Dice, seq::IndexedRandom};
 use septet_replica::{
     Peer, Timing,
-    leases::{ConditionalRelease, Fence, Grant, Leases, Message},
+    leases::{ConditionalRelease, Fence, Grant, Heights, Leases, Message},
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -41,6 +42,10 @@ enum Mutant {
     FetchedVersionIsNext,
     SuccessorReleasesAtOnce,
     ConditionOmitsAHolder,
+    AcknowledgeWhenPublished,
+    NoNsec3Floor,
+    DeferredIsReportedFenced,
+    ConditionIncludesDeferred,
 }
 
 enum Event {
@@ -78,6 +83,8 @@ struct Replica {
 struct Query {
     arrived: Duration,
     name: u8,
+    /// The answer only carries an NSEC3 record that changes with the name.
+    is_for_neighbour: bool,
     must_hold: u64,
     need: Option<u64>,
 }
@@ -96,10 +103,16 @@ struct World {
     rosters: Vec<[u8; HONEST]>,
     /// The most that any replica has exposed.
     exposed: u64,
+    /// The most that any has acknowledged.
+    acknowledged: u64,
     delays: [[Duration; PLACES]; PLACES],
     paused_until: [Duration; PLACES],
     lagging_until: [Duration; PLACES],
+    /// Meanwhile a replica fences, and gets no signatures.
+    unsigned_until: [Duration; PLACES],
     answers: u64,
+    /// Answers that did not wait for an NSEC3 record which was about to change.
+    deferred_answers: u64,
     stale_answers: u64,
     /// Releases by a successor whose predecessor was still running.
     early_releases: u64,
@@ -119,10 +132,13 @@ impl World {
             touched: vec![NAMES],
             rosters: vec![[0; HONEST]],
             exposed: 0,
+            acknowledged: 0,
             delays: [[Duration::from_millis(1); PLACES]; PLACES],
             paused_until: Default::default(),
             lagging_until: Default::default(),
+            unsigned_until: Default::default(),
             answers: 0,
+            deferred_answers: 0,
             stale_answers: 0,
             early_releases: 0,
         };
@@ -212,6 +228,11 @@ impl World {
         }
         if self.dice.random_bool(0.08) {
             self.disturb(replicas);
+        }
+        if self.dice.random_bool(0.03) {
+            let (who, time) =
+                (self.dice.random_range(0..PLACES), self.up_to(self.timing.query_wait));
+            self.unsigned_until[who] = self.now + 2 * time;
         }
         if self.dice.random_bool(0.1) {
             self.recover(replicas);
@@ -306,16 +327,21 @@ impl World {
             }
             Event::Fence(count) => {
                 let height = (replica.fenced + count).min(self.touched.len() as u64 - 1);
-                replica.leases.fence(self.fence(me, height, height == replica.fenced + 1));
+                let fence = self.fence(me, height, height == replica.fenced + 1);
+                replica.leases.fence(Fence { is_contended: self.dice.random(), ..fence }, clock);
                 replica.fenced = height;
                 if self.is(Mutant::SuccessorReleasesAtOnce) && replica.start_block == u64::MAX {
                     replica.leases.on_alone(Duration::ZERO);
                 }
             }
             Event::Query(name) => {
-                let must_hold = self.last_touch(name, self.exposed);
-                replica.waiting.truncate(20);
-                replica.waiting.insert(0, Query { arrived: clock, name, must_hold, need: None });
+                replica.waiting.truncate(40);
+                for (is_for_neighbour, known) in [(false, self.exposed), (true, self.acknowledged)]
+                {
+                    let (arrived, must_hold) = (clock, self.last_touch(name, known));
+                    let query = Query { arrived, name, is_for_neighbour, must_hold, need: None };
+                    replica.waiting.insert(0, query);
+                }
             }
         }
         if replica.fenced >= replica.start_block {
@@ -323,15 +349,22 @@ impl World {
         }
         replica.leases.settle(clock);
         for (to, message) in replica.leases.take_messages() {
-            let is_early = message.released > replica.released && replica.start_block == u64::MAX;
+            let is_early =
+                message.released.records > replica.released && replica.start_block == u64::MAX;
             self.early_releases += u64::from(is_early);
-            replica.released = message.released;
+            replica.released = message.released.records;
             self.send(who, me, to, message);
         }
         let alone = self.is(Mutant::NoReleaseQuorum);
-        let agreed = if alone { replica.released } else { replica.leases.agreed() };
-        replica.exposed = replica.exposed.max(agreed);
+        let agreed = if alone { Heights::both(replica.released) } else { replica.leases.agreed() };
+        if self.unsigned_until[who] < self.now {
+            replica.exposed = replica.exposed.max(agreed.records);
+            replica.leases.on_published(replica.exposed);
+        }
         self.exposed = self.exposed.max(replica.exposed);
+        let released =
+            if self.is(Mutant::AcknowledgeWhenPublished) { u64::MAX } else { agreed.nsec3 };
+        self.acknowledged = self.acknowledged.max(replica.exposed.min(released));
         self.answer(replica);
     }
 
@@ -350,7 +383,7 @@ impl World {
     /// that replaced them is published.
     fn lie(&self, replica: &mut Replica, clock: Duration) {
         let grant = Grant { to: replica.run, asked_at_us: u64::MAX, ..Grant::default() };
-        let (fenced, released) = (u64::MAX, u64::MAX);
+        let (fenced, released) = (Heights::MAX, Heights::MAX);
         let lie = Message { fenced, released, grant: Some(grant), ..Message::default() };
         let in_force = self.rosters[self.exposed.min(replica.fenced) as usize];
         let stolen = |site: u8| Some(peer(site, in_force[usize::from(site) - 1].checked_sub(1)?));
@@ -368,12 +401,19 @@ impl World {
         if let Some(grant) = &mut message.grant {
             match self.mutant {
                 Some(Mutant::LeaseFromReceipt) => grant.asked_at_us = u64::MAX,
-                Some(Mutant::NoFloor) => grant.floor = 0,
+                Some(Mutant::NoFloor) => grant.floor = Heights::both(0),
+                Some(Mutant::NoNsec3Floor) => grant.floor.nsec3 = 0,
                 Some(Mutant::FloorIsWhatWasReleased) => grant.floor = message.released,
                 _ => {}
             }
         }
-        if let Some(ConditionalRelease { holders, .. }) = &mut message.conditional {
+        if self.is(Mutant::DeferredIsReportedFenced) {
+            message.fenced.nsec3 = message.fenced.records;
+        }
+        if let Some(ConditionalRelease { holders, height }) = &mut message.conditional {
+            if self.is(Mutant::ConditionIncludesDeferred) {
+                height.nsec3 = height.records;
+            }
             holders.truncate(holders.len() - usize::from(self.is(Mutant::ConditionOmitsAHolder)));
         }
         let is_for = |place: &usize| to.map_or(*place != who, |to| place_of(&to) == *place);
@@ -387,14 +427,18 @@ impl World {
     }
 
     fn answer(&mut self, replica: &mut Replica) {
-        let lease_until = replica.leases.lease_until();
+        let (lease_until, nsec3) = (replica.leases.lease_until(), replica.leases.fenced().nsec3);
         replica.waiting.retain_mut(|query| {
             if query.need.is_none() && query.arrived <= lease_until {
-                query.need = Some(self.last_touch(query.name, replica.fenced));
+                let fenced = if query.is_for_neighbour { nsec3 } else { replica.fenced };
+                let [need, change] =
+                    [fenced, replica.fenced].map(|it| self.last_touch(query.name, it));
+                self.deferred_answers += u64::from((need..change).contains(&replica.exposed));
+                query.need = Some(need);
             }
             let is_due = |need| replica.exposed >= need || self.is(Mutant::NoHold);
             let is_answered = query.need.is_some_and(is_due);
-            self.answers += u64::from(is_answered);
+            self.answers += u64::from(is_answered && !query.is_for_neighbour);
             self.stale_answers += u64::from(is_answered && replica.exposed < query.must_hold);
             !is_answered
         });
@@ -407,15 +451,18 @@ impl World {
 
 #[test]
 fn no_answer_is_stale() {
-    let mut totals = [0; 3];
+    let mut totals = [0; 4];
     for seed in 0..500 {
         let world = World::play(seed, None);
         assert_eq!(world.stale_answers, 0, "seed {seed}");
-        let counts = [world.answers, world.exposed, world.early_releases];
+        let counts = [world.answers, world.exposed, world.early_releases, world.deferred_answers];
         totals = std::array::from_fn(|k| totals[k] + counts[k]);
     }
-    println!("answers, versions, and releases beside a predecessor: {totals:?}");
+    println!(
+        "answers, versions, releases beside a predecessor, answers with a deferred fence: {totals:?}"
+    );
     assert!(totals[0] > 250_000 && totals[1] > 25_000 && totals[2] > 2_500, "{totals:?}");
+    assert!(totals[3] > 2_500, "{totals:?}");
 }
 
 #[test]
@@ -426,7 +473,8 @@ fn every_clause_is_needed() {
         NoReleaseQuorum, QuorumOfFour, NoFloor, FloorIsWhatWasReleased, NoWaitAfterStart, NoRunName,
         LeaseFromReceipt, NoHold, ExposeDiskAtStart, NoStartBlock, RestartIsFirstRun,
         PredecessorStillCounts, SuccessorCountsEarly, PredecessorReleasesOn, FetchedVersionIsNext,
-        SuccessorReleasesAtOnce, ConditionOmitsAHolder,
+        SuccessorReleasesAtOnce, ConditionOmitsAHolder, AcknowledgeWhenPublished, NoNsec3Floor,
+        DeferredIsReportedFenced, ConditionIncludesDeferred,
     ];
     let catches =
         |mutant| (0..2_000).find(|seed| World::play(*seed, Some(mutant)).stale_answers > 0);
@@ -444,9 +492,10 @@ fn two_incarnations_of_one_site_are_one_voice() {
     let mut leases = Leases::new(peer(1, 1), [1; 16], 5, timing, on_disk);
     let mut hear = |from| {
         let grant = Some(Grant { to: [1; 16], asked_at_us: u64::MAX, ..Grant::default() });
-        leases.receive(from, Message { fenced: 9, released: 9, grant, ..Message::default() }, now);
+        let (fenced, released) = (Heights::both(9), Heights::both(9));
+        leases.receive(from, Message { fenced, released, grant, ..Message::default() }, now);
         leases.settle(now);
-        (leases.lease_until() >= now, leases.agreed())
+        (leases.lease_until() >= now, leases.agreed().records)
     };
     for from in [peer(2, 1), peer(3, 1), peer(6, 1), peer(6, 2), peer(7, 1), peer(7, 2)] {
         assert_eq!(hear(from), (false, 0), "{from:?}");
@@ -461,15 +510,18 @@ fn only_the_run_that_holds_a_grant_meets_the_condition_of_a_release() {
     let roster = (1..=7).map(|site| peer(site, 1).identity).collect();
     let on_disk = Fence { height: 9, roster, ..Fence::default() };
     let mut leases = Leases::new(peer(1, 1), [1; 16], 5, Timing::new(&Default::default()), on_disk);
-    let conditional =
-        Some(ConditionalRelease { height: 9, holders: vec![(holder.identity, [2; 16])] });
+    let conditional = Some(ConditionalRelease {
+        height: Heights::both(9),
+        holders: vec![(holder.identity, [2; 16])],
+    });
     let release = Message { conditional, ..Message::default() };
     (3..=7).for_each(|site| leases.receive(peer(site, 1), release.clone(), now));
     let agreed_after = |(from, run, fenced)| {
+        let fenced = Heights::both(fenced);
         leases.receive(from, Message { run: [run; 16], fenced, ..Message::default() }, now);
         leases.settle(now);
         leases.agreed()
     };
     let reports = [(holder, 1, 9), (peer(2, 2), 2, 9), (holder, 2, 4), (holder, 2, 9)];
-    assert_eq!(reports.map(agreed_after), [0, 0, 4, 9]);
+    assert_eq!(reports.map(agreed_after), [0, 0, 4, 9].map(Heights::both));
 }

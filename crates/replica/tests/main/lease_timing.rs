@@ -3,7 +3,7 @@
 use septet_ledger::{Delays, Settings, Site, handover::retirement_limit};
 use septet_replica::{
     Peer, Timing,
-    leases::{Fence, Grant, Leases, Message},
+    leases::{Fence, Grant, Heights, Leases, Message},
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -42,6 +42,15 @@ fn settings() -> [Settings; 4] {
 /// After a second each also hears `hostile` from sites 6 and 7 that often. Returns the longest time
 /// from a fence to its publication, and the least that was left of any lease.
 fn play(timing: Timing, hostile: fn(u64) -> Message) -> (Duration, Duration) {
+    play_with(timing, hostile, false)
+}
+
+/// The time is that to the acknowledgment. A contended version is signed one delay after its fence.
+fn play_with(
+    timing: Timing,
+    hostile: fn(u64) -> Message,
+    is_contended: bool,
+) -> (Duration, Duration) {
     let mut sites = [1, 2, 3, 4, 5].map(|site| (site, running(site, timing)));
     let mut in_flight: BTreeMap<(Duration, Site), Vec<(Site, Message)>> = BTreeMap::new();
     let (mut slowest, mut least_left) = (Duration::ZERO, Duration::MAX);
@@ -54,10 +63,13 @@ fn play(timing: Timing, hostile: fn(u64) -> Message) -> (Duration, Duration) {
             for liar in [6, 7].into_iter().filter(|_| height > 1_000) {
                 leases.receive(peer(liar), hostile(height), now);
             }
-            leases.fence(fence(height));
+            leases.fence(Fence { is_contended, ..fence(height) }, now);
+            leases.settle(now);
+            let signed = height.saturating_sub(timing.delay.as_millis() as u64);
+            leases.on_published(leases.agreed().records.min(signed));
             leases.settle(now);
             if height > 1_000 {
-                slowest = slowest.max(MS * (height - leases.agreed()) as u32);
+                slowest = slowest.max(MS * (height - leases.agreed().nsec3) as u32);
                 least_left = least_left.min(leases.lease_until().saturating_sub(now));
             }
             if (height + 7 * u64::from(*site)) % timing.renewal.as_millis() as u64 == 0 {
@@ -80,7 +92,7 @@ fn a_hostile_holder_keeps_a_version_for_one_lease_however_it_asks() {
     let never_fences = |_| Message { ask: Some(0), ..Message::default() };
     let changes_its_run = |height: u64| {
         let run = u128::from(height).to_le_bytes();
-        Message { run, fenced: height, ask: Some(0), ..Message::default() }
+        Message { run, fenced: Heights::both(height), ask: Some(0), ..Message::default() }
     };
     for timing in settings().iter().map(Timing::new) {
         for hostile in [never_fences, changes_its_run] {
@@ -102,6 +114,21 @@ fn a_far_site_keeps_its_lease_while_two_sites_grant_nothing() {
     }
 }
 
+#[test]
+fn a_contended_version_takes_one_delay_more_and_no_longer_beside_a_hostile_holder() {
+    for timing in settings().iter().map(Timing::new) {
+        let (slowest, _) = play_with(timing, |_| Message::default(), true);
+        assert!((2 * timing.delay..=2 * timing.delay + 4 * MS).contains(&slowest), "{slowest:?}");
+        let never_fences = |_| Message { ask: Some(0), ..Message::default() };
+        let (slowest, least_left) = play_with(timing, never_fences, true);
+        assert!(
+            slowest <= timing.longest_lease() * 103 / 100 + timing.delay + 2 * MS,
+            "{slowest:?}"
+        );
+        assert!(least_left + 4 * MS >= timing.slack / 2, "{least_left:?} with {:?}", timing.delays);
+    }
+}
+
 /// P5 allows 400 ms and eight delays, which includes the way to the server and back.
 #[test]
 fn no_query_waits_for_as_long_as_is_promised_or_as_a_retiring_replica_has() {
@@ -114,6 +141,7 @@ fn no_query_waits_for_as_long_as_is_promised_or_as_a_retiring_replica_has() {
 
 fn grant(asked_at: Duration, length: Duration, floor: u64) -> Message {
     let [asked_at_us, length_us] = [asked_at, length].map(|time| time.as_micros() as u64);
+    let floor = Heights::both(floor);
     let grant = Some(Grant { to: [1; 16], asked_at_us, held_us: 0, length_us, floor });
     Message { fenced: floor, released: floor, grant, ..Message::default() }
 }
@@ -151,7 +179,7 @@ fn cut_off_after(lag: Duration, grantors: usize) -> Option<Duration> {
     let is_cut_off_at = |now: &Duration| {
         let (lag, grantors) = if *now >= late_at { (lag, grantors) } else { (Duration::ZERO, 6) };
         let fenced = height_at(*now - lag).max(height_at(late_at.min(*now)) - 1);
-        holder.fence(fence(fenced));
+        holder.fence(fence(fenced), *now);
         holder.renew([], *now);
         for site in (2..=7).take(grantors) {
             let floor = height_at(*now) - u64::from(lag.is_zero());
@@ -182,8 +210,9 @@ fn granted(renewals: u64, is_late: impl Fn(u64) -> bool) -> Vec<bool> {
     let mut grantor = running(1, timing);
     let renew = |count: u64| {
         let (now, height) = (START + timing.renewal * count as u32, 100 + count);
-        let report = |fenced| Message { fenced, ask: Some(0), ..Message::default() };
-        grantor.fence(fence(height));
+        let report =
+            |fenced| Message { fenced: Heights::both(fenced), ask: Some(0), ..Message::default() };
+        grantor.fence(fence(height), now);
         (2..=5).for_each(|site| grantor.receive(peer(site), report(height), now));
         grantor.receive(peer(7), report(height - if is_late(count) { 3 } else { 2 }), now);
         grantor.settle(now);
@@ -208,9 +237,10 @@ fn a_site_does_not_shed_its_lateness_with_its_identity() {
     let mut grantor = running(1, timing);
     let renew = |count: u64| {
         let (now, height) = (START + timing.renewal * count as u32, 100 + count);
-        let report = |fenced| Message { fenced, ask: Some(0), ..Message::default() };
+        let report =
+            |fenced| Message { fenced: Heights::both(fenced), ask: Some(0), ..Message::default() };
         let successor = Peer { site: 7, identity: [100 + (count / 20) as u8; 32] };
-        grantor.fence(fence(height));
+        grantor.fence(fence(height), now);
         (2..=5).for_each(|site| grantor.receive(peer(site), report(height), now));
         grantor.receive(successor, report(0), now);
         grantor.settle(now);

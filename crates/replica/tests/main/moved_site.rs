@@ -7,7 +7,7 @@ use septet_ledger::{
 };
 use septet_replica::{
     Peer, Timing,
-    leases::{Fence, Grant, Leases, Message},
+    leases::{Fence, Grant, Heights, Leases, Message},
 };
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ fn side<const N: usize>(members: [Peer; N], log: &Log) -> (bool, u64) {
         now += timing.renewal;
         for (index, me) in members.into_iter().enumerate() {
             let grant = Grant { to: [me.site; 16], asked_at_us: u64::MAX, ..Grant::default() };
-            let lie = Message { released: u64::MAX, grant: Some(grant), ..Message::default() };
+            let lie = Message { released: Heights::MAX, grant: Some(grant), ..Message::default() };
             liars.into_iter().for_each(|it| replicas[index].receive(it, lie.clone(), now));
             replicas[index].renew(members.map(|it| it.identity), now);
             replicas[index].settle(now);
@@ -46,7 +46,7 @@ fn side<const N: usize>(members: [Peer; N], log: &Log) -> (bool, u64) {
             }
         }
     }
-    (replicas[0].lease_until() >= now, replicas[0].agreed())
+    (replicas[0].lease_until() >= now, replicas[0].agreed().records)
 }
 
 #[test]

@@ -23,7 +23,7 @@ use futures::{
 use septet_ledger::{Affairs, Block, Site, update};
 use septet_replica::{
     Lane, Peer,
-    leases::Message,
+    leases::{Heights, Message},
     wire::{BlockMessage, Gossip, SigningMessage},
 };
 use septet_zone::{Name, Validity};
@@ -221,8 +221,10 @@ fn rewrite(scene: &Scene, verb: Verb, letter: &Letter) -> Option<Letter> {
         Some(Proposal { payload: Digest(block.digest()), parent, ..proposal })
     };
     Some(match verb {
-        Verb::HideFence => letter.saying(&Message { fenced: 0, ..lease()? }),
-        Verb::HideRelease => letter.saying(&Message { released: 0, conditional: None, ..lease()? }),
+        Verb::HideFence => letter.saying(&Message { fenced: Heights::both(0), ..lease()? }),
+        Verb::HideRelease => {
+            letter.saying(&Message { released: Heights::both(0), conditional: None, ..lease()? })
+        }
         Verb::HideGrant => letter.saying(&Message { grant: None, ..lease()? }),
         Verb::Equivocate | Verb::Orphan => match letter.vote() {
             Some(Vote::Notarize(vote)) => {

@@ -85,6 +85,7 @@ impl fmt::Display for Fingerprint {
 #[derive(Clone, Copy)]
 pub struct Known {
     counts: [Count; WRITERS],
+    acknowledged: [Count; WRITERS],
     serial: u32,
 }
 
@@ -120,7 +121,8 @@ impl Checkers {
     }
 
     pub fn known(&self) -> Known {
-        Known { counts: self.saved.counts(), serial: self.rising.serial() }
+        let (counts, acknowledged) = (self.saved.counts(), self.saved.acknowledged);
+        Known { counts, acknowledged, serial: self.rising.serial() }
     }
 
     /// Judges a reply.
@@ -153,6 +155,7 @@ impl Checkers {
             return Ok(());
         }
         tracing::debug!("an answer is unmarked");
+        Promise::Saved.at(site, saved::denies_none(&reply, known.acknowledged))?;
         if let Some(writer) = question.writer() {
             let due = known.counts[writer];
             Promise::Saved.at(site, self.saved.answered(site, writer, counts, due))?;

@@ -1,14 +1,18 @@
 //! P2: a saved update survives any crash, and every unmarked answer includes it.
 //!
 //! This asks for more, as the design does: one honest acknowledgment or answer is enough to bind
-//! all honest replicas.
+//! all honest replicas. The NSEC3 records in an answer for another name are bound by acknowledgments.
 
-use crate::sim::{
-    process::Incarnation,
-    workload::{Count, WRITERS},
+use crate::{
+    dns::Reply,
+    model::{denies, nsec3_hash},
+    sim::{
+        process::Incarnation,
+        workload::{Count, ORIGIN, WRITERS, added_by},
+    },
 };
 use anyhow::{Result, ensure};
-use domain::base::iana::Rcode;
+use domain::base::iana::{Rcode, Rtype};
 use septet_ledger::Site;
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
@@ -16,6 +20,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 pub struct Saved {
     /// The most that a client has been told.
     counts: [Count; WRITERS],
+    /// The most that an honest replica has acknowledged.
+    pub acknowledged: [Count; WRITERS],
     /// The most that each site has shown in an unmarked answer.
     served: BTreeMap<Site, [Count; WRITERS]>,
 }
@@ -37,6 +43,7 @@ impl Saved {
         ensure!(rcode == Rcode::NOERROR, "update {count} of writer {writer} gets {rcode}");
         let is_news = count > self.counts[writer];
         self.counts[writer] = self.counts[writer].max(count);
+        self.acknowledged[writer] = self.acknowledged[writer].max(count);
         Ok(is_news)
     }
 
@@ -54,6 +61,20 @@ impl Saved {
         }
         Ok(())
     }
+}
+
+/// No NSEC3 record in an unmarked answer covers a name that was `acknowledged` when it was asked for.
+pub fn denies_none(reply: &Reply, acknowledged: [Count; WRITERS]) -> Result<()> {
+    if reply.records(Rtype::NSEC3).next().is_none() {
+        return Ok(());
+    }
+    for (writer, most) in acknowledged.into_iter().enumerate() {
+        for name in (1..=most).map(|count| added_by(writer, count)) {
+            let is_denied = denies(reply, ORIGIN, nsec3_hash(&name));
+            ensure!(!is_denied, "an NSEC3 record in an unmarked answer denies {name}");
+        }
+    }
+    Ok(())
 }
 
 /// A sealed version that a replica has published is on its own disk. [`super::durable`] covers the

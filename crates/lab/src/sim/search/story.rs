@@ -34,7 +34,7 @@ pub struct Story {
 
 /// All honest updates are one registrar's, which is far within its share.
 pub fn script() -> Script {
-    Script { delegations: 64, bulk_registrars: 1, ..measure::script() }
+    Script { delegations: 64, bulk_registrars: 1, ..measure::script(&Trial::default()) }
 }
 
 impl Story {

@@ -17,6 +17,8 @@ pub struct Fence {
     pub roster: Vec<Identity>,
     /// It is known to be the very next version. One that was fetched may stand for several.
     pub is_next: bool,
+    /// It changes an NSEC3 record that keeps changing, so the fence for those is deferred.
+    pub is_contended: bool,
     /// If its open resharing would move a site: the incarnations on the old and on the new machine.
     pub moving: Option<[Identity; 2]>,
     /// Of each incarnation in force, and the earliest of each that may come into force.
@@ -34,6 +36,7 @@ impl Fence {
             height: progress.height,
             roster: roster.identities(),
             is_next: true,
+            is_contended: false,
             moving: affairs.moving(),
             voting_keys,
         }

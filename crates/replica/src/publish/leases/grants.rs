@@ -4,7 +4,7 @@
 //! for how long the grantor held the ask, as a reply in NTP does. So one message in each direction
 //! renews both leases, and neither end needs to know the other's clock or the delay between them.
 
-use super::{Grant, Message, Run};
+use super::{Grant, Heights, Message, Run};
 use std::{collections::BTreeMap, time::Duration};
 
 /// The allowance for clocks that run up to 1% fast or slow.
@@ -30,13 +30,13 @@ struct Ask {
     at_us: u64,
     came_at: Duration,
     /// The most that its run has said it has fenced.
-    fenced: u64,
+    fenced: Heights,
 }
 
 struct Promise {
     run: Run,
     /// The holder cannot use the grant without having fenced this.
-    fenced: u64,
+    fenced: Heights,
     until: Duration,
 }
 
@@ -50,7 +50,7 @@ impl Given {
         let of_ask = self.ask.iter_mut().map(|ask| (ask.run, &mut ask.fenced));
         let of_promises = self.promises.iter_mut().map(|it| (it.run, &mut it.fenced));
         for (_, known) in of_ask.chain(of_promises).filter(|(of, _)| *of == run) {
-            *known = fenced.max(*known);
+            *known = fenced.higher(*known);
         }
     }
 
@@ -60,10 +60,10 @@ impl Given {
     }
 
     /// Answers the latest ask.
-    pub fn grant(&mut self, floor: u64, length: Duration, now: Duration) -> Option<Grant> {
+    pub fn grant(&mut self, floor: Heights, length: Duration, now: Duration) -> Option<Grant> {
         let ask = self.ask.as_ref()?;
         let until = now + with_drift(length);
-        self.promises.push(Promise { run: ask.run, fenced: floor.max(ask.fenced), until });
+        self.promises.push(Promise { run: ask.run, fenced: floor.higher(ask.fenced), until });
         Some(Grant {
             to: ask.run,
             asked_at_us: ask.at_us,
@@ -78,19 +78,23 @@ impl Given {
     }
 
     /// The most that may be released for this peer's sake.
-    pub fn limit(&self) -> Option<u64> {
-        self.promises.iter().map(|promise| promise.fenced).min()
+    pub fn limit(&self) -> Option<Heights> {
+        self.promises.iter().map(|promise| promise.fenced).reduce(Heights::lower)
     }
 
     /// The peer's runs that keep `height` from being released.
-    pub fn runs_below(&self, height: u64) -> impl Iterator<Item = Run> {
-        self.promises.iter().filter(move |promise| promise.fenced < height).map(|it| it.run)
+    pub fn runs_below(&self, height: Heights) -> impl Iterator<Item = Run> {
+        self.promises.iter().filter(move |it| !it.fenced.reaches(height)).map(|it| it.run)
     }
 
     /// When [`Self::limit`] next rises by itself, if it is below `height`.
-    pub fn holds_until(&self, height: u64) -> Option<Duration> {
-        let limit = self.limit().filter(|limit| *limit < height)?;
-        self.promises.iter().filter(|it| it.fenced == limit).map(|it| it.until).max()
+    pub fn holds_until(&self, height: Heights) -> Option<Duration> {
+        let limit = self.limit()?;
+        let rises_at = |of: fn(Heights) -> u64| {
+            let lowest = self.promises.iter().filter(|it| of(it.fenced) == of(limit));
+            lowest.map(|it| it.until).max().filter(|_| of(limit) < of(height))
+        };
+        rises_at(|it| it.records).into_iter().chain(rises_at(|it| it.nsec3)).min()
     }
 }
 
@@ -100,14 +104,14 @@ pub struct Received {
     /// Queries that arrived by then are covered, as far as this peer goes.
     until: Duration,
     /// By floor: what `until` becomes once this replica has fenced that.
-    unreached: BTreeMap<u64, Duration>,
+    unreached: BTreeMap<Heights, Duration>,
     latest: Option<Latest>,
 }
 
 #[derive(Clone, Copy)]
 struct Latest {
     came_at: Duration,
-    floor: u64,
+    floor: Heights,
     round_trip: Duration,
 }
 
@@ -129,8 +133,8 @@ impl Received {
     }
 
     /// Rule: a grant counts only once the holder has fenced its floor.
-    pub fn reach(&mut self, fenced: u64) {
-        let reached = self.unreached.extract_if(..=fenced, |_, _| true);
+    pub fn reach(&mut self, fenced: Heights) {
+        let reached = self.unreached.extract_if(.., |floor, _| fenced.reaches(*floor));
         self.until = reached.map(|(_, until)| until).fold(self.until, Duration::max);
     }
 
@@ -140,7 +144,7 @@ impl Received {
 
     /// The floor of the latest grant, if that came at `since` or later.
     pub fn floor_since(&self, since: Duration) -> Option<u64> {
-        self.latest.filter(|latest| latest.came_at >= since).map(|latest| latest.floor)
+        self.latest.filter(|latest| latest.came_at >= since).map(|latest| latest.floor.records)
     }
 
     /// As the latest grant shows it.

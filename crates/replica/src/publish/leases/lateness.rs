@@ -5,6 +5,7 @@
 //! for a round trip, and no update waits for it. It is judged by its reports, with or without a
 //! lease. None of this bears on what is safe, or on the longest time that an update can take.
 
+use super::Heights;
 use std::{collections::VecDeque, time::Duration};
 
 /// A late renewal outweighs so many punctual ones. So a holder may be late for a fifth of the time,
@@ -15,12 +16,12 @@ const CAPACITY: u32 = 20 * LATE_WEIGHT;
 
 /// When a quorum had fenced each recent version.
 #[derive(Default)]
-pub struct QuorumFences(VecDeque<(u64, Duration)>);
+pub struct QuorumFences(VecDeque<(Heights, Duration)>);
 
 impl QuorumFences {
     /// No holder is allowed more time than `longest_allowance`.
-    pub fn note(&mut self, height: u64, longest_allowance: Duration, now: Duration) {
-        if self.0.back().is_none_or(|(newest, _)| height > *newest) {
+    pub fn note(&mut self, height: Heights, longest_allowance: Duration, now: Duration) {
+        if self.0.back().is_none_or(|(newest, _)| !newest.reaches(height)) {
             self.0.push_back((height, now));
         }
         while self.0.get(1).is_some_and(|(_, at)| *at + longest_allowance <= now) {
@@ -29,8 +30,8 @@ impl QuorumFences {
     }
 
     /// Whether a quorum has been ahead of `fenced` for as long as `allowance`.
-    pub fn is_overdue(&self, fenced: u64, allowance: Duration, now: Duration) -> bool {
-        self.0.iter().any(|(height, at)| *height > fenced && *at + allowance <= now)
+    pub fn is_overdue(&self, fenced: Heights, allowance: Duration, now: Duration) -> bool {
+        self.0.iter().any(|(height, at)| !fenced.reaches(*height) && *at + allowance <= now)
     }
 }
 

@@ -1,5 +1,6 @@
 //! What replicas say to each other about leases.
 
+use super::Heights;
 use crate::{secrets::Tag, shared::Identity};
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -12,9 +13,9 @@ pub struct Message {
     /// The sender's.
     pub run: Run,
     /// The sender gives no unmarked answer that lacks a version up to this.
-    pub fenced: u64,
+    pub fenced: Heights,
     /// Nor does any holder of its grants.
-    pub released: u64,
+    pub released: Heights,
     /// What more it releases, if the recipient hears from the holders before the sender does.
     pub conditional: Option<ConditionalRelease>,
     /// Asks for grants. This is the time of sending in microseconds, on the sender's clock.
@@ -34,7 +35,7 @@ impl Message {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ConditionalRelease {
     /// The sender has fenced it.
-    pub height: u64,
+    pub height: Heights,
     /// All runs that may be using one of the sender's grants without having fenced that.
     pub holders: Vec<(Identity, Run)>,
 }
@@ -56,5 +57,5 @@ pub struct Grant {
     /// How long the promise lasts from when it was given. Zero for a holder that is often late.
     pub length_us: u64,
     /// What the holder must have fenced before it may use the grant.
-    pub floor: u64,
+    pub floor: Heights,
 }

@@ -21,19 +21,26 @@
 //! release waits for, and each receiver draws the conclusion from what those holders tell it. So a
 //! version is released one network delay after it is fenced, and not two.
 //!
+//! All of this holds for each of two [`Heights`]. The second lets a holder [defer](deferred) its
+//! fence for NSEC3 records, except where the table relies on a fence: at a handover and a restart.
+//!
 //! The *handover* is the version whose roster first names the successor. Heights are those of
 //! finalized versions. Times are on this replica's own monotonic clock.
 
+mod deferred;
 mod fence;
 mod grants;
+mod heights;
 mod lateness;
 mod message;
 mod partition;
 
 pub use fence::{Fence, MAX_ROSTER_AGE};
+pub use heights::Heights;
 pub use message::{ConditionalRelease, Grant, Message, Run};
 
 use crate::{links::Peer, shared::Identity, timing::Timing};
+use deferred::Deferred;
 use grants::{Given, Received, with_drift};
 use lateness::{Lateness, QuorumFences};
 use partition::PartitionDetector;
@@ -51,13 +58,14 @@ pub struct Leases {
     timing: Timing,
     /// The newest.
     fence: Fence,
+    deferred: Deferred,
     /// For each incarnation: the newest fenced version that falls within its time in force.
     in_force_until: BTreeMap<Identity, u64>,
-    released: u64,
+    released: Heights,
     /// Released by a quorum.
-    agreed: u64,
+    agreed: Heights,
     /// What peers were last told: fenced and released.
-    told: (u64, u64),
+    told: (Heights, Heights),
     /// This run began before its incarnation had a ticket, so no earlier run has said anything.
     is_first_run: bool,
     /// The first version that names it, of those that this run has fenced.
@@ -80,8 +88,8 @@ pub struct Leases {
 struct PeerState {
     site: Site,
     /// The run that was last heard, and what it said it had fenced.
-    report: (Run, u64),
-    released: u64,
+    report: (Run, Heights),
+    released: Heights,
     conditional: Option<ConditionalRelease>,
     heard_at: Duration,
     given: Given,
@@ -100,9 +108,10 @@ impl Leases {
             in_force_until: on_disk.roster.iter().map(|it| (*it, on_disk.height)).collect(),
             named_at: on_disk.roster.contains(&me.identity).then_some(on_disk.height),
             fence: on_disk,
-            released: 0,
-            agreed: 0,
-            told: (0, 0),
+            deferred: Deferred::default(),
+            released: Heights::default(),
+            agreed: Heights::default(),
+            told: Default::default(),
             is_first_run: false,
             forgotten_until: None,
             is_granting: false,
@@ -129,7 +138,9 @@ impl Leases {
 
     /// ...and grants nothing until it has fenced a block proposed since, as it now has.
     pub fn on_start_confirmed(&mut self) {
-        self.is_granting = true;
+        if !std::mem::replace(&mut self.is_granting, true) {
+            self.deferred = Deferred::default();
+        }
     }
 
     /// Whether it gives grants.
@@ -145,20 +156,37 @@ impl Leases {
     }
 
     /// Queries must see this fence before the next messages are sent.
-    pub fn fence(&mut self, fence: Fence) {
+    pub fn fence(&mut self, fence: Fence, now: Duration) {
         if fence.height <= self.fence.height {
             return;
         }
         let before = std::mem::replace(&mut self.fence, fence);
+        if before.roster != self.fence.roster {
+            // Rule: a holder counts a successor's grants only once it has fenced all of the handover.
+            self.deferred = Deferred::default();
+        } else if self.fence.is_contended {
+            self.deferred.push(before.height, self.fence.height, now);
+        }
         // Rule: an incarnation releases the handover that replaces it, and nothing later. Its peers
         // hold it to that, since an attacker may have kept its identity.
         let outgoing = before.roster.iter().filter(|_| self.fence.is_next);
         let signers = outgoing.chain(&self.fence.roster);
         self.in_force_until.extend(signers.map(|it| (*it, self.fence.height)));
-        self.in_force_until.retain(|it, until| *until > self.agreed || *it == self.me.identity);
+        let agreed = self.agreed.records.min(self.agreed.nsec3);
+        self.in_force_until.retain(|it, until| *until > agreed || *it == self.me.identity);
         if self.is_in_force() {
             self.named_at.get_or_insert(self.fence.height);
         }
+    }
+
+    /// Queries are answered from the version at `height`, so that its fences hold none up.
+    pub fn on_published(&mut self, height: u64) {
+        self.deferred.fence(height);
+    }
+
+    /// What queries must see fenced before the next messages are sent, and with [`Self::lease_until`].
+    pub fn fenced(&self) -> Heights {
+        Heights { records: self.fence.height, nsec3: self.deferred.fenced(self.fence.height) }
     }
 
     /// The key under which a grant from `identity` must be tagged.
@@ -173,7 +201,7 @@ impl Leases {
 
     /// Whether it is about to release the handover that replaces it, which its successor waits for.
     pub fn owes_release(&self, now: Duration) -> bool {
-        !self.is_in_force() && self.may_release(now) && self.released < self.releasable()
+        !self.is_in_force() && self.may_release(now) && !self.released.reaches(self.releasable())
     }
 
     /// Sends each of the `linked` peers an ask and a grant. To be called every [`Timing::renewal`].
@@ -197,11 +225,14 @@ impl Leases {
             return None;
         }
         // What its earlier runs hold up counts too.
-        let fenced = peer.given.limit().into_iter().fold(peer.report.1, u64::min);
+        let fenced = peer.given.limit().into_iter().fold(peer.report.1, Heights::lower);
         let allowance = self.timing.fence_allowance(self.me.site, peer.site);
         peer.lateness.count_renewal(self.quorum_fences.is_overdue(fenced, allowance, now));
         let length = if peer.lateness.is_excessive() { Duration::ZERO } else { lease };
-        peer.given.grant(self.fence.height, length, now)
+        // A near holder's lease is short, and would end before far sites' signature shares came.
+        let patience = self.timing.longest_lease().saturating_sub(lease);
+        let nsec3 = self.deferred.due(self.fence.height, patience, now);
+        peer.given.grant(Heights { records: self.fence.height, nsec3 }, length, now)
     }
 
     /// Takes a peer's message.
@@ -214,7 +245,7 @@ impl Leases {
         }
         let peer = self.peers.entry(from.identity).or_default();
         (peer.site, peer.heard_at) = (from.site, now);
-        peer.released = peer.released.max(message.released);
+        peer.released = peer.released.higher(message.released);
         peer.report = (message.run, message.fenced);
         peer.given.hear(&message, now);
         if message.conditional.is_some() {
@@ -227,10 +258,14 @@ impl Leases {
 
     /// Draws all conclusions from the events since the last call.
     pub fn settle(&mut self, now: Duration) {
+        self.use_grants();
+        if self.deferral_ends().is_some_and(|end| end <= now) {
+            self.deferred = Deferred::default();
+            self.use_grants();
+        }
         self.receive(self.me, self.status(), now);
         self.peers.retain(|_, peer| {
             peer.given.expire(now);
-            peer.received.reach(self.fence.height);
             now < peer.heard_at + self.timing.silence || peer.given.limit().is_some()
         });
         self.apply_conditional_releases();
@@ -238,14 +273,13 @@ impl Leases {
         // Rule: release a version when every holder has fenced it, or its grant has run out.
         if self.may_release(now) {
             let limits = self.peers.values().filter_map(|peer| peer.given.limit());
-            self.released = self.released.max(limits.fold(self.releasable(), u64::min));
+            self.released = self.released.higher(limits.fold(self.releasable(), Heights::lower));
             self.receive(self.me, self.status(), now);
             self.count_releases();
         }
-        self.lease_until = kth_greatest(self.grantors().map(Received::until), self.quorum);
         let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
-        let fenced = kth_greatest(in_force.map(|peer| peer.report.1), self.quorum);
-        self.quorum_fences.note(fenced.min(self.fence.height), self.timing.longest_lease(), now);
+        let fenced = Heights::kth_greatest(in_force.map(|peer| peer.report.1), self.quorum);
+        self.quorum_fences.note(fenced.lower(self.fenced()), self.timing.longest_lease(), now);
         self.partition.observe(self.lease_until, now);
         let status = self.status();
         if self.told != (status.fenced, status.released) {
@@ -253,6 +287,17 @@ impl Leases {
             let conditional = self.conditional_release(now);
             self.outbox.push((None, Message { conditional, ..status }));
         }
+    }
+
+    fn use_grants(&mut self) {
+        let fenced = self.fenced();
+        self.peers.values_mut().for_each(|peer| peer.received.reach(fenced));
+        self.lease_until = kth_greatest(self.grantors().map(Received::until), self.quorum);
+    }
+
+    /// Later grants need the deferred fences, and without a lease all queries would wait.
+    fn deferral_ends(&self) -> Option<Duration> {
+        (!self.deferred.is_empty()).then(|| self.lease_until.saturating_sub(self.timing.slack / 2))
     }
 
     /// Grants that are given from now on have a floor of at least this release's height.
@@ -270,27 +315,29 @@ impl Leases {
     fn apply_conditional_releases(&mut self) {
         let fenced_by = |(identity, run): &(Identity, Run)| {
             let report = self.peers.get(identity).map(|holder| holder.report);
-            report.filter(|(of, _)| of == run).map_or(0, |(_, fenced)| fenced)
+            report.filter(|(of, _)| of == run).map_or_else(Heights::default, |(_, fenced)| fenced)
         };
-        let met =
-            |it: &ConditionalRelease| it.holders.iter().map(fenced_by).fold(it.height, u64::min);
+        let met = |it: &ConditionalRelease| {
+            it.holders.iter().map(fenced_by).fold(it.height, Heights::lower)
+        };
         let heights: Vec<_> =
             self.peers.values().map(|it| it.conditional.as_ref().map(met)).collect();
         for (peer, height) in self.peers.values_mut().zip(heights) {
-            peer.released = peer.released.max(height.unwrap_or(0));
-            peer.conditional.take_if(|conditional| conditional.height <= peer.released);
+            peer.released = peer.released.higher(height.unwrap_or_default());
+            peer.conditional.take_if(|conditional| peer.released.reaches(conditional.height));
         }
     }
 
     /// Whether no holder can be counting a grant of this site that this run does not know of.
     fn may_release(&self, now: Duration) -> bool {
         let is_alone = self.forgotten_until.is_some_and(|until| until <= now);
-        let is_handed_over = self.named_at.is_some_and(|height| height <= self.agreed);
+        let is_handed_over = self.named_at.is_some_and(|height| height <= self.agreed.records);
         is_alone || (self.is_first_run && is_handed_over)
     }
 
-    fn releasable(&self) -> u64 {
-        self.in_force_until.get(&self.me.identity).copied().unwrap_or(0)
+    fn releasable(&self) -> Heights {
+        let in_force_until = self.in_force_until.get(&self.me.identity).copied().unwrap_or(0);
+        self.fenced().lower(Heights::both(in_force_until))
     }
 
     /// Rule: a quorum counts sites, never incarnations.
@@ -298,10 +345,11 @@ impl Leases {
         let mut by_site = BTreeMap::new();
         for (identity, peer) in &self.peers {
             let limit = self.in_force_until.get(identity).copied().unwrap_or(0);
-            let most = by_site.entry(peer.site).or_insert(0);
-            *most = peer.released.min(limit).max(*most);
+            let most = by_site.entry(peer.site).or_default();
+            *most = peer.released.lower(Heights::both(limit)).higher(*most);
         }
-        self.agreed = self.agreed.max(kth_greatest(by_site.into_values(), self.quorum));
+        self.agreed =
+            self.agreed.higher(Heights::kth_greatest(by_site.values().copied(), self.quorum));
     }
 
     /// Rule: a holder counts only grants from the roster of its newest fence, which has one
@@ -320,11 +368,15 @@ impl Leases {
         self.fence.roster.contains(&self.me.identity)
     }
 
-    /// When a grant that holds up a release runs out, which no message announces.
+    /// When a grant that holds up a release runs out, or a deferral, which no message announces.
     pub fn next_expiry(&self, now: Duration) -> Option<Duration> {
         let given =
             self.peers.values().filter_map(|peer| peer.given.holds_until(self.releasable()));
-        given.chain(self.forgotten_until).filter(|until| *until > now).min()
+        given
+            .chain(self.forgotten_until)
+            .chain(self.deferral_ends())
+            .filter(|until| *until > now)
+            .min()
     }
 
     /// What it must fence before it can use the latest grants of a quorum.
@@ -353,8 +405,8 @@ impl Leases {
         in_force.filter_map(|peer| Some((peer.site, peer.received.round_trip()?)))
     }
 
-    /// Versions up to this may be published, once they are sealed and stored.
-    pub fn agreed(&self) -> u64 {
+    /// What a quorum has released.
+    pub fn agreed(&self) -> Heights {
         self.agreed
     }
 
@@ -375,7 +427,7 @@ impl Leases {
 
     fn status(&self) -> Message {
         // One that answers nothing has, in effect, fenced everything.
-        let fenced = if self.has_relinquished { u64::MAX } else { self.fence.height };
+        let fenced = if self.has_relinquished { Heights::MAX } else { self.fenced() };
         Message { run: self.run, fenced, released: self.released, ..Message::default() }
     }
 }
