@@ -2,6 +2,7 @@
 
 use super::{
     check::{Promise, Violation},
+    neighbour,
     workload::{self, Count, INTRUDER, OWNER, Question, WRITERS},
     world::{TICK, World},
 };
@@ -33,7 +34,9 @@ pub async fn run(world: &World) -> Violation {
     let asking = due.map(Ok).try_for_each_concurrent(None, |(site, q)| ask(world, site, q));
     let writers = (0..WRITERS).map(|writer| write(world, writer, &queries).boxed_local());
     let others = [asking.boxed_local(), poll(world, &queries).boxed_local()];
-    let all = writers.chain(others).chain([intrude(world).boxed_local()]);
+    let all = writers
+        .chain(others)
+        .chain([intrude(world).boxed_local(), neighbour::attack(world).map(Ok).boxed_local()]);
     try_join_all(all).await.expect_err("no client ends")
 }
 

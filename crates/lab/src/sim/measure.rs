@@ -9,7 +9,6 @@ use super::{
     clients,
     faults::{self, take_over},
     machine::Crash,
-    neighbour,
     script::Script,
     workload::{self, Question},
     world::{TICK, World},
@@ -245,7 +244,7 @@ impl Meter {
 pub(super) fn script(trial: &Trial) -> Script {
     let (poll, max_thinking) = (Duration::from_millis(50), Duration::from_millis(500));
     let (delegations, bulk_registrars) = (DELEGATIONS, REGISTRARS);
-    let quiet = Script { has_neighbour: trial.neighbour.is_some(), ..Script::quiet(7) };
+    let quiet = Script { neighbour: trial.neighbour, ..Script::quiet(7) };
     Script { delegations, bulk_registrars, skew_ms: 0, poll, max_thinking, ..quiet }
 }
 
@@ -280,10 +279,9 @@ pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Resu
         futures::join!(strike(world, trial), recoveries, count_handovers(world))
     };
     let denials = async {
-        let Some(per_s) = trial.neighbour else { return std::future::pending().await };
-        select! {
-            () = neighbour::attack(world, per_s.get()) => unreachable!("it never ends"),
-            violation = clients::ask_steadily(world, Question::Absent) => violation,
+        match trial.neighbour {
+            Some(_) => clients::ask_steadily(world, Question::Absent).await,
+            None => std::future::pending().await,
         }
     };
     select! {

@@ -12,7 +12,7 @@
 //! | `aim`      | strikes instead at each step of the disks in turn |
 //! | `siege`    | plays a given plan of attack instead |
 //! | `measure`  | plays instead a steady load with given faults, and times it |
-//! | `neighbour` | a registrar that keeps changing others' NSEC3 records beside that load |
+//! | `neighbour` | a registrar that keeps changing others' NSEC3 records |
 //! | `search`   | plays instead many attacks that it composes, and climbs toward the worst |
 //! | `sleeper`  | plays instead one attack, on a site that is cut off |
 //! | `split`    | plays instead one attack, on freshness at a handover |

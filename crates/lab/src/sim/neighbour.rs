@@ -10,10 +10,11 @@ use super::{
 };
 use crate::model::nsec3_hash;
 use domain::base::iana::{Class, Rtype};
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, future::select_all, stream};
 use std::{sync::LazyLock, time::Duration};
 
 const NAMES_AT_EACH_PLACE: usize = 4;
+const MAX_IN_FLIGHT: usize = 16;
 const CANDIDATES: usize = 20_000;
 
 static GROUND: LazyLock<[Vec<String>; 3]> = LazyLock::new(|| {
@@ -30,8 +31,9 @@ pub fn names(updates: usize) -> impl Iterator<Item = &'static String> {
     GROUND.iter().map(move |names| &names[updates % NAMES_AT_EACH_PLACE])
 }
 
-/// Sends so many updates a second to all sites, for ever.
-pub async fn attack(world: &World, per_s: u32) {
+/// Sends its updates to all sites for ever, if the script has it.
+pub async fn attack(world: &World) {
+    let Some(per_s) = world.script.neighbour else { return };
     let send = |number| async move {
         let deletions =
             GROUND.iter().flatten().map(|it| (it, Rtype::ANY, Class::ANY, 0, Vec::new()));
@@ -40,13 +42,13 @@ pub async fn attack(world: &World, per_s: u32) {
             .map(|it| (it, Rtype::NS, Class::IN, number as u32, b"\x02ns\x07example\0".to_vec()));
         let records = Vec::from_iter(deletions.chain(additions));
         let update = workload::signed(&records, 0, INTRUDER, world.time.date());
-        join_all(world.sites().map(|it| clients::verdict(world, it, &update, Duration::ZERO)))
-            .await;
+        let verdict = |site| Box::pin(clients::verdict(world, site, &update, Duration::ZERO));
+        select_all(world.sites().map(verdict)).await;
     };
-    let pause = Duration::from_secs(1) / per_s;
+    let pause = Duration::from_secs(1) / per_s.get();
     let due = stream::iter(60..).then(|number| async move {
         world.time.sleep(pause).await;
         number
     });
-    due.for_each_concurrent(None, send).await;
+    due.for_each_concurrent(MAX_IN_FLIGHT, send).await;
 }

@@ -8,7 +8,7 @@ use crate::zone::{Dice, dice};
 use rand::{RngExt, seq::IndexedRandom};
 use septet_ledger::{Delays, Site};
 use septet_replica::{Policy, StoreLimits};
-use std::time::Duration;
+use std::{num::NonZeroU32, time::Duration};
 
 /// With these a short run closes a segment about twice a second, and writes several images. Even
 /// the small zone is fetched in several chunks.
@@ -24,8 +24,8 @@ pub struct Script {
     pub delegations: usize,
     /// Further registrars, which share those delegations, for a measured load.
     pub bulk_registrars: u8,
-    /// The zone has the ground names of [`super::neighbour`].
-    pub has_neighbour: bool,
+    /// How many updates a second the [hostile neighbour](super::neighbour) sends, if there is one.
+    pub neighbour: Option<NonZeroU32>,
     /// The shortest keeps signatures being renewed.
     pub lifetime_s: u32,
     pub policy: Policy,
@@ -48,6 +48,7 @@ pub struct Script {
 
 impl Script {
     pub fn draw(seed: u64, bug: Option<Bug>) -> Self {
+        let has_neighbour = dice(seed, b'g', 0).random_ratio(1, 4);
         let (disk_dice, dice) = (&mut dice(seed, b'd', 0), &mut dice(seed, b's', 0));
         let disk_share = if disk_dice.random() { disk_dice.random_range(0.3..0.8) } else { 0.0 };
         let disk_faults = DiskFault::ALL.into_iter().filter(|_| disk_dice.random_bool(disk_share));
@@ -60,7 +61,7 @@ impl Script {
             sites: if is_large || dice.random() { 4 } else { 7 },
             delays: None,
             bulk_registrars: 0,
-            has_neighbour: false,
+            neighbour: NonZeroU32::new(10).filter(|_| has_neighbour && bug.is_none()),
             delegations: if is_large { 2_000 } else { 8 },
             lifetime_s: if !is_large && dice.random_ratio(1, 4) { 300 } else { 86_400 },
             policy: Policy { refuse_stale: false, hold_negative: dice.random_ratio(1, 4) },
@@ -91,7 +92,7 @@ impl Script {
             sites,
             delays: None,
             bulk_registrars: 0,
-            has_neighbour: false,
+            neighbour: None,
             delegations: 8,
             lifetime_s: 86_400,
             policy: Policy::default(),

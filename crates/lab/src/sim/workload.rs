@@ -94,8 +94,8 @@ pub fn zone(script: &Script) -> Result<Trie> {
     };
     let mut text = format!("{ORIGIN} 60 SOA ns.example. a.example. 1 60 60 60 60\n");
     let names = (0..delegations).map(|k| format!("d{k}.{ORIGIN}")).chain((0..WRITERS).map(name_of));
-    let names = names
-        .chain(script.has_neighbour.then(|| neighbour::names(0).cloned()).into_iter().flatten());
+    let names =
+        names.chain(script.neighbour.map(|_| neighbour::names(0).cloned()).into_iter().flatten());
     text.extend(names.chain([ORIGIN.into()]).map(|name| format!("{name} 60 NS ns.example.\n")));
     text.extend((0..WRITERS).map(|w| format!("{} 60 DS 0 15 2 {}\n", name_of(w), "00".repeat(32))));
     Ok(import(&ORIGIN.parse()?, "the simulated zone", text.as_bytes(), owner)?.trie)

@@ -60,11 +60,11 @@ fn on_the_map_two_leaders_with_slow_disks_are_not_waited_for() {
     assert!(figures.saved_max_ms <= 1_900, "{figures:?}");
 }
 
-/// Only the first few changes are fenced. Without the deferral, half of those queries waited.
+/// Without the deferred fences, 40% of those queries waited.
 #[test]
 fn a_registrar_that_keeps_changing_others_nsec3_records_makes_no_query_wait() {
-    let trial = Trial { neighbour: 23.try_into().ok(), seconds: 15, ..Trial::default() };
-    let outcome = sim::measure(1, apart(25), Trial { updates: 5, ..trial }, Plan::default());
+    let trial = Trial { neighbour: 23.try_into().ok(), seconds: 4, ..Trial::default() };
+    let outcome = sim::measure(1, apart(25), Trial { updates: 20, ..trial }, Plan::default());
     let Figures { untouched_waited_permille, denials_waited_permille, saved_max_ms, .. } =
         outcome.figures;
     assert_eq!(outcome.violation, None);

@@ -118,7 +118,10 @@ fn a_far_site_keeps_its_lease_while_two_sites_grant_nothing() {
 fn a_contended_version_takes_one_delay_more_and_no_longer_beside_a_hostile_holder() {
     for timing in settings().iter().map(Timing::new) {
         let (slowest, _) = play_with(timing, |_| Message::default(), true);
-        assert!((timing.delay * 3 / 2..=2 * timing.delay + 4 * MS).contains(&slowest), "{slowest:?}");
+        assert!(
+            (timing.delay * 3 / 2..=2 * timing.delay + 4 * MS).contains(&slowest),
+            "{slowest:?}"
+        );
         let never_fences = |_| Message { ask: Some(0), ..Message::default() };
         let (slowest, least_left) = play_with(timing, never_fences, true);
         assert!(
