@@ -59,6 +59,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [leases](leases.md): what the design's freshness rule left open.
 - [short-leases](short-leases.md): what a hostile holder can cost, and a handover that marks no answer.
 - [fenced-facts](fenced-facts.md): why a registrar can no longer make all referrals wait, and a shortcut that broke a promise.
+- [deferred-nsec3-fences](deferred-nsec3-fences.md): an NSEC3 record that keeps changing delays acknowledgments, and not other names' queries.
 - [waiting-room](waiting-room.md): where queries wait, and what the check costs.
 - [bounded-waits](bounded-waits.md): one limit on all of a query's waiting, and the marks at a handover.
 - [long-stops](long-stops.md): renewing an expired zone, and what is answered meanwhile.

@@ -30,9 +30,5 @@ up to 4.2 s after their acknowledgment. A resolver that caches NSEC3 ranges (RFC
 
 ## What remains
 
-An answer that carries an NSEC3 record waits while that record changes, because the old one denies a saved name. So a registrar with ground
-names can still make two kinds of query with the DO bit wait: all denials, and the referrals for a chosen delegation that has no DS. Since
-[the seal left the path](unsealed-versions.md) the wait is one delay and not three. A DS ends it for a delegation.
-
-To end it for all, such an update must be acknowledged only when every lease holder has *published* it, and not merely fenced it.
-That is a second kind of release, and up to a lease more for the update.
+An answer that carries an NSEC3 record waits while that record is fenced. A registrar with ground names could so still hold up all signed denials,
+or the referrals for one unsigned delegation. [deferred-nsec3-fences.md](deferred-nsec3-fences.md) ends that at the sites.

@@ -55,8 +55,8 @@ pub struct Timing {
     /// How often leases are renewed. It adds to what a hostile holder can cost, and each renewal
     /// is a message to every peer, which is most of an idle replica's work.
     pub renewal: Duration,
-    /// An NSEC3 record is fenced ahead of its publication about once in this time, at most. The
-    /// answers that carry it then wait for a delay, which is under a quarter of a percent of the time.
+    /// One place in the NSEC3 chain is fenced ahead of publication once in this time, at most. The
+    /// answers that show it then wait for a delay, which is under a quarter of a percent of the time.
     pub nsec3_fence_period: Duration,
     /// How long a query may wait in all, and a lease or publication stand still before none waits.
     pub query_wait: Duration,

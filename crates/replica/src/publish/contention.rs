@@ -1,8 +1,9 @@
 //! Finds the versions that change an NSEC3 record which keeps changing.
 //!
 //! The hash space is cut into about as many ranges as the zone has names, and each range has a token
-//! bucket. Ranges count, and not owner names, because the record that covers a hash can get a new
-//! owner with every change. Honest updates are spread evenly by the hash, and empty no bucket.
+//! bucket. A name takes a token from its own range when it comes, goes or changes its types. Honest
+//! names are spread evenly by the hash, and empty no bucket. Names that are ground to change one
+//! NSEC3 record all lie in the few ranges that it spans, whichever of them owns it at the moment.
 
 use crate::Timing;
 use septet_zone::Fact;
@@ -33,18 +34,18 @@ impl Contention {
         }
     }
 
-    /// Takes a token from each range in which a version changes NSEC3 records, and says whether
+    /// Takes a token from each range in which a version changes the NSEC3 chain, and says whether
     /// one had none. A range that is changed without pause therefore never gets one back.
     pub fn note(&mut self, touched: &[Fact], now: Duration) -> bool {
         let (now_s, count) = (now.as_secs() as u32, self.full_at_s.len() as u64);
-        let range = |fact: &Fact| match *fact {
-            Fact::Nsec3([a, b, c, d, ..]) => {
+        // Facts come in the order of their keys, and such a name has both of its facts changed.
+        let range = |pair: &[Fact]| match *pair {
+            [Fact::Records(name), Fact::Nsec3(key @ [a, b, c, d, ..])] if name == key => {
                 Some(((u64::from(u32::from_be_bytes([a, b, c, d])) * count) >> 32) as usize)
             }
-            Fact::Records(_) => None,
+            _ => None,
         };
-        // Facts come in the order of their keys.
-        let mut ranges: Vec<_> = touched.iter().filter_map(range).collect();
+        let mut ranges: Vec<_> = touched.windows(2).filter_map(range).collect();
         ranges.dedup();
         let (mut is_contended, empty_s) = (false, now_s + BURST * self.refill_s);
         for range in ranges {
@@ -59,7 +60,7 @@ impl Contention {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use septet_zone::nsec3;
+    use septet_zone::{nsec3, trie::Key};
 
     fn in_zone_of(names: usize) -> Contention {
         let mut contention = Contention::new(Timing::new(&Default::default()));
@@ -67,28 +68,32 @@ mod tests {
         contention
     }
 
-    #[test]
-    fn a_record_that_keeps_changing_is_contended_under_any_owner_until_it_has_rested() {
-        let mut contention = in_zone_of(20_000);
-        let mut change = |owner, at_s| {
-            let facts = [Fact::Nsec3(std::array::from_fn(|k| if k < 2 { 7 } else { owner }))];
-            contention.note(&facts, Duration::from_secs(at_s))
-        };
-        let fenced = Vec::from_iter((0..100).filter(|&k| !change(k, k.into())));
-        assert_eq!(fenced, [0, 1, 2, 3]);
-        assert_eq!([120, 120, 120].map(|at_s| change(0, at_s)), [false, true, true]);
+    fn adds(contention: &mut Contention, mut names: Vec<Key>, at: Duration) -> bool {
+        names.sort_unstable();
+        let facts = names.into_iter().flat_map(|key| [Fact::Records(key), Fact::Nsec3(key)]);
+        contention.note(&Vec::from_iter(facts), at)
     }
 
-    /// Each of 20 versions a second adds 15 names, and so changes 30 records.
     #[test]
-    fn a_registrys_usual_load_is_not_contended() {
-        let mut contention = in_zone_of(100_000);
-        let is_contended = |version: &u32| {
-            let fact = |k: u32| Fact::Nsec3(nsec3::hash(&(version * 30 + k).to_be_bytes()));
-            let mut facts = Vec::from_iter((0..30).map(fact));
-            facts.sort_unstable();
-            contention.note(&facts, Duration::from_millis(50) * *version)
+    fn a_place_in_the_chain_that_keeps_changing_is_contended_until_it_has_rested() {
+        let mut contention = in_zone_of(20_000);
+        let mut add = |name, at_s| {
+            let hash = std::array::from_fn(|k| if k < 2 { 7 } else { name });
+            adds(&mut contention, vec![hash], Duration::from_secs(at_s))
         };
-        assert_eq!((0..2_000).filter(is_contended).count(), 0);
+        let fenced = Vec::from_iter((0..100).filter(|&k| !add(k, k.into())));
+        assert_eq!(fenced, [0, 1, 2, 3]);
+        assert_eq!([120, 120, 120].map(|at_s| add(0, at_s)), [false, true, true]);
+    }
+
+    /// Each of 20 versions a second adds 15 names.
+    #[test]
+    fn even_in_a_small_zone_a_registrys_usual_load_is_seldom_contended() {
+        let mut contention = in_zone_of(20_000);
+        let is_contended = |version: &u32| {
+            let names = (0..15).map(|k: u32| nsec3::hash(&(version * 15 + k).to_be_bytes()));
+            adds(&mut contention, names.collect(), Duration::from_millis(50) * *version)
+        };
+        assert!((0..4_000).filter(is_contended).count() <= 8);
     }
 }

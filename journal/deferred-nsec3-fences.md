@@ -1,0 +1,70 @@
+# An NSEC3 record that keeps changing delays acknowledgments, and not queries
+
+D is the longest one-way delay between sites.
+
+## The problem
+
+A signed denial carries the NSEC3 records of the apex and of the wildcard's cover, and a referral without a DS carries the delegation's own. A registrar
+that swaps ground names 23 times a second changed those records in every version, and each change [was fenced](fenced-facts.md) for one delay.
+
+A site learns of a version at time T, and has its signatures at T + D. If no query may wait, it must give the old record until then. No other site
+can know that it has stopped before T + 2D, one delay after the usual acknowledgment. So either the queries or the update must wait for that delay.
+
+## The options
+
+| | |
+|---|---|
+| Give the new record, or the narrower of the two, while the version is fenced | Its signature arrives just when the fence ends anyway. And when the wildcard's cover gets a new owner, neither record is true of both versions |
+| Let a registrar change one record only so often | A p99 allows one change in some 10 s. An honest registrar that adds and deletes one name would wait far beyond the 2 s |
+| Sign records that cover one hash only, and so never change | They belong to no chain that a secondary could be given, and each unsigned delegation needs one more signature |
+| Always acknowledge after the holders have published | The simplest rule, but nearly every version changes the chain, so all updates take 7 D |
+| **Do that only for a version whose records keep changing** | Chosen |
+
+Only the last was built. The cost of the fourth is that of the last under attack.
+
+## The rule
+
+Fences, floors and releases have two heights (`leases/heights.rs`), and the lease rule holds for each. A quorum's release of the first, for the names'
+own records, publishes a version. Its release of the second, for NSEC3 records, lets the version be acknowledged. Usually the two move together.
+
+For a *contended* version a site defers its second fence until it has published the version, when that fence holds nothing up. It also ends the
+deferral at a handover, before its first grant after a restart, and when its lease has half the slack left. That last case is what the
+[first attempt](fenced-facts.md) lacked: a site that cannot publish now fences, or loses its lease, before anything is acknowledged.
+
+- **P2 holds whenever a site defers**, because deferring is only fencing late, which the lease rule allows. So sites need not agree on what is contended.
+- **P3 is untouched.** The serial, and the records of the name that was asked for, wait for the first fence as before.
+- **The bound of P5 stays.** A grant's second floor trails its first by no more than that lease is shorter than the longest. So every grant that lacks
+  the second fence ends within the longest lease from the first.
+- **What is given up:** between a version's publication and its acknowledgment, one site may show a new name while another's NSEC3 record, in an answer
+  for a different name, still covers it. No rule without waiting can avoid that.
+
+A version is contended if a name comes, goes or changes its types in a range of hashes whose token bucket is empty (`publish/contention.rs`). There are about
+as many ranges as names, and 2^20 at most. A bucket holds four tokens and gains one in 400 D + 2 s.
+
+We first charged the range of each changed record's *owner*. A record that spans a wide gap is often changed by honest names, and in a model of a
+zone of 20,000 with 300 new names a second 32% of the versions were contended. Charging the new name's own range makes that 0.03%. The price is that an
+attacker has a bucket for each range that the record spans, each worth a fifth of a percent of waiting. That is one or two in a zone of 4 million, and
+two or three in a small one, but ten for its widest gaps.
+
+## Measured
+
+    septet-lab sim --seed 1 --measure --updates 10 --seconds 20 --delay-ms 25 --neighbour 23
+
+TABLE
+
+On real processes 25 ms apart, with 20,000 delegations, four senders swapped names at all three places, and 1,000 queries a second asked for the unsigned
+delegation and for names that do not exist. One run each of 7.5 s, on eight cores of a busy machine. Times are in ms.
+
+REAL
+
+The model in `replica/tests/main/freshness.rs` defers at random, stalls sites' signing, and has four more mutants. The simulator now checks every NSEC3
+record of every unmarked answer against all acknowledged names, and a quarter of its seeds have the hostile registrar. With `trailing-nsec3` from
+`experiments/planted-bugs`, which acknowledges at publication, that check fails.
+
+## What remains
+
+- **A guard's queries still wait.** A proof needs the seal, which comes at T + 3D, after the acknowledgment. To free them too, a contended version would have to be
+  acknowledged at T + 4D, and its grants would have to last two delays longer, which the 16 D of P5 have no room for.
+- Everybody's updates take the extra delay while one registrar contends, also an honest one that keeps adding and deleting one name. Outcomes do not say which
+  update changed which record, so a version waits as a whole.
+- If a version takes more than half the slack longer than usual to publish, as when a hostile site holds up its release, the deferral ends and queries wait for the rest.
