@@ -57,6 +57,10 @@ with 16 updates.
   site. An attacker need not say that it did, and the charge of censorship rests on prompt gossip.
 - **The quota counts growth since the import**, and not holdings. So it needs no pass over the zone, and one default suits a
   registrar with a million delegations and one with ten.
+- **Default quotas share a pool.** 400 of them came to 245 GB. A default small enough to add up, 10 MiB, would stop any large registrar within weeks, and a
+  bare limit on the sum would let a few stop all. So they share four quotas, and 1/128 of each is reserved: 4.5 GB in all.
+- **Another registrar's large neighbour is still rewritten for free.** Charging the sender lets 30,000 ground delegations hold a victim to 64 new names a
+  second, and charging the owner stops no accomplice. The cure is a step that carries only the changed link, which is not built.
 - **A suspension is no longer a final refusal**, since remembering it was a cost that the suspended registrar chose.
 - **Forgetting outcomes could be blocked.** An update that is sent after it has expired is kept for its lifetime, at the
   front of the order of expiry. With 8,192 of those nothing was forgotten for a day. The search now goes on where it stopped.

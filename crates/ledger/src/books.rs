@@ -25,6 +25,8 @@ pub(crate) const QUOTAS: Key = key(0x58);
 pub(crate) const OUTCOMES: Key = key(0x60);
 pub(crate) const REPLAY_FLOORS: Key = key(0x68);
 pub(crate) const USAGE: Key = key(0x6c);
+/// The sum of what the registrars without a quota of their own have used.
+pub(crate) const POOL: Key = key(0x6d);
 /// Present while the search for outcomes to forget is part of the way through them.
 pub(crate) const FORGETTING: Key = key(0x6e);
 pub(crate) const DECISIONS: Key = key(0x70);

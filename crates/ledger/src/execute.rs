@@ -282,7 +282,8 @@ impl Ledger {
 
     /// Rule: whether an update gets an outcome depends on no other registrar's updates, and on no
     /// forgery. It gets none only if no registrar signed it, if it has or had one, if the date is
-    /// in doubt, or if its own registrar is [barred](crate::Barred) or must wait.
+    /// in doubt, or if its own registrar is [barred](crate::Barred) or must wait. Others' updates
+    /// bear on that only through the pool behind the default quotas.
     fn run_update(
         &mut self,
         bytes: &Bytes,

@@ -2,10 +2,14 @@
 //!
 //! Rule: a limit that depends on the state is for one registrar and applies at execution. So it
 //! never spoils a block, and never touches another registrar's updates.
+//!
+//! The one exception is the pool. A default quota that suits a large registrar, given to hundreds, is
+//! more than a site's memory. So those who have the default also share [`POOL_QUOTAS`] of them. While
+//! that is used up, each has only the small part of its quota that is reserved for it.
 
 use crate::{
     Account, State,
-    books::{self, QUOTAS, USAGE},
+    books::{self, POOL, QUOTAS, USAGE},
     update::{
         Allowance,
         limits::{REWRITE_BURST_BYTES, REWRITE_BYTES_PER_MS},
@@ -17,6 +21,11 @@ use septet_zone::{
     trie::{Key, Overlay},
 };
 use serde::{Deserialize, Serialize};
+
+/// The size of the pool, in default quotas. So no three registrars can use it up.
+const POOL_QUOTAS: i64 = 4;
+/// The default quota is so many times the part of it that no other registrar can take away.
+const RESERVED_PART: i64 = 128;
 
 /// The limits of one registrar. Operators set them for one registrar, or for all that have none.
 #[derive(
@@ -41,9 +50,48 @@ impl Quota {
 
     /// Sets it for `owner`, or for all that have none of their own.
     pub(crate) fn write(&self, books: &mut Overlay, owner: Option<Owner>) {
+        if let Some(owner) = owner {
+            Pool::book(books, owner, Usage::of(|key| books.get(key), owner), Usage::default());
+        }
         let key = books::owner_key(QUOTAS, owner.unwrap_or(Owner::REGISTRY));
         books.put(key, Some(books::encode(self)));
     }
+}
+
+/// Bytes of growth, and outcomes.
+type Amounts = [i64; 2];
+
+/// What all registrars with the default quota have used.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Pool(Amounts);
+
+impl Pool {
+    /// None if `owner` has no part in it.
+    fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>, owner: Owner) -> Option<Self> {
+        let has_default =
+            owner != Owner::REGISTRY && books(&books::owner_key(QUOTAS, owner)).is_none();
+        has_default.then(|| books(&POOL).map(books::decode).unwrap_or_default())
+    }
+
+    fn book(books: &mut Overlay, owner: Owner, before: Usage, after: Usage) {
+        let (before, after) = (before.amounts(), after.amounts());
+        if let Some(Self(used)) = Self::of(|key| books.get(key), owner).filter(|_| before != after)
+        {
+            let used = std::array::from_fn(|k| used[k] + after[k] - before[k]);
+            books.put(POOL, Some(books::encode(&Self(used))));
+        }
+    }
+}
+
+/// How much more `owner` may leave in the state.
+fn left_to<'a>(books: impl Fn(&Key) -> Option<&'a [u8]> + Copy, owner: Owner) -> Amounts {
+    let Quota { growth_mib, outcomes } = Quota::of(books, owner);
+    let quota = [i64::from(growth_mib) << 20, outcomes.into()];
+    let (used, pool) = (Usage::of(books, owner).amounts(), Pool::of(books, owner));
+    std::array::from_fn(|k| {
+        let in_pool = pool.as_ref().map_or(i64::MAX, |pool| POOL_QUOTAS * quota[k] - pool.0[k]);
+        (quota[k] - used[k]).min(in_pool.max(quota[k] / RESERVED_PART - used[k]))
+    })
 }
 
 /// What one registrar has used.
@@ -63,13 +111,19 @@ impl Usage {
         books(&books::owner_key(USAGE, owner)).map(books::decode).unwrap_or_default()
     }
 
+    fn amounts(&self) -> Amounts {
+        [self.growth_bytes, self.outcomes.into()]
+    }
+
     pub(crate) fn change<R>(
         books: &mut Overlay,
         owner: Owner,
         change: impl FnOnce(&mut Self) -> R,
     ) -> R {
-        let mut usage = Self::of(|key| books.get(key), owner);
+        let before = Self::of(|key| books.get(key), owner);
+        let mut usage = before;
         let result = change(&mut usage);
+        Pool::book(books, owner, before, usage);
         books.put(books::owner_key(USAGE, owner), Some(books::encode(&usage)));
         result
     }
@@ -90,12 +144,8 @@ pub(crate) fn spend<R>(
     steady_ms: u64,
     update: impl FnOnce(&mut Overlay, &mut Allowance) -> R,
 ) -> R {
-    let get = |key: &Key| books.get(key);
-    let (quota, usage) = (Quota::of(get, owner), Usage::of(get, owner));
-    let before = Allowance {
-        growth_bytes: (i64::from(quota.growth_mib) << 20) - usage.growth_bytes,
-        rewrite_bytes: REWRITE_BURST_BYTES as i64,
-    };
+    let [growth_bytes, _] = left_to(|key| books.get(key), owner);
+    let before = Allowance { growth_bytes, rewrite_bytes: REWRITE_BURST_BYTES as i64 };
     let mut left = before;
     let result = update(books, &mut left);
     let rewritten_bytes = (before.rewrite_bytes - left.rewrite_bytes.max(0)) as u64;
@@ -122,8 +172,7 @@ pub(crate) fn barred<'a>(
     books: impl Fn(&Key) -> Option<&'a [u8]> + Copy,
     account: &Account,
 ) -> Option<Barred> {
-    let is_full =
-        || Usage::of(books, account.owner).outcomes >= Quota::of(books, account.owner).outcomes;
+    let is_full = || matches!(left_to(books, account.owner), [_, ..=0]);
     match account.suspended {
         true => Some(Barred::Suspended),
         false => is_full().then_some(Barred::TooManyOutcomes),

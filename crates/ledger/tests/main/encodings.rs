@@ -70,5 +70,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "233046abde7f72332f68b7f9c021e8b2");
+    assert_eq!(&digest.to_hex()[..32], "8beb1cb4a4f977803b58d5e307ea3431");
 }

@@ -99,8 +99,8 @@ fn an_update_applies_once_and_is_forgotten_only_when_it_has_expired() {
     log.idle(70_000);
     assert_eq!(
         log.state().books.len(),
-        books + 5,
-        "only one history, a replay floor and usage stay"
+        books + 6,
+        "only one history, a replay floor, usage and the pool stay"
     );
 }
 

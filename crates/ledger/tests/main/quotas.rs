@@ -105,6 +105,38 @@ fn beyond_its_quota_of_outcomes_a_registrar_leaves_nothing_and_hides_nobody() {
 }
 
 #[test]
+fn registrars_with_the_default_share_four_quotas_and_each_keeps_a_part_of_its_own() {
+    let mut log = Log::serving(1, 1);
+    let keys = [2, 3, 4, 5, 6, 7].map(|number| admit(&mut log, &format!("r{number}")));
+    set_quota(&mut log, None, 1, 256);
+    // Returns how many of 300 updates get an outcome, and how many are saved. Sixty add 20 kB each.
+    let send = |log: &mut Log, number: usize| {
+        let lines = |n| match n < 60 {
+            true => format!("update add {}{n}.r{number}.quill. 60 NS x.", "a.".repeat(65)),
+            false => format!("prereq yxdomain n{n}.quill."),
+        };
+        let updates = Vec::from_iter((0..300).map(|n| sign(log, &keys[number], &lines(n))));
+        run(log, &Vec::from_iter(&updates));
+        let outcomes = || updates.iter().filter_map(|update| outcome(log, update));
+        (outcomes().count(), outcomes().filter(Result::is_ok).count())
+    };
+    let full = send(&mut log, 0);
+    assert!(full.0 == 256 && (40..60).contains(&full.1), "{full:?}");
+    assert_eq!([1, 2, 3].map(|number| send(&mut log, number)), [full; 3]);
+    assert_eq!(send(&mut log, 4).0, 2);
+
+    // Outcomes are forgotten, and growth stays.
+    log.idle(400_000);
+    (0..3).for_each(|_| drop(log.idle(2_000)));
+    let (outcomes, saved) = send(&mut log, 5);
+    assert!(outcomes == 256 && saved < 4, "{outcomes}, {saved}");
+
+    // What a registrar with a quota of its own has used is no part of the pool.
+    set_quota(&mut log, Some("r2"), 1, 256);
+    assert!(send(&mut log, 4).1 >= 40);
+}
+
+#[test]
 fn a_suspended_registrars_update_leaves_nothing_and_can_be_sent_again() {
     let mut log = Log::serving(1, 1);
     order(&mut log, Action::Suspend { registrar: "r1".into() }).unwrap();
