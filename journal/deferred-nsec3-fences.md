@@ -50,12 +50,29 @@ two or three in a small one, but ten for its widest gaps.
 
     septet-lab sim --seed 1 --measure --updates 10 --seconds 20 --delay-ms 25 --neighbour 23
 
-TABLE
+That registrar swaps names after the apex, before the wildcard, and after one unsigned delegation. One run each. "Before" is this code with no version contended.
+
+| | That delegation's referrals that waited: before | After | Denials: before | After | Others' updates, p99 in ms: no attack | Attack |
+|---|--:|--:|--:|--:|--:|--:|
+| D = 25 | 42% | 0.5% | 42% | 0.5% | 179 | 203 |
+| D = 100 | 39% | 1.0% | 39% | 1.5% | 626 | 727 |
+| `deploy/world.csv` | 50% | 2.1% | 50% | 2.1% | 771 | 927 |
+| D = 100, two sites `grind,slow-fence` | | 7.1% | | 7.1% | 1,702 | 1,653 |
+| D = 25, the same, and three handovers | | 8.4% | | 8.4% | | 616 |
+| The map, two sites killed | | 3.8% | | 4.4% | | 1,116 |
+
+On the map all that waited did so for the first changes, before the bucket was empty, and none did in the 18 s after that. Those runs are short: an attacker
+who pauses to let it fill gets four fences in 270 s. Nothing was marked.
 
 On real processes 25 ms apart, with 20,000 delegations, four senders swapped names at all three places, and 1,000 queries a second asked for the unsigned
 delegation and for names that do not exist. One run each of 7.5 s, on eight cores of a busy machine. Times are in ms.
 
-REAL
+| Median and p99 of denials; referrals are alike | No ground names | Before | After |
+|---|--:|--:|--:|
+| At a site | 0.17, 2.3 | 0.45, 29 | 0.15, 1.9 |
+| Through a guard | 0.89, 7.6 | 54, 163 | 30, 94 |
+
+Each sender waits for its acknowledgment, so they saved 29 updates a second before and 21 after.
 
 The model in `replica/tests/main/freshness.rs` defers at random, stalls sites' signing, and has four more mutants. The simulator now checks every NSEC3
 record of every unmarked answer against all acknowledged names, and a quarter of its seeds have the hostile registrar. With `trailing-nsec3` from
