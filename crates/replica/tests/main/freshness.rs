@@ -49,7 +49,7 @@ enum Mutant {
 }
 
 enum Event {
-    Receive(Peer, Message),
+    Receive(Peer, Box<Message>),
     Renew,
     /// One version is executed. More are fetched as one.
     Fence(u64),
@@ -316,7 +316,7 @@ impl World {
     fn act(&mut self, who: usize, replica: &mut Replica, event: Event) {
         let (me, clock) = (replica.me, self.now.mul_f64(replica.rate));
         match event {
-            Event::Receive(from, message) => self.receive(replica, from, message, clock),
+            Event::Receive(from, message) => self.receive(replica, from, *message, clock),
             Event::Renew => {
                 let roster = (1..).zip(*self.rosters.last().unwrap());
                 let linked = roster.flat_map(|(site, number)| {
@@ -421,7 +421,7 @@ impl World {
             if self.dice.random_bool(0.98) {
                 let delay = self.delays[who][place];
                 let after = delay / 2 + self.up_to(delay);
-                self.schedule(after, place, Event::Receive(from, message.clone()));
+                self.schedule(after, place, Event::Receive(from, message.clone().into()));
             }
         }
     }
