@@ -4,6 +4,7 @@
 //! - [`zone`] makes a zone of any size, and [`model`] says what may be answered from it.
 //! - [`dns`] asks, and [`up`] runs a cluster with [`delay`] between its sites.
 //! - [`hostile`] turns replicas against the rest, and [`cue`] says when.
+//! - [`stranger`] floods the public ports from a thousand addresses.
 //! - [`outside`] runs programs that we did not write, as judges.
 //! - [`sim`] runs a whole cluster from a seed, with faults, and checks every promise.
 
@@ -17,6 +18,7 @@ pub mod hostile;
 pub mod model;
 pub mod outside;
 pub mod sim;
+pub mod stranger;
 pub mod up;
 pub mod zone;
 

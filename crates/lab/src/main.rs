@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::Parser;
-use septet_lab::{bench, sim, up, zone::Zone};
+use septet_lab::{bench, sim, stranger, up, zone::Zone};
 use std::{io, process::ExitCode};
 
 /// Septet under load, faults and delay.
@@ -30,6 +30,10 @@ enum Command {
     ///
     /// Every reply is checked for its code and name. Ends with one line of JSON.
     Ask(bench::ask::Options),
+    /// Flood every site from 1,000 loopback addresses, and time registrars and guards meanwhile
+    ///
+    /// Prints one line of JSON for each tactic. Needs `nsupdate`.
+    Stranger(stranger::Options),
     /// Print the unsigned zone `quill.` that the benchmarks use
     Zone {
         /// Its delegations
@@ -51,6 +55,9 @@ enum Command {
     /// Run some of a benchmark's clients. Only the benchmark does this
     #[command(hide = true)]
     Client,
+    /// Flood one site. Only `stranger` does this
+    #[command(hide = true)]
+    Attack(stranger::attack::Orders),
 }
 
 fn main() -> ExitCode {
@@ -83,6 +90,8 @@ fn run(command: Command) -> Result<ExitCode> {
         }
         Command::Ask(options) => println!("{}", serde_json::to_string(&bench::ask::run(options)?)?),
         Command::Zone { size } => Zone::new(size).write(io::stdout().lock())?,
+        Command::Stranger(options) => stranger::run(options)?,
+        Command::Attack(orders) => stranger::attack::run(orders)?,
         Command::Client => bench::client::serve()?,
         Command::Sim(options) => {
             if !sim::run(*options)? {

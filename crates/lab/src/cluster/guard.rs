@@ -13,7 +13,7 @@ use std::{
     fs::{self, File},
     io::{Read, Write},
     net::{Ipv4Addr, SocketAddr, TcpStream},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::atomic::{AtomicU8, Ordering},
     time::Duration,
 };
@@ -68,7 +68,12 @@ impl Guard {
         one_way: impl Fn(Site) -> Duration,
         args: &[impl AsRef<OsStr>],
     ) -> Result<Self> {
-        let (ports, file) = (Ports::reserve()?, cluster.file_from_afar(one_way)?);
+        Self::start_with(cluster, &cluster.file_from_afar(one_way)?, args)
+    }
+
+    /// The same, with a cluster `file` that no other guard has.
+    pub fn start_with(cluster: &Cluster, file: &Path, args: &[impl AsRef<OsStr>]) -> Result<Self> {
+        let ports = Ports::reserve()?;
         let (log, mut command) = (file.with_extension("log"), cluster.septet());
         command.args(["guard", "--cluster"]).arg(file).args(args).stderr(File::create(&log)?);
         for (option, port) in [("--listen", ports.first()), ("--metrics", ports.first() + 1)] {
