@@ -208,9 +208,9 @@ impl Replica {
         let (tls, edge) = (self.tls.clone(), self.shared.conduct.edge());
         let serials = self.shared.serials.clone();
         let mut options = septet_server::Options { tls, edge, serials, ..Default::default() };
-        // Each registrar keeps a connection, and they must not take turns to be shut out.
+        // Each registrar keeps a connection, and all of them may come through one gateway.
         let registrars = self.shared.cluster.genesis.registrars.len();
-        options.limits.tcp_connections += registrars.min(MAX_REGISTRAR_CONNECTIONS);
+        options.limits.tcp_connections_per_source += registrars.min(MAX_REGISTRAR_CONNECTIONS);
         options
     }
 
@@ -223,6 +223,17 @@ impl Replica {
     pub fn submit(&self, update: Bytes) -> impl Future<Output = Verdict> + use<> {
         let now_ms = as_ms(clock::steady(&self.uptime));
         self.intake.submit(&self.shared, &self.notary, update, now_ms)
+    }
+
+    /// Whether a client already waits here for this update.
+    pub fn is_awaited(&self, update: &Bytes) -> bool {
+        self.intake.is_awaited(update)
+    }
+
+    /// Whether a site, present or pending, is at `address`.
+    pub(crate) fn is_site(&self, address: IpAddr) -> bool {
+        let address = address.to_canonical();
+        self.shared.head.with(|head| head.affairs.roster.cards().any(|card| card.host == address))
     }
 
     /// Tells it that no earlier run or incarnation of its site is running any more. After a restart

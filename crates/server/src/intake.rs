@@ -13,17 +13,18 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep_until};
 
-use crate::budget::{Budget, Portion};
+use crate::budget::Budget;
+use crate::listener::end_turn;
 use crate::lobby::Lobby;
-use crate::respond;
 use crate::rush::{Rush, Standing};
+use crate::settings::Networks;
+use crate::{Slot, respond};
 
 /// What a waiting update is taken to cost besides its own bytes.
 const OVERHEAD_BYTES: usize = 1024;
-/// A connection is not read while its unchecked updates cost this much. So all connections
-/// together cannot fill the budget with updates that no registrar signed.
+/// A connection is not read while its unchecked updates cost this much.
 const MAX_UNCHECKED_BYTES: usize = 48 << 10;
-/// After a wrong signature. All connections together can then waste less than one core.
+/// After a wrong signature, so that a few connections cannot waste a core.
 const REST_AFTER_FORGERY: Duration = Duration::from_millis(50);
 
 /// Decides updates.
@@ -33,6 +34,12 @@ pub trait Updates: Send + Sync + 'static {
     /// The call may cost a signature check. The future must resolve in bounded time, and is
     /// dropped if its client goes away.
     fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict>;
+
+    /// Whether another sender already waits here for this update. Whoever has seen an update can
+    /// send it again, so only its first sender is taken for a registrar.
+    fn is_copy(&self, _message: &Bytes) -> bool {
+        false
+    }
 }
 
 /// For a server that only answers queries. It gives this reason.
@@ -82,7 +89,7 @@ pub fn busy_reply(message: &[u8]) -> Vec<u8> {
     respond::to_update(message, &Verdict { rcode: Rcode::SERVFAIL, reason, option: None })
 }
 
-/// This much memory for waiting updates.
+/// This much memory for genuine updates that wait for their verdict.
 pub fn budget(bytes: usize) -> Budget {
     Budget::new(bytes, OVERHEAD_BYTES)
 }
@@ -92,7 +99,6 @@ struct Waiting<To> {
     message: Bytes,
     from: IpAddr,
     to: To,
-    room: Portion,
 }
 
 /// The near end of a queue of updates. It never blocks, and any thread may use it.
@@ -100,7 +106,6 @@ struct Waiting<To> {
 pub struct Intake<To> {
     /// Rung once for each update in the lobby, which bounds it.
     bell: mpsc::UnboundedSender<()>,
-    budget: Budget,
     unchecked: Arc<Unchecked<To>>,
 }
 
@@ -121,38 +126,32 @@ impl<To> Unchecked<To> {
     }
 }
 
-/// What came of offering an update.
-#[derive(PartialEq)]
-pub enum Offer {
-    Taken,
-    /// There is no memory for it: send [`busy_reply`].
-    Busy,
-    /// It is lost among forgeries. `nsupdate` sends again after silence, and never after an error.
-    Crowded,
-}
-
 /// The far end. It submits one update at a time, so a flood costs one core at most.
 pub struct Clerk<To> {
     bell: mpsc::UnboundedReceiver<()>,
     updates: Arc<dyn Updates>,
     unchecked: Arc<Unchecked<To>>,
-    /// None if it serves many senders, whom it cannot make wait for one.
+    budget: Budget,
+    /// Both are None if it serves many senders, whom it cannot make wait for one.
     standing: Option<Standing>,
-    /// Counts the updates that got no verdict at once, and so are genuine, until they get one.
-    undecided: Arc<AtomicUsize>,
+    slot: Option<Arc<Slot>>,
 }
 
 impl<To> Intake<To> {
-    pub fn new(updates: Arc<dyn Updates>, budget: Budget) -> (Intake<To>, Clerk<To>) {
+    /// Updates from the `listed` networks are checked ahead of strangers'.
+    pub fn new(
+        updates: Arc<dyn Updates>,
+        budget: Budget,
+        listed: Networks,
+    ) -> (Intake<To>, Clerk<To>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         let unchecked = Arc::new(Unchecked {
-            lobby: Mutex::new(Lobby::new()),
+            lobby: Mutex::new(Lobby::new(listed)),
             bytes: AtomicUsize::new(0),
             shrunk: Notify::new(),
         });
-        let intake = Intake { bell: sender, budget, unchecked: unchecked.clone() };
-        let undecided = Arc::default();
-        (intake, Clerk { bell: receiver, updates, unchecked, standing: None, undecided })
+        let intake = Intake { bell: sender, unchecked: unchecked.clone() };
+        (intake, Clerk { bell: receiver, updates, unchecked, budget, standing: None, slot: None })
     }
 
     /// Whether a sender that can be made to wait should be.
@@ -165,22 +164,19 @@ impl<To> Intake<To> {
         self.unchecked.shrunk.notified().await;
     }
 
-    pub fn offer(&self, message: &[u8], from: IpAddr, to: To) -> Offer {
-        let Some(room) = self.budget.take(message) else { return Offer::Busy };
-        let waiting = Waiting { message: Bytes::copy_from_slice(message), from, to, room };
-        if !self.unchecked.with(|lobby| lobby.enter(from, message.len() + OVERHEAD_BYTES, waiting))
-        {
-            return Offer::Crowded;
-        }
-        self.bell.send(()).map_or(Offer::Busy, |()| Offer::Taken)
+    /// False if there is no room for it among the unchecked updates.
+    pub fn offer(&self, message: &[u8], from: IpAddr, to: To) -> bool {
+        let waiting = Waiting { message: Bytes::copy_from_slice(message), from, to };
+        self.unchecked.with(|lobby| lobby.enter(from, message.len() + OVERHEAD_BYTES, waiting))
+            && self.bell.send(()).is_ok()
     }
 }
 
 impl<To> Clerk<To> {
-    /// For a clerk of one sender, which rests after a forgery and in a rush. It keeps the number
-    /// of the sender's genuine updates that await their outcome in `undecided`.
-    pub fn of_connection(self, rush: &Rush, undecided: Arc<AtomicUsize>) -> Self {
-        Self { standing: Some(rush.standing()), undecided, ..self }
+    /// For a clerk of one sender, which rests after a forgery and in a rush. It tells `slot` of
+    /// the sender's genuine updates.
+    pub fn of_connection(self, rush: &Rush, slot: Arc<Slot>) -> Self {
+        Self { standing: Some(rush.standing()), slot: Some(slot), ..self }
     }
 
     /// Passes each reply to `deliver` as soon as its verdict is in.
@@ -189,27 +185,34 @@ impl<To> Clerk<To> {
         loop {
             tokio::select! {
                 biased;
-                Some((waiting, verdict, is_new)) = verdicts.next() => {
-                    let Waiting::<To> { message, from, to, room } = waiting;
-                    // Anyone can send junk, or replay an update whose outcome is known.
-                    if is_new {
-                        self.undecided.fetch_sub(1, Relaxed);
+                Some((waiting, verdict, room)) = verdicts.next() => {
+                    let Waiting::<To> { message, from, to } = waiting;
+                    if let Some(_freed) = room {
+                        self.slot.iter().for_each(|slot| slot.update_decided());
                         self.note(from, &verdict);
                         rest_until = rest_until.filter(|_| verdict.rcode != Rcode::NOERROR);
                     }
-                    drop(room);
                     deliver(to, respond::to_update(&message, &verdict));
                 }
                 () = async { sleep_until(rest_until.unwrap_or_else(Instant::now)).await },
                     if rest_until.is_some() => rest_until = None,
                 Some(()) = self.bell.recv(), if rest_until.is_none() => {
                     let waiting = self.unchecked.with(Lobby::call).expect("it has rung");
-                    let verdict = self.updates.submit(waiting.message.clone()).shared();
                     self.unchecked.shrunk.notify_one();
+                    // Only the first sender of a genuine, undecided update keeps its room. So
+                    // neither forgeries nor copies can fill the budget.
+                    let room = self.budget.take(&waiting.message);
+                    if room.is_none() {
+                        deliver(waiting.to, busy_reply(&waiting.message));
+                        continue;
+                    }
+                    let is_copy = self.updates.is_copy(&waiting.message);
+                    let verdict = self.updates.submit(waiting.message.clone()).shared();
                     let at_once = verdict.clone().now_or_never();
                     let was_forged = at_once.as_ref().is_some_and(Verdict::is_of_forgery);
-                    self.undecided.fetch_add(at_once.is_none().into(), Relaxed);
-                    verdicts.push(async move { (waiting, verdict.await, at_once.is_none()) });
+                    let room = room.filter(|_| at_once.is_none() && !is_copy);
+                    self.slot.iter().filter(|_| room.is_some()).for_each(|it| it.update_taken());
+                    verdicts.push(async move { (waiting, verdict.await, room) });
                     rest_until = self.give_way(was_forged).await;
                 }
                 else => return,
@@ -227,7 +230,7 @@ impl<To> Clerk<To> {
     /// After a signature check, since queries share this thread. Says how long to rest besides.
     async fn give_way(&self, was_forged: bool) -> Option<Instant> {
         let since = Instant::now();
-        tokio::task::yield_now().await;
+        end_turn().await;
         let (standing, now) = (self.standing.as_ref()?, Instant::now());
         let rest = if was_forged { REST_AFTER_FORGERY } else { standing.rest(now - since) };
         (!rest.is_zero()).then(|| now + rest)
@@ -250,11 +253,12 @@ mod tests {
         let dated_ahead = Some((0, KEY_MAY_COME.to_owned()));
         for (rcode, reason) in [(Rcode::NOTAUTH, None), (Rcode::SERVFAIL, dated_ahead)] {
             let verdict = Arc::new(Verdict { rcode, reason, option: None });
-            let (intake, clerk) = Intake::new(verdict, budget(1 << 20));
-            (0..3).for_each(|_| assert!(intake.offer(update, [0; 4].into(), ()) == Offer::Taken));
+            let (intake, mut clerk) = Intake::new(verdict, budget(1 << 20), Networks::default());
+            clerk.standing = Some(Rush::default().standing());
+            (0..3).for_each(|_| assert!(intake.offer(update, [0; 4].into(), ())));
             drop(intake);
             let (started, mut replies) = (Instant::now(), 0);
-            clerk.of_connection(&Rush::default(), Arc::default()).run(|(), _| replies += 1).await;
+            clerk.run(|(), _| replies += 1).await;
             assert!(replies == 3 && started.elapsed() >= 2 * REST_AFTER_FORGERY);
         }
     }

@@ -12,6 +12,7 @@ mod fences;
 mod front;
 mod hatch;
 mod intake;
+mod listener;
 mod lobby;
 mod respond;
 mod room;
@@ -46,6 +47,7 @@ use crate::intake::Intake;
 pub use crate::intake::{
     BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Updates, Verdict,
 };
+pub use crate::listener::{Capacity, Listener, Slot};
 pub use crate::respond::{Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};
@@ -58,25 +60,28 @@ pub use crate::view::{Served, Unsealed, View, uptime};
 /// Bounds on what strangers can make the server hold.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Open TCP connections. One more closes the one that has been idle longest.
+    /// Open TCP connections. One more closes the idlest of the address that has the most.
     pub tcp_connections: usize,
+    /// Those of one IPv4 address or IPv6 /56. One more closes the idlest of them.
+    pub tcp_connections_per_source: usize,
     /// A connection is closed after this long with no whole message in, no bytes out and no
     /// reply to wait for (RFC 7766 §6.2.3).
     pub tcp_idle: Duration,
-    /// Memory for updates that wait for their verdict. One that does not fit gets SERVFAIL. UDP
+    /// Memory for genuine updates that wait for their verdict. One that does not fit gets SERVFAIL. UDP
     /// and TCP have this much each, so that forged datagrams cannot crowd out connections.
     pub waiting_update_bytes: usize,
     /// Memory for waiting queries, each counted as its length and 256 bytes. One that does not fit
     /// gets the fallback. UDP and TCP have this much each, and a quarter more for queries that ask
-    /// for a height above the fenced one.
+    /// for a height above the fenced one. Each connection also has a small reserve of its own.
     pub waiting_query_bytes: usize,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
         Limits {
-            // Half of the usual limit on open files.
-            tcp_connections: 512,
+            // Five for each of a stranger's 1,000 addresses, and 1,500 for all others.
+            tcp_connections: 6_500,
+            tcp_connections_per_source: 512,
             tcp_idle: Duration::from_secs(10),
             waiting_update_bytes: 64 << 20,
             // About 100,000 queries: more than a busy replica gets in one lease time.
@@ -135,7 +140,7 @@ pub fn serve_with(
         }
     });
 
-    let (intake, clerk) = Intake::new(updates.clone(), budget());
+    let (intake, clerk) = Intake::new(updates.clone(), budget(), settings.listed());
     let limiter = front.clone();
     tasks.spawn(clerk.run(move |to, reply| udp::send_verdict(&limiter, to, reply)));
     let service = udp::Service {
@@ -159,7 +164,16 @@ pub fn serve_with(
         tls,
         phase: phase.subscribe(),
         limits,
+        listed: settings.listed(),
     };
-    tasks.spawn(tcp::Acceptor::new(sockets.tcp, sockets.hatch, service)?.run());
+    let capacity = Capacity {
+        connections: limits.tcp_connections,
+        connections_per_source: limits.tcp_connections_per_source,
+        // One to run on each thread, and one to follow it without a pause.
+        running_tasks: 2 * tokio::runtime::Handle::current().metrics().num_workers(),
+    };
+    let entrances = sockets.tcp.into_iter().map(Entrance::of_listener);
+    let entrances = entrances.chain(sockets.hatch.map(Entrance::of_hatch));
+    tasks.spawn(tcp::run(Listener::new(entrances.collect::<Result<_, _>>()?, capacity), service));
     Ok(Server { tasks, workers, seats, phase })
 }

@@ -1,22 +1,26 @@
 //! Updates whose signatures have not been checked, and whose turn it is.
 //!
 //! Forgeries can be sent faster than they can be checked. So senders take turns, and every second
-//! turn is for the *familiar* addresses: those from which an update has been saved. Inventing
-//! addresses then takes turns only from strangers.
+//! turn is for the *familiar* addresses: those that are listed, or from which an update has been
+//! saved. Inventing addresses then takes turns only from strangers.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use crate::settings::Networks;
+
 /// Familiar senders and strangers may each have this much waiting, however it is shared among them:
 /// some 7,000 small updates. Then only modest senders get in, up to twice as much.
 const ROOM_BYTES: usize = 8 << 20;
-const MODEST_BYTES: usize = 32 << 10;
+/// With its new update. A thousand networks that each have this much leave room for others.
+const MODEST_BYTES: usize = 7 << 10;
 const MAX_FAMILIAR: usize = 4_096;
 
 pub struct Lobby<T> {
     /// Strangers, and then the familiar.
     sides: [Side<T>; 2],
     turn: usize,
+    listed: Networks,
     familiar: HashSet<IpAddr>,
     /// The same, the oldest first.
     met: VecDeque<IpAddr>,
@@ -35,9 +39,15 @@ struct Line<T> {
 }
 
 impl<T> Lobby<T> {
-    pub fn new() -> Self {
+    pub fn new(listed: Networks) -> Self {
         let side = |()| Side { lines: HashMap::new(), turns: VecDeque::new(), bytes: 0 };
-        Self { sides: [(); 2].map(side), turn: 0, familiar: HashSet::new(), met: VecDeque::new() }
+        Self {
+            sides: [(); 2].map(side),
+            turn: 0,
+            listed,
+            familiar: HashSet::new(),
+            met: VecDeque::new(),
+        }
     }
 
     /// Of all that waits.
@@ -47,11 +57,12 @@ impl<T> Lobby<T> {
 
     /// False if the sender has had its share.
     pub fn enter(&mut self, from: IpAddr, bytes: usize, update: T) -> bool {
-        let (side, sender) = match self.familiar.contains(&from) {
+        let (side, sender) = match self.familiar.contains(&from) || self.listed.contains(from) {
             true => (&mut self.sides[1], from),
             false => (&mut self.sides[0], network(from)),
         };
-        let is_modest = side.lines.get(&sender).map_or(0, |line| line.bytes) < MODEST_BYTES;
+        let is_modest =
+            side.lines.get(&sender).map_or(0, |line| line.bytes) + bytes <= MODEST_BYTES;
         if side.bytes >= if is_modest { 2 * ROOM_BYTES } else { ROOM_BYTES } {
             return false;
         }

@@ -105,6 +105,15 @@ impl<To> Room<To> {
         }
     }
 
+    /// Frees the memory that a crowd of queries has left behind.
+    pub fn shrink(&mut self) {
+        let needed = 16 + self.waiting.len() + self.due.len();
+        if self.waiting.capacity().max(self.due.capacity()) > 4 * needed {
+            self.waiting.shrink_to(needed);
+            self.due.shrink_to(needed);
+        }
+    }
+
     /// From now on nothing waits.
     pub fn close(&mut self) {
         self.closing = true;

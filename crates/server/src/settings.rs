@@ -1,6 +1,7 @@
 //! The `[dns]` tables of site.toml. `docs/serving.md` and `docs/secondaries.md` explain them.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -21,6 +22,8 @@ pub struct Settings {
     pub cookie_secret: Option<Secret>,
     /// How long a busy thread waits for more UDP queries, to answer them together. 0 is never.
     pub linger_us: Option<u16>,
+    /// Guards, registrars and other hosts that go ahead of strangers, such as `192.0.2.7/32`.
+    pub priority_clients: Vec<IpNet>,
     /// Against being used as an amplifier.
     pub rate_limit: RateLimit,
     /// AXFR, IXFR and NOTIFY.
@@ -37,9 +40,25 @@ impl Settings {
         Duration::from_micros(self.linger_us.unwrap_or(DEFAULT_LINGER_US).into())
     }
 
+    /// The [`Settings::priority_clients`].
+    pub fn listed(&self) -> Networks {
+        Networks(self.priority_clients.as_slice().into())
+    }
+
     /// Whether nothing was set.
     pub fn is_default(&self) -> bool {
         *self == Settings::default()
+    }
+}
+
+/// A list of networks. Clones share it.
+#[derive(Clone, Default)]
+pub struct Networks(Arc<[IpNet]>);
+
+impl Networks {
+    /// Whether `address` is in one of them.
+    pub fn contains(&self, address: IpAddr) -> bool {
+        self.0.iter().any(|network| network.contains(&address.to_canonical()))
     }
 }
 

@@ -20,7 +20,9 @@ use crate::{Hatch, Porter, sys};
 const VARIABLE: &str = "SEPTET_SOCKETS";
 /// Each way. The kernel grants at most `net.core.rmem_max` and `net.core.wmem_max`.
 const UDP_BUFFER_BYTES: usize = 4 << 20;
-const TCP_BACKLOG: i32 = 1024;
+const TCP_BACKLOG: i32 = 4096;
+/// What a client that does not read can make the kernel hold. It would otherwise be megabytes.
+const TCP_UNSENT_BYTES: u32 = 32 << 10;
 /// For port 0: how many free TCP ports are tried to find one that is free for UDP too.
 const PORT_TRIES: usize = 32;
 
@@ -125,6 +127,7 @@ pub fn listen_even_if_absent(address: SocketAddr) -> io::Result<TcpListener> {
 fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = open(address, Type::STREAM)?;
     socket.set_reuse_address(true)?;
+    socket.set_tcp_notsent_lowat(TCP_UNSENT_BYTES)?;
     socket.bind(&address.into())?;
     socket.listen(TCP_BACKLOG)?;
     Ok(socket.into())

@@ -96,4 +96,8 @@ impl Updates for UntilClosing {
             }
         })
     }
+
+    fn is_copy(&self, message: &Bytes) -> bool {
+        self.updates.is_copy(message)
+    }
 }

@@ -98,6 +98,12 @@ impl Intake {
         }
     }
 
+    /// Whether a client has handed in this update, which still waits for its outcome.
+    pub fn is_awaited(&self, bytes: &Bytes) -> bool {
+        let enclosed = acknowledgment::asked_for(bytes);
+        !self.asked_at(&[fingerprint(enclosed.as_ref().unwrap_or(bytes))]).is_empty()
+    }
+
     /// An update that need not or cannot wait for the log gets its answer as the error.
     fn admit(
         &self,

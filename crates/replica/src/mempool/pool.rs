@@ -117,8 +117,10 @@ impl Pool {
         {
             known.asked_at = known.asked_at.or(new.asked_at);
             known.waiters.extend(new.waiters);
-            let excess = known.waiters.len().saturating_sub(MAX_WAITERS);
-            known.waiters.drain(..excess);
+            // The first stays, or whoever has seen an update could have its sender turned away.
+            if known.waiters.len() > MAX_WAITERS {
+                known.waiters.remove(1);
+            }
             return Ok(());
         }
         if self.pending.len() >= MAX_PENDING || self.pending_bytes >= MAX_PENDING_BYTES {

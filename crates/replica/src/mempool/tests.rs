@@ -306,3 +306,22 @@ fn gossip_takes_a_bounded_part_of_a_link_however_long_updates_wait() {
     }
     assert!(gossiped(&mut pool, 3..5) < 3_300_000);
 }
+
+#[test]
+fn copies_of_an_update_do_not_turn_its_first_sender_away() {
+    let (log, mut pool) = (Log::serving(1, 1), Pool::default());
+    let update = ordinary(&log, 1, 1);
+    let verified = request(&update).verify(registrar_key().verifying_key().as_bytes()).unwrap();
+    let mut send = || {
+        let (waiter, answer) = oneshot::channel();
+        let pending = Pending::new(verified.clone(), fingerprint(&update), 1);
+        assert_eq!(
+            pool.add(Pending { waiters: vec![(u64::MAX, waiter)], ..pending }, START),
+            Ok(())
+        );
+        answer
+    };
+    let mut answers: Vec<_> = (0..100).map(|_| send()).collect();
+    assert_eq!(answers[0].try_recv(), Err(oneshot::error::TryRecvError::Empty));
+    assert_eq!(answers[1].try_recv(), Err(oneshot::error::TryRecvError::Closed));
+}

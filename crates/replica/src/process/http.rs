@@ -2,26 +2,39 @@
 
 use crate::{Replica, encode};
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::Body,
     extract::{ConnectInfo, State},
     http::{StatusCode, header},
     response::{IntoResponse, Response},
     routing::get,
-    serve::ListenerExt,
 };
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
+use hyper::server::conn::http1;
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use septet_ledger::{PausesProof, Phase, Problem, Status, Version};
-use septet_server::{Entrance, Hatch};
+use septet_server::{Capacity, Entrance, Hatch, Listener, Slot, settings::Networks};
 use std::{
+    future::poll_fn,
     io::{self, BufWriter, Write},
     net::{IpAddr, SocketAddr},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::{Semaphore, mpsc};
+use tokio::{
+    net::TcpStream,
+    sync::{Semaphore, mpsc},
+    time::Instant,
+};
+use tower_layer::Layer as _;
 
+/// One task at a time leaves the other threads to DNS.
+const CAPACITY: Capacity =
+    Capacity { connections: 1_200, connections_per_source: 128, running_tasks: 1 };
+/// For a request's head, and for replies that wait to be sent.
+const BUFFER_BYTES: usize = 32 << 10;
 /// Each export pins a version.
 const MAX_EXPORTS: usize = 4;
 const EXPORT_BUFFER_BYTES: usize = 1 << 20;
@@ -62,12 +75,13 @@ pub async fn serve(
     hatch: Hatch,
     replica: Arc<Replica>,
     export_to: Vec<IpAddr>,
+    listed: Networks,
     circumstances: Arc<Circumstances>,
 ) -> io::Result<()> {
     let operators = super::operators::routes(replica.clone(), export_to.clone());
     let page = super::page::routes(replica.clone());
-    let port =
-        Port { circumstances, replica, export_to, exports: Arc::new(Semaphore::new(MAX_EXPORTS)) };
+    let exports = Arc::new(Semaphore::new(MAX_EXPORTS));
+    let port = Arc::new(Port { circumstances, replica, export_to, exports });
     let routes = Router::new()
         .route("/status", get(status))
         .route("/seal", get(seal))
@@ -75,13 +89,31 @@ pub async fn serve(
         .route("/healthz", get(health))
         .route("/metrics", get(metrics))
         .route("/zone", get(zone))
-        .with_state(Arc::new(port))
+        .with_state(port.clone())
         .merge(operators)
         .merge(page);
-    let service = routes.into_make_service_with_connect_info::<SocketAddr>();
-    let door = super::door::Door::new(Entrance::of_hatch(hatch)?);
-    // Of listeners that are not its own, axum tells the client's address only if they are tapped.
-    axum::serve(door.tap_io(|_| {}), service).await
+    let mut listener = Listener::new(vec![Entrance::of_hatch(hatch)?], CAPACITY);
+    loop {
+        let (stream, from) = listener.accept().await;
+        let address = from.ip().to_canonical();
+        let is_listed = listed.contains(address)
+            || port.export_to.contains(&address)
+            || port.replica.is_site(address);
+        listener.spawn(address, is_listed, |slot| converse(stream, from, routes.clone(), slot));
+    }
+}
+
+/// Serves one connection. It counts as used whenever it has something to do.
+async fn converse(stream: TcpStream, from: SocketAddr, routes: Router, slot: Arc<Slot>) {
+    let service = TowerToHyperService::new(Extension(ConnectInfo(from)).layer(routes));
+    let mut http = http1::Builder::new();
+    let mut connection =
+        pin!(http.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), service));
+    let _clients_business = poll_fn(|context| {
+        slot.set_activity(Instant::now(), false);
+        connection.as_mut().poll(context)
+    })
+    .await;
 }
 
 /// Loopback, the sites where they are now, and whoever the site's operator has listed.

@@ -2,7 +2,6 @@
 //! that its warden holds.
 
 mod disk;
-mod door;
 mod http;
 mod metrics;
 mod operators;
@@ -40,6 +39,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
+use tokio::task::{JoinError, JoinSet};
 
 /// Threads for votes and links, and as many for TCP clients. Signing and UDP have their own.
 const MAX_WORKER_THREADS: usize = 4;
@@ -163,7 +163,10 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let about = Arc::new(http::Circumstances { born_s, ..Default::default() });
     let doors = Doors { dns: setup.dns, settings, http: setup.http, export_to: setup.export_to };
     let clients = client_threads().context("cannot start the threads for clients")?;
-    let (clients, ports) = (clients.handle(), setup.peer_ports);
+    let (listed, sites) = (doors.settings.listed(), replica.clone());
+    let ports =
+        setup.peer_ports.expecting(move |from| listed.contains(from) || sites.is_site(from));
+    let clients = clients.handle();
     runner(&folder).start(|ctx| async move {
         let (running, reporting) = (replica.clone(), replica.clone());
         let failure = ctx
@@ -202,11 +205,11 @@ async fn obey(
     about: Arc<http::Circumstances>,
 ) -> anyhow::Result<()> {
     let (mut orders, mut doors) = (warden::orders(), Some(doors));
-    let (mut server, mut web) = (None, futures::future::pending().boxed());
+    let (mut server, mut web) = (None, JoinSet::<std::io::Result<()>>::new());
     loop {
         let order = select! {
             order = orders.recv() => order,
-            ended = &mut web => return Result::<(), std::io::Error>::context(ended, "the HTTP port failed"),
+            ended = first_to_end(&mut web) => return ended?.context("the HTTP port failed"),
         };
         match order {
             None => return Ok(()),
@@ -217,7 +220,7 @@ async fn obey(
             }
             Some(Order::Serve) => {
                 let Some(Doors { dns, settings, http, export_to }) = doors.take() else { continue };
-                let updates = replica.clone();
+                let (updates, listed) = (replica.clone(), settings.listed());
                 let _inside = clients.enter();
                 server = Some(septet_server::serve_with(
                     Options { settings, ..replica.server_options() },
@@ -225,7 +228,7 @@ async fn obey(
                     replica.exposed().clone(),
                     updates,
                 )?);
-                web = http::serve(http, replica.clone(), export_to, about.clone()).boxed();
+                web.spawn(http::serve(http, replica.clone(), export_to, listed, about.clone()));
             }
             Some(Order::Recovery(progress)) => *about.recovery.lock() = progress,
             Some(Order::Problems(problems)) => *about.problems.lock() = problems,
@@ -242,6 +245,13 @@ async fn obey(
                 std::process::exit(0);
             }
         }
+    }
+}
+
+async fn first_to_end<T: 'static>(tasks: &mut JoinSet<T>) -> Result<T, JoinError> {
+    match tasks.join_next().await {
+        Some(ended) => ended,
+        None => futures::future::pending().await,
     }
 }
 
@@ -283,5 +293,9 @@ pub(crate) fn runner(folder: &Path) -> runtime::Runner {
 impl Updates for Replica {
     fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
         Replica::submit(self, message).boxed()
+    }
+
+    fn is_copy(&self, message: &Bytes) -> bool {
+        self.is_awaited(message)
     }
 }

@@ -3,6 +3,10 @@
 //! Rule: a confined replica binds no TCP port, and cannot change `SO_REUSEADDR`. A connection
 //! outlives its process for as long as the other end likes, and without that option it would keep
 //! every later incarnation from the port. The runtime's own network cannot adopt a socket.
+//!
+//! The links allow only so many handshakes at once, and a stranger could keep all of them open. So
+//! connections from addresses that are neither a site's nor listed are let in at a low rate. They
+//! are not all refused, because a site's traffic may leave from another address than its own.
 
 use super::DEAD_CONNECTION;
 use anyhow::Context as _;
@@ -10,7 +14,8 @@ use commonware_runtime::{
     self as runtime, BlobVersion, Clock, Error, IoBufs, Metrics, Resolver, Spawner, Storage,
     Supervisor,
 };
-use commonware_utils::sync::Mutex;
+use commonware_utils::{NZU32, sync::Mutex};
+use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use rand_core::CryptoRng;
 use socket2::{Domain, SockRef, Socket, Type};
 use std::{
@@ -27,13 +32,18 @@ use tokio::{
     time::timeout,
 };
 
-const BACKLOG: i32 = 1024;
+const BACKLOG: i32 = 4096;
+/// For each port. A handshake may stay open for about 7 s, and the links allow 1,024.
+const STRANGERS_PER_S: u32 = 32;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// Sockets that have their addresses, and refuse connections until a stage listens on them.
 #[derive(Clone)]
-pub struct PeerPorts(Arc<Mutex<BTreeMap<SocketAddr, Socket>>>);
+pub struct PeerPorts {
+    idle: Arc<Mutex<BTreeMap<SocketAddr, Socket>>>,
+    is_expected: Arc<dyn Fn(IpAddr) -> bool + Send + Sync>,
+}
 
 impl PeerPorts {
     /// Binds the `ports` of `host`.
@@ -47,15 +57,31 @@ impl PeerPorts {
         let addresses = ports.iter().map(|port| SocketAddr::new(host, *port));
         let sockets =
             addresses.map(|at| bind(at).with_context(|| format!("cannot listen on {at}")));
-        Ok(Self(Arc::new(Mutex::new(sockets.collect::<Result<_, _>>()?))))
+        let idle = Arc::new(Mutex::new(sockets.collect::<Result<_, _>>()?));
+        Ok(Self { idle, is_expected: Arc::new(|_| false) })
+    }
+
+    /// Says which addresses are no strangers'.
+    pub(super) fn expecting(
+        self,
+        is_expected: impl Fn(IpAddr) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        Self { is_expected: Arc::new(is_expected), ..self }
     }
 
     fn listen(&self, address: SocketAddr) -> io::Result<Listener> {
-        let mut idle = self.0.lock();
+        let mut idle = self.idle.lock();
         let socket = idle.get(&address).ok_or(io::ErrorKind::AddrInUse)?;
         socket.listen(BACKLOG)?;
         let listener = TcpListener::from_std(socket.try_clone()?.into())?;
-        Ok(Listener { listener, address, socket: idle.remove(&address), ports: self.clone() })
+        let strangers = RateLimiter::direct(Quota::per_second(NZU32!(STRANGERS_PER_S)));
+        Ok(Listener {
+            listener,
+            address,
+            socket: idle.remove(&address),
+            ports: self.clone(),
+            strangers,
+        })
     }
 }
 
@@ -65,12 +91,13 @@ pub struct Listener {
     address: SocketAddr,
     socket: Option<Socket>,
     ports: PeerPorts,
+    strangers: DefaultDirectRateLimiter,
 }
 
 impl Drop for Listener {
     fn drop(&mut self) {
         let _ = SockRef::from(&self.listener).shutdown(Shutdown::Read);
-        self.ports.0.lock().extend(self.socket.take().map(|socket| (self.address, socket)));
+        self.ports.idle.lock().extend(self.socket.take().map(|socket| (self.address, socket)));
     }
 }
 
@@ -79,9 +106,17 @@ impl runtime::Listener for Listener {
     type Stream = Stream;
 
     async fn accept(&mut self) -> Result<(SocketAddr, Sink, Stream), Error> {
-        let (connection, from) = self.listener.accept().await.map_err(|_| Error::Closed)?;
-        let (sink, stream) = split(connection);
-        Ok((from, sink, stream))
+        loop {
+            let (connection, from) = self.listener.accept().await.map_err(|_| Error::Closed)?;
+            let address = from.ip().to_canonical();
+            // Sites that share a machine call each other from addresses of their own in 127.0.0.0/16.
+            let is_local = matches!(address, IpAddr::V4(v4) if v4.octets()[..2] == [127, 0]);
+            if is_local || (self.ports.is_expected)(address) || self.strangers.check().is_ok() {
+                let (sink, stream) = split(connection);
+                return Ok((from, sink, stream));
+            }
+            let _already_gone = connection.set_zero_linger();
+        }
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {

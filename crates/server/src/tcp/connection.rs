@@ -14,12 +14,13 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Activity, Service, SharedActivity};
+use super::Service;
 use crate::front::Incoming;
-use crate::intake::{self, Intake, Offer};
-use crate::room::Room;
+use crate::intake::{self, Intake};
+use crate::listener::end_turn_if_long;
+use crate::room::{Room, Seats};
 use crate::stop::Phase;
-use crate::{Response, View, Wait, uptime};
+use crate::{Response, Slot, View, Wait, uptime};
 
 /// Room made for each read.
 pub const READ_BYTES: usize = 4 << 10;
@@ -29,6 +30,10 @@ const PAUSE_OUTPUT_BYTES: usize = 32 << 10;
 const MAX_OUTPUT_BYTES: usize = 1 << 20;
 /// More get SERVFAIL. Pausing instead would make queries wait behind them.
 const MAX_WAITING_UPDATES: usize = 16_384;
+/// A connection has this part again of the memory for waiting queries, for when strangers have
+/// filled what all share. By default that is about 50 queries, or 13,000 at a listed address.
+const RESERVE_DIVISOR: usize = 2_048;
+const LISTED_RESERVE_DIVISOR: usize = 8;
 /// A block brings many verdicts at once.
 const VERDICTS_PER_WRITE: usize = 256;
 /// How long a client has to take its last replies and close.
@@ -51,19 +56,24 @@ pub async fn serve(
     input: BytesMut,
     client: IpAddr,
     service: &Service,
-    activity: &SharedActivity,
+    slot: &Arc<Slot>,
 ) -> io::Result<()> {
     // Bounded by MAX_WAITING_UPDATES.
     let (sender, mut verdicts) = mpsc::unbounded_channel();
-    let (intake, clerk) = Intake::new(service.updates.clone(), service.budget.clone());
+    let (intake, clerk) =
+        Intake::new(service.updates.clone(), service.budget.clone(), Default::default());
     // A task of its own, so that queries do not wait for signature checks. It ends with this one.
     let mut clerk_task = JoinSet::new();
-    let clerk = clerk.of_connection(&service.rush, activity.undecided_updates.clone());
-    clerk_task.spawn(clerk.run(move |(), reply| drop(sender.send(reply))));
+    let clerk = clerk.of_connection(&service.rush, slot.clone());
+    clerk_task.spawn(slot.in_turns(clerk.run(move |(), reply| drop(sender.send(reply)))));
 
     let (mut published, mut phases) = (service.exposed.subscribe(), service.phase.clone());
-    let (mut state, mut replies) = (Connection::new(service, client, intake, input), Vec::new());
+    let divisor = if slot.is_listed() { LISTED_RESERVE_DIVISOR } else { RESERVE_DIVISOR };
+    let reserve = Seats::new(service.limits.waiting_query_bytes / divisor);
+    let mut state = Connection::new(service, client, intake, reserve, input);
+    let mut replies = Vec::new();
     loop {
+        end_turn_if_long().await;
         let phase = *phases.borrow_and_update();
         let now = state.answer(phase);
         let (is_owed, has_output) = (state.is_owed(), state.output.is_pending());
@@ -75,7 +85,7 @@ pub async fn serve(
         if !(wanted_bytes > 0 || is_owed || has_output || is_transferring) {
             break;
         }
-        activity.set(Activity { is_transferring, last_used: state.last_used });
+        slot.set_activity(state.last_used, is_transferring);
         let (is_backed_up, has_waiting) = (state.is_backed_up, state.room.has_waiting());
         let has_room = !state.output.is_full();
         let may_read = wanted_bytes > 0 && has_room && !is_backed_up && !is_transferring;
@@ -132,18 +142,26 @@ struct Connection<'a> {
     output: Output,
     reply: Vec<u8>,
     room: Room<()>,
+    reserve: Seats,
     intake: Intake<()>,
     /// The input holds a whole message, which waits for the intake.
     is_backed_up: bool,
     waiting_updates: usize,
     /// A part of a message is no progress, or a byte now and then would keep a connection open.
     last_progress: Instant,
-    /// See [`Activity`]. Replies do not count, or a query that waits would count twice.
+    /// When its client last sent a whole message, or was sent the verdict on an update. Replies do
+    /// not count, or a query that waits would count twice.
     last_used: Instant,
 }
 
 impl<'a> Connection<'a> {
-    fn new(service: &'a Service, client: IpAddr, intake: Intake<()>, input: BytesMut) -> Self {
+    fn new(
+        service: &'a Service,
+        client: IpAddr,
+        intake: Intake<()>,
+        reserve: Seats,
+        input: BytesMut,
+    ) -> Self {
         Connection {
             service,
             client,
@@ -156,6 +174,7 @@ impl<'a> Connection<'a> {
             output: Output::default(),
             reply: Vec::new(),
             room: Room::new(Transport::Tcp),
+            reserve,
             intake,
             is_backed_up: false,
             waiting_updates: 0,
@@ -240,6 +259,11 @@ impl<'a> Connection<'a> {
         if input.len() < unread_bytes {
             self.last_used = self.last_progress;
         }
+        // Thousands of connections must not each keep the memory of their busiest moment.
+        if unread_bytes - input.len() > 2 * READ_BYTES {
+            input = BytesMut::from(&input[..]);
+        }
+        self.room.shrink();
         input.reserve(READ_BYTES);
         self.input = input;
         now
@@ -265,7 +289,7 @@ impl<'a> Connection<'a> {
             Response::Wait => self.hold(incoming, wait, view, now),
             Response::Update => {
                 if self.waiting_updates < MAX_WAITING_UPDATES
-                    && self.intake.offer(message, self.client, ()) == Offer::Taken
+                    && self.intake.offer(message, self.client, ())
                 {
                     self.waiting_updates += 1;
                 } else {
@@ -277,7 +301,8 @@ impl<'a> Connection<'a> {
     }
 
     fn hold(&mut self, incoming: Incoming, wait: Wait, view: &View, now: Duration) {
-        match self.service.seats.take(incoming, wait, view, ()) {
+        let seats = [&self.service.seats, &self.reserve];
+        match seats.iter().find_map(|seats| seats.take(incoming, wait, view, ())) {
             Some(query) => self.room.admit(query, view, now),
             None => {
                 if let Some(length) =
@@ -326,7 +351,7 @@ impl Output {
             return writer.write_buf(&mut self.bytes).await.map(drop);
         }
         writer.flush().await?;
-        self.unflushed = false;
+        *self = Output::default();
         Ok(())
     }
 }

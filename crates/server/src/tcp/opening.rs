@@ -1,6 +1,7 @@
 //! Telling TLS from plain DNS, which share a port.
 
 use std::io::{self, Cursor};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use bytes::BytesMut;
@@ -8,37 +9,42 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until};
 
+use super::Service;
 use super::connection::{self, READ_BYTES};
-use super::{Service, SharedActivity};
+use crate::Slot;
 use crate::stop::Phase;
 
 /// A handshake record that starts with a ClientHello (RFC 8446 §5.1 and §4). As DNS this would be
 /// a request with the response code 1, which nobody sends.
 const CLIENT_HELLO: [Option<u8>; 6] = [Some(0x16), Some(3), None, None, None, Some(1)];
 
+/// One record. It is what a client that does not read can make TLS hold.
+const TLS_OUTPUT_BYTES: usize = 16 << 10;
+
 pub async fn serve(
     mut stream: TcpStream,
-    service: Arc<Service>,
-    activity: Arc<SharedActivity>,
+    client: IpAddr,
+    service: &Service,
+    slot: &Arc<Slot>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let client = stream.peer_addr()?.ip().to_canonical();
     let (mut reader, writer) = stream.split();
     let (mut input, opened) = (BytesMut::with_capacity(READ_BYTES), Instant::now());
     while may_be_tls(&input) && input.len() < CLIENT_HELLO.len() {
-        if in_time(&service, opened, reader.read_buf(&mut input)).await? == 0 {
+        if in_time(service, opened, reader.read_buf(&mut input)).await? == 0 {
             return Ok(());
         }
     }
     if !may_be_tls(&input) {
-        return connection::serve(reader, writer, input, client, &service, &activity).await;
+        return connection::serve(reader, writer, input, client, service, slot).await;
     }
     let Some((acceptor, key_given_up)) = service.tls.acceptor() else { return Ok(()) };
     let session = async {
         let from_the_start = tokio::io::join(Cursor::new(input).chain(reader), writer);
-        let secured = in_time(&service, opened, acceptor.accept(from_the_start)).await?;
+        let mut secured = in_time(service, opened, acceptor.accept(from_the_start)).await?;
+        secured.get_mut().1.set_buffer_limit(Some(TLS_OUTPUT_BYTES));
         let (reader, writer) = tokio::io::split(secured);
-        connection::serve(reader, writer, BytesMut::new(), client, &service, &activity).await
+        connection::serve(reader, writer, BytesMut::new(), client, service, slot).await
     };
     tokio::select! {
         biased;

@@ -18,7 +18,7 @@ use self::crew::{Crew, Round};
 use self::pace::{Next, Pace};
 use self::usher::{Door, Usher};
 use crate::front::{Front, Incoming};
-use crate::intake::{self, Intake, Offer};
+use crate::intake::Intake;
 use crate::room::{Seats, Waiting};
 use crate::sys::{self, BATCH, Inbox, Peer};
 use crate::{Edge, Exposed, Response, View, Wait, uptime};
@@ -199,11 +199,8 @@ impl Worker {
                 Some(query) => batch.waiting.push(query),
                 None => return front.fall_back(view, incoming, batch.now, out),
             },
-            Response::Update => {
-                if intake.offer(message, peer.ip(), address()) == Offer::Busy {
-                    send_verdict(front, address(), intake::busy_reply(message));
-                }
-            }
+            // One that finds no room gets silence: `nsupdate` then sends again, but not after an error.
+            Response::Update => drop(intake.offer(message, peer.ip(), address())),
             Response::Silence => {}
         }
         None

@@ -95,3 +95,15 @@ fn a_flood_from_invented_addresses_delays_no_registrar_that_has_saved_before() {
     server.flood(|number| Ipv4Addr::from_bits(0x7f40_0001 + (number << 8)));
     server.assert_registrar_is_served_at_once();
 }
+
+#[test]
+fn a_flood_from_a_thousand_networks_leaves_room_for_a_new_registrar() {
+    const NETWORKS: u32 = 1_000;
+    let server = Flooded::new();
+    let source = |number: u32| Ipv4Addr::from_bits(0x7f40_0001 + ((number % NETWORKS) << 8));
+    let forgery = [update(FORGED), vec![0; 4_000]].concat();
+    (0..8 * NETWORKS).for_each(|number| drop(server.send(source(number), &forgery)));
+    let _socket = server.send(REGISTRAR, &update(REAL));
+    let checks = std::iter::from_fn(|| server.checked.recv_timeout(PATIENCE).ok());
+    assert!(checks.take(NETWORKS as usize + 3).any(|id| id == REAL), "it was dropped");
+}

@@ -7,6 +7,7 @@ mod public;
 mod rule;
 mod secondaries;
 mod sockets;
+mod strangers;
 mod tcp;
 mod udp;
 mod views;

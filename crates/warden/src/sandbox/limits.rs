@@ -18,7 +18,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// Over twice the connections that a replica accepts. As many again can be in flight between its
+/// A replica accepts 7,700 connections of clients. As many again can be in flight between its
 /// sockets, and both together are fewer than the 28,232 ports that the kernel hands out.
 const MAX_OPEN_FILES: u64 = 10_000;
 /// The allocator and the threads' stacks reserve about so much address space that they never use.

@@ -136,3 +136,40 @@ fn idle_connections_lock_no_port() {
     drop(idle);
     load.audit_among(&cluster, &[1, 2, 3]);
 }
+
+#[test]
+fn a_stranger_with_many_addresses_displaces_no_client_and_ties_up_no_peer_port() {
+    /// The links allow 1,024 handshakes at once.
+    const CONNECTIONS: u32 = 1_300;
+    septet_server::make_room_for_files().unwrap();
+    let cluster = Cluster::builder().zone(&Zone::new(200)).sites(4).no_restart().start();
+    let connect = |number: u32, to: SocketAddr| -> io::Result<TcpStream> {
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None)?;
+        let from = std::net::Ipv4Addr::from_bits(0x7f40_0001 + (number << 8));
+        socket.bind(&SocketAddr::from((from, 0)).into())?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        socket.connect(&to.into()).map(|()| socket.into())
+    };
+    let flood = |to| Vec::from_iter((0..CONNECTIONS).map(|it| connect(1 + it % 500, to)));
+
+    let http = cluster.description().replicas[0].http_address();
+    let is_answered = |mut stream: &TcpStream| {
+        let asked = stream.write_all(b"HEAD /healthz HTTP/1.1\r\nHost: x\r\n\r\n");
+        asked.and_then(|()| stream.read(&mut [0; 1024])).is_ok_and(|bytes| bytes > 0)
+    };
+    let (monitor, strangers) = (connect(0, http).unwrap(), flood(http));
+    assert!(is_answered(&connect(501, http).unwrap()), "a newcomer is not served");
+    assert!(is_answered(&monitor), "the oldest and idlest connection was displaced");
+    drop(strangers);
+
+    // A link's listener speaks only after its caller, so one that can be read from was turned away.
+    let strangers = flood(cluster.genesis().sites[0].link_address(1));
+    let is_open = |stream: &&TcpStream| {
+        let peeked = stream.set_nonblocking(true).and_then(|()| stream.peek(&mut [0]));
+        peeked.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    };
+    let last = connect(0, cluster.genesis().sites[0].link_address(1));
+    let _turned_away = last.and_then(|mut last| last.read(&mut [0]));
+    let open = strangers.iter().flatten().filter(is_open).count();
+    assert!(open < 512, "strangers hold {open} handshakes");
+}
