@@ -69,6 +69,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [forged-datagrams](forged-datagrams.md): whose update is checked next.
 - [dead-connections](dead-connections.md): telling a slow site, or client, from one that has gone.
 - [rate-limit](rate-limit.md): its table.
+- [strangers](strangers.md): sharing connections and CPU time by address, against a flood from a thousand.
 - [unsafe-names](unsafe-names.md): legal updates that harmed others, and what strangers could get from the public ports.
 - [secondaries](secondaries.md): which versions an IXFR can start from.
 - [ending-processes](ending-processes.md): how nothing is left running.

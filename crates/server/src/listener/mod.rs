@@ -8,6 +8,7 @@
 //!
 //! Rule: nothing that can be done without a registrar's key earns a larger share of either.
 
+mod fair_queue;
 mod slots;
 mod turns;
 

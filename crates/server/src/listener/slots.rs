@@ -1,9 +1,9 @@
 //! Which connection is closed when there are too many: the idlest of the source that has the most.
 //!
-//! So with 5,001 slots to spare, a stranger with 1,000 addresses always has a source with more than a
-//! client that keeps five, and displaces only its own. *Privileged* connections are not
-//! counted, up to a limit for each source: those of a listed address, and those with a registrar's
-//! undecided update or a zone transfer.
+//! So with 5,001 slots to spare, a stranger with 1,000 addresses always has a source with more than
+//! a client that keeps five, and displaces only its own. Some connections are not counted, up to a
+//! limit for each source: those of a listed address, and those with a registrar's undecided update
+//! or a zone transfer.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
