@@ -109,36 +109,39 @@ still for the approvers to notice.
 A volume that was mounted between `site stop` and `site start` got no mark, so the next boot did not wait for it. The warden now looks
 whenever it starts a process. `rescue withdraw` and `rescue erase` did not read the marks, and now refuse while a volume is missing.
 
+## An edited genesis, and no last good settings
+
+With `genesis.json` edited and `warden/last-good-settings` deleted too, every site answered SERVFAIL and called itself unfit. Deleting
+that file is how one would force a change through, so the genesis that has worked now also has a file of its own, `warden/founded-with`.
+
+## A backup in `data/`
+
+The warden took `data/20270101` for an incarnation and deleted it. `site recover` then waited for ever for a number above it, although the
+numbers had gone back. A folder is now left alone if its number is above the active one, has no secrets, and is not the one in its stamp.
+The stamp alone would not do, since a hostile replica writes its own. A numbered copy in `secrets/` is still erased, with the data folder of that
+number: it is a share that would outlive its recovery.
+
 ## What is left
 
-A site whose volume was given up, and whose mark was not deleted, waits at its next start and logs which file to delete. It cannot tell
-files that were moved back from an old copy under the mount point.
-
-With `genesis.json` edited and `warden/last-good-settings` deleted too, every site answers SERVFAIL and calls itself unfit, without
-naming the file. Restoring it heals them. A zone that outgrows an explicit `memory_mb` raises no alert beforehand.
+A zone that outgrows an explicit `memory_mb` raises no alert beforehand.
 
 ## A fifth round
 
-It found seven faults. Four are fixed, and three are open, one of them serious.
+It found seven faults, which are all fixed.
 
 | Mistake | What it did | Now |
 |---|---|---|
 | `site.log` made by root, or `SEPTET_LOG_FORMAT=JSON` | The site exited at its start. | It warns, and logs to standard error or as text. |
-| `secrets/` or `data/` on tmpfs | Nothing warned, and a joint outage lost the key. | `site check` and the warden's start warn. They do not refuse, since trials and tests use tmpfs. |
+| `secrets/` or `data/` on tmpfs | Nothing warned, and a joint outage lost the key. | `site init`, `join` and `check` refuse, and a running site only answers marked. A site on loopback, or with `SEPTET_ALLOW_TMPFS`, is a trial and gets a warning. |
 | A bad `rescue/version`, or a new genesis copied over `genesis.json` | A survivor that had withdrawn exited at a restart. | It warns, and serves its testimony's version, or uses the last genesis that worked. |
 | `site recover --cold` at a `forked` site | It erased the only copy of that history. | It refuses without `--erase-fork`. |
 
 These fixes have limits. A testimony's version is older than the renewed one, and its signatures may have expired. The other rescue
-commands still need the right `genesis.json`. The command learns of a fork from the replica's status, so it does not protect a site
-whose replica is stopped, or has not yet met its peers.
+commands still need the right `genesis.json`. Unless its replica serves, `site recover --cold` compares the site's disk with the
+peers' seals itself. It cannot find a fork while no peer answers.
 
 ### Survivors that locked onto different estates
 
 Two of four survivors settled with a testimony that the other two lacked, and each pair started `rescue renew`. Nothing was signed,
 but no three could ever agree again. Nor could a survivor that turned up after a renewal stand in for a signer.
 [The rescue's entry](rescue.md#survivors-that-disagree) has the cure.
-
-### Open: a minor fault
-
-- Stop a site, copy `data/1` to `data/20270101` as a backup, and start it. The warden takes the copy for an incarnation and deletes it,
-  and `site recover` then hangs. Keep backups outside `data/` and `secrets/`.

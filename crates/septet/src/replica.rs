@@ -25,6 +25,9 @@ pub struct Options {
     /// It has no ticket yet, and may make its keys
     #[arg(long)]
     pub new: bool,
+    /// The site's folders are not all there, so it only answers queries
+    #[arg(long)]
+    pub stand_in: bool,
     /// Another data folder of the site, from which it may inherit a version
     #[arg(long = "source")]
     pub sources: Vec<PathBuf>,
@@ -58,6 +61,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         site: config.id,
         incarnation: options.incarnation,
         is_new: options.new,
+        stands_in: options.stand_in,
         transfer_bytes_per_s: config.transfer_mb_per_s.map(|mb| MEGABYTE.saturating_mul(mb.into())),
         data_dir: folder.data_dir(),
         sources: options.sources,

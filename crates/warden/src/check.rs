@@ -11,6 +11,7 @@ use std::{
     io::ErrorKind,
     net::{SocketAddr, TcpListener, UdpSocket},
     os::unix::fs::PermissionsExt,
+    path::PathBuf,
     thread,
 };
 
@@ -26,6 +27,11 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
             zone_key.is_none() || good.zone_key.is_none() || good.zone_key == *zone_key;
         ensure!(is_same_key, "{} holds another key than before", key_file.display());
     }
+    if let Some(joined) = folder.proven_genesis() {
+        let path = folder.genesis_file();
+        ensure!(joined == *genesis, "{} has changed: restore it", path.display());
+    }
+    crate::volumes::check_durable(folder, config.peer_listen)?;
     let token_warnings = handout.site_key(folder)?.test()?;
     Binary::load(config.binary.as_ref())?;
     check_own_addresses(config, Config::last_good(folder).as_ref())?;
@@ -33,6 +39,8 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
 
     let mut warnings = crate::volumes::in_memory(folder);
     warnings.extend(token_warnings);
+    let stray = |dir: PathBuf| format!("{} is no incarnation's: move it elsewhere", dir.display());
+    warnings.extend(folder.strays().into_iter().map(stray));
     let card = handout.card().expect("its key is on one");
     if config.http_listen.port() != card.http_port {
         warnings.push(format!("operators ask port {}, which is not http_listen", card.http_port));

@@ -5,6 +5,7 @@
 
 use crate::Folder;
 use anyhow::{Context, Result, bail};
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use std::{
     fs::{self, File},
     io::{self, BufRead, BufReader, ErrorKind, Read, Write},
@@ -19,6 +20,8 @@ use std::{
 
 const MAX_LINE_BYTES: u64 = 4096;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this long the warden looks whether its socket must be made anew.
+const ACCEPT_TIMEOUT: Duration = Duration::from_millis(500);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A warden may be about to start, or to replace one that was killed.
@@ -101,15 +104,23 @@ pub(crate) struct Call {
 }
 
 impl Call {
-    /// Waits for the next connection, and reads its request.
-    pub fn accept(listener: &UnixListener) -> Result<Self> {
-        let (stream, _) = listener.accept()?;
+    /// Waits for the next connection, and reads its request. `None` after [`ACCEPT_TIMEOUT`].
+    pub fn accept(listener: &UnixListener) -> Result<Option<Self>> {
+        let (stream, _) = match listener.accept() {
+            Err(error)
+                if [ErrorKind::WouldBlock, ErrorKind::Interrupted].contains(&error.kind()) =>
+            {
+                return Ok(None);
+            }
+            accepted => accepted?,
+        };
         stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
         let line = read_line(&mut BufReader::new(&stream))?;
         // A caller that reads nothing must not hold up the warden.
         stream.set_nonblocking(true)?;
         let request = Request::ALL.into_iter().find(|r| r.word() == line);
-        Ok(Self { request: request.with_context(|| format!("unknown request {line:?}"))?, stream })
+        let request = request.with_context(|| format!("unknown request {line:?}"))?;
+        Ok(Some(Self { request, stream }))
     }
 
     /// False if the caller has gone.
@@ -131,7 +142,9 @@ impl Call {
 pub(crate) fn listen(folder: &Folder) -> Result<UnixListener> {
     let bound = with_socket_path(folder, |path| {
         let _ = fs::remove_file(path);
-        UnixListener::bind(path)
+        let listener = UnixListener::bind(path)?;
+        set_socket_timeout(&listener, Timeout::Recv, Some(ACCEPT_TIMEOUT))?;
+        Ok(listener)
     });
     bound.with_context(|| format!("cannot open a socket in {}", folder.warden_dir().display()))
 }

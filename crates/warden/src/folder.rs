@@ -12,7 +12,7 @@ use septet_zone::ZoneKey;
 use std::{
     collections::BTreeSet,
     fs,
-    io::{ErrorKind, Write},
+    io::{ErrorKind, Read, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
@@ -22,6 +22,8 @@ use tracing::warn;
 const ACTIVE_MARK: &str = "active-";
 /// Follows the record in zone.key, as a comment.
 const CHECKSUM_COMMENT: &str = "; sha256 ";
+/// A data folder's stamp names a cluster, a site, an incarnation and its identity, in that order.
+const MAX_STAMP_BYTES: u64 = 256;
 
 /// The folder of one site.
 #[derive(Clone, Debug)]
@@ -189,6 +191,23 @@ impl Folder {
         Ok(genesis)
     }
 
+    /// The genesis with which a replica has worked here. It is kept apart from the last good
+    /// settings, which an administrator may delete in order to force a change through.
+    pub(crate) fn proven_genesis(&self) -> Option<Genesis> {
+        let text = files::read(&self.proven_genesis_file()).ok()?;
+        let (_, line) = text.split_once('\n').filter(|(sum, line)| *sum == checksum(line))?;
+        serde_json::from_str(line).ok()
+    }
+
+    pub(crate) fn set_proven_genesis(&self, genesis: &Genesis) -> Result<()> {
+        let line = serde_json::to_string(genesis)? + "\n";
+        files::write(&self.proven_genesis_file(), format!("{}\n{line}", checksum(&line)))
+    }
+
+    fn proven_genesis_file(&self) -> PathBuf {
+        self.warden_dir().join("founded-with")
+    }
+
     /// Holds the zone's DNSKEY record, from when the site first learned it.
     pub fn zone_key_file(&self) -> PathBuf {
         self.0.join("zone.key")
@@ -323,7 +342,30 @@ impl Folder {
 
     /// The incarnations that have a data folder.
     pub(crate) fn data_numbers(&self) -> Result<BTreeSet<u64>> {
-        numbers(&self.data_dir(), "")
+        let mut found = numbers(&self.data_dir(), "")?;
+        found.retain(|number| !self.is_stray(*number));
+        Ok(found)
+    }
+
+    /// The folders in `data/` that only have the name of an incarnation's, such as a dated backup.
+    pub(crate) fn strays(&self) -> Vec<PathBuf> {
+        let all = numbers(&self.data_dir(), "").unwrap_or_default().into_iter();
+        all.filter(|number| self.is_stray(*number)).map(|number| self.data_of(number)).collect()
+    }
+
+    /// A replica can forge its stamp to keep its files from being deleted. So the stamp counts only
+    /// for a number that has no secrets, and that the site has not reached yet.
+    fn is_stray(&self, number: u64) -> bool {
+        let stamp = || {
+            let (mut options, mut text) = (fs::File::options(), String::new());
+            options.read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
+            let file = options.open(self.data_of(number).join("stamp")).ok()?;
+            file.take(MAX_STAMP_BYTES).read_to_string(&mut text).ok()?;
+            text.split(' ').nth(2)?.parse::<u64>().ok()
+        };
+        !self.secrets_of(number).exists()
+            && self.incarnation().is_ok_and(|active| active < number)
+            && stamp() != Some(number)
     }
 }
 

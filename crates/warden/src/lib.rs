@@ -34,4 +34,4 @@ pub use listeners::{Listeners, retry_while_replica_dies};
 pub use log::{Log, LogFormat};
 pub use sandbox::{Gap, confine, confine_to, confine_to_reading, limits::limit_resources};
 pub use site_key::SiteKey;
-pub use volumes::check as check_volumes;
+pub use volumes::{check as check_volumes, check_durable};

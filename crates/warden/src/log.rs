@@ -80,6 +80,13 @@ impl Log {
         (Self { path, file: file.ok(), format, allowance }, warnings)
     }
 
+    /// Goes on in the file that is now at its path, after the site's folder was mounted anew.
+    pub(crate) fn reopen(&self) {
+        if let (Some(file), Ok(new)) = (&self.file, append_to(&self.path)) {
+            *file.lock().expect("a panic ends the process") = new;
+        }
+    }
+
     /// False if its lines go to standard error.
     pub fn has_file(&self) -> bool {
         self.file.is_some()

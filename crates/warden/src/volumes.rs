@@ -1,41 +1,51 @@
-//! Tells a volume that is not mounted from a disk that has been lost.
+//! Tells a volume that is not mounted from a disk that has been lost, or that was given up.
 //!
-//! Rule: if `data/` or `secrets/` has been seen to be a mount point, the warden starts no
-//! process while it is not one. It would otherwise begin an incarnation in the folder underneath. That
-//! one could take over, erase the real one's secrets, and then have its own files hidden by the mount.
+//! Rule: if `data/` or `secrets/` has been seen to be a mount point, the warden begins no
+//! incarnation in the folder underneath. That one could take over, erase the real one's secrets,
+//! and then have its own files hidden by the mount.
+//!
+//! At each start the warden writes a new random label onto the volume and into its own folder. Files
+//! that were moved off the volume have that label with them, and an older copy does not.
 
 use crate::{Folder, files};
 use anyhow::{Result, ensure};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statfs, statx};
 use std::{
+    env, fs,
+    net::IpAddr,
     path::{Path, PathBuf},
-    thread,
-    time::Duration,
 };
-use tracing::warn;
+use tracing::{info, warn};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// The name of the label on the volume.
+const LABEL: &str = "volume-label";
 
 /// How statfs(2) names tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+/// If this is set, a site may keep its files there.
+const ALLOW_MEMORY_VARIABLE: &str = "SEPTET_ALLOW_TMPFS";
 
-/// Each folder that may have a volume of its own, with the empty file that says that it has.
+/// Each folder that may have a volume of its own, with the file that says that it has.
 fn marked_folders(folder: &Folder) -> [(PathBuf, PathBuf); 2] {
     [(folder.data_dir(), "data-is-a-volume"), (folder.secrets_dir(), "secrets-is-a-volume")]
         .map(|(dir, mark)| (dir, folder.warden_dir().join(mark)))
 }
 
-/// Whether `dir` lies on another mount than the site's folder. Device numbers would miss a bind mount.
-fn is_volume(folder: &Folder, dir: &Path) -> bool {
+/// Whether `dir` lies on another mount than `parent`. Device numbers would miss a bind mount.
+pub(crate) fn is_volume(parent: &Path, dir: &Path) -> bool {
     let mount = |path| statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID);
-    matches!((mount(folder.path()), mount(dir)), (Ok(a), Ok(b)) if a.stx_mnt_id != b.stx_mnt_id)
+    matches!((mount(parent), mount(dir)), (Ok(a), Ok(b)) if a.stx_mnt_id != b.stx_mnt_id)
 }
 
-/// Fails if a volume that the site has had is missing.
+fn has_label(dir: &Path, mark: &Path) -> bool {
+    matches!((fs::read(dir.join(LABEL)), fs::read(mark)), (Ok(a), Ok(b)) if a == b)
+}
+
+/// Fails if a volume that the site has had is missing, and its files are too.
 pub fn check(folder: &Folder) -> Result<()> {
     for (dir, mark) in marked_folders(folder) {
         ensure!(
-            !mark.exists() || is_volume(folder, &dir),
+            !mark.exists() || is_volume(folder.path(), &dir) || has_label(&dir, &mark),
             "no volume is mounted at {}: mount it, or if it is gone for good, delete {}",
             dir.display(),
             mark.display()
@@ -44,7 +54,40 @@ pub fn check(folder: &Folder) -> Result<()> {
     Ok(())
 }
 
-/// A warning for each folder that lies in memory. It is no error, since a trial may want that.
+/// Marks and labels the volumes that are there, and forgets those whose files have been moved off.
+pub(crate) fn note(folder: &Folder) {
+    for (dir, mark) in marked_folders(folder) {
+        let (path, is_mounted) = (dir.join(LABEL), || is_volume(folder.path(), &dir));
+        if is_mounted() {
+            let label = format!("{:016x}\n", rand::random::<u64>());
+            // Had the volume gone just then, the label would vouch for the folder underneath.
+            let is_labelled = files::write(&path, &label).is_ok()
+                && files::read(&path).is_ok_and(|found| found == label)
+                && is_mounted();
+            // A volume that is full or read-only is marked all the same.
+            if is_labelled || !mark.exists() {
+                let label = if is_labelled { &label } else { "" };
+                files::write(&mark, label).unwrap_or_else(|error| warn!("{error:#}"));
+            }
+        } else if has_label(&dir, &mark) && !is_mounted() && fs::remove_file(&mark).is_ok() {
+            info!("{} holds the files of its volume, which is taken to be given up", dir.display());
+        }
+    }
+}
+
+/// Fails if a folder lies in memory. A trial may want that: a site that its `peers` reach on
+/// loopback is one, and any other must say so.
+pub fn check_durable(folder: &Folder, peers: IpAddr) -> Result<()> {
+    if peers.is_loopback() || env::var_os(ALLOW_MEMORY_VARIABLE).is_some() {
+        return Ok(());
+    }
+    match in_memory(folder).first() {
+        Some(risk) => anyhow::bail!("{risk}, or for a trial set {ALLOW_MEMORY_VARIABLE}=1"),
+        None => Ok(()),
+    }
+}
+
+/// A warning for each folder that lies in memory.
 pub(crate) fn in_memory(folder: &Folder) -> Vec<String> {
     let warning = |(dir, _): (PathBuf, _)| {
         // A folder that has not been made yet will lie where the site's does.
@@ -58,25 +101,6 @@ pub(crate) fn in_memory(folder: &Folder) -> Vec<String> {
         })
     };
     marked_folders(folder).into_iter().filter_map(warning).collect()
-}
-
-/// Returns once no volume is missing.
-pub(crate) fn wait(folder: &Folder) {
-    if let Err(missing) = check(folder) {
-        warn!("the warden waits, since {missing}");
-    }
-    while check(folder).is_err() {
-        thread::sleep(PROBE_INTERVAL);
-    }
-}
-
-/// Marks the volumes that are there. One may be mounted while the warden runs.
-pub(crate) fn note(folder: &Folder) {
-    for (dir, mark) in marked_folders(folder) {
-        if is_volume(folder, &dir) && !mark.exists() {
-            files::write(&mark, "").unwrap_or_else(|error| warn!("{error:#}"));
-        }
-    }
 }
 
 #[cfg(test)]

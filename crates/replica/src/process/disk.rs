@@ -8,7 +8,13 @@ use crate::{
 use anyhow::{Context as _, ensure};
 use rand_core::CryptoRng;
 use septet_ledger::{Cluster, Site};
-use std::{fs, io, path::Path, sync::Arc};
+use std::{
+    fs,
+    io::{self, Write as _},
+    panic::{self, PanicHookInfo},
+    path::Path,
+    sync::Arc,
+};
 
 /// In the data folder. It names the cluster, site and identity whose votes lie beside it.
 const STAMP: &str = "stamp";
@@ -58,6 +64,25 @@ pub fn open_secrets_on(
         keyring.set_mark(Default::default())?;
     }
     Ok(vault)
+}
+
+/// The runtime panics if it cannot lock or flush its `folder`. Until the result is dropped, a panic
+/// therefore ends the process as an error of that folder's disk does, and not as a bug.
+pub fn blame_for_panics(folder: &Path) -> impl Drop + use<> {
+    type Hook = Box<dyn Fn(&PanicHookInfo) + Send + Sync>;
+    struct Restore(Option<Hook>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            self.0.take().into_iter().for_each(panic::set_hook);
+        }
+    }
+    let (usual, folder) = (panic::take_hook(), folder.display().to_string());
+    panic::set_hook(Box::new(move |panic| {
+        let cause = panic.payload_as_str().unwrap_or_default();
+        let _ = writeln!(io::stderr(), "error: cannot open {folder}: {cause}; check its disk");
+        std::process::exit(1);
+    }));
+    Restore(Some(usual))
 }
 
 /// The Unix time of the incarnation's first run.

@@ -14,6 +14,7 @@ mod warden;
 
 pub use disk::open_secrets_on;
 pub use peer_ports::PeerPorts;
+pub use stand_in::newest_version;
 
 use crate::{
     Conduct, Config, Policy, Replica, Unfit,
@@ -68,6 +69,8 @@ pub struct Setup {
     pub incarnation: u64,
     /// It has no ticket yet, and makes its keys if it has none.
     pub is_new: bool,
+    /// The site's folders are not all there, so it only answers queries, until its warden ends it.
+    pub stands_in: bool,
     /// The most that it sends and receives in transfers.
     pub transfer_bytes_per_s: Option<NonZeroU64>,
     /// Holds a folder for each incarnation's votes and versions.
@@ -120,19 +123,25 @@ pub fn run(setup: Setup) -> anyhow::Result<()> {
 
 fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     start_bulk_threads(setup.is_new)?;
+    if setup.stands_in {
+        return stand_in::until_ended(setup);
+    }
     if let Some(version) = stand_in::version_without_room(&setup)? {
         return stand_in::until_there_is_room(setup, &version);
     }
     let Setup { site, incarnation, listen, .. } = setup;
     let folder = setup.data_dir.join(incarnation.to_string());
     let owner = (&setup.cluster, site, incarnation);
-    let vault = match disk::open_secrets(&setup.secrets_dir, &folder, owner, setup.is_new) {
+    let opened = disk::open_secrets(&setup.secrets_dir, &folder, owner, setup.is_new);
+    let opened = opened.and_then(|vault| {
+        strays::rename(&folder);
+        unflushed::discard(&folder).map(|()| vault)
+    });
+    let vault = match opened {
         Ok(vault) => vault,
         Err(failure) => return stand_in::while_disk_fails(setup, failure),
     };
     let (cluster, disks) = (Arc::new(setup.cluster), [folder.clone(), setup.secrets_dir]);
-    strays::rename(&folder);
-    unflushed::discard(&folder)?;
     let source = |path| Arc::new(FolderOnDisk(path)) as Arc<dyn DataFolder>;
     let config = Config {
         cluster,
@@ -167,7 +176,9 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let ports =
         setup.peer_ports.expecting(move |from| listed.contains(from) || sites.is_site(from));
     let clients = clients.handle();
+    let blame = disk::blame_for_panics(&folder);
     runner(&folder).start(|ctx| async move {
+        drop(blame);
         let (running, reporting) = (replica.clone(), replica.clone());
         let failure = ctx
             .child("replica")

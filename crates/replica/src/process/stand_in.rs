@@ -1,8 +1,8 @@
-//! What a candidate does if the disk has no room for it, or takes no writes: it stands in for the old replica.
+//! What a process does if the disk has no room for it or takes no writes, or if a volume is missing.
 //!
-//! The warden restarts a replica whose recovery is held up, and somebody must answer meanwhile. So
-//! this process loads the zone from the site's other folders and answers marked when it is told to.
-//! It writes nothing, has no keys and talks to no peer. It ends as soon as the disk is fit again.
+//! Somebody must answer meanwhile. So it loads the zone from whatever data folders the site has, and
+//! answers marked when it is told to. It writes nothing, has no keys and talks to no peer. It ends as
+//! soon as the disk is fit again.
 
 use super::{Setup, UPDATE_GRACE, client_threads, warden};
 use crate::{
@@ -14,7 +14,7 @@ use commonware_macros::select;
 use commonware_runtime::{Storage, tokio as runtime};
 use rustix::io::Errno;
 use septet_ledger::{
-    Version,
+    Cluster, Version,
     handover::{Order, Report},
 };
 use septet_server::{Exposed, Grace, NoUpdates, Options, View};
@@ -73,13 +73,19 @@ pub fn version_without_room(setup: &Setup) -> Result<Option<Arc<Version>>> {
         return Ok(None);
     }
     let is_too_large = |it: &Arc<Version>| check_room(&disks(setup), image_bytes(it)).is_err();
-    Ok(inherited(setup)?.filter(is_too_large))
+    Ok(newest(setup)?.filter(is_too_large))
 }
 
-fn inherited(setup: &Setup) -> Result<Option<Arc<Version>>> {
-    let sources: Vec<_> = setup.sources.iter().cloned().map(FolderOnDisk).collect();
-    let load =
-        store::foreign_version::<<runtime::Context as Storage>::Blob>(&sources, &setup.cluster);
+/// The newest version in its own data folder and the site's others.
+fn newest(setup: &Setup) -> Result<Option<Arc<Version>>> {
+    let own = setup.data_dir.join(setup.incarnation.to_string());
+    newest_version(&setup.cluster, [&setup.sources[..], &[own]].concat())
+}
+
+/// The newest version of the whole zone in these data folders, which are only read.
+pub fn newest_version(cluster: &Cluster, folders: Vec<PathBuf>) -> Result<Option<Arc<Version>>> {
+    let sources: Vec<_> = folders.into_iter().map(FolderOnDisk).collect();
+    let load = store::foreign_version::<<runtime::Context as Storage>::Blob>(&sources, cluster);
     Ok(futures::executor::block_on(load)?.filter(|version| version.seal().claim.whole))
 }
 
@@ -94,17 +100,25 @@ pub fn until_there_is_room(setup: Setup, version: &Version) -> Result<()> {
     bail!("the disk was too small, and has room again")
 }
 
-/// Returns `failure`, which a new incarnation met in making its keys. If the disk is to blame, it
-/// first stands in until that takes writes. Candidates that ended at once would make the warden
-/// suspect the old replica of starving them, and keep down the only process that answers.
+/// Returns `failure`, which it met in opening its folders. If a disk is to blame, it first stands in
+/// until that takes writes. Candidates that ended at once would make the warden suspect the old
+/// replica of starving them, and keep down the only process that answers.
 pub fn while_disk_fails(setup: Setup, failure: anyhow::Error) -> Result<()> {
-    let secrets = setup.secrets_dir.join(setup.incarnation.to_string());
-    if setup.is_new && is_failing(&secrets) {
+    let own = disks(&setup).map(|disk| disk.join(setup.incarnation.to_string()));
+    let is_unfit = || own.iter().any(|folder| is_failing(folder));
+    if is_unfit() {
         tracing::warn!("{failure:#}; until the disk takes writes, this incarnation only stands in");
-        let version = inherited(&setup)?.inspect(|_| warden::report(Report::Loaded));
-        run(setup, version.as_deref(), || is_failing(&secrets))?;
+        let version = newest(&setup)?.inspect(|_| warden::report(Report::Loaded));
+        run(setup, version.as_deref(), is_unfit)?;
     }
     Err(failure)
+}
+
+/// Stands in for as long as the warden lets it.
+pub fn until_ended(setup: Setup) -> Result<()> {
+    let version = newest(&setup).inspect_err(|error| tracing::warn!("{error:#}")).ok().flatten();
+    let version = version.inspect(|_| warden::report(Report::Loaded));
+    run(setup, version.as_deref(), || true)
 }
 
 /// Answers from `version`, when it is told to, until it is retired or the disk is fit again.
@@ -129,7 +143,7 @@ fn run(setup: Setup, version: Option<&Version>, is_unfit: impl Fn() -> bool) -> 
             if let Some((dns, settings)) = doors.take_if(|_| matches!(order, Order::Serve)) {
                 let options = Options { settings, ..Options::default() };
                 let updates = Arc::new(NoUpdates(
-                    "this site's disk is full or failing, and it takes no updates",
+                    "this site's disk is full, failing or missing, and it takes no updates",
                 ));
                 server = Some(septet_server::serve_with(options, dns, exposed.clone(), updates)?);
             } else if matches!(order, Order::Retire) {

@@ -50,6 +50,8 @@ pub(super) fn run(options: Options) -> Result<()> {
     ensure!(!host.is_unspecified(), "others cannot reach {host}: give that as --listen instead");
     let administrator = files::read_json::<Operator>(&administrator)?.public_key;
     let folder = claim(dir)?;
+    let listen = listen.unwrap_or(host);
+    septet_warden::check_durable(&folder, listen)?;
     let _owner = files::AsOwner::of(folder.path())?;
     files::create_private_dir(&folder.warden_dir())?;
     let site_key = match token {
@@ -65,7 +67,6 @@ pub(super) fn run(options: Options) -> Result<()> {
     let member = septet_replica::secrets::create(&folder.secrets_dir(), FIRST_INCARNATION)?;
     folder.set_incarnation(FIRST_INCARNATION)?;
 
-    let listen = listen.unwrap_or(host);
     let config = Config {
         format: None,
         id,

@@ -4,7 +4,7 @@ use super::init::FIRST_INCARNATION;
 use crate::{genesis, import, process::say};
 use anyhow::{Result, ensure};
 use septet_ledger::{Genesis, SiteCard};
-use septet_warden::{Folder, files};
+use septet_warden::{Config, Folder, files};
 use septet_zone::Trie;
 use std::{fs, path::PathBuf};
 
@@ -64,7 +64,9 @@ pub(crate) fn ensure_never_ran(folder: &Folder) -> Result<()> {
     let mut data = fs::read_dir(folder.data_dir()).into_iter().flatten();
     let has_stored = folder.zone_key_file().exists() && data.next().is_some();
     ensure!(
-        !has_stored && secrets.all(|entry| entry.file_name() == *first),
+        !has_stored
+            && secrets
+                .all(|entry| [&first, "lost+found"].iter().any(|it| entry.file_name() == **it)),
         "{} has already run in a cluster: copy genesis.json back into it from another site",
         folder.path().display()
     );
@@ -73,6 +75,7 @@ pub(crate) fn ensure_never_ran(folder: &Folder) -> Result<()> {
 
 /// Stores the zone and the books, and then the genesis, whose presence says that the site has joined.
 pub(crate) fn install(folder: &Folder, genesis: &Genesis, tries: [&Trie; 2]) -> Result<()> {
+    septet_warden::check_durable(folder, Config::load(folder)?.peer_listen)?;
     let _owner = files::AsOwner::of(folder.path())?;
     septet_replica::process::prepare(&folder.data_dir(), folder.incarnation()?, tries)?;
     files::write_json(&folder.genesis_file(), genesis)

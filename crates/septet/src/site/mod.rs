@@ -1,6 +1,7 @@
 //! `septet site`: all that is done to one site, from making its keys to replacing its replica.
 
 mod confirm;
+mod forks;
 mod init;
 mod join;
 mod refresh;
@@ -17,8 +18,7 @@ use crate::{
     progress::Progress,
 };
 use anyhow::{Context, Result, bail, ensure};
-use septet_client::ReplicaEntry;
-use septet_ledger::{CannotVote, Site};
+use septet_ledger::Site;
 use septet_warden::{Config, Folder, Log, control::Request, files};
 use std::{
     path::{Path, PathBuf},
@@ -60,9 +60,16 @@ pub enum Command {
         /// Fetch all state from the other sites, and use nothing on this one's disk
         #[arg(long)]
         cold: bool,
-        /// Go on even if the site reports `forked`, and erase the history that it holds
+        /// Go on even if the site holds another history than its peers, and erase that
         #[arg(long, requires = "cold")]
         erase_fork: bool,
+    },
+    /// Compare a site's disk with its peers. Only `recover --cold` does this
+    #[command(hide = true)]
+    Compare {
+        /// The site's folder
+        #[arg(long)]
+        dir: PathBuf,
     },
 }
 
@@ -110,12 +117,13 @@ pub fn run(command: Command) -> Result<()> {
         Command::MoveKey(options) => token::move_key(options),
         Command::TokenHelper => septet_warden::token::run_helper(),
         Command::Check { dir } => check(&Folder::open(dir)?),
+        Command::Compare { dir } => forks::compare(&Folder::open(dir)?),
         Command::Run(options) => run_warden(options),
         Command::Start(target) => ask(&target, Request::Start),
         Command::Stop(target) => ask(&target, Request::Stop),
         Command::Recover { target, cold, erase_fork } => {
             if cold && !erase_fork {
-                ensure_not_forked(&target)?;
+                forks::ensure_not_forked(&find(target.id, &target.dir)?)?;
             }
             ask(&target, Request::Recover { cold })
         }
@@ -157,18 +165,6 @@ fn run_warden(options: RunOptions) -> Result<()> {
     let (restart, Refresh(refresh)) = (!no_restart, refresh);
     let options = septet_warden::Options { replica_args, restart, stopped, refresh };
     septet_warden::run(folder, options, log).with_context(|| format!("site {id}"))
-}
-
-/// A replica that is silent passes, since a cold recovery is how a broken one is replaced.
-fn ensure_not_forked(&Target { id, ref dir }: &Target) -> Result<()> {
-    let http = Config::load_or_last_good(&find(id, dir)?)?.http_listen;
-    let status = septet_client::status_of(&ReplicaEntry::remote(id, http.ip(), 0, http.port()));
-    ensure!(
-        status.is_none_or(|status| status.cannot_vote != Some(CannotVote::Forked)),
-        "site {id} holds another history than its peers, and may have the only copy of saved \
-         updates: see docs/runbooks/rollback.md. To erase that history, add --erase-fork"
-    );
-    Ok(())
 }
 
 fn ask(&Target { id, ref dir }: &Target, request: Request) -> Result<()> {

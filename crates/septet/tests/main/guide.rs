@@ -67,7 +67,7 @@ impl Host {
         self.home.write("script", script);
         let (home, pid) = (self.home.path("").display().to_string(), self.namespaces.id());
         shell(&format!(
-            "N={} HOST={} NAME={} PATH={home}bin:/usr/local/bin:/usr/bin:/usr/sbin \
+            "SEPTET_ALLOW_TMPFS=1 N={} HOST={} NAME={} PATH={home}bin:/usr/local/bin:/usr/bin:/usr/sbin \
              nsenter -t {pid} --net --mount timeout 120 bash -ec 'cd {home}; . ./script'",
             self.number,
             self.address(),

@@ -13,4 +13,5 @@ mod restore;
 mod starvation;
 mod status;
 mod up;
+mod volumes;
 mod warden;

@@ -69,6 +69,10 @@ impl Inventory {
         }
     }
 
+    pub fn knows(&self, number: u64) -> bool {
+        self.paths(number).iter().any(|path| self.known.contains_key(path))
+    }
+
     fn is_unknown(&self, number: u64) -> bool {
         let differs =
             |path: &PathBuf| Inode::at(path).is_some_and(|now| self.known.get(path) != Some(&now));

@@ -5,6 +5,7 @@ mod binary;
 mod child;
 mod cleaner;
 mod inventory;
+mod mounts;
 mod operators;
 mod processes;
 mod release;
@@ -27,6 +28,7 @@ use anyhow::{Context, Result, ensure};
 use child::Child;
 use cleaner::{Cleaner, Job};
 use inventory::Inventory;
+use mounts::Mounts;
 use release::Releases;
 use reserve::Reserve;
 use septet_ledger::{
@@ -41,7 +43,7 @@ use signer::{Signed, Signer};
 use sockets::PublicSockets;
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, mpsc},
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
     thread,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
@@ -82,15 +84,14 @@ enum Message {
 
 /// Supervises the site in `folder` until SIGINT or SIGTERM.
 pub fn run(folder: Folder, options: Options, log: Arc<Log>) -> Result<()> {
-    let _lock = folder.lock()?;
+    let mounts = Mounts::new(&folder)?;
     ensure!(!folder.has_withdrawn(), "it has withdrawn from its cluster, and runs no replica");
-    volumes::wait(&folder);
     volumes::in_memory(&folder).iter().for_each(|warning| tracing::warn!("{warning}"));
     // Descriptors in flight over SCM_RIGHTS are counted for each user against RLIMIT_NOFILE.
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let (sender, messages) = mpsc::sync_channel(MAX_MESSAGES);
-    let mut warden = Warden::new(folder, options, log, sender.clone())?;
-    subscribe(&warden.folder, sender)?;
+    let mut warden = Warden::new(folder, mounts, options, log, sender.clone())?;
+    subscribe(&warden, sender)?;
     let report = if warden.options.stopped { warden.stop() } else { warden.start()? };
     info!("the warden has started: {report}");
     // Not when it serves: that takes a quorum, which may be waiting for this very site.
@@ -115,25 +116,30 @@ pub fn run(folder: Folder, options: Options, log: Arc<Log>) -> Result<()> {
     Ok(())
 }
 
-fn subscribe(folder: &Folder, sender: mpsc::SyncSender<Message>) -> Result<()> {
+fn subscribe(warden: &Warden, sender: mpsc::SyncSender<Message>) -> Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGCHLD]).context("cannot take signals")?;
     let message_of = |signal| if signal == SIGCHLD { Message::Wake } else { Message::Shutdown };
     let signal_sender = sender.clone();
     thread::spawn(move || signals.forever().try_for_each(|s| signal_sender.send(message_of(s))));
 
     // A full disk may have no room for the socket, and the site must run all the same.
-    let (folder, mut listener) = (folder.clone(), control::listen(folder));
+    let (folder, is_stale) = (warden.folder.clone(), warden.mounts.socket_is_stale.clone());
+    let mut listener = control::listen(&folder);
     thread::spawn(move || {
         loop {
+            if is_stale.swap(false, Relaxed) {
+                listener = control::listen(&folder);
+            }
             let open = listener.as_ref().map_err(|error| anyhow::anyhow!("{error:#}"));
-            match open.and_then(Call::accept).map(|call| sender.send(Message::Call(call))) {
-                Ok(Ok(())) => {}
-                Ok(Err(_warden_ended)) => return,
+            match open.and_then(Call::accept).map(|it| it.map(|it| sender.send(Message::Call(it))))
+            {
+                Ok(None | Some(Ok(()))) => {}
+                Ok(Some(Err(_warden_ended))) => return,
                 Err(error) if listener.is_ok() => warn!("on the control socket: {error:#}"),
                 Err(error) => {
                     warn!("{error:#}");
                     thread::sleep(CONTROL_PAUSE);
-                    listener = control::listen(&folder);
+                    is_stale.store(true, Relaxed);
                 }
             }
         }
@@ -148,6 +154,7 @@ struct Warden {
     messages: mpsc::SyncSender<Message>,
     policy: Policy,
     machine: Machine,
+    mounts: Mounts,
     /// The folders that the machine knows.
     inventory: Inventory,
     /// When the machine last heard how much time had passed.
@@ -166,8 +173,6 @@ struct Warden {
     unfit: Option<(u64, Problem)>,
     /// A replica has found the disk too small, and no recovery has gone through since.
     no_room: Option<Problem>,
-    /// A process was not started, because a volume has been unmounted.
-    awaits_volume: bool,
     /// Operators who wait for a recovery, each for an incarnation above the number.
     calls: Vec<(u64, Call)>,
     shown_at: Instant,
@@ -183,6 +188,7 @@ struct Warden {
 impl Warden {
     fn new(
         folder: Folder,
+        mounts: Mounts,
         options: Options,
         log: Arc<Log>,
         messages: mpsc::SyncSender<Message>,
@@ -191,13 +197,13 @@ impl Warden {
         let (restart, refresh) = (options.restart, options.refresh);
         let policy = Policy { restart, refresh, stop_first: releases.newest().config.stop_first };
         let cleaned = messages.clone();
-        let (inventory, incarnations) = (Inventory::take(&folder), folder.incarnations()?);
         let mut warden = Self {
             signer: Signer::new(),
-            tickets: TicketWatch::new(incarnations.with_secrets()),
+            tickets: TicketWatch::new(std::iter::empty()),
             policy,
-            machine: Machine::new(policy, incarnations),
-            inventory,
+            machine: Machine::new(policy, Folders::new([].into(), [].into(), None)),
+            mounts,
+            inventory: Inventory::empty(&folder),
             stepped_at: Instant::now(),
             events: VecDeque::new(),
             children: BTreeMap::new(),
@@ -206,7 +212,6 @@ impl Warden {
             reserve: Reserve::start(folder.clone()),
             unfit: None,
             no_room: None,
-            awaits_volume: false,
             calls: Vec::new(),
             shown_at: Instant::now(),
             has_handed_over: false,
@@ -223,6 +228,7 @@ impl Warden {
             messages,
             releases,
         };
+        warden.make_machine();
         warden.turn_at = warden.next_turn();
         Ok(warden)
     }
@@ -232,30 +238,18 @@ impl Warden {
     }
 
     fn time_to_wait(&self) -> Duration {
-        let is_busy = self.machine.stage().is_some()
-            || !self.calls.is_empty()
-            || self.releases.is_on_trial()
-            || self.awaits_volume;
+        let is_busy =
+            self.machine.stage().is_some() || !self.calls.is_empty() || self.releases.is_on_trial();
         let timeouts =
             self.machine.timeout().into_iter().chain(is_busy.then_some(PROGRESS_INTERVAL));
         let due = timeouts.map(|timeout| self.stepped_at + timeout).chain(self.turn_at).min();
         let due = due.into_iter().chain(self.signer.due_at()).min();
-        due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now()))
-    }
-
-    /// The replica has taken its files for lost, and must run again to find that they are not. If
-    /// they are, because the volume is a new one, it keeps its version in memory for a candidate.
-    fn resume_if_volume_is_back(&mut self) {
-        if self.awaits_volume && volumes::check(&self.folder).is_ok() {
-            self.awaits_volume = false;
-            if self.folder.data_of(self.machine.active()).exists() {
-                self.start_over("a volume has been mounted again", !self.machine.is_down());
-            }
-        }
+        let wait = due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now()));
+        wait.min(mounts::PROBE_INTERVAL)
     }
 
     fn catch_up_with_time(&mut self) {
-        self.resume_if_volume_is_back();
+        self.follow_mounts();
         let now = Instant::now();
         let elapsed = now - std::mem::replace(&mut self.stepped_at, now);
         let is_due = self.machine.timeout().is_some_and(|timeout| timeout <= elapsed);
@@ -273,12 +267,15 @@ impl Warden {
 
     /// A replica whose data folder is gone may have the only copy of the zone, until a candidate has
     /// loaded it. No replica can remove that folder itself.
-    fn cannot_restart(&self) -> bool {
+    fn has_only_copy(&self) -> bool {
         let active = self.machine.active();
-        let has_only_copy = self.children.get(&active).is_some_and(|child| child.is_loaded)
+        self.children.get(&active).is_some_and(|child| child.is_loaded)
             && !self.folder.data_of(active).exists()
-            && self.children.iter().all(|(number, child)| *number == active || !child.is_loaded);
-        has_only_copy || volumes::check(&self.folder).is_err() || self.folder.is_unusable()
+            && self.children.iter().all(|(number, child)| *number == active || !child.is_loaded)
+    }
+
+    fn cannot_restart(&self) -> bool {
+        self.has_only_copy() || self.mounts.obstacle().is_some() || self.folder.is_unusable()
     }
 
     /// Gives the machine `event`, and all that follows from what it decides.
@@ -286,7 +283,11 @@ impl Warden {
         self.events.push_back(event);
         while let Some(event) = self.events.pop_front() {
             for action in self.machine.step(event) {
-                if self.inventory.contradicts(action, self.children.is_empty()) {
+                if self.postpone(action) {
+                    continue;
+                }
+                let is_away = self.mounts.obstacle().is_some();
+                if !is_away && self.inventory.contradicts(action, self.children.is_empty()) {
                     let is_to_run = matches!(action, Action::Start { .. })
                         || self.machine.stage().is_some()
                         || !self.children.is_empty();
@@ -305,29 +306,9 @@ impl Warden {
         }
         if self.machine.is_down() {
             self.sockets.close();
-        } else if self.machine.stage().is_none() {
+        } else if self.machine.stage().is_none() && self.mounts.obstacle().is_none() {
             self.reserve.keep_for(Some(self.machine.active()));
         }
-    }
-
-    /// Drops the machine for one that starts from the folders as they are now. That is what a
-    /// restart of the warden would do.
-    fn start_over(&mut self, cause: &str, is_to_run: bool) {
-        let why = &format!("{cause} while the warden ran");
-        warn!("{why}, so it starts again from the folders that are there now");
-        self.children.clear();
-        self.folder.remove_pid_files();
-        self.fail_calls(why);
-        self.events.clear();
-        let (inventory, found) = (Inventory::take(&self.folder), self.folder.incarnations());
-        self.events.extend((is_to_run && found.is_ok()).then_some(Event::Start));
-        let incarnations;
-        (self.inventory, incarnations) = found.map(|it| (inventory, it)).unwrap_or_else(|error| {
-            warn!("{error:#}; the site stays down until `septet site start`");
-            (Inventory::empty(&self.folder), Folders::new([].into(), [].into(), None))
-        });
-        (self.tickets, self.unfit) = (TicketWatch::new(incarnations.with_secrets()), None);
-        self.machine = Machine::new(self.policy, incarnations);
     }
 
     fn carry_out(&mut self, action: Action) {

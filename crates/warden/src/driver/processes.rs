@@ -4,7 +4,6 @@ use super::{Message, Warden, child::Child};
 use crate::{
     files,
     machine::{Event, Exit},
-    volumes,
 };
 use anyhow::{Result, ensure};
 use septet_ledger::{Problem, ProblemKind};
@@ -19,15 +18,19 @@ impl Warden {
         is_cold: bool,
         serve: bool,
     ) -> Result<(), (Exit, anyhow::Error)> {
-        if let Err(missing) = volumes::check(&self.folder) {
-            self.awaits_volume = true;
-            return Err((Exit::Failed, missing));
+        if let Some(obstacle) = self.mounts.obstacle() {
+            if number != self.machine.active() {
+                return Err((Exit::Failed, anyhow::anyhow!("{obstacle}")));
+            }
+            self.mounts.has_stand_in = true;
+            let spawned = self.spawn_process(number, false, false, serve);
+            return spawned.map_err(|error| (Exit::Failed, error));
         }
-        volumes::note(&self.folder);
         let secrets = self.folder.secrets_of(number);
         if is_new {
             let made = self.make_folders(number, is_cold);
             self.inventory.add(number);
+            self.mounts.note_made(&self.folder);
             match made {
                 // It can answer queries without them.
                 Err(error) if is_lack_of_room(&error) => warn!("{error:#}"),
@@ -68,7 +71,11 @@ impl Warden {
         command.arg("--incarnation").arg(number.to_string()).args(is_new.then_some("--new"));
         let is_source =
             |other: &u64| !is_cold && *other != number && !self.cleaner.is_removing(*other);
-        for source in self.folder.data_numbers()?.into_iter().rev().filter(is_source) {
+        let stands_in = self.mounts.obstacle().is_some();
+        command.args(stands_in.then_some("--stand-in"));
+        let numbers = self.folder.data_numbers();
+        let numbers = if stands_in { numbers.unwrap_or_default() } else { numbers? };
+        for source in numbers.into_iter().rev().filter(is_source) {
             command.arg("--source").arg(self.folder.data_of(source));
         }
         command.args(&self.options.replica_args);

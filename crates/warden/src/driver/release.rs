@@ -67,7 +67,8 @@ impl Releases {
                 (good, binary)
             }
             None => {
-                let (config, genesis) = (Config::load(folder)?, folder.genesis()?);
+                let config = Config::load(folder)?;
+                let genesis = folder.proven_genesis().map_or_else(|| folder.genesis(), Ok)?;
                 let replaced = folder.replaced(&genesis)?;
                 let good = Handout { config, genesis, zone_key: None, replaced };
                 good.site_key(folder)?;
@@ -321,6 +322,7 @@ impl Releases {
         if pin != self.proven.binary.pin() {
             self.proven.binary.save(&folder.last_good_binary_file())?;
         }
+        folder.set_proven_genesis(&self.good.genesis)?;
         self.good.save_as_last_good(folder)?;
         self.saved = Some(self.good.clone());
         Ok(())

@@ -52,6 +52,11 @@ impl Warden {
             _ => {}
         }
         decisive.into_iter().for_each(|report| self.step(Event::Report(number, report)));
+        // The numbers go back, and operators must not wait for one that will never come.
+        if matches!(decisive, Some(machine::Report::OutOfRange(_))) {
+            let last = self.machine.last_number_before_request();
+            self.calls.iter_mut().for_each(|(before, _)| *before = last.min(*before));
+        }
     }
 
     fn problems(&self) -> Vec<Problem> {
@@ -64,6 +69,7 @@ impl Warden {
         let unfit = self.unfit.clone().filter(|(number, _)| *number == self.machine.active());
         let unfit = unfit.map(|(_, problem)| problem);
         of_files
+            .chain(self.mounts.problem())
             .chain(unfit)
             .chain(overdue)
             .chain(self.tickets.problem())

@@ -68,7 +68,8 @@ impl Gap {
 pub fn confine(folder: &Folder, incarnation: u64, sources: &[PathBuf]) -> Result<Vec<Gap>> {
     let own = [folder.data_of(incarnation), folder.secrets_of(incarnation)];
     // To flush the entries of its own two.
-    let parents = [folder.data_dir(), folder.secrets_dir()];
+    let mut parents = vec![folder.data_dir(), folder.secrets_dir()];
+    parents.retain(|parent| parent.is_dir());
     // Not the whole folder: whoever can open the runtime's lock file there can keep its owner out.
     let versions: Vec<_> =
         sources.iter().flat_map(|it| [it.join("images"), it.join("steps")]).collect();

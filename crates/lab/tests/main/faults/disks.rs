@@ -35,18 +35,51 @@ fn limit_file_size(cluster: &Cluster, site: Site, bytes: impl std::fmt::Display)
     assert!(Command::new("prlimit").args(limit).status().unwrap().success());
 }
 
+fn warden_of(cluster: &Cluster, site: Site) -> String {
+    let pid = cluster.replica(site).unwrap().pid();
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim().into()
+}
+
+/// No process that this warden starts from now on can write a byte.
+fn forbid_writes(warden: &str) {
+    let limit = [&format!("--pid={warden}"), "--fsize=0:"];
+    assert!(Command::new("prlimit").args(limit).status().unwrap().success());
+}
+
+#[test]
+fn a_replica_that_cannot_store_a_newer_version_from_another_folder_answers_from_its_own() {
+    let cluster = small_cluster().sites(4).start();
+    let (warden, data) = (warden_of(&cluster, 4), cluster.site_dir(4).join("data"));
+    cluster.stop(4);
+    assert!(
+        Command::new("cp").args(["-a", "1", "old"]).current_dir(&data).status().unwrap().success()
+    );
+    cluster.start(4);
+    wait_until_serving(&cluster, 4);
+    let mark = || fs::read(cluster.site_dir(4).join("secrets/1/mark")).unwrap();
+    for _ in 0..3 {
+        let before = mark();
+        wait_until("it has made a mark", || mark() != before);
+    }
+    cluster.stop(4);
+    for (from, to) in [("1", "0"), ("old", "1")] {
+        fs::rename(data.join(from), data.join(to)).unwrap();
+    }
+    forbid_writes(&warden);
+    assert!(cluster.site_command("start", 4).output().unwrap().status.success());
+    let is_failing = || status(&cluster, 4).cannot_vote == Some(CannotVote::DiskFailing);
+    wait_until("the replica finds its disk failing", is_failing);
+    let reply = cluster.query(4, "quill.", Rtype::SOA);
+    assert!(reply.marked && reply.records(Rtype::SOA).count() == 1);
+}
+
 /// New processes inherit the warden's limit, so only the candidates' writes fail.
 #[test]
 fn candidates_whose_writes_fail_do_not_get_the_serving_replica_stopped() {
     let cluster = small_cluster().sites(4).start();
     let (load, replica) = (Load::start(&cluster, Weight::Light), cluster.replica(4).unwrap());
-    let status = fs::read_to_string(format!("/proc/{}/status", replica.pid())).unwrap();
-    let warden = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim();
-    let limit_warden = |bytes| {
-        let limit = [format!("--pid={warden}"), format!("--fsize={bytes}:")];
-        assert!(Command::new("prlimit").args(limit).status().unwrap().success());
-    };
-    limit_warden("0");
+    forbid_writes(&warden_of(&cluster, 4));
     let mut recovery = cluster.site_command("recover", 4).spawn().unwrap();
     wait_until("a candidate has begun", || cluster.site_dir(4).join("secrets/2").exists());
     load.wait_for_rounds(20);

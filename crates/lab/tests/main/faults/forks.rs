@@ -82,6 +82,14 @@ fn sites_can_go_back_to_the_earlier_history_one_at_a_time() {
 #[test]
 fn a_site_that_was_not_restored_keeps_its_history_until_a_cold_recovery() {
     let cluster = roll_back(&[1, 2, 3]);
+    let cold = |flags: &[&str]| cluster.site_command("recover", 4).args(flags).output().unwrap();
+    let expect_refusal = || {
+        let output = cold(&["--cold"]);
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && stderr.contains("add --erase-fork"), "{output:?}");
+    };
+    // Its replica is stopped, and has never met the other history.
+    expect_refusal();
     cluster.start(4);
     expect_forked(&cluster, 4);
 
@@ -93,8 +101,7 @@ fn a_site_that_was_not_restored_keeps_its_history_until_a_cold_recovery() {
     expect_forked(&cluster, 4);
     assert_eq!(status(&cluster, 1).cannot_vote, None);
 
-    let cold = |flags: &[&str]| cluster.site_command("recover", 4).args(flags).output().unwrap();
-    assert!(String::from_utf8_lossy(&cold(&["--cold"]).stderr).contains("add --erase-fork"));
+    expect_refusal();
     expect_forked(&cluster, 4);
     assert!(cold(&["--cold", "--erase-fork"]).status.success());
     warm.wait().unwrap();

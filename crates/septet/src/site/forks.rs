@@ -1,0 +1,58 @@
+//! Keeps a cold recovery from erasing the only copy of a history that the other sites have lost.
+//!
+//! A replica that runs knows whether it is forked. For any other, a child process compares the
+//! site's disk with the peers' seals. It is confined as a replica is, since one wrote what it parses.
+
+use crate::roster;
+use anyhow::{Context, Result, ensure};
+use septet_client::ReplicaEntry;
+use septet_ledger::{CannotVote, Phase, SealedPauses};
+use septet_warden::{Config, Folder, files::AsOwner, tether};
+use std::{fs, path::Path, process::Stdio};
+
+/// All that the child prints, if it finds a fork.
+const FORKED: &str = "forked";
+
+/// A site whose disk cannot be read passes, since a cold recovery is how a broken one is replaced.
+pub(super) fn ensure_not_forked(folder: &Folder) -> Result<()> {
+    let Config { id, http_listen: http, .. } = Config::load_or_last_good(folder)?;
+    let is_forked =
+        match septet_client::status_of(&ReplicaEntry::remote(id, http.ip(), 0, http.port())) {
+            Some(status) if status.cannot_vote == Some(CannotVote::Forked) => true,
+            Some(status) if status.state == Phase::Serving => false,
+            _ => {
+                let mut child = tether::command(Path::new("/proc/self/exe"));
+                child.args(["site", "compare", "--dir"]).arg(folder.path()).stderr(Stdio::null());
+                let output = child.output().context("cannot compare the site with its peers")?;
+                output.stdout.trim_ascii() == FORKED.as_bytes()
+            }
+        };
+    ensure!(
+        !is_forked,
+        "site {id} holds another history than its peers, and may have the only copy of saved \
+         updates: see docs/runbooks/rollback.md. To erase that history, add --erase-fork"
+    );
+    Ok(())
+}
+
+/// The child's part.
+pub(super) fn compare(folder: &Folder) -> Result<()> {
+    let _owner = AsOwner::of(folder.path())?;
+    let cluster = folder.displaced_cluster().map_or_else(|| folder.cluster(), Ok)?;
+    let moved = folder.roster(&cluster).unwrap_or_default();
+    let cards = moved.map_or_else(|| cluster.genesis.sites.clone(), |(roster, _)| roster.sites);
+    let sources = Vec::from_iter(fs::read_dir(folder.data_dir())?.flatten().map(|it| it.path()));
+    // No thread has been started yet, so this binds them all. No incarnation has the number 0.
+    septet_warden::confine(folder, 0, &sources)?;
+    let version = septet_replica::process::newest_version(&cluster, sources)?;
+    let version = version.context("the site holds no version")?;
+    let dnskey = version.key().dnskey_text(&cluster.origin);
+    let sites = septet_client::Cluster { dnskey, ..roster::sites_at(&cluster, &cards) };
+    let (own, seals) = (SealedPauses::of(&version), septet_client::seals(&sites));
+    let others = seals.iter().filter(|(_, theirs)| !own.agrees_with(theirs)).count();
+    // A hostile site can replay a lost history, but cannot outnumber the honest ones that answer.
+    if others > cluster.faults().min(seals.len() - others) {
+        crate::process::say(FORKED);
+    }
+    Ok(())
+}

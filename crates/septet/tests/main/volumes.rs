@@ -1,0 +1,205 @@
+//! Volumes that fail, go and come, and folders that are not what they seem.
+
+use crate::harness::{Machine, Ports, Running, dig, parent, signal, wait_for};
+use nix::sys::signal::Signal;
+
+/// Four sites in a mount namespace of their own. Site 1 has some folders on volumes.
+struct Rig {
+    up: Running,
+    machine: Machine,
+    ports: Ports,
+}
+
+impl Rig {
+    /// The files of the volume at `c/site-1/NAME` are in `volumes/NAME`.
+    fn start(names: &[&str]) -> Self {
+        let (ports, machine) = (Ports::claim(), Machine::new());
+        let options = format!("--dir c --sites 4 --port {} --refresh off", ports.base);
+        machine.up(&options).stop(Signal::SIGTERM);
+        let mount = |name| {
+            let (at, volume) = (format!("c/site-1/{name}"), format!("volumes/{name}"));
+            format!("mkdir -p {volume}; mv {at}/* {volume}; mount --bind {volume} {at}\n")
+        };
+        machine.write("mount.sh", &(String::from_iter(names.iter().map(mount)) + "exec \"$@\""));
+        let wrappers = "unshare --map-root-user --mount sh -e mount.sh";
+        let up = machine.spawn_under(wrappers, &format!("up {options}"));
+        wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
+        Self { up, machine, ports }
+    }
+
+    fn nsenter(&self) -> String {
+        format!("nsenter -t {} -U -m --wd --preserve-credentials", self.up.pid())
+    }
+
+    #[track_caller]
+    fn shell(&self, script: &str) -> String {
+        self.machine.shell(&format!("{} sh -ec '{script}'", self.nsenter()))
+    }
+
+    #[track_caller]
+    fn succeed(&self, line: &str) {
+        assert!(self.machine.spawn_under(&self.nsenter(), line).wait().success(), "{line}");
+    }
+
+    fn replica(&self) -> i32 {
+        self.shell("cat c/site-1/replica.pid").trim().parse().unwrap()
+    }
+
+    /// Runs `script` between two looks of the warden, and two writes of its replica.
+    fn unseen(&self, script: &str) {
+        let processes = [parent(self.replica()).unwrap(), self.replica()];
+        processes.iter().for_each(|pid| signal(*pid, Signal::SIGSTOP));
+        self.shell(script);
+        processes.iter().rev().for_each(|pid| signal(*pid, Signal::SIGCONT));
+    }
+
+    fn restart_warden(&self, after: &str) {
+        let (replica, warden) = (self.replica(), parent(self.replica()).unwrap());
+        [warden, replica].iter().for_each(|pid| signal(*pid, Signal::SIGSTOP));
+        self.shell(after);
+        signal(warden, Signal::SIGKILL);
+        wait_for("the replica's end", || parent(replica).is_none().then_some(()));
+    }
+
+    fn wait_for_log(&self, words: &str) {
+        wait_for(words, || self.up.stderr().contains(words).then_some(()));
+    }
+
+    fn wait_for_marked_answer(&self) {
+        wait_for("a marked answer", || {
+            let reply = dig("127.0.0.1", self.ports.base + 1, "quill. SOA");
+            (reply.contains("status: NOERROR") && reply.contains("EDE:")).then_some(())
+        });
+    }
+
+    /// Without site 2 an update takes site 1's vote, and no candidate could be named meanwhile.
+    fn expect_vote_of_first_incarnation(&self) {
+        self.succeed("site stop 2 --dir c");
+        let script = "update add new.quill. 60 NS ns.example.\nsend\n";
+        let is_saved = || self.machine.update("c", "r1", "--timeout 2s", script).code == Some(0);
+        wait_for("an update to be saved", || is_saved().then_some(()));
+        assert_eq!(self.shell("echo c/site-1/secrets/[0-9]*"), "c/site-1/secrets/1\n");
+    }
+}
+
+/// The replica's sandbox names the old volume's folders, so it could never write again.
+#[test]
+fn a_volume_that_comes_back_at_once_as_another_device_is_used() {
+    let rig = Rig::start(&["data"]);
+    rig.unseen("cp -a volumes/data new; umount -l c/site-1/data; mount --bind new c/site-1/data");
+    rig.expect_vote_of_first_incarnation();
+}
+
+/// A file in a folder's place fails every listing, as a dead device does.
+#[test]
+fn a_warden_keeps_trying_until_it_can_list_both_folders() {
+    let rig = Rig::start(&["data"]);
+    rig.unseen("umount -l c/site-1/data; mv c/site-1/secrets .; touch c/site-1/secrets");
+    signal(rig.replica(), Signal::SIGKILL);
+    rig.wait_for_log("no volume is mounted");
+    rig.shell("mount --bind volumes/data c/site-1/data");
+    rig.wait_for_log("cannot list");
+    rig.wait_for_marked_answer();
+    rig.unseen("rm c/site-1/secrets; mv secrets c/site-1");
+    rig.expect_vote_of_first_incarnation();
+}
+
+#[test]
+fn nothing_is_begun_under_the_volume_of_a_whole_site() {
+    let rig = Rig::start(&["."]);
+    let replica = rig.replica();
+    rig.unseen("umount -l c/site-1");
+    signal(replica, Signal::SIGKILL);
+    let has_begun = || rig.machine.path("c/site-1/secrets").exists();
+    let waits = || rig.up.stderr().contains("the site's files are not at");
+    wait_for("the warden's decision", || (waits() || has_begun()).then_some(()));
+    rig.shell("cp -a volumes new; mount --bind new c/site-1");
+    rig.expect_vote_of_first_incarnation();
+    assert!(!has_begun());
+    rig.succeed("site stop 1 --dir c");
+    assert!(rig.machine.read("new/site.log").contains("on request: the replica is stopped"));
+    let mut second = rig.machine.spawn_under(&rig.nsenter(), "site run --dir c/site-1");
+    assert!(!second.wait().success() && second.stderr().contains("is in use"));
+}
+
+#[test]
+fn a_volume_is_given_up_by_moving_its_files_and_an_older_copy_is_not_taken_for_that() {
+    let rig = Rig::start(&["secrets"]);
+    rig.shell("cp -a volumes/secrets older");
+    let label = || rig.machine.read("volumes/secrets/volume-label");
+    let (first, first_replica) = (label(), rig.replica());
+    rig.restart_warden("true");
+    wait_for("a new label", || (label() != first).then_some(()));
+    let runs = || rig.machine.pid_in("c/site-1/replica.pid").filter(|pid| *pid != first_replica);
+    wait_for("a new replica", runs);
+
+    rig.restart_warden("umount -l c/site-1/secrets; cp -a older/. c/site-1/secrets");
+    rig.wait_for_log("no volume is mounted");
+    rig.wait_for_marked_answer();
+    rig.restart_warden("rm -r c/site-1/secrets/*; mv volumes/secrets/* c/site-1/secrets");
+    rig.expect_vote_of_first_incarnation();
+    assert!(!rig.machine.path("c/site-1/warden/secrets-is-a-volume").exists());
+}
+
+#[test]
+fn a_site_that_starts_on_a_read_only_disk_answers_marked_until_it_is_writable() {
+    let rig = Rig::start(&[]);
+    let mount = "mount --bind c/site-1/data c/site-1/data; mount -o remount,bind,ro c/site-1/data";
+    rig.restart_warden(mount);
+    rig.wait_for_marked_answer();
+    rig.shell("mount -o remount,bind,rw c/site-1/data");
+    rig.expect_vote_of_first_incarnation();
+}
+
+/// A folder in the place of the runtime's lock file fails as a bad sector there would.
+#[test]
+fn a_folder_that_the_runtime_cannot_open_is_blamed_on_its_disk() {
+    let rig = Rig::start(&[]);
+    rig.restart_warden("rm c/site-1/data/1/.hold; mkdir c/site-1/data/1/.hold");
+    rig.wait_for_log("the replica ended");
+    let log = rig.up.stderr();
+    assert!(log.contains("site-1/data/1: failed") && log.contains("check its disk"), "{log}");
+    assert!(!log.contains("a bug in Septet"), "{log}");
+}
+
+#[test]
+fn a_dated_backup_is_no_incarnation_and_holds_up_no_recovery() {
+    let rig = Rig::start(&[]);
+    rig.restart_warden("cp -a c/site-1/data/1 c/site-1/data/20270101");
+    rig.succeed("site recover 1 --dir c");
+    assert!(rig.machine.path("c/site-1/data/20270101/stamp").exists());
+    assert!(rig.machine.run("site check --dir c/site-1", "").stderr.contains("20270101"));
+
+    // A copy of the secrets is a share that no recovery would erase, and so it goes. While the site
+    // has no peers, the request waits for a candidate with a number above the copy's.
+    (2..=4).for_each(|site| rig.succeed(&format!("site stop {site} --dir c")));
+    rig.succeed("site stop 1 --dir c");
+    rig.shell("cp -a c/site-1/secrets/2 c/site-1/secrets/20270102");
+    rig.succeed("site start 1 --dir c");
+    let mut recovery = rig.machine.spawn("site recover 1 --dir c");
+    (2..=4).for_each(|site| rig.succeed(&format!("site start {site} --dir c")));
+    assert!(recovery.wait().success());
+    assert!(!rig.machine.path("c/site-1/secrets/20270102").exists());
+}
+
+#[test]
+fn a_site_outlives_an_edited_genesis_and_the_deletion_of_its_last_good_settings() {
+    let rig = Rig::start(&[]);
+    let has_worked = || rig.machine.path("c/site-1/warden/last-good-settings").exists();
+    wait_for("settings that have worked", || has_worked().then_some(()));
+    rig.restart_warden("cd c/site-1; sed -i s/r3/r4/ genesis.json; rm warden/last-good-settings");
+    rig.machine.fail("site check --dir c/site-1", "genesis.json has changed");
+    rig.expect_vote_of_first_incarnation();
+    rig.wait_for_log("genesis.json has changed");
+}
+
+#[test]
+fn a_real_site_is_made_in_memory_only_on_request() {
+    let (memory, machine) = (tempfile::tempdir_in("/dev/shm").unwrap(), Machine::new());
+    machine.succeed("operator keygen dee --administrator");
+    let (dir, key) = (memory.path().display(), machine.path("dee.administrator"));
+    let init =
+        format!("site init 1 --dir {dir} --host 192.0.2.1 --administrator {}", key.display());
+    machine.fail(&init, "lies in memory");
+    Machine::with_env("SEPTET_ALLOW_TMPFS", "1").succeed(&init);
+}
