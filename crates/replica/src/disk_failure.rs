@@ -90,6 +90,16 @@ impl Replica {
     }
 }
 
+/// Fails once the replica's files are gone. Its writes would not show that, since they go to files
+/// that are open, and so it would vote with no record that outlasts it.
+pub(crate) async fn watch_for_loss(ctx: impl Runtime, shared: &Shared) -> anyhow::Result<()> {
+    shared.stored.after(0).await;
+    while !store::is_gone(&ctx).await {
+        ctx.sleep(PROBE_INTERVAL).await;
+    }
+    anyhow::bail!("its data folder is missing or empty")
+}
+
 /// Reports a log that stands still, and finds out whether this site's disk is to blame: a flush
 /// that hangs gives no error. Never ends.
 pub(crate) async fn watch_for_standstill(ctx: impl Runtime, shared: &Shared) {

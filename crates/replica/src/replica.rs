@@ -501,6 +501,7 @@ impl Replica {
             task!(light("standstill"), [shared], |ctx| crate::disk_failure::watch_for_standstill(
                 ctx, &shared
             )),
+            task!(light("loss"), [shared], |ctx| crate::disk_failure::watch_for_loss(ctx, &shared)),
             task!(light("tls"), [notary, exposed, tls], |_| notary
                 .keep_key_current(&exposed, &tls)),
             task!(light("follow"), [], |ctx| follower.run(ctx)),

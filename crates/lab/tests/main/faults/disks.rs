@@ -56,7 +56,9 @@ fn a_replica_that_cannot_store_a_newer_version_from_another_folder_answers_from_
         Command::new("cp").args(["-a", "1", "old"]).current_dir(&data).status().unwrap().success()
     );
     cluster.start(4);
-    wait_until_serving(&cluster, 4);
+    cluster.save("r1", "update add late.quill. 3600 NS ns.example.");
+    let saved = cluster.sites().map(|site| status(&cluster, site).height).max().unwrap();
+    wait_until("it has stored a newer version", || status(&cluster, 4).height > saved);
     let mark = || fs::read(cluster.site_dir(4).join("secrets/1/mark")).unwrap();
     for _ in 0..3 {
         let before = mark();
