@@ -39,6 +39,8 @@ impl Warden {
     pub(super) fn stop(&mut self) -> String {
         let has_run = !self.children.is_empty();
         self.step(Event::Stop);
+        // Its open files would keep the volumes from being unmounted.
+        self.reserve.keep_for(None);
         self.folder.remove_pid_files();
         self.fail_calls("the site was stopped before the recovery had ended");
         if has_run { "the replica is stopped" } else { "no replica runs" }.into()
