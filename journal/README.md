@@ -58,6 +58,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [query-path](query-path.md): building each answer from a compact leaf.
 - [leases](leases.md): what the design's freshness rule left open.
 - [short-leases](short-leases.md): what a hostile holder can cost, and a handover that marks no answer.
+- [no-marks](no-marks.md): a link that stalls, a successor without links, and queries that were held at a handover.
 - [fenced-facts](fenced-facts.md): why a registrar can no longer make all referrals wait, and a shortcut that broke a promise.
 - [deferred-nsec3-fences](deferred-nsec3-fences.md): an NSEC3 record that keeps changing delays acknowledgments, and not other names' queries.
 - [waiting-room](waiting-room.md): where queries wait, and what the check costs.

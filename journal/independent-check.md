@@ -26,7 +26,7 @@ The same eight kinds of run as [below](#commit-bc3e640), on new seeds, each made
 | 8346806 | grinders | 9,542 | 528 | **Failed**: two marked proofs |
 | 8346807 | 150 updates a second, 25 ms | 17,641 | 513 | Passed |
 
-Both proofs were marked 220 ms after they were asked for, as was the one of seed 8329445. The cause is not known.
+Both proofs were marked 220 ms after they were asked for, as was the one of seed 8329445. [A successor could have too short a limit](no-marks.md#proofs-that-were-marked-after-220-ms), which is since mended.
 
 ## Commit bc3e640
 
@@ -89,7 +89,7 @@ What they found:
    suspended the old replica, which had been answering. The fourth candidate did not stand in. The load had no part in it.
 3. **At its handover, a site held its TCP queries for 0.6 to 1 s, until about when the old process had ended.** It answered UDP meanwhile. That made the gaps of seed 204
    and the waits of seed 207, and fits the late proofs of seeds 201, 205 and 206. Eight handovers without faults did not show it: their slowest DNSKEY answer over TCP took 22 ms.
-   The cause was not found. A first guess, the growth of the table of descriptors, was wrong.
+   The cause was not found. A first guess, the growth of the table of descriptors, was wrong. [One possible cause](no-marks.md#queries-that-were-held-at-a-handover) has since been removed.
 4. A ticket that was signed during an outage had used up its 20 s when the outage was 3.6 s over (seed 205). The warden restarted the old replica in mid-resharing,
    and the site marked its answers until 6 s after the outage.
 5. At two sites whose every incarnation played `grind`, only two recoveries each, of 11 and 12, reached `done`, and `site recover` took 127 s (seed 207). The handovers themselves were on time.

@@ -103,8 +103,8 @@ The times are close to those of the first core-hour. The marked answers were new
   that honest leader for an equivocator, and closed the link for 10 s. Beside two hostile sites, all five honest ones then marked answers.
   The engine now keeps the epoch's last schedule, and a few accusations close no link. Two of the plans are tests.
 - **A successor took the sockets too early**, when it had links to only two honest sites, and marked 7 answers in 60 ms. The gang had hurried
-  the handover with `shortcut`. This is not mended.
-- **Two queries for the SOA waited 1.09 s at a successor**, and were marked. That plan also has `shortcut`. It is not explained.
+  the handover with `shortcut`. That is [since mended](no-marks.md#a-successor-without-links).
+- **Two queries for the SOA waited 1.09 s at a successor**, and were marked. That plan also has `shortcut`. They were [its predecessor's](no-marks.md#a-predecessor-that-slept).
 
 **A fifth of the runs were wasted.** With `false-time` the attacker's own arithmetic overflowed, and so did the simulator's clock in a sleep without
 end. In nine of the searches those panics filled the archive for the slowest update, so their figures between handovers are weaker than the time suggests. Both are mended.

@@ -83,7 +83,8 @@ Today it would fail run 3.
 - **`withhold`:** these attackers sign nothing, so a seal needs all five honest sites. From the end of one epoch, site 1 did not hear
   site 3 for 5.4 s. Updates were still acknowledged, but no version was sealed for 6 s, and every site marked the answers that wait for a seal or a change.
   **We do not know why that link was silent.** A further four minutes with the links' debug log and 42 handovers did not show it again, and were not judged.
-  The search found [a way in which honest links were closed](searching-attacker.md#twenty-two-core-hours) at a handover, which is mended since. But that lasted 10 s, so it may not be this.
+  The search found [a way in which honest links were closed](searching-attacker.md#twenty-two-core-hours) at a handover, which is mended since. But that lasted 10 s, and was not this.
+  Such a link is [now remade](no-marks.md#a-link-that-stalls) within 0.9 s.
 - **Packet loss:** each site lost 1% of all that it sent, replies to the recorder included, and packets were up to 60 kB. Honest Sydney and Sao Paulo
   were benched, and 23 answers took 2 to 2.9 s. With hostile sites as well, 2,178 updates took over 2 s, the recorder got only 200 a second
   out, and Sydney took a hostile site's place on the bench. Without loss, Sydney was never benched.

@@ -15,7 +15,7 @@ who moved could silence every site and never hold two at once.
 The first four were weighed by argument, and not built.
 
 **UDP** (`server/succession.rs`). A candidate inherits sockets with no address. When it is in force the warden
-binds them, which it may since it keeps its one capability, and gives the port's group a program that steers all
+binds them, which it may since it keeps its one capability. Once [its server runs](no-marks.md#queries-that-were-held-at-a-handover) the warden gives the port's group a program that steers all
 datagrams to them. The old replica has up to 150 ms to read its queues, and is retired. The warden then closes
 the old sockets and removes the program, whoever set it last. If the old sockets have stopped sharing the port,
 the new ones are bound once those are gone. A restart within one incarnation keeps the sockets and their queues.

@@ -12,8 +12,8 @@ use std::{
     sync::Arc,
 };
 
-/// Time for a new incarnation to link to its peers before it can be needed for a quorum.
-const LINKING_MS: u64 = 500;
+/// How long after the first ticket a resharing opens. Tickets that come meanwhile share it.
+const GATHERING_MS: u64 = 500;
 /// How long a resharing waits for members that have no unused keys on the log.
 const FRESH_KEYS_MS: u64 = 3_000;
 /// A resharing that takes longer is given up, and opened again with the newest tickets and keys.
@@ -251,7 +251,7 @@ impl Affairs {
     fn is_resharing_due(&self, time_ms: u64) -> bool {
         let roster = &self.roster;
         let all_fresh = self.next_members().all(|next| !roster.key_queue(next).unused.is_empty());
-        let wait_ms = if all_fresh { LINKING_MS } else { FRESH_KEYS_MS };
+        let wait_ms = if all_fresh { GATHERING_MS } else { FRESH_KEYS_MS };
         let wanted = !roster.waiting.is_empty() && time_ms >= roster.waiting_since_ms + wait_ms;
         wanted || self.period.is_none()
     }

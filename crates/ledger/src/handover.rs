@@ -5,6 +5,10 @@ use crate::{Candidacy, Member, Problem, Settings};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
+/// How long after [`Order::Serve`] the warden sends a replica queries, if it has not said that it
+/// is [ready for them](Report::Serving).
+pub const SERVING_LIMIT: Duration = Duration::from_secs(1);
+
 /// How long after [`Order::Retire`] the warden kills a replica: 100 ms more than a query may wait.
 pub fn retirement_limit(settings: &Settings) -> Duration {
     Duration::from_millis(280 + 2 * u64::from(settings.slack_ms)) + 8 * settings.delays.longest()
@@ -65,6 +69,8 @@ pub enum Report {
     Superseded(u64),
     /// No roster has named it or ever can: its number is too far above this one, which the log has.
     OutOfRange(u64),
+    /// It has obeyed [`Order::Serve`].
+    Serving,
     /// It has stored a version that is as new as every block proposed before [`Order::Alone`].
     Established,
     /// It has read its vote journal, and has added to it.

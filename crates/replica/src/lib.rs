@@ -54,6 +54,7 @@ mod store;
 mod succession;
 mod sync;
 mod timing;
+mod watchdog;
 mod watched;
 
 pub use clock::Date;

@@ -9,6 +9,7 @@ use crate::{
     lane::{Ends, Lane, Receiving, Sending},
     metered::Metered,
     shared::{Identity, Shared},
+    watchdog::Watchdog,
 };
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -79,14 +80,17 @@ pub fn start<E: Runtime>(
     let handshake = cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
     let directory = Directory::default();
     let handshake =
+        Watchdog::new(handshake, ctx.child("watchdog"), shared.clone(), directory.clone());
+    let handshake =
         Metered::new(handshake, ctx.child("metered"), shared.clone(), directory.clone());
     let max_peers = shared.cluster.genesis.sites.len() * MAX_INCARNATIONS_PER_SITE + 1;
     let config = lookup::Config {
         // A restarted peer may be the fifth vote, so it must be found again at once.
-        dial_frequency: Duration::from_millis(20),
+        dial_frequency: Duration::from_millis(10),
         dial_timeout: Duration::from_secs(2) + shared.timing.retry,
         handshake_timeout: Duration::from_secs(5) + shared.timing.exchange,
-        peer_connection_cooldown: Duration::from_millis(200),
+        // Also how long the dialer may take to notice that a link has gone.
+        peer_connection_cooldown: shared.timing.redial,
         // A reader takes one ping in half this time, and holds up all that is behind the next. So
         // a stalled link must be dead before two can pile up. Leases keep a live one busy.
         ping_frequency: Duration::from_secs(60),

@@ -28,6 +28,7 @@ pub struct Reader<R> {
     meter: Arc<Meter>,
     peer: Identity,
     verdict: Verdict,
+    has_spoken: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -48,7 +49,7 @@ impl<U> Metered<U> {
 impl<R> Reader<R> {
     fn new(inner: R, meter: Arc<Meter>, peer: &PublicKey) -> Self {
         let peer = Identity::try_from(&peer[..]).expect("an Ed25519 key has 32 bytes");
-        Self { inner, meter, peer, verdict: Verdict::Read }
+        Self { inner, meter, peer, verdict: Verdict::Read, has_spoken: false }
     }
 }
 
@@ -69,6 +70,10 @@ impl<R: Receiver> Receiver for Reader<R> {
         let message = self.inner.recv().await.map_err(Error::Link)?;
         // The link of one that has left the directory is being closed.
         if let Some(site) = directory.read().get(&self.peer).map(|known| known.0) {
+            // Only a message shows that the other end is ready for messages too.
+            if !std::mem::replace(&mut self.has_spoken, true) {
+                shared.links_made.update(|made| *made.entry(site).or_default() += 1);
+            }
             let peer = Peer { site, identity: self.peer };
             self.verdict = shared.budgets.charge(peer, message.remaining(), shared.meter.now());
             match self.verdict {

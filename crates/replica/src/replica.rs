@@ -146,6 +146,7 @@ impl Replica {
             round_trips: Default::default(),
             forked: Default::default(),
             budgets: Budgets::new(cluster.faults()),
+            links_made: Watched::default(),
             meter: Meter::new(uptime.clone()),
             peers_seal: Default::default(),
             problems: Default::default(),

@@ -8,7 +8,7 @@ use crate::{
     links::Outbox,
     mempool::{Gossip, Intake},
     secrets::Keyring,
-    shared::Shared,
+    shared::{Identity, Shared},
 };
 use commonware_macros::select;
 use septet_ledger::{Affairs, Notice, OpenResharing, ProblemKind, Site, Statement, Version};
@@ -29,6 +29,8 @@ pub struct Resharer<E> {
     outstanding: BTreeMap<(u8, Site), (Notice, SystemTime)>,
     /// Dealings that failed their check, by resharing and dealer.
     rejected: BTreeSet<(u64, Site)>,
+    /// The incarnations that have a ticket, and by when each has had the time to make its links.
+    newcomers: BTreeMap<Identity, SystemTime>,
 }
 
 impl<E: Runtime> Resharer<E> {
@@ -39,8 +41,8 @@ impl<E: Runtime> Resharer<E> {
         intake: Arc<Intake>,
         gossip: Arc<Outbox<Gossip>>,
     ) -> Self {
-        let (outstanding, rejected) = Default::default();
-        Self { ctx, shared, keyring, intake, gossip, outstanding, rejected }
+        let (outstanding, rejected, newcomers) = Default::default();
+        Self { ctx, shared, keyring, intake, gossip, outstanding, rejected, newcomers }
     }
 
     pub async fn run(mut self) -> anyhow::Result<()> {
@@ -53,6 +55,7 @@ impl<E: Runtime> Resharer<E> {
             let affairs = shared.head.get().affairs;
             self.outstanding
                 .retain(|_, (notice, _)| is_expected(&shared, &affairs, &notice.statement));
+            self.note_newcomers(&affairs);
             self.work_out(&affairs, stored.as_ref())?;
             self.speak();
             // Until they are erased, old secrets add up with those stolen at other sites.
@@ -68,12 +71,30 @@ impl<E: Runtime> Resharer<E> {
                 let newest = version.as_ref().map(|version| &version.state().affairs);
                 newest.is_some_and(|new| stored.as_ref().is_none_or(|old| !new.is_same(old)))
             };
+            let now = self.ctx.current();
+            let linked_at = self.newcomers.values().copied().filter(|at| *at > now);
+            let wake_at = linked_at.fold(now + shared.timing.retry, SystemTime::min);
             select! {
                 _ = shared.head.until(|head| !head.affairs.is_same(&affairs)) => {},
                 _ = shared.stored.until(has_moved) => {},
-                _ = self.ctx.sleep(shared.timing.retry) => {},
+                _ = self.ctx.sleep_until(wake_at) => {},
             }
         }
+    }
+
+    fn note_newcomers(&mut self, affairs: &Affairs) {
+        let linked_at = self.ctx.current() + self.shared.timing.linking;
+        let identities = affairs.incarnations().map(|(_, member)| member.identity);
+        self.newcomers = (identities.filter(|it| affairs.roster.site_of(it).is_none()))
+            .map(|it| (it, self.newcomers.get(&it).copied().unwrap_or(linked_at)))
+            .collect();
+    }
+
+    /// Rule: no dealing is acknowledged before the newcomers have had the time to make their links.
+    /// Beside two hostile sites, every lease needs a newcomer's grant from the handover on.
+    fn is_too_early(&self, open: &OpenResharing) -> bool {
+        let mut linked_at = open.next.iter().filter_map(|next| self.newcomers.get(&next.identity));
+        linked_at.any(|at| *at > self.ctx.current())
     }
 
     fn work_out(&mut self, affairs: &Affairs, stored: Option<&Affairs>) -> anyhow::Result<()> {
@@ -96,7 +117,7 @@ impl<E: Runtime> Resharer<E> {
                 {
                     self.deal(affairs, open)?;
                 }
-                if !affairs.may_acknowledge(self.shared.released.get()) {
+                if self.is_too_early(open) || !affairs.may_acknowledge(self.shared.released.get()) {
                     return Ok(());
                 }
                 self.acknowledge(affairs, open)

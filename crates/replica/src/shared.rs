@@ -72,6 +72,8 @@ pub struct Shared {
     pub forked: Mutex<BTreeMap<Site, Identity>>,
     /// What is read from each peer's link.
     pub budgets: Budgets,
+    /// By site: how many links have come up. What was sent between two of them is lost.
+    pub links_made: Watched<BTreeMap<Site, u64>>,
     pub meter: Meter,
     pub problems: Problems,
     pub transferred_bytes: Mutex<u64>,

@@ -283,6 +283,7 @@ impl Rounds {
         packets: &mut mpsc::UnboundedReceiver<Queued>,
         mut committed: oneshot::Receiver<Done>,
     ) {
+        let mut links_made = self.shared.links_made.get();
         self.tell_all(1, false);
         let done = loop {
             select! {
@@ -319,6 +320,13 @@ impl Rounds {
                     self.tell_all(1, true);
                     patience = (patience * 2).min(MAX_RETRY.max(patience));
                     retry_at = ctx.current() + patience;
+                },
+                _ = self.shared.links_made.until(|made| *made != links_made) => {
+                    let before = std::mem::replace(&mut links_made, self.shared.links_made.get());
+                    let is_new = |id| id != self.shared.site && before.get(&id) != links_made.get(&id);
+                    for card in self.roster.sites.iter().filter(|card| is_new(card.id)) {
+                        self.tell(card.id, &card.member.identity, 1, true);
+                    }
                 },
                 packet = packets.recv() => match packet {
                     Some(queued) => self.hear(queued, ctx.current()),

@@ -2,7 +2,10 @@
 //! the slack. docs/latency.md has the argument that leads from them to [`Timing::bound`].
 
 use commonware_runtime::Clock;
-use septet_ledger::{Delays, Settings, Site, handover::retirement_limit};
+use septet_ledger::{
+    Delays, Settings, Site,
+    handover::{SERVING_LIMIT, retirement_limit},
+};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// The most that one view's overrun counts for. The back-off adds twice that to a timeout.
@@ -74,8 +77,13 @@ pub struct Timing {
     pub slow_query_wait: Duration,
     /// A peer that has sent nothing for this long is reported as silent.
     pub silence: Duration,
+    /// A peer that has no link is dialled after at most twice this.
+    pub redial: Duration,
+    /// From when one site has a newcomer's ticket until all have links to it, and grants both ways:
+    /// a delay for the ticket, four for a call that came too early, five for the next, and two.
+    pub linking: Duration,
     /// How long a replaced incarnation keeps its links: until its successor has fetched the
-    /// handover, and then until its warden ends it.
+    /// handover and has begun to serve, and then until its warden ends it.
     pub farewell: Duration,
 }
 
@@ -107,7 +115,9 @@ impl Timing {
             slow_round_trip: of(200, 8),
             slow_query_wait: 3 * of(200, 8),
             silence: 2 * query_wait,
-            farewell: of(50, 3) + retirement_limit(settings),
+            redial: of(50, 0),
+            linking: of(200, 12),
+            farewell: of(50, 3) + SERVING_LIMIT + retirement_limit(settings),
         }
     }
 
@@ -153,6 +163,13 @@ impl Timing {
     /// trip more if TCP has to send a packet again.
     pub fn longest_silence(&self, me: Site, peer: Site) -> Duration {
         self.renewal + self.delays.round_trip(me, peer) + self.slack
+    }
+
+    /// How long a link may be silent before it is made anew, which takes three round trips. Waiting
+    /// for as long costs at most twice the better choice. Linux may resend a packet only after 200 ms.
+    pub fn dead_link(&self, me: Site, peer: Site) -> Duration {
+        let round_trip = self.delays.round_trip(me, peer);
+        self.renewal + (3 * round_trip + self.slack).max(Duration::from_millis(200))
     }
 
     /// The most that earlier overruns count for once a view has succeeded on time. That covers lost

@@ -143,7 +143,7 @@ pub fn serve_with(
     let (intake, clerk) = Intake::new(updates.clone(), budget(), settings.listed());
     let limiter = front.clone();
     tasks.spawn(clerk.run(move |to, reply| udp::send_verdict(&limiter, to, reply)));
-    let service = udp::Service {
+    let for_udp = udp::Service {
         exposed: exposed.clone(),
         front: front.clone(),
         intake,
@@ -151,7 +151,6 @@ pub fn serve_with(
         edge: edge.clone(),
         linger: settings.linger(),
     };
-    let workers = udp::Workers::start(sockets.udp, service)?;
 
     let service = tcp::Service {
         exposed,
@@ -175,5 +174,6 @@ pub fn serve_with(
     let entrances = sockets.tcp.into_iter().map(Entrance::of_listener);
     let entrances = entrances.chain(sockets.hatch.map(Entrance::of_hatch));
     tasks.spawn(tcp::run(Listener::new(entrances.collect::<Result<_, _>>()?, capacity), service));
+    let workers = udp::Workers::start(sockets.udp, for_udp)?;
     Ok(Server { tasks, workers, seats, phase })
 }

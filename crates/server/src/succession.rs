@@ -37,11 +37,14 @@ impl Sockets {
         Ok(successors)
     }
 
-    /// Draws all new datagrams from the sockets whose successors these are. It fails if those
-    /// refuse to share the port, which [`Self::replace`] then takes.
-    pub fn join(&self) -> io::Result<()> {
+    /// Binds these sockets, calls `start_server`, and only then draws all new datagrams from the `old`
+    /// ones. It fails if those refuse to share the port, which [`Self::replace`] then takes.
+    pub fn join(&self, old: &Sockets, start_server: impl FnOnce()) -> io::Result<()> {
+        let workers = self.workers() as u32;
+        let _spoiled = old.steer(&to_any_from(0, workers));
         self.bind_all()?;
-        self.steer(&to_any_of_the_new(self.workers() as u32))
+        start_server();
+        self.steer(&to_any_from(workers, workers))
     }
 
     /// Gives the holder of these sockets a moment to read what waits in them.
@@ -98,12 +101,12 @@ impl Sockets {
 }
 
 /// A group numbers its sockets in the order in which they joined.
-fn to_any_of_the_new(workers: u32) -> [sock_filter; 4] {
+fn to_any_from(first: u32, workers: u32) -> [sock_filter; 4] {
     let random = (libc::SKF_AD_OFF + libc::SKF_AD_RANDOM) as u32;
     [
         step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, random),
         step(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, workers),
-        step(libc::BPF_ALU | libc::BPF_ADD | libc::BPF_K, workers),
+        step(libc::BPF_ALU | libc::BPF_ADD | libc::BPF_K, first),
         step(libc::BPF_RET | libc::BPF_A, 0),
     ]
 }

@@ -43,6 +43,7 @@ pub async fn run(world: &World) -> Violation {
 async fn ask(world: &World, site: Site, question: Question) -> Result<(), Violation> {
     let Some(process) = world.warden(site).answering() else { return Ok(()) };
     let (known, asked_at) = (world.checkers.borrow().known(), world.time.now());
+    world.meter.borrow_mut().note_wait_limit(site, process.replica.exposed().view().wait_limit);
     let Some(reply) = process.ask(&question.query()).await else { return Ok(()) };
     world.meter.borrow_mut().answered(site, question, &reply, world.time.now() - asked_at);
     world.checkers.borrow_mut().answered(site, &process, (question, known), &reply, world)

@@ -58,6 +58,9 @@ pub struct Trial {
     /// Make each flush of a site's disk take 0.5 to 1 s. May be repeated
     #[arg(long, value_name = "ID@S")]
     pub slow_disk: Vec<Strike>,
+    /// The open connections carry nothing more from one site to another. May be repeated
+    #[arg(long, value_name = "FROM-TO@S")]
+    pub stall: Vec<Stall>,
     /// Lose this share of the packets between sites. TCP sends each again after two round trips
     #[arg(long, value_name = "PERCENT", default_value_t = 0.0, value_parser = percent)]
     pub loss: f64,
@@ -90,6 +93,22 @@ impl FromStr for Strike {
     }
 }
 
+/// When the connections between two sites stall, in one direction.
+#[derive(Clone, Copy, Debug)]
+pub struct Stall {
+    from: Site,
+    to: Strike,
+}
+
+impl FromStr for Stall {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (from, to) = text.split_once('-').context("write it like 3-1@2.5")?;
+        Ok(Self { from: from.parse()?, to: to.parse()? })
+    }
+}
+
 fn seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }
@@ -100,7 +119,7 @@ fn percent(text: &str) -> Result<f64> {
 
 impl Default for Trial {
     fn default() -> Self {
-        let (recover_every, kill, cut_off, slow_disk, loss, client_at) = Default::default();
+        let (recover_every, kill, cut_off, slow_disk, stall, loss, client_at) = Default::default();
         let (updates, seconds, window_kib, only_honest_count) = (300, 10, None, false);
         Self {
             updates,
@@ -110,6 +129,7 @@ impl Default for Trial {
             kill,
             cut_off,
             slow_disk,
+            stall,
             loss,
             window_kib,
             client_at,
@@ -155,6 +175,8 @@ pub struct Figures {
     /// The same for the denials of one name, which are asked for only beside a hostile neighbour.
     #[serde(default)]
     pub denials_waited_permille: u64,
+    /// The lowest limit that one of those sites had on a query's wait.
+    pub lowest_wait_limit_ms: Option<u64>,
     /// How many of the answers were marked, or SERVFAIL.
     pub marked: u64,
     /// How often an honest proposal passed over the view of an honest leader with no fault.
@@ -209,6 +231,14 @@ impl Meter {
             }
             Question::Absent => figures.denials_waited_permille = self.denials.note(ms),
             _ => {}
+        }
+    }
+
+    /// `site` has been asked while it lets queries wait for this long.
+    pub fn note_wait_limit(&mut self, site: Site, limit: Duration) {
+        if self.sound.contains(&site) {
+            let (lowest, ms) = (&mut self.figures.lowest_wait_limit_ms, limit.as_millis() as u64);
+            *lowest = Some(lowest.map_or(ms, |lowest| lowest.min(ms)));
         }
     }
 
@@ -358,7 +388,13 @@ async fn strike(world: &World, trial: &Trial) {
             })
         })
     });
-    join_all(strikes).await;
+    let stalls = trial.stall.iter().map(|&Stall { from, to }| {
+        world.time.sleep(to.after).map(move |()| {
+            tracing::info!(from, to = to.site, "fault: connections stall");
+            world.network.stall(from, to.site);
+        })
+    });
+    futures::join!(join_all(strikes), join_all(stalls));
 }
 
 /// The seed decides which of `sites` is first. The first recovery begins after half a period.

@@ -120,7 +120,9 @@ impl Conduct for Tap {
         if let Some(parent) = inside.block(&block.parent)
             && [parent.epoch, progress.epoch] == [block.epoch; 2]
         {
-            let skipped = (parent.view + 1..block.view).map(|view| affairs.schedule.leader(view));
+            // A garbled block may name any view.
+            let views = (parent.view.saturating_add(1)..block.view).take(1 << 10);
+            let skipped = views.map(|view| affairs.schedule.leader(view));
             self.seen.lock().sights.extend(skipped.map(Sight::Skips));
         }
     }

@@ -45,6 +45,29 @@ fn handovers_beside_two_hostile_sites_mark_no_answer() {
     }
 }
 
+/// The shorter limit is for the seconds after an outage. Hostile sites can make a query exceed it.
+#[test]
+fn a_successor_lets_queries_wait_as_long_as_any_replica() {
+    let recover_every = Some(Duration::from_secs(1));
+    for seed in [1, 2] {
+        let trial = Trial { recover_every, updates: 30, seconds: 8, ..Trial::default() };
+        let figures = sim::measure(seed, apart(25), trial, "".parse().unwrap()).figures;
+        assert!(figures.handovers > 4 && figures.lowest_wait_limit_ms == Some(500), "{figures:?}");
+    }
+}
+
+/// These attackers sign nothing, so a seal needs every link between the honest sites.
+#[test]
+fn a_link_that_stalls_beside_two_hostile_sites_is_remade_before_an_answer_is_marked() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    // One of the two ends dials, and the other waits for the call.
+    for stall in ["3-1@2", "1-3@2"] {
+        let trial = Trial { stall: vec![stall.parse().unwrap()], ..Trial::default() };
+        let figures = measure(map, "4=withhold 5=withhold", trial);
+        assert!((600..1_100).contains(&figures.query_max_ms), "{figures:?}");
+    }
+}
+
 #[test]
 fn with_no_fault_an_update_takes_six_delays() {
     let figures = measure(apart(100), "", Trial::default());

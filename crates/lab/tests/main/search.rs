@@ -50,6 +50,33 @@ fn the_plans_for_planted_bugs_break_the_bounds_only_with_those_bugs() {
     }
 }
 
+/// One figure of a plan that keeps to the bounds, and in which sites are handed over.
+fn figure_at_handovers(name: &str, options: &str, plan: &str) -> u64 {
+    let (have_held, output) = sim(options, ["--plan", plan]);
+    let figures: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    assert!(have_held && figures["handovers"].as_u64() > Some(0), "{plan}\n{output}");
+    figures[name].as_u64().unwrap()
+}
+
+/// The gang's own ticket opens the resharing, and its fast links hurry that.
+#[test]
+fn no_successor_comes_into_force_before_all_have_its_grants() {
+    let options = "--seed 102 --delay-ms 100 --recover-every 2";
+    for wait_ms in [0, 200, 600] {
+        let moves = "hide-grant; ticket 100 by=second; shortcut to=2,3,4,5,6,7";
+        let plan = format!("gang=2,5 updates=40 seconds=5 wait={wait_ms}; {moves}");
+        assert!(figure_at_handovers("untouched_query_max_ms", options, &plan) < 60, "{plan}");
+    }
+}
+
+#[test]
+fn a_replaced_replica_fetches_at_once_the_versions_that_its_last_queries_wait_for() {
+    let options = "--seed 105 --delay-ms 100 --window-kib 1300 --recover-every 4";
+    let plan = "gang=2,5 updates=20 seconds=6 wait=1327 also=bad-chunks; \
+        shortcut by=second to=1,2,3,4,6; drop kind=finalization,shares to=1; register 10";
+    assert!(figure_at_handovers("query_max_ms", options, plan) < 700);
+}
+
 #[test]
 fn a_plan_replays_as_it_ran_in_the_search() {
     let (options, dir) = ("--seed 3 --delay-ms 50", tempfile::tempdir().unwrap());

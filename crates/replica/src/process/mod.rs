@@ -240,6 +240,7 @@ async fn obey(
                     updates,
                 )?);
                 web.spawn(http::serve(http, replica.clone(), export_to, listed, about.clone()));
+                warden::report(Report::Serving);
             }
             Some(Order::Recovery(progress)) => *about.recovery.lock() = progress,
             Some(Order::Problems(problems)) => *about.problems.lock() = problems,

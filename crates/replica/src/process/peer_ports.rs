@@ -15,6 +15,7 @@ use commonware_runtime::{
     Supervisor,
 };
 use commonware_utils::{NZU32, sync::Mutex};
+use futures::{StreamExt, stream::FuturesUnordered};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use rand_core::CryptoRng;
 use socket2::{Domain, SockRef, Socket, Type};
@@ -36,6 +37,8 @@ const BACKLOG: i32 = 4096;
 /// For each port. A handshake may stay open for about 7 s, and the links allow 1,024.
 const STRANGERS_PER_S: u32 = 32;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The kernel would send a lost SYN again only after a second. This is RFC 8305's delay.
+const CONNECT_AGAIN: Duration = Duration::from_millis(250);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// Sockets that have their addresses, and refuse connections until a stage listens on them.
@@ -124,6 +127,18 @@ impl runtime::Listener for Listener {
     }
 }
 
+/// Begins another `attempt` every [`CONNECT_AGAIN`], until one has ended. The earlier ones go on, as
+/// the path may only be long.
+async fn first_of<F: Future>(attempt: impl Fn() -> F) -> F::Output {
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.push(attempt());
+        if let Ok(Some(outcome)) = timeout(CONNECT_AGAIN, attempts.next()).await {
+            return outcome;
+        }
+    }
+}
+
 /// Closing the connection resets it, so that nothing of it lingers.
 fn split(connection: TcpStream) -> (Sink, Stream) {
     let _already_gone = connection.set_nodelay(true).and_then(|()| connection.set_zero_linger());
@@ -176,7 +191,7 @@ impl<E: Send + Sync + 'static> runtime::Network for OnPeerPorts<E> {
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
-        let connected = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+        let connected = timeout(CONNECT_TIMEOUT, first_of(|| TcpStream::connect(address))).await;
         connected.map_err(|_| Error::Timeout)?.map(split).map_err(|_| Error::ConnectionFailed)
     }
 }
@@ -231,6 +246,23 @@ crate::pass_through!([E: CryptoRng] CryptoRng for OnPeerPorts<E>);
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_lost_attempt_to_connect_is_not_waited_for_and_a_slow_one_is_not_given_up() {
+        for answered in [0, 1] {
+            let begun = std::cell::Cell::new(0);
+            let attempt = || {
+                let number = begun.replace(begun.get() + 1);
+                async move {
+                    let length =
+                        if number == answered { CONNECT_AGAIN * 2 } else { CONNECT_TIMEOUT };
+                    tokio::time::sleep(length).await;
+                    number
+                }
+            };
+            assert_eq!(first_of(attempt).await, answered);
+        }
+    }
 
     #[tokio::test]
     async fn a_port_takes_connections_only_while_it_has_a_listener() {

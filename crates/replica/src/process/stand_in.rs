@@ -146,6 +146,7 @@ fn run(setup: Setup, version: Option<&Version>, is_unfit: impl Fn() -> bool) -> 
                     "this site's disk is full, failing or missing, and it takes no updates",
                 ));
                 server = Some(septet_server::serve_with(options, dns, exposed.clone(), updates)?);
+                warden::report(Report::Serving);
             } else if matches!(order, Order::Retire) {
                 if let Some(server) = server {
                     server.stop(Grace { updates: UPDATE_GRACE, queries: UPDATE_GRACE }).await;

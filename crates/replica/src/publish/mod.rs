@@ -365,8 +365,18 @@ impl Exposer {
         view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
         let is_stalled =
             unexposed.stall.observe(view.fenced, unexposed.exposed_height, (self.uptime)());
+        let was_cut_off = self.exposed.view().cut_off && self.exposed.view().exposed.is_some();
         view.cut_off = leases.is_cut_off() || is_stalled || is_roster_old || newest.is_none();
-        let is_unsteady = unexposed.stall.is_unsteady(view.cut_off && view.exposed.is_some());
+        if was_cut_off != (view.cut_off && view.exposed.is_some()) {
+            let (has_lease, is_in_force) = (!leases.is_cut_off(), shared.is_in_force());
+            match was_cut_off {
+                false => tracing::info!(has_lease, is_stalled, is_in_force, "queries wait no more"),
+                true => tracing::info!("queries wait for fresh answers again"),
+            }
+        }
+        // A candidate has no lease until it follows the blocks, and that is no outage.
+        let is_outage = view.cut_off && view.exposed.is_some() && shared.is_in_force();
+        let is_unsteady = unexposed.stall.is_unsteady(is_outage);
         view.wait_limit = match () {
             _ if leases.is_network_slow() => shared.timing.slow_query_wait,
             _ if is_unsteady => shared.timing.unsteady_query_wait,

@@ -64,14 +64,27 @@ impl Follower {
 
     async fn follow(&self, ctx: &impl Runtime, site: Site) {
         let mut source = Source::new(ctx.child("source"), self.shared.clone(), site);
+        let shared = &self.shared;
+        let (mut was_in_force, mut hurry_until) = (shared.is_in_force(), ctx.current());
         loop {
+            let (is_in_force, sealed) = (shared.is_in_force(), shared.sealed.get());
+            if std::mem::replace(&mut was_in_force, is_in_force) != is_in_force {
+                hurry_until = ctx.current() + shared.timing.farewell;
+            }
             // An incarnation signs only the versions after the one that names it, and only while it
             // is in force. It long-polls its peers for all others.
-            let sealed = self.shared.sealed.get();
-            let signs = self.shared.is_in_force()
-                && sealed.is_none_or(|sealed| self.shared.is_in(&sealed.state().affairs.roster));
-            if !self.poll(ctx, &mut source, !signs).await {
-                self.pause(ctx).await;
+            let before = sealed.as_ref().map_or(0, |sealed| sealed.height());
+            let signs = is_in_force
+                && sealed.is_none_or(|sealed| shared.is_in(&sealed.state().affairs.roster));
+            let is_best = self.poll(ctx, &mut source, !signs).await;
+            // At its own handover queries wait for those. So it then keeps asking every source,
+            // and not only the fastest, which may be hostile and stop.
+            let hurries = !signs && ctx.current() < hurry_until && shared.sealed.height() > before;
+            if !is_best && !hurries {
+                commonware_macros::select! {
+                    _ = self.pause(ctx) => {},
+                    _ = shared.head.until(|it| shared.is_in(&it.affairs.roster) != is_in_force) => {},
+                }
             }
         }
     }

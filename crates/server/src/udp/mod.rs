@@ -6,8 +6,8 @@ mod pace;
 mod usher;
 
 use std::net::UdpSocket;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{io, mem};
@@ -63,6 +63,7 @@ pub struct Workers {
 }
 
 impl Workers {
+    /// Returns once all threads run, which on a busy machine may be long after they were made.
     pub fn start(sockets: Vec<UdpSocket>, service: Service) -> io::Result<Workers> {
         let mut workers = Workers::default();
         for crew in Crew::form(sockets)? {
@@ -79,12 +80,18 @@ impl Workers {
             doors.push(usher.door());
             self.ushers.push(usher);
         }
+        let (starting, all_run) = mpsc::channel::<()>();
         for (number, socket) in crew.sockets.iter().cloned().enumerate() {
             let worker = Worker { socket, service: service.clone(), doors: doors.clone() };
-            let (crew, stop) = (crew.clone(), self.stop.clone());
+            let (crew, stop, starting) = (crew.clone(), self.stop.clone(), starting.clone());
             let thread = thread::Builder::new().name(format!("udp-{}", self.threads.len()));
-            self.threads.push(thread.spawn(move || worker.run(&crew, number, &stop))?);
+            self.threads.push(thread.spawn(move || {
+                drop(starting);
+                worker.run(&crew, number, &stop);
+            })?);
         }
+        drop(starting);
+        let _disconnected = all_run.recv();
         Ok(())
     }
 

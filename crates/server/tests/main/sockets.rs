@@ -71,19 +71,36 @@ fn no_datagram_is_lost_while_successors_take_the_port() {
         (0..4).for_each(|_| drop(scope.spawn(ask)));
         for _ in 0..30 {
             let successors = sockets.successors().unwrap();
-            successors.join().unwrap();
-            let new_server = Fixture::empty(successors.try_clone().unwrap(), patient());
+            let mut new_server = None;
+            let start =
+                || new_server = Some(Fixture::empty(successors.try_clone().unwrap(), patient()));
+            successors.join(&sockets, start).unwrap();
             let old = std::mem::replace(&mut sockets, successors);
             old.await_empty();
             // On a busy machine the old server may need longer than that.
             let flags = MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT;
             let is_empty = |socket: &UdpSocket| recv(socket.as_raw_fd(), &mut [], flags).is_err();
             wait_until("the old sockets are empty", || old.udp.iter().all(is_empty));
-            drop(std::mem::replace(&mut server, new_server));
+            drop(std::mem::replace(&mut server, new_server.unwrap()));
             sockets.replace(old).unwrap();
         }
         stop.store(true, Relaxed);
     });
+}
+
+#[test]
+fn the_old_server_gets_all_datagrams_until_the_new_one_has_started() {
+    let old = bind("127.0.0.1:0");
+    let (server, new) =
+        (Fixture::empty(old.try_clone().unwrap(), patient()), old.successors().unwrap());
+    let ask = || (0..32).for_each(|id| drop(Udp::to(server.address).ask(&soa_query(id))));
+    new.join(&old, ask).unwrap();
+
+    let udp = Udp::to(server.address);
+    udp.send(&soa_query(1));
+    let flags = MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT;
+    let has_query = |socket: &UdpSocket| recv(socket.as_raw_fd(), &mut [], flags).is_ok();
+    wait_until("a new socket has the query", || new.udp.iter().any(has_query));
 }
 
 /// Runs itself again as the child.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
 use septet_ledger::{
     Candidacy, Member, Problem,
-    handover::{Order, Report, retirement_limit},
+    handover::{Order, Report, SERVING_LIMIT, retirement_limit},
 };
 use septet_server::{Porter, Sockets};
 use std::{
@@ -61,6 +61,8 @@ pub(super) struct Child {
     orders: mpsc::SyncSender<String>,
     /// What it was last told for its status.
     told: (Option<String>, Vec<Problem>),
+    /// Has a message once it has begun to serve. It is waited for only once.
+    serving: Option<mpsc::Receiver<()>>,
     last_error: mpsc::Receiver<Option<String>>,
     history: mpsc::Receiver<History>,
 }
@@ -92,7 +94,12 @@ impl Child {
         let mut lines = [handout.line()].into_iter().chain(lines);
         thread::spawn(move || lines.try_for_each(|line| stdin.write_all(line.as_bytes())));
         let (sender, history) = mpsc::sync_channel(1);
-        thread::spawn(move || sender.send(listen(stdout, |report| on_report(pid, report))));
+        let (has_begun, serving) = mpsc::sync_channel(1);
+        let on_report = move |report| match report {
+            Report::Serving => _ = has_begun.try_send(()),
+            report => on_report(pid, report),
+        };
+        thread::spawn(move || sender.send(listen(stdout, on_report)));
         let (sender, last_error) = mpsc::sync_channel(1);
         thread::spawn(move || sender.send(relay(stderr, incarnation, &log)));
         Ok(Self {
@@ -110,6 +117,7 @@ impl Child {
             retirement_limit: retirement_limit(&handout.genesis.settings),
             orders,
             told: Default::default(),
+            serving: Some(serving),
             last_error,
             history,
         })
@@ -131,6 +139,12 @@ impl Child {
             self.told.1 = problems.into();
             self.order(&Order::Problems(problems.into()));
         }
+    }
+
+    /// Tells it to serve, and returns when it does. Rule: it cannot put that off for long.
+    pub fn begin_serving(&mut self) {
+        self.order(&Order::Serve);
+        let _ = self.serving.take().map(|serving| serving.recv_timeout(SERVING_LIMIT));
     }
 
     /// Returns when it has ended. Rule: it cannot put that off.

@@ -50,34 +50,44 @@ impl PublicSockets {
         Ok((new, connections.context("cannot pass the sockets to a replica")?))
     }
 
-    /// From now on `child` serves. The `previous` one must end before the port is the new one's alone.
+    /// From now on `child` serves. The `previous` one keeps all clients until then, as a busy machine
+    /// may be slow to start a server. It must end before the port is the new one's alone.
     fn hand_to(
         &mut self,
         number: u64,
         child: &mut Child,
-        previous: Option<&mut Child>,
+        mut previous: Option<&mut Child>,
     ) -> Result<()> {
-        let started = child.connections.iter_mut().try_for_each(Porter::start);
-        started.context("cannot pass connections to the replica")?;
-        let mut previous = previous;
-        previous.iter_mut().for_each(|old| old.connections = None);
+        let has_previous = previous.is_some();
+        let begin = |child: &mut Child| match has_previous {
+            true => child.begin_serving(),
+            false => child.order(&Order::Serve),
+        };
         let Some(new) = child.udp.take() else {
-            child.order(&Order::Serve);
-            return Ok(());
+            begin(child);
+            return pass_connections(child, &mut previous);
         };
         let listeners = self.listeners.as_mut().context("the sockets are closed")?;
         let old = std::mem::replace(&mut listeners.dns, new);
         // A replica is told to serve only when its sockets have their addresses.
-        if listeners.dns.join().is_ok() {
-            child.order(&Order::Serve);
-            previous.iter().for_each(|_| old.await_empty());
+        let joined = listeners.dns.join(&old, || begin(child));
+        let passed = pass_connections(child, &mut previous);
+        if joined.is_ok() && has_previous {
+            old.await_empty();
         }
         previous.into_iter().for_each(Child::retire);
         let taken = listeners.dns.replace(old);
         child.order(&Order::Serve);
         self.holder = taken.is_ok().then_some(number);
-        taken.context("the replica's sockets cannot take the site's port")
+        passed.and(taken.context("the replica's sockets cannot take the site's port"))
     }
+}
+
+fn pass_connections(to: &mut Child, from: &mut Option<&mut Child>) -> Result<()> {
+    let started = to.connections.iter_mut().try_for_each(Porter::start);
+    started.context("cannot pass connections to the replica")?;
+    from.iter_mut().for_each(|old| old.connections = None);
+    Ok(())
 }
 
 impl Warden {

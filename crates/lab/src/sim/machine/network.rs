@@ -84,6 +84,14 @@ impl Network {
         }
     }
 
+    /// The connections that are open now carry nothing more from one site to the other. New ones work.
+    pub fn stall(&self, from: Site, to: Site) {
+        let pipes: Vec<_> = self.state.lock().pipes.iter().filter_map(Weak::upgrade).collect();
+        for pipe in pipes.iter().filter(|pipe| pipe.ends == (from, to)) {
+            pipe.update(|flow| flow.is_stalled = true);
+        }
+    }
+
     /// Of all bytes that were sent, and when.
     pub fn fingerprint(&self) -> Fingerprint {
         self.state.lock().traffic
@@ -185,6 +193,7 @@ struct Flow {
     /// When the sender learns that nobody reads.
     refused_at: Option<Duration>,
     is_broken: bool,
+    is_stalled: bool,
 }
 
 impl Pipe {
@@ -261,6 +270,7 @@ impl Stream {
         while self.arrived.len() < len {
             let next = match &*pipe.flow.lock() {
                 Flow { is_broken: true, .. } => return Err(Error::RecvFailed),
+                Flow { is_stalled: true, .. } => None,
                 Flow { segments, .. } => segments.front().cloned(),
             };
             match next {
