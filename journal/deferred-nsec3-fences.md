@@ -62,21 +62,23 @@ That registrar swaps names after the apex, before the wildcard, and after one un
 | The map, two sites killed | | 3.8% | | 4.4% | | 1,116 |
 
 On the map all that waited did so for the first changes, before the bucket was empty, and none did in the 18 s after that. Those runs are short: an attacker
-who pauses to let it fill gets four fences in 270 s. Nothing was marked.
+who pauses to let it fill gets four fences in 270 s. Nothing was marked. For "before" the attack began with the load, and for "after" a second or two earlier.
 
 On real processes 25 ms apart, with 20,000 delegations, four senders swapped names at all three places, and 1,000 queries a second asked for the unsigned
 delegation and for names that do not exist. One run each of 7.5 s, on eight cores of a busy machine. Times are in ms.
 
 | Median and p99 of denials; referrals are alike | No ground names | Before | After |
 |---|--:|--:|--:|
-| At a site | 0.17, 2.3 | 0.45, 29 | 0.15, 1.9 |
-| Through a guard | 0.89, 7.6 | 54, 163 | 30, 94 |
+| At a site | 0.16, 2.1 | 0.45, 29 | 0.17, 2.4 |
+| Through a guard | 0.59, 5.4 | 54, 163 | 49, 88 |
 
-Each sender waits for its acknowledgment, so they saved 29 updates a second before and 21 after.
+With the first way of charging ranges, the last column was 0.15, 1.9 and 30, 94. Each sender waits for its acknowledgment, so they saved 29 updates a second
+before and 22 after.
 
 The model in `replica/tests/main/freshness.rs` defers at random, stalls sites' signing, and has four more mutants. The simulator now checks every NSEC3
-record of every unmarked answer against all acknowledged names, and a quarter of its seeds have the hostile registrar. With `trailing-nsec3` from
-`experiments/planted-bugs`, which acknowledges at publication, that check fails.
+record of every unmarked answer against all acknowledged names, and a quarter of its seeds have the hostile registrar. When sites
+acknowledge at publication, as `trailing-nsec3` in `experiments/planted-bugs` makes them, that check fails within seconds on the map. The model also fails if a
+handover does not end a deferral. It does not notice the same after a restart, which has only the argument and a unit test.
 
 ## What remains
 

@@ -253,3 +253,13 @@ fn a_site_does_not_shed_its_lateness_with_its_identity() {
     let granted = Vec::from_iter((0..100).map(renew));
     assert!(granted[0] && !granted[20..].contains(&true), "{granted:?}");
 }
+
+/// An earlier run may have released all before the block that confirms this one's start.
+#[test]
+fn a_restarted_replica_defers_no_fence_beyond_its_first_grant() {
+    let mut leases = Leases::new(peer(1), [1; 16], 5, Timing::new(&Default::default()), fence(0));
+    leases.fence(Fence { is_contended: true, ..fence(1) }, START);
+    assert_eq!(leases.fenced(), Heights { records: 1, nsec3: 0 });
+    leases.on_start_confirmed();
+    assert_eq!(leases.fenced(), Heights::both(1));
+}
