@@ -28,3 +28,62 @@ of a link's port.
 [docs/serving.md](../docs/serving.md#floods) has the rules. The fair queue stands between a task and the runtime's waker, so it
 charges whatever the task does. The priority class gets only every second turn, so a stranger who found a way into it would still
 not starve a new guard.
+
+## Measured
+
+Four sites, the attacker and the clients shared eight cores of a busy virtual machine, and a run lasted 4 to 20 s. No run had
+seven sites, a large zone or a load of queries. With `--one-victim`, only site 1 is attacked and the clients cannot do without
+it, so that it has the four threads that a real site would have.
+
+    septet-lab stranger --one-victim
+
+"Failed" counts the connected guard's answers that were marked or missing. "New" is the slowest of three new guards, in ms, from
+the start of its process to a fresh answer. A dagger marks a run from before the last change below.
+
+| Tactic | Before: Mbit/s | Failed | New | After: Mbit/s | Failed | New |
+|---|--:|--:|--:|--:|--:|--:|
+| `idle` † | 43 | 222 of 223 | two never | 50 | 0 of 47 | 268 |
+| `busy` | 60 | 244 of 245 | never | 68 | 0 of 45 | 625 |
+| `handshakes` | 13 | 43 of 48 | 224 | 87 | 0 of 47 | 158 |
+| `tls-proofs` | 96 | 39 of 49 | 298 | 86 | 0 of 43 | 211 |
+| `replays` | 10 | 32 of 49 | 268 | 75 | 0 of 45 | 163 |
+| `mixed`, with `--recover` | 16 | 16 of 53 | 153 | 75 | 0 of 104 | 143 |
+| `forged-tcp`, six runs | | | | 80 | 0 of 273 | 287 |
+| `far-waits`, three runs | | | | 78 | 0 of 145 | 891 |
+| `slow`, `churn`, `unread`, `soa-waits`, `http` † | | | | 7 to 98 | 0 of 235 | 388 |
+
+The attacker sends less than 100 Mbit/s when it is made to wait, or is short of CPU itself. With all four sites attacked at once,
+each has about one core:
+
+| Tactic | Before: failed | New | After: failed | New |
+|---|--:|--:|--:|--:|
+| `busy` | 184 of 192 | 3,586 | 0 of 57 | 1,493 |
+| `proofs`, and afterwards `tls-proofs` | 23 of 39 | 404 | 0 of 42 | 1,234 |
+| `mixed` | 13 of 45 | 357 | 0 of 46 | 1,661, and 2,039 † |
+| `tls-proofs`, with `--listed` | | | 0 of 41 | 528 |
+
+Registrars suffered less. Before, `idle` held the connected one's updates up for 3.3 s, `busy` made one `nsupdate -v` of three
+fail, and `forged-udp` made `nsupdate` over UDP fail or wait 3 s for its second try. Afterwards none failed. In the runs without a
+dagger the slowest took 319 ms. Under `spoofed-udp` a new registrar's first datagram can still be dropped, and one took 3.6 s.
+Neither `http` nor `peer-ports` did harm that these clients could see, even before.
+
+A replica's peak memory under attack rose from 175 MB to as much as 750 MB, since it keeps twelve times the connections.
+
+## What we got wrong
+
+The connections were fair at the first try. CPU time took four, because a thousandth of a thread is 1 ms a second, and so a debt
+of 2 ms is a stall of 2 s.
+
+1. We charged wall-clock time, so a source paid for whatever preempted its task. With one core a site, up to 4 of the connected
+   guard's 15 answers failed, and new guards took 3 s.
+2. We charged the thread's CPU time, and let a quiet source run 10 ms ahead. That was worse: 21 of 31 failed. The guard had been
+   the busiest source before the flood, and had to wait until a thousand strangers had each used their 10 ms.
+3. Now debts lapse whenever nobody waits, and the burst is 2 ms. One run of `forged-tcp` in two still had a stall, and 3 of 24 failed.
+4. We guessed that interrupts or the hypervisor were being counted as the thread's time, and capped the charge for a turn at 0.5 ms.
+   Six runs then had no stall. We did not prove the cause.
+
+## What it leaves
+
+An unlisted guard cannot be told from a stranger who asks for proofs under TLS, so its share is a thousandth. A guard that needs
+more must be listed. A stranger can buy a long turn, such as an HTTP request for the metrics, for the capped charge.
+[SECURITY.md](../SECURITY.md#delay-and-denial-of-service) has the rest.

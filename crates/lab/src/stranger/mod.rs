@@ -149,6 +149,9 @@ fn measure(options: &Options, tactic: Tactic) -> Result<Report> {
         });
         thread::sleep(HEAD_START);
         let recovery = options.recover.then(|| timed(|| recover(cluster))).into_iter().collect();
+        if options.recover {
+            thread::sleep(HEAD_START);
+        }
         let newcomers: [fn(&Clients) -> Result<bool>; 4] = [
             |it| it.new_guard(),
             |it| it.new_registrar(),

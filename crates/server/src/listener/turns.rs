@@ -19,6 +19,9 @@ use super::fair_queue::FairQueue;
 
 /// A task that has more to do ends its turn after about this long.
 const TURN: Duration = Duration::from_micros(200);
+/// A turn that seems longer has most likely had interrupts or the hypervisor counted in. During a
+/// flood it would take its source seconds to work that off.
+const MAX_CHARGE: Duration = Duration::from_micros(500);
 
 thread_local! {
     static TURN_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
@@ -155,7 +158,7 @@ impl<F: Future> Future for InTurns<F> {
         let began = cpu_time();
         TURN_BEGAN.set(Some(Instant::now()));
         let outcome = work.as_mut().poll(&mut Context::from_waker(waker));
-        let time = cpu_time().saturating_sub(began);
+        let time = cpu_time().saturating_sub(began).min(MAX_CHARGE);
         task.turns.change(|queue, free| {
             queue.charge(task.source, class, time);
             *free += 1;
