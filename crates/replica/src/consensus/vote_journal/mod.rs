@@ -25,13 +25,22 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
-use commonware_runtime::{Storage, buffer::paged::CacheRef};
+use commonware_runtime::{Clock, Storage, buffer::paged::CacheRef};
 use commonware_storage::journal::segmented::variable;
 use commonware_utils::{NZU16, NZUsize, sync::Mutex};
-use std::{collections::BTreeMap, num::NonZeroUsize};
+use std::{
+    collections::BTreeMap,
+    num::NonZeroUsize,
+    time::{Duration, SystemTime},
+};
 
-/// A file is replaced when it has grown by about a hundred views, which take a few kB each.
-pub const FILE_BYTES: u64 = 512 << 10;
+/// A file is replaced when it has grown by this much. A view takes a few kB.
+pub const FILE_BYTES: u64 = 64 << 10;
+/// It is also replaced at this age. A backup that is unpacked over the folder then does not
+/// overwrite the newest votes, and a folder that was deleted is soon noticed.
+const FILE_AGE: Duration = Duration::from_secs(1);
+/// Only many unfinalized views make a file begin with more than this, which is too much to copy so often.
+const MAX_AGING_BYTES: u64 = 1 << 20;
 
 /// Of Simplex's own buffers. It keeps one for each view, so they are small.
 pub const BUFFER_BYTES: NonZeroUsize = NZUsize!(1 << 10);
@@ -139,11 +148,23 @@ pub struct VoteJournal<S: Storage> {
 
 struct Files<B> {
     numbers: Vec<u64>,
-    /// The file that takes records, and the size at which it is replaced.
-    open: Option<(Writer<B>, u64)>,
+    open: Option<OpenFile<B>>,
 }
 
-impl<S: Storage> VoteJournal<S> {
+/// The file that takes records, and when it is replaced.
+struct OpenFile<B> {
+    writer: Writer<B>,
+    limit_bytes: u64,
+    expires_at: Option<SystemTime>,
+}
+
+impl<B> OpenFile<B> {
+    fn is_spent(&self, now: SystemTime) -> bool {
+        self.writer.size >= self.limit_bytes || self.expires_at.is_some_and(|at| at <= now)
+    }
+}
+
+impl<S: Storage + Clock> VoteJournal<S> {
     /// Continues after `stored`, in files that grow by about `file_bytes`. It has written nothing yet.
     fn new(
         storage: S,
@@ -179,8 +200,8 @@ impl<S: Storage> VoteJournal<S> {
     /// When this returns, the section of `view` is on disk.
     async fn flush(&self, view: u64) -> anyhow::Result<()> {
         let Files { numbers, open } = &mut *self.files.lock().await;
-        match open.as_mut().filter(|(file, limit_bytes)| file.size < *limit_bytes) {
-            Some((file, _)) => file.append([&self.record(view..=view)]).await?,
+        match open.as_mut().filter(|file| !file.is_spent(self.storage.current())) {
+            Some(file) => file.writer.append([&self.record(view..=view)]).await?,
             None => {
                 let number = numbers.last().map_or(0, |last| last.saturating_add(1));
                 let mut file = Writer::create(&self.storage, &self.folder, number).await?;
@@ -190,7 +211,9 @@ impl<S: Storage> VoteJournal<S> {
                 }
                 // The cost of copying stays in proportion, however many views are unfinalized.
                 let limit_bytes = file.size + file.size.max(self.file_bytes);
-                *open = Some((file, limit_bytes));
+                let expires_at =
+                    (file.size <= MAX_AGING_BYTES).then(|| self.storage.current() + FILE_AGE);
+                *open = Some(OpenFile { writer: file, limit_bytes, expires_at });
             }
         }
         (self.on_flushed)(view);

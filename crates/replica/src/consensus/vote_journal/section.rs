@@ -4,7 +4,7 @@ use super::VoteJournal;
 use crate::consensus::simplex::Alarm;
 use bytes::Buf;
 use commonware_runtime::{
-    Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, Metrics, ReadOptions, Storage,
+    Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, ReadOptions, Storage,
     WriteOptions,
 };
 use std::{
@@ -29,7 +29,7 @@ impl<S: Storage> Sections<S> {
     }
 }
 
-impl<S: Storage> Storage for Sections<S> {
+impl<S: Storage + Clock> Storage for Sections<S> {
     type Blob = Section<S>;
 
     async fn open_versioned(
@@ -78,7 +78,7 @@ impl<S: Storage> Section<S> {
     }
 }
 
-impl<S: Storage> Blob for Section<S> {
+impl<S: Storage + Clock> Blob for Section<S> {
     async fn read_at_buf(
         &self,
         offset: u64,
