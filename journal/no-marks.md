@@ -21,6 +21,8 @@ closed in 30 s. The price: a process that stands still for over 260 ms loses its
 
 Three other waits went with it. A dialer noticed a lost link within 200 ms and tried again after up to 400, and now within 50 and 100. The kernel
 sends a lost SYN again after 1 s, so another attempt begins every 250 ms. And signers repeat their open rounds as soon as a link is new.
+A listener also kept a handshake open for over 5 s, long after its dialer had given up, so two hostile sites could have held all 1,024 places. Both ends now have one limit,
+and the places follow from it. That is by arithmetic, and no attack was run.
 
 | Sites 4 and 5 `withhold`, and a stall from 3 to 1, on the map | Marked, of about 1,530 | Longest wait of a query, of 1,612 ms |
 |---|--:|--:|

@@ -31,6 +31,8 @@ use septet_ledger::Site;
 use std::{collections::BTreeMap, marker::PhantomData, net::SocketAddr, sync::Arc, time::Duration};
 
 const MAX_MESSAGE_BYTES: usize = Lane::Blocks.max_bytes();
+/// From one address, which all sites share on one machine.
+const HANDSHAKES_PER_S: u32 = 128;
 
 pub type RawChannel<E> = (Sending<E>, Receiving);
 /// Sends without asking the replica's conduct.
@@ -84,18 +86,24 @@ pub fn start<E: Runtime>(
     let handshake =
         Metered::new(handshake, ctx.child("metered"), shared.clone(), directory.clone());
     let max_peers = shared.cluster.genesis.sites.len() * MAX_INCARNATIONS_PER_SITE + 1;
+    let handshake_limit = Duration::from_secs(2) + shared.timing.retry;
+    // What one address can keep open, with its burst of a second: for each hostile site, and once
+    // more for strangers and honest sites. So hostile sites cannot take all places.
+    let of_one_address = HANDSHAKES_PER_S * (handshake_limit.as_secs() as u32 + 2);
+    let handshakes = (shared.cluster.faults() as u32 + 1) * of_one_address;
     let config = lookup::Config {
         // A restarted peer may be the fifth vote, so it must be found again at once.
         dial_frequency: Duration::from_millis(10),
-        dial_timeout: Duration::from_secs(2) + shared.timing.retry,
-        handshake_timeout: Duration::from_secs(5) + shared.timing.exchange,
+        dial_timeout: handshake_limit,
+        handshake_timeout: handshake_limit,
+        max_concurrent_handshakes: NZU32!(handshakes),
         // Also how long the dialer may take to notice that a link has gone.
         peer_connection_cooldown: shared.timing.redial,
         // A reader takes one ping in half this time, and holds up all that is behind the next. So
         // a stalled link must be dead before two can pile up. Leases keep a live one busy.
         ping_frequency: Duration::from_secs(60),
         block_duration: Duration::from_secs(10),
-        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(128)),
+        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(HANDSHAKES_PER_S)),
         // A site's traffic may leave from another address than the one that it is reached at.
         bypass_ip_check: true,
         tracked_peer_sets: NZUsize!(1),

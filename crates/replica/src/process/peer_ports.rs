@@ -34,7 +34,7 @@ use tokio::{
 };
 
 const BACKLOG: i32 = 4096;
-/// For each port. A handshake may stay open for about 7 s, and the links allow 1,024.
+/// For each port. That is a quarter of what the links keep places for, beside the hostile sites.
 const STRANGERS_PER_S: u32 = 32;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel would send a lost SYN again only after a second. This is RFC 8305's delay.
