@@ -81,5 +81,7 @@ as TCP, so the check's finding itself, of TCP alone, was not reproduced.
 |---|---|--:|--:|--:|
 | `withhold` | None | 15 s | 0 | 563 |
 | `withhold` | The map | 30 s | 0 | 2,104 |
+| `withhold` | The map | 20 s | 0 | 2,082 |
+| `grind,garble` at site 2, and `grind,slow-fence` at 5 | 25 ms | 20 s | 0 | 687 |
 | `grind,slow-fence` | 25 ms | 20 s | 0 | 827 |
 | `grind,slow-fence` | The map | 20 s | 0 | 2,294 |
