@@ -33,6 +33,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [confining-the-replica](confining-the-replica.md): keeping it away from its warden's key.
 - [sandbox](sandbox.md): a list of allowed system calls, and a reserve on the disk.
 - [starving-the-successor](starving-the-successor.md): why a restart is not enough, and who answers on a full disk.
+- [scouts](scouts.md): why the warden checks seals, and how it tells a hostile candidate from a lack of quorum.
 - [sockets](sockets.md): why no socket serves two incarnations.
 - [rescue](rescue.md): what three survivors can do.
 - [pending-cards](pending-cards.md): moving a site without taking a working one out.

@@ -38,6 +38,6 @@ on a busy 32-core machine.
   a moment, and in 1 of 12 without. It now keeps clear of the fork and waits for the queues, and passed 12 of 12.
   A replica that gets no CPU for 150 ms does lose what waits for it, which its successor used to answer.
 - Queries that wait in the sockets of a dead incarnation are lost when another takes over.
-- By leaving and joining the group while the warden binds, a hostile replica may split the new sockets into two
-  groups, of which one gets all queries until the next handover. That was not tried.
+- By leaving and joining the group while the warden binds, a hostile replica could split the new sockets into two
+  groups, of which one got all queries until the next handover. The warden [now finds that](scouts.md#smaller-things).
 - A replica of this release needs a warden of this release, and says so.

@@ -20,7 +20,7 @@ test, and the simulator had a second, simpler warden that "never gives up a cand
 |---|---|---|
 | Patch the three paths: move the versions to a revived candidate, and revive it at once | About 40 lines | Deletion stays in four places, and the second patch alone makes the loss likelier |
 | Never give up a candidate that has a ticket | Two incarnations at most, and no revival | A candidate that crashes on its own files, beside an old replica that has lost its disk, blocks the site for good. The warden cannot tell that from a full disk |
-| The warden verifies seals, and so knows whom the roster names | No report has to be believed | It needs the number behind each identity, and so a durable record of tickets, which a backup can take back. A liar gains nothing by lying that it does not have already |
+| The warden verifies seals, and so knows whom the roster names | No report has to be believed | It needs the number behind each identity, and so a durable record of tickets, which a backup can take back. A liar gains nothing by lying that it does not have already. [That was wrong](scouts.md) |
 | **Park a failing candidate with all its files, and delete only as a function of what is flushed** | One invariant, and nothing to restore wrongly | A parked candidate keeps a copy of the zone until the next handover |
 
 We chose the last, and wrote it as `Machine::step(event) -> actions`. The real warden, the [simulator](simulation.md) and a model

@@ -1,7 +1,7 @@
 //! What a warden and its replica say to each other: one line of JSON each, on the replica's
 //! standard input and output (DESIGN.md, section 6).
 
-use crate::{Candidacy, Member, Problem, Settings};
+use crate::{Candidacy, Cluster, Member, Problem, Roster, RosterProof, Settings, Tenure};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -55,20 +55,12 @@ pub enum Report {
     /// It follows its peers closely, and wants a ticket for these keys. It asks again, with a later
     /// seal, whenever that ticket has become void.
     Ready(Candidacy),
-    /// The roster of its stored version names this other incarnation on this machine. A pending
-    /// machine has none, and reports 0.
-    ActiveIs(u64),
+    /// Its [`Standing`] in its stored version has changed. It shows its identity, and the encoding
+    /// of that version's [`RosterProof`].
+    Standing(#[serde(with = "hex")] [u8; 32], #[serde(with = "hex")] Vec<u8>),
     /// The log of that version has taken a ticket under the site's key for this other incarnation.
     /// With it comes the encoding of that version's [`crate::RosterProof`].
     Ticketed(Member, #[serde(with = "hex")] Vec<u8>),
-    /// That roster names this very one.
-    Active,
-    /// That roster has another machine for the site, and this one is not pending either.
-    Replaced,
-    /// The roster names another incarnation of the site with this number, which is not below its own.
-    Superseded(u64),
-    /// No roster has named it or ever can: its number is too far above this one, which the log has.
-    OutOfRange(u64),
     /// It has obeyed [`Order::Serve`].
     Serving,
     /// It has stored a version that is as new as every block proposed before [`Order::Alone`].
@@ -81,4 +73,40 @@ pub enum Report {
     NoRoom,
     /// Its disk does not let it go on as this incarnation. It ends, and says why.
     Unfit,
+    /// From a scout: the sites have been sealing new versions for a while.
+    LogMoves,
+}
+
+/// What a roster says of one incarnation on one machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It names that very incarnation.
+    InForce,
+    /// It names other keys on that machine, under this number. A pending machine has none, and 0.
+    Another(u64),
+    /// It has another machine for the site, and this one is not pending either.
+    Replaced,
+}
+
+impl Standing {
+    /// That of the incarnation with this number and identity, on the machine with this `site_key`.
+    pub fn of(roster: &Roster, site_key: &[u8; 32], (number, identity): (u64, [u8; 32])) -> Self {
+        let card = roster.sites.iter().find(|card| card.site_key == *site_key);
+        match card.map(|card| (card.member.incarnation, card.member.identity)) {
+            Some(named) if named == (number, identity) => Self::InForce,
+            None if roster.tenure(site_key) == Tenure::Absent => Self::Replaced,
+            _ => Self::Another(roster.active_number(site_key)),
+        }
+    }
+
+    /// As [`Self::of`], if `proof` encodes a roster that `cluster` has sealed. It may be an old one.
+    pub fn proven(
+        cluster: &Cluster,
+        proof: &[u8],
+        site_key: &[u8; 32],
+        incarnation: (u64, [u8; 32]),
+    ) -> Option<Self> {
+        let proof: RosterProof = borsh::from_slice(proof).ok()?;
+        Some(Self::of(proof.verify(cluster)?, site_key, incarnation))
+    }
 }

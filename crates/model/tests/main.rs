@@ -64,6 +64,7 @@ mod warden {
         for &mutant in Mutant::value_variants() {
             let scenario = match mutant {
                 Mutant::WaitsForHandover => scenario(1, 0, 1),
+                Mutant::IgnoresScout | Mutant::BelievesCandidate => scenario(1, 0, 2),
                 _ => Scenario { is_lockstep: true, ..scenario(1, 2, 0) },
             };
             let broken = Warden::search(Scenario { mutant: Some(mutant), ..scenario }, 1).broken;

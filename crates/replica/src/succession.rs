@@ -10,8 +10,9 @@ use crate::{
 };
 use commonware_runtime::Clock;
 use septet_ledger::{
-    Affairs, Candidacy, MAX_INCARNATION_STEP, Member, Notice, ProblemKind, RosterProof, SiteCard,
-    Statement, Tenure, handover::Report,
+    Affairs, Candidacy, CannotVote, MAX_INCARNATION_STEP, Member, Notice, ProblemKind, RosterProof,
+    SiteCard, Statement, Tenure,
+    handover::{Report, Standing},
 };
 use std::{sync::Arc, time::Duration};
 
@@ -57,14 +58,14 @@ impl Replica {
                 ctx.sleep(PROGRESS_INTERVAL).await;
             }
         };
-        let standing = Watched::new(Vec::new());
+        let standing = Watched::new(None);
         let established = async {
             self.freshness.start_confirmed().await;
             // The pipeline notes the confirming block just before it moves the head past it. The
             // versions before that block are the only ones that a predecessor can have stored.
             let needed = shared.head.with(|head| head.version_height);
             shared.stored.after(needed.saturating_sub(1)).await;
-            standing.until(|told| told.contains(&Report::Active)).await;
+            standing.until(|told| *told == Some(Standing::InForce)).await;
             report(Report::Established);
         };
         let roster = self.watch_roster(&ctx, &standing, &report);
@@ -83,7 +84,7 @@ impl Replica {
     async fn watch_roster(
         &self,
         ctx: &impl Runtime,
-        told: &Watched<Vec<Report>>,
+        told: &Watched<Option<Standing>>,
         report: &impl Fn(Report),
     ) {
         let shared = &self.shared;
@@ -92,8 +93,17 @@ impl Replica {
         report(Report::Chartered(crate::encode(&charter).into()));
         shared.stored.until(|stored| stored.as_ref().is_some_and(|v| v.seal().claim.whole)).await;
         report(Report::Sealed);
-        shared.caught_up.until(|caught_up| *caught_up).await;
+        // On a full disk it never catches up, and answers marked all the same.
+        let is_stuck = |fault: &_| *fault == Some(CannotVote::DiskFailing);
+        let caught_up = || shared.caught_up.until(|caught_up| *caught_up);
+        commonware_macros::select! {
+            _ = caught_up() => {},
+            _ = shared.disk_fault.until(is_stuck) => if !shared.is_in_force() {
+                caught_up().await;
+            },
+        }
         report(Report::Loaded);
+        caught_up().await;
         let (mut height, mut asked_with) = (0, None);
         let mut siblings: Vec<(Member, bool)> = Vec::new();
         let keys = self.keyring.first_keys(shared.incarnation);
@@ -106,12 +116,14 @@ impl Replica {
                 },
             };
             height = version.height();
-            let standing = standing(shared, &version.state().affairs);
-            if told.get() != standing {
-                standing.iter().cloned().for_each(report);
-                told.set(standing.clone());
-            }
             let (affairs, site_key) = (&version.state().affairs, shared.card().site_key);
+            let proof = || crate::encode(&RosterProof::of(&version)).into();
+            let standing =
+                Standing::of(&affairs.roster, &site_key, (shared.incarnation, shared.identity));
+            if told.get() != Some(standing) {
+                report(Report::Standing(shared.identity, proof()));
+                told.set(Some(standing));
+            }
             let before = std::mem::take(&mut siblings);
             let others =
                 affairs.incarnations_of(&site_key).filter(|it| it.identity != shared.identity);
@@ -123,12 +135,13 @@ impl Replica {
                 })
             };
             for (member, _) in siblings.iter().filter(is_news) {
-                report(Report::Ticketed(*member, crate::encode(&RosterProof::of(&version)).into()));
+                report(Report::Ticketed(*member, proof()));
             }
             // It asks once in each run, and again if the log has no use for that ticket any more.
             let needs_ticket = asked_with
                 .is_none_or(|seal| is_void(shared, affairs, seal) && !is_known(shared, affairs));
-            if let ([Report::ActiveIs(_)], Some(member)) = (&standing[..], keys)
+            if let (Standing::Another(in_force), Some(member)) = (standing, keys)
+                && (1..=MAX_INCARNATION_STEP).contains(&shared.incarnation.saturating_sub(in_force))
                 && needs_ticket
                 && !shared.is_forked()
                 && is_reachable(ctx, shared, affairs).await
@@ -188,22 +201,6 @@ fn is_known(shared: &Shared, affairs: &Affairs) -> bool {
 /// Whether the log would refuse a ticket of this machine whose seal has this height.
 fn is_void(shared: &Shared, affairs: &Affairs, seal_height: u64) -> bool {
     seal_height < affairs.roster.min_seal_height(&shared.card().site_key)
-}
-
-fn standing(shared: &Shared, affairs: &Affairs) -> Vec<Report> {
-    let site_key = shared.card().site_key;
-    let in_force = affairs.roster.active_number(&site_key);
-    if shared.is_in(&affairs.roster) {
-        vec![Report::Active]
-    } else if affairs.roster.tenure(&site_key) == Tenure::Absent {
-        vec![Report::Replaced]
-    } else if shared.incarnation <= in_force {
-        vec![Report::ActiveIs(in_force), Report::Superseded(in_force)]
-    } else if shared.incarnation - in_force > MAX_INCARNATION_STEP {
-        vec![Report::ActiveIs(in_force), Report::OutOfRange(in_force)]
-    } else {
-        vec![Report::ActiveIs(in_force)]
-    }
 }
 
 /// Rule: a new machine takes a site over only once its peers reach it. It can catch up and be dealt

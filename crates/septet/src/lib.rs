@@ -22,6 +22,7 @@ pub mod replica;
 pub mod rescue;
 mod rollback;
 mod roster;
+mod scout;
 pub mod site;
 pub mod status;
 mod text;

@@ -28,6 +28,9 @@ pub struct Options {
     /// The site's folders are not all there, so it only answers queries
     #[arg(long)]
     pub stand_in: bool,
+    /// Run no incarnation, and only report when the log has been moving for a while
+    #[arg(long)]
+    pub scout: bool,
     /// Another data folder of the site, from which it may inherit a version
     #[arg(long = "source")]
     pub sources: Vec<PathBuf>,
@@ -41,6 +44,9 @@ pub struct Options {
 
 /// Runs a replica until its warden is gone, or until it fails.
 pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
+    if options.scout {
+        return crate::scout::run();
+    }
     let (dns, http) = Sockets::inherit()?;
     process::log_to_stderr();
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;

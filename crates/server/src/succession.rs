@@ -62,7 +62,7 @@ impl Sockets {
     }
 
     /// Has the port to itself from now on, whatever was done to the `old` sockets. No other
-    /// process may have those open any more.
+    /// process may have those open any more. After an error, other successors must take the port.
     pub fn replace(&self, old: Sockets) -> io::Result<()> {
         // Each socket that leaves a group is replaced by the last. Only the first new one keeps
         // its place until all old ones have left, and then the place is gone.
@@ -77,7 +77,8 @@ impl Sockets {
             }
             thread::sleep(PAUSE);
         }
-        self.udp.iter().try_for_each(sys::stop_steering)
+        self.udp.iter().try_for_each(|socket| sys::stop_steering(socket).map(drop))?;
+        self.udp.chunks(self.workers()).try_for_each(ensure_one_group)
     }
 
     fn workers(&self) -> usize {
@@ -100,6 +101,20 @@ impl Sockets {
     }
 }
 
+/// A socket that left its group while these were being bound has split them into several, of which
+/// one gets all datagrams. A program that is given to the first is then missing at another.
+fn ensure_one_group(sockets: &[UdpSocket]) -> io::Result<()> {
+    // With a number that no socket has, the kernel chooses as if there were no program.
+    let neutral = [step(libc::BPF_RET | libc::BPF_K, u32::MAX)];
+    for socket in &sockets[1..] {
+        sys::steer(&sockets[0], &neutral)?;
+        if !sys::stop_steering(socket)? {
+            return Err(io::Error::other("the sockets do not share the port evenly"));
+        }
+    }
+    Ok(())
+}
+
 /// A group numbers its sockets in the order in which they joined.
 fn to_any_from(first: u32, workers: u32) -> [sock_filter; 4] {
     let random = (libc::SKF_AD_OFF + libc::SKF_AD_RANDOM) as u32;
@@ -113,4 +128,29 @@ fn to_any_from(first: u32, workers: u32) -> [sock_filter; 4] {
 
 fn step(code: u32, k: u32) -> sock_filter {
     sock_filter { code: code as u16, jt: 0, jf: 0, k }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::net::{Ipv4Addr, SocketAddr};
+
+    #[test]
+    fn sockets_that_the_old_replica_has_split_into_two_groups_give_way_to_others() {
+        let old = Sockets::bind(&[(Ipv4Addr::UNSPECIFIED, 0).into()], 3).unwrap();
+        let (address, split) = (old.tcp[0].local_addr().unwrap(), old.successors().unwrap());
+        let hostile = open_udp(address).unwrap();
+        for socket in [SockRef::from(&split.udp[0]), SockRef::from(&hostile)] {
+            socket.set_reuse_port(true).and_then(|()| socket.bind(&address.into())).unwrap();
+        }
+        // A socket leaves its group when its address changes, and back.
+        hostile.connect(&SocketAddr::from((Ipv4Addr::LOCALHOST, 9)).into()).unwrap();
+        rustix::net::connect_unspec(&hostile).unwrap();
+        split.join(&old, || ()).unwrap();
+        drop(hostile);
+        assert!(split.replace(old).is_err());
+
+        let sound = split.successors().unwrap();
+        sound.join(&split, || ()).and_then(|()| sound.replace(split)).unwrap();
+    }
 }

@@ -190,11 +190,11 @@ pub fn steer(socket: &UdpSocket, program: &[libc::sock_filter]) -> io::Result<()
     Ok(setsockopt(socket, sockopt::AttachReusePortCbpf, &program)?)
 }
 
-/// Removes any such program, whoever gave it.
-pub fn stop_steering(socket: &UdpSocket) -> io::Result<()> {
+/// Removes any such program, whoever gave it. False if there was none.
+pub fn stop_steering(socket: &UdpSocket) -> io::Result<bool> {
     match set_option(socket, libc::SOL_SOCKET, libc::SO_DETACH_REUSEPORT_BPF, 0) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        outcome => outcome,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        outcome => outcome.map(|()| true),
     }
 }
 

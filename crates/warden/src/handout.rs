@@ -56,7 +56,7 @@ impl Handout {
     }
 
     /// Every site's card.
-    pub(crate) fn cards(&self) -> impl Iterator<Item = &SiteCard> {
+    pub fn cards(&self) -> impl Iterator<Item = &SiteCard> {
         let newer = |old: &SiteCard| self.replaced.iter().find(|new| new.id == old.id);
         self.genesis.sites.iter().map(move |card| newer(card).unwrap_or(card))
     }

@@ -31,7 +31,9 @@ pub use driver::{Options, run};
 pub use handout::Handout;
 pub use listeners::{Listeners, retry_while_replica_dies};
 pub use log::{Log, LogFormat};
-pub use sandbox::{Gap, confine, confine_to, confine_to_reading, limits::limit_resources};
+pub use sandbox::{
+    Gap, confine, confine_to, confine_to_network, confine_to_reading, limits::limit_resources,
+};
 pub use site_dir::Folder;
 pub use site_key::SiteKey;
 pub use volumes::{check as check_volumes, check_durable};

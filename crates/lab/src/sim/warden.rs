@@ -9,12 +9,17 @@ use super::{
     site_dir::{self, Chore},
     world::World,
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use ed25519_dalek::SigningKey;
 use rand::RngExt;
-use septet_ledger::{Candidacy, Notice, Roster, Statement, handover};
+use septet_ledger::{
+    Candidacy, Notice, Roster, Statement,
+    handover::{self, Standing},
+};
 use septet_replica::Unfit;
-use septet_warden::machine::{self as warden, Action, Event, Exit, Folders, Policy, Report};
+use septet_warden::machine::{
+    self as warden, Action, Event, Exit, Folders, HANDOVER_TIMEOUT, Policy, Report,
+};
 use std::{
     collections::{BTreeMap, VecDeque},
     rc::Rc,
@@ -29,6 +34,7 @@ const POLICY: Policy =
 /// How long a retiring replica may go on when no query waits, and its last message takes to leave.
 const STOP_LIMIT: Duration = Duration::from_millis(80);
 const SENDING_TIME: Duration = Duration::from_millis(10);
+const SCOUT_INTERVAL: Duration = Duration::from_secs(5);
 const CHORE_RETRY: Duration = Duration::from_secs(1);
 
 /// The folders of stored versions.
@@ -65,6 +71,28 @@ struct Run {
     /// After a chore has failed, the next attempt waits until then.
     chores_at: Duration,
     ticked_at: Duration,
+    scout: Option<Scout>,
+}
+
+/// It sees the seals that the site's own processes have fetched.
+struct Scout {
+    newest: Option<u64>,
+    looks_at: Duration,
+    moving_since: Option<Duration>,
+}
+
+impl Scout {
+    /// True once it has seen the log move for as long as the real one waits.
+    fn look(&mut self, now: Duration, height: impl FnOnce() -> Option<u64>) -> bool {
+        if now >= self.looks_at {
+            let height = height();
+            let has_moved = self.newest.is_some() && height > self.newest;
+            self.moving_since = has_moved.then(|| self.moving_since.unwrap_or(now));
+            (self.newest, self.looks_at) = (self.newest.max(height), now + SCOUT_INTERVAL);
+            return self.moving_since.is_some_and(|since| now - since >= HANDOVER_TIMEOUT);
+        }
+        false
+    }
 }
 
 #[derive(Default)]
@@ -239,6 +267,13 @@ impl Warden {
         for number in run.children.keys().copied().collect::<Vec<_>>() {
             self.tend(run, number, world)?;
         }
+        let processes = run.children.values().flat_map(|child| &child.process);
+        let height = || processes.filter_map(|it| Some(it.replica.stored()?.height())).max();
+        run.scout.take_if(|_| !run.state.is_overdue() || self.keeps_its_replica);
+        if run.scout.take_if(|scout| scout.look(now, height)).is_some() {
+            tracing::info!(site = self.machine.site, "a scout sees the log move");
+            run.events.push_back(Event::LogMoves { has_room: true });
+        }
         if let Some(chore) = run.chores.front().filter(|_| now >= run.chores_at) {
             match chore.carry_out(&run.life) {
                 true => _ = run.chores.pop_front(),
@@ -311,6 +346,9 @@ impl Warden {
                     None => run.reap(number, Exit::Killed),
                 }
             }
+            Action::Scout => {
+                run.scout = Some(Scout { newest: None, looks_at: now, moving_since: None });
+            }
             Action::Alone(number) => {
                 let Some(child) = run.children.get_mut(&number) else { return };
                 child.is_alone = true;
@@ -373,8 +411,17 @@ impl Warden {
                     let is_heard = |it: &Report| {
                         !self.keeps_its_replica || matches!(it, Report::Loaded | Report::Ready)
                     };
-                    let report = Report::of(&report).filter(is_heard);
-                    run.events.extend(report.map(|it| Event::Report(number, it)));
+                    let reports = match report {
+                        handover::Report::Standing(identity, proof) => {
+                            let (cluster, key) = (&world.setup.cluster, self.key.verifying_key());
+                            Standing::proven(cluster, &proof, key.as_bytes(), (number, identity))
+                                .map(|standing| Report::of_standing(number, standing))
+                                .context("the warden cannot verify a replica's standing")?
+                        }
+                        report => Vec::from_iter(Report::of(&report)),
+                    };
+                    let reports = reports.into_iter().filter(is_heard);
+                    run.events.extend(reports.map(|it| Event::Report(number, it)));
                 }
                 Err(error) => {
                     run.reap(number, judge(&error, &incarnation, process.life())?);
@@ -406,6 +453,7 @@ impl Run {
             chores: VecDeque::new(),
             chores_at: Duration::ZERO,
             ticked_at: machine.time.now(),
+            scout: None,
         }
     }
 

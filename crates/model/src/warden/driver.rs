@@ -10,6 +10,9 @@ use std::time::Duration;
 /// A hostile process must be gone after a refresh period and this much for the recovery: 5 s for
 /// the last one to clean up, 20 s for the handover that the process holds up, and its restart.
 const RECOVERY_ALLOWANCE: Duration = Duration::from_secs(30);
+/// The same if it has left files that break into its incarnation again: the recovery may become
+/// overdue twice.
+const ALLOWANCE_IF_INFECTED: Duration = Duration::from_secs(150);
 
 /// A site that is being moved on.
 pub struct Driver<'a> {
@@ -37,6 +40,7 @@ impl<'a> Driver<'a> {
         };
         self.note(|| format!("    {event:?} -> {actions:?}"));
         self.site.todo = actions;
+        self.site.has_scout &= self.site.machine.is_overdue();
         self.act_until_lasting();
     }
 
@@ -63,7 +67,9 @@ impl<'a> Driver<'a> {
 
     pub fn exit(&mut self, number: u64, exit: Exit) {
         let process = self.site.processes.remove(&number).expect("it runs");
-        self.site.exposure.take_if(|_| process.conduct == Conduct::Hostile);
+        self.site
+            .exposure
+            .take_if(|it| process.conduct == Conduct::Hostile && it.infected.is_none());
         self.send(Event::Exited(number, exit));
     }
 
@@ -82,7 +88,8 @@ impl<'a> Driver<'a> {
         let Some(exposure) = &mut self.site.exposure else { return };
         let period = self.scenario.period();
         (exposure.age, exposure.turn_in) = (exposure.age + time, exposure.turn_in - time);
-        let is_in_time = exposure.age <= period + RECOVERY_ALLOWANCE;
+        let allowance = exposure.infected.map_or(RECOVERY_ALLOWANCE, |_| ALLOWANCE_IF_INFECTED);
+        let is_in_time = exposure.age <= period + allowance;
         if exposure.turn_in.is_zero() {
             exposure.turn_in = period;
             self.send(Event::Turn);
@@ -93,6 +100,7 @@ impl<'a> Driver<'a> {
     /// The warden dies, with all its processes.
     pub fn crash(&mut self) {
         (self.site.todo, self.site.processes, self.site.exposure) = Default::default();
+        self.site.has_scout = false;
     }
 
     pub fn start_warden(&mut self) {
@@ -122,7 +130,9 @@ impl<'a> Driver<'a> {
         match action {
             Action::Start { number, is_new, is_cold, serve } => {
                 start(site, number, is_new);
-                site.processes.insert(number, Process { is_cold, ..Process::default() });
+                let is_infected = site.exposure.is_some_and(|it| it.infected == Some(number));
+                let conduct = if is_infected { Conduct::Hostile } else { Conduct::Correct };
+                site.processes.insert(number, Process { is_cold, conduct, ..Process::default() });
                 if serve {
                     self.perform(Action::Serve(number));
                 }
@@ -149,6 +159,7 @@ impl<'a> Driver<'a> {
                     site.disk.data.entry(number).or_default().may_be_newest = true;
                 }
             }
+            Action::Scout => site.has_scout = true,
             Action::MarkActive(number) => site.disk.mark = site.disk.mark.max(Some(number)),
             Action::EraseSecrets(number) => erase_secrets(site, number),
             Action::DeleteData(number) => {
@@ -198,12 +209,14 @@ fn start(site: &mut Site, number: u64, is_new: bool) {
 }
 
 fn erase_secrets(site: &mut Site, number: u64) {
+    site.exposure.take_if(|exposure| exposure.infected == Some(number));
     site.check(Promise::ActionsArePossible, !site.processes.contains_key(&number));
     let Some(Secrets::Keys { identity, has_ticket: true }) = site.disk.secrets.remove(&number)
     else {
         return;
     };
     let has_later_seal = site.disk.versions().any(|named| named.number > number);
-    let is_needless = has_later_seal && !site.log.may_need(identity);
-    site.check(Promise::SecretsAreKept, is_needless || site.history.had_liar);
+    // A liar can show a seal without having flushed it.
+    let is_needless = (has_later_seal || site.history.had_liar) && !site.log.may_need(identity);
+    site.check(Promise::SecretsAreKept, is_needless);
 }

@@ -6,8 +6,9 @@ use super::{
     progress::Progress,
     site::{Conduct, Exposure, FIRST, Secrets},
 };
+use septet_ledger::handover::Standing;
 use septet_warden::machine::{Action, Event, Exit, Report};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 const EXITS: [Exit; 4] = [Exit::Killed, Exit::Failed, Exit::Suspect, Exit::Unfit];
 /// Enough failures in a row to make the warden suspect the active replica, and enough to make it
@@ -64,6 +65,8 @@ pub enum Backup {
 pub enum Lie {
     /// The process turns hostile, this long before the site's next turn.
     BreakIn(u64, Duration),
+    /// It leaves files that break into each later process of its incarnation.
+    Infect(u64),
     /// The hostile process says this.
     Report(u64, Report),
     /// It ends like this.
@@ -205,14 +208,25 @@ impl Driver<'_> {
         let Some((&liar, _)) = running.find(|(_, it)| it.conduct == Conduct::Hostile) else {
             return Vec::new();
         };
-        let mut reports = vec![Report::Loaded, Report::Ready, Report::Active, Report::Established];
+        let mut reports = vec![Report::Loaded, Report::Ready, Report::Established];
         reports.extend([Report::NoSource, Report::NoRoom, Report::FilesLost]);
-        for number in site.disk.secrets.keys().copied().chain([0, u64::MAX]) {
-            let kinds = [Report::ActiveIs, Report::Superseded, Report::OutOfRange];
-            reports.extend(kinds.map(|kind| kind(number)));
+        // It can show any roster up to the newest that is sealed, and claim any keys for its own.
+        let named = site.disk.secrets.keys().copied().chain([FIRST - 1, site.log.sealed.number]);
+        for number in BTreeSet::from_iter(named.filter(|it| *it <= site.log.sealed.number)) {
+            reports.extend(Report::of_standing(liar, Standing::Another(number)));
+            reports.extend((number == liar).then_some(Report::Active));
         }
+        // An infected site is one of the faults for good, so five others must be sound.
+        let infection = (site.log.peers == Peers::Five).then_some(Lie::Infect(liar));
         let reports = reports.into_iter().map(|report| Lie::Report(liar, report));
-        reports.chain(EXITS.map(|exit| Lie::Exit(liar, exit))).chain([Lie::Damage(liar)]).collect()
+        // Only an operator kills a process, and so may leave an infected incarnation down.
+        let is_infected = site.exposure.is_some_and(|exposure| exposure.infected.is_some());
+        let exits = EXITS.into_iter().filter(|exit| !is_infected || *exit != Exit::Killed);
+        reports
+            .chain(exits.map(|exit| Lie::Exit(liar, exit)))
+            .chain([Lie::Damage(liar)])
+            .chain(infection)
+            .collect()
     }
 
     pub fn tell(&mut self, lie: Lie) {
@@ -220,7 +234,11 @@ impl Driver<'_> {
         match lie {
             Lie::BreakIn(number, turn_in) => {
                 self.set_conduct(number, Conduct::Hostile);
-                self.site.exposure = Some(Exposure { age: Duration::ZERO, turn_in });
+                self.site.exposure =
+                    Some(Exposure { age: Duration::ZERO, turn_in, infected: None });
+            }
+            Lie::Infect(number) => {
+                self.site.exposure.iter_mut().for_each(|it| it.infected = Some(number));
             }
             Lie::Report(number, report) => self.send(Event::Report(number, report)),
             Lie::Exit(number, exit) => self.exit(number, exit),

@@ -109,7 +109,8 @@ fn step(driver: &mut Driver) -> Option<Duration> {
         && site.log.finalized.pinned.is_some_and(|pinned| !site.has_keys_of(pinned));
     let is_faulty =
         site.exposure.is_none() && (!site.is_sound() || is_orphan || site.history.had_liar);
-    if is_faulty && !driver.scenario.is_lockstep {
+    let is_infected = site.exposure.is_some_and(|exposure| exposure.infected.is_some());
+    if (is_faulty || is_infected) && !driver.scenario.is_lockstep {
         site.log.peers = Peers::Five;
     }
     // Only a candidate that runs goes on presenting its ticket.

@@ -60,7 +60,8 @@ pub enum Promise {
     ActionsArePossible,
     /// A site with no fault of its own answers without a break, through outages and recoveries.
     AnswersThroughOutages,
-    /// A hostile process is ended within a refresh period and a recovery.
+    /// A hostile process is ended within a refresh period and a recovery, and so is an incarnation
+    /// whose files break into it again.
     LiarIsEnded,
     /// Once faults stop, timers keep a sound incarnation in force from voting for at most 10 s.
     VotesSoon,

@@ -29,13 +29,19 @@ pub enum Mutant {
     ForgetsParkedCandidate,
     /// Stops its timers while a ticket is on its way to the log, which a hostile replica can hold up.
     WaitsForHandover,
+    /// Takes every overdue recovery for one that lacks a quorum.
+    IgnoresScout,
+    /// Takes a hostile candidate's word that it is in force.
+    BelievesCandidate,
 }
 
 impl Mutant {
     /// The promise that it breaks.
     pub fn breaks(self) -> Promise {
         match self {
-            Self::EmptiesParkedCandidate | Self::HandsOverEarly => Promise::SecretsAreKept,
+            Self::EmptiesParkedCandidate | Self::HandsOverEarly | Self::BelievesCandidate => {
+                Promise::SecretsAreKept
+            }
             Self::DeletesDataEarly => Promise::NewestVersionIsKept,
             Self::PutsOffTimers | Self::ForgetsParkedCandidate => Promise::Settles,
             Self::RestartsWithoutCover => Promise::AnswersThroughOutages,
@@ -43,7 +49,7 @@ impl Mutant {
             Self::DoesNotWaitForExit => Promise::PortsAreNotShared,
             Self::ServesTwice => Promise::OneHasTheSockets,
             Self::LeavesFailedReplicaDown => Promise::VotesSoon,
-            Self::WaitsForHandover => Promise::LiarIsEnded,
+            Self::WaitsForHandover | Self::IgnoresScout => Promise::LiarIsEnded,
         }
     }
 
@@ -54,6 +60,12 @@ impl Mutant {
             (Self::PutsOffTimers, Event::Elapsed(_)) if !has_quorum => return Vec::new(),
             (Self::WaitsForHandover, Event::Elapsed(_)) if !site.log.tickets.is_empty() => {
                 return Vec::new();
+            }
+            (Self::IgnoresScout, Event::LogMoves { .. }) => return Vec::new(),
+            (Self::BelievesCandidate, Event::Report(number, Report::Established))
+                if site.exposure.is_some() && number != active =>
+            {
+                Event::Report(number, Report::Active)
             }
             (Self::ForgetsParkedCandidate, Event::Report(_, Report::ActiveIs(_))) => {
                 return Vec::new();

@@ -31,6 +31,8 @@ pub enum Progress {
     Establish(u64),
     /// The log moves.
     Log(LogStep),
+    /// The scout has seen it move. That takes so long that it comes after all other steps.
+    Scout,
 }
 
 impl Driver<'_> {
@@ -42,7 +44,9 @@ impl Driver<'_> {
         let mut of_log = Vec::new();
         site.log.steps(|who| site.votes(who), |who| site.follows(who), &mut of_log);
         let of_processes = site.processes.iter().filter_map(|(n, it)| self.next_of(*n, it));
-        of_processes.chain(of_log.into_iter().map(Progress::Log)).collect()
+        let steps: Vec<_> = of_processes.chain(of_log.into_iter().map(Progress::Log)).collect();
+        let log_moves = site.log.has_quorum(site.votes(site.log.sealed));
+        if steps.is_empty() && site.has_scout && log_moves { vec![Progress::Scout] } else { steps }
     }
 
     fn next_of(&self, number: u64, process: &Process) -> Option<Progress> {
@@ -150,6 +154,10 @@ impl Driver<'_> {
                 self.send(Event::Report(number, Report::Established));
             }
             Progress::Log(step) => self.move_log(step),
+            Progress::Scout => {
+                self.site.has_scout = false;
+                self.send(Event::LogMoves { has_room: true });
+            }
         }
     }
 

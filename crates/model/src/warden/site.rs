@@ -114,12 +114,14 @@ pub struct History {
     pub had_slow_load: bool,
 }
 
-/// A process that was broken into is still running.
+/// A process that was broken into is still running, or its files will break into the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Exposure {
     pub age: Duration,
     /// Turns cost no budget meanwhile, and come by the clock.
     pub turn_in: Duration,
+    /// The files of this incarnation break into each of its processes, until they are erased.
+    pub infected: Option<u64>,
 }
 
 /// One site and the log.
@@ -133,6 +135,7 @@ pub struct Site {
     pub log: Log,
     /// An operator has stopped the site.
     pub is_stopped: bool,
+    pub has_scout: bool,
     pub history: History,
     pub exposure: Option<Exposure>,
     pub broken: Option<Promise>,
@@ -150,6 +153,7 @@ impl Site {
             processes: BTreeMap::new(),
             log: Log::new(peers, Identity { number: FIRST, serial: 0 }),
             is_stopped: true,
+            has_scout: false,
             history: History { had_fault: true, ..History::default() },
             exposure: None,
             broken: None,

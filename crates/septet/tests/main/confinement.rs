@@ -173,6 +173,7 @@ fn a_replica_makes_no_call_that_outlasts_it_or_feigns_an_operator() {
         ("have a filter kill it", SYS_seccomp, &[]),
         ("type at a terminal", SYS_ioctl, &[-1, TIOCSTI as i32]),
         ("bind a port by MPTCP", SYS_socket, &[AF_INET, SOCK_STREAM, IPPROTO_MPTCP]),
+        ("share a port", SYS_setsockopt, &[-1, SOL_SOCKET, SO_REUSEPORT]),
         ("talk to the kernel", SYS_socket, &[AF_NETLINK, SOCK_DGRAM]),
     ];
     as_replica(&Machine::new(), |_| {

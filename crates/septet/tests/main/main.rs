@@ -6,6 +6,7 @@ mod deploy;
 mod formats;
 mod guide;
 mod harness;
+mod liars;
 mod long_stop;
 mod monitoring;
 mod panic;

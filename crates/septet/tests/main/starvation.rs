@@ -1,6 +1,9 @@
 //! A replica that is broken into takes what its warden and its successor need. The test acts for it.
 
-use crate::harness::{Machine, Ports, Running, descendants, dig, parent, signal, wait_for};
+use crate::{
+    harness::{Machine, Ports, Running, dig, parent, signal, wait_for},
+    liars::process_of,
+};
 use nix::sys::signal::Signal;
 use std::{
     fs::{self, File},
@@ -55,13 +58,6 @@ impl SmallDisk {
     }
 }
 
-/// The process of incarnation 1 under this `warden`.
-fn first_incarnation(warden: i32) -> Option<i32> {
-    let arguments = |pid: &i32| fs::read_to_string(format!("/proc/{pid}/cmdline"));
-    let is_first = |pid: &i32| arguments(pid).is_ok_and(|it| it.contains("--incarnation\x001\0"));
-    descendants(warden).into_iter().find(is_first)
-}
-
 #[test]
 fn a_replica_that_takes_every_byte_and_inode_and_hangs_is_replaced_all_the_same() {
     let site = SmallDisk::start("", 160);
@@ -90,13 +86,30 @@ fn a_replica_that_fills_the_disk_again_after_each_restart_is_replaced_all_the_sa
     thread::scope(|scope| {
         let recovery = scope.spawn(|| site.recover().wait());
         while !recovery.is_finished() {
-            let hostile = first_incarnation(warden);
+            let hostile = process_of(warden, 1);
             while hostile.and_then(parent).is_some() && !recovery.is_finished() {
                 let _full = filler.write_all(&[1; 1 << 20]);
             }
         }
         assert!(recovery.join().unwrap().success());
     });
+}
+
+/// The first suspension comes while no quorum is in reach, and so ends without a handover.
+#[test]
+fn a_replica_that_returns_from_a_suspension_does_not_get_the_reserve() {
+    let site = SmallDisk::start("", 160);
+    let (first, warden) = (site.replica(), parent(site.replica()).unwrap());
+    let others = [3, 4].map(|it| site.machine.pid_in(&format!("c/site-{it}/replica.pid")).unwrap());
+    others.into_iter().for_each(|pid| signal(pid, Signal::SIGSTOP));
+    site.fill("data/1/filler");
+    let _recovery = site.recover();
+    wait_for("it to return", || process_of(warden, 1).filter(|pid| *pid != first));
+    let mut filler = File::options().append(true).open(site.path("data/1/filler-0")).unwrap();
+    let before = filler.metadata().unwrap().len();
+    io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
+    let taken = filler.metadata().unwrap().len() - before;
+    assert!(taken < 1 << 20, "it has taken {taken} bytes");
 }
 
 /// The disk is too small for a reserve, and the files that fill it are not the replica's.
@@ -111,7 +124,7 @@ fn a_site_whose_disk_stays_full_answers_while_its_replica_is_restarted() {
     wait_for("the restarted replica to serve", || {
         let reply = dig("127.0.0.1", port, "quill. DNSKEY +dnssec");
         assert!(!reply.contains("SERVFAIL"), "{reply}");
-        let replica = first_incarnation(warden);
+        let replica = process_of(warden, 1);
         answers_in_between += usize::from(replica.is_none() && reply.contains("RRSIG"));
         replica.filter(|pid| *pid != first)?;
         let status =

@@ -57,6 +57,10 @@ pub(super) struct Child {
     /// The ticket that has been signed for it, until the machine grants it.
     pub ticket: Option<(Member, Vec<u8>)>,
     started: Instant,
+    /// The machine's count of [`out_of_memory_kills`] at its start.
+    kills_before: Option<u64>,
+    /// The warden has ended it, for a fault of its own or of its sockets.
+    is_condemned: bool,
     retirement_limit: Duration,
     orders: mpsc::SyncSender<String>,
     /// What it was last told for its status.
@@ -114,6 +118,8 @@ impl Child {
             keys: None,
             ticket: None,
             started: Instant::now(),
+            kills_before: out_of_memory_kills(),
+            is_condemned: false,
             retirement_limit: retirement_limit(&handout.genesis.settings),
             orders,
             told: Default::default(),
@@ -159,7 +165,11 @@ impl Child {
     }
 
     pub fn is_mute(&self) -> bool {
-        !self.has_reported && self.started.elapsed() > START_TIMEOUT
+        !self.has_reported && self.age() > START_TIMEOUT
+    }
+
+    pub fn age(&self) -> Duration {
+        self.started.elapsed()
     }
 
     pub fn pid(&self) -> u32 {
@@ -174,6 +184,8 @@ impl Child {
 
     /// Ends the process if it still runs, paused or not, and says how it ended.
     pub fn end(mut self) -> Ending {
+        // Rule: a replica cannot pass for one that an operator has stopped.
+        let is_own_fault = self.is_condemned || out_of_memory_kills() != self.kills_before;
         self.kill();
         let status = self.process.wait().ok();
         let signal = status.and_then(|status| status.signal());
@@ -181,7 +193,7 @@ impl Child {
         let history = self.history.recv_timeout(DRAIN_TIMEOUT).unwrap_or_default();
         let exit = match signal {
             _ if history.is_unfit => Exit::Unfit,
-            Some(signal) if is_fatal(signal) => Exit::Killed,
+            Some(signal) if is_fatal(signal) && !is_own_fault => Exit::Killed,
             // That is how Simplex refuses some damage to its journal.
             Some(signal) if signal == Signal::SIGABRT as i32 && !history.has_voted => Exit::Suspect,
             _ => Exit::Failed,
@@ -196,6 +208,7 @@ impl Child {
 
     /// A replica must survive a crash at any moment, so this does no harm.
     pub fn kill(&mut self) {
+        self.is_condemned = true;
         let _ = self.process.kill().and_then(|()| self.process.wait());
     }
 }
@@ -270,6 +283,13 @@ const FATAL: [Signal; 3] = [Signal::SIGKILL, Signal::SIGTERM, Signal::SIGINT];
 
 fn is_fatal(signal: i32) -> bool {
     FATAL.iter().any(|fatal| *fatal as i32 == signal)
+}
+
+/// How many processes the kernel has killed for lack of memory, the machine's or a cgroup's. It does
+/// not say which. Taking an operator's kill for one of these only lets the site keep its turns.
+fn out_of_memory_kills() -> Option<u64> {
+    let counters = fs::read_to_string("/proc/vmstat").ok()?;
+    counters.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
 }
 
 /// A signal that kills a process stays in its pending set until it is reaped: see proc(5).

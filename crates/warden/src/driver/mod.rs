@@ -11,6 +11,7 @@ mod processes;
 mod release;
 mod reports;
 pub(crate) mod reserve;
+mod scout;
 mod shrink;
 mod signer;
 mod sockets;
@@ -164,6 +165,7 @@ struct Warden {
 
     releases: Releases,
     children: BTreeMap<u64, Child>,
+    scout: Option<Child>,
     sockets: PublicSockets,
     cleaner: Cleaner,
     reserve: Reserve,
@@ -207,6 +209,7 @@ impl Warden {
             stepped_at: Instant::now(),
             events: VecDeque::new(),
             children: BTreeMap::new(),
+            scout: None,
             sockets: PublicSockets::default(),
             cleaner: Cleaner::new(folder.clone(), move |n| drop(cleaned.send(Message::Cleaned(n)))),
             reserve: Reserve::start(folder.clone()),
@@ -301,13 +304,13 @@ impl Warden {
             }
             // The process that may have filled the disk has ended, and cannot fill it again.
             if self.machine.is_suspended() {
-                self.reserve.keep_for(None);
+                self.reserve.lend();
             }
         }
         if self.machine.is_down() {
             self.sockets.close();
-        } else if self.machine.stage().is_none() && self.mounts.obstacle().is_none() {
-            self.reserve.keep_for(Some(self.machine.active()));
+        } else if !self.machine.is_suspended() && self.mounts.obstacle().is_none() {
+            self.reserve.keep_for(self.machine.active());
         }
     }
 
@@ -333,6 +336,7 @@ impl Warden {
                     self.events.push_back(Event::Exited(number, Exit::Killed));
                 }
             }
+            Action::Scout => self.start_scout(),
             Action::Alone(number) => self.order(number, &Order::Alone),
             Action::Ticket(number) => self.give_ticket(number),
             Action::MarkActive(number) => {
@@ -344,7 +348,10 @@ impl Warden {
                 self.turn_at = self.next_turn();
             }
             Action::EraseSecrets(number) => self.cleaner.add(Job::EraseSecrets(number)),
-            Action::DeleteData(number) => self.cleaner.add(Job::DeleteData(number)),
+            Action::DeleteData(number) => {
+                self.reserve.adopt_files_of(number);
+                self.cleaner.add(Job::DeleteData(number));
+            }
             Action::Recovered(number) => self.cleaner.add(Job::Announce(number)),
         }
     }

@@ -40,7 +40,7 @@ impl Warden {
         let has_run = !self.children.is_empty();
         self.step(Event::Stop);
         // Its open files would keep the volumes from being unmounted.
-        self.reserve.keep_for(None);
+        self.reserve.lend();
         self.folder.remove_pid_files();
         self.fail_calls("the site was stopped before the recovery had ended");
         if has_run { "the replica is stopped" } else { "no replica runs" }.into()
@@ -82,7 +82,7 @@ impl Warden {
         }
     }
 
-    /// A replica could say this falsely, so the recovery goes on. Its candidate gets no ticket.
+    /// The roster that shows this may be an old one, so the recovery goes on. Its candidate gets no ticket.
     pub(super) fn on_replaced(&mut self) {
         let why =
             "another machine has taken this site's place, or this machine's order was withdrawn";

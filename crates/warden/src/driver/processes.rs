@@ -26,6 +26,9 @@ impl Warden {
             let spawned = self.spawn_process(number, false, false, serve);
             return spawned.map_err(|error| (Exit::Failed, error));
         }
+        if number == self.machine.active() && self.machine.stage().is_some() {
+            self.reserve.take_back();
+        }
         let secrets = self.folder.secrets_of(number);
         if is_new {
             let made = self.make_folders(number, is_cold);
@@ -104,6 +107,7 @@ impl Warden {
 
     /// Tells the machine of each process that has ended unasked.
     pub(super) fn reap(&mut self) {
+        self.tend_scout();
         let hangs = |child: &&mut Child| child.is_mute() && self.releases.is_trial(&child.release);
         if let Some(child) = self.children.values_mut().find(hangs) {
             child.kill();
@@ -118,7 +122,7 @@ impl Warden {
                 let text = format!("incarnation {number} has no room: {ending}");
                 self.no_room = Some(Problem { kind: ProblemKind::DiskFull, text });
             } else if ending.exit != Exit::Killed || release.was_killed.swap(true, Relaxed) {
-                // One kill may be an operator's. A second is more likely the kernel's, for lack of memory.
+                // One kill may be an operator's. A second is more likely a supervisor's, for its memory.
                 self.reject(&release, &ending.to_string());
             }
             self.note_exit(number, ending.exit, &ending.to_string());

@@ -9,6 +9,7 @@ use crate::{Config, Folder, Handout, SiteKey};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
     Charter, Cluster, Member, Problem, ProblemKind, RosterProof, Site, SiteCard, Tenure,
+    handover::Standing,
 };
 use septet_zone::ZoneKey;
 use std::{
@@ -224,6 +225,11 @@ impl Releases {
             self.read_cards(folder)?;
         }
         Ok(())
+    }
+
+    /// What the roster in `proof` says of an `incarnation` on this machine, if it is sealed.
+    pub fn standing(&self, incarnation: (u64, [u8; 32]), proof: &[u8]) -> Option<Standing> {
+        Standing::proven(&self.cluster, proof, &self.good.card()?.site_key, incarnation)
     }
 
     /// Whether `proof` is of a sealed roster that has `member` on this machine.

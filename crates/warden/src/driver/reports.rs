@@ -2,14 +2,17 @@
 
 use super::{PROGRESS_INTERVAL, Warden, unix_ms};
 use crate::machine::{self, Event, Reason, Stage};
-use septet_ledger::{Problem, ProblemKind, handover::Report};
+use septet_ledger::{
+    Problem, ProblemKind,
+    handover::{Report, Standing},
+};
 use std::time::Instant;
 use tracing::warn;
 
 impl Warden {
     pub(super) fn on_report(&mut self, pid: u32, report: Report) {
         let sender = self.children.iter_mut().find(|(_, child)| child.pid() == pid);
-        let Some((&number, child)) = sender else { return };
+        let Some((&number, child)) = sender else { return self.on_scout_report(pid, &report) };
         let decisive = machine::Report::of(&report);
         child.has_reported = true;
         match report {
@@ -42,7 +45,7 @@ impl Warden {
                 self.no_room = Some(Problem { kind: ProblemKind::DiskFull, text });
                 self.step(Event::CannotStart(self.cannot_restart()));
             }
-            Report::Replaced => self.on_replaced(),
+            Report::Standing(identity, proof) => self.on_standing(number, identity, &proof),
             // There is nothing to recover before the zone has been signed.
             Report::TooEarly if self.first_seal_ms.is_none() && number != self.machine.active() => {
                 self.step(Event::CallOff(Reason::Turn));
@@ -52,10 +55,24 @@ impl Warden {
             _ => {}
         }
         decisive.into_iter().for_each(|report| self.step(Event::Report(number, report)));
-        // The numbers go back, and operators must not wait for one that will never come.
-        if matches!(decisive, Some(machine::Report::OutOfRange(_))) {
-            let last = self.machine.last_number_before_request();
-            self.calls.iter_mut().for_each(|(before, _)| *before = last.min(*before));
+    }
+
+    /// Rule: the machine hears nothing of the roster that a seal does not show.
+    fn on_standing(&mut self, number: u64, identity: [u8; 32], proof: &[u8]) {
+        let standing = self.releases.standing((number, identity), proof);
+        match standing.filter(|_| !self.tickets.has_signed_for_another(number, &identity)) {
+            None => warn!("incarnation {number} has shown a false proof of where it stands"),
+            Some(Standing::Replaced) => self.on_replaced(),
+            Some(standing) => {
+                for report in machine::Report::of_standing(number, standing) {
+                    self.step(Event::Report(number, report));
+                    // The numbers go back, and operators must not wait for one that will never come.
+                    if matches!(report, machine::Report::OutOfRange(_)) {
+                        let last = self.machine.last_number_before_request();
+                        self.calls.iter_mut().for_each(|(before, _)| *before = last.min(*before));
+                    }
+                }
+            }
         }
     }
 

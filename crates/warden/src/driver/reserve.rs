@@ -5,6 +5,9 @@
 //! more copy of the zone, and closes it while the old replica is suspended for a recovery, and
 //! so cannot take that room too. The file has no name, so no replica can reach
 //! it, no backup copies it, and it goes when the warden does.
+//!
+//! Rule: the old replica never gets that room. Before it runs again the warden takes back what the
+//! candidate has left, and if the candidate is discarded, the warden keeps its files.
 
 use crate::Folder;
 use anyhow::{Context, Result, ensure};
@@ -20,7 +23,7 @@ use std::{
     fs::{self, File},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::mpsc::{self, RecvTimeoutError},
+    sync::{Arc, Mutex, MutexGuard},
     thread,
     time::Duration,
 };
@@ -64,31 +67,183 @@ impl Disk {
     }
 }
 
-/// Keeps the reserves, each on a thread of its own.
+/// The reserves, one for each [`Disk`]. A thread for each fits it to the zone.
 pub(super) struct Reserve {
-    /// One for each [`Disk`].
-    orders: [mpsc::Sender<Option<u64>>; 2],
+    holds: [Arc<Mutex<Hold>>; 2],
+    threads: [thread::Thread; 2],
     /// The incarnation for whose successor room is kept.
     kept_for: Option<u64>,
+    is_lent: bool,
 }
 
 impl Reserve {
     /// It holds no room yet.
     pub fn start(folder: Folder) -> Self {
-        let orders = Disk::ALL.map(|disk| {
-            let ((orders, received), folder) = (mpsc::channel(), folder.clone());
-            thread::spawn(move || keep(disk, &folder, &received));
-            orders
+        let holds = Disk::ALL.map(|disk| Arc::new(Mutex::new(Hold::new(disk, folder.clone()))));
+        let threads = holds.each_ref().map(Arc::downgrade).map(|hold| {
+            let keep = move || {
+                while hold.upgrade().map(|hold| lock(&hold).fit()).is_some() {
+                    thread::park_timeout(INTERVAL);
+                }
+            };
+            thread::spawn(keep).thread().clone()
         });
-        Self { orders, kept_for: None }
+        Self { holds, threads, kept_for: None, is_lent: false }
     }
 
-    /// Keeps room for a copy of what incarnation `active` stores, or with `None` gives it up.
-    pub fn keep_for(&mut self, active: Option<u64>) {
-        if std::mem::replace(&mut self.kept_for, active) != active {
-            self.orders.iter().for_each(|orders| _ = orders.send(active));
+    /// Keeps room for a copy of what incarnation `active` stores, if the disk has plenty.
+    pub fn keep_for(&mut self, active: u64) {
+        let is_new = self.kept_for.replace(active) != Some(active);
+        if std::mem::take(&mut self.is_lent) || is_new {
+            for mut hold in self.holds.iter().map(|hold| lock(hold)) {
+                if is_new {
+                    (hold.lent, hold.may_shrink) = (Room::default(), true);
+                }
+                (hold.active, hold.is_lent) = (Some(active), false);
+            }
+            self.threads.iter().for_each(thread::Thread::unpark);
         }
     }
+
+    /// Gives all of it up, to a candidate or so that the disk can be unmounted.
+    pub fn lend(&mut self) {
+        if !std::mem::replace(&mut self.is_lent, true) {
+            self.holds.iter().for_each(|hold| lock(hold).lend());
+        }
+    }
+
+    /// Takes as much of what it has lent as is free, however little that leaves.
+    pub fn take_back(&mut self) {
+        if self.is_lent {
+            self.holds.iter().for_each(|hold| lock(hold).take_back());
+        }
+    }
+
+    /// Keeps the room of a candidate whose data is about to be deleted, if that had been lent.
+    pub fn adopt_files_of(&mut self, number: u64) {
+        if self.kept_for.is_some_and(|active| number > active) {
+            lock(&self.holds[Disk::Data as usize]).adopt_files_of(number);
+        }
+    }
+
+    /// Whether a further candidate would find room, if it were lent the reserve.
+    pub fn has_room_for_a_copy(&self) -> bool {
+        let hold = lock(&self.holds[Disk::Data as usize]);
+        let (held, active) = (hold.room().bytes, self.kept_for.unwrap_or_default());
+        // A replica can make its images seem large, but it cannot make the reserve grow by that.
+        let wanted = match held.max(hold.lent.bytes) {
+            0 => data_bytes(&hold.folder, active),
+            whole => whole,
+        };
+        held + free_bytes(&hold.dir()) >= wanted
+    }
+}
+
+fn lock(hold: &Mutex<Hold>) -> MutexGuard<'_, Hold> {
+    hold.lock().expect("a panic ends the process")
+}
+
+#[derive(Clone, Copy, Default)]
+struct Room {
+    bytes: u64,
+    files: usize,
+}
+
+/// The reserve on one disk.
+struct Hold {
+    disk: Disk,
+    folder: Folder,
+    /// The incarnation to whose copy it is fitted, unless it is lent.
+    active: Option<u64>,
+    file: Option<File>,
+    /// Empty files, and those of discarded candidates.
+    spares: Vec<File>,
+    /// The most that it has lent since that incarnation took over.
+    lent: Room,
+    is_lent: bool,
+    may_shrink: bool,
+    has_warned: bool,
+}
+
+impl Hold {
+    fn new(disk: Disk, folder: Folder) -> Self {
+        let (active, file, spares, lent, is_lent, may_shrink, has_warned) = Default::default();
+        Self { disk, folder, active, file, spares, lent, is_lent, may_shrink, has_warned }
+    }
+
+    fn dir(&self) -> PathBuf {
+        self.disk.dir(&self.folder)
+    }
+
+    fn room(&self) -> Room {
+        let bytes = |file: &File| file.metadata().map_or(0, |about| about.blocks() * 512);
+        Room {
+            bytes: self.file.iter().chain(&self.spares).map(bytes).sum(),
+            files: self.spares.len(),
+        }
+    }
+
+    fn fit(&mut self) {
+        let Some(active) = self.active else { return };
+        let (dir, wanted) = (self.dir(), self.disk.wanted_bytes(&self.folder, active));
+        let may_shrink = std::mem::take(&mut self.may_shrink);
+        if may_shrink {
+            self.spares.retain(|file| file.metadata().is_ok_and(|about| about.len() == 0));
+        }
+        match fit(&mut self.file, &dir, wanted, may_shrink) {
+            Err(error) if !self.has_warned => {
+                tracing::warn!("{WARNING}: {error:#}");
+                self.has_warned = true;
+            }
+            fitted => self.has_warned = fitted.is_err(),
+        }
+        // Just after a handover, the only free inodes may be those that the new replica needs.
+        let free_inodes = statvfs(&dir).map_or(0, |disk| disk.files_available());
+        let open_files = getrlimit(Resource::RLIMIT_NOFILE).map_or(0, |(soft, _)| soft);
+        let count =
+            SPARE_FILES.min(open_files / OPEN_FILES_RATIO).min(free_inodes / FREE_ROOM_RATIO);
+        self.add_spares(count as usize);
+    }
+
+    fn add_spares(&mut self, count: usize) {
+        let dir = self.dir();
+        self.spares.extend((self.spares.len()..count).map_while(|_| create(&dir).ok()));
+    }
+
+    fn lend(&mut self) {
+        let (held, lent) = (self.room(), self.lent);
+        self.lent = Room { bytes: held.bytes.max(lent.bytes), files: held.files.max(lent.files) };
+        (self.active, self.file, self.spares, self.is_lent) = (None, None, Vec::new(), true);
+    }
+
+    fn take_back(&mut self) {
+        self.is_lent = false;
+        self.file = create(&self.dir()).ok();
+        let mut bytes = self.lent.bytes.min(free_bytes(&self.dir()));
+        // The candidate may be writing, and the file's own index takes room.
+        while bytes > 0 && self.file.as_ref().is_some_and(|file| grow(file, bytes).is_err()) {
+            bytes -= bytes.div_ceil(16);
+        }
+        self.add_spares(self.lent.files);
+    }
+
+    /// The files lose their names and stay open, so their room is never free.
+    fn adopt_files_of(&mut self, number: u64) {
+        let data = self.folder.data_of(number);
+        let folders = ["images", "steps"].map(|name| data.join(name));
+        let entries = folders.iter().filter(|it| !it.is_symlink()).flat_map(fs::read_dir).flatten();
+        let flags = OFlag::O_RDONLY | OFlag::O_NOFOLLOW | OFlag::O_NONBLOCK | OFlag::O_CLOEXEC;
+        for path in entries.flatten().take(MAX_IMAGES).map(|entry| entry.path()) {
+            if !self.is_lent && self.room().bytes < self.lent.bytes {
+                let file = open(&path, flags, Mode::empty()).map(File::from).ok();
+                self.spares.extend(file.filter(|_| fs::remove_file(&path).is_ok()));
+            }
+        }
+    }
+}
+
+fn free_bytes(dir: &Path) -> u64 {
+    statvfs(dir).map_or(0, |disk| disk.blocks_available() * disk.fragment_size())
 }
 
 /// Fails if a warden that started now could keep no reserve. Takes hardly any room itself.
@@ -103,36 +258,6 @@ pub(crate) fn check(folder: &Folder, active: u64) -> Result<()> {
 }
 
 const WARNING: &str = "a replica can keep its successor out by filling the disk";
-
-fn keep(disk: Disk, folder: &Folder, orders: &mpsc::Receiver<Option<u64>>) {
-    let dir = &disk.dir(folder);
-    let (mut active, mut file, mut has_warned) = (None, None, false);
-    let open_files = getrlimit(Resource::RLIMIT_NOFILE).map_or(0, |(soft, _)| soft);
-    let (spare_files, mut spares) = (SPARE_FILES.min(open_files / OPEN_FILES_RATIO), Vec::new());
-    loop {
-        let is_new = match orders.recv_timeout(INTERVAL) {
-            Ok(order) => std::mem::replace(&mut active, order) != order,
-            Err(RecvTimeoutError::Timeout) => false,
-            Err(RecvTimeoutError::Disconnected) => return,
-        };
-        let Some(active) = active else {
-            file = None;
-            spares.clear();
-            continue;
-        };
-        match fit(&mut file, dir, disk.wanted_bytes(folder, active), is_new) {
-            Err(error) if !has_warned => {
-                tracing::warn!("{WARNING}: {error:#}");
-                has_warned = true;
-            }
-            fitted => has_warned = fitted.is_err(),
-        }
-        // Just after a handover, the only free inodes may be those that the new replica needs.
-        let free_inodes = statvfs(dir).map_or(0, |disk| disk.files_available());
-        let count = spare_files.min(free_inodes / FREE_ROOM_RATIO);
-        spares.extend((spares.len() as u64..count).map_while(|_| create(dir).ok()));
-    }
-}
 
 /// A replica can make its images seem small or large. So the reserve shrinks only when a new
 /// incarnation takes over, and then by half at most.
@@ -190,6 +315,21 @@ fn grow(file: &File, bytes: u64) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_room_of_a_discarded_candidate_stays_in_the_reserve() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(dir.path());
+        let image = folder.data_of(2).join("images/1");
+        fs::create_dir_all(image.parent().unwrap()).unwrap();
+        fs::write(&image, vec![1; 1 << 20]).unwrap();
+        let mut hold = Hold::new(Disk::Data, folder);
+        hold.adopt_files_of(2);
+        assert!(image.exists(), "nothing had been lent");
+        hold.lent.bytes = 2 << 20;
+        hold.adopt_files_of(2);
+        assert!(!image.exists() && hold.room().bytes >= 1 << 20);
+    }
 
     #[test]
     fn a_replica_that_lies_about_its_size_neither_empties_the_reserve_nor_fills_the_disk() {

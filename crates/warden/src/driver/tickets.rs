@@ -32,6 +32,11 @@ impl TicketWatch {
         self.signed.insert(member.incarnation, Some(member.identity));
     }
 
+    /// Whether the ticket that it signed under `number` was for another identity.
+    pub fn has_signed_for_another(&self, number: u64, identity: &[u8; 32]) -> bool {
+        self.signed.get(&number).copied().flatten().is_some_and(|signed| signed != *identity)
+    }
+
     /// A replica has seen `member` on the log. One that is behind also reports predecessors.
     pub fn on_logged(&mut self, member: &Member, is_proven: bool, active: u64) {
         let (number, signed) = (member.incarnation, self.signed.get(&member.incarnation));

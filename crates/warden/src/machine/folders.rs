@@ -81,11 +81,9 @@ impl Folders {
         std::mem::replace(&mut self.marked, number) != number
     }
 
-    /// Discards all later incarnations, and what they have reported.
+    /// Discards all later incarnations.
     pub(super) fn discard_after(&mut self, number: u64) {
         self.discarded.extend(self.secrets.union(&self.data).filter(|other| **other > number));
-        self.confirmed = self.confirmed.min(number);
-        self.established = self.established.min(number);
     }
 
     pub(super) fn establish(&mut self, number: u64) {

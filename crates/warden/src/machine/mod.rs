@@ -7,18 +7,20 @@
 //! incarnation on the disk is *parked*, and runs again if the roster comes to name it.
 //!
 //! The machine keeps no record across a crash. It starts from the [`Folders`] that it finds, and
-//! learns the rest from its replicas. It cannot check what they report, and need not: a false report
-//! costs only the liar's own site, which is one of the faults already, and stops no timer.
+//! learns the rest from its replicas. What they report of the roster comes with a seal, and so has
+//! been true. Any other report may be false: that erases no secret that is needed, and stops no timer.
 //!
 //! | Module     | Decides |
 //! |------------|---------|
 //! | `replica`  | when a process is started and restarted, and which one answers queries |
 //! | `recovery` | when a candidate is begun, given up or handed the site |
 //! | `suspension` | when the active replica is kept down for a candidate |
+//! | `overdue`  | what is done about a recovery that takes too long |
 //! | `folders`  | what is deleted. Nothing else deletes anything |
 //! | `schedule` | when it is the site's turn |
 
 mod folders;
+mod overdue;
 mod recovery;
 mod replica;
 mod schedule;
@@ -27,12 +29,12 @@ mod suspension;
 mod tests;
 
 pub use folders::Folders;
-pub use recovery::{MAX_NUMBER_JUMP, Reason};
+pub use recovery::{HANDOVER_TIMEOUT, MAX_NUMBER_JUMP, Reason};
 pub use schedule::Schedule;
 
 use recovery::{Candidate, Recovery, Request};
 use replica::{MAX_EXITS, Replica};
-use septet_ledger::handover;
+use septet_ledger::handover::{self, Standing};
 use std::{collections::BTreeSet, time::Duration};
 
 /// The administrator's choices.
@@ -67,13 +69,19 @@ pub enum Event {
     /// Whether no process could start now, for a cause that no replica can bring about: a failing
     /// disk, or a folder that the warden cannot use. No running process is restarted meanwhile.
     CannotStart(bool),
+    /// The scout that [`Action::Scout`] began has seen the log move for as long as a handover may take.
+    LogMoves {
+        /// The disk has room for one more copy of the zone, if the reserve is counted.
+        has_room: bool,
+    },
     /// A running replica has reported.
     Report(u64, Report),
     /// A process has ended, or could not be started. Each [`Action::Start`] leads to one of these.
     Exited(u64, Exit),
 }
 
-/// What a replica says of itself. "The roster" is that of its newest flushed version.
+/// What a replica says of itself. "The roster" is that of its newest flushed version. A liar can
+/// show any roster that was ever sealed, and no other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Report {
     /// It has a version from which it can answer queries.
@@ -102,7 +110,22 @@ pub enum Report {
 }
 
 impl Report {
-    /// The part of a replica's `report` that bears on a decision.
+    /// What it means for incarnation `number` that a seal shows this `standing`.
+    pub fn of_standing(number: u64, standing: Standing) -> Vec<Self> {
+        match standing {
+            Standing::InForce => vec![Self::Active],
+            Standing::Another(named) if named >= number => {
+                vec![Self::ActiveIs(named), Self::Superseded(named)]
+            }
+            Standing::Another(named) if number - named > MAX_NUMBER_JUMP => {
+                vec![Self::ActiveIs(named), Self::OutOfRange(named)]
+            }
+            Standing::Another(named) => vec![Self::ActiveIs(named)],
+            Standing::Replaced => Vec::new(),
+        }
+    }
+
+    /// The part of a replica's `report` that bears on a decision, and that no seal can show.
     pub fn of(report: &handover::Report) -> Option<Self> {
         Some(match *report {
             handover::Report::Loaded => Self::Loaded,
@@ -111,10 +134,6 @@ impl Report {
             handover::Report::NoRoom => Self::NoRoom,
             handover::Report::FilesLost => Self::FilesLost,
             handover::Report::Ready(..) => Self::Ready,
-            handover::Report::Active => Self::Active,
-            handover::Report::ActiveIs(number) => Self::ActiveIs(number),
-            handover::Report::Superseded(number) => Self::Superseded(number),
-            handover::Report::OutOfRange(number) => Self::OutOfRange(number),
             handover::Report::Established => Self::Established,
             _ => return None,
         })
@@ -124,7 +143,7 @@ impl Report {
 /// How a process ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Exit {
-    /// By a signal from outside.
+    /// By a signal from an operator.
     Killed,
     /// With an error that may pass, such as a full disk.
     Failed,
@@ -159,6 +178,9 @@ pub enum Action {
     Alone(u64),
     /// Sign the ticket for which it has just asked.
     Ticket(u64),
+    /// Start a scout, in the place of any earlier one: a process from the checked binary that reads
+    /// no file, and watches the sites' seals until [`Event::LogMoves`] or the recovery's end.
+    Scout,
     /// Note on the disk that it is active, for [`Folders::new`]. If that fails, no harm is done.
     MarkActive(u64),
     /// Overwrite and remove its secrets.
@@ -230,9 +252,8 @@ impl Machine {
             Event::Start => self.start(),
             Event::Stop => self.stop(),
             Event::Turn if self.is_stopped => {}
-            // The candidate may be hostile already, and must not get a second period this way.
-            Event::Turn if self.recovery.is_some() => _ = self.request.get_or_insert_default(),
-            Event::Turn => self.recover(Reason::Turn, "it is this site's turn"),
+            Event::Turn => self.take_turn(),
+            Event::LogMoves { has_room } => self.on_log_moves(has_room),
             Event::Recover { cold } => self.recover_for_operator(cold),
             Event::CannotStart(fails) => self.cannot_start = fails,
             Event::CallOff(reason) => self.call_off(reason),
@@ -268,7 +289,7 @@ impl Machine {
         self.recovery.as_ref().map(|_| self.candidate.map_or(Stage::Pausing, |new| new.stage()))
     }
 
-    /// Whether a recovery has taken longer than a refresh period.
+    /// Whether a recovery has taken longer than it may.
     pub fn is_overdue(&self) -> bool {
         self.recovery.as_ref().is_some_and(Recovery::is_overdue)
     }

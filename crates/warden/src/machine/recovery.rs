@@ -1,8 +1,8 @@
 //! Replaces the active replica with a clean one, and makes before it breaks (DESIGN.md, section 6).
 //!
 //! A candidate catches up, gets a ticket, and takes over once it has flushed a seal that names it.
-//! A lack of quorum is never a reason to give it up. It is given up only if it keeps failing or can
-//! no longer be named, and if it may have a ticket it is then parked with all that it has.
+//! A lack of quorum is never a reason to give it up. It is given up only if it keeps failing, can no
+//! longer be named, or is overdue while the log moves. If it may have a ticket it is then parked with all that it has.
 
 use super::{
     Action, Exit, Machine, Stage,
@@ -12,21 +12,15 @@ use super::{
 use std::time::Duration;
 use tracing::{info, warn};
 
-/// The most by which one report raises the numbers, so that no liar can use them up.
+/// The most by which the log lets a number exceed that of the incarnation in force.
 pub const MAX_NUMBER_JUMP: u64 = septet_ledger::MAX_INCARNATION_STEP;
 
 /// With a ticket and a quorum, a handover takes a few seconds. After this long the active replica
 /// is restarted, since it may be withholding the one vote that is missing.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
+pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
 /// As [`HANDOVER_TIMEOUT`], where the active replica was stopped and its vote is surely missing.
 /// It runs from when the candidate has loaded the zone.
 pub(super) const HANDOVER_TIMEOUT_IF_STOPPED: Duration = Duration::from_secs(5);
-/// A recovery is overdue after a refresh period, within these bounds. Both processes are then
-/// restarted from the checked binary, and again after each such time. One that was still loading
-/// gets twice as long the next time.
-const MIN_OVERDUE: Duration = Duration::from_secs(60);
-const MAX_OVERDUE: Duration = Duration::from_secs(600);
-const MAX_OVERDUE_DOUBLINGS: u8 = 3;
 /// After so many failed candidates the active replica may be the cause, say by taking the memory.
 pub(super) const SUSPICIOUS_FAILURES: u8 = 3;
 /// The longest pause between candidates, each of which may write a copy of the zone.
@@ -48,7 +42,7 @@ pub enum Reason {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Request {
     /// An operator wants all state to come from the peers.
-    is_cold: bool,
+    pub is_cold: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -59,7 +53,7 @@ pub(super) struct Candidate {
     pub is_fresh: bool,
     pub is_cold: bool,
     /// The request that it serves, which passes to the next candidate if this one is given up.
-    request: Request,
+    pub request: Request,
     has_asked: bool,
     /// Its process has found no room on the disk, and will end when there is some.
     pub lacks_room: bool,
@@ -70,16 +64,16 @@ pub(super) struct Recovery {
     reason: Reason,
     /// The next candidate's number must be above this.
     floor: u64,
-    /// The incarnation on this disk that a replica last found in the roster.
+    /// The incarnation on this disk that is in the newest roster that a replica has shown.
     named: Option<u64>,
     /// Candidates that were given up.
     pub failures: u8,
     /// The last one failed on what it may have read from this site's disk.
     distrusts_disk: bool,
     /// How often its time limit has been doubled, once it is overdue.
-    doublings: Option<u8>,
+    pub doublings: Option<u8>,
     pub next_candidate_in: Duration,
-    overdue_in: Duration,
+    pub overdue_in: Duration,
     /// Runs from the first ticket. It is zero once the active replica has been restarted.
     pub handover_in: Option<Duration>,
     /// How much longer the active replica is suspended. It stays zero until the recovery is overdue.
@@ -156,6 +150,18 @@ impl Machine {
             Some(new) if !new.replica.is_coming() => new.replica.start_afresh(),
             Some(_) => {}
             None => _ = self.request.get_or_insert_default(),
+        }
+    }
+
+    pub(super) fn take_turn(&mut self) {
+        if self.recovery.is_some() {
+            // The candidate may be hostile already, and must not get a second period this way.
+            self.request.get_or_insert_default();
+        } else {
+            self.recover(Reason::Turn, "it is this site's turn");
+        }
+        if !self.is_overdue() {
+            self.shorten_time_limit();
         }
     }
 
@@ -256,7 +262,8 @@ impl Machine {
 
     /// The candidate answers before the old replica stops, and grants leases once that has ended.
     pub(super) fn hand_over(&mut self) {
-        let Some(Candidate { replica, .. }) = self.candidate else { return };
+        // One without a ticket can only have shown a roster with older keys under its number.
+        let Some(Candidate { replica, is_fresh: false, .. }) = self.candidate else { return };
         info!(incarnation = replica.number, "recovery: in force");
         self.serve(replica.number);
         self.end(Action::Retire, self.active.number);
@@ -288,7 +295,9 @@ impl Machine {
         if reporter == active.number {
             self.recover(Reason::Repair, "the roster does not name this incarnation");
         }
-        if named == active.number || !self.folders.may_be_in_force(named) {
+        // A warm candidate first shows the roster on this site's disk, which may be an old one.
+        let is_old = self.recovery.is_some_and(|recovery| recovery.named > Some(named));
+        if is_old || named == active.number || !self.folders.may_be_in_force(named) {
             return;
         }
         // Rule: the active replica's word displaces no candidate, which will see the roster itself.
@@ -310,7 +319,8 @@ impl Machine {
             return;
         }
         warn!("incarnation {named}, given up before, has come into force");
-        if named < active.number || share_ports(named, active.number) {
+        // An overdue recovery does not wait for it again, since it may be what held that up.
+        if named < active.number || share_ports(named, active.number) || self.is_overdue() {
             return self.replace_active(named);
         }
         self.drop_candidate();
@@ -320,8 +330,11 @@ impl Machine {
     }
 
     /// Makes `number` the active incarnation on the word of another. That deletes nothing.
-    fn replace_active(&mut self, number: u64) {
+    pub(super) fn replace_active(&mut self, number: u64) {
         self.end_suspension();
+        if self.is_overdue() {
+            self.shorten_time_limit();
+        }
         self.end(Action::Retire, self.active.number);
         let fits = |new: Candidate| {
             new.replica.number > number && !share_ports(new.replica.number, number)
@@ -336,23 +349,19 @@ impl Machine {
     pub(super) fn on_superseded(&mut self, is_active: bool, newest: u64) {
         let why = format!("the log already has incarnation {newest}");
         self.recover(Reason::Repair, &why);
-        let highest = self.replicas().map(|replica| replica.number).max().unwrap_or_default();
-        let floor = newest.min(highest + MAX_NUMBER_JUMP);
-        // Rule: the active replica's word costs one candidate at most, since it may be a lie.
-        let believed = self.recovery.iter_mut().filter(|it| !is_active || it.failures == 0);
-        believed.for_each(|recovery| recovery.floor = floor.max(recovery.floor));
+        self.recovery.iter_mut().for_each(|recovery| recovery.floor = newest.max(recovery.floor));
         if !is_active {
             self.give_up(&why);
         }
     }
 
-    /// Only an earlier lie can have led to such a number, so the count goes back.
+    /// A stray folder has led to such a number, so the count goes back.
     pub(super) fn on_out_of_range(&mut self, newest: u64) {
         self.give_up(&format!("its number is too far above {newest}, which the log has"));
-        if self.active.number.saturating_sub(newest) >= MAX_NUMBER_JUMP {
-            self.replace_active(newest);
+        // Rule: an old roster, which a liar can show, has nothing deleted.
+        if newest == self.active.number {
+            self.folders.discard_after(newest + MAX_NUMBER_JUMP);
         }
-        self.folders.discard_after(self.active.number);
         self.recovery.iter_mut().for_each(|recovery| recovery.floor = 0);
     }
 
@@ -374,7 +383,7 @@ impl Machine {
     }
 
     /// The next candidate is cold if this one may have died of what it read on the site's disk.
-    fn give_up_failing(&mut self, had_loaded: bool) {
+    pub(super) fn give_up_failing(&mut self, had_loaded: bool) {
         let (Some(new), Some(recovery)) = (self.candidate, &mut self.recovery) else { return };
         recovery.distrusts_disk = !had_loaded && !new.is_cold;
         self.give_up("it has failed");
@@ -386,7 +395,7 @@ impl Machine {
         }
     }
 
-    fn give_up(&mut self, why: &str) {
+    pub(super) fn give_up(&mut self, why: &str) {
         warn!("a candidate is given up for another: {why}");
         self.drop_candidate();
         let Some(recovery) = &mut self.recovery else { return };
@@ -430,43 +439,6 @@ impl Machine {
         }
     }
 
-    pub(super) fn overdue_after(&self, doublings: u8) -> Duration {
-        let period = self.policy.refresh.unwrap_or(MAX_OVERDUE);
-        period.clamp(MIN_OVERDUE, MAX_OVERDUE) * (1 << doublings)
-    }
-
-    /// Rule: an overdue process is restarted from the checked binary, whatever it does or reports.
-    fn on_overdue(&mut self) {
-        self.end_suspension();
-        let Some(mut recovery) = self.recovery else { return };
-        let is_loading = self.replicas().any(|it| it.run.is_some() && !it.is_loaded());
-        let doublings = recovery.doublings.unwrap_or_default();
-        let doublings = if is_loading { MAX_OVERDUE_DOUBLINGS.min(doublings + 1) } else { 0 };
-        (recovery.doublings, recovery.overdue_in) =
-            (Some(doublings), self.overdue_after(doublings));
-        if self.cannot_start {
-            self.recovery = Some(recovery);
-            return;
-        }
-        // Even a candidate that the roster names gives the sockets back now, and so is restarted.
-        self.recovery = Some(Recovery { named: None, suspension: None, ..recovery });
-        if let Some(new) = &mut self.candidate {
-            // A warm one may be reading files without end, which the active replica has laid out.
-            let is_reading = new.replica.run.is_some_and(|run| !run.has_read_disk);
-            let (replica, hangs) = (new.replica, is_reading && new.is_fresh && !new.is_cold);
-            // A cold one may be waiting for a version that only this site's disk has.
-            new.is_cold = new.request.is_cold;
-            // A candidate that has the zone answers until the active replica is back or fails.
-            new.replica.run.iter_mut().for_each(|run| run.is_overdue = true);
-            if !replica.is_loaded() && (replica.exits > 0 || hangs) {
-                self.give_up_failing(false);
-            } else if !replica.is_loaded() || replica.is_overdue() {
-                self.end(Action::Retire, replica.number);
-            }
-        }
-        if self.is_starved() { self.suspend_active_once() } else { self.restart_active() }
-    }
-
     fn restart_active_once(&mut self) {
         let Some(recovery) = self.recovery.as_mut().filter(|it| !it.has_restarted_active()) else {
             return;
@@ -480,7 +452,7 @@ impl Machine {
 
     /// The active incarnation keeps its secrets and votes, and a candidate that has the zone
     /// answers meanwhile. One that was unfit is tried again, in case that finding was false.
-    fn restart_active(&mut self) {
+    pub(super) fn restart_active(&mut self) {
         self.end_active();
         self.active.revive();
     }

@@ -187,8 +187,10 @@ impl Machine {
         match self.serving {
             Some(number) if number == active.number => None,
             Some(_) => {
+                // Even one that the roster names gives them back when overdue, and so is restarted.
                 let keeps_them = candidate.is_some_and(|new| {
-                    self.is_named(new.number) || (new.is_loaded() && !active.is_steady())
+                    (self.is_named(new.number) && !new.is_overdue())
+                        || (new.is_loaded() && !active.is_steady())
                 });
                 (active.is_loaded() && !keeps_them).then_some(active.number)
             }

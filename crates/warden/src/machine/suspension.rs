@@ -5,7 +5,7 @@
 //! candidates keep failing or find no room, the active replica stays down until one has taken over.
 //!
 //! The cause may be an innocent one, and the site's vote may be needed. So a suspension is short,
-//! and there is at most one until the recovery is next overdue.
+//! and there is at most one until the recovery is next overdue, or a scout has seen the log move.
 
 use super::{
     Machine,

@@ -5,7 +5,7 @@ use super::{Action::*, Report::*, *};
 const POLICY: Policy =
     Policy { restart: true, stop_first: false, refresh: Some(Duration::from_secs(60)) };
 
-/// A machine whose processes end as soon as they are told to.
+/// A machine whose processes end as soon as they are told to, and whose scouts see nothing.
 struct Site(Machine);
 
 impl Site {
@@ -34,6 +34,7 @@ impl Site {
 
     fn on(&mut self, event: Event) -> Vec<Action> {
         let mut actions = self.0.step(event);
+        actions.retain(|action| *action != Scout);
         for action in actions.clone() {
             if let Retire(number) | Kill(number) = action {
                 actions.extend(self.on(Event::Exited(number, Exit::Killed)));
@@ -266,16 +267,14 @@ fn only_an_operator_can_make_a_site_skip_its_turn() {
 }
 
 #[test]
-fn a_liar_cannot_use_up_the_numbers() {
-    let mut site = Site::serving(POLICY);
-    let number = MAX_NUMBER_JUMP + 2;
-    assert_eq!(site.hear(1, &[Superseded(u64::MAX)]), [begin(number, false)]);
-    site.hear(number, &[Ready]);
-    assert!(site.hear(number, &[OutOfRange(1)]).contains(&begin(2, false)));
+fn an_old_roster_in_which_a_candidate_is_out_of_range_deletes_no_other_incarnation() {
+    let number = MAX_NUMBER_JUMP + 3;
+    let (mut site, _) = Site::with(POLICY, &[number, number + 1], number);
+    assert_eq!(deletions(&site.hear(number + 1, &[ActiveIs(1), OutOfRange(1)])), []);
 }
 
 #[test]
-fn a_parked_incarnation_with_a_liars_number_does_not_keep_the_count_out_of_range() {
+fn a_parked_incarnation_with_a_stray_number_does_not_keep_the_count_out_of_range() {
     let number = MAX_NUMBER_JUMP + 2;
     let (mut site, _) = Site::with(POLICY, &[1, number], 1);
     site.on(Event::Exited(number, Exit::Unfit));
@@ -415,19 +414,61 @@ fn a_warm_candidate_that_waits_for_its_peers_keeps_what_it_has_fetched() {
 }
 
 #[test]
-fn a_liar_cannot_put_one_candidate_after_another_out_of_range() {
-    let mut site = Site::serving(POLICY);
-    site.on(Event::Turn);
-    site.on(Event::Exited(2, Exit::Failed));
-    site.hear(1, &[Superseded(u64::MAX)]);
-    site.on(Event::Exited(4, Exit::Failed));
-    assert_eq!(site.wait_s(1), [begin(6, false)]);
-}
-
-#[test]
 fn a_liar_cannot_have_its_candidates_displace_each_other() {
     let mut site = Site::ticketed();
     site.fail_for_good(2);
     site.hear(4, &[Loaded, ActiveIs(1), Ready]);
     assert_eq!(site.hear(1, &[ActiveIs(2)]), []);
+}
+
+const LOG_MOVES: Event = Event::LogMoves { has_room: true };
+
+#[test]
+fn a_candidate_that_is_overdue_while_the_log_moves_is_parked_for_a_clean_one() {
+    let mut site = Site::ticketed();
+    assert_eq!(site.on(LOG_MOVES), []);
+    assert!(site.0.step(Event::Elapsed(Duration::from_secs(60))).contains(&Scout));
+    site.on(Event::Exited(1, Exit::Killed));
+    let actions = site.on(LOG_MOVES);
+    assert!(site.0.is_suspended() && deletions(&actions).is_empty());
+    let erased = deletions(&site.hear(4, &[Loaded, ActiveIs(1), Ready, Active]));
+    assert_eq!(erased, [EraseSecrets(1), EraseSecrets(2)]);
+}
+
+#[test]
+fn a_parked_candidate_whose_thief_brings_it_into_force_is_not_waited_for() {
+    let mut site = Site::ticketed();
+    site.wait_s(60);
+    site.on(LOG_MOVES);
+    site.hear(4, &[Loaded, ActiveIs(2)]);
+    assert_eq!((site.0.active(), site.0.stage()), (2, Some(Stage::CatchingUp(5))));
+    assert_eq!(site.hear(5, &[Loaded, ActiveIs(1), ActiveIs(2), Ready]), [Ticket(5)]);
+}
+
+#[test]
+fn only_so_many_candidates_are_parked_for_being_overdue_and_none_without_room() {
+    let mut site = Site::ticketed();
+    site.wait_s(60);
+    site.on(Event::LogMoves { has_room: false });
+    assert!(site.0.is_suspended() && site.0.stage() == Some(Stage::Ticketed(2)));
+    for number in [4, 6, 6] {
+        site.on(LOG_MOVES);
+        site.wait_s(1);
+        site.hear(number, &[Loaded, Ready]);
+        assert_eq!(site.0.stage(), Some(Stage::Ticketed(number)));
+    }
+}
+
+#[test]
+fn a_replica_that_makes_its_candidates_hang_gains_a_quarter_of_a_period() {
+    // It may have begun the recovery itself, to get the longer limit of a repair.
+    for reports in [&[][..], &[FilesLost]] {
+        let mut site = Site::serving(Policy { refresh: Some(Duration::from_secs(600)), ..POLICY });
+        site.hear(1, reports);
+        site.on(Event::Turn);
+        assert_eq!(site.wait_s(149), []);
+        assert!(site.wait_s(1).contains(&Retire(1)));
+        site.on(LOG_MOVES);
+        assert!(site.0.is_suspended());
+    }
 }

@@ -83,6 +83,11 @@ pub fn confine_to_reading(public: PathBuf) -> Result<Vec<Gap>> {
     enter(&[(&[public], AccessFs::ReadFile.into())], &[])
 }
 
+/// As [`confine`], for a process that needs no file.
+pub fn confine_to_network() -> Result<Vec<Gap>> {
+    enter(&[], &[])
+}
+
 /// As [`confine`], for a command that parses what replicas or other sites have written.
 pub fn confine_to(writable: &[PathBuf], readable: &[PathBuf]) -> Result<Vec<Gap>> {
     let grants = [(writable, READ_AND_WRITE), (readable, AccessFs::ReadFile.into())];

@@ -119,8 +119,10 @@ fn with_some_arguments() -> Vec<(i64, Vec<Test>)> {
     for level in [IPPROTO_IP, IPPROTO_IPV6] {
         calls.push((SYS_setsockopt, vec![(1, Eq, level), (2, Lt, FIRST_NETFILTER_OPTION)]));
     }
-    // A connection that lacks this option keeps all others from its port, and outlives the process.
-    calls.push((SYS_setsockopt, vec![(1, Eq, SOL_SOCKET), (2, Ne, SO_REUSEADDR)]));
+    // A connection that lacks the first option keeps all others from its port, and outlives the process.
+    // With the second, new sockets could join those of the successor, and split their group.
+    let tests = vec![(1, Eq, SOL_SOCKET), (2, Ne, SO_REUSEADDR), (2, Ne, SO_REUSEPORT)];
+    calls.push((SYS_setsockopt, tests));
     let mut one_of = |call, index, values: &[c_int]| {
         calls.extend(values.iter().map(|value| (call, vec![(index, Eq, *value)])));
     };

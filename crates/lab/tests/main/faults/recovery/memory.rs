@@ -2,6 +2,7 @@
 
 use super::{loot::whole_log, *};
 use curve25519_dalek::{EdwardsPoint, Scalar};
+use ed25519_dalek::{SigningKey, VerifyingKey};
 use septet_ledger::Period;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -56,6 +57,18 @@ fn secrets_in(folder: &Path) -> BTreeMap<String, Vec<[u8; 32]>> {
     fs::read_dir(folder).into_iter().flatten().flatten().filter_map(read).collect()
 }
 
+/// The identities of the other sites' incarnations, from the stamps in their data folders.
+fn other_identities(cluster: &Cluster) -> Vec<[u8; 32]> {
+    let identity = |(folder, _): (PathBuf, u64)| {
+        let stamp = fs::read_to_string(folder.join("stamp")).ok()?;
+        hex::decode(stamp.split_whitespace().last()?).ok()?.try_into().ok()
+    };
+    (1..SITE)
+        .flat_map(|site| files(&cluster.site_dir(site).join("data")))
+        .filter_map(identity)
+        .collect()
+}
+
 /// The nonce seeds that follow from a site's summands: one for each other site of four.
 fn seeds(period: &Period, summands: &[[u8; 32]]) -> Vec<[u8; 32]> {
     let seed = |(other, dealt): (Site, &[[u8; 32]])| {
@@ -64,6 +77,15 @@ fn seeds(period: &Period, summands: &[[u8; 32]]) -> Vec<[u8; 32]> {
         blake3::derive_key("septet threshold 1 seed", &input.concat())
     };
     (1..SITE).zip(summands.chunks(2)).map(seed).collect()
+}
+
+/// The key with which the owner of this voting key tags its grants to the `holder`.
+fn grant_key(voting_key: &[u8; 32], holder: &[u8; 32]) -> [u8; 32] {
+    let (own, point) = (SigningKey::from_bytes(voting_key), VerifyingKey::from_bytes(holder));
+    let shared = point.unwrap().to_montgomery().mul_clamped(own.to_scalar_bytes());
+    let mut ends = [own.verifying_key().to_bytes(), *holder];
+    ends.sort_unstable();
+    blake3::derive_key("septet 1 grant key", [shared.to_bytes(), ends[0], ends[1]].as_flattened())
 }
 
 /// The names of the `secrets` and of the shares of `log` that `memory` holds.
@@ -99,10 +121,12 @@ fn what_a_replica_has_erased_is_gone_from_its_memory() {
     let cluster = small_cluster().sites(4).start();
     // A candidate makes its first keys in its own process, which a founder does not.
     let (folder, mut secrets) = (cluster.site_dir(SITE).join("secrets/2"), BTreeMap::new());
+    let mut holders = BTreeSet::new();
     thread::scope(|scope| {
         let recoveries = scope.spawn(|| [SITE, 1, 2, 1].map(|site| cluster.recover(site)));
         while !recoveries.is_finished() {
             secrets.extend(secrets_in(&folder));
+            holders.extend(other_identities(&cluster));
             thread::sleep(Duration::from_millis(5));
         }
     });
@@ -126,6 +150,12 @@ fn what_a_replica_has_erased_is_gone_from_its_memory() {
         let mut in_use = secrets_in(&folder);
         secrets.extend(in_use.clone());
         in_use.retain(|name, _| name.contains("-key-"));
+        let grants_of = |(name, key): (&String, &Vec<[u8; 32]>)| {
+            let name = format!("grants-{}", name.strip_prefix("voting-key-")?);
+            Some((name, holders.iter().map(|holder| grant_key(&key[0], holder)).collect()))
+        };
+        secrets.extend(Vec::from_iter(secrets.iter().filter_map(grants_of)));
+        in_use.extend(Vec::from_iter(in_use.iter().filter_map(grants_of)));
         let in_use = in_use.into_keys().chain(["share-5".into(), "seeds-5".into()]).collect();
         let mut found = find(&steal(pid), &secrets, &log);
         found.remove("summands-5");

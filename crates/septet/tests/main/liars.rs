@@ -1,0 +1,111 @@
+//! A replica or a candidate that is broken into misleads its warden. The test acts for it.
+
+use crate::harness::{Machine, Ports, Running, descendants, signal, wait_for, wait_for_answer};
+use nix::sys::signal::Signal;
+use septet_ledger::handover::Report;
+use std::{fs, thread, time::Duration};
+
+/// The process of the incarnation with this `number` under `warden`.
+pub fn process_of(warden: i32, number: u64) -> Option<i32> {
+    let wanted = format!("--incarnation\0{number}\0");
+    let arguments = |pid: &i32| fs::read_to_string(format!("/proc/{pid}/cmdline"));
+    descendants(warden).into_iter().find(|pid| arguments(pid).is_ok_and(|it| it.contains(&wanted)))
+}
+
+/// Stops the process, and writes to its warden in its name.
+fn take_over(pid: i32, report: &Report) {
+    signal(pid, Signal::SIGSTOP);
+    let line = serde_json::to_string(report).unwrap() + "\n";
+    let _ended = fs::write(format!("/proc/{pid}/fd/1"), line);
+}
+
+/// Begins a recovery of site 1 while no quorum is left. Returns it, and the process of its
+/// candidate, which has a ticket and is stopped. The quorum is then back.
+fn recover_until_ticket(machine: &Machine) -> (Running, i32) {
+    let others =
+        |verb| [5, 6, 7].map(|site| machine.succeed(&format!("site {verb} {site} --dir c")));
+    others("stop");
+    let recovery = machine.spawn("site recover 1 --dir c");
+    let has_ticket = || machine.read("c/site-1/site.log").contains("recovery: ticket signed");
+    wait_for("the ticket", || has_ticket().then_some(()));
+    let candidate = machine.pid_in("c/site-1/candidate.pid").unwrap();
+    signal(candidate, Signal::SIGSTOP);
+    others("start");
+    (recovery, candidate)
+}
+
+#[test]
+fn a_candidate_that_claims_to_be_in_force_is_not_believed() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let _up = machine.up(&format!("--dir c --workers 1 --refresh off --port {}", ports.base));
+    let serving = machine.pid_in("c/site-1/replica.pid");
+    machine.shell(&format!("curl -s -o proof http://127.0.0.1:{}/roster", ports.base + 81));
+    let proof = fs::read(machine.path("proof")).unwrap();
+    let founder = machine.read("c/site-1/data/1/stamp");
+    let founder = hex::decode(founder.split_whitespace().last().unwrap()).unwrap();
+
+    let (_recovery, candidate) = recover_until_ticket(&machine);
+    let stamp = machine.read("c/site-1/data/2/stamp");
+    let own = hex::decode(stamp.split_whitespace().last().unwrap()).unwrap();
+    let at = proof.windows(32).position(|bytes| bytes == founder).unwrap();
+    let forged = [&proof[..at - 8], &2_u64.to_le_bytes(), &own, &proof[at + 32..]].concat();
+    for (identity, proof) in [(own, forged), (founder, proof)] {
+        take_over(candidate, &Report::Standing(identity.try_into().unwrap(), proof));
+    }
+    let refusals = || machine.read("c/site-1/site.log").matches("false proof").count();
+    wait_for("both to be refused", || (refusals() == 2).then_some(()));
+    assert_eq!(machine.pid_in("c/site-1/replica.pid"), serving);
+    assert!(machine.path("c/site-1/secrets/1/identity").exists());
+}
+
+/// Both say that they have loaded the zone, and do nothing more. It takes 90 s, mostly idle.
+#[test]
+fn a_replica_and_its_candidate_that_are_broken_into_at_each_restart_are_both_replaced() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let mut up = machine.up(&format!("--dir c --workers 1 --refresh off --port {}", ports.base));
+    up.stop(Signal::SIGTERM);
+    // The period of site 1 says when its recovery is overdue. The others take no turns.
+    let wardens = [1, 2, 3, 4, 5, 6, 7].map(|site| {
+        let refresh = if site == 1 { "60s" } else { "off" };
+        machine.spawn(&format!("site run --dir c/site-{site} --refresh {refresh}"))
+    });
+    for site in 1..=7 {
+        wait_for_answer("127.0.0.1", ports.base + site, "quill. SOA", "NOERROR");
+    }
+    let (warden, (mut recovery, _)) = (wardens[0].pid(), recover_until_ticket(&machine));
+    // Each later process of the two waits at these files until the test has taken it over.
+    machine.shell("cd c/site-1/data; rm 1/stamp 2/stamp; mkfifo 1/stamp 2/stamp");
+    let mut taken = Vec::new();
+    for _ in 0..2000 {
+        let running = [1, 2].into_iter().filter_map(|number| process_of(warden, number));
+        for pid in running.filter(|pid| !taken.contains(pid)).collect::<Vec<_>>() {
+            take_over(pid, &Report::Loaded);
+            taken.push(pid);
+        }
+        if !machine.path("c/site-1/secrets/2").exists() {
+            break;
+        }
+        thread::sleep(Duration::from_millis(100));
+    }
+    assert!(!machine.path("c/site-1/secrets/2").exists(), "the recovery is still held up");
+    assert!(taken.len() >= 4 && recovery.wait().success());
+    assert!(machine.read("c/site-1/site.log").contains("although the log moves"));
+    assert!([1, 2].iter().all(|number| process_of(warden, *number).is_none()));
+}
+
+/// A file that is mounted over `/proc/vmstat` stands for the kernel's count of such kills.
+#[test]
+fn a_replica_that_is_killed_for_lack_of_memory_does_not_make_its_site_skip_its_turn() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    machine.write("vmstat", "oom_kill 0\n");
+    machine.write("mount.sh", "mount --bind vmstat /proc/vmstat; exec \"$@\"");
+    let command = format!("up --dir c --sites 4 --no-restart --refresh 20s --port {}", ports.base);
+    let up = machine.spawn_under("unshare --map-root-user --mount sh -e mount.sh", &command);
+    wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
+    let killed = machine.pid_in("c/site-3/replica.pid").unwrap();
+    machine.write("vmstat", "oom_kill 1\n");
+    signal(killed, Signal::SIGKILL);
+    wait_for("its turn", || {
+        machine.read("c/site-3/site.log").contains("handed over").then_some(())
+    });
+}

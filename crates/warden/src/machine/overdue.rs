@@ -1,0 +1,84 @@
+//! Deals with a recovery that takes too long.
+//!
+//! Both processes are restarted first, which is all that a lack of quorum may cost. But each reads
+//! its own files again, and may be broken into again by them. So a *scout*, which reads no file,
+//! watches whether the sites seal new versions. If they do, the cause lies at this site: the
+//! candidate gives way to a clean one, and the active replica is suspended for it.
+
+use super::{Action, Machine, recovery::Candidate};
+use std::time::Duration;
+
+/// A recovery is overdue after a refresh period, within these bounds, and again after each such
+/// time. If a process was still loading, the next time is twice as long.
+const MIN_OVERDUE: Duration = Duration::from_secs(60);
+const MAX_OVERDUE: Duration = Duration::from_secs(600);
+const MAX_OVERDUE_DOUBLINGS: u8 = 3;
+/// From the site's turn, when the active replica has had its period, it has one part in so many.
+const TURN_RATIO: u32 = 4;
+/// Each parked candidate keeps a copy of the zone, and the cause may be one that no candidate mends.
+const MAX_PARKED: usize = 2;
+
+impl Machine {
+    pub(super) fn overdue_after(&self, doublings: u8) -> Duration {
+        let period = self.policy.refresh.unwrap_or(MAX_OVERDUE);
+        period.clamp(MIN_OVERDUE, MAX_OVERDUE) * (1 << doublings)
+    }
+
+    /// Rule: an overdue process is restarted from the checked binary, whatever it does or reports.
+    pub(super) fn on_overdue(&mut self) {
+        self.end_suspension();
+        let Some(mut recovery) = self.recovery else { return };
+        let is_loading = self.replicas().any(|it| it.run.is_some() && !it.is_loaded());
+        let doublings = recovery.doublings.unwrap_or_default();
+        let doublings = if is_loading { MAX_OVERDUE_DOUBLINGS.min(doublings + 1) } else { 0 };
+        (recovery.doublings, recovery.overdue_in) =
+            (Some(doublings), self.overdue_after(doublings));
+        if self.cannot_start {
+            self.recovery = Some(recovery);
+            return;
+        }
+        recovery.suspension = None;
+        self.recovery = Some(recovery);
+        self.actions.push(Action::Scout);
+        if let Some(new) = &mut self.candidate {
+            // A warm one may be reading files without end, which the active replica has laid out.
+            let is_reading = new.replica.run.is_some_and(|run| !run.has_read_disk);
+            let (replica, hangs) = (new.replica, is_reading && new.is_fresh && !new.is_cold);
+            // A cold one may be waiting for a version that only this site's disk has.
+            new.is_cold = new.request.is_cold;
+            // A candidate that has the zone answers until the active replica is back or fails.
+            new.replica.run.iter_mut().for_each(|run| run.is_overdue = true);
+            if !replica.is_loaded() && (replica.exits > 0 || hangs) {
+                self.give_up_failing(false);
+            } else if !replica.is_loaded() || replica.is_overdue() {
+                self.end(Action::Retire, replica.number);
+            }
+        }
+        if self.is_starved() { self.suspend_active_once() } else { self.restart_active() }
+    }
+
+    pub(super) fn shorten_time_limit(&mut self) {
+        let limit = MIN_OVERDUE.max(self.overdue_after(0) / TURN_RATIO);
+        self.recovery.iter_mut().for_each(|it| it.overdue_in = limit.min(it.overdue_in));
+    }
+
+    /// Rule: with a quorum in reach, neither process can hold the recovery up, whatever it has left
+    /// in its files. A candidate that may have a ticket is parked, and so loses nothing.
+    pub(super) fn on_log_moves(&mut self, has_room: bool) {
+        if !self.is_overdue() || self.cannot_start {
+            return;
+        }
+        self.end_suspension();
+        let may_park = has_room && self.folders.after(self.active.number).count() <= MAX_PARKED;
+        let may_go =
+            |new: &Candidate| new.is_fresh || may_park || self.is_named(new.replica.number);
+        if let Some(new) = self.candidate.filter(may_go) {
+            self.give_up("it is overdue, although the log moves");
+            if self.is_named(new.replica.number) {
+                self.replace_active(new.replica.number);
+            }
+        }
+        self.recovery.iter_mut().for_each(|recovery| recovery.suspension = None);
+        self.suspend_active_once();
+    }
+}
