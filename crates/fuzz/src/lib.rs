@@ -13,6 +13,7 @@ mod peer;
 mod query;
 mod receipt;
 mod signing;
+mod simd;
 mod update;
 mod zone;
 
@@ -40,6 +41,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "peer", run: peer::message, seeds: peer::message_seeds },
     Target { name: "chunk", run: peer::chunk, seeds: peer::chunk_seeds },
     Target { name: "signing", run: signing::run, seeds: signing::seeds },
+    Target { name: "simd", run: simd::run, seeds: simd::seeds },
     Target { name: "dealing", run: dealing::run, seeds: dealing::seeds },
     Target { name: "leases", run: leases::run, seeds: leases::seeds },
     Target { name: "receipt", run: receipt::run, seeds: receipt::seeds },

@@ -68,10 +68,8 @@ fn digest(purpose: &str, value: &impl borsh::BorshSerialize) -> [u8; 32] {
     hasher.finalize().into()
 }
 
-/// Rule: all replicas agree on borderline signatures. So this is always the strict, one-at-a-time
-/// check, never a batch, whose verdict on such a signature is a matter of luck.
+/// Rule: all replicas agree on borderline signatures. So this is always the strict check, and never
+/// a batch verification, whose verdict on such a signature is a matter of luck.
 fn verifies(key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> bool {
-    let signature = ed25519_dalek::Signature::from_bytes(signature);
-    let key = ed25519_dalek::VerifyingKey::from_bytes(key);
-    key.is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
+    septet_simd::Signed { key, message, signature }.verify()
 }

@@ -6,6 +6,7 @@
 //! branches on a value except [`Parity::holds`], which is for public values.
 
 use curve25519_dalek::{EdwardsPoint, Scalar, traits::Identity};
+use septet_simd::{Points, Simd};
 
 use crate::group::{Group, Sites};
 
@@ -120,6 +121,11 @@ impl Parity {
         combine(&self.0, basis.iter().chain([point])).is_small_order()
     }
 
+    /// The same test at every position of whole rows.
+    pub fn holds_for_rows(&self, simd: Simd, basis: &[Points], row: &Points) -> bool {
+        simd.combine(&self.0, &Vec::from_iter(basis.iter().chain([row]))).are_of_small_order()
+    }
+
     /// The same test for scalars: the basis' values, and then the site's.
     pub fn holds_for_scalars(&self, values: impl Iterator<Item = Scalar>) -> bool {
         self.0.iter().zip(values).map(|(&c, value)| scalar(c) * value).sum::<Scalar>()
@@ -144,5 +150,11 @@ impl Cleared {
     pub fn evaluate(&self, basis: &[EdwardsPoint]) -> EdwardsPoint {
         let reduced = combine(&self.coefficients, basis.iter());
         combine(&[self.factor], [&reduced].into_iter()).mul_by_cofactor()
+    }
+
+    /// The same at every position of whole rows.
+    pub fn evaluate_rows(&self, simd: Simd, basis: &[Points]) -> Points {
+        let reduced = simd.combine(&self.coefficients, &Vec::from_iter(basis));
+        simd.combine(&[8 * self.factor], &[&reduced])
     }
 }

@@ -117,14 +117,26 @@ impl Request {
 
     /// Checks the signature, but not its times.
     pub fn verify(self, public_key: &[u8; 32]) -> Result<Verified, Refusal> {
-        let (body, record) = self.0.bytes.split_at(self.0.body_bytes);
-        let signature = record.last_chunk().ok_or(Refusal::Malformed)?;
-        Refusal::BadSignature.unless(crate::verifies(
-            public_key,
-            &sig0::covered(body, record),
-            signature,
-        ))?;
-        Ok(Verified { request: self, public_key: *public_key })
+        Self::verify_each(&[(self, *public_key)]).pop().expect("there is a result for each")
+    }
+
+    /// As [`Self::verify`], and several times as fast for eight or more.
+    pub fn verify_each(requests: &[(Self, [u8; 32])]) -> Vec<Result<Verified, Refusal>> {
+        let covered = requests.iter().map(|(request, _)| {
+            let (body, record) = request.0.bytes.split_at(request.0.body_bytes);
+            sig0::covered(body, record)
+        });
+        let covered: Vec<_> = covered.collect();
+        let signed = requests.iter().zip(&covered).map(|((request, key), message)| {
+            let signature = request.0.bytes.last_chunk().expect("parsing has found a signature");
+            septet_simd::Signed { key, message, signature }
+        });
+        let verdicts = septet_simd::verify_each(&signed.collect::<Vec<_>>());
+        let result = |((request, public_key), is_good): (&(Self, _), bool)| {
+            Refusal::BadSignature.unless(is_good)?;
+            Ok(Verified { request: request.clone(), public_key: *public_key })
+        };
+        requests.iter().zip(verdicts).map(result).collect()
     }
 }
 

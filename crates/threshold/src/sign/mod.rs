@@ -11,6 +11,7 @@
 //! share with another c gives f colluders the key, so each share is calculated twice before it is
 //! sent, from separate copies of R and the key, and the messages are compared with round 1's.
 
+mod nonce_rows;
 mod packet;
 mod round1;
 mod round2;
@@ -21,10 +22,10 @@ use std::{fmt, sync::Arc};
 
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use rand_core::CryptoRng;
+use septet_simd::Simd;
 use zeroize::Zeroizing;
 
 use crate::group::Sites;
-use crate::sharing::compress;
 use crate::{Share, with_clean_stack};
 use packet::{BatchId, Outgoing, Row};
 pub use packet::{Packet, Round};
@@ -106,23 +107,29 @@ impl Batch {
     /// Makes our row of round 1, which is safe to send for any messages. The randomness serves
     /// only to check the peers' shares, and has no effect on the signatures.
     pub fn start(share: Arc<Share>, messages: Vec<Vec<u8>>, rng: &mut impl CryptoRng) -> Self {
-        with_clean_stack(|| Self::new(share, messages, rng))
+        with_clean_stack(|| Self::new(share, messages, Simd::get(), rng))
     }
 
-    fn new(share: Arc<Share>, messages: Vec<Vec<u8>>, rng: &mut impl CryptoRng) -> Self {
+    fn new(
+        share: Arc<Share>,
+        messages: Vec<Vec<u8>>,
+        simd: Option<Simd>,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
         let inputs = share.nonce_inputs(&messages);
         let id = BatchId::new(&inputs);
         let mut nonces = Zeroizing::new(Vec::with_capacity(inputs.len()));
         nonces.extend(inputs.iter().map(|input| share.nonce(input)));
         let points: Vec<_> = nonces.iter().map(EdwardsPoint::mul_base).collect();
-        let outgoing = vec![Outgoing::new(&share, &id, Round::Nonces, compress(&points))];
+        let decoder = Decoder::new(share.sharing().group(), share.site(), points, simd);
+        let outgoing = vec![Outgoing::new(&share, &id, Round::Nonces, decoder.own_row().clone())];
         let mut weight_seed = Zeroizing::new([0; 32]);
         rng.fill_bytes(&mut weight_seed[..]);
         let stage = Stage::Nonces(Box::new(Opening {
             messages,
             nonces,
             weight_seed,
-            decoder: Decoder::new(share.sharing().group(), share.site(), points),
+            decoder,
             polynomials: None,
             committed: None,
             early: Vec::new(),
@@ -146,7 +153,7 @@ impl Batch {
         {
             // Rows were decoded as they came, so only an empty batch has decoding left to do.
             if signing.len == 0 {
-                opening.polynomials = Some(Polynomials::default());
+                opening.polynomials = Some(Polynomials::ByPosition(Default::default()));
             }
             with_clean_stack(|| self.advance());
         }

@@ -6,27 +6,42 @@
 //! the batch, and decoding goes on from there. Every search after the first drops a liar or waits
 //! for one more row, so a batch has at most 2f+1 searches, whatever its size.
 
-use curve25519_dalek::{EdwardsPoint, edwards::CompressedEdwardsY};
+use curve25519_dalek::{
+    EdwardsPoint, Scalar, edwards::CompressedEdwardsY, traits::VartimeMultiscalarMul,
+};
+use septet_simd::Simd;
 
-use super::{Peers, packet::Row};
+use super::{Peers, nonce_rows::NonceRows, packet::Row};
 use crate::Group;
 use crate::poly::{Cleared, Parity};
+use crate::sharing::compress;
+
+/// A shorter batch is decoded faster point by point.
+const MIN_SIMD_POSITIONS: usize = 3;
 
 pub(super) struct Decoder {
     group: Group,
     me: u8,
     own: Vec<EdwardsPoint>,
+    own_row: Row,
     /// In order of arrival, still encoded: only a quorum's rows are ever decoded in full.
     rows: Vec<(u8, Row)>,
-    accepted: Polynomials,
+    /// Taken for the first quorum. If a site of that has lied, dalek does all the work.
+    simd: Option<Simd>,
+    accepted: ByPosition,
     /// The searches made so far, to test their bound.
     pub searches: usize,
 }
 
-/// The nonce polynomial of each accepted position.
+/// The nonce polynomial of each position. Its value at zero, cleared of torsion, is the point R.
+pub(super) enum Polynomials {
+    ByPosition(ByPosition),
+    ByRow(NonceRows),
+}
+
+/// The positions that have been accepted one by one.
 #[derive(Default)]
-pub(super) struct Polynomials {
-    /// The nonce points R: each polynomial's value at zero, cleared of torsion.
+pub(super) struct ByPosition {
     pub at_zero: Vec<EdwardsPoint>,
     /// For each position, the f+1 points that fix its polynomial.
     points: Vec<EdwardsPoint>,
@@ -35,8 +50,51 @@ pub(super) struct Polynomials {
 }
 
 impl Polynomials {
-    /// The nonce points R, interpolated anew. Gives nothing if the bases are damaged.
-    pub fn at_zero_again(&self, group: Group) -> Option<Vec<EdwardsPoint>> {
+    /// The points R.
+    pub fn nonce_points(&self) -> Row {
+        match self {
+            Self::ByPosition(accepted) => compress(&accepted.at_zero),
+            Self::ByRow(rows) => rows.at_zero.compress(),
+        }
+    }
+
+    /// The points R, interpolated anew. Gives nothing if the bases are damaged.
+    pub fn nonce_points_again(&self, group: Group) -> Option<Row> {
+        match self {
+            Self::ByPosition(accepted) => Some(compress(&accepted.at_zero_again(group)?)),
+            Self::ByRow(rows) => Some(rows.at_zero_again(group).compress()),
+        }
+    }
+
+    /// The sum of the points R, each times its weight. The first weight is 1.
+    pub fn fold(&self, weights: &[u128]) -> Option<EdwardsPoint> {
+        match self {
+            Self::ByRow(rows) => {
+                CompressedEdwardsY(rows.at_zero.weighted_sum(weights)).decompress()
+            }
+            Self::ByPosition(accepted) => Some(match &accepted.at_zero[..] {
+                [] => EdwardsPoint::default(),
+                [only] => *only,
+                [first, rest @ ..] => {
+                    let weights = weights[1..].iter().map(|weight| Scalar::from(*weight));
+                    first + EdwardsPoint::vartime_multiscalar_mul(weights, rest)
+                }
+            }),
+        }
+    }
+
+    /// The true nonce point of `site`, whatever that site claimed.
+    pub fn at(&self, group: Group, position: usize, site: u8) -> Option<EdwardsPoint> {
+        let (basis, points) = match self {
+            Self::ByPosition(accepted) => accepted.basis_at(position)?,
+            Self::ByRow(rows) => rows.basis_at(position)?,
+        };
+        Some(Cleared::new(group, basis, site).evaluate(&points))
+    }
+}
+
+impl ByPosition {
+    fn at_zero_again(&self, group: Group) -> Option<Vec<EdwardsPoint>> {
         let mut bases = self.bases.iter().peekable();
         let mut at_zero = None;
         let evaluate = |(position, points)| {
@@ -48,11 +106,9 @@ impl Polynomials {
         self.points.chunks(group.threshold().into()).enumerate().map(evaluate).collect()
     }
 
-    /// The true nonce point of `site`, whatever that site claimed.
-    pub fn at(&self, group: Group, position: usize, site: u8) -> Option<EdwardsPoint> {
+    fn basis_at(&self, position: usize) -> Option<(&[u8], Vec<EdwardsPoint>)> {
         let (_, basis) = self.bases.iter().rfind(|(start, _)| *start <= position)?;
-        let points = self.points.chunks(basis.len()).nth(position)?;
-        Some(Cleared::new(group, basis, site).evaluate(points))
+        Some((basis, self.points.chunks(basis.len()).nth(position)?.to_vec()))
     }
 }
 
@@ -80,8 +136,14 @@ impl Quorum {
 }
 
 impl Decoder {
-    pub fn new(group: Group, me: u8, own: Vec<EdwardsPoint>) -> Self {
-        Self { group, me, own, rows: Vec::new(), accepted: Polynomials::default(), searches: 0 }
+    pub fn new(group: Group, me: u8, own: Vec<EdwardsPoint>, simd: Option<Simd>) -> Self {
+        let (own_row, simd) = (compress(&own), simd.filter(|_| own.len() >= MIN_SIMD_POSITIONS));
+        let (rows, accepted) = Default::default();
+        Self { group, me, own, own_row, rows, simd, accepted, searches: 0 }
+    }
+
+    pub fn own_row(&self) -> &Row {
+        &self.own_row
     }
 
     /// Takes a peer's one authentic row, of the right length.
@@ -93,6 +155,9 @@ impl Decoder {
     pub fn advance(&mut self, peers: &mut Peers) -> Option<Polynomials> {
         while self.position() < self.own.len() {
             let (quorum, first) = self.search(peers)?;
+            if let Some(rows) = self.simd.take().and_then(|simd| self.whole_rows(simd, &quorum)) {
+                return Some(Polynomials::ByRow(rows));
+            }
             let at_zero = Cleared::new(self.group, &quorum.basis, 0);
             self.accepted.bases.push((self.position(), quorum.basis.clone()));
             let mut agreed = Some(first);
@@ -102,7 +167,18 @@ impl Decoder {
                 agreed = quorum.agree(|site| self.point(site));
             }
         }
-        Some(std::mem::take(&mut self.accepted))
+        Some(Polynomials::ByPosition(std::mem::take(&mut self.accepted)))
+    }
+
+    fn whole_rows(&self, simd: Simd, quorum: &Quorum) -> Option<NonceRows> {
+        let sites = quorum.basis.iter().chain(quorum.witnesses.iter().map(|(site, _)| site));
+        let rows = sites.map(|&site| Some((site, self.row(site)?))).collect::<Option<Vec<_>>>()?;
+        NonceRows::new(simd, self.group, &rows)
+    }
+
+    fn row(&self, site: u8) -> Option<&Row> {
+        let of_peer = || Some(&self.rows.iter().find(|(from, _)| *from == site)?.1);
+        if site == self.me { Some(&self.own_row) } else { of_peer() }
     }
 
     fn position(&self) -> usize {
@@ -114,8 +190,7 @@ impl Decoder {
         if site == self.me {
             return self.own.get(self.position()).copied();
         }
-        let (_, row) = self.rows.iter().find(|(from, _)| *from == site)?;
-        CompressedEdwardsY(*row.get(self.position())?).decompress()
+        CompressedEdwardsY(*self.row(site)?.get(self.position())?).decompress()
     }
 
     /// Finds a quorum that agrees at the current position, and names the sites that do not.

@@ -10,12 +10,11 @@
 //! arithmetic. The weights do go through variable-time code, as is usual in batch verification:
 //! they are new for each batch, so an observer gets a few timings of each set and no more.
 
-use curve25519_dalek::{EdwardsPoint, Scalar, traits::VartimeMultiscalarMul};
+use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
 
 use super::{Committed, Peers, packet::Row, round1::Polynomials};
 use crate::poly::{self, Parity};
-use crate::sharing::compress;
 use crate::{Group, Share};
 
 pub(super) struct Combiner {
@@ -25,7 +24,7 @@ pub(super) struct Combiner {
     nonce_points: Row,
     challenges: Vec<Scalar>,
     weights: Vec<Scalar>,
-    folded_nonce_point: EdwardsPoint,
+    folded_nonce_point: Option<EdwardsPoint>,
     folded_challenge: Scalar,
     own: Shares,
     /// In order of arrival.
@@ -52,13 +51,15 @@ impl Combiner {
     ) -> Self {
         let group = share.sharing().group();
         let key = share.sharing().public_key();
-        let nonce_points = compress(&polynomials.at_zero);
+        let nonce_points = polynomials.nonce_points();
         let challenges = challenges(&nonce_points, &key, messages);
         let values = responses(share, nonces, &challenges);
         let weights = weights(weight_seed, messages.len());
+        let folded_nonce_point = polynomials.fold(&weights);
+        let weights: Vec<_> = weights.into_iter().map(Scalar::from).collect();
         Self {
             group,
-            folded_nonce_point: fold_points(&weights, &polynomials.at_zero),
+            folded_nonce_point,
             folded_challenge: fold(&weights, &challenges),
             own: Shares { site: share.site(), folded: fold(&weights, &values), values },
             rows: Vec::new(),
@@ -80,7 +81,7 @@ impl Combiner {
         messages: &[Vec<u8>],
         nonces: &[Scalar],
     ) -> Option<Row> {
-        let nonce_points = compress(&self.polynomials.at_zero_again(self.group)?);
+        let nonce_points = self.polynomials.nonce_points_again(self.group)?;
         let challenges = challenges(&nonce_points, &share.point(0).compress().0, messages);
         Some(responses(share, nonces, &challenges).iter().map(Scalar::to_bytes).collect())
     }
@@ -131,7 +132,8 @@ impl Combiner {
             lagrange.iter().zip(basis).map(|(coefficient, row)| coefficient * value(row)).sum()
         };
         let folded = interpolate(&|row| row.folded);
-        if implied_nonce(&folded, &self.folded_challenge, share.point(0)) != self.folded_nonce_point
+        if implied_nonce(&folded, &self.folded_challenge, share.point(0))
+            != self.folded_nonce_point?
         {
             return None;
         }
@@ -189,21 +191,13 @@ fn implied_nonce(response: &Scalar, challenge: &Scalar, key: &EdwardsPoint) -> E
 
 /// 128 secret bits for each position but the first. That one may be 1, since an error there alone
 /// cannot cancel, and this makes a batch of one free to fold.
-fn weights(seed: &[u8; 32], count: usize) -> Vec<Scalar> {
+fn weights(seed: &[u8; 32], count: usize) -> Vec<u128> {
     let mut bytes = vec![0; 16 * count.saturating_sub(1)];
     blake3::Hasher::new_keyed(seed).finalize_xof().fill(&mut bytes);
-    let random = bytes.as_chunks().0.iter().map(|chunk| Scalar::from(u128::from_le_bytes(*chunk)));
-    [Scalar::ONE].into_iter().chain(random).collect()
+    let random = bytes.as_chunks().0.iter().map(|chunk| u128::from_le_bytes(*chunk));
+    [1].into_iter().chain(random).collect()
 }
 
 fn fold(weights: &[Scalar], values: &[Scalar]) -> Scalar {
     weights.iter().zip(values).map(|(weight, value)| weight * value).sum()
-}
-
-fn fold_points(weights: &[Scalar], points: &[EdwardsPoint]) -> EdwardsPoint {
-    match points {
-        [] => EdwardsPoint::default(),
-        [only] => *only,
-        [first, rest @ ..] => first + EdwardsPoint::vartime_multiscalar_mul(&weights[1..], rest),
-    }
 }

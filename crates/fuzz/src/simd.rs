@@ -1,0 +1,13 @@
+//! Our own curve arithmetic.
+
+use septet_simd::{Simd, compare};
+
+/// Every result is dalek's. A processor without the instructions has nothing to compare.
+pub fn run(input: &[u8]) -> bool {
+    assert_eq!(Simd::detect().map_or(Ok(()), |simd| compare::with_dalek(simd, input)), Ok(()));
+    true
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    vec![vec![1], vec![0; 2048], vec![0xff; 2048], (0..=u8::MAX).cycle().take(2048).collect()]
+}

@@ -1,0 +1,223 @@
+//! Integers modulo p = 2^255 - 19.
+
+use super::{from_register, to_register};
+use crate::LANES;
+use std::arch::x86_64::*;
+
+const MASK: i64 = (1 << 51) - 1;
+
+/// One integer, in five limbs of 51 bits, with the least first.
+pub type Limbs = [u64; 5];
+
+/// Eight integers. Each limb stays below 2^51 + 2^15, since IFMA reads only 52 bits of a factor.
+#[derive(Clone, Copy)]
+pub struct Field([__m512i; 5]);
+
+ifma! {
+    fn times_19(x: __m512i) -> __m512i {
+        _mm512_add_epi64(_mm512_add_epi64(_mm512_slli_epi64::<4>(x), _mm512_slli_epi64::<1>(x)), x)
+    }
+
+    fn low_51_bits(x: __m512i) -> __m512i {
+        _mm512_and_si512(x, _mm512_set1_epi64(MASK))
+    }
+}
+
+impl Field {
+    /// The same integer in every lane.
+    pub fn splat(limbs: Limbs) -> Self {
+        Self(limbs.map(|limb| to_register([limb; LANES])))
+    }
+
+    /// Ignores the top bit of each.
+    pub fn from_bytes(bytes: &[[u8; 32]; LANES]) -> Self {
+        let lanes = bytes.map(|bytes| {
+            let [a, b, c, d] = [0, 1, 2, 3].map(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
+            [a, a >> 51 | b << 13, b >> 38 | c << 26, c >> 25 | d << 39, d >> 12]
+        });
+        Self([0, 1, 2, 3, 4].map(|limb| to_register(lanes.map(|lane| lane[limb] & MASK as u64))))
+    }
+
+    ifma! {
+        pub fn to_bytes(self) -> [[u8; 32]; LANES] {
+            let limbs = self.canonical().0.map(from_register);
+            std::array::from_fn(|lane| {
+                let [a, b, c, d, e] = limbs.map(|limb| limb[lane]);
+                let words = [a | b << 51, b >> 13 | c << 38, c >> 26 | d << 25, d >> 39 | e << 12];
+                std::array::from_fn(|at| words[at / 8].to_le_bytes()[at % 8])
+            })
+        }
+
+        /// Takes limbs below 2^61.
+        fn carry(wide: [__m512i; 5]) -> Self {
+            let mut limbs = wide;
+            for i in 0..5 {
+                let (low, over) = (low_51_bits(wide[i]), _mm512_srli_epi64::<51>(wide[(i + 4) % 5]));
+                limbs[i] = match i {
+                    0 => _mm512_madd52lo_epu64(low, over, _mm512_set1_epi64(19)),
+                    _ => _mm512_add_epi64(low, over),
+                };
+            }
+            Self(limbs)
+        }
+
+        /// Subtracts p from each integer that is not below it, which adding 19 takes past 2^255.
+        fn canonical(self) -> Self {
+            let (mut limbs, mut over) = (self.0, _mm512_set1_epi64(19));
+            for limb in limbs {
+                over = _mm512_srli_epi64::<51>(_mm512_add_epi64(limb, over));
+            }
+            over = times_19(over);
+            for limb in &mut limbs {
+                let sum = _mm512_add_epi64(*limb, over);
+                (*limb, over) = (low_51_bits(sum), _mm512_srli_epi64::<51>(sum));
+            }
+            Self(limbs)
+        }
+
+        /// Like all sets of lanes here, the result has a bit for each lane.
+        pub fn zero_lanes(self) -> u8 {
+            let [mut any, rest @ ..] = self.canonical().0;
+            for limb in rest {
+                any = _mm512_or_si512(any, limb);
+            }
+            _mm512_testn_epi64_mask(any, any)
+        }
+
+        pub fn odd_lanes(self) -> u8 {
+            _mm512_test_epi64_mask(self.canonical().0[0], _mm512_set1_epi64(1))
+        }
+
+        /// Takes the given `lanes` from `other`.
+        pub fn blend(mut self, lanes: u8, other: Self) -> Self {
+            for i in 0..5 {
+                self.0[i] = _mm512_mask_blend_epi64(lanes, self.0[i], other.0[i]);
+            }
+            self
+        }
+
+        /// Exchanges the lanes whose numbers differ by this one bit.
+        pub fn swap_lanes(mut self, bit: u64) -> Self {
+            let order = to_register(std::array::from_fn(|lane| lane as u64 ^ bit));
+            for limb in &mut self.0 {
+                *limb = _mm512_permutexvar_epi64(order, *limb);
+            }
+            self
+        }
+
+        pub fn add(mut self, other: Self) -> Self {
+            for i in 0..5 {
+                self.0[i] = _mm512_add_epi64(self.0[i], other.0[i]);
+            }
+            Self::carry(self.0)
+        }
+
+        /// Adds 2p first, so that no limb goes below zero.
+        pub fn sub(mut self, other: Self) -> Self {
+            for i in 0..5 {
+                let twice_p = _mm512_set1_epi64(2 * if i == 0 { MASK - 18 } else { MASK });
+                self.0[i] = _mm512_sub_epi64(_mm512_add_epi64(self.0[i], twice_p), other.0[i]);
+            }
+            Self::carry(self.0)
+        }
+
+        pub fn neg(self) -> Self {
+            Self([_mm512_setzero_si512(); 5]).sub(self)
+        }
+
+        pub fn mul(self, other: Self) -> Self {
+            let [mut low, mut high] = [[_mm512_setzero_si512(); 10]; 2];
+            for i in 0..5 {
+                for j in 0..5 {
+                    low[i + j] = _mm512_madd52lo_epu64(low[i + j], self.0[i], other.0[j]);
+                    high[i + j + 1] = _mm512_madd52hi_epu64(high[i + j + 1], self.0[i], other.0[j]);
+                }
+            }
+            Self::reduce(low, high)
+        }
+
+        pub fn square(self) -> Self {
+            let ([mut low, mut high], a) = ([[_mm512_setzero_si512(); 10]; 2], self.0);
+            for i in 0..5 {
+                let mut j = i + 1;
+                while j < 5 {
+                    low[i + j] = _mm512_madd52lo_epu64(low[i + j], a[i], a[j]);
+                    high[i + j + 1] = _mm512_madd52hi_epu64(high[i + j + 1], a[i], a[j]);
+                    j += 1;
+                }
+            }
+            for i in 0..10 {
+                (low[i], high[i]) = (_mm512_slli_epi64::<1>(low[i]), _mm512_slli_epi64::<1>(high[i]));
+            }
+            for i in 0..5 {
+                low[2 * i] = _mm512_madd52lo_epu64(low[2 * i], a[i], a[i]);
+                high[2 * i + 1] = _mm512_madd52hi_epu64(high[2 * i + 1], a[i], a[i]);
+            }
+            Self::reduce(low, high)
+        }
+
+        /// The high half of a product starts at bit 52, so it counts twice in the next limb. Each
+        /// limb of the product is then below 2^56, and 2^255 is 19.
+        fn reduce(mut low: [__m512i; 10], high: [__m512i; 10]) -> Self {
+            for i in 0..10 {
+                low[i] = _mm512_add_epi64(low[i], _mm512_slli_epi64::<1>(high[i]));
+            }
+            let mut folded = [_mm512_setzero_si512(); 5];
+            for i in 0..5 {
+                folded[i] = _mm512_add_epi64(low[i], times_19(low[i + 5]));
+            }
+            Self::carry(folded)
+        }
+
+        fn square_times(mut self, times: u32) -> Self {
+            for _ in 0..times {
+                self = self.square();
+            }
+            self
+        }
+
+        /// To the power (p - 5) / 8 = 2^252 - 3. Each `xN` is to the power 2^N - 1.
+        pub fn pow_p58(self) -> Self {
+            let x2 = self.square().mul(self);
+            let x5 = x2.square_times(2).mul(x2).square().mul(self);
+            let x10 = x5.square_times(5).mul(x5);
+            let x20 = x10.square_times(10).mul(x10);
+            let x50 = x20.square_times(20).mul(x20).square_times(10).mul(x10);
+            let x100 = x50.square_times(50).mul(x50);
+            x100.square_times(100).mul(x100).square_times(50).mul(x50).square_times(2).mul(self)
+        }
+
+        /// To the power p - 2 = 8 (2^252 - 3) + 3.
+        pub fn invert(self) -> Self {
+            self.pow_p58().square_times(3).mul(self.square()).mul(self)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Points from outside cannot be made to have the largest limbs, so this builds them.
+    #[test]
+    fn the_largest_limbs_overflow_nothing() {
+        ifma! {
+            fn compare(limbs: Limbs) {
+                let (loose, bound) = (Field::splat(limbs), (1 << 51) + (1 << 15));
+                let tight = Field::from_bytes(&loose.to_bytes());
+                let of = |x: Field| [x.mul(x), x.square(), x.add(x), x.neg(), x.sub(x.neg())];
+                for (left, right) in of(loose).into_iter().zip(of(tight)) {
+                    assert_eq!(left.to_bytes(), right.to_bytes());
+                    assert!(left.0.map(from_register).as_flattened().iter().all(|it| *it < bound));
+                }
+            }
+        }
+        if crate::Simd::detect().is_some() {
+            let edges = [0, 1, MASK as u64 - 18, MASK as u64, (1 << 51) + (1 << 15) - 1];
+            for case in 0..5_usize.pow(5) {
+                // SAFETY: the processor has the instructions.
+                unsafe { compare([1, 5, 25, 125, 625].map(|place| edges[case / place % 5])) };
+            }
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Points of the Edwards curve, with the complete formulas of RFC 8032 section 5.1.4.
+
+use super::field::{Field, Limbs};
+use crate::LANES;
+
+const ONE: Limbs = [1, 0, 0, 0, 0];
+/// The curve's constant, -121665 / 121666.
+const D: Limbs =
+    [929955233495203, 466365720129213, 1662059464998953, 2033849074728123, 1442794654840575];
+/// A square root of -1.
+const SQRT_M1: Limbs =
+    [1718705420411056, 234908883556509, 2233514472574048, 2117202627021982, 765476049583133];
+
+/// The encoding of the neutral point.
+pub const NEUTRAL: [u8; 32] = {
+    let mut bytes = [0; 32];
+    bytes[0] = 1;
+    bytes
+};
+
+/// Eight points, in extended coordinates.
+#[derive(Clone, Copy)]
+pub struct Point {
+    x: Field,
+    y: Field,
+    z: Field,
+    t: Field,
+}
+
+/// Y + X, Y - X, 2Z and 2dT: the form in which a point is added.
+#[derive(Clone, Copy)]
+struct Addend([Field; 4]);
+
+/// One to eight times a point, for multiplying it by four bits at a time.
+pub struct Multiples([Addend; 8]);
+
+impl Point {
+    pub fn neutral() -> Self {
+        let (zero, one) = (Field::splat([0; 5]), Field::splat(ONE));
+        Self { x: zero, y: one, z: one, t: zero }
+    }
+
+    ifma! {
+        /// With the lanes that are on the curve. Like dalek, and unlike RFC 8032 section 5.1.3, it
+        /// accepts a y that is not reduced, and a negative zero.
+        pub fn decompress(bytes: &[[u8; 32]; LANES]) -> (Self, u8) {
+            let (y, one) = (Field::from_bytes(bytes), Field::splat(ONE));
+            let yy = y.square();
+            let (u, v) = (yy.sub(one), yy.mul(Field::splat(D)).add(one));
+            let x = u.mul(u.mul(v).pow_p58());
+            let vxx = v.mul(x.square());
+            let (is_root, is_root_of_negative) = (vxx.sub(u).zero_lanes(), vxx.add(u).zero_lanes());
+            let x = x.blend(is_root_of_negative, x.mul(Field::splat(SQRT_M1)));
+            let odd = (0..LANES).fold(0, |odd, lane| odd | bytes[lane][31] >> 7 << lane);
+            let x = x.blend(x.odd_lanes() ^ odd, x.neg());
+            (Self { x, y, z: one, t: x.mul(y) }, is_root | is_root_of_negative)
+        }
+
+        /// Encodes all lanes of all `groups`, for one inversion. No point of the curve has Z = 0.
+        pub fn compress(groups: &[Self]) -> Vec<[u8; 32]> {
+            let (mut product, mut products) = (Field::splat(ONE), Vec::with_capacity(groups.len()));
+            for group in groups {
+                products.push(product);
+                product = product.mul(group.z);
+            }
+            let (mut inverse, mut encoded) = (product.invert(), vec![[NEUTRAL; LANES]; groups.len()]);
+            for (at, Self { x, y, z, .. }) in groups.iter().enumerate().rev() {
+                let z_inverse = inverse.mul(products[at]);
+                inverse = inverse.mul(*z);
+                let odd = x.mul(z_inverse).odd_lanes();
+                encoded[at] = y.mul(z_inverse).to_bytes();
+                (0..LANES).for_each(|lane| encoded[at][lane][31] |= (odd >> lane & 1) << 7);
+            }
+            encoded.into_flattened()
+        }
+
+        fn addend(&self) -> Addend {
+            let (Self { x, y, z, .. }, td) = (*self, self.t.mul(Field::splat(D)));
+            Addend([y.add(x), y.sub(x), z.add(z), td.add(td)])
+        }
+
+        fn plus(&self, Addend([sum, difference, twice_z, twice_dt]): &Addend) -> Self {
+            let (a, b) = (self.y.sub(self.x).mul(*difference), self.y.add(self.x).mul(*sum));
+            let (c, d) = (self.t.mul(*twice_dt), self.z.mul(*twice_z));
+            let (e, f, g, h) = (b.sub(a), d.sub(c), d.add(c), b.add(a));
+            Self { x: e.mul(f), y: g.mul(h), z: f.mul(g), t: e.mul(h) }
+        }
+
+        pub fn add(&self, other: &Self) -> Self {
+            self.plus(&other.addend())
+        }
+
+        /// Doubles it so many `times`. Only the last doubling needs to calculate T.
+        pub fn double(&self, times: u32) -> Self {
+            let Self { mut x, mut y, mut z, mut t } = *self;
+            for left in (0..times).rev() {
+                let (xx, yy, zz) = (x.square(), y.square(), z.square());
+                let (h, g) = (xx.add(yy), xx.sub(yy));
+                let (e, f) = (h.sub(x.add(y).square()), zz.add(zz).add(g));
+                (x, y, z) = (e.mul(f), g.mul(h), f.mul(g));
+                if left == 0 {
+                    t = e.mul(h);
+                }
+            }
+            Self { x, y, z, t }
+        }
+
+        pub fn neg(&self) -> Self {
+            Self { x: self.x.neg(), t: self.t.neg(), ..*self }
+        }
+
+        pub fn small_order_lanes(&self) -> u8 {
+            let Self { x, y, z, .. } = self.double(3);
+            x.zero_lanes() & y.sub(z).zero_lanes()
+        }
+
+        /// The sum of all lanes, in each of them.
+        pub fn sum_of_lanes(mut self) -> Self {
+            for bit in [1, 2, 4] {
+                let [x, y, z, t] = [self.x, self.y, self.z, self.t].map(|it| it.swap_lanes(bit));
+                self = self.add(&Self { x, y, z, t });
+            }
+            self
+        }
+
+        /// Adds each lane's digit, from -8 to 8, times its point.
+        pub fn add_multiple(&self, multiples: &Multiples, digits: [i8; LANES]) -> Self {
+            let (mut by_size, mut negative) = ([0_u8; 9], 0);
+            for (lane, digit) in digits.into_iter().enumerate() {
+                by_size[usize::from(digit.unsigned_abs())] |= 1 << lane;
+                negative |= u8::from(digit < 0) << lane;
+            }
+            let mut chosen = [ONE, ONE, [2, 0, 0, 0, 0], [0; 5]].map(Field::splat);
+            for (part, field) in chosen.iter_mut().enumerate() {
+                for (multiple, lanes) in multiples.0.iter().zip(&by_size[1..]) {
+                    *field = field.blend(*lanes, multiple.0[part]);
+                }
+            }
+            let [sum, difference, twice_z, twice_dt] = chosen;
+            self.plus(&Addend([
+                sum.blend(negative, difference),
+                difference.blend(negative, sum),
+                twice_z,
+                twice_dt.blend(negative, twice_dt.neg()),
+            ]))
+        }
+
+        pub fn multiples(&self) -> Multiples {
+            let (mut multiples, mut multiple) = ([self.addend(); 8], *self);
+            for at in 1..8 {
+                multiple = multiple.plus(&multiples[0]);
+                multiples[at] = multiple.addend();
+            }
+            Multiples(multiples)
+        }
+    }
+}
+
+/// Each lane's integer in base 16, with digits from -8 to 7, and the least first. The integers are
+/// little-endian, and short enough that the last digit carries nothing.
+pub fn digits<const COUNT: usize>(integers: [&[u8]; LANES]) -> [[i8; LANES]; COUNT] {
+    let mut digits = [[0; LANES]; COUNT];
+    for (lane, bytes) in integers.into_iter().enumerate() {
+        let mut carry = 0;
+        for (at, digit) in digits.iter_mut().enumerate() {
+            let nibble = bytes.get(at / 2).map_or(0, |byte| byte >> (4 * (at % 2)) & 15);
+            let value = nibble as i8 + carry;
+            carry = (value + 8) >> 4;
+            digit[lane] = value - (carry << 4);
+        }
+        assert_eq!(carry, 0);
+    }
+    digits
+}

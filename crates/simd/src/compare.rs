@@ -1,0 +1,166 @@
+//! Compares every operation with dalek's, on inputs that are made to be awkward.
+
+use crate::{LANES, Signed, Simd};
+use curve25519_dalek::{
+    EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY,
+    traits::VartimeMultiscalarMul,
+};
+use sha2::{Digest, Sha512};
+
+/// The error names the operation whose results differ. `input` decides the operands, and its first
+/// bytes become some of them as they are, so that a fuzzer can steer towards a rare carry.
+pub fn with_dalek(simd: Simd, input: &[u8]) -> Result<(), &'static str> {
+    let mut choices = Choices { literal: input, state: Sha512::digest(input).into() };
+    compare_verdicts(simd, &mut choices)?;
+    compare_lists(simd, &mut choices)
+}
+
+/// The input's bytes, and then a hash chain from them.
+struct Choices<'a> {
+    literal: &'a [u8],
+    state: [u8; 64],
+}
+
+impl Choices<'_> {
+    fn bytes<const N: usize>(&mut self) -> [u8; N] {
+        self.state = Sha512::digest(self.state).into();
+        std::array::from_fn(|at| *self.literal.split_off_first().unwrap_or(&self.state[at]))
+    }
+
+    fn below(&mut self, limit: usize) -> usize {
+        usize::from(self.bytes::<1>()[0]) % limit
+    }
+
+    fn scalar(&mut self) -> Scalar {
+        match self.below(16) {
+            0 => Scalar::ZERO,
+            1 => -Scalar::ONE,
+            _ => Scalar::from_bytes_mod_order(self.bytes()),
+        }
+    }
+
+    /// A multiple of the base point, which may have torsion.
+    fn multiple(&mut self, scalar: &Scalar) -> [u8; 32] {
+        let torsion = EIGHT_TORSION.get(self.below(32)).copied().unwrap_or_default();
+        (EdwardsPoint::mul_base(scalar) + torsion).compress().0
+    }
+
+    /// About half of these are on the curve. Some have a y near zero, or near or above p.
+    fn encoding(&mut self) -> [u8; 32] {
+        let mut bytes: [u8; 32] = self.bytes();
+        if let Some(fill) = [0, 0xff].get(self.below(8)) {
+            bytes[1..31].fill(*fill);
+            bytes[31] = bytes[31] & 0x80 | fill >> 1;
+        }
+        bytes
+    }
+
+    /// A key and its signature, which are often valid, or nearly so.
+    fn signature(&mut self, message: &[u8]) -> ([u8; 32], [u8; 64]) {
+        let (secret, nonce) = (self.scalar(), self.scalar());
+        let (key, r) = (self.multiple(&secret), self.multiple(&nonce));
+        let key = if self.below(16) == 0 { self.encoding() } else { key };
+        let hash = Sha512::new().chain_update(r).chain_update(key).chain_update(message);
+        let s = nonce + Scalar::from_bytes_mod_order_wide(&hash.finalize().into()) * secret;
+        let mut s = s.to_bytes();
+        if self.below(16) == 0 {
+            // Adds the group's order, which is one more than -1.
+            let mut carry = 1;
+            for (byte, order) in s.iter_mut().zip((-Scalar::ONE).to_bytes()) {
+                carry += u16::from(*byte) + u16::from(order);
+                (*byte, carry) = (carry as u8, carry >> 8);
+            }
+        }
+        let mut signature: [u8; 64] = std::array::from_fn(|at| [r, s][at / 32][at % 32]);
+        if self.below(8) == 0 {
+            signature[self.below(64)] ^= 1 << self.below(8);
+        }
+        (key, signature)
+    }
+}
+
+fn compare_verdicts(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
+    let message: &[u8] = &choices.bytes::<4>();
+    let made: Vec<_> = (choices.below(3)..LANES).map(|_| choices.signature(message)).collect();
+    let signed =
+        Vec::from_iter(made.iter().map(|(key, signature)| Signed { key, message, signature }));
+    let agree = signed.iter().zip(simd.verify(&signed)).all(|(it, verdict)| it.verify() == verdict);
+    agree.then_some(()).ok_or("a signature's verdict")
+}
+
+fn compare_lists(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
+    let ensure = |holds: bool, what| holds.then_some(()).ok_or(what);
+    let decode = |bytes: &[u8; 32]| CompressedEdwardsY(*bytes).decompress();
+    let encode = |points: &[EdwardsPoint]| Vec::from_iter(points.iter().map(|it| it.compress().0));
+
+    let stray = choices.encoding();
+    ensure(simd.decompress(&[stray]).is_some() == decode(&stray).is_some(), "a square root")?;
+
+    let len = 1 + choices.below(2 * LANES);
+    let mut list = || {
+        let on_curve = std::iter::repeat_with(|| choices.encoding())
+            .filter_map(|bytes| Some((bytes, decode(&bytes)?)));
+        let (encoded, points): (Vec<_>, Vec<_>) = on_curve.take(len).unzip();
+        simd.decompress(&encoded).map(|list| (list, points)).ok_or("a square root")
+    };
+    let [(first, first_points), (second, second_points)] = [list()?, list()?];
+    ensure(first.compress() == encode(&first_points), "an encoding")?;
+
+    let coefficients = [(); 2].map(|()| i64::from(i16::from_le_bytes(choices.bytes())));
+    let times = |point: &EdwardsPoint, coefficient: i64| {
+        let size = Scalar::from(coefficient.unsigned_abs());
+        EdwardsPoint::vartime_multiscalar_mul(
+            [size],
+            [if coefficient < 0 { -point } else { *point }],
+        )
+    };
+    let pairs = first_points.iter().zip(&second_points);
+    let sums =
+        Vec::from_iter(pairs.map(|(a, b)| times(a, coefficients[0]) + times(b, coefficients[1])));
+    let combined = simd.combine(&coefficients, &[&first, &second]);
+    ensure(combined.compress() == encode(&sums), "a combination")?;
+
+    let torsion = simd.decompress(&encode(&EIGHT_TORSION)).ok_or("a square root")?;
+    let are_small = combined.are_of_small_order() == sums.iter().all(EdwardsPoint::is_small_order);
+    ensure(are_small && torsion.are_of_small_order(), "an order")?;
+
+    let weights = Vec::from_iter((0..len).map(|_| u128::from_le_bytes(choices.bytes())));
+    let sum =
+        EdwardsPoint::vartime_multiscalar_mul(weights.iter().map(|it| Scalar::from(*it)), &sums);
+    ensure(combined.weighted_sum(&weights) == sum.compress().0, "a weighted sum")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_operation_agrees_with_dalek() {
+        let Some(simd) = Simd::detect() else { return };
+        for case in 0..4_000 {
+            let mut input = rand::random::<[u8; 16]>().to_vec();
+            input.resize(case % 4 * 600 + 16, [0, 0xff, 0x7f][case % 3]);
+            assert_eq!(with_dalek(simd, &input), Ok(()), "{input:?}");
+        }
+    }
+
+    #[test]
+    fn the_signatures_that_are_compared_are_neither_all_valid_nor_all_forged() {
+        let mut choices = Choices { literal: &[], state: [0; 64] };
+        let is_valid = |_: &u32| {
+            let (key, signature) = &choices.signature(b"m");
+            Signed { key, message: b"m", signature }.verify()
+        };
+        assert!((60..140).contains(&(0..200).filter(is_valid).count()));
+    }
+
+    #[test]
+    fn a_weighted_sum_of_many_points_agrees_with_dalek() {
+        let Some(simd) = Simd::detect() else { return };
+        let scalars = Vec::from_iter((1..=300_u128).map(|it| u128::MAX / it));
+        let points = scalars.iter().map(|it| EdwardsPoint::mul_base(&Scalar::from(*it)));
+        let list = simd.decompress(&Vec::from_iter(points.map(|it| it.compress().0))).unwrap();
+        let sum: Scalar = scalars.iter().map(|it| Scalar::from(*it) * Scalar::from(*it)).sum();
+        assert_eq!(list.weighted_sum(&scalars), EdwardsPoint::mul_base(&sum).compress().0);
+    }
+}

@@ -1,0 +1,74 @@
+//! Curve25519 on eight values at once, one in each lane of an AVX-512 register.
+//!
+//! **Rule:** only public values come here. Nothing in this crate takes constant time.
+//!
+//! **Rule:** every result is the one that `curve25519-dalek` gives, so replicas with and without
+//! these instructions agree. [`compare`] checks that at each start, in the tests and in the fuzzer.
+
+// Other processors compile the interface, and never get a `Simd` to call it with.
+#![cfg_attr(not(target_arch = "x86_64"), allow(unused))]
+
+#[cfg_attr(not(target_arch = "x86_64"), path = "unsupported.rs")]
+#[cfg_attr(target_arch = "x86_64", path = "avx512/mod.rs")]
+mod backend;
+pub mod compare;
+
+pub use backend::{Points, Simd};
+
+use ed25519_dalek::{Signature, VerifyingKey};
+use std::sync::LazyLock;
+
+/// With this environment variable set to `off`, all arithmetic is dalek's.
+pub const SWITCH: &str = "SEPTET_SIMD";
+/// So many values are calculated at once.
+pub const LANES: usize = 8;
+/// Fewer signatures than this are checked faster one by one.
+const MIN_SIGNATURES: usize = 2;
+
+/// An Ed25519 signature, and what it claims.
+#[derive(Clone, Copy, Debug)]
+pub struct Signed<'a> {
+    /// The signer's public key.
+    pub key: &'a [u8; 32],
+    /// What is signed.
+    pub message: &'a [u8],
+    /// R and S.
+    pub signature: &'a [u8; 64],
+}
+
+impl Signed<'_> {
+    /// Checks it alone, by dalek's `verify_strict`.
+    pub fn verify(&self) -> bool {
+        let signature = Signature::from_bytes(self.signature);
+        VerifyingKey::from_bytes(self.key)
+            .is_ok_and(|key| key.verify_strict(self.message, &signature).is_ok())
+    }
+}
+
+/// The verdict of [`Signed::verify`] on each signature. This is no batch verification: each has its
+/// own equation, so a forgery slows no other, and no verdict depends on chance.
+pub fn verify_each(signatures: &[Signed]) -> Vec<bool> {
+    let mut verdicts = Vec::with_capacity(signatures.len());
+    for group in signatures.chunks(LANES) {
+        match Simd::get().filter(|_| group.len() >= MIN_SIGNATURES) {
+            Some(simd) => verdicts.extend(&simd.verify(group)[..group.len()]),
+            None => verdicts.extend(group.iter().map(Signed::verify)),
+        }
+    }
+    verdicts
+}
+
+impl Simd {
+    /// Gives nothing if the processor lacks the instructions, if [`SWITCH`] is off, or if they gave
+    /// a wrong result in a test that runs on the first call.
+    pub fn get() -> Option<Self> {
+        static CHECKED: LazyLock<Option<Simd>> = LazyLock::new(|| {
+            let is_on = std::env::var_os(SWITCH).is_none_or(|value| value != "off");
+            let simd = Simd::detect().filter(|_| is_on)?;
+            let compared = (0..2).try_for_each(|seed| compare::with_dalek(simd, &[seed]));
+            let report = |what: &_| tracing::error!("AVX-512 is not used: it miscalculated {what}");
+            compared.inspect_err(report).ok().map(|()| simd)
+        });
+        *CHECKED
+    }
+}
