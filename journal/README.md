@@ -20,10 +20,12 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [fairness](fairness.md): sharing by cost, the limits on a block, quotas, and shedding load.
 - [rush](rush.md): who waits when a crowd of refused attempts needs more cores than there are.
 - [update-tail](update-tail.md): what made the slowest updates slow, and the least time between blocks.
+- [update-batches](update-batches.md): checking, acknowledging and passing on updates by the batch, and blocks that follow the load.
 
 **The key**
 
 - [signature-scheme](signature-scheme.md): deterministic two-round Schnorr against FROST, ROAST and RSA.
+- [simd](simd.md): eight curve operations at once, and what guards against a mistake in them.
 - [period-keys](period-keys.md): what added up across key periods, and the keys that end with one.
 - [tickets](tickets.md): why a ticket carries a seal.
 - [token](token.md): how the warden uses a PKCS#11 token, and why in a process of its own.

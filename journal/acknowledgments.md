@@ -20,7 +20,7 @@ option. It puts the whole update inside the option instead.
 would be cheaper for both sides, and every verifier of receipts would have to implement it. The
 client checks signatures only once f+1 agree, so usually three. At 2,000 updates a second the whole
 benchmark process, with signing and its seven connections, took 0.44 ms of CPU for each, on a shared
-and overloaded machine. If that comes to matter, the tree is the next step.
+and overloaded machine. If that comes to matter, the tree is the next step. It [has since been built](update-batches.md).
 
 **Not done: a Merkle path to the outcome in the sealed books.** It would make a receipt proof against
 keys that are stolen later, which [docs/receipts.md](../docs/receipts.md) states as its limit.

@@ -55,6 +55,12 @@ impl Client {
         Self { links: links.collect(), trust: trust.ok() }
     }
 
+    /// A client with connections of its own, as each registrar of a gateway should have. It shares
+    /// with this one the seals and signatures that either has verified.
+    pub fn sibling(&self, cluster: &Cluster) -> Self {
+        Self { trust: self.trust.clone(), ..Self::new(cluster) }
+    }
+
     /// Shares what is known of the roster.
     pub(crate) fn trusting(self, trust: Arc<Trust>) -> Self {
         Self { trust: Some(trust), ..self }

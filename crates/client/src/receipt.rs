@@ -10,7 +10,7 @@ use septet_ledger::{
     MAX_CLOCK_SKEW_MS, Site,
     update::{
         Request,
-        acknowledgment::{self, Finding, SealedRoster},
+        acknowledgment::{self, Finding, SealedRoster, TreeSignature},
     },
 };
 use septet_zone::{Name, Seal, ZoneKey};
@@ -39,7 +39,7 @@ pub struct Receipt {
     /// The keys that signed.
     pub roster: SealedRoster,
     /// By site.
-    pub signatures: BTreeMap<Site, [u8; 64]>,
+    pub signatures: BTreeMap<Site, TreeSignature>,
 }
 
 /// Why a receipt proves nothing.
@@ -68,7 +68,7 @@ impl Receipt {
             return Err(InvalidReceipt::Expired);
         }
         for (&site, signature) in &self.signatures {
-            if !roster.key(site).is_some_and(|key| finding.is_signed_by(site, key, signature)) {
+            if !roster.has_signed(site, &finding, signature) {
                 return Err(InvalidReceipt::Signature(site));
             }
         }
@@ -102,14 +102,14 @@ impl Receipt {
 
     /// The text of its file.
     pub fn to_json(&self) -> String {
-        let hex_of = |(site, signature): (&Site, &[u8; 64])| (*site, Hex(signature.to_vec()));
+        let hex_of = |(site, signature): (&Site, &TreeSignature)| (*site, Hex::of(signature));
         let form = Form {
             septet_receipt: FORMAT,
             origin: self.origin.clone(),
             update: Hex(self.update.to_vec()),
             rcode: self.rcode.to_int(),
             extended_error: self.extended_error,
-            seal: Hex(borsh::to_vec(&self.roster.seal).expect("memory takes any input")),
+            seal: Hex::of(&self.roster.seal),
             roster: self.roster.voting_keys.iter().map(|key| Hex(key.to_vec())).collect(),
             signatures: self.signatures.iter().map(hex_of).collect(),
         };
@@ -163,12 +163,19 @@ struct Form {
 #[derive(Serialize, Deserialize)]
 struct Hex(#[serde(with = "hex")] Vec<u8>);
 
+impl Hex {
+    fn of(value: &impl borsh::BorshSerialize) -> Self {
+        Self(borsh::to_vec(value).expect("memory takes any input"))
+    }
+}
+
 impl Form {
     fn decode(self) -> Option<Receipt> {
         let seal: Seal = borsh::from_slice(&self.seal.0).ok()?;
         let voting_keys = self.roster.into_iter().map(|key| key.0.try_into().ok());
         let signatures = self.signatures.into_iter();
-        let signatures = signatures.map(|(site, hex)| Some((site, hex.0.try_into().ok()?)));
+        let signatures =
+            signatures.map(|(site, hex)| Some((site, borsh::from_slice(&hex.0).ok()?)));
         Some(Receipt {
             origin: self.origin,
             update: self.update.0.into(),

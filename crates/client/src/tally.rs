@@ -15,7 +15,7 @@ use domain::base::{
 use ed25519_dalek::VerifyingKey;
 use septet_ledger::{
     Site,
-    update::acknowledgment::{self, Acknowledgment, Finding},
+    update::acknowledgment::{self, Acknowledgment, Finding, TreeSignature},
 };
 use septet_server::{BUSY_ERROR, OVER_SHARE_ERROR};
 use std::{collections::BTreeMap, time::SystemTime};
@@ -101,12 +101,17 @@ impl Reply {
     }
 
     /// Its signature on `finding`, which it says, if the roster's key for `site` made it.
-    fn signature(&mut self, finding: &Finding, site: Site, roster: &Vouched) -> Option<[u8; 64]> {
-        let (key, signature) = (roster.key(site)?, self.signed.as_ref()?.signature);
+    fn signature(
+        &mut self,
+        finding: &Finding,
+        site: Site,
+        roster: &Vouched,
+    ) -> Option<TreeSignature> {
+        let (key, signature) = (roster.key(site)?, &self.signed.as_ref()?.signature);
         let known = self.checked.filter(|(checked, _)| checked == key).map(|(_, good)| good);
-        let good = known.unwrap_or_else(|| finding.is_signed_by(site, key, &signature));
+        let good = known.unwrap_or_else(|| roster.has_signed(site, finding, signature));
         self.checked = Some((*key, good));
-        good.then_some(signature)
+        good.then(|| signature.clone())
     }
 }
 

@@ -6,10 +6,14 @@
 
 use arc_swap::ArcSwapOption;
 use ed25519_dalek::VerifyingKey;
-use septet_ledger::{Site, update::acknowledgment::SealedRoster};
+use septet_ledger::{
+    Site,
+    update::acknowledgment::{Finding, SealedRoster, TreeSignature},
+};
 use septet_zone::{Name, Seal, ZoneKey};
 use std::{
-    sync::Arc,
+    collections::VecDeque,
+    sync::{Arc, Mutex, PoisonError},
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
@@ -22,6 +26,9 @@ const RENEWAL_MS: u64 = 1_000;
 /// A seal that is this much later than the last may follow it at once, and yet make it look old.
 const LEAP_MS: u64 = 20_000;
 
+/// So many good signatures are remembered. Each stands for all outcomes of one version at one site.
+const MAX_VERIFIED: usize = 32;
+
 /// A roster whose seal has been verified.
 pub(crate) struct Vouched {
     pub sealed: SealedRoster,
@@ -30,13 +37,32 @@ pub(crate) struct Vouched {
     /// When it took the place of a roster with other keys.
     pub rekeyed_at: Option<Instant>,
     keys: Vec<VerifyingKey>,
+    /// What was signed, which names its site, and the signature. The newest come first.
+    verified: Mutex<VecDeque<([u8; 32], [u8; 64])>>,
 }
 
 impl Vouched {
     pub fn new(sealed: SealedRoster, origin: &Name, key: &ZoneKey) -> Option<Self> {
         sealed.verify(origin, key).then_some(())?;
         let keys = sealed.voting_keys.iter().map(|key| VerifyingKey::from_bytes(key).ok());
-        Some(Self { keys: keys.collect::<Option<_>>()?, sealed, leapt_at: None, rekeyed_at: None })
+        let (keys, verified) = (keys.collect::<Option<_>>()?, Mutex::default());
+        Some(Self { keys, sealed, leapt_at: None, rekeyed_at: None, verified })
+    }
+
+    /// Whether `signature` is that of `site` on `finding`.
+    pub fn has_signed(&self, site: Site, finding: &Finding, signature: &TreeSignature) -> bool {
+        let Some(message) = finding.signed_bytes(site, signature) else { return false };
+        let verified = || self.verified.lock().unwrap_or_else(PoisonError::into_inner);
+        if verified().contains(&(message, signature.signature)) {
+            return true;
+        }
+        let is_good = self.key(site).is_some_and(|key| finding.is_signed_by(site, key, signature));
+        if is_good {
+            let mut verified = verified();
+            verified.truncate(MAX_VERIFIED - 1);
+            verified.push_front((message, signature.signature));
+        }
+        is_good
     }
 
     pub fn key(&self, site: Site) -> Option<&VerifyingKey> {

@@ -51,8 +51,10 @@ pub fn run(input: &[u8]) -> bool {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let receipt = &GENUINE.1;
-    let signed =
-        Acknowledgment { signature: receipt.signatures[&1], roster: receipt.roster.clone() };
+    let signed = Acknowledgment {
+        signature: receipt.signatures[&1].clone(),
+        roster: receipt.roster.clone(),
+    };
     let framed = |data: &[u8]| [&(data.len() as u16).to_be_bytes(), data].concat();
     let option = |code: u16, data: &[u8]| [code.to_be_bytes().into(), framed(data)].concat();
     let options =

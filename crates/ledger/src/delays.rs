@@ -77,6 +77,12 @@ impl Delays {
         half(self.round_trips_ms.as_flattened().iter().copied().max().unwrap_or(0))
     }
 
+    /// The round trip between the two nearest sites.
+    pub fn shortest_round_trip(&self) -> Duration {
+        let pairs = (1..=self.sites.unwrap_or(2)).flat_map(|a| (1..a).map(move |b| (a, b)));
+        pairs.map(|(a, b)| self.round_trip(a, b)).min().unwrap_or_default()
+    }
+
     /// For how many sites the table was written, unless it is uniform.
     pub fn sites(&self) -> Option<Site> {
         self.sites

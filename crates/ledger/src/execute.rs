@@ -63,6 +63,8 @@ pub struct Decided {
     pub owner: Owner,
     /// See [`Request::cost_us`].
     pub cost_us: u32,
+    /// It took effect.
+    pub is_saved: bool,
 }
 
 impl Executed {
@@ -311,7 +313,8 @@ impl Ledger {
             None => request.verify(key).ok()?,
         };
         let request = update.request();
-        let decided = Decided { id: request.id(), owner, cost_us: request.cost_us() };
+        let decided =
+            Decided { id: request.id(), owner, cost_us: request.cost_us(), is_saved: false };
         // Only now, so that a forgery is not charged to the registrar that it names.
         if quota::must_wait(&self.books, owner, self.progress.clock.steady_ms) {
             deferred.push(decided);
@@ -319,7 +322,7 @@ impl Ledger {
         }
         let outcome = self.apply(&update, owner);
         outcomes::remember(&mut self.books, &self.progress, (owner, request), outcome);
-        Some(decided)
+        Some(Decided { is_saved: outcome.is_ok(), ..decided })
     }
 
     fn apply(&mut self, update: &Verified, owner: Owner) -> Outcome {

@@ -12,6 +12,7 @@ use septet_ledger::{
 };
 use septet_server::{Exposed, Verdict, tls::ServerKey};
 use septet_threshold::with_clean_stack;
+use septet_zone::trie::Hash;
 use std::sync::Arc;
 
 /// Verdicts signed in a second for senders that have not shown a registrar's signature: about 1%
@@ -31,10 +32,11 @@ impl Notary {
     }
 
     /// Whether one more stranger may have a signature.
-    pub fn has_time_for_stranger(&self, now_ms: u64) -> bool {
-        let (second, served) = &mut *self.strangers.lock();
-        if *second != now_ms / 1000 {
-            (*second, *served) = (now_ms / 1000, 0);
+    pub fn has_time_for_stranger(&self) -> bool {
+        let (now_s, (second, served)) =
+            (self.shared.meter.now().as_secs(), &mut *self.strangers.lock());
+        if *second != now_s {
+            (*second, *served) = (now_s, 0);
         }
         *served = served.saturating_add(1);
         *served <= STRANGERS_PER_S
@@ -64,25 +66,29 @@ impl Notary {
         }
     }
 
-    /// Adds the signature to `verdict`, if that is final and this incarnation is in force.
-    pub fn sign(&self, update: &[u8], verdict: &mut Verdict) {
-        let is_final = verdict.rcode != Rcode::SERVFAIL;
-        let Some(version) = self.shared.stored.get().filter(|_| is_final) else { return };
+    /// Adds a signature to each verdict that is final, if this incarnation is in force. Each comes
+    /// with the [digest](acknowledgment::digest) of its update.
+    pub fn sign(&self, mut verdicts: Vec<(Hash, &mut Verdict)>) {
+        verdicts.retain(|(_, verdict)| verdict.rcode != Rcode::SERVFAIL);
+        let Some(version) = self.shared.stored.get().filter(|_| !verdicts.is_empty()) else {
+            return;
+        };
         let (site, roster) = (self.shared.site, &version.state().affairs.roster);
         let Some(key) = self.keyring.statement_key(site, roster) else { return };
-        let finding = Finding {
-            zone_key: version.key(),
-            update: acknowledgment::digest(update),
+        let zone_key = version.key();
+        let findings = Vec::from_iter(verdicts.iter().map(|(update, verdict)| Finding {
+            zone_key,
+            update: *update,
             rcode: verdict.rcode.to_int(),
             extended_error: verdict.reason.as_ref().map_or(0, |(code, _)| *code),
-        };
-        let signed = Acknowledgment {
-            signature: with_clean_stack(|| finding.sign(site, &key)),
-            roster: SealedRoster {
-                seal: version.seal().clone(),
-                voting_keys: roster.voting_keys(),
-            },
-        };
-        verdict.option = Some((acknowledgment::OPTION, crate::encode(&signed).into()));
+        }));
+        let signatures = with_clean_stack(|| Finding::sign_all(&findings, site, &key));
+        let mut roster =
+            SealedRoster { seal: version.seal().clone(), voting_keys: roster.voting_keys() };
+        for ((_, verdict), signature) in verdicts.into_iter().zip(signatures) {
+            let signed = Acknowledgment { signature, roster };
+            verdict.option = Some((acknowledgment::OPTION, crate::encode(&signed).into()));
+            roster = signed.roster;
+        }
     }
 }

@@ -128,7 +128,8 @@ impl<E: Runtime> Pipeline<E> {
     /// Runs round 1, which is safe for any input, beside the votes that finalize the block.
     fn rehearse(&mut self, held: &Held) -> anyhow::Result<()> {
         let Stages { intake, signer, .. } = &self.stages;
-        let (block, checked) = (&held.block, |at| intake.checked(&held.fingerprints[at]));
+        let (block, checked) = (&held.block, intake.checked(held));
+        let checked = |at: usize| checked[at].clone();
         let result = match self.speculations.of(&block.parent) {
             Some(parent) => parent.rehearse(block, held.digest, checked),
             None => self.ledger.rehearse(block, held.digest, checked),
@@ -163,7 +164,10 @@ impl<E: Runtime> Pipeline<E> {
         shared.meter.blocks.inc();
         let executed = match self.speculations.finalize(finalized, held.digest) {
             Some(speculation) => self.ledger.adopt(speculation.result, finalized),
-            None => self.ledger.execute(finalized, |at| intake.checked(&held.fingerprints[at])),
+            None => {
+                let checked = intake.checked(held);
+                self.ledger.execute(finalized, |at| checked[at].clone())
+            }
         };
         shared.meter.updates.inc_by(block.updates.len() as u64);
         if let Some(executed) = &executed {

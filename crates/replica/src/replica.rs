@@ -7,7 +7,7 @@ use crate::{
     consensus::{Blocks, Order},
     fitness::OrUnfit,
     links,
-    mempool::Intake,
+    mempool::{Intake, Reply},
     meter::Meter,
     notary::Notary,
     pipeline::{Pipeline, Stages},
@@ -155,13 +155,11 @@ impl Replica {
             passed_over: Default::default(),
             cluster,
         });
-        let (intake, freshness, exposed) = Default::default();
-        let server = Arc::new(server::Server::new(
-            shared.clone(),
-            Arc::clone(&intake),
-            store_limits.chunk_bytes,
-        ));
+        let (freshness, exposed) = Default::default();
         let notary = Arc::new(Notary::new(shared.clone(), keyring.clone()));
+        let intake = Arc::new(Intake::new(shared.clone(), notary.clone()));
+        let server =
+            Arc::new(server::Server::new(shared.clone(), intake.clone(), store_limits.chunk_bytes));
         Ok(Self {
             shared,
             keyring,
@@ -222,8 +220,19 @@ impl Replica {
 
     /// Takes an update from a client. NOERROR is this replica's acknowledgment.
     pub fn submit(&self, update: Bytes) -> impl Future<Output = Verdict> + use<> {
-        let now_ms = as_ms(clock::steady(&self.uptime));
-        self.intake.submit(&self.shared, &self.notary, update, now_ms)
+        let reply = self.submit_for_batch(update);
+        self.intake.check_waiting();
+        async move { reply.await.0 }
+    }
+
+    /// As [`Self::submit`], but the update may wait a little, to be checked together with others.
+    /// Also says whether this was the first sender of a genuine, undecided update.
+    pub fn submit_for_batch(&self, update: Bytes) -> impl Future<Output = (Verdict, bool)> + use<> {
+        let reply = self.intake.submit(update, as_ms(clock::steady(&self.uptime)));
+        async move {
+            let Reply { verdict, was_first } = reply.await.unwrap_or_else(|_| Reply::displaced());
+            (verdict, was_first)
+        }
     }
 
     /// Whether a client already waits here for this update.
@@ -481,11 +490,11 @@ impl Replica {
         let heavy = |name| ctx.child(name).dedicated();
         Ok(vec![
             linking,
-            task!(heavy("gossip"), [intake, shared], |_| intake.listen(&shared, links.gossip.1)),
+            task!(heavy("gossip"), [intake], |_| intake.listen(links.gossip.1)),
             task!(light("date_quorum"), [shared, intake, gossip], |ctx| crate::date_quorum::run(
                 ctx, &shared, &intake, &gossip
             )),
-            task!(light("intake"), [intake, shared], |ctx| intake.tend(ctx, &shared, &gossip)),
+            task!(light("intake"), [intake], |ctx| intake.tend(ctx, &gossip)),
             task!(light("offers"), [blocks], |_| blocks.listen(links.blocks.1)),
             task!(light("shelve"), [blocks], |_| blocks.write(block_journal)),
             task!(light("epochs"), [], |_| order.run(links.consensus)),

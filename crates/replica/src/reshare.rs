@@ -221,7 +221,7 @@ impl<E: Runtime> Resharer<E> {
         let now = self.ctx.current();
         for (notice, again_at) in self.outstanding.values_mut().filter(|said| said.1 <= now) {
             *again_at = now + self.shared.timing.exchange;
-            self.intake.post(&self.shared, notice.clone());
+            self.intake.post(notice.clone());
             self.gossip.broadcast(&Gossip::Notice(notice.clone().into()));
         }
     }

@@ -204,6 +204,14 @@ impl Shared {
 
     /// As [`Self::for_test`], in a cluster whose zone has so many delegations.
     pub fn for_test_with(delegations: usize) -> Arc<Self> {
+        crate::Replica::for_test(delegations).shared
+    }
+}
+
+#[cfg(test)]
+impl crate::Replica {
+    /// See [`Shared::for_test_with`].
+    pub(crate) fn for_test(delegations: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
         crate::secrets::create(folder.path(), 1).unwrap();
         let config = crate::Config {
@@ -222,6 +230,6 @@ impl Shared {
             uptime: Arc::new(Default::default),
             date: Arc::new(std::time::SystemTime::now),
         };
-        crate::Replica::new(config).unwrap().shared
+        Self::new(config).unwrap()
     }
 }

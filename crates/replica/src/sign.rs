@@ -25,8 +25,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 const PARTS: usize = 4;
 const MIN_PART_MESSAGES: usize = 96;
 const MAX_BATCH_MESSAGES: usize = 1024;
-/// A batch up to this size takes well under a millisecond, and needs no thread of its own.
-const SMALL_BATCH_MESSAGES: usize = 8;
+/// A batch up to this size takes about a millisecond in all, and needs no thread of its own.
+const SMALL_BATCH_MESSAGES: usize = 24;
 /// From this size a batch's thread ends with it. One of the pool would live on, and keep megabytes.
 const LARGE_BATCH_MESSAGES: usize = 256;
 /// Packets held from each site for batches that this replica has not yet begun.

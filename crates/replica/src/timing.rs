@@ -22,6 +22,8 @@ pub(crate) const PAUSES_END_AFTER_RETURN: [Duration; 2] =
 pub(crate) const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
 /// A registrar's oldest updates are passed on again after this long.
 pub(crate) const GOSSIP_AGAIN_MS: u64 = 500;
+/// Of the updates whose senders ask every site, one in this time is passed on at once.
+pub(crate) const GOSSIP_SAMPLE_MS: u64 = 100;
 /// An update is passed on so long before it is due, so a registrar's backlog takes no more of the
 /// links than its share of the blocks does.
 pub(crate) const GOSSIP_AHEAD: Duration = Duration::from_millis(100);
@@ -42,7 +44,7 @@ pub struct Timing {
     pub delay: Duration,
     /// What a timeout allows for all that is not distance: flushes, computing and jitter.
     pub slack: Duration,
-    /// The least time from one block to the next. Simplex has no pace of its own.
+    /// How long a leader of a busy cluster waits for something to propose.
     pub pace: Duration,
     /// How long a leader of an idle cluster waits for something to propose. Between far sites the
     /// delays keep views rare enough, and the 2 s leave no room for it.
@@ -119,6 +121,14 @@ impl Timing {
             linking: of(200, 12),
             farewell: of(50, 3) + SERVING_LIMIT + retirement_limit(settings),
         }
+    }
+
+    /// The least time from one block to the next, since Simplex has no pace of its own. It counts
+    /// from the proposal before, and so adds nothing between sites that are half of it apart. Between
+    /// nearer ones it exceeds the pace only by what the timeouts allow for distance.
+    pub fn block_gap(&self, updates_per_s: u32) -> Duration {
+        let longest = (2 * self.pace).min(self.pace + self.delays.shortest_round_trip());
+        (updates_per_s * Duration::from_micros(20)).clamp(Duration::from_millis(8), longest)
     }
 
     /// How long a grant between two sites lasts. The holder counts it from one delay before it is

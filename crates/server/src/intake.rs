@@ -14,7 +14,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep_until};
 
 use crate::budget::Budget;
-use crate::listener::end_turn;
+use crate::listener::{end_turn, end_turn_if_long};
 use crate::lobby::Lobby;
 use crate::rush::{Rush, Standing};
 use crate::settings::Networks;
@@ -34,6 +34,13 @@ pub trait Updates: Send + Sync + 'static {
     /// The call may cost a signature check. The future must resolve in bounded time, and is
     /// dropped if its client goes away.
     fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict>;
+
+    /// As [`Self::submit`], but the signature may be checked later, together with others, which
+    /// costs less. The future also says whether this was the first sender of a genuine, undecided
+    /// update. Gives nothing, and takes nothing, if it has no such way.
+    fn submit_for_batch(&self, _message: Bytes) -> Option<BoxFuture<'static, (Verdict, bool)>> {
+        None
+    }
 
     /// Whether another sender already waits here for this update. Whoever has seen an update can
     /// send it again, so only its first sender is taken for a registrar.
@@ -135,6 +142,18 @@ pub struct Clerk<To> {
     /// Both are None if it serves many senders, whom it cannot make wait for one.
     standing: Option<Standing>,
     slot: Option<Arc<Slot>>,
+    /// Its one sender's last verdict was for a genuine update that nobody had brought before.
+    is_proven: bool,
+}
+
+/// What is known of an update as soon as it has been submitted.
+#[derive(PartialEq)]
+enum Submission {
+    /// It is taken for genuine and new.
+    Taken,
+    /// It has an answer already, or another sender.
+    Known,
+    Forged,
 }
 
 impl<To> Intake<To> {
@@ -151,7 +170,8 @@ impl<To> Intake<To> {
             shrunk: Notify::new(),
         });
         let intake = Intake { bell: sender, unchecked: unchecked.clone() };
-        (intake, Clerk { bell: receiver, updates, unchecked, budget, standing: None, slot: None })
+        let (standing, slot, is_proven) = Default::default();
+        (intake, Clerk { bell: receiver, updates, unchecked, budget, standing, slot, is_proven })
     }
 
     /// Whether a sender that can be made to wait should be.
@@ -185,10 +205,11 @@ impl<To> Clerk<To> {
         loop {
             tokio::select! {
                 biased;
-                Some((waiting, verdict, room)) = verdicts.next() => {
-                    let Waiting::<To> { message, from, to } = waiting;
-                    if let Some(_freed) = room {
-                        self.slot.iter().for_each(|slot| slot.update_decided());
+                Some((waiting, (verdict, was_first), room)) = verdicts.next() => {
+                    let (Waiting::<To> { message, from, to }, room): (_, Option<_>) = (waiting, room);
+                    self.slot.iter().filter(|_| room.is_some()).for_each(|it| it.update_decided());
+                    self.is_proven = was_first && self.slot.is_some();
+                    if was_first {
                         self.note(from, &verdict);
                         rest_until = rest_until.filter(|_| verdict.rcode != Rcode::NOERROR);
                     }
@@ -199,25 +220,38 @@ impl<To> Clerk<To> {
                 Some(()) = self.bell.recv(), if rest_until.is_none() => {
                     let waiting = self.unchecked.with(Lobby::call).expect("it has rung");
                     self.unchecked.shrunk.notify_one();
-                    // Only the first sender of a genuine, undecided update keeps its room. So
-                    // neither forgeries nor copies can fill the budget.
                     let room = self.budget.take(&waiting.message);
                     if room.is_none() {
                         deliver(waiting.to, busy_reply(&waiting.message));
                         continue;
                     }
-                    let is_copy = self.updates.is_copy(&waiting.message);
-                    let verdict = self.updates.submit(waiting.message.clone()).shared();
-                    let at_once = verdict.clone().now_or_never();
-                    let was_forged = at_once.as_ref().is_some_and(Verdict::is_of_forgery);
-                    let room = room.filter(|_| at_once.is_none() && !is_copy);
+                    let (verdict, submission) = self.submit(&waiting.message);
+                    // Only the first sender of a genuine, undecided update keeps its room. So
+                    // neither forgeries nor copies can fill the budget.
+                    let room = room.filter(|_| submission == Submission::Taken);
                     self.slot.iter().filter(|_| room.is_some()).for_each(|it| it.update_taken());
                     verdicts.push(async move { (waiting, verdict.await, room) });
-                    rest_until = self.give_way(was_forged).await;
+                    rest_until = self.give_way(submission == Submission::Forged).await;
                 }
                 else => return,
             }
         }
+    }
+
+    /// A proven sender is believed until a verdict shows otherwise, which takes one batch at most.
+    fn submit(&self, message: &Bytes) -> (BoxFuture<'static, (Verdict, bool)>, Submission) {
+        let in_batch = self.is_proven.then(|| self.updates.submit_for_batch(message.clone()));
+        if let Some(verdict) = in_batch.flatten() {
+            return (verdict, Submission::Taken);
+        }
+        let is_copy = self.updates.is_copy(message);
+        let mut verdict = self.updates.submit(message.clone());
+        if let Some(verdict) = verdict.as_mut().now_or_never() {
+            let what = if verdict.is_of_forgery() { Submission::Forged } else { Submission::Known };
+            return (std::future::ready((verdict, false)).boxed(), what);
+        }
+        let what = if is_copy { Submission::Known } else { Submission::Taken };
+        (verdict.map(move |verdict| (verdict, !is_copy)).boxed(), what)
     }
 
     fn note(&mut self, from: IpAddr, verdict: &Verdict) {
@@ -230,7 +264,11 @@ impl<To> Clerk<To> {
     /// After a signature check, since queries share this thread. Says how long to rest besides.
     async fn give_way(&self, was_forged: bool) -> Option<Instant> {
         let since = Instant::now();
-        end_turn().await;
+        if self.is_proven {
+            end_turn_if_long().await
+        } else {
+            end_turn().await
+        }
         let (standing, now) = (self.standing.as_ref()?, Instant::now());
         let rest = if was_forged { REST_AFTER_FORGERY } else { standing.rest(now - since) };
         (!rest.is_zero()).then(|| now + rest)

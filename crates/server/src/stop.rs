@@ -81,9 +81,13 @@ pub struct UntilClosing {
     pub phase: watch::Receiver<Phase>,
 }
 
-impl Updates for UntilClosing {
-    fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
-        let (verdict, mut phase) = (self.updates.submit(message), self.phase.clone());
+impl UntilClosing {
+    fn or_stopping<T: 'static>(
+        &self,
+        verdict: BoxFuture<'static, T>,
+        stopping: fn(Verdict) -> T,
+    ) -> BoxFuture<'static, T> {
+        let mut phase = self.phase.clone();
         Box::pin(async move {
             tokio::select! {
                 biased;
@@ -91,10 +95,20 @@ impl Updates for UntilClosing {
                 _ = phase.wait_for(|phase| *phase >= Phase::Closing) => {
                     let text = "the replica is stopping: send the same bytes again";
                     let reason = Some((ExtendedErrorCode::OTHER.to_int(), text.to_owned()));
-                    Verdict { rcode: Rcode::SERVFAIL, reason, option: None }
+                    stopping(Verdict { rcode: Rcode::SERVFAIL, reason, option: None })
                 }
             }
         })
+    }
+}
+
+impl Updates for UntilClosing {
+    fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
+        self.or_stopping(self.updates.submit(message), |verdict| verdict)
+    }
+
+    fn submit_for_batch(&self, message: Bytes) -> Option<BoxFuture<'static, (Verdict, bool)>> {
+        Some(self.or_stopping(self.updates.submit_for_batch(message)?, |verdict| (verdict, false)))
     }
 
     fn is_copy(&self, message: &Bytes) -> bool {

@@ -156,17 +156,59 @@ fn signatures_on_expired_are_no_receipt_for_a_refusal() {
     assert!(signed(Refusal::Expired).is_err_and(|why| why.to_string().contains("expired")));
 }
 
+fn finding(number: u32) -> Finding {
+    let update = acknowledgment::digest(&number.to_be_bytes());
+    Finding { zone_key: zone_key(), update, rcode: 5, extended_error: 18 }
+}
+
+#[test]
+fn a_signature_on_a_tree_stands_for_each_of_its_findings_and_for_no_other() {
+    let key = identity(3, 1);
+    for count in [1, 2, 3, 7, 8, 1_025] {
+        let findings = Vec::from_iter((0..count).map(finding));
+        let signatures = Finding::sign_all(&findings, 3, &key);
+        assert_eq!(signatures.len(), findings.len());
+        for (number, signature) in (0..).zip(&signatures) {
+            let holds = |finding: Finding| finding.is_signed_by(3, &key.verifying_key(), signature);
+            assert!(holds(finding(number)) && !holds(finding(number ^ 1)));
+            assert!(!holds(Finding { rcode: 0, ..finding(number) }));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_signature_that_was_good_for_one_update_is_not_believed_for_the_next() {
+    let replaying = [1, 2].map(|site| {
+        let (voice, first) = (Voice::new(site, &FIRST, 5), std::sync::OnceLock::new());
+        replica(move |update| {
+            let mut reply = first.get_or_init(|| voice.reply(update, SAVED)).clone();
+            reply[2..4].copy_from_slice(&update[..2]);
+            reply
+        })
+    });
+    let [a, b] = replaying;
+    let client = Client::new(&cluster([a.await, b.await, DEAD, DEAD]));
+    let first = client.submit(&sign(DEFAULT_LIFETIME), Instant::now() + FOREVER).await;
+    assert_eq!(first, Outcome::Saved { sites: vec![1, 2] });
+    let second = client.submit(&sign(Duration::from_secs(2)), Instant::now() + FOREVER).await;
+    assert!(matches!(second, Outcome::Unknown { .. }), "{second:?}");
+}
+
 #[test]
 fn what_is_signed_is_what_the_document_says() {
-    let update = blake3::derive_key("septet 1 acknowledged update", b"update");
-    let fields = [&[3][..], &zone_key().0, &update, &[5, 18, 0]].concat();
-    let signature = identity(3, 1).sign(&blake3::derive_key("septet 1 acknowledgment", &fields));
-    let update = acknowledgment::digest(b"update");
-    let finding = Finding { zone_key: zone_key(), update, rcode: 5, extended_error: 18 };
-    let signed = Acknowledgment {
-        signature: finding.sign(3, &identity(3, 1)),
-        roster: seal(&FIRST, Claim::default()),
-    };
+    let leaves = [0_u32, 1].map(|number| {
+        let update = blake3::derive_key("septet 1 acknowledged update", &number.to_be_bytes());
+        blake3::derive_key("septet 1 finding", &[&zone_key().0[..], &update, &[5, 18, 0]].concat())
+    });
+    let children = [leaves[0].min(leaves[1]), leaves[0].max(leaves[1])].concat();
+    let root = blake3::keyed_hash(b"septet 1 two trees of findings..", &children);
+    let message =
+        blake3::derive_key("septet 1 acknowledgment", &[&[3], &root.as_bytes()[..]].concat());
+    let expected =
+        [&identity(3, 1).sign(&message).to_bytes()[..], &[1, 0, 0, 0], &leaves[1]].concat();
+
+    let signature = Finding::sign_all(&[finding(0), finding(1)], 3, &identity(3, 1)).remove(0);
+    let signed = Acknowledgment { signature, roster: seal(&FIRST, Claim::default()) };
     let bytes = borsh::to_vec(&signed).unwrap();
-    assert_eq!((&bytes[..64], bytes.len()), (&signature.to_bytes()[..], 64 + 157 + 4 + 4 * 32));
+    assert_eq!((&bytes[..100], bytes.len()), (&expected[..], 100 + 157 + 4 + 4 * 32));
 }

@@ -92,9 +92,9 @@ pub(super) fn run(orders: Orders) -> Result<()> {
     let runtime = builder.worker_threads(threads as usize).enable_all().build()?;
     let _inside = runtime.enter();
     let cluster = septet_client::Cluster::load(&orders.cluster_file)?;
-    let mut registrars = BTreeMap::new();
+    let (mut registrars, first) = (BTreeMap::new(), Client::new(&cluster));
     for (number, file) in orders.key_files {
-        registrars.insert(number, Arc::new((RegistrarKey::load(file)?, Client::new(&cluster))));
+        registrars.insert(number, Arc::new((RegistrarKey::load(file)?, first.sibling(&cluster))));
     }
 
     let (clock, mut tasks) = (client::await_start()?, JoinSet::new());

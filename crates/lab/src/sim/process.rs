@@ -11,6 +11,7 @@ use commonware_macros::select;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
+use futures::FutureExt;
 use septet_ledger::{Cluster, Member, Notice, handover::Report};
 use septet_replica::{Config, Policy, Replica, StoreLimits, process::open_secrets_on};
 use septet_server::{Edge, Response, Wait};
@@ -234,7 +235,11 @@ impl Process {
         if let Some(reply) = self.tap.hostile.intercept(&update, Transport::Tcp, &view) {
             return reply.get(3).map(|flags| Rcode::masked_from_int(*flags));
         }
-        let mut verdict = std::pin::pin!(self.replica.submit(update));
+        // Half of the updates take each of the two ways in.
+        let mut verdict = match update.last().is_some_and(|byte| byte % 2 == 0) {
+            true => self.replica.submit(update).boxed(),
+            false => self.replica.submit_for_batch(update).map(|(verdict, _)| verdict).boxed(),
+        };
         loop {
             select! {
                 verdict = &mut verdict => return life.awake().await.map(|()| verdict.rcode),

@@ -5,11 +5,14 @@ use crate::Site;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
-use septet_zone::{Name, Seal, ZoneKey, answer::Query, proof::roster_digest};
+use septet_zone::{Name, Seal, ZoneKey, answer::Query, proof::roster_digest, trie::Hash};
 
 /// The EDNS option that asks for an [`Acknowledgment`], and that carries one in the reply. From
 /// the range for local use (RFC 6891 section 9).
 pub const OPTION: u16 = 65_302;
+
+/// One signature covers at most 2 to this power findings, so that a reply fits into 1232 bytes.
+const MAX_PATH_HASHES: usize = 10;
 
 /// What a replica says of an update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
@@ -32,9 +35,29 @@ impl Finding {
         (self.rcode, self.extended_error) != expired
     }
 
-    /// The signature of `site` on this finding.
-    pub fn sign(&self, site: Site, voting_key: &SigningKey) -> [u8; 64] {
-        voting_key.sign(&self.message(site)).to_bytes()
+    /// The signature of `site` on this finding alone.
+    pub fn sign(&self, site: Site, voting_key: &SigningKey) -> TreeSignature {
+        Self::sign_all(&[*self], site, voting_key).pop().expect("there is one for each")
+    }
+
+    /// The signature of `site` on each of `findings`, for one Ed25519 signature in all, or for one
+    /// in each thousand.
+    pub fn sign_all(findings: &[Self], site: Site, voting_key: &SigningKey) -> Vec<TreeSignature> {
+        let mut signatures = Vec::with_capacity(findings.len());
+        for findings in findings.chunks(1 << MAX_PATH_HASHES) {
+            let mut levels = vec![Vec::from_iter(findings.iter().map(Self::leaf))];
+            while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+                let parents = level.chunks(2).map(|pair| pair.iter().copied().reduce(parent));
+                levels.push(parents.flatten().collect());
+            }
+            let root = levels[levels.len() - 1][0];
+            let signature = voting_key.sign(&signed_bytes(site, root)).to_bytes();
+            signatures.extend((0..findings.len()).map(|leaf| {
+                let siblings = (0..).zip(&levels).map(|(up, level)| level.get((leaf >> up) ^ 1));
+                TreeSignature { signature, path: siblings.flatten().copied().collect() }
+            }));
+        }
+        signatures
     }
 
     /// Whether `signature` is that of `site`, whose key is `voting_key`.
@@ -42,14 +65,43 @@ impl Finding {
         &self,
         site: Site,
         voting_key: &VerifyingKey,
-        signature: &[u8; 64],
+        signature: &TreeSignature,
     ) -> bool {
-        voting_key.verify_strict(&self.message(site), &Signature::from_bytes(signature)).is_ok()
+        let is_good = |message: [u8; 32]| {
+            voting_key.verify_strict(&message, &Signature::from_bytes(&signature.signature)).is_ok()
+        };
+        self.signed_bytes(site, signature).is_some_and(is_good)
     }
 
-    fn message(&self, site: Site) -> [u8; 32] {
-        crate::digest("septet 1 acknowledgment", &(site, self))
+    /// What the Ed25519 signature in `signature` must be of. It is the same for all findings of one
+    /// tree. Gives nothing if the path is too long.
+    pub fn signed_bytes(&self, site: Site, signature: &TreeSignature) -> Option<[u8; 32]> {
+        let root = || signature.path.iter().copied().fold(self.leaf(), parent);
+        (signature.path.len() <= MAX_PATH_HASHES).then(|| signed_bytes(site, root()))
     }
+
+    fn leaf(&self) -> Hash {
+        crate::digest("septet 1 finding", self)
+    }
+}
+
+/// A site's signature on a Merkle tree of findings, and the way to its root from one of them.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct TreeSignature {
+    /// Ed25519.
+    pub signature: [u8; 64],
+    /// The siblings, from the leaf up.
+    pub path: Vec<Hash>,
+}
+
+/// The lesser child comes first, so a path need not say on which side each sibling is.
+fn parent(a: Hash, b: Hash) -> Hash {
+    let pair = [a.min(b), a.max(b)];
+    blake3::keyed_hash(b"septet 1 two trees of findings..", pair.as_flattened()).into()
+}
+
+fn signed_bytes(site: Site, root: Hash) -> [u8; 32] {
+    crate::digest("septet 1 acknowledgment", &(site, root))
 }
 
 /// Stands for all of an update's bytes, its SIG(0) too: the refusal of a forged copy says nothing
@@ -61,8 +113,8 @@ pub fn digest(update: &[u8]) -> [u8; 32] {
 /// The data of [`OPTION`] in a reply.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgment {
-    /// See [`Finding::sign`].
-    pub signature: [u8; 64],
+    /// See [`Finding::sign_all`].
+    pub signature: TreeSignature,
     /// The newest that the replica has. It has the signer's voting key.
     pub roster: SealedRoster,
 }

@@ -109,7 +109,8 @@ impl<E: Runtime> Inner<E> {
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
         let parent_at = self.proposed_at(self.blocks.get(&parent).as_deref(), parent_time_ms);
         let since_parent = self.shared.meter.now().saturating_sub(parent_at);
-        self.ctx.sleep(timing.pace.saturating_sub(since_parent)).await;
+        let gap = timing.block_gap(self.intake.updates_per_s());
+        self.ctx.sleep(gap.saturating_sub(since_parent)).await;
 
         let mut block = Block {
             epoch: view.round.epoch().get(),
@@ -130,8 +131,7 @@ impl<E: Runtime> Inner<E> {
             let unsealed = self.ancestors(parent, sealed);
             block.sign_more =
                 wants_batches && unsealed.filter(|held| held.block.sign_more).count() < MAX_BATCHES;
-            let arrivals =
-                self.intake.fill(&self.shared, &mut block, &self.proposed(parent), parent_time_ms);
+            let arrivals = self.intake.fill(&mut block, &self.proposed(parent), parent_time_ms);
             let said = block.notices.len() + block.hellos.len() + block.mandates.len();
             if block.sign_more || block.updates.len() + said > 0 {
                 break;
@@ -149,8 +149,14 @@ impl<E: Runtime> Inner<E> {
         block.uptime_ms = self.shared.uptime_ms();
         self.shared.conduct.propose(&mut block);
         let held = Held::new(Arc::new(block));
-        self.blocks.keep(&held);
+        self.accept(&held);
         Digest(held.digest)
+    }
+
+    fn accept(&self, held: &Arc<Held>) {
+        self.blocks.keep(held);
+        let retry_ms = self.shared.timing.retry.as_millis() as u64;
+        self.intake.note_proposal(held, now_ms(&self.ctx) + retry_ms);
     }
 
     /// When a block of this date was proposed, on this replica's uptime.
@@ -194,8 +200,7 @@ impl<E: Runtime> Inner<E> {
         }
         let needed_view = throttle::finalization_needed(block, held.bytes);
         self.blocks.finalization_of(block.epoch, needed_view).await;
-        let (origin, rng) = (&self.shared.cluster.origin, self.ctx.child("sample"));
-        if let Err(flaw) = self.intake.check(&held, origin, rng) {
+        if let Err(flaw) = self.intake.check(&held, self.ctx.child("sample")) {
             tracing::debug!(leader = block.leader, "no vote for {flaw}");
             return false;
         }
@@ -207,7 +212,7 @@ impl<E: Runtime> Inner<E> {
             self.ctx.sleep(self.shared.timing.exchange).await;
         }
         self.wait_for_signers(view.round).await;
-        self.blocks.keep(&held);
+        self.accept(&held);
         tracing::debug!(height = block.height, updates = block.updates.len(), "accepted a block");
         let review = self.review(&held);
         self.monitor.lock().proposed(turn(view.round), review);
@@ -216,7 +221,7 @@ impl<E: Runtime> Inner<E> {
 
     fn review(&self, held: &Held) -> super::Proposal {
         let (proposed, grace) = (self.proposed(held.block.parent), self.shared.timing.retry);
-        self.intake.review(&self.shared, held, &proposed, (now_ms(&self.ctx), grace))
+        self.intake.review(held, &proposed, (now_ms(&self.ctx), grace))
     }
 
     fn view_ended(&self, round: Round, has_block: bool) {

@@ -8,15 +8,11 @@ use super::{
     response::{judge, may_be_signed_by},
     window::{InFlight, Signers},
 };
-use crate::{
-    consensus::{Held, Proposal},
-    shared::Shared,
-};
+use crate::consensus::{Held, Proposal};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
 use septet_ledger::{Block, BlockLimits, Flaw, State, update::Request};
-use septet_zone::Name;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -32,13 +28,14 @@ impl Intake {
     /// ancestors hold. Returns a token for [`Self::arrival_after`].
     pub fn fill(
         &self,
-        shared: &Shared,
         block: &mut Block,
         proposed: &BTreeSet<Fingerprint>,
         parent_time_ms: u64,
     ) -> u64 {
+        self.try_check_waiting();
+        let shared = &*self.shared;
         let (affairs, signers) = (shared.head.with(|h| h.affairs.clone()), Signers::of(shared));
-        let arrivals = self.0.with(|pool| {
+        let arrivals = self.pool.with(|pool| {
             pool.notices.retain(|_, n| affairs.signer_of(&shared.cluster, n).is_some());
             let notices =
                 pool.notices.values().filter(|n| !proposed.contains(&notice_fingerprint(n)));
@@ -48,15 +45,15 @@ impl Intake {
             pool.arrivals
         });
         let time_ms = shared.date_to_propose(parent_time_ms, &block.mandates);
-        block.updates = self.0.with(|pool| pool.choose(proposed, signers, time_ms));
+        block.updates = self.pool.with(|pool| pool.choose(proposed, signers, time_ms));
         arrivals
     }
 
     /// Whether a voter may accept the updates of a block. The error is for the log file.
-    pub fn check(&self, held: &Held, origin: &Name, rng: impl Rng) -> Result<(), Flaw> {
-        let (exposed, known): (_, Vec<_>) = self.0.with(|pool| {
-            (pool.exposed.clone(), held.fingerprints.iter().map(|f| pool.find(f)).collect())
-        });
+    pub fn check(&self, held: &Held, rng: impl Rng) -> Result<(), Flaw> {
+        self.try_check_waiting();
+        let ((exposed, known), origin) =
+            (self.find_all(&held.fingerprints), &self.shared.cluster.origin);
         let (mut limits, mut unchecked) = (BlockLimits::at(held.block.time_ms), Vec::new());
         for (bytes, known) in held.block.updates.iter().zip(known) {
             match known {
@@ -70,17 +67,27 @@ impl Intake {
         }
     }
 
+    /// The updates of a block that may win votes need not be passed on before `until_ms`.
+    pub fn note_proposal(&self, held: &Held, until_ms: u64) {
+        self.pool.with(|Pool { arrival_of, pending, .. }| {
+            for arrival in held.fingerprints.iter().filter_map(|update| arrival_of.get(update)) {
+                pending
+                    .entry(*arrival)
+                    .and_modify(|it| it.gossip_at_ms = it.gossip_at_ms.max(until_ms));
+            }
+        });
+    }
+
     /// Holds a block against what is due here and not among the `proposed`. Of the updates that it
     /// lacks, only those count of which this replica told its leader, at least `grace` before
     /// `now_ms`: others may have been kept from the leader in order to frame it.
     pub fn review(
         &self,
-        shared: &Shared,
         held: &Held,
         proposed: &BTreeSet<Fingerprint>,
         (now_ms, grace): (u64, Duration),
     ) -> Proposal {
-        let included: BTreeSet<_> = held.fingerprints.iter().collect();
+        let (shared, included) = (&*self.shared, BTreeSet::from_iter(&held.fingerprints));
         let (mut review, signers) = (Proposal::default(), Signers::of(shared));
         let cost_us = |bytes: &Bytes| {
             Request::parse(bytes.clone(), &shared.cluster.origin).map_or(0, |it| it.cost_us())
@@ -89,7 +96,7 @@ impl Intake {
             *sum += u64::from(cost_us);
             Some(*sum)
         });
-        self.0.with(|pool| {
+        self.pool.with(|pool| {
             let in_flight = pool.in_flight(proposed, signers);
             for due in pool.queue.due(signers.now) {
                 let pending = &pool.pending[&due.arrival];

@@ -2,13 +2,15 @@
 
 use super::{
     Fingerprint, MAX_GOSSIP_BYTES,
+    admission::Unchecked,
     fairness::{FairQueue, QUANTUM_US},
-    response::{Answer, Unknown, has_lost_key, judge},
+    load::Load,
+    response::{Answer, Reply, Unknown, has_lost_key, judge},
     window::Window,
 };
 use crate::{
     publish::leases::Run,
-    timing::{GOSSIP_AGAIN_MS, GOSSIP_AHEAD},
+    timing::{GOSSIP_AGAIN_MS, GOSSIP_AHEAD, GOSSIP_SAMPLE_MS},
 };
 use bytes::Bytes;
 use septet_ledger::{
@@ -17,7 +19,7 @@ use septet_ledger::{
     update::{Refusal, UpdateId, Verified},
 };
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
     time::Duration,
 };
@@ -39,9 +41,11 @@ const MAX_UNEXPOSED_BLOCKS: usize = 128;
 pub struct Pool {
     /// The version whose outcomes may be told.
     pub exposed: Option<Arc<State>>,
+    pub(super) unchecked: Vec<Unchecked>,
     /// In order of arrival.
     pub pending: BTreeMap<u64, Pending>,
-    pub arrival_of: BTreeMap<Fingerprint, u64>,
+    /// Never iterated, since its order would differ between two runs of one seed.
+    pub arrival_of: HashMap<Fingerprint, u64>,
     /// One update may be here under several signatures.
     pub(super) by_id: BTreeSet<(UpdateId, u64)>,
     /// By height: the blocks that are executed and not yet exposed.
@@ -51,8 +55,11 @@ pub struct Pool {
     pending_bytes: usize,
     pub queue: FairQueue,
     pub window: Window,
+    pub load: Load,
     /// The token bucket for gossip: the bytes that were missing from it, and when.
     gossiped: (usize, u64),
+    /// When the next update may be passed on that all peers should have already.
+    sample_at_ms: u64,
     /// By site, topic, and whether the sender is the site's pending machine.
     pub notices: BTreeMap<(Site, (u8, Site), bool), Notice>,
     pub hellos: BTreeMap<Site, Run>,
@@ -65,14 +72,27 @@ pub struct Pending {
     pub owner: u32,
     /// It has an outcome, which is not yet exposed, and has left the fair queue.
     pub is_decided: bool,
-    /// With the time at which each gives up.
-    pub waiters: Vec<(u64, oneshot::Sender<Answer>)>,
+    pub waiters: Vec<Waiter>,
+    /// It is not passed on before this time, since it has just been, or was in a block.
     pub gossip_at_ms: u64,
     /// When this replica first saw it waiting, and first told its peers.
     pub seen_ms: Option<u64>,
     pub told_ms: Option<u64>,
     /// When a client first handed it in here.
     pub asked_at: Option<Duration>,
+}
+
+/// A client that waits for the answer to an update.
+pub struct Waiter {
+    /// On the uptime.
+    pub asked_at: Duration,
+    /// On the timers' clock.
+    pub give_up_ms: u64,
+    /// Such a client needs f + 1 signatures, and so sends its update to every site.
+    pub wants_signature: bool,
+    /// Its update is in the pool, and no other client brought it before.
+    pub is_first: bool,
+    pub sender: oneshot::Sender<Reply>,
 }
 
 pub struct ExecutedBlock {
@@ -104,7 +124,13 @@ impl Pool {
         Some(self.pending[self.arrival_of.get(fingerprint)?].update.clone())
     }
 
-    pub fn add(&mut self, new: Pending, now: Duration) -> Result<(), Answer> {
+    /// Takes the `waiter` too, unless there is an answer for it.
+    pub fn add(
+        &mut self,
+        new: Pending,
+        waiter: &mut Option<Waiter>,
+        now: Duration,
+    ) -> Result<(), Answer> {
         let request = new.update.request();
         if let Some(answer) = self.exposed.as_ref().and_then(|exposed| judge(exposed, request)) {
             return Err(answer);
@@ -112,32 +138,40 @@ impl Pool {
         if self.exposed.as_ref().is_some_and(|exposed| has_lost_key(exposed, &new.update)) {
             return Err(Err(Unknown::NoQuorum));
         }
-        if let Some(known) =
-            self.arrival_of.get(&new.fingerprint).and_then(|k| self.pending.get_mut(k))
-        {
-            known.asked_at = known.asked_at.or(new.asked_at);
-            known.waiters.extend(new.waiters);
+        let arrival = match self.arrival_of.get(&new.fingerprint) {
+            Some(arrival) => *arrival,
+            None => self.insert(new, now)?,
+        };
+        if let (Some(waiter), Some(pending)) = (waiter.take(), self.pending.get_mut(&arrival)) {
+            let is_first = pending.asked_at.is_none();
+            pending.asked_at.get_or_insert(waiter.asked_at);
+            pending.waiters.push(Waiter { is_first, ..waiter });
             // The first stays, or whoever has seen an update could have its sender turned away.
-            if known.waiters.len() > MAX_WAITERS {
-                known.waiters.remove(1);
+            if pending.waiters.len() > MAX_WAITERS {
+                pending.waiters.remove(1);
             }
-            return Ok(());
         }
+        Ok(())
+    }
+
+    fn insert(&mut self, new: Pending, now: Duration) -> Result<u64, Answer> {
         if self.pending.len() >= MAX_PENDING || self.pending_bytes >= MAX_PENDING_BYTES {
             return Err(Err(Unknown::Busy));
         }
+        let request = new.update.request();
         self.pending_bytes += request.bytes().len();
         self.arrivals += 1;
         self.queue.push(new.owner, self.arrivals, request.cost_us(), now);
         self.arrival_of.insert(new.fingerprint, self.arrivals);
         self.by_id.insert((request.id(), self.arrivals));
         self.pending.insert(self.arrivals, new);
-        Ok(())
+        Ok(self.arrivals)
     }
 
     /// Notes what the block at `height` has decided.
     pub fn executed(&mut self, height: u64, decided: &[Decided], final_at: Duration) {
-        for &Decided { id, owner, cost_us } in decided {
+        self.load.note(decided, final_at);
+        for &Decided { id, owner, cost_us, .. } in decided {
             self.queue.charge(owner.0, cost_us, final_at);
             for (copy, &(_, arrival)) in self.by_id.range((id, 0)..=(id, u64::MAX)).enumerate() {
                 // A registrar can sign one update in many ways, and each is checked and passed on.
@@ -203,35 +237,51 @@ impl Pool {
         pending
     }
 
-    /// Sends away the clients that have waited too long, and returns the updates to pass on.
-    /// `now_ms` is on the timers' clock, and `now` on the uptime.
-    pub fn tick(&mut self, now_ms: u64, now: Duration) -> Vec<Bytes> {
+    /// Takes out the clients that have waited too long. `now_ms` is on the timers' clock, and `now`
+    /// on the uptime.
+    pub fn tick(&mut self, now_ms: u64, now: Duration) -> Vec<(Waiter, Fingerprint, Answer)> {
         // Updates may have become due.
         self.arrivals += 1;
         self.queue.forget_idle(now);
-        for pending in self.pending.values_mut() {
-            for (_, waiter) in pending.waiters.extract_if(.., |waiter| waiter.0 <= now_ms) {
-                let _ = waiter.send(Err(Unknown::NoQuorum));
-            }
-            pending.seen_ms.get_or_insert(now_ms);
+        let mut late = Vec::new();
+        for Pending { waiters, fingerprint, seen_ms, .. } in self.pending.values_mut() {
+            let waiters = waiters.extract_if(.., |waiter| waiter.give_up_ms <= now_ms);
+            late.extend(waiters.map(|waiter| (waiter, *fingerprint, Err(Unknown::NoQuorum))));
+            seen_ms.get_or_insert(now_ms);
         }
+        late
+    }
+
+    /// The updates to pass on now. One whose sender asks every site is passed on only when it has
+    /// been due for `patience` outside any block. A sample of those goes at once all the same, since
+    /// a leader is blamed only for leaving out what it has been told of.
+    pub fn take_gossip(&mut self, now_ms: u64, now: Duration, patience: Duration) -> Vec<Bytes> {
         let (owed_bytes, owed_at_ms) = self.gossiped;
         let paid_bytes =
             (now_ms.saturating_sub(owed_at_ms) as usize).saturating_mul(GOSSIP_BYTES_PER_MS);
         let (mut due, mut due_bytes) = (Vec::new(), owed_bytes.saturating_sub(paid_bytes));
         for soon in self.queue.due(now + GOSSIP_AHEAD) {
             let pending = self.pending.get_mut(&soon.arrival).expect("all in the queue are here");
-            let awaited = !pending.waiters.is_empty();
-            // Only a registrar's first updates go again. The rest wait for room, not for news.
-            let is_due = pending.told_ms.is_none()
-                || (soon.ahead_us < QUANTUM_US && pending.gossip_at_ms <= now_ms);
-            if awaited && is_due && due_bytes < MAX_GOSSIP_BYTES {
-                pending.told_ms.get_or_insert(now_ms);
-                pending.gossip_at_ms = now_ms + GOSSIP_AGAIN_MS;
-                let bytes = pending.update.request().bytes();
-                due_bytes += bytes.len();
-                due.push(bytes.clone());
+            let is_sent_to_all = pending.waiters.iter().all(|waiter| waiter.wants_signature);
+            let may_go = match pending.told_ms {
+                None => !is_sent_to_all || pending.gossip_at_ms <= now_ms,
+                // Only a registrar's first updates go again. The rest wait for room, not for news.
+                Some(_) => soon.ahead_us < QUANTUM_US && pending.gossip_at_ms <= now_ms,
+            };
+            if !may_go || pending.waiters.is_empty() || due_bytes >= MAX_GOSSIP_BYTES {
+                continue;
             }
+            if is_sent_to_all && now < soon.since + patience {
+                if now_ms < self.sample_at_ms {
+                    continue;
+                }
+                self.sample_at_ms = now_ms + GOSSIP_SAMPLE_MS;
+            }
+            pending.told_ms.get_or_insert(now_ms);
+            pending.gossip_at_ms = now_ms + GOSSIP_AGAIN_MS;
+            let bytes = pending.update.request().bytes();
+            due_bytes += bytes.len();
+            due.push(bytes.clone());
         }
         self.gossiped = (due_bytes, now_ms);
         due

@@ -1,16 +1,37 @@
-use super::{pool::Pool, *};
+use super::{
+    admission::Unchecked, fairness::Source, pool::Pool, response::Unknown, window::Signers, *,
+};
 use rand::{SeedableRng, rngs::StdRng};
 use septet_ledger::{
     Barred, Block, Decided, Flaw, MAX_UPDATE_LIFETIME_S, Registrar,
     operators::Action,
     testing::{Log, registrar_key, site_key},
-    update::sign,
+    update::{Refusal, Request, sign},
 };
-use septet_zone::{Owner, Validity};
+use septet_zone::{Draft, Owner, Validity};
 use std::collections::BTreeSet;
+use tokio::sync::oneshot;
 
 const START: Duration = Duration::from_secs(100);
 const USUAL_TIME: Duration = Duration::from_millis(225);
+
+fn intake() -> Arc<Intake> {
+    crate::Replica::for_test(0).intake
+}
+
+fn waiter(wants_signature: bool) -> Waiter {
+    Waiter {
+        asked_at: START,
+        give_up_ms: u64::MAX,
+        wants_signature,
+        is_first: false,
+        sender: oneshot::channel().0,
+    }
+}
+
+fn answer_at_once(intake: &Intake, bytes: Bytes) -> Option<Answer> {
+    intake.admit(vec![Unchecked { bytes, waiter: Some(waiter(false)) }])[0]
+}
 
 /// An update that changes nothing, and has so many bytes in an ignored record.
 fn padded(log: &Log, (owner, id): (u32, u16), lifetime_s: u32, padding_bytes: u16) -> Bytes {
@@ -52,7 +73,10 @@ fn wait(pool: &mut Pool, owner: u32, update: Bytes) -> Bytes {
 
 fn wait_from(pool: &mut Pool, owner: u32, update: &Bytes, now: Duration) {
     let verified = request(update).verify(registrar_key().verifying_key().as_bytes()).unwrap();
-    assert_eq!(pool.add(Pending::new(verified, fingerprint(update), owner), now), Ok(()));
+    assert_eq!(
+        pool.add(Pending::new(verified, fingerprint(update), owner), &mut None, now),
+        Ok(())
+    );
 }
 
 /// Exposes the log's last version. Gives the answers of the updates that left the pool.
@@ -72,10 +96,10 @@ fn choose(pool: &mut Pool, log: &Log, ancestors: &[Bytes], after_ms: u64) -> Vec
 
 /// A voter's verdict, when it has none of the updates.
 fn check(log: &Log, updates: Vec<Bytes>) -> Result<(), Flaw> {
-    let (intake, block) = (Intake::default(), Block { updates, ..Block::default() });
-    intake.0.with(|pool| expose(pool, log));
+    let (intake, block) = (intake(), Block { updates, ..Block::default() });
+    intake.pool.with(|pool| expose(pool, log));
     let held = Held::new(Block { time_ms: log.time_ms, ..block }.into());
-    intake.check(&held, &log.cluster.origin, StdRng::seed_from_u64(1))
+    intake.check(&held, StdRng::seed_from_u64(1))
 }
 
 #[test]
@@ -168,7 +192,7 @@ fn on_a_slow_machine_a_backlog_gets_the_spare_time_and_holds_up_nobody() {
 
         let decided = Vec::from_iter(block.iter().map(|update| {
             let (owner, update) = (Owner(1 + u32::from(*update == small)), request(update));
-            Decided { id: update.id(), owner, cost_us: update.cost_us() }
+            Decided { id: update.id(), owner, cost_us: update.cost_us(), is_saved: true }
         }));
         pool.executed(number.into(), &decided, now);
         let cost_us: u32 = decided.iter().map(|update| update.cost_us).sum();
@@ -223,13 +247,13 @@ fn a_suspended_registrars_updates_leave_the_pool_and_its_outcomes_stay_known() {
     log.append(|block| block.mandates.push(order));
     assert_eq!(expose(&mut pool, &log), [Err(Unknown::Barred(Barred::Suspended))]);
 
-    let (intake, shared) = (Intake::default(), Shared::for_test());
-    intake.0.with(|pool| expose(pool, &log));
-    let answer = |update| intake.admit(&shared, update, Some((0, oneshot::channel().0)));
-    assert_eq!(answer(saved), Err(Ok(Ok(()))));
+    let intake = intake();
+    intake.pool.with(|pool| expose(pool, &log));
+    let answer = |update| answer_at_once(&intake, update);
+    assert_eq!(answer(saved), Some(Ok(Ok(()))));
     // Not even its signature is checked.
     let unchecked = forged(&ordinary(&log, 1, 2));
-    assert_eq!(answer(unchecked), Err(Err(Unknown::Barred(Barred::Suspended))));
+    assert_eq!(answer(unchecked), Some(Err(Unknown::Barred(Barred::Suspended))));
 }
 
 /// One hostile leader dates the update's block ahead, and the other dates the order's block back.
@@ -249,33 +273,33 @@ fn an_update_that_was_saved_under_an_earlier_key_is_never_refused() {
     };
     hostile_block(&mut log, 9_000, vec![saved.clone()], Vec::new());
     let answer = |log: &Log| {
-        let (intake, shared) = (Intake::default(), Shared::for_test());
-        intake.0.with(|pool| expose(pool, log));
-        intake.admit(&shared, saved.clone(), Some((0, oneshot::channel().0)))
+        let intake = intake();
+        intake.pool.with(|pool| expose(pool, log));
+        answer_at_once(&intake, saved.clone())
     };
-    assert_eq!(answer(&log), Err(Ok(Ok(()))));
+    assert_eq!(answer(&log), Some(Ok(Ok(()))));
 
     let public_key = site_key(1).verifying_key().to_bytes();
     let registrar = Registrar { public_key, ..log.cluster.genesis.registrars[0].clone() };
     let order = log.mandate(Action::ChangeKey(registrar));
     hostile_block(&mut log, 0, Vec::new(), vec![order]);
     log.idle(10_000);
-    assert_eq!(answer(&log), Err(Ok(Ok(()))));
+    assert_eq!(answer(&log), Some(Ok(Ok(()))));
     log.idle(100_000);
-    assert_eq!(answer(&log), Err(Ok(Err(Refusal::Expired))), "that is no receipt");
+    assert_eq!(answer(&log), Some(Ok(Err(Refusal::Expired))), "that is no receipt");
 }
 
 #[test]
 fn while_the_signers_are_behind_only_hopeless_attempts_are_turned_away() {
-    let (log, intake) = (Log::serving(1, 1), Intake::default());
+    let (log, intake) = (Log::serving(1, 1), intake());
     let requiring_absent = |label: &[u8; 2]| {
         let start = b"\0\0\x28\0\0\x01\0\x01\0\0\0\0\x05quill\0\0\x06\0\x01\x02";
         let message = [&start[..], label, b"\xc0\x0c\0\xff\0\xfe\0\0\0\0\0\0"].concat();
         request(&signed(&log, 1, message, 60))
     };
     let (hopeless, valid) = (requiring_absent(b"d0"), requiring_absent(b"d1"));
-    let decided = Decided { id: valid.id(), owner: Owner(2), cost_us: 500 };
-    intake.0.with(|pool| pool.executed(1, &[decided], START));
+    let decided = Decided { id: valid.id(), owner: Owner(2), cost_us: 500, is_saved: true };
+    intake.pool.with(|pool| pool.executed(1, &[decided], START));
     let obstacle = |request, now| {
         let zone = || Draft::new(log.cluster.origin.clone(), log.state().zone.clone());
         let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
@@ -290,11 +314,10 @@ fn while_the_signers_are_behind_only_hopeless_attempts_are_turned_away() {
 fn gossip_takes_a_bounded_part_of_a_link_however_long_updates_wait() {
     let (log, mut pool) = (Log::serving(1, 1), Pool::default());
     let gossiped = |pool: &mut Pool, seconds: std::ops::Range<u64>| -> usize {
-        pool.pending
-            .values_mut()
-            .for_each(|it| it.waiters = vec![(u64::MAX, oneshot::channel().0)]);
+        pool.pending.values_mut().for_each(|it| it.waiters = vec![waiter(false)]);
         let ticks = (seconds.start * 1_000..seconds.end * 1_000).step_by(10);
-        let updates = ticks.flat_map(|ms| pool.tick(ms, START + Duration::from_millis(ms)));
+        let updates = ticks
+            .flat_map(|ms| pool.take_gossip(ms, START + Duration::from_millis(ms), USUAL_TIME));
         updates.map(|update| update.len()).sum()
     };
     (0..90).for_each(|id| drop(wait(&mut pool, 1, padded(&log, (1, id), 60, 16_000))));
@@ -313,15 +336,43 @@ fn copies_of_an_update_do_not_turn_its_first_sender_away() {
     let update = ordinary(&log, 1, 1);
     let verified = request(&update).verify(registrar_key().verifying_key().as_bytes()).unwrap();
     let mut send = || {
-        let (waiter, answer) = oneshot::channel();
+        let (sender, answer) = oneshot::channel();
         let pending = Pending::new(verified.clone(), fingerprint(&update), 1);
-        assert_eq!(
-            pool.add(Pending { waiters: vec![(u64::MAX, waiter)], ..pending }, START),
-            Ok(())
-        );
+        assert_eq!(pool.add(pending, &mut Some(Waiter { sender, ..waiter(false) }), START), Ok(()));
         answer
     };
     let mut answers: Vec<_> = (0..100).map(|_| send()).collect();
-    assert_eq!(answers[0].try_recv(), Err(oneshot::error::TryRecvError::Empty));
-    assert_eq!(answers[1].try_recv(), Err(oneshot::error::TryRecvError::Closed));
+    assert_eq!(answers[0].try_recv().err(), Some(oneshot::error::TryRecvError::Empty));
+    assert_eq!(answers[1].try_recv().err(), Some(oneshot::error::TryRecvError::Closed));
+    assert!(pool.pending[&1].waiters.iter().enumerate().all(|(at, it)| it.is_first == (at == 0)));
+}
+
+#[test]
+fn an_update_that_all_sites_were_sent_is_passed_on_only_if_no_block_takes_it() {
+    let (log, mut pool) = (Log::serving(1, 1), Pool::default());
+    let [sample, to_all, to_one] = [0, 1, 2].map(|id| wait(&mut pool, 1, ordinary(&log, 1, id)));
+    for (pending, wants_signature) in pool.pending.values_mut().zip([true, true, false]) {
+        pending.waiters.push(waiter(wants_signature));
+    }
+    let patience = Duration::from_millis(50);
+    let mut gossip_at = |ms| pool.take_gossip(ms, START + Duration::from_millis(ms), patience);
+    assert_eq!([10, 40, 50].map(&mut gossip_at), [vec![sample, to_one], vec![], vec![to_all]]);
+}
+
+#[test]
+fn each_update_of_a_batch_gets_its_own_answer_and_a_block_needs_no_tick_to_take_them() {
+    let (mut log, intake) = (Log::serving(1, 1), intake());
+    let saved = ordinary(&log, 1, 100);
+    log.append(|block| block.updates.push(saved.clone()));
+    intake.pool.with(|pool| expose(pool, &log));
+    let genuine = Vec::from_iter((0..9).map(|id| ordinary(&log, 1, id)));
+    let mixed = genuine.iter().flat_map(|update| [forged(update), update.clone()]).chain([saved]);
+    let mut replies = Vec::from_iter(mixed.map(|update| intake.submit(update, 0)));
+    assert_eq!(intake.pending(), 0);
+
+    let mut block = Block::default();
+    intake.fill(&mut block, &BTreeSet::new(), log.time_ms);
+    assert!(!block.updates.is_empty() && genuine.starts_with(&block.updates));
+    let rcodes = replies.iter_mut().map(|it| Some(it.try_recv().ok()?.verdict.rcode.to_int()));
+    assert_eq!(Vec::from_iter(rcodes), [&[Some(9), None].repeat(9)[..], &[Some(0)]].concat());
 }

@@ -42,7 +42,9 @@ use std::{
 };
 use tokio::task::{JoinError, JoinSet};
 
-/// Threads for votes and links, and as many for TCP clients. Signing and UDP have their own.
+/// Threads for votes and links. Each further one adds wake-ups, and a single one could be held up.
+const CONSENSUS_THREADS: usize = 2;
+/// Threads for TCP clients. Signing and UDP have their own.
 const MAX_WORKER_THREADS: usize = 4;
 /// More would hardly read an image faster, and each keeps some megabytes to itself.
 const MAX_BULK_THREADS: usize = 8;
@@ -295,7 +297,7 @@ fn worker_threads() -> usize {
 
 pub(crate) fn runner(folder: &Path) -> runtime::Runner {
     let config = runtime::Config::new()
-        .with_worker_threads(worker_threads())
+        .with_worker_threads(CONSENSUS_THREADS)
         .with_tcp_nodelay(Some(true))
         .with_read_write_timeout(DEAD_CONNECTION)
         .with_storage_directory(folder);
@@ -305,6 +307,10 @@ pub(crate) fn runner(folder: &Path) -> runtime::Runner {
 impl Updates for Replica {
     fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
         Replica::submit(self, message).boxed()
+    }
+
+    fn submit_for_batch(&self, message: Bytes) -> Option<BoxFuture<'static, (Verdict, bool)>> {
+        Some(Replica::submit_for_batch(self, message).boxed())
     }
 
     fn is_copy(&self, message: &Bytes) -> bool {

@@ -164,7 +164,7 @@ impl Server {
                 // If it proposes no block, the ticket must go to another.
                 let taken = self.shared.is_in_force()
                     && self.shared.disk_fault.get().is_none()
-                    && self.intake.post(&self.shared, *ticket);
+                    && self.intake.post(*ticket);
                 taken.then_some(Reply::Noted)
             }
             Request::Mark(mark) if mark.is_forked(&self.shared) => {

@@ -1,0 +1,256 @@
+//! Decides which updates enter the pool, a batch at a time.
+//!
+//! Eight signatures cost little more to check than one. So an update from a registrar's connection
+//! waits unchecked until a block needs it, until the mempool's next tick, or until a batch is full.
+//! It is no later in a block for that, and no thread is woken for it.
+
+use super::{
+    Fingerprint, Intake,
+    fairness::Source,
+    fingerprint,
+    pool::{Pending, Waiter},
+    response::{Answer, Reply, Unknown, is_for_stranger, judge, judge_unsigned, may_be_signed_by},
+    window::Signers,
+};
+use crate::{consensus::Held, timing::OUTCOME_WAIT_MS};
+use bytes::Bytes;
+use septet_ledger::{
+    Account, State,
+    update::{Refusal, Request, Verified, acknowledgment},
+};
+use septet_zone::Draft;
+use std::sync::Arc;
+use tokio::sync::oneshot;
+
+/// Whoever hands in the last update of so many checks them all, which takes about a millisecond.
+const MAX_UNCHECKED: usize = 64;
+/// The same if they have so many bytes.
+const MAX_UNCHECKED_BYTES: usize = 24 << 10;
+/// A peer's updates are checked so many at a time, so a forgery wastes no more checks than that.
+const GOSSIP_BATCH: usize = 8;
+/// Trying the prerequisites of a costlier update could take longer than checking its signature.
+const MAX_TRIED_COST_US: u32 = 1_000;
+
+/// An update of which nothing has been checked.
+pub(super) struct Unchecked {
+    pub bytes: Bytes,
+    /// None if a peer has passed it on.
+    pub waiter: Option<Waiter>,
+}
+
+/// An update that may enter the pool, if its registrar has signed it.
+struct Screened {
+    request: Request,
+    account: Account,
+    /// If it is in the pool already.
+    known: Option<Verified>,
+}
+
+impl Intake {
+    /// Takes an update from a client. It waits unchecked, unless [`Self::check_waiting`] follows.
+    pub fn submit(&self, bytes: Bytes, now_ms: u64) -> oneshot::Receiver<Reply> {
+        let (enclosed, (sender, reply)) = (acknowledgment::asked_for(&bytes), oneshot::channel());
+        let waiter = Waiter {
+            asked_at: self.shared.meter.now(),
+            give_up_ms: now_ms + OUTCOME_WAIT_MS,
+            wants_signature: enclosed.is_some(),
+            is_first: false,
+            sender,
+        };
+        let update = Unchecked { bytes: enclosed.unwrap_or(bytes), waiter: Some(waiter) };
+        let is_full = self.pool.update(|pool| {
+            pool.arrivals += 1;
+            pool.unchecked.push(update);
+            let bytes: usize = pool.unchecked.iter().map(|update| update.bytes.len()).sum();
+            pool.unchecked.len() >= MAX_UNCHECKED || bytes >= MAX_UNCHECKED_BYTES
+        });
+        if is_full {
+            self.check_waiting();
+        }
+        reply
+    }
+
+    /// Whether a client has handed in this update, which still waits for its outcome.
+    pub fn is_awaited(&self, bytes: &Bytes) -> bool {
+        self.check_waiting();
+        let enclosed = acknowledgment::asked_for(bytes);
+        !self.asked_at(&[fingerprint(enclosed.as_ref().unwrap_or(bytes))]).is_empty()
+    }
+
+    /// Admits or answers all updates that wait unchecked.
+    pub fn check_waiting(&self) {
+        let _in_order = self.checking.lock();
+        self.admit(self.pool.with(|pool| std::mem::take(&mut pool.unchecked)));
+    }
+
+    /// The same, for a task that must not wait for another thread's checks.
+    pub(super) fn try_check_waiting(&self) {
+        if let Some(_in_order) = self.checking.try_lock() {
+            self.admit(self.pool.with(|pool| std::mem::take(&mut pool.unchecked)));
+        }
+    }
+
+    /// Takes the updates that a peer has passed on. No honest peer passes on a forgery.
+    pub(super) fn admit_gossip(&self, updates: &[Bytes]) {
+        let is_new = |bytes: &&Bytes| {
+            let fingerprint = fingerprint(bytes);
+            self.pool.with(|pool| !pool.arrival_of.contains_key(&fingerprint))
+        };
+        let mut new = updates.iter().filter(is_new).cloned().peekable();
+        while new.peek().is_some() {
+            let batch = new.by_ref().take(GOSSIP_BATCH);
+            let answers =
+                self.admit(batch.map(|bytes| Unchecked { bytes, waiter: None }).collect());
+            if answers.into_iter().flatten().any(is_for_stranger) {
+                return;
+            }
+        }
+    }
+
+    /// Gives each update's answer, unless it has entered the pool to wait for one. The senders of
+    /// the others are told theirs.
+    pub(super) fn admit(&self, updates: Vec<Unchecked>) -> Vec<Option<Answer>> {
+        if updates.is_empty() {
+            return Vec::new();
+        }
+        let fingerprints = Vec::from_iter(updates.iter().map(|update| fingerprint(&update.bytes)));
+        let checked = self.check_signatures(&updates, &fingerprints);
+        let (now, mut turned_away) = (self.shared.meter.now(), Vec::new());
+        let answers = self.pool.update(|pool| {
+            let all = updates.into_iter().zip(fingerprints).zip(checked);
+            let enter = |((Unchecked { mut waiter, .. }, fingerprint), checked): (_, Checked)| {
+                let enter = |(update, owner)| {
+                    pool.add(Pending::new(update, fingerprint, owner), &mut waiter, now)
+                };
+                let answer = checked.and_then(enter).err()?;
+                turned_away.extend(waiter.map(|waiter| (waiter, fingerprint, answer)));
+                Some(answer)
+            };
+            all.map(enter).collect()
+        });
+        self.reply(turned_away);
+        answers
+    }
+
+    fn check_signatures(
+        &self,
+        updates: &[Unchecked],
+        fingerprints: &[Fingerprint],
+    ) -> Vec<Checked> {
+        let (exposed, known) = self.find_all(fingerprints);
+        let Some(exposed) = exposed.filter(|_| self.shared.disk_fault.get().is_none()) else {
+            return vec![Err(Err(Unknown::NotReady)); updates.len()];
+        };
+        let signers = Signers::of(&self.shared);
+        let screen = |(update, known)| self.screen(update, known, &exposed, signers);
+        let screened: Vec<_> = updates.iter().zip(known).map(screen).collect();
+        let new = screened.iter().flatten().filter(|it| it.known.is_none());
+        let new = new.map(|it| (it.request.clone(), it.account.registrar.public_key));
+        let mut verdicts = Request::verify_each(&new.collect::<Vec<_>>()).into_iter();
+        let mut conclude = |Screened { request, account, known }| {
+            // The log's date can go back, so the key before may have signed it whatever its inception.
+            let miskeyed = |refusal| {
+                let earlier = judge(&exposed, &request).filter(|_| account.first_inception_s > 0);
+                let unsigned = || judge_unsigned(&exposed, &request, refusal);
+                earlier.filter(Result::is_ok).unwrap_or_else(unsigned)
+            };
+            let verdict = known.map(Ok).or_else(|| verdicts.next()).expect("each new one has one");
+            Ok((verdict.map_err(miskeyed)?, account.owner.0))
+        };
+        screened.into_iter().map(|screened| conclude(screened?)).collect()
+    }
+
+    /// All checks but the signature's. Turning an update away must cost less than taking it.
+    fn screen(
+        &self,
+        Unchecked { bytes, waiter }: &Unchecked,
+        known: Option<Verified>,
+        exposed: &State,
+        signers: Signers,
+    ) -> Result<Screened, Answer> {
+        let (origin, refused) = (&self.shared.cluster.origin, |refusal| Ok(Err(refusal)));
+        let request = match &known {
+            Some(update) => update.request().clone(),
+            None => Request::parse(bytes.clone(), origin).map_err(refused)?,
+        };
+        // The peer may be behind, and is told nothing in any case.
+        if waiter.is_none() && judge(exposed, &request).is_some() {
+            return Err(Err(Unknown::Busy));
+        }
+        let account = exposed.account(request.signer());
+        let account =
+            account.ok_or_else(|| judge_unsigned(exposed, &request, Refusal::UnknownKey))?;
+        if account.postdates(&request) {
+            // It may have been saved under the key before.
+            return Err(judge(exposed, &request).unwrap_or(refused(Refusal::BeforeKey)));
+        }
+        let source = if waiter.is_some() { Source::Client } else { Source::Peer };
+        let obstacle = exposed.barred(&account).map(Unknown::Barred).or_else(|| {
+            let zone = || Draft::new(origin.clone(), exposed.zone.clone());
+            known
+                .is_none()
+                .then(|| self.lacks_room(&request, account.owner.0, source, signers, zone))?
+        });
+        match obstacle {
+            Some(obstacle) if judge(exposed, &request).is_none_or(|answer| answer.is_err()) => {
+                Err(Err(obstacle))
+            }
+            _ => Ok(Screened { request, account, known }),
+        }
+    }
+
+    /// Why a new update of `owner` is turned away, if it is.
+    ///
+    /// Shares are no help against hundreds of registrars that each ask for a little, as when they
+    /// race for names that are about to be dropped. Nearly all such attempts fail on the published
+    /// `zone` already, so those give way while the signers are behind. Their registrars' other
+    /// updates do not.
+    pub(super) fn lacks_room(
+        &self,
+        request: &Request,
+        owner: u32,
+        source: Source,
+        signers: Signers,
+        zone: impl FnOnce() -> Draft,
+    ) -> Option<Unknown> {
+        let (is_within_share, is_behind) =
+            self.pool.with(|pool| (pool.queue.admits(owner, source), pool.are_behind(signers)));
+        if !is_within_share {
+            return Some(Unknown::OverShare);
+        }
+        let may_try = is_behind && request.cost_us() <= MAX_TRIED_COST_US;
+        (may_try && request.fails_prerequisites(&zone())).then_some(Unknown::Busy)
+    }
+
+    /// The updates of a block whose signatures are good under their registrars' published keys.
+    /// Execution checks the others itself, one at a time.
+    pub fn checked(&self, held: &Held) -> Vec<Option<Verified>> {
+        let (exposed, mut known) = self.find_all(&held.fingerprints);
+        let Some(exposed) = exposed else { return known };
+        let to_check = |(at, bytes): (usize, &Bytes)| {
+            known[at].is_none().then_some(())?;
+            let request = Request::parse(bytes.clone(), &self.shared.cluster.origin).ok()?;
+            let key = may_be_signed_by(&exposed, &request)?.registrar.public_key;
+            judge(&exposed, &request).is_none().then_some((at, (request, key)))
+        };
+        let (places, requests): (Vec<_>, Vec<_>) =
+            held.block.updates.iter().enumerate().filter_map(to_check).unzip();
+        for (at, verdict) in places.into_iter().zip(Request::verify_each(&requests)) {
+            known[at] = verdict.ok();
+        }
+        known
+    }
+
+    /// The version whose outcomes may be told, and those of these updates that are in the pool.
+    pub(super) fn find_all(
+        &self,
+        fingerprints: &[Fingerprint],
+    ) -> (Option<Arc<State>>, Vec<Option<Verified>>) {
+        self.pool.with(|pool| {
+            (pool.exposed.clone(), fingerprints.iter().map(|f| pool.find(f)).collect())
+        })
+    }
+}
+
+/// A genuine update and its registrar, or the answer to one that need not or cannot wait for the log.
+type Checked = Result<(Verified, u32), Answer>;

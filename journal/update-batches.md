@@ -1,0 +1,38 @@
+# The batch as the unit of an update's work
+
+## The problem
+
+At 0b12a65 and 3,000 updates a second, an update cost each replica 606 µs. A replica checked each signature as it came, signed each acknowledgment by itself,
+and passed every update on to six peers that already had it. Blocks came every 25 ms whatever the load, and each cost 7 ms.
+
+## What was built
+
+**Signatures are checked when they are needed.** An update from a connection whose last update was genuine waits unchecked until a leader fills a block, a voter
+judges one, 10 ms have passed, or 64 have gathered. Then all are checked [eight at a time](simd.md). A thread that gathered for a fixed time would have added that time to
+every update, and a wake-up. A stranger's update is still checked at once, in its own source's turn, and one forgery sends a connection back to that path.
+
+**One signature acknowledges a version.** Its outcomes are the leaves of a Merkle tree, and each reply carries its path. A client verifies each root once.
+A reply grows by 32 bytes for each doubling, and a receipt is still checked offline ([the format](../docs/receipts.md)).
+
+**An update that was sent to every site is not passed on,** unless it has waited 3 D + 50 ms outside any block. One in each 100 ms is passed on all the same. Voters blame a
+leader only for what they have told it, so with no gossip at all a censor would keep its turns. Updates from `nsupdate` are passed on at once, as before.
+
+**The time between blocks follows the load,** from 8 ms up to 400 updates a second to 50 ms at 2,500. The rate leaves out refused updates and the busiest registrar, so that neither
+can make others wait. We first meant to take the size of the parent block. But a hostile leader chooses that, and could have had its successor blamed as slow.
+
+## Measured
+
+One run each of 6 s, on 32 quiet cores, with 50,000 delegations and 400 registrars. Other threads are as at 0b12a65.
+
+| Threads for votes and links | 300 a second: cores of one replica | p99, ms | 3,000 a second: µs an update | p99, ms |
+|---|--:|--:|--:|--:|
+| 0b12a65, with 4 | 0.67, 0.67 | 41, 42 | 606 | 63 |
+| 4 | 1.13 | 28 | 519 | 112 |
+| 2, and leases on them too | 1.03 | 23 | 463 | 105 |
+| 1 | 0.92 | 23 | 467 | 103 |
+| 1, leases on it, and 1 thread for clients | 0.91 | 29 | 424 | 96 |
+
+We took two threads, and left the leases their own. With one, any task that blocks by mistake would hold up votes and leases.
+
+At 300 a second, latency and CPU conflict: three times the blocks take the p99 from 41 ms to about 25, and cost half as much CPU again. We expected the
+changes above to halve the cost at 3,000 a second. They took off a quarter, because the profile is flat: no function has more than 8%.
