@@ -1,8 +1,8 @@
-//! Our own curve arithmetic.
+//! Our own curve arithmetic and BLAKE3.
 
 use septet_simd::{Simd, compare};
 
-/// Every result is dalek's. A processor without the instructions has nothing to compare.
+/// Every result is the libraries'. A processor without the instructions has nothing to compare.
 pub fn run(input: &[u8]) -> bool {
     assert_eq!(Simd::detect().map_or(Ok(()), |simd| compare::with_dalek(simd, input)), Ok(()));
     true

@@ -1,6 +1,6 @@
 //! Compares every operation with dalek's, on inputs that are made to be awkward.
 
-use crate::{LANES, Signed, Simd};
+use crate::{LANES, Signed, Simd, hash};
 use curve25519_dalek::{
     EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY,
     traits::VartimeMultiscalarMul,
@@ -12,7 +12,24 @@ use sha2::{Digest, Sha512};
 pub fn with_dalek(simd: Simd, input: &[u8]) -> Result<(), &'static str> {
     let mut choices = Choices { literal: input, state: Sha512::digest(input).into() };
     compare_verdicts(simd, &mut choices)?;
-    compare_lists(simd, &mut choices)
+    compare_lists(simd, &mut choices)?;
+    compare_hashes(simd, &mut choices)
+}
+
+/// Compares with the `blake3` crate. Many of the lengths are next to the end of a block or a chunk.
+fn compare_hashes(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
+    let text: Vec<u8> = (0..20).flat_map(|_| choices.bytes::<64>()).collect();
+    let key = choices.bytes();
+    let message = |_| {
+        let past_block = [0, 1, 63, choices.below(64)][choices.below(4)];
+        let length = 64 * choices.below(17) + past_block;
+        let (head, tail) =
+            text[choices.below(128)..][..length].split_at(length.min(choices.below(256)));
+        [head, tail]
+    };
+    let messages: Vec<_> = (0..40).map(message).collect();
+    let expected = messages.iter().map(|it| *blake3::keyed_hash(&key, &it.concat()).as_bytes());
+    expected.eq(hash::keyed_each_by(Some(simd), &key, &messages)).then_some(()).ok_or("a hash")
 }
 
 /// The input's bytes, and then a hash chain from them.

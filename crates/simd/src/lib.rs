@@ -1,9 +1,10 @@
-//! Curve25519 on eight values at once, one in each lane of an AVX-512 register.
+//! Curve25519 on eight values at once, and BLAKE3 on sixteen, one in each lane of an AVX-512 register.
 //!
 //! **Rule:** only public values come here. Nothing in this crate takes constant time.
 //!
-//! **Rule:** every result is the one that `curve25519-dalek` gives, so replicas with and without
-//! these instructions agree. [`compare`] checks that at each start, in the tests and in the fuzzer.
+//! **Rule:** every result is the one that `curve25519-dalek` or `blake3` gives, so replicas with and
+//! without these instructions agree. [`compare`] checks that at each start, in the tests and in the
+//! fuzzer.
 
 // Other processors compile the interface, and never get a `Simd` to call it with.
 #![cfg_attr(not(target_arch = "x86_64"), allow(unused))]
@@ -12,13 +13,14 @@
 #[cfg_attr(target_arch = "x86_64", path = "avx512/mod.rs")]
 mod backend;
 pub mod compare;
+pub mod hash;
 
 pub use backend::{Points, Simd};
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use std::sync::LazyLock;
 
-/// With this environment variable set to `off`, all arithmetic is dalek's.
+/// With this environment variable set to `off`, all arithmetic is those crates'.
 pub const SWITCH: &str = "SEPTET_SIMD";
 /// So many values are calculated at once.
 pub const LANES: usize = 8;

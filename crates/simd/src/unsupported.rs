@@ -1,6 +1,9 @@
 //! The interface of `avx512` on other processors, where its types have no values.
 
-use crate::{LANES, Signed};
+use crate::{
+    LANES, Signed,
+    hash::{Hash, Message},
+};
 
 /// Cannot be had on this processor.
 #[derive(Clone, Copy, Debug)]
@@ -16,6 +19,10 @@ impl Simd {
     }
 
     pub fn verify(self, _: &[Signed]) -> [bool; LANES] {
+        match self {}
+    }
+
+    pub(crate) fn keyed_each(self, _: &[u8; 32], _: &[Message], _: &mut Vec<Hash>) {
         match self {}
     }
 

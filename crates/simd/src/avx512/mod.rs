@@ -10,12 +10,16 @@ macro_rules! ifma {
     };
 }
 
+mod blake3;
 mod field;
 mod point;
 mod rows;
 mod verify;
 
-use crate::{LANES, Signed};
+use crate::{
+    LANES, Signed,
+    hash::{Hash, Message},
+};
 use point::Point;
 use std::arch::x86_64::__m512i;
 
@@ -40,6 +44,12 @@ impl Simd {
     pub fn verify(self, signatures: &[Signed]) -> [bool; LANES] {
         // SAFETY: see the top of this file.
         unsafe { verify::strictly(signatures) }
+    }
+
+    /// Appends the keyed BLAKE3 hashes of messages that have at most one chunk each.
+    pub(crate) fn keyed_each(self, key: &[u8; 32], messages: &[Message], hashes: &mut Vec<Hash>) {
+        // SAFETY: see the top of this file.
+        unsafe { blake3::keyed_each(key, messages, hashes) }
     }
 
     /// Decodes a list, unless one of its points is not on the curve.

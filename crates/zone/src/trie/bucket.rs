@@ -42,19 +42,31 @@ impl Bucket {
         let mut end = entries.len() * size_of::<Row>();
         let keeps_hashes = end + value_bytes > MAX_REHASHED_BYTES;
         let hashed = if keeps_hashes { entries } else { &[] };
-        let mut bytes = Vec::with_capacity(end + value_bytes + hashed.len() * size_of::<Hash>());
-        for entry in entries {
+        let length = end + value_bytes + size_of::<Hash>() * hashed.len();
+        let mut bytes: Arc<[u8]> = std::iter::repeat_n(0, length).collect();
+        let out = Arc::get_mut(&mut bytes).expect("it is new");
+        for (index, entry) in entries.iter().enumerate() {
+            out[end..][..entry.value.len()].copy_from_slice(entry.value);
             end += entry.value.len();
-            bytes.extend(entry.key);
-            bytes.extend(u32::try_from(end).expect("a value is far below 4 GiB").to_le_bytes());
+            let row: &mut Row = &mut out.as_chunks_mut().0[index];
+            let (key, offset) = row.split_at_mut(size_of::<Key>());
+            key.copy_from_slice(entry.key);
+            let end = u32::try_from(end).expect("a value is far below 4 GiB");
+            offset.copy_from_slice(&end.to_le_bytes());
         }
-        for entry in entries {
-            bytes.extend(entry.value);
+        for (place, hash) in out[end..].as_chunks_mut().0.iter_mut().zip(hash::leaves(hashed)) {
+            *place = hash;
         }
-        for entry in hashed {
-            bytes.extend(entry.leaf_hash());
-        }
-        Bucket { bytes: bytes.into(), len: entries.len() as u8, keeps_hashes }
+        Bucket { bytes, len: entries.len() as u8, keeps_hashes }
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// How many branches share it.
+    pub fn references(&self) -> usize {
+        Arc::strong_count(&self.bytes)
     }
 
     pub fn len(&self) -> usize {
@@ -110,7 +122,8 @@ fn end_of(row: &Row) -> usize {
 }
 
 /// Two numbers that sort as the key does. The first nearly always decides.
-fn as_numbers(key: &Key) -> (u64, u128) {
+#[inline]
+pub(super) fn as_numbers(key: &Key) -> (u64, u128) {
     let head = key.first_chunk().expect("a key has 20 bytes");
     let tail = key.last_chunk().expect("a key has 20 bytes");
     (u64::from_be_bytes(*head), u128::from_be_bytes(*tail))

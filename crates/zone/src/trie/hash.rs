@@ -3,7 +3,9 @@
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use septet_simd::hash::{Message, keyed, keyed_each};
 
+use super::bucket::Entry;
 use super::prefix::bit;
 use super::{Hash, KEY_BITS, Key};
 
@@ -14,11 +16,25 @@ const LEAF: &[u8; 32] = b"septet trie format 1: leaf hash.";
 const INNER: &[u8; 32] = b"septet trie format 1: inner hash";
 
 pub(super) fn leaf(key: &Key, value: &[u8]) -> Hash {
-    blake3::Hasher::new_keyed(LEAF).update(key).update(value).finalize().into()
+    keyed(LEAF, [key, value])
 }
 
 pub(super) fn inner(left: &Hash, right: &Hash) -> Hash {
-    blake3::keyed_hash(INNER, [*left, *right].as_flattened()).into()
+    keyed(INNER, [[*left, *right].as_flattened(), &[]])
+}
+
+/// As [`Entry::leaf_hash`], for many at once.
+pub(super) fn leaves(entries: &[Entry]) -> impl Iterator<Item = Hash> {
+    let unknown = entries.iter().filter(|entry| entry.hash.is_none());
+    let messages: Vec<Message> = unknown.map(|entry| [entry.key, entry.value]).collect();
+    let mut hashes = keyed_each(LEAF, &messages).into_iter();
+    entries.iter().map_while(move |entry| entry.hash.copied().or_else(|| hashes.next()))
+}
+
+/// As [`inner`], for many at once.
+pub(super) fn inners(pairs: &[[Hash; 2]]) -> Vec<Hash> {
+    let messages: Vec<Message> = pairs.iter().map(|pair| [pair.as_flattened(), &[]]).collect();
+    keyed_each(INNER, &messages)
 }
 
 /// The proof of one entry: the hashes beside the way from the root down to it, the highest first.

@@ -30,6 +30,7 @@ mod node;
 mod overlay;
 mod prefetch;
 mod prefix;
+mod rehash;
 mod span;
 mod transfer;
 
@@ -80,7 +81,7 @@ impl Trie {
                 batch.iter().rev().map(|(key, value)| (key, Some(value.as_ref()))).collect();
             changes.sort_by_key(|change| change.0);
             changes.dedup_by_key(|change| change.0);
-            tree = tree.node.apply(0, &changes);
+            tree = Tree::of(tree.node.apply(0, &changes), 0);
         }
     }
 
@@ -92,7 +93,8 @@ impl Trie {
         }
         let changes: Vec<Change> =
             changes.iter().map(|(key, value)| (key, value.as_deref())).collect();
-        Trie(self.0.node.apply(0, &changes))
+        self.0.node.prefetch_for_copying(0, &changes);
+        Trie(Tree::of(self.0.node.apply(0, &changes), 0))
     }
 
     /// The value of `key`.

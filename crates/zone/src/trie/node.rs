@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 
-use super::bucket::{Bucket, Entry};
-use super::span::Span;
-use super::{EMPTY_HASH, ENTRY_OVERHEAD_BYTES, Hash, Key, Prefix, hash};
+use super::bucket::{Bucket, Entry, as_numbers};
+use super::prefetch::PREFETCH_CHANGES;
+use super::{EMPTY_HASH, ENTRY_OVERHEAD_BYTES, Hash, Key, Prefix, rehash};
 
 /// The bits that one branch decides. It divides 8.
 pub(super) const STRIDE_BITS: usize = 4;
@@ -22,6 +22,9 @@ const MAX_BUCKET_BYTES: usize = 16 << 10;
 /// Less work than this, such as a batch of the first signing, stays on its thread. The allocator
 /// reuses memory best where the thread that took it also frees it.
 const MIN_PARALLEL_ENTRIES: usize = 4096;
+/// From this many changes, each child of a branch is hashed as soon as it is made, while it is still
+/// in the processor's cache. Fewer are hashed together, to make larger batches.
+const MIN_HASHED_APART_ENTRIES: usize = 512;
 
 /// A key and its new value, if any. Lists of them are sorted, and name no key twice.
 pub(super) type Change<'a> = (&'a Key, Option<&'a [u8]>);
@@ -75,6 +78,8 @@ pub(super) struct Branch {
     /// In the order of a heap: place 1 is the whole branch, place `p` has the halves `2p` and
     /// `2p + 1`, and child `c` is at `FAN_OUT + c`.
     pub hashes: [Hash; 2 * FAN_OUT],
+    /// The places whose hashes are still to be calculated. A [`Tree`] has none.
+    pub stale: [bool; 2 * FAN_OUT],
     size: Size,
 }
 
@@ -128,16 +133,33 @@ impl Node {
         }
     }
 
-    pub fn apply(&self, depth: usize, changes: &[Change]) -> Tree {
+    /// The result has stale hashes, until [`Tree::of`] takes it.
+    pub fn apply(&self, depth: usize, changes: &[Change]) -> Node {
         let Node::Branch(branch) = self else {
-            return Tree::build(depth, &merge(self.entries(), changes));
+            return Node::build(depth, &merge(self.entries(), changes));
         };
-        let children = per_slot(
-            changes,
-            |change| slot(change.0, depth),
-            |slot, changes| branch.children[slot].apply(depth + STRIDE_BITS, changes),
-        );
-        branch.with(depth, children)
+        let apply = |slot: usize, group: &[Change]| {
+            let (child, depth) = (&branch.children[slot], depth + STRIDE_BITS);
+            if changes.len() > PREFETCH_CHANGES {
+                child.prefetch_for_copying(depth, group);
+            }
+            child.apply(depth, group)
+        };
+        branch.with(depth, per_slot(changes, depth, |change| change.0, apply))
+    }
+
+    /// `entries` are sorted, distinct, and agree in their first `depth` bits. The result has stale
+    /// hashes too.
+    pub fn build(depth: usize, entries: &[Entry]) -> Node {
+        if entries.is_empty() {
+            return Node::Empty;
+        }
+        let few = entries.len() <= MAX_BUCKET_ENTRIES;
+        if few && entries.iter().map(Size::of_entry).sum::<Size>().fits_bucket() {
+            return Node::Bucket(Bucket::new(entries));
+        }
+        let build = |_, entries: &_| Node::build(depth + STRIDE_BITS, entries);
+        Branch::EMPTY.with(depth, per_slot(entries, depth, |entry| entry.key, build))
     }
 
     /// The entries of a node that is not a branch.
@@ -161,27 +183,14 @@ impl Node {
             return Tree { node: branch.children[at].clone(), hash: branch.hashes[FAN_OUT + at] };
         }
         let entries: Vec<Entry> = self.entries().filter(|e| slot(e.key, depth) == at).collect();
-        Tree::build(depth + STRIDE_BITS, &entries)
+        Tree::of(Node::build(depth + STRIDE_BITS, &entries), depth + STRIDE_BITS)
     }
 }
 
 impl Tree {
-    /// `entries` are sorted, distinct, and agree in their first `depth` bits.
-    pub fn build(depth: usize, entries: &[Entry]) -> Tree {
-        if entries.is_empty() {
-            return Tree::default();
-        }
-        let few = entries.len() <= MAX_BUCKET_ENTRIES;
-        if few && entries.iter().map(Size::of_entry).sum::<Size>().fits_bucket() {
-            let node = Node::Bucket(Bucket::new(entries));
-            return Tree { hash: Span::of(&node, depth).hash(), node };
-        }
-        let children = per_slot(
-            entries,
-            |entry| slot(entry.key, depth),
-            |_, entries| Tree::build(depth + STRIDE_BITS, entries),
-        );
-        Branch::EMPTY.with(depth, children)
+    /// Calculates the stale hashes under `node`.
+    pub fn of(mut node: Node, depth: usize) -> Tree {
+        Tree { hash: rehash::nodes(vec![&mut node], depth)[0], node }
     }
 
     /// The entries of `donor` under `prefix`, and our own elsewhere.
@@ -194,14 +203,15 @@ impl Tree {
         let child = |slot| {
             let own = self.node.child(depth, slot);
             if !taken.contains(&slot) {
-                return own;
+                return own.node;
             }
-            own.graft(depth + STRIDE_BITS, prefix, &donor.node.child(depth, slot))
+            own.graft(depth + STRIDE_BITS, prefix, &donor.node.child(depth, slot)).node
         };
-        match &self.node {
+        let node = match &self.node {
             Node::Branch(branch) => branch.with(depth, taken.clone().map(|s| (s, child(s)))),
             _ => Branch::EMPTY.with(depth, (0..FAN_OUT).map(|s| (s, child(s)))),
-        }
+        };
+        Tree::of(node, depth)
     }
 }
 
@@ -209,6 +219,7 @@ impl Branch {
     const EMPTY: Branch = Branch {
         children: [const { Node::Empty }; FAN_OUT],
         hashes: [EMPTY_HASH; 2 * FAN_OUT],
+        stale: [false; 2 * FAN_OUT],
         size: Size { entries: 0, bytes: 0 },
     };
 
@@ -228,55 +239,46 @@ impl Branch {
     }
 
     /// A copy with some children replaced, which becomes a bucket if it fits in one.
-    fn with(&self, depth: usize, children: impl IntoIterator<Item = (usize, Tree)>) -> Tree {
-        let mut branch = self.clone();
-        let mut changed = [false; 2 * FAN_OUT];
+    fn with(&self, depth: usize, children: impl IntoIterator<Item = (usize, Node)>) -> Node {
+        let mut copy = Arc::new(self.clone());
+        let branch = Arc::get_mut(&mut copy).expect("it is new");
         for (slot, child) in children {
-            branch.children[slot] = child.node;
-            branch.hashes[FAN_OUT + slot] = child.hash;
-            changed[FAN_OUT + slot] = true;
+            let (added, removed) = (child.size(), branch.children[slot].size());
+            branch.size.entries = branch.size.entries + added.entries - removed.entries;
+            branch.size.bytes = branch.size.bytes + added.bytes - removed.bytes;
+            branch.children[slot] = child;
+            (0..=STRIDE_BITS).for_each(|up| branch.stale[(FAN_OUT + slot) >> up] = true);
         }
-        branch.size = branch.children.iter().map(Node::size).sum();
         if branch.size.fits_bucket() {
             // Then so does each child, and none is a branch.
             let entries: Vec<Entry> = branch.children.iter().flat_map(Node::entries).collect();
-            return Tree::build(depth, &entries);
+            return Node::build(depth, &entries);
         }
-        for place in (1..FAN_OUT).rev() {
-            changed[place] = changed[2 * place] || changed[2 * place + 1];
-            if changed[place] {
-                branch.hashes[place] = branch.hash_from_halves(place);
-            }
-        }
-        Tree { hash: branch.hashes[1], node: Node::Branch(Arc::new(branch)) }
-    }
-
-    fn hash_from_halves(&self, place: usize) -> Hash {
-        let (left, right) = (&self.hashes[2 * place], &self.hashes[2 * place + 1]);
-        if self.has_several(place) {
-            hash::inner(left, right)
-        } else if *left == EMPTY_HASH {
-            *right
-        } else {
-            *left
-        }
+        Node::Branch(copy)
     }
 }
 
-/// Makes a child for each slot that some of the sorted `items` belong to.
+/// Makes a child of a branch at `depth` for each slot that some of the sorted `items` belong to.
 fn per_slot<T: Sync>(
     mut items: &[T],
-    slot_of: impl Fn(&T) -> usize,
-    make: impl Fn(usize, &[T]) -> Tree + Sync,
-) -> Vec<(usize, Tree)> {
-    let parallel = items.len() >= MIN_PARALLEL_ENTRIES;
+    depth: usize,
+    key_of: impl Fn(&T) -> &Key,
+    make: impl Fn(usize, &[T]) -> Node + Sync,
+) -> Vec<(usize, Node)> {
+    let count = items.len();
     let groups = std::iter::from_fn(|| {
-        let slot = slot_of(items.first()?);
-        let count = items.partition_point(|item| slot_of(item) == slot);
-        Some((slot, items.split_off(..count)?))
+        let first = slot(key_of(items.first()?), depth);
+        let count = items.partition_point(|item| slot(key_of(item), depth) == first);
+        Some((first, items.split_off(..count)?))
     });
-    let make = |(slot, group)| (slot, make(slot, group));
-    if parallel {
+    let make = |(slot, group)| {
+        let mut child = make(slot, group);
+        if count >= MIN_HASHED_APART_ENTRIES {
+            rehash::branch(&mut child, depth + STRIDE_BITS);
+        }
+        (slot, child)
+    };
+    if count >= MIN_PARALLEL_ENTRIES {
         groups.collect::<Vec<_>>().into_par_iter().map(make).collect()
     } else {
         groups.map(make).collect()
@@ -287,7 +289,9 @@ fn merge<'a>(old: impl Iterator<Item = Entry<'a>>, changes: &[Change<'a>]) -> Ve
     let mut old = old.peekable();
     let mut merged = Vec::with_capacity(MAX_BUCKET_ENTRIES + changes.len());
     for &(key, value) in changes {
-        merged.extend(std::iter::from_fn(|| old.next_if(|entry| entry.key < key)));
+        merged.extend(std::iter::from_fn(|| {
+            old.next_if(|entry| as_numbers(entry.key) < as_numbers(key))
+        }));
         old.next_if(|entry| entry.key == key);
         merged.extend(value.map(|value| Entry { key, value, hash: None }));
     }

@@ -4,12 +4,15 @@
 //! depend on each other, so if all take each step together, their waits overlap.
 
 use std::hint::black_box;
+use std::sync::Arc;
 
-use super::node::{Node, STRIDE_BITS, slot};
+use super::node::{Branch, Change, Node, STRIDE_BITS, slot};
 use super::{KEY_BITS, Key, Trie};
 
 /// More than a processor has reads in flight.
 pub const PREFETCH_KEYS: usize = 32;
+/// All that so many changes copy fits in a core's own cache.
+pub(super) const PREFETCH_CHANGES: usize = 64;
 const CACHE_LINE_BYTES: usize = 64;
 /// Of a large value, most is not needed for any one answer.
 const MAX_VALUE_BYTES: usize = 512;
@@ -45,6 +48,54 @@ impl Trie {
             }
         }
         touch(values.into_iter().map(|value| &value[..value.len().min(MAX_VALUE_BYTES)]));
+    }
+}
+
+impl Node {
+    /// Makes [`Node::apply`] faster, unless there are more than [`PREFETCH_CHANGES`].
+    pub(super) fn prefetch_for_copying(&self, mut depth: usize, changes: &[Change]) {
+        if changes.len() > PREFETCH_CHANGES {
+            return;
+        }
+        let mut paths: Vec<(&Node, &Key)> = changes.iter().map(|change| (self, change.0)).collect();
+        while !paths.is_empty() {
+            let nodes = || paths.chunk_by(|a, b| std::ptr::eq(a.0, b.0)).map(|same| same[0].0);
+            touch(nodes().map(|node| match node {
+                Node::Empty => &[],
+                Node::Bucket(bucket) => bucket.as_bytes(),
+                Node::Branch(branch) => branch.hashes.as_flattened(),
+            }));
+            for node in nodes() {
+                if let Node::Branch(branch) = node {
+                    branch.prefetch_children();
+                }
+            }
+            paths.retain_mut(|(node, key)| {
+                let Node::Branch(branch) = node else { return false };
+                *node = &branch.children[slot(key, depth)];
+                true
+            });
+            depth += STRIDE_BITS;
+        }
+    }
+}
+
+impl Branch {
+    /// Copying or freeing a branch changes each child's count of references. That is atomic, so
+    /// each change would wait for memory by itself.
+    fn prefetch_children(&self) {
+        let references = self.children.iter().map(|child| match child {
+            Node::Empty => 0,
+            Node::Bucket(bucket) => bucket.references(),
+            Node::Branch(branch) => Arc::strong_count(branch),
+        });
+        black_box(references.sum::<usize>());
+    }
+}
+
+impl Drop for Branch {
+    fn drop(&mut self) {
+        self.prefetch_children();
     }
 }
 

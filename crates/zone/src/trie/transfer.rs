@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::bucket::Entry;
 use super::hash::{self, read_at_most};
-use super::node::Tree;
+use super::node::{Node, Tree};
 use super::span::Span;
 use super::{Hash, Key, Prefix, Trie};
 
@@ -114,7 +114,7 @@ impl Subtree {
             }
             entries.push(entry);
         }
-        Ok(Subtree { prefix, donor: Trie(Tree::build(0, &entries)) })
+        Ok(Subtree { prefix, donor: Trie(Tree::of(Node::build(0, &entries), 0)) })
     }
 
     /// Where it belongs.

@@ -56,3 +56,24 @@ fn a_rebase_lets_the_signed_value_show_but_keeps_later_edits() {
     assert_eq!(overlay.get(&signed), Some(&b"signed"[..]));
     assert_eq!(overlay.get(&edited), Some(&b"later"[..]));
 }
+
+#[test]
+fn a_clone_keeps_its_view_while_the_original_commits_and_rebases() {
+    let mut source = Source::new(Keys::Even);
+    let (mut model, mut base, mut overlay) = (Model::new(), Trie::default(), Overlay::default());
+    let (mut unsigned, mut clones) = (VecDeque::new(), Vec::new());
+    for height in 0..12 {
+        let changes = source.changes(&model, 10, 30);
+        changes.iter().for_each(|(key, value)| overlay.put(*key, value.clone()));
+        apply(&mut model, &changes);
+        unsigned.push_back(overlay.commit(height));
+        clones.push((overlay.clone(), model.clone()));
+        if height >= 3 {
+            base = base.apply(&unsigned.pop_front().unwrap());
+            overlay.rebase(base.clone(), height - 3);
+        }
+    }
+    for (clone, then) in &clones {
+        probe(clone, then, model.keys().chain(then.keys()).copied());
+    }
+}

@@ -1,0 +1,40 @@
+//! Keyed BLAKE3 of many short messages, as in a Merkle trie.
+
+use crate::Simd;
+
+/// So many messages are hashed at once.
+pub(crate) const LANES: usize = 16;
+/// A message that is longer has a tree of its own, which is left to the `blake3` crate.
+const CHUNK_BYTES: usize = 1024;
+/// Fewer messages than this are hashed faster one by one.
+const MIN_MESSAGES: usize = 3;
+
+/// A BLAKE3 hash.
+pub type Hash = [u8; 32];
+/// The bytes to hash, in two parts.
+pub type Message<'a> = [&'a [u8]; 2];
+
+/// The hash of one message, by the `blake3` crate.
+pub fn keyed(key: &[u8; 32], [head, tail]: Message) -> Hash {
+    match tail {
+        [] => blake3::keyed_hash(key, head).into(),
+        _ => blake3::Hasher::new_keyed(key).update(head).update(tail).finalize().into(),
+    }
+}
+
+/// As [`keyed`], for each message.
+pub fn keyed_each(key: &[u8; 32], messages: &[Message]) -> Vec<Hash> {
+    keyed_each_by(Simd::get(), key, messages)
+}
+
+pub(crate) fn keyed_each_by(simd: Option<Simd>, key: &[u8; 32], messages: &[Message]) -> Vec<Hash> {
+    let is_short = |[head, tail]: &Message| head.len() + tail.len() <= CHUNK_BYTES;
+    let mut hashes = Vec::with_capacity(messages.len());
+    for run in messages.chunk_by(|a, b| is_short(a) && is_short(b)) {
+        match simd.filter(|_| run.len() >= MIN_MESSAGES) {
+            Some(simd) => simd.keyed_each(key, run, &mut hashes),
+            None => hashes.extend(run.iter().map(|message| keyed(key, *message))),
+        }
+    }
+    hashes
+}
