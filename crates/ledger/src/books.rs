@@ -98,21 +98,17 @@ pub(crate) fn parse_name(text: &str) -> Option<Name> {
 }
 
 pub(crate) fn account_key(signer: &Name) -> Key {
-    name_key(REGISTRARS, "septet 1 signer", signer)
-}
-
-/// The place of `name` among the entries of one `kind`.
-pub(crate) fn name_key(kind: Key, purpose: &str, name: &Name) -> Key {
-    let hash = crate::digest(purpose, &name.as_slice().to_ascii_lowercase());
-    let mut key = kind;
+    let hash = crate::digest("septet 1 signer", &signer.as_slice().to_ascii_lowercase());
+    let mut key = REGISTRARS;
     key[1..].copy_from_slice(&hash[..19]);
     key
 }
 
-/// The place of one registrar among the entries of one `kind`.
+/// The place of one registrar among the entries of one `kind`. The low byte comes first,
+/// because each bit that all keys share costs every version one more hash.
 pub(crate) fn owner_key(kind: Key, owner: Owner) -> Key {
     let mut key = kind;
-    key[1..5].copy_from_slice(&owner.0.to_be_bytes());
+    key[1..5].copy_from_slice(&owner.0.to_le_bytes());
     key
 }
 
@@ -136,7 +132,10 @@ pub(crate) fn decision_key(proposal: &Proposal) -> Key {
 }
 
 pub(crate) fn encode(value: &impl BorshSerialize) -> Bytes {
-    borsh::to_vec(value).expect("a vector takes any input").into()
+    // `borsh::to_vec` would take a kilobyte for each, and most have a few bytes.
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or(0));
+    value.serialize(&mut bytes).expect("a vector takes any input");
+    bytes.into()
 }
 
 /// The books hold only what [`encode`] made here, or what a verified seal covers.

@@ -8,7 +8,7 @@
 use crate::{State, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
-    Name, Owner,
+    Name, Owner, nsec3,
     trie::{Key, Overlay},
 };
 use serde::{Deserialize, Serialize};
@@ -51,7 +51,7 @@ struct Totals {
     /// All changes ever, which numbers the places in the queue.
     changes: u64,
     /// The queue has no place before this one.
-    first_place: u64,
+    first_place: Option<Key>,
     pages: u32,
     /// No page that was dropped had a change at or after this Unix time.
     since_s: u32,
@@ -74,48 +74,71 @@ impl Page {
 }
 
 fn page_key(name: &Name) -> Key {
-    books::name_key(books::HISTORY_PAGES, "septet 1 history", name)
+    page_key_of(&nsec3::hash(&name.as_slice().to_ascii_lowercase()))
 }
 
-fn place_key(place: u64) -> Key {
-    let mut key = books::HISTORY_QUEUE;
-    key[1..9].copy_from_slice(&place.to_be_bytes());
+/// Where the page is of the name whose key in the zone is `leaf`.
+pub(crate) fn page_key_of(leaf: &Key) -> Key {
+    let mut key = books::HISTORY_PAGES;
+    key[1..].copy_from_slice(&leaf[..19]);
     key
 }
 
+/// 48 bits last for 400 years at 20,000 changes a second.
+fn place_key(place: u64) -> Key {
+    let mut key = books::HISTORY_QUEUE;
+    key[1..7].copy_from_slice(&place.to_be_bytes()[2..]);
+    key
+}
+
+/// What a place in the queue holds.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Queued {
+    page: Key,
+    /// The Unix time of the page's last change.
+    time_s: u32,
+}
+
+impl Totals {
+    fn read(entry: Option<&[u8]>) -> Self {
+        entry.map(books::decode).unwrap_or_default()
+    }
+}
+
 pub(crate) fn note(books: &mut Overlay, time_ms: u64, by: Author, name: &Name, change: Change) {
-    let mut totals: Totals = books.get(&books::HISTORY).map(books::decode).unwrap_or_default();
-    let key = page_key(name);
+    let mut totals = Totals::read(books.get(&books::HISTORY));
+    let (key, time_s) = (page_key(name), (time_ms / 1000) as u32);
     let known: Option<Page> = books.get(&key).map(books::decode);
     match &known {
         Some(page) => books.put(place_key(page.place), None),
         None => totals.pages += 1,
     }
     let mut page = Page { place: totals.changes, ..known.unwrap_or(Page::blank(&totals)) };
-    page.entries.push(((time_ms / 1000) as u32, by, change));
+    page.entries.push((time_s, by, change));
     if page.entries.len() > CHANGES {
         page.since_s = page.entries.remove(0).0 + 1;
         page.dropped += 1;
     }
     books.put(key, Some(books::encode(&page)));
-    books.put(place_key(page.place), Some(books::encode(&key)));
+    books.put(place_key(page.place), Some(books::encode(&Queued { page: key, time_s })));
     totals.changes += 1;
-    if totals.pages > NAMES {
-        drop_oldest_page(books, &mut totals);
-    }
     books.put(books::HISTORY, Some(books::encode(&totals)));
 }
 
-fn drop_oldest_page(books: &mut Overlay, totals: &mut Totals) {
-    let first = books.iter_from(&place_key(totals.first_place)).next();
-    let (place, key): (Key, Key) =
-        first.map(|(place, key)| (*place, books::decode(key))).expect("each page has a place");
-    let page: Page = books::decode(books.get(&key).expect("each place has a page"));
-    totals.since_s = page.entries.last().expect("no page is kept blank").0 + 1;
-    totals.first_place = page.place + 1;
-    totals.pages -= 1;
-    books.put(place, None);
-    books.put(key, None);
+/// Drops the oldest pages until [`NAMES`] are left. Each version ends with this.
+pub(crate) fn drop_oldest_pages(books: &mut Overlay) {
+    let mut totals = Totals::read(books.get(&books::HISTORY));
+    let Some(excess @ 1..) = totals.pages.checked_sub(NAMES) else { return };
+    let oldest = books.iter_from(&totals.first_place.unwrap_or(books::HISTORY_QUEUE));
+    let oldest =
+        oldest.take(excess as usize).map(|(place, queued)| (*place, books::decode(queued)));
+    for (place, Queued { page, time_s }) in oldest.collect::<Vec<_>>() {
+        (totals.first_place, totals.since_s) = (Some(place), time_s + 1);
+        books.put(place, None);
+        books.put(page, None);
+    }
+    totals.pages = NAMES;
+    books.put(books::HISTORY, Some(books::encode(&totals)));
 }
 
 /// One change, as it is told.
@@ -143,7 +166,7 @@ pub struct History {
 impl History {
     /// All that is retained.
     pub fn of(state: &State, name: &Name) -> Self {
-        let totals = state.books.get(&books::HISTORY).map(books::decode).unwrap_or_default();
+        let totals = Totals::read(state.books.get(&books::HISTORY));
         let page = state.books.get(&page_key(name)).map_or(Page::blank(&totals), books::decode);
         let accounts = books::accounts(state.books.iter_from(&books::REGISTRARS));
         let names: BTreeMap<_, _> = accounts.map(|a| (a.owner.0, a.registrar.name)).collect();
@@ -182,6 +205,7 @@ mod tests {
                 note(&mut books, u64::from(number) * 1000, by, &name(changed), Change::Changed);
             }
         }
+        drop_oldest_pages(&mut books);
         let kept = Trie::default().apply(&books.commit(1));
         assert_eq!(kept.len() as u32, 1 + 2 * NAMES);
         let page = |number| kept.get(&page_key(&name(number))).map(books::decode::<Page>);

@@ -37,16 +37,17 @@ fn floor_key(owner: Owner) -> Key {
     books::owner_key(REPLAY_FLOORS, owner)
 }
 
-fn floor(books: &Overlay, owner: Owner) -> Option<u32> {
+pub(crate) fn floor(books: &Overlay, owner: Owner) -> Option<u32> {
     books.get(&floor_key(owner)).map(books::decode)
 }
 
-/// Whether `request`, which is `owner`'s, has an outcome or may have had one.
-pub(crate) fn is_replay(books: &Overlay, owner: Owner, request: &Request) -> bool {
-    books.get(&books::outcome_key(request)).is_some()
-        || floor(books, owner) >= Some(request.validity().expiration)
+/// Whether `request` has an outcome or may have had one, given its registrar's `floor`.
+pub(crate) fn is_replay(books: &Overlay, floor: Option<u32>, request: &Request) -> bool {
+    floor >= Some(request.validity().expiration)
+        || books.get(&books::outcome_key(request)).is_some()
 }
 
+/// The caller counts it in the [`Usage`] of `owner`.
 pub(crate) fn remember(
     books: &mut Overlay,
     progress: &Progress,
@@ -61,7 +62,6 @@ pub(crate) fn remember(
     let keep_until_s = (progress.clock.steady_ms / 1000 + left_s) as u32;
     let entry = Entry { outcome, owner, keep_until_s };
     books.put(books::outcome_key(request), Some(books::encode(&entry)));
-    Usage::change(books, owner, |usage| usage.outcomes += 1);
 }
 
 /// Forgets some of the outcomes whose time has passed, in a version that has `added` so many.

@@ -51,7 +51,11 @@ impl Quota {
     /// Sets it for `owner`, or for all that have none of their own.
     pub(crate) fn write(&self, books: &mut Overlay, owner: Option<Owner>) {
         if let Some(owner) = owner {
-            Pool::book(books, owner, Usage::of(|key| books.get(key), owner), Usage::default());
+            // It leaves the pool.
+            let (budget, mut pool) =
+                (Budget::of(|key| books.get(key), owner), Pool::of(|key| books.get(key)));
+            pool.book(&budget, Usage::default());
+            pool.write(books);
         }
         let key = books::owner_key(QUOTAS, owner.unwrap_or(Owner::REGISTRY));
         books.put(key, Some(books::encode(self)));
@@ -62,36 +66,27 @@ impl Quota {
 type Amounts = [i64; 2];
 
 /// What all registrars with the default quota have used.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Pool(Amounts);
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Pool(Amounts);
 
 impl Pool {
-    /// None if `owner` has no part in it.
-    fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>, owner: Owner) -> Option<Self> {
-        let has_default =
-            owner != Owner::REGISTRY && books(&books::owner_key(QUOTAS, owner)).is_none();
-        has_default.then(|| books(&POOL).map(books::decode).unwrap_or_default())
+    pub fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>) -> Self {
+        books(&POOL).map(books::decode).unwrap_or_default()
     }
 
-    fn book(books: &mut Overlay, owner: Owner, before: Usage, after: Usage) {
-        let (before, after) = (before.amounts(), after.amounts());
-        if let Some(Self(used)) = Self::of(|key| books.get(key), owner).filter(|_| before != after)
-        {
-            let used = std::array::from_fn(|k| used[k] + after[k] - before[k]);
-            books.put(POOL, Some(books::encode(&Self(used))));
+    /// Counts `usage` in place of `budget`'s, if that registrar has a part in the pool.
+    fn book(&mut self, budget: &Budget, usage: Usage) {
+        if budget.is_pooled {
+            let (before, after) = (budget.usage.amounts(), usage.amounts());
+            self.0 = std::array::from_fn(|k| self.0[k] + after[k] - before[k]);
         }
     }
-}
 
-/// How much more `owner` may leave in the state.
-fn left_to<'a>(books: impl Fn(&Key) -> Option<&'a [u8]> + Copy, owner: Owner) -> Amounts {
-    let Quota { growth_mib, outcomes } = Quota::of(books, owner);
-    let quota = [i64::from(growth_mib) << 20, outcomes.into()];
-    let (used, pool) = (Usage::of(books, owner).amounts(), Pool::of(books, owner));
-    std::array::from_fn(|k| {
-        let in_pool = pool.as_ref().map_or(i64::MAX, |pool| POOL_QUOTAS * quota[k] - pool.0[k]);
-        (quota[k] - used[k]).min(in_pool.max(quota[k] / RESERVED_PART - used[k]))
-    })
+    pub fn write(&self, books: &mut Overlay) {
+        if *self != Self::of(|key| books.get(key)) {
+            books.put(POOL, Some(books::encode(self)));
+        }
+    }
 }
 
 /// What one registrar has used.
@@ -115,46 +110,93 @@ impl Usage {
         [self.growth_bytes, self.outcomes.into()]
     }
 
-    pub(crate) fn change<R>(
-        books: &mut Overlay,
-        owner: Owner,
-        change: impl FnOnce(&mut Self) -> R,
-    ) -> R {
-        let before = Self::of(|key| books.get(key), owner);
-        let mut usage = before;
-        let result = change(&mut usage);
-        Pool::book(books, owner, before, usage);
-        books.put(books::owner_key(USAGE, owner), Some(books::encode(&usage)));
-        result
+    pub(crate) fn change(books: &mut Overlay, owner: Owner, change: impl FnOnce(&mut Self)) {
+        let (mut budget, mut pool) =
+            (Budget::of(|key| books.get(key), owner), Pool::of(|key| books.get(key)));
+        budget.change(&mut pool, change);
+        budget.write(books);
+        pool.write(books);
     }
 }
 
-/// Whether the token bucket of `owner` for large delegations is empty. Its updates then get no
-/// outcome, and are proposed again. So no backlog, and no leader's way of bundling one, brings
-/// about a refusal.
-pub(crate) fn must_wait(books: &Overlay, owner: Owner, steady_ms: u64) -> bool {
-    let owed_ms = Usage::of(|key| books.get(key), owner).rewrites_paid_ms.saturating_sub(steady_ms);
-    owed_ms * REWRITE_BYTES_PER_MS >= REWRITE_BURST_BYTES
+/// One registrar's quota and usage, decoded, so that a block can run many updates against them.
+pub(crate) struct Budget {
+    owner: Owner,
+    quota: Quota,
+    /// It has the default quota.
+    is_pooled: bool,
+    usage: Usage,
+    /// As the books have it.
+    written: Usage,
 }
 
-/// Runs one update of `owner` within what is left to it, and books what the update took.
-pub(crate) fn spend<R>(
-    books: &mut Overlay,
-    owner: Owner,
-    steady_ms: u64,
-    update: impl FnOnce(&mut Overlay, &mut Allowance) -> R,
-) -> R {
-    let [growth_bytes, _] = left_to(|key| books.get(key), owner);
-    let before = Allowance { growth_bytes, rewrite_bytes: REWRITE_BURST_BYTES as i64 };
-    let mut left = before;
-    let result = update(books, &mut left);
-    let rewritten_bytes = (before.rewrite_bytes - left.rewrite_bytes.max(0)) as u64;
-    Usage::change(books, owner, |usage| {
-        usage.growth_bytes += before.growth_bytes - left.growth_bytes;
-        usage.rewrites_paid_ms =
-            usage.rewrites_paid_ms.max(steady_ms) + rewritten_bytes.div_ceil(REWRITE_BYTES_PER_MS);
-    });
-    result
+impl Budget {
+    pub fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]> + Copy, owner: Owner) -> Self {
+        let is_pooled =
+            owner != Owner::REGISTRY && books(&books::owner_key(QUOTAS, owner)).is_none();
+        let usage = Usage::of(books, owner);
+        Self { owner, quota: Quota::of(books, owner), is_pooled, usage, written: usage }
+    }
+
+    pub fn change(&mut self, pool: &mut Pool, change: impl FnOnce(&mut Usage)) {
+        let mut usage = self.usage;
+        change(&mut usage);
+        pool.book(self, usage);
+        self.usage = usage;
+    }
+
+    pub fn write(self, books: &mut Overlay) {
+        if self.usage != self.written {
+            books.put(books::owner_key(USAGE, self.owner), Some(books::encode(&self.usage)));
+        }
+    }
+
+    /// How much more the registrar may leave in the state.
+    fn left(&self, pool: &Pool) -> Amounts {
+        let quota = [i64::from(self.quota.growth_mib) << 20, self.quota.outcomes.into()];
+        let used = self.usage.amounts();
+        std::array::from_fn(|k| {
+            let in_pool =
+                if self.is_pooled { POOL_QUOTAS * quota[k] - pool.0[k] } else { i64::MAX };
+            (quota[k] - used[k]).min(in_pool.max(quota[k] / RESERVED_PART - used[k]))
+        })
+    }
+
+    /// `account` is the registrar's.
+    pub fn barred(&self, pool: &Pool, account: &Account) -> Option<Barred> {
+        match account.suspended {
+            true => Some(Barred::Suspended),
+            false => matches!(self.left(pool), [_, ..=0]).then_some(Barred::TooManyOutcomes),
+        }
+    }
+
+    /// Whether the token bucket for large delegations is empty. The registrar's updates then get no
+    /// outcome, and are proposed again. So no backlog, and no leader's way of bundling one, brings
+    /// about a refusal.
+    pub fn must_wait(&self, steady_ms: u64) -> bool {
+        let owed_ms = self.usage.rewrites_paid_ms.saturating_sub(steady_ms);
+        owed_ms * REWRITE_BYTES_PER_MS >= REWRITE_BURST_BYTES
+    }
+
+    /// Runs one update within what is left, and books what the update took.
+    pub fn spend<R>(
+        &mut self,
+        pool: &mut Pool,
+        steady_ms: u64,
+        update: impl FnOnce(&mut Allowance) -> R,
+    ) -> R {
+        let [growth_bytes, _] = self.left(pool);
+        let before = Allowance { growth_bytes, rewrite_bytes: REWRITE_BURST_BYTES as i64 };
+        let mut left = before;
+        let result = update(&mut left);
+        let rewritten_bytes = (before.rewrite_bytes - left.rewrite_bytes.max(0)) as u64;
+        self.change(pool, |usage| {
+            usage.growth_bytes += before.growth_bytes - left.growth_bytes;
+            usage.rewrites_paid_ms = usage.rewrites_paid_ms.max(steady_ms)
+                + rewritten_bytes.div_ceil(REWRITE_BYTES_PER_MS);
+        });
+        result
+    }
 }
 
 /// Why the log gives a registrar's updates no outcome for now. Remembering a refusal would itself
@@ -166,17 +208,6 @@ pub enum Barred {
     Suspended,
     #[error("this registrar's quota of remembered outcomes is full: sign for a shorter time")]
     TooManyOutcomes,
-}
-
-pub(crate) fn barred<'a>(
-    books: impl Fn(&Key) -> Option<&'a [u8]> + Copy,
-    account: &Account,
-) -> Option<Barred> {
-    let is_full = || matches!(left_to(books, account.owner), [_, ..=0]);
-    match account.suspended {
-        true => Some(Barred::Suspended),
-        false => is_full().then_some(Barred::TooManyOutcomes),
-    }
 }
 
 impl State {
@@ -192,6 +223,7 @@ impl State {
 
     /// Why the updates of `account` are not executed for now, if they are not.
     pub fn barred(&self, account: &Account) -> Option<Barred> {
-        barred(|key| self.books.get(key), account)
+        let books = |key: &Key| self.books.get(key);
+        Budget::of(books, account.owner).barred(&Pool::of(books), account)
     }
 }

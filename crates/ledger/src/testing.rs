@@ -12,7 +12,7 @@ use ed25519_dalek::SigningKey;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 use septet_threshold::{Batch, Committed, OneTimeSecret, Share};
-use septet_zone::{Owner, Seal, ZoneKey, import};
+use septet_zone::{Owner, Seal, Trie, ZoneKey, import};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -130,6 +130,16 @@ impl Log {
         text.extend((0..delegations).map(|k| format!("d{k}.quill. 60 NS ns.example.\n")));
         let origin = "quill.".parse().unwrap();
         let zone = import(&origin, "test.zone", text.as_bytes(), |_| Owner(1)).unwrap().trie;
+        Self::of_zone(founders, keys, zone, |_| {})
+    }
+
+    /// As [`Self::founded_by`], with an import of `quill.`, and a genesis file that `amend` edits.
+    pub fn of_zone(
+        founders: [Member; 7],
+        keys: Keys,
+        zone: Trie,
+        amend: impl FnOnce(&mut Genesis),
+    ) -> Self {
         let card = |(member, id): (Member, Site)| SiteCard {
             id,
             host: [192, 0, 2, id].into(),
@@ -141,7 +151,7 @@ impl Log {
             member,
         };
         let public_key = registrar_key().verifying_key().to_bytes();
-        let genesis = Genesis {
+        let mut genesis = Genesis {
             format: Genesis::FORMAT,
             origin: "quill.".into(),
             zone_digest: zone.root(),
@@ -151,6 +161,7 @@ impl Log {
             heritage: None,
             settings: Settings { signature_lifetime_s: Self::LIFETIME_S, ..Settings::default() },
         };
+        amend(&mut genesis);
         let cluster = Arc::new(Cluster::new(genesis).unwrap());
         let genesis = State::at_genesis(&cluster, zone).unwrap();
         let ledger = Ledger::new(cluster.clone(), &genesis);

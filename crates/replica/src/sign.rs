@@ -116,7 +116,7 @@ impl<E: Runtime> Signer<E> {
     }
 
     /// Starts round 1 for the records of a block that is not yet final.
-    pub fn prepare(&self, block: (u64, Hash), messages: &[Vec<u8>], signers: &Signers) {
+    pub fn prepare(&self, block: (u64, Hash), messages: &[&[u8]], signers: &Signers) {
         for (id, messages) in parts(block, messages) {
             self.start(id, messages, signers);
         }
@@ -148,7 +148,7 @@ impl<E: Runtime> Signer<E> {
         let progress = &unsealed.state.progress;
         let id =
             BatchId { height: progress.height, block: progress.digest, part: BatchId::SEAL_PART };
-        let signatures = self.commit(id, &[unsealed.message(&self.shared.cluster)], signers);
+        let signatures = self.commit(id, &[&unsealed.message(&self.shared.cluster)], signers);
         async move { signatures.await.ok()?.pop() }
     }
 
@@ -158,7 +158,7 @@ impl<E: Runtime> Signer<E> {
     fn commit(
         &self,
         id: BatchId,
-        messages: &[Vec<u8>],
+        messages: &[&[u8]],
         signers: &Signers,
     ) -> oneshot::Receiver<Vec<Signature>> {
         self.start(id, messages, signers);
@@ -171,11 +171,12 @@ impl<E: Runtime> Signer<E> {
         signatures
     }
 
-    fn start(&self, id: BatchId, messages: &[Vec<u8>], signers: &Signers) {
+    fn start(&self, id: BatchId, messages: &[&[u8]], signers: &Signers) {
         if self.routes.lock().running.contains_key(&id) {
             return;
         }
-        let ((commit, committed), messages) = (oneshot::channel(), messages.to_vec());
+        let messages: Vec<Vec<u8>> = messages.iter().map(|message| message.to_vec()).collect();
+        let (commit, committed) = oneshot::channel();
         let (queue, mut packets) = mpsc::unbounded_channel();
         let mut route = Route { queue, places: BTreeMap::new(), commit: Some(commit) };
         let mut routes = self.routes.lock();
@@ -234,10 +235,10 @@ impl<E: Runtime> Signer<E> {
 }
 
 /// Cuts a version's messages into batches, alike at every site, so that several cores share them.
-fn parts(
+fn parts<'a>(
     (height, block): (u64, Hash),
-    messages: &[Vec<u8>],
-) -> impl Iterator<Item = (BatchId, &[Vec<u8>])> {
+    messages: &'a [&'a [u8]],
+) -> impl Iterator<Item = (BatchId, &'a [&'a [u8]])> {
     let size = messages.len().div_ceil(PARTS).clamp(MIN_PART_MESSAGES, MAX_BATCH_MESSAGES);
     messages
         .chunks(size)

@@ -150,7 +150,9 @@ impl Validity {
         key_tag: u16,
         origin: &Name,
     ) -> Vec<u8> {
-        let mut prefix = self.rrsig_header(covered, labels, ttl_s, key_tag).to_vec();
+        // With room for what usually follows: a signature, one DS or one NSEC3 record.
+        let mut prefix = Vec::with_capacity(128);
+        prefix.extend(self.rrsig_header(covered, labels, ttl_s, key_tag));
         prefix.extend(origin.as_slice().iter().map(u8::to_ascii_lowercase));
         prefix
     }

@@ -31,11 +31,16 @@ pub fn negative_ttl(soa_ttl: u32, soa_rdata: &[u8]) -> u32 {
     soa_rdata.last_chunk().map_or(soa_ttl, |minimum| soa_ttl.min(u32::from_be_bytes(*minimum)))
 }
 
+/// The rdata of an NSEC3 record. `link` is its next hash and its type bitmap.
+pub(crate) fn rdata(link: &[u8]) -> Vec<u8> {
+    [&PARAM_RDATA[..], &[size_of::<Key>() as u8], link].concat()
+}
+
 /// The type bitmap of RFC 5155 §3.2.1.
-pub(crate) fn bitmap(types: impl IntoIterator<Item = Rtype>) -> Vec<u8> {
+pub(crate) fn bitmap(types: impl IntoIterator<Item = Rtype>) -> RtypeBitmap<Vec<u8>> {
     let mut bitmap = RtypeBitmap::<Vec<u8>>::builder();
     for rtype in types {
         let Ok(()) = bitmap.add(rtype);
     }
-    bitmap.finalize().as_slice().to_vec()
+    bitmap.finalize()
 }

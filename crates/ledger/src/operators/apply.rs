@@ -131,8 +131,11 @@ impl Office<'_> {
         let name = books::parse_name(name).ok_or(Objection::Invalid)?;
         match self.zone.find(&name) {
             Place::Delegation { cut, delegation } if cut == name => {
-                let bytes =
-                    held_bytes(&cut, self.zone.origin(), records_bytes(&delegation.records));
+                let bytes = held_bytes(
+                    cut.as_slice(),
+                    self.zone.origin().as_slice(),
+                    records_bytes(&delegation.records),
+                );
                 Usage::change(self.books, delegation.owner, |usage| usage.growth_bytes -= bytes);
                 Usage::change(self.books, owner, |usage| usage.growth_bytes += bytes);
                 self.zone.set_delegation(&cut, Some(Delegation { owner, ..delegation }));

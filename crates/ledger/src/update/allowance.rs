@@ -2,8 +2,8 @@
 //! and rewrites of large delegations. A few bytes can change one TTL in a delegation of 17 kB, and
 //! every replica then hashes, stores and sends all of it.
 
-use super::{limits::ORDINARY_DELEGATION_BYTES, view::path};
-use septet_zone::{Name, Record};
+use super::{limits::ORDINARY_DELEGATION_BYTES, view::below};
+use septet_zone::Record;
 
 /// A leaf's link, signature and place in the trie.
 const LEAF_BYTES: usize = 200;
@@ -25,12 +25,12 @@ impl Allowance {
 }
 
 /// The size of a record in a message without compression.
-pub(super) fn record_bytes(name: &Name, rdata: &[u8]) -> usize {
+pub(super) fn record_bytes(name: &[u8], rdata: &[u8]) -> usize {
     name.len() + RECORD_FIELD_BYTES + rdata.len()
 }
 
 pub(crate) fn records_bytes(records: &[Record]) -> usize {
-    records.iter().map(|record| record_bytes(&record.name, &record.rdata)).sum()
+    records.iter().map(|record| record_bytes(record.name.as_slice(), &record.rdata)).sum()
 }
 
 /// The part of a delegation's `records_bytes` that an update's own cost does not cover.
@@ -40,10 +40,10 @@ pub(super) fn excess_bytes(records_bytes: usize) -> i64 {
 
 /// What a delegation counts towards its owner's quota. The names above it count in full, even if
 /// it shares them, so that deleting it gives back exactly what creating it took.
-pub(crate) fn held_bytes(cut: &Name, origin: &Name, records_bytes: usize) -> i64 {
+pub(crate) fn held_bytes(cut: &[u8], origin: &[u8], records_bytes: usize) -> i64 {
     if records_bytes == 0 {
         return 0;
     }
-    let leaves: usize = path(cut, origin).map(|name| LEAF_BYTES + name.len()).sum();
+    let leaves: usize = below(cut, origin).map(|name| LEAF_BYTES + name.len()).sum();
     (leaves + records_bytes) as i64
 }

@@ -6,38 +6,37 @@
 
 use super::{
     Refusal,
-    records::Records,
-    view::{Standing, View, path},
+    records::{Record, Records},
+    view::{Found, Standing, View, is_within, path},
     wire::Entry,
 };
-use bytes::Bytes;
 use domain::base::iana::{Class, Rtype};
-use septet_zone::{Name, Owner, Record};
+use septet_zone::Owner;
 use std::{collections::BTreeMap, rc::Rc};
 
 /// What an update does to one delegation. Empty records mean that it does not exist.
-pub(super) struct Edit {
-    pub cut: Name,
-    pub before: Rc<Records>,
-    pub after: Records,
+pub(super) struct Edit<'a> {
+    pub cut: &'a [u8],
+    pub before: Rc<Records<'a>>,
+    pub after: Records<'a>,
 }
 
 /// Keyed by the cut.
-type Edits = BTreeMap<Bytes, Edit>;
+type Edits<'a> = BTreeMap<&'a [u8], Edit<'a>>;
 
 /// Works out the net change to each delegation, if `sender` may touch all that it names.
-pub(super) fn edits(
-    changes: Vec<Entry>,
+pub(super) fn edits<'a>(
+    changes: impl Iterator<Item = Entry<'a>> + Clone,
     sender: Owner,
-    zone: &mut View,
-) -> Result<Vec<Edit>, Refusal> {
-    changes.iter().try_for_each(|change| prescan(change, zone.origin()))?;
+    zone: &mut View<'a>,
+) -> Result<Vec<Edit<'a>>, Refusal> {
+    changes.clone().try_for_each(|change| prescan(&change, zone.origin()))?;
     let mut edits = Edits::new();
     let mut unclaimed = Records::default();
     for change in changes {
         let allowed = [Rtype::NS, Rtype::DS, Rtype::A, Rtype::AAAA, Rtype::ANY];
         Refusal::ForbiddenType.unless(allowed.contains(&change.record.rtype))?;
-        let found = zone.find(&change.record.name);
+        let found = zone.find(change.record.name);
         let records = match found.standing {
             Standing::Delegated { cut, owner } if owner == sender => {
                 records_after(&mut edits, cut, found.records)
@@ -53,9 +52,9 @@ pub(super) fn edits(
 }
 
 /// Section 3.4.1.
-fn prescan(Entry { class, record }: &Entry, origin: &Name) -> Result<(), Refusal> {
+fn prescan(Entry { class, record }: &Entry, origin: &[u8]) -> Result<(), Refusal> {
     let Record { name, rtype, ttl, rdata } = record;
-    Refusal::OutsideZone.unless(name.ends_with(origin))?;
+    Refusal::OutsideZone.unless(is_within(name, origin))?;
     // RFC 6895 section 3.1 has more such types than RFC 2136 knew of.
     let is_meta = matches!(rtype.to_int(), 0 | 128..=255) || *rtype == Rtype::OPT;
     let lacks_data =
@@ -69,10 +68,10 @@ fn prescan(Entry { class, record }: &Entry, origin: &Name) -> Result<(), Refusal
 }
 
 /// Section 3.4.2. Deleting what is not there is no error.
-fn perform(Entry { class, record }: Entry, records: &mut Records) {
+fn perform<'a>(Entry { class, record }: Entry<'a>, records: &mut Records<'a>) {
     match (class, record.rtype) {
-        (Class::ANY, Rtype::ANY) => records.delete_name(&record.name),
-        (Class::ANY, rtype) => records.delete_rrset(&record.name, rtype),
+        (Class::ANY, Rtype::ANY) => records.delete_all(record.name, None),
+        (Class::ANY, rtype) => records.delete_all(record.name, Some(rtype)),
         (Class::NONE, _) => records.delete(&record),
         _ => records.add(record),
     }
@@ -80,19 +79,30 @@ fn perform(Entry { class, record }: Entry, records: &mut Records) {
 
 /// Makes new delegations of the records that were added outside all existing ones. Each record
 /// goes to the highest NS at or above it.
-fn claim(unclaimed: &Records, edits: &mut Edits, zone: &mut View) -> Result<(), Refusal> {
+fn claim<'a>(
+    unclaimed: &Records<'a>,
+    edits: &mut Edits<'a>,
+    zone: &mut View<'a>,
+) -> Result<(), Refusal> {
     for rrset in unclaimed.rrsets() {
-        let cut = path(&rrset.name, zone.origin())
-            .find(|name| unclaimed.rrset(name, Rtype::NS).is_some())
+        let cut = path(rrset[0].name, zone.origin())
+            .find(|name| !unclaimed.rrset(name, Rtype::NS).is_empty())
             .ok_or(Refusal::WithoutNs)?;
-        Refusal::AboveOtherNames.unless(matches!(zone.find(&cut).standing, Standing::Free))?;
-        let records = records_after(edits, cut, Rc::default());
-        rrset.records().for_each(|record| records.add(record));
+        let Found { standing, records: none } = zone.find(cut);
+        Refusal::AboveOtherNames.unless(matches!(standing, Standing::Free))?;
+        let records = records_after(edits, cut, none);
+        rrset.iter().for_each(|record| records.add(*record));
     }
     Ok(())
 }
 
-fn records_after(edits: &mut Edits, cut: Name, before: Rc<Records>) -> &mut Records {
-    let entry = edits.entry(cut.as_octets().clone());
-    &mut entry.or_insert_with(|| Edit { cut, after: Records::clone(&before), before }).after
+fn records_after<'a, 'e>(
+    edits: &'e mut Edits<'a>,
+    cut: &'a [u8],
+    before: Rc<Records<'a>>,
+) -> &'e mut Records<'a> {
+    &mut edits
+        .entry(cut)
+        .or_insert_with(|| Edit { cut, after: Records::clone(&before), before })
+        .after
 }

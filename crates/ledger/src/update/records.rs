@@ -1,96 +1,123 @@
 //! A set of records, grouped into RRsets, with the four edits of RFC 2136 section 2.5.
+//!
+//! Names and RDATA are borrowed from the zone and from the update, in wire form and lower case.
 
 use super::allowance::record_bytes;
 use bytes::Bytes;
 use domain::base::iana::Rtype;
-use septet_zone::{Name, Record};
-use std::collections::{BTreeMap, BTreeSet};
+use septet_zone::{Delegation, Leaf, Name, Owner};
+use std::ops::Range;
 
-/// Keyed by the bytes of the lower-case name: DNS's own order of names is slow for deep ones.
-#[derive(Clone, Default, PartialEq)]
-pub(super) struct Records(BTreeMap<(Bytes, Rtype), Rrset>);
-
-/// Never empty.
-#[derive(Clone, PartialEq)]
-pub(super) struct Rrset {
-    pub name: Name,
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Record<'a> {
+    pub name: &'a [u8],
     pub rtype: Rtype,
     pub ttl: u32,
-    pub rdatas: BTreeSet<Bytes>,
+    pub rdata: &'a [u8],
 }
 
-impl Records {
+impl<'a> Record<'a> {
+    /// Records sort by the bytes of their names: DNS's own order is slow for deep ones.
+    fn key(&self) -> (&'a [u8], Rtype, &'a [u8]) {
+        (self.name, self.rtype, self.rdata)
+    }
+}
+
+/// Sorted by [`Record::key`], with no key twice.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Records<'a>(Vec<Record<'a>>);
+
+impl<'a> Records<'a> {
+    /// Those at the leaf's name, and its glue.
+    pub fn of(leaf: &Leaf<'a>) -> Self {
+        let mut all = Vec::with_capacity(8);
+        for rrset in leaf.rrsets() {
+            let (name, rtype, ttl) = (leaf.name(), rrset.rtype, rrset.ttl);
+            all.extend(rrset.rdatas().map(|rdata| Record { name, rtype, ttl, rdata }));
+        }
+        let glue = leaf.glue();
+        all.extend(glue.map(|it| Record {
+            name: it.name,
+            rtype: it.rtype,
+            ttl: it.ttl,
+            rdata: it.rdata,
+        }));
+        all.sort_unstable_by_key(Record::key);
+        Self(all)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     /// Their size in a message without compression.
     pub fn bytes(&self) -> usize {
-        let of = |rrset: &Rrset| -> usize {
-            rrset.rdatas.iter().map(|rdata| record_bytes(&rrset.name, rdata)).sum()
-        };
-        self.rrsets().map(of).sum()
+        self.iter().map(|record| record_bytes(record.name, record.rdata)).sum()
     }
 
-    pub fn rrsets(&self) -> impl Iterator<Item = &Rrset> {
-        self.0.values()
+    pub fn iter(&self) -> impl Iterator<Item = &Record<'a>> {
+        self.0.iter()
     }
 
-    pub fn rrset(&self, name: &Name, rtype: Rtype) -> Option<&Rrset> {
-        self.0.get(&key(name, rtype))
+    /// None of them is empty.
+    pub fn rrsets(&self) -> impl Iterator<Item = &[Record<'a>]> {
+        self.0.chunk_by(|a, b| (a.rtype, a.name) == (b.rtype, b.name))
     }
 
-    pub fn rrsets_at(&self, name: &Name) -> impl Iterator<Item = &Rrset> {
-        let all_types = key(name, Rtype::from_int(0))..=key(name, Rtype::from_int(u16::MAX));
-        self.0.range(all_types).map(|(_, rrset)| rrset)
+    /// Empty if there is no such RRset.
+    pub fn rrset(&self, name: &[u8], rtype: Rtype) -> &[Record<'a>] {
+        &self.0[self.range(name, Some(rtype))]
+    }
+
+    pub fn has_name(&self, name: &[u8]) -> bool {
+        !self.range(name, None).is_empty()
+    }
+
+    /// Whatever its TTL.
+    pub fn contains(&self, record: &Record) -> bool {
+        self.search(record).is_ok()
     }
 
     /// All records of an RRset have one TTL (RFC 2181 section 5.2): that of the last one added.
-    pub fn add(&mut self, Record { name, rtype, ttl, rdata }: Record) {
-        let entry = self.0.entry(key(&name, rtype));
-        let rrset = entry.or_insert(Rrset { name, rtype, ttl, rdatas: BTreeSet::new() });
-        rrset.ttl = ttl;
-        rrset.rdatas.insert(rdata);
-    }
-
-    pub fn delete(&mut self, record: &Record) {
-        if let Some(rrset) = self.0.get_mut(&key(&record.name, record.rtype)) {
-            rrset.rdatas.remove(&record.rdata);
-            if rrset.rdatas.is_empty() {
-                self.delete_rrset(&record.name, record.rtype);
-            }
+    pub fn add(&mut self, record: Record<'a>) {
+        let rrset = self.range(record.name, Some(record.rtype));
+        self.0[rrset].iter_mut().for_each(|other| other.ttl = record.ttl);
+        if let Err(at) = self.search(&record) {
+            self.0.insert(at, record);
         }
     }
 
-    pub fn delete_rrset(&mut self, name: &Name, rtype: Rtype) {
-        self.0.remove(&key(name, rtype));
+    pub fn delete(&mut self, record: &Record) {
+        if let Ok(at) = self.search(record) {
+            self.0.remove(at);
+        }
     }
 
-    pub fn delete_name(&mut self, name: &Name) {
-        let rtypes: Vec<Rtype> = self.rrsets_at(name).map(|rrset| rrset.rtype).collect();
-        rtypes.into_iter().for_each(|rtype| self.delete_rrset(name, rtype));
+    /// Deletes the RRset of `rtype` at `name`, or all RRsets there.
+    pub fn delete_all(&mut self, name: &[u8], rtype: Option<Rtype>) {
+        self.0.drain(self.range(name, rtype));
+    }
+
+    /// A copy that borrows nothing, unless there are no records.
+    pub fn to_delegation(&self, cut: &Name, owner: Owner) -> Option<Delegation> {
+        let copy = |&Record { name, rtype, ttl, rdata }: &Record| {
+            let name = if name == cut.as_slice() { cut.clone() } else { to_name(name) };
+            septet_zone::Record { name, rtype, ttl, rdata: Bytes::copy_from_slice(rdata) }
+        };
+        (!self.is_empty()).then(|| Delegation { owner, records: self.iter().map(copy).collect() })
+    }
+
+    fn search(&self, record: &Record) -> Result<usize, usize> {
+        self.0.binary_search_by(|other| other.key().cmp(&record.key()))
+    }
+
+    fn range(&self, name: &[u8], rtype: Option<Rtype>) -> Range<usize> {
+        let order = |it: &Record| (it.name, rtype.and(Some(it.rtype))).cmp(&(name, rtype));
+        self.0.partition_point(|it| order(it).is_lt())
+            ..self.0.partition_point(|it| order(it).is_le())
     }
 }
 
-impl Rrset {
-    pub fn records(&self) -> impl Iterator<Item = Record> {
-        self.rdatas.iter().map(|rdata| Record {
-            name: self.name.clone(),
-            rtype: self.rtype,
-            ttl: self.ttl,
-            rdata: rdata.clone(),
-        })
-    }
-}
-
-impl FromIterator<Record> for Records {
-    fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
-        let mut all = Self::default();
-        records.into_iter().for_each(|record| all.add(record));
-        all
-    }
-}
-
-fn key(name: &Name, rtype: Rtype) -> (Bytes, Rtype) {
-    (name.as_octets().clone(), rtype)
+pub(super) fn to_name(wire: &[u8]) -> Name {
+    Name::from_octets(Bytes::copy_from_slice(wire)).expect("names are checked when they are read")
 }

@@ -6,10 +6,10 @@ use super::{
     cost, held_bytes,
     limits::{MAX_MESSAGE_BYTES, MAX_RECORDS},
     policy, prerequisites,
-    records::Rrset,
+    records::to_name,
     sig0::{self, Sig0},
-    view::View,
-    wire::{self, Fields, HEADER_BYTES, Reader},
+    view::{View, below},
+    wire::{self, Fields, HEADER_BYTES, Reader, Sections},
 };
 use crate::history::Change;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,7 +18,7 @@ use domain::base::{
     HeaderCounts, HeaderSection, ParsedName,
     iana::{Class, Opcode, Rtype},
 };
-use septet_zone::{Delegation, Draft, Name, Owner, Validity};
+use septet_zone::{Draft, Name, Owner, Validity, nsec3, trie::Key};
 use std::{fmt, sync::Arc};
 
 /// Names an update: a hash of the bytes that its signature covers.
@@ -109,10 +109,27 @@ impl Request {
     /// Whether its prerequisites fail in `zone`. Anyone may ask that of the public zone, so this
     /// needs no signature. It reads at most one large delegation.
     pub fn fails_prerequisites(&self, zone: &Draft) -> bool {
+        let Ok(sections) = self.sections() else { return true };
         let mut zone = View::new(zone, 0);
-        let sections = wire::sections(&self.0.bytes[..self.0.body_bytes]);
-        let checked = sections.and_then(|(all, _)| prerequisites::check(all, &mut zone));
-        checked.is_err() && zone.rewrite_bytes >= 0
+        prerequisites::check(sections.prerequisites(), &mut zone).is_err()
+            && zone.rewrite_bytes >= 0
+    }
+
+    /// The key of the leaf that it most likely reads first: that of its first record's name, cut
+    /// down to one label below `origin`.
+    pub(crate) fn first_leaf(&self, origin: &Name) -> Option<Key> {
+        let name = wire::first_name(&self.0.bytes[..self.0.body_bytes]).ok()?;
+        below(&name, origin.as_slice()).last().map(nsec3::hash)
+    }
+
+    fn sections(&self) -> Result<Sections, Refusal> {
+        Sections::read(&self.0.bytes[..self.0.body_bytes])
+    }
+
+    /// Takes the signature for genuine, so that a benchmark need not wait for its check.
+    #[cfg(feature = "testing")]
+    pub fn assume_signed_by(self, public_key: [u8; 32]) -> Verified {
+        Verified { request: self, public_key }
     }
 
     /// Checks the signature, but not its times.
@@ -172,39 +189,45 @@ impl Verified {
         draft: &mut Draft,
         mut note: impl FnMut(&Name, Change),
     ) -> Result<(), Refusal> {
+        let sections = self.request.sections()?;
         let mut zone = View::new(draft, allowance.rewrite_bytes);
-        let edits = self.edits(owner, &mut zone);
+        let edits = edits(&sections, owner, &mut zone);
         allowance.rewrite_bytes = zone.rewrite_bytes;
         Refusal::TooMuchRewriting.unless(allowance.rewrite_bytes >= 0)?;
         let edits = edits?;
 
         let growth = |Edit { cut, before, after }: &Edit| {
-            let held = |records_bytes| held_bytes(cut, draft.origin(), records_bytes);
+            let held = |records_bytes| held_bytes(cut, zone.origin(), records_bytes);
             held(after.bytes()) - held(before.bytes())
         };
         let growth_bytes: i64 = edits.iter().map(growth).sum();
         Refusal::OverQuota.unless(growth_bytes <= allowance.growth_bytes.max(0))?;
         allowance.growth_bytes -= growth_bytes;
 
-        for Edit { cut, before, after } in edits {
-            note(&cut, Change::between(!before.is_empty(), !after.is_empty()));
-            let records = after.rrsets().flat_map(Rrset::records).collect();
-            draft
-                .set_delegation(&cut, (!after.is_empty()).then_some(Delegation { owner, records }));
+        let unborrow = |Edit { cut, before, after }| {
+            let (cut, change) =
+                (to_name(cut), Change::between(!before.is_empty(), !after.is_empty()));
+            note(&cut, change);
+            (after.to_delegation(&cut, owner), cut)
+        };
+        for (delegation, cut) in edits.into_iter().map(unborrow).collect::<Vec<_>>() {
+            draft.set_delegation(&cut, delegation);
         }
         Ok(())
     }
+}
 
-    /// What the update would change, if its prerequisites and the zone's rules allow it.
-    fn edits(&self, owner: Owner, zone: &mut View) -> Result<Vec<Edit>, Refusal> {
-        let Parsed { bytes, body_bytes, .. } = &*self.request.0;
-        let (prerequisites, changes) = wire::sections(&bytes[..*body_bytes])?;
-        prerequisites::check(prerequisites, zone)?;
-        let edits = changes::edits(changes, owner, zone)?;
-        policy::check(&edits, zone)?;
-        edits.iter().for_each(|edit| zone.count_rewriting(edit, owner));
-        Ok(edits)
-    }
+/// What an update would change, if its prerequisites and the zone's rules allow it.
+fn edits<'a>(
+    update: &'a Sections,
+    owner: Owner,
+    zone: &mut View<'a>,
+) -> Result<Vec<Edit<'a>>, Refusal> {
+    prerequisites::check(update.prerequisites(), zone)?;
+    let edits = changes::edits(update.changes(), owner, zone)?;
+    policy::check(&edits, zone)?;
+    edits.iter().for_each(|edit| zone.count_rewriting(edit, owner));
+    Ok(edits)
 }
 
 fn read_header(reader: &mut Reader) -> Result<HeaderCounts, Refusal> {

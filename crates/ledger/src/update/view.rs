@@ -2,22 +2,18 @@
 //!
 //! Names are looked up from the apex downwards, and each step is remembered. So the zone is read
 //! at most once for each label that the message spells out, however deep its names are and
-//! however often compression repeats them.
+//! however often compression repeats them. All names here are in wire form and lower case.
 
-use super::{
-    allowance::{excess_bytes, records_bytes},
-    changes::Edit,
-    records::Records,
-};
-use bytes::Bytes;
-use septet_zone::{Draft, Name, Owner, Place, seal::SEAL_LABEL};
+use super::{allowance::excess_bytes, changes::Edit, records::Records};
+use domain::base::iana::Rtype;
+use septet_zone::{Draft, Owner, seal::SEAL_LABEL};
 use std::{collections::BTreeMap, rc::Rc};
 
 /// Whose a name is.
-#[derive(Clone)]
-pub(super) enum Standing {
+#[derive(Clone, Copy)]
+pub(super) enum Standing<'a> {
     /// At or below a zone cut.
-    Delegated { cut: Name, owner: Owner },
+    Delegated { cut: &'a [u8], owner: Owner },
     /// The apex, or at or below another name that has the registry's own data.
     Registry,
     /// Nobody's, but with other names below it.
@@ -28,15 +24,15 @@ pub(super) enum Standing {
 
 /// What the zone has for a name.
 #[derive(Clone)]
-pub(super) struct Found {
-    pub standing: Standing,
+pub(super) struct Found<'a> {
+    pub standing: Standing<'a>,
     /// Includes all records at the name. For a delegated name, it is the whole delegation.
-    pub records: Rc<Records>,
+    pub records: Rc<Records<'a>>,
 }
 
 pub(super) struct View<'a> {
     draft: &'a Draft,
-    seen: BTreeMap<Bytes, Found>,
+    seen: BTreeMap<&'a [u8], Found<'a>>,
     /// See [`Allowance`](super::Allowance). Once it is negative the zone is read no more, and
     /// looks empty: the caller must then refuse the update.
     pub rewrite_bytes: i64,
@@ -47,8 +43,13 @@ impl<'a> View<'a> {
         Self { draft, seen: BTreeMap::new(), rewrite_bytes }
     }
 
-    pub fn origin(&self) -> &'a Name {
-        self.draft.origin()
+    pub fn origin(&self) -> &'a [u8] {
+        self.draft.origin().as_slice()
+    }
+
+    /// The names of the zone's own name servers.
+    pub fn name_servers(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        self.draft.apex().rrset(Rtype::NS).into_iter().flat_map(|rrset| rrset.rdatas())
     }
 
     /// Whether an earlier update or order in this block has changed the zone.
@@ -58,16 +59,16 @@ impl<'a> View<'a> {
 
     /// Whether a lower-case name is the seal's. [`Self::find`] does not give its TXT record, which
     /// is made only after execution.
-    pub fn is_seal(&self, name: &Name) -> bool {
-        name.as_slice().strip_prefix(SEAL_LABEL) == Some(self.origin().as_slice())
+    pub fn is_seal(&self, name: &[u8]) -> bool {
+        name.strip_prefix(SEAL_LABEL) == Some(self.origin())
     }
 
     /// Looks up a lower-case name inside the zone.
-    pub fn find(&mut self, name: &Name) -> Found {
+    pub fn find(&mut self, name: &'a [u8]) -> Found<'a> {
         let mut below_registry = false;
         let mut found = None;
         for step in path(name, self.origin()) {
-            let here = self.step(&step);
+            let here = self.step(step);
             match here.standing {
                 Standing::Delegated { .. } => return here,
                 Standing::Registry => below_registry = true,
@@ -91,35 +92,57 @@ impl<'a> View<'a> {
     pub fn count_rewriting(&mut self, Edit { cut, before, after }: &Edit, sender: Owner) {
         self.rewrite_bytes -= (excess_bytes(after.bytes()) - excess_bytes(before.bytes())).max(0);
         if before.is_empty() != after.is_empty() {
-            let neighbours = path(cut, self.origin()).map(|name| self.draft.neighbour(&name));
+            let neighbours = below(cut, self.origin()).map(|name| self.draft.neighbour(name));
             let own = neighbours.filter(|(owner, _)| *owner == sender);
             self.rewrite_bytes -= own.map(|(_, bytes)| excess_bytes(bytes)).sum::<i64>();
         }
     }
 
-    fn step(&mut self, name: &Name) -> Found {
+    /// Looks up a name that is below no zone cut.
+    fn step(&mut self, name: &'a [u8]) -> Found<'a> {
         let read = || {
-            let place = if self.rewrite_bytes < 0 { Place::Absent } else { self.draft.find(name) };
-            let (standing, records) = match place {
-                Place::Delegation { cut, delegation } => {
-                    (Standing::Delegated { cut, owner: delegation.owner }, delegation.records)
+            let leaf = if self.rewrite_bytes < 0 { None } else { self.draft.leaf(name) };
+            let standing = match leaf {
+                Some(leaf) if leaf.is_delegation() => {
+                    Standing::Delegated { cut: name, owner: leaf.owner() }
                 }
-                Place::Registry(records) => (Standing::Registry, records),
-                Place::EmptyNonTerminal => (Standing::AboveOthers, Vec::new()),
-                Place::Absent => (Standing::Free, Vec::new()),
+                Some(leaf) if leaf.is_empty_non_terminal() => Standing::AboveOthers,
+                Some(_) => Standing::Registry,
+                None => Standing::Free,
             };
-            // Every update reads the apex.
-            if name != self.draft.origin() {
-                self.rewrite_bytes -= excess_bytes(records_bytes(&records));
+            let records = leaf.as_ref().map(Records::of).unwrap_or_default();
+            // The apex is the registry's, and its size is no registrar's doing.
+            if name != self.draft.origin().as_slice() {
+                self.rewrite_bytes -= excess_bytes(records.bytes());
             }
-            Found { standing, records: Rc::new(records.into_iter().collect()) }
+            Found { standing, records: Rc::new(records) }
         };
-        self.seen.entry(name.as_octets().clone()).or_insert_with(read).clone()
+        self.seen.entry(name).or_insert_with(read).clone()
     }
 }
 
-/// The names from just below `origin` down to `name`, which is inside the zone.
-pub(super) fn path(name: &Name, origin: &Name) -> impl Iterator<Item = Name> + use<> {
-    let below = name.iter_suffixes().take_while(|suffix| suffix.len() > origin.len());
-    below.collect::<Vec<_>>().into_iter().rev()
+/// `name`, and each name above it up to the root.
+fn suffixes(name: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::successors(Some(name), |name| {
+        (name[0] > 0).then(|| &name[1 + usize::from(name[0])..])
+    })
+}
+
+/// Whether `name` is at or below `top`.
+pub(super) fn is_within(name: &[u8], top: &[u8]) -> bool {
+    suffixes(name).any(|suffix| suffix == top)
+}
+
+/// The names from `name` up to just below `top`, which it is within.
+pub(super) fn below<'a>(name: &'a [u8], top: &[u8]) -> impl Iterator<Item = &'a [u8]> {
+    suffixes(name).take_while(|suffix| suffix.len() > top.len())
+}
+
+/// As [`below`], from the top down.
+pub(super) fn path<'a>(name: &'a [u8], top: &[u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+    let (mut lengths, mut count) = ([0_u8; 127], 0);
+    for (length, suffix) in lengths.iter_mut().zip(below(name, top)) {
+        (*length, count) = (suffix.len() as u8, count + 1);
+    }
+    (0..count).rev().map(move |at| &name[name.len() - usize::from(lengths[at])..])
 }

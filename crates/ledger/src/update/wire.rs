@@ -1,15 +1,16 @@
 //! Reading the records of an UPDATE message. Whatever does not parse is [`Refusal::Malformed`].
 
-use super::Refusal;
+use super::{Refusal, records::Record};
 use bytes::Bytes;
 use domain::{
     base::{
-        HeaderSection, ParsedName, ToName,
+        HeaderCounts, HeaderSection, ParsedName, ToName,
         iana::{Class, Rtype},
     },
     dep::octseq::Parser,
 };
-use septet_zone::{Name, Record};
+use septet_zone::Name;
+use std::ops::Range;
 
 pub(super) const HEADER_BYTES: usize = 12;
 
@@ -55,28 +56,77 @@ fn append_name(reader: &mut Reader, target: &mut Vec<u8>) -> Result<(), Refusal>
 }
 
 /// A prerequisite or a change. What it means depends on its class (RFC 2136 sections 2.4, 2.5).
-pub(super) struct Entry {
+pub(super) struct Entry<'a> {
     pub class: Class,
-    pub record: Record,
+    pub record: Record<'a>,
 }
 
-/// The prerequisites and the changes of a message whose SIG(0) has been cut off, so that no
-/// compression pointer can lead to bytes that the signature does not cover.
-pub(super) fn sections(body: &[u8]) -> Result<(Vec<Entry>, Vec<Entry>), Refusal> {
+/// The prerequisites and the changes of a message, with their names expanded.
+pub(super) struct Sections {
+    /// All names and RDATA, one after another.
+    expanded: Vec<u8>,
+    rows: Vec<Row>,
+    prerequisites: usize,
+}
+
+struct Row {
+    class: Class,
+    rtype: Rtype,
+    ttl: u32,
+    name: Range<usize>,
+    rdata: Range<usize>,
+}
+
+impl Sections {
+    /// Reads a message whose SIG(0) has been cut off, so that no compression pointer can lead to
+    /// bytes that the signature does not cover.
+    pub fn read(body: &[u8]) -> Result<Self, Refusal> {
+        let (counts, mut reader) = records_of(body)?;
+        let prerequisites = usize::from(counts.prcount());
+        let count = prerequisites + usize::from(counts.upcount());
+        let (mut expanded, mut rows) =
+            (Vec::with_capacity(2 * body.len()), Vec::with_capacity(count));
+        for _ in 0..count {
+            let start = expanded.len();
+            append_name(&mut reader, &mut expanded)?;
+            let name = start..expanded.len();
+            let Fields { rtype, class, ttl, rdata } = Fields::read(&mut reader)?;
+            if rdata.remaining() > 0 {
+                append_rdata(rtype, rdata, &mut expanded)?;
+            }
+            rows.push(Row { class, rtype, ttl, rdata: name.end..expanded.len(), name });
+        }
+        Ok(Self { expanded, rows, prerequisites })
+    }
+
+    pub fn prerequisites(&self) -> impl Iterator<Item = Entry<'_>> + Clone {
+        self.rows[..self.prerequisites].iter().map(|row| self.entry(row))
+    }
+
+    pub fn changes(&self) -> impl Iterator<Item = Entry<'_>> + Clone {
+        self.rows[self.prerequisites..].iter().map(|row| self.entry(row))
+    }
+
+    fn entry(&self, row: &Row) -> Entry<'_> {
+        let (name, rdata) = (&self.expanded[row.name.clone()], &self.expanded[row.rdata.clone()]);
+        Entry { class: row.class, record: Record { name, rtype: row.rtype, ttl: row.ttl, rdata } }
+    }
+}
+
+/// The owner of the first prerequisite or change, in wire form and lower case.
+pub(super) fn first_name(body: &[u8]) -> Result<Vec<u8>, Refusal> {
+    let mut name = Vec::with_capacity(64);
+    append_name(&mut records_of(body)?.1, &mut name).map(|()| name)
+}
+
+/// How many records a message has, and where they start.
+fn records_of(body: &[u8]) -> Result<(HeaderCounts, Reader<'_>), Refusal> {
     let mut reader = Reader::from_ref(body);
     let counts = *HeaderSection::for_message_slice(reader.peek(HEADER_BYTES)?).counts();
     reader.advance(HEADER_BYTES)?;
     ParsedName::skip(&mut reader)?;
     reader.advance(4)?; // The zone's type and class.
-    let mut section = |count| (0..count).map(|_| entry(&mut reader)).collect::<Result<_, _>>();
-    Ok((section(counts.prcount())?, section(counts.upcount())?))
-}
-
-fn entry(reader: &mut Reader) -> Result<Entry, Refusal> {
-    let name = name(reader)?;
-    let Fields { rtype, class, ttl, rdata } = Fields::read(reader)?;
-    let rdata = if rdata.remaining() == 0 { Bytes::new() } else { canonical_rdata(rtype, rdata)? };
-    Ok(Entry { class, record: Record { name, rtype, ttl, rdata } })
+    Ok((counts, reader))
 }
 
 /// For a type with RDATA of a known form: the bytes before its names, how many names follow, and
@@ -97,14 +147,14 @@ pub(super) fn layout(rtype: Rtype) -> Option<(usize, usize, usize)> {
 
 /// Expands the names in RDATA and puts them in lower case, as the zone keeps them (RFC 3597
 /// section 4, RFC 4034 section 6.2).
-fn canonical_rdata(rtype: Rtype, mut reader: Reader) -> Result<Bytes, Refusal> {
+fn append_rdata(rtype: Rtype, mut reader: Reader, target: &mut Vec<u8>) -> Result<(), Refusal> {
     let (bytes_before, names, bytes_after) = layout(rtype).unwrap_or((reader.remaining(), 0, 0));
-    let mut rdata = reader.peek(bytes_before)?.to_vec();
+    target.extend(reader.peek(bytes_before)?);
     reader.advance(bytes_before)?;
     for _ in 0..names {
-        append_name(&mut reader, &mut rdata)?;
+        append_name(&mut reader, target)?;
     }
     Refusal::Malformed.unless(reader.remaining() == bytes_after)?;
-    rdata.extend(reader.peek_all());
-    Ok(rdata.into())
+    target.extend(reader.peek_all());
+    Ok(())
 }

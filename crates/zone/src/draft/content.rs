@@ -1,12 +1,15 @@
 //! The content of a leaf, apart from its signatures: how records become one, and when two are
 //! the same.
 
+use std::cmp::Ordering::Equal;
+use std::mem;
+
 use bytes::Bytes;
 use domain::base::iana::Rtype;
 
 use crate::leaf::Rrset;
 use crate::trie::Key;
-use crate::{Fact, Name, Node, Owner, Record};
+use crate::{Fact, Leaf, Name, Node, Owner, Record};
 
 /// The serial is the first of the five numbers that end an SOA's rdata.
 const SERIAL_FROM_END_BYTES: usize = 20;
@@ -30,13 +33,18 @@ pub(crate) fn node_with(name: Name, owner: Owner, mut records: Vec<Record>) -> N
     let has = |rtype| records.iter().any(|record| record.rtype == rtype);
     let is_cut = has(Rtype::NS) && !has(Rtype::SOA);
     let mut node = Node { owner, ..Node::new(name) };
-    records.sort_unstable();
-    for rrset in records.chunk_by(|a, b| a.rtype == b.rtype && a.name == b.name) {
-        // Records sort by TTL before rdata, so the first has the lowest.
-        let Record { ref name, rtype, ttl, .. } = rrset[0];
-        let mut rdatas: Vec<_> = rrset.iter().map(|record| record.rdata.clone()).collect();
-        rdatas.sort_unstable();
+    // The order of `Record`, with a short cut past DNS's slow comparison of names.
+    let by_name = |a: &Name, b: &Name| if a.as_slice() == b.as_slice() { Equal } else { a.cmp(b) };
+    records.sort_unstable_by(|a, b| {
+        by_name(&a.name, &b.name).then_with(|| (a.rtype, &a.rdata).cmp(&(b.rtype, &b.rdata)))
+    });
+    for rrset in
+        records.chunk_by_mut(|a, b| a.rtype == b.rtype && by_name(&a.name, &b.name).is_eq())
+    {
+        let ttl = rrset.iter().map(|record| record.ttl).min().expect("no chunk is empty");
+        let mut rdatas: Vec<_> = rrset.iter_mut().map(|it| mem::take(&mut it.rdata)).collect();
         rdatas.dedup();
+        let Record { ref name, rtype, .. } = rrset[0];
         if is_cut && is_address(rtype) {
             let record = |rdata| Record { name: name.clone(), rtype, ttl, rdata };
             node.glue.extend(rdatas.into_iter().map(record));
@@ -66,28 +74,33 @@ pub(super) fn unsigned_node(value: &[u8]) -> Node {
     node
 }
 
-/// The facts in which two unsigned states of the leaf at `key` differ.
+/// The facts in which two states of the leaf at `key` differ.
 pub(super) fn changed_facts(
     key: Key,
-    old: Option<&Node>,
-    new: Option<&Node>,
+    old: Option<&[u8]>,
+    new: Option<&[u8]>,
 ) -> impl Iterator<Item = Fact> + use<> {
-    let records = old.cloned().map(only_records) != new.cloned().map(only_records);
-    let nsec3 = old.map(Node::link) != new.map(Node::link);
+    let [before, after] = [old, new].map(|value| value.map(Leaf::new));
+    let records = match (before, after) {
+        (Some(apex), _) if apex.rrset(Rtype::SOA).is_some() => {
+            old.map(records_in) != new.map(records_in)
+        }
+        (Some(before), Some(after)) => !before.has_records_of(&after),
+        _ => old.is_some() || new.is_some(),
+    };
+    let nsec3 = before.map(|leaf| leaf.link()) != after.map(|leaf| leaf.link());
     [records.then_some(Fact::Records(key)), nsec3.then_some(Fact::Nsec3(key))].into_iter().flatten()
 }
 
 /// A leaf's encoding with only that left which [`Fact::Records`] is about.
-pub(crate) fn records_in(value: &[u8]) -> Bytes {
-    only_records(unsigned_node(value)).encode()
-}
-
+///
 /// The count of children is in no answer. If it counted, each new name would touch the apex, which
 /// nearly every negative answer reads.
-fn only_records(mut node: Node) -> Node {
+pub(crate) fn records_in(value: &[u8]) -> Bytes {
+    let mut node = unsigned_node(value);
     (node.children, node.next) = (0, Key::default());
     change_serial(&mut node, |_| 0);
-    node
+    node.encode()
 }
 
 pub(crate) fn soa_serial(rdata: &[u8]) -> u32 {

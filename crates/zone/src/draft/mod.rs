@@ -11,7 +11,7 @@
 mod content;
 mod unsigned;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem;
 
 use bytes::Bytes;
@@ -22,9 +22,9 @@ pub(crate) use self::content::{is_address, lower_case, node_with, records_in, so
 use self::unsigned::Signing;
 pub use self::unsigned::{Unsigned, touched};
 use crate::key::DNSKEY_TTL_S;
-use crate::leaf::{Rrset, Signer};
+use crate::leaf::{Rrset, Signer, edit};
 use crate::seal::SEAL_LABEL;
-use crate::trie::{Key, Overlay, Trie};
+use crate::trie::{Changes, Key, Overlay, Trie};
 use crate::{Leaf, Name, Node, Owner, Record, Validity, ZoneKey, nsec3};
 
 /// All that a registrar controls at one zone cut.
@@ -61,8 +61,8 @@ pub struct Draft {
     apex: Key,
     /// The content as of the last `finish`.
     finished: Overlay,
-    /// The leaves that now differ from `finished`, unsigned and with their links not yet mended.
-    edited: BTreeMap<Key, Option<Node>>,
+    /// The leaves that now differ from `finished`, with their links not yet mended.
+    edited: Changes,
     /// The leaves whose signatures are all to be made anew.
     renewed: BTreeSet<Key>,
 }
@@ -73,7 +73,7 @@ impl Draft {
         let origin = lower_case(&origin);
         let apex = key_of(&origin);
         let finished = Overlay::new(zone);
-        Draft { origin, apex, finished, edited: BTreeMap::new(), renewed: BTreeSet::new() }
+        Draft { origin, apex, finished, edited: Changes::new(), renewed: BTreeSet::new() }
     }
 
     /// The zone's name.
@@ -81,10 +81,26 @@ impl Draft {
         &self.origin
     }
 
+    /// The leaf of a name in wire form and lower case, with all edits so far. Whatever signatures
+    /// it has mean nothing.
+    pub fn leaf(&self, name: &[u8]) -> Option<Leaf<'_>> {
+        self.value(&nsec3::hash(name)).map(Leaf::new)
+    }
+
+    /// As [`Trie::prefetch`].
+    pub fn prefetch(&self, keys: &[Key]) {
+        self.finished.prefetch(keys);
+    }
+
+    /// As [`Self::leaf`], for the origin.
+    pub fn apex(&self) -> Leaf<'_> {
+        Leaf::new(self.value(&self.apex).expect("a zone has an apex"))
+    }
+
     /// The leaf whose NSEC3 link changes if the lower-case `name` comes or goes, as of the last
     /// finished version: its owner, and the bytes of its RDATA and of its glue's names.
-    pub fn neighbour(&self, name: &Name) -> (Owner, usize) {
-        let found = self.finished.before(&key_of(name)).or_else(|| self.finished.last());
+    pub fn neighbour(&self, name: &[u8]) -> (Owner, usize) {
+        let found = self.finished.before(&nsec3::hash(name)).or_else(|| self.finished.last());
         let leaf = Leaf::new(found.expect("a zone has an apex").1);
         let rdatas = leaf.rrsets().flat_map(|rrset| rrset.rdatas()).map(<[u8]>::len);
         let glue = leaf.glue().map(|glue| glue.name.len() + glue.rdata.len());
@@ -124,14 +140,14 @@ impl Draft {
     pub fn set_delegation(&mut self, cut: &Name, delegation: Option<Delegation>) {
         let cut = lower_case(cut);
         let key = key_of(&cut);
-        let existed = self.node(&key).is_some();
+        let existed = self.value(&key).is_some();
         let node = delegation.map(|new| node_with(cut.clone(), new.owner, new.records));
         match (existed, node.is_some()) {
             (false, true) => self.add_to_ancestors(&cut),
             (true, false) => self.remove_from_ancestors(&cut),
             _ => {}
         }
-        self.edit(key, node);
+        self.edit(key, node.as_ref().map(Node::to_vec));
     }
 
     /// Replaces all records at a name of the registry's own. An SOA keeps the zone's serial.
@@ -152,14 +168,14 @@ impl Draft {
             (true, false) => self.remove_from_ancestors(&name),
             _ => {}
         }
-        self.edit(key, stays.then_some(node));
+        self.edit(key, stays.then(|| node.to_vec()));
     }
 
     /// Adds to the serial (RFC 1982), besides what [`finish`](Self::finish) may add.
     pub fn advance_serial(&mut self, by: u32) {
         let mut apex = self.apex_node();
         change_serial(&mut apex, |serial| serial.wrapping_add(by));
-        self.edit(self.apex, Some(apex));
+        self.edit(self.apex, Some(apex.to_vec()));
     }
 
     /// Makes `key` the apex's only DNSKEY.
@@ -175,7 +191,7 @@ impl Draft {
             apex.rrsets.push(Rrset { rtype, ttl: DNSKEY_TTL_S, rdatas, signature: None });
         }
         apex.rrsets.sort_by_key(|rrset| rrset.rtype);
-        self.edit(self.apex, Some(apex));
+        self.edit(self.apex, Some(apex.to_vec()));
     }
 
     /// Has all signatures made anew in the leaves from `from` up to, but without, `until`. Returns
@@ -220,24 +236,23 @@ impl Draft {
         if bump_serial && self.is_changed() {
             self.advance_serial(1);
         }
-        let mut before = self.write_edits();
-        self.finished.commit(height);
+        let before = self.finished.clone();
+        self.write_edits();
+        let mut changes = self.finished.commit(height);
+        let renewed = mem::take(&mut self.renewed);
+        for key in &renewed {
+            changes.entry(*key).or_insert_with(|| before.get(key).map(Bytes::copy_from_slice));
+        }
 
         let (soa_ttl, soa_rdata) = self.soa();
         let nsec3_ttl = nsec3::negative_ttl(soa_ttl, soa_rdata);
-        let signer = Signer::new(self.origin.clone(), key);
-        let signing = Signing { origin: &self.origin, signer, nsec3_ttl };
+        let signing = Signing { signer: Signer::new(self.origin.clone(), key), nsec3_ttl };
         let mut unsigned = Unsigned::new(validity);
-        let renewed = mem::take(&mut self.renewed);
-        let keys: BTreeSet<Key> = before.keys().chain(&renewed).copied().collect();
-        for key in keys {
-            let new = self.finished_node(&key);
-            let old = before.remove(&key);
-            if let Some(old) = &old {
-                unsigned.touch(content::changed_facts(key, old.as_ref(), new.as_ref()));
-            }
-            let still_signed = old.flatten().filter(|_| !renewed.contains(&key));
-            unsigned.push(key, new, still_signed.as_ref(), &signing);
+        for (key, new) in changes {
+            let old = before.get(&key);
+            unsigned.touch(content::changed_facts(key, old, new.as_deref()));
+            let still_signed = old.filter(|_| !renewed.contains(&key));
+            unsigned.push(key, new, still_signed.map(Leaf::new), &signing);
         }
         unsigned
     }
@@ -247,27 +262,25 @@ impl Draft {
         self.finished.rebase(signed, height);
     }
 
-    /// Moves the edits into `finished` and mends the chain. Returns each changed leaf as it was.
-    fn write_edits(&mut self) -> BTreeMap<Key, Option<Node>> {
-        let mut before = BTreeMap::new();
+    /// Moves the edits into `finished`, and mends the chain.
+    fn write_edits(&mut self) {
         let mut came_or_went = Vec::new();
         for (key, new) in mem::take(&mut self.edited) {
-            let old = self.finished_node(&key);
-            if old.is_some() != new.is_some() {
+            if self.finished.get(&key).is_some() != new.is_some() {
                 came_or_went.push(key);
             }
-            before.insert(key, old);
-            self.finished.put(key, new.as_ref().map(Node::encode));
+            self.finished.put(key, new);
         }
         let neighbours: Vec<Key> = came_or_went.iter().map(|key| self.predecessor(key)).collect();
         for key in came_or_went.into_iter().chain(neighbours) {
+            let Some(value) = self.finished.get(&key) else { continue };
             let next = self.successor(&key);
-            if let Some(node) = self.finished_node(&key).filter(|node| node.next != next) {
-                self.finished.put(key, Some(Node { next, ..node.clone() }.encode()));
-                before.entry(key).or_insert(Some(node));
+            if Leaf::new(value).next() != next {
+                let mut value = value.to_vec();
+                edit::set_next(&mut value, &next);
+                self.finished.put(key, Some(value.into()));
             }
         }
-        before
     }
 
     fn predecessor(&self, key: &Key) -> Key {
@@ -282,11 +295,12 @@ impl Draft {
     fn add_to_ancestors(&mut self, name: &Name) {
         for ancestor in name.iter_suffixes().skip(1) {
             let key = key_of(&ancestor);
-            let found = self.node(&key);
+            let found = self.value(&key);
             let existed = found.is_some();
-            let mut node = found.unwrap_or_else(|| Node::new(ancestor));
-            node.children += 1;
-            self.edit(key, Some(node));
+            let mut value = found.map_or_else(|| Node::new(ancestor).to_vec(), <[u8]>::to_vec);
+            let children = Leaf::new(&value).children() + 1;
+            edit::set_children(&mut value, children);
+            self.edit(key, Some(value));
             if existed {
                 break;
             }
@@ -296,33 +310,39 @@ impl Draft {
     fn remove_from_ancestors(&mut self, name: &Name) {
         for ancestor in name.iter_suffixes().skip(1) {
             let key = key_of(&ancestor);
-            let mut node = self.node(&key).expect("every ancestor of a leaf has a leaf");
-            node.children -= 1;
-            let stays = node.children > 0 || !is_bare(&node);
-            self.edit(key, stays.then_some(node));
+            let mut value = self.value(&key).expect("every ancestor of a leaf has a leaf").to_vec();
+            let leaf = Leaf::new(&value);
+            let children = leaf.children() - 1;
+            let stays = children > 0 || !leaf.is_empty_non_terminal();
+            edit::set_children(&mut value, children);
+            self.edit(key, stays.then_some(value));
             if stays {
                 break;
             }
         }
     }
 
-    fn edit(&mut self, key: Key, mut new: Option<Node>) {
-        let old = self.finished_node(&key);
-        if let (Some(old), Some(new)) = (&old, &mut new) {
-            new.next = old.next;
-        }
-        match new == old {
+    fn edit(&mut self, key: Key, mut new: Option<Vec<u8>>) {
+        let is_same = match (self.finished.get(&key).map(Leaf::new), &mut new) {
+            (Some(old), Some(new)) => {
+                edit::set_next(new, &old.next());
+                let new = Leaf::new(new);
+                old.children() == new.children() && old.has_records_of(&new)
+            }
+            (old, new) => old.is_none() && new.is_none(),
+        };
+        match is_same {
             true => self.edited.remove(&key),
-            false => self.edited.insert(key, new),
+            false => self.edited.insert(key, new.map(Bytes::from)),
         };
     }
 
-    fn node(&self, key: &Key) -> Option<Node> {
-        self.edited.get(key).cloned().unwrap_or_else(|| self.finished_node(key))
+    fn value(&self, key: &Key) -> Option<&[u8]> {
+        self.edited.get(key).map_or_else(|| self.finished.get(key), Option::as_deref)
     }
 
-    fn finished_node(&self, key: &Key) -> Option<Node> {
-        self.finished.get(key).map(unsigned_node)
+    fn node(&self, key: &Key) -> Option<Node> {
+        self.value(key).map(unsigned_node)
     }
 
     fn apex_node(&self) -> Node {

@@ -1,11 +1,14 @@
 //! One version's change to the zone, between execution and signing.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use domain::base::iana::Rtype;
 
-use super::content::{changed_facts, unsigned_node};
-use crate::leaf::{Signature, Signer};
-use crate::trie::{Changes, Key, Trie};
-use crate::{Fact, Leaf, Name, Node, Validity};
+use super::content::changed_facts;
+use crate::leaf::{Signature, Signer, edit};
+use crate::trie::{Changes, Key, PREFETCH_KEYS, Trie};
+use crate::{Fact, Leaf, Validity};
 
 /// The leaves that a version changes, and the messages whose signatures they wait for.
 #[derive(Clone, Debug)]
@@ -13,21 +16,22 @@ pub struct Unsigned {
     validity: Validity,
     leaves: Vec<Waiting>,
     messages: Vec<Vec<u8>>,
+    /// The type of each message's RRset.
+    covered: Vec<Rtype>,
     touched: Vec<Fact>,
 }
 
 #[derive(Clone, Debug)]
 struct Waiting {
     key: Key,
-    /// None removes the leaf.
-    node: Option<Node>,
-    /// The RRsets, NSEC3 included, that have a message, in the order of the messages.
-    to_sign: Vec<Rtype>,
+    /// None removes the leaf. Any signatures in it mean nothing.
+    value: Option<Bytes>,
+    /// Which of the messages are this leaf's.
+    messages: Range<usize>,
 }
 
 /// What it takes to turn an RRset of this zone into a message.
-pub(super) struct Signing<'a> {
-    pub origin: &'a Name,
+pub(super) struct Signing {
     pub signer: Signer,
     pub nsec3_ttl: u32,
 }
@@ -49,25 +53,27 @@ impl Unsigned {
     /// Unless there is one signature for each message.
     pub fn signed(&self, previous: &Trie, signatures: &[[u8; 64]]) -> Changes {
         assert_eq!(signatures.len(), self.messages.len(), "one signature for each message");
-        let mut fresh =
-            signatures.iter().map(|&bytes| Signature { validity: self.validity, bytes });
-        let mut sign = |waiting: &Waiting| {
-            let mut node = waiting.node.clone()?;
+        let sign = |waiting: &Waiting| {
+            let value = waiting.value.as_ref()?;
             let old = previous.get(&waiting.key).map(Leaf::new);
-            let mut signature = |rtype| match rtype {
-                _ if waiting.to_sign.contains(&rtype) => fresh.next(),
-                Rtype::NSEC3 => old?.nsec3_signature(),
-                _ => old?.rrset(rtype)?.signature(),
-            };
-            node.rrsets.iter_mut().for_each(|rrset| rrset.signature = signature(rrset.rtype));
-            node.nsec3_signature = signature(Rtype::NSEC3);
-            Some(node.encode())
+            let signature =
+                |rtype| match waiting.messages.clone().find(|at| self.covered[*at] == rtype) {
+                    Some(at) => Some(Signature { validity: self.validity, bytes: signatures[at] }),
+                    None if rtype == Rtype::NSEC3 => old?.nsec3_signature(),
+                    None => old?.rrset(rtype)?.signature(),
+                };
+            Some(edit::with_signatures(value, signature))
         };
-        self.leaves.iter().map(|waiting| (waiting.key, sign(waiting))).collect()
+        let prefetch = |group: &&[Waiting]| {
+            previous.prefetch(&group.iter().map(|waiting| waiting.key).collect::<Vec<_>>());
+        };
+        let leaves = self.leaves.chunks(PREFETCH_KEYS).inspect(prefetch).flatten();
+        leaves.map(|waiting| (waiting.key, sign(waiting))).collect()
     }
 
     pub(super) fn new(validity: Validity) -> Unsigned {
-        Unsigned { validity, leaves: Vec::new(), messages: Vec::new(), touched: Vec::new() }
+        let (leaves, messages, covered, touched) = Default::default();
+        Unsigned { validity, leaves, messages, covered, touched }
     }
 
     pub(super) fn touch(&mut self, facts: impl Iterator<Item = Fact>) {
@@ -78,35 +84,38 @@ impl Unsigned {
     pub(super) fn push(
         &mut self,
         key: Key,
-        node: Option<Node>,
-        old: Option<&Node>,
-        signing: &Signing,
+        value: Option<Bytes>,
+        old: Option<Leaf>,
+        Signing { signer, nsec3_ttl }: &Signing,
     ) {
-        let mut to_sign = Vec::new();
-        if let Some(node) = &node {
-            for rrset in node.rrsets.iter().filter(|rrset| node.signs(rrset.rtype)) {
-                if old.and_then(|old| old.rrset(rrset.rtype)) != Some(rrset) {
-                    self.messages.push(signing.signer.message(&node.name, rrset, self.validity));
-                    to_sign.push(rrset.rtype);
+        let first = self.messages.len();
+        if let Some(leaf) = value.as_deref().map(Leaf::new) {
+            // The zone does not sign the NS of a delegation (RFC 4035 §2.2).
+            for rrset in leaf.rrsets().filter(|it| it.rtype != Rtype::NS || !leaf.is_delegation()) {
+                let old = old.and_then(|old| old.rrset(rrset.rtype));
+                if old.is_none_or(|old| old.content() != rrset.content()) {
+                    self.messages.push(signer.rrset_message(leaf.name(), &rrset, self.validity));
+                    self.covered.push(rrset.rtype);
                 }
             }
-            let nsec3 = node.nsec3(signing.nsec3_ttl);
-            if old.is_none_or(|old| old.nsec3(signing.nsec3_ttl) != nsec3) {
-                let name = node.nsec3_name(signing.origin);
-                self.messages.push(signing.signer.message(&name, &nsec3, self.validity));
-                to_sign.push(Rtype::NSEC3);
+            if old.is_none_or(|old| old.link() != leaf.link()) {
+                self.messages.push(signer.nsec3_message(
+                    &key,
+                    *nsec3_ttl,
+                    leaf.link(),
+                    self.validity,
+                ));
+                self.covered.push(Rtype::NSEC3);
             }
         }
-        self.leaves.push(Waiting { key, node, to_sign });
+        self.leaves.push(Waiting { key, value, messages: first..self.messages.len() });
     }
 }
 
 /// The same list as [`Unsigned::touched`], for a version that was fetched and not executed.
 /// `changes` must have been checked against a seal.
 pub fn touched(previous: &Trie, changes: &Changes) -> Vec<Fact> {
-    let changed = |key: &Key, new: Option<&[u8]>| {
-        let (old, new) = (previous.get(key).map(unsigned_node), new.map(unsigned_node));
-        changed_facts(*key, old.as_ref(), new.as_ref())
-    };
-    changes.iter().flat_map(|(key, new)| changed(key, new.as_deref())).collect()
+    let changed =
+        |(key, new): (&Key, &Option<Bytes>)| changed_facts(*key, previous.get(key), new.as_deref());
+    changes.iter().flat_map(changed).collect()
 }

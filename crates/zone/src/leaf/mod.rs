@@ -17,6 +17,7 @@
 //! A leaf comes from [`Node::encode`] or from under a verified root, never straight from a
 //! stranger. So reading one does not check it, and panics if it is cut short.
 
+pub(crate) mod edit;
 mod node;
 mod view;
 

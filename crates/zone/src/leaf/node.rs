@@ -4,7 +4,7 @@ use bytes::{BufMut, Bytes};
 use domain::base::Rtype;
 use domain::base::iana::Class;
 
-use super::{FLAG_DELEGATION, FLAG_SEAL, Leaf, Owner, Record, Signature, label_count};
+use super::{FLAG_DELEGATION, FLAG_SEAL, Leaf, Owner, Record, RrsetView, Signature, label_count};
 use crate::key::{Validity, ZoneKey};
 use crate::trie::Key;
 use crate::{Name, nsec3};
@@ -91,6 +91,11 @@ impl Node {
 
     /// The value that the trie holds under [`Node::key`].
     pub fn encode(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.to_vec())
+    }
+
+    /// As [`Node::encode`], with room to spare.
+    pub(crate) fn to_vec(&self) -> Vec<u8> {
         let mut out = Vec::with_capacity(512);
         let flag = |set: bool, flag: u8| if set { flag } else { 0 };
         out.put_u8(flag(self.is_delegation(), FLAG_DELEGATION) | flag(self.is_seal, FLAG_SEAL));
@@ -113,7 +118,7 @@ impl Node {
             out.put_u32(record.ttl);
             put_rdata(&mut out, &record.rdata);
         }
-        Bytes::copy_from_slice(&out)
+        out
     }
 
     /// The NSEC3 hash of the name.
@@ -147,20 +152,15 @@ impl Node {
 
     /// This name's NSEC3 record, with the TTL from [`nsec3::negative_ttl`].
     pub fn nsec3(&self, ttl: u32) -> Rrset {
-        let rdata = [&nsec3::PARAM_RDATA[..], &[size_of::<Key>() as u8], &self.link()].concat();
-        let signature = self.nsec3_signature;
+        let (rdata, signature) = (nsec3::rdata(&self.link()), self.nsec3_signature);
         Rrset { rtype: Rtype::NSEC3, ttl, rdatas: vec![rdata.into()], signature }
     }
 
-    pub(crate) fn link(&self) -> Vec<u8> {
-        let mut types: Vec<Rtype> = self.rrsets.iter().map(|rrset| rrset.rtype).collect();
-        if self.is_seal {
-            types.push(Rtype::TXT);
-        }
-        if types.iter().any(|&rtype| self.signs(rtype)) {
-            types.push(Rtype::RRSIG);
-        }
-        [&self.next[..], &nsec3::bitmap(types)].concat()
+    fn link(&self) -> Vec<u8> {
+        let types = self.rrsets.iter().map(|rrset| rrset.rtype);
+        let types = types.chain(self.is_seal.then_some(Rtype::TXT));
+        let rrsig = types.clone().any(|rtype| self.signs(rtype)).then_some(Rtype::RRSIG);
+        [&self.next[..], nsec3::bitmap(types.chain(rrsig)).as_slice()].concat()
     }
 }
 
@@ -179,12 +179,45 @@ impl Signer {
 
     /// The bytes that the signature of `rrset` at `name` covers (RFC 4034 §3.1.8.1).
     pub fn message(&self, name: &Name, rrset: &Rrset, validity: Validity) -> Vec<u8> {
-        let mut out = self.rrsig_head(name, rrset, validity);
-        for rdata in &rrset.rdatas {
-            out.put_slice(name.as_slice());
-            out.put_u16(rrset.rtype.to_int());
+        let rdatas = rrset.rdatas.iter().map(|rdata| &rdata[..]);
+        self.message_of(name.as_slice(), (rrset.rtype, rrset.ttl), rdatas, validity)
+    }
+
+    /// As [`Self::message`], for an RRset inside a leaf.
+    pub(crate) fn rrset_message(
+        &self,
+        name: &[u8],
+        rrset: &RrsetView,
+        validity: Validity,
+    ) -> Vec<u8> {
+        self.message_of(name, (rrset.rtype, rrset.ttl), rrset.rdatas(), validity)
+    }
+
+    /// As [`Self::message`], for the NSEC3 record of the leaf at `key`.
+    pub(crate) fn nsec3_message(
+        &self,
+        key: &Key,
+        ttl: u32,
+        link: &[u8],
+        validity: Validity,
+    ) -> Vec<u8> {
+        let name = [&nsec3::label(key)[..], self.origin.as_slice()].concat();
+        self.message_of(&name, (Rtype::NSEC3, ttl), [&nsec3::rdata(link)[..]], validity)
+    }
+
+    fn message_of<'a>(
+        &self,
+        name: &[u8],
+        (rtype, ttl): (Rtype, u32),
+        rdatas: impl IntoIterator<Item = &'a [u8]>,
+        validity: Validity,
+    ) -> Vec<u8> {
+        let mut out = validity.rrsig_prefix(rtype, label_count(name), ttl, self.tag, &self.origin);
+        for rdata in rdatas {
+            out.put_slice(name);
+            out.put_u16(rtype.to_int());
             out.put_u16(Class::IN.to_int());
-            out.put_u32(rrset.ttl);
+            out.put_u32(ttl);
             put_rdata(&mut out, rdata);
         }
         out
@@ -192,15 +225,11 @@ impl Signer {
 
     /// The rdata of the RRSIG of `rrset` at `name`, if it has a signature.
     pub fn rrsig(&self, name: &Name, rrset: &Rrset) -> Option<Bytes> {
-        let signature = rrset.signature?;
-        let mut out = self.rrsig_head(name, rrset, signature.validity);
-        out.put_slice(&signature.bytes);
+        let (Signature { validity, bytes }, labels) =
+            (rrset.signature?, label_count(name.as_slice()));
+        let mut out = validity.rrsig_prefix(rrset.rtype, labels, rrset.ttl, self.tag, &self.origin);
+        out.put_slice(&bytes);
         Some(out.into())
-    }
-
-    fn rrsig_head(&self, name: &Name, rrset: &Rrset, validity: Validity) -> Vec<u8> {
-        let labels = label_count(name.as_slice());
-        validity.rrsig_prefix(rrset.rtype, labels, rrset.ttl, self.tag, &self.origin)
     }
 }
 
@@ -209,12 +238,12 @@ fn put_name(out: &mut Vec<u8>, name: &Name) {
     out.put_slice(name.as_slice());
 }
 
-fn put_rdata(out: &mut Vec<u8>, rdata: &[u8]) {
+pub(super) fn put_rdata(out: &mut Vec<u8>, rdata: &[u8]) {
     out.put_u16(rdata.len().try_into().expect("rdata has at most 65,535 bytes"));
     out.put_slice(rdata);
 }
 
-fn put_signature(out: &mut Vec<u8>, signature: &Option<Signature>) {
+pub(super) fn put_signature(out: &mut Vec<u8>, signature: &Option<Signature>) {
     out.put_u8(signature.is_some().into());
     if let Some(Signature { validity, bytes }) = signature {
         out.put_u32(validity.inception);

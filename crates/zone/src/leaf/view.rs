@@ -116,11 +116,29 @@ impl<'a> Leaf<'a> {
 
     /// A delegation's addresses, in the order of [`Record`](super::Record).
     pub fn glue(&self) -> impl Iterator<Item = Glue<'a>> + use<'a> {
+        let mut cursor = Cursor(self.encoded_glue());
+        std::iter::from_fn(move || (!cursor.0.is_empty()).then(|| cursor.glue()))
+    }
+
+    /// Whether the leaf is there only for the names below it.
+    pub fn is_empty_non_terminal(&self) -> bool {
+        self.rrset_count == 0 && !self.is_seal()
+    }
+
+    /// Whether two states of a leaf differ at most in signatures, `children` and `next`.
+    pub(crate) fn has_records_of(&self, other: &Leaf) -> bool {
+        (self.flags, self.owner) == (other.flags, other.owner)
+            && self.rrsets().map(|it| it.content()).eq(other.rrsets().map(|it| it.content()))
+            && self.encoded_glue() == other.encoded_glue()
+    }
+
+    #[inline]
+    pub(super) fn encoded_glue(&self) -> &'a [u8] {
         let mut cursor = self.body;
         for _ in 0..self.rrset_count {
             cursor.rrset();
         }
-        std::iter::from_fn(move || (!cursor.0.is_empty()).then(|| cursor.glue()))
+        cursor.0
     }
 }
 
@@ -134,6 +152,15 @@ impl<'a> RrsetView<'a> {
     /// None for the NS of a delegation, and in a zone that is not signed yet.
     pub fn signature(&self) -> Option<Signature> {
         self.signature.map(signature)
+    }
+
+    /// All but its signature, for comparing.
+    pub(crate) fn content(&self) -> (Rtype, u32, &'a [u8]) {
+        (self.rtype, self.ttl, self.encoded_rdatas())
+    }
+
+    pub(super) fn encoded_rdatas(&self) -> &'a [u8] {
+        self.rdatas.0
     }
 }
 

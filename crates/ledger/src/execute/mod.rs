@@ -3,15 +3,14 @@
 //! Rule: execution is a pure function of the blocks. It reads no clock, and never needs a
 //! signature that is still being made, so it runs ahead of signing by as many versions as it likes.
 
+mod updates;
+
 use crate::{
-    Account, Affairs, Block, Cluster, Finalized, Outcome, Pauses, Period, Progress, Roster, State,
-    books,
-    history::{self, Author},
+    Affairs, Block, Cluster, Finalized, Pauses, Period, Progress, Roster, State, books, history,
     operators::{Mandate, Office},
-    outcomes, quota,
-    update::{Refusal, Request, UpdateId, Verified},
+    outcomes,
+    update::{UpdateId, Verified},
 };
-use bytes::Bytes;
 use septet_zone::{
     Claim, Draft, Owner, Unsigned, ZoneKey,
     trie::{Changes, Hash, Overlay},
@@ -47,6 +46,7 @@ pub struct Executed {
     pub decided: Vec<Decided>,
     /// Those that got none because their registrar must wait. They are to be proposed again.
     pub deferred: Vec<Decided>,
+    block_name: Vec<u8>,
     pub(crate) books: Changes,
     pub(crate) progress: Progress,
     pub(crate) affairs: Affairs,
@@ -61,7 +61,7 @@ pub struct Decided {
     pub id: UpdateId,
     /// Its registrar.
     pub owner: Owner,
-    /// See [`Request::cost_us`].
+    /// See [`Request::cost_us`](crate::update::Request::cost_us).
     pub cost_us: u32,
     /// It took effect.
     pub is_saved: bool,
@@ -83,10 +83,9 @@ impl Executed {
     ///
     /// **Rule:** no update is answered unless the zone key has signed for its block. A refusal
     /// changes no record, so the records' signatures would not show that the block is genuine.
-    pub fn messages(&self) -> Messages {
-        let name = (self.height(), self.digest());
-        let name = [&b"septet 1 block"[..], &books::encode(&name)].concat();
-        self.zone.messages().iter().cloned().chain(self.decides_updates().then_some(name)).collect()
+    pub fn messages(&self) -> Vec<&[u8]> {
+        let name = self.decides_updates().then_some(&self.block_name);
+        self.zone.messages().iter().chain(name).map(Vec::as_slice).collect()
     }
 
     /// Whether any update got its outcome in it.
@@ -102,7 +101,7 @@ pub struct Rehearsal {
     executed: Option<Executed>,
 }
 
-type Messages = Vec<Vec<u8>>;
+type Messages<'a> = Vec<&'a [u8]>;
 
 impl Rehearsal {
     /// Where the log would stand.
@@ -131,7 +130,7 @@ impl Rehearsal {
     }
 
     /// What would have to be signed, in which key period, and by whom.
-    pub fn to_sign(&self) -> Option<(Messages, &Period, &Arc<Roster>)> {
+    pub fn to_sign(&self) -> Option<(Messages<'_>, &Period, &Arc<Roster>)> {
         self.executed.as_ref().map(|next| (next.messages(), &*next.period, &next.signers))
     }
 }
@@ -249,8 +248,9 @@ impl Ledger {
         let (mut decided, mut deferred) = (Vec::new(), Vec::new());
         if whole {
             changed |= self.run_mandates(&block.mandates);
-            let run = |(index, update)| self.run_update(update, checked(index), &mut deferred);
-            decided = block.updates.iter().enumerate().filter_map(run).collect();
+            let Self { cluster, zone, books, progress, .. } = self;
+            (decided, deferred) =
+                updates::run(&cluster.origin, zone, books, progress, &block.updates, checked);
             // Leaders take deferred updates for proposed until a version follows them.
             changed |= !decided.is_empty() || !deferred.is_empty();
         } else if block.sign_more {
@@ -266,6 +266,7 @@ impl Ledger {
             let time_ms = self.progress.clock.signing_ms;
             self.progress.renewal.renew(&mut self.zone, settings, time_ms, block.sign_more);
         }
+        history::drop_oldest_pages(&mut self.books);
         outcomes::forget_expired(&mut self.books, &self.progress, decided.len());
         Some(Executed {
             decided,
@@ -280,64 +281,6 @@ impl Ledger {
         let mut office =
             Office { cluster, zone, books, affairs, time_ms: progress.time_ms, progress };
         mandates.iter().filter(|mandate| office.take(mandate)).count() > 0
-    }
-
-    /// Rule: whether an update gets an outcome depends on no other registrar's updates, and on no
-    /// forgery. It gets none only if no registrar signed it, if it has or had one, if the date is
-    /// in doubt, or if its own registrar is [barred](crate::Barred) or must wait. Others' updates
-    /// bear on that only through the pool behind the default quotas.
-    fn run_update(
-        &mut self,
-        bytes: &Bytes,
-        checked: Option<Verified>,
-        deferred: &mut Vec<Decided>,
-    ) -> Option<Decided> {
-        let checked = checked.filter(|checked| checked.request().bytes() == bytes);
-        let request = match &checked {
-            Some(checked) => checked.request().clone(),
-            None => Request::parse(bytes.clone(), &self.cluster.origin).ok()?,
-        };
-        let account: Account =
-            books::decode(self.books.get(&books::account_key(request.signer()))?);
-        if request.is_too_long_lived(self.progress.time_ms)
-            || self.progress.doubts_validity_of(&request)
-            || account.postdates(&request)
-            || outcomes::is_replay(&self.books, account.owner, &request)
-            || quota::barred(|key| self.books.get(key), &account).is_some()
-        {
-            return None;
-        }
-        let (key, owner) = (&account.registrar.public_key, account.owner);
-        let update = match checked.filter(|checked| checked.public_key() == key) {
-            Some(checked) => checked,
-            None => request.verify(key).ok()?,
-        };
-        let request = update.request();
-        let decided =
-            Decided { id: request.id(), owner, cost_us: request.cost_us(), is_saved: false };
-        // Only now, so that a forgery is not charged to the registrar that it names.
-        if quota::must_wait(&self.books, owner, self.progress.clock.steady_ms) {
-            deferred.push(decided);
-            return None;
-        }
-        let outcome = self.apply(&update, owner);
-        outcomes::remember(&mut self.books, &self.progress, (owner, request), outcome);
-        Some(Decided { is_saved: outcome.is_ok(), ..decided })
-    }
-
-    fn apply(&mut self, update: &Verified, owner: Owner) -> Outcome {
-        let (time_ms, author) = (self.progress.time_ms, Author::Registrar(owner));
-        // Rule: a refusal is final. The date can go back, so one that rests on it is remembered too.
-        let (validity, latest_s) =
-            (update.request().validity(), self.progress.latest_inception_s());
-        Refusal::Expired.unless(u64::from(validity.expiration) >= time_ms / 1000)?;
-        Refusal::NotYetValid.unless(u64::from(validity.inception) <= latest_s)?;
-        Refusal::Frozen.unless(self.books.get(&books::FROZEN).is_none())?;
-        quota::spend(&mut self.books, owner, self.progress.clock.steady_ms, |books, allowance| {
-            update.apply_within(allowance, owner, &mut self.zone, |name, change| {
-                history::note(books, time_ms, author, name, change);
-            })
-        })
     }
 
     fn is_seal_due(&self) -> bool {
@@ -381,6 +324,8 @@ impl Ledger {
             zone,
             decided,
             deferred: Vec::new(),
+            block_name: [&b"septet 1 block"[..], &books::encode(&(height, progress.digest))]
+                .concat(),
             books,
             progress,
             affairs,

@@ -1,0 +1,144 @@
+//! Runs the updates of one block.
+
+use super::Decided;
+use crate::{
+    Account, Outcome, Progress, books,
+    history::{self, Author},
+    outcomes,
+    quota::{Budget, Pool},
+    update::{Refusal, Request, Verified},
+};
+use bytes::Bytes;
+use septet_zone::{
+    Draft, Name,
+    trie::{Key, Overlay, PREFETCH_KEYS},
+};
+use std::collections::{BTreeMap, btree_map::Entry};
+
+/// What the books say of one registrar. It is read once for a block, in which only that registrar's
+/// own updates change any of it.
+struct Sender {
+    account: Account,
+    replay_floor: Option<u32>,
+    budget: Budget,
+}
+
+struct Run<'a> {
+    zone: &'a mut Draft,
+    books: &'a mut Overlay,
+    progress: &'a Progress,
+    is_frozen: bool,
+    pool: Pool,
+    decided: Vec<Decided>,
+    deferred: Vec<Decided>,
+}
+
+/// An update, and its check if it has had one.
+type Parsed = (Request, Option<Verified>);
+
+/// Gives the updates that got an outcome, and those that must be proposed again.
+pub(super) fn run(
+    origin: &Name,
+    zone: &mut Draft,
+    books: &mut Overlay,
+    progress: &Progress,
+    updates: &[Bytes],
+    checked: impl Fn(usize) -> Option<Verified>,
+) -> (Vec<Decided>, Vec<Decided>) {
+    let parse = |(index, bytes): (usize, &Bytes)| match checked(index)
+        .filter(|checked| checked.request().bytes() == bytes)
+    {
+        Some(checked) => Some((checked.request().clone(), Some(checked))),
+        None => Some((Request::parse(bytes.clone(), origin).ok()?, None)),
+    };
+    let parsed: Vec<Parsed> = updates.iter().enumerate().filter_map(parse).collect();
+    let is_frozen = books.get(&books::FROZEN).is_some();
+    let pool = Pool::of(|key| books.get(key));
+    let mut run =
+        Run { zone, books, progress, is_frozen, pool, decided: Vec::new(), deferred: Vec::new() };
+    let mut senders = BTreeMap::new();
+    for group in parsed.chunks(PREFETCH_KEYS) {
+        run.prefetch(group, origin);
+        for update in group {
+            let signer = update.0.signer();
+            let sender = match senders.entry(signer.as_slice()) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(place) => place.insert(Sender::read(run.books, signer)),
+            };
+            sender.as_mut().and_then(|sender| run.update(update, sender));
+        }
+    }
+    senders.into_values().flatten().for_each(|sender| sender.budget.write(run.books));
+    run.pool.write(run.books);
+    (run.decided, run.deferred)
+}
+
+impl Sender {
+    fn read(books: &Overlay, signer: &Name) -> Option<Self> {
+        let account: Account = books::decode(books.get(&books::account_key(signer))?);
+        let budget = Budget::of(|key| books.get(key), account.owner);
+        let replay_floor = outcomes::floor(books, account.owner);
+        Some(Self { account, replay_floor, budget })
+    }
+}
+
+impl Run<'_> {
+    /// Each update reads three places that are in no cache. Fetching those of several together
+    /// overlaps the waits for memory.
+    fn prefetch(&self, group: &[Parsed], origin: &Name) {
+        let requests = || group.iter().map(|(request, _)| request);
+        let leaves: Vec<Key> =
+            requests().filter_map(|request| request.first_leaf(origin)).collect();
+        self.zone.prefetch(&leaves);
+        self.books.prefetch(&leaves.iter().map(history::page_key_of).collect::<Vec<_>>());
+        self.books.prefetch(&requests().map(books::outcome_key).collect::<Vec<_>>());
+    }
+
+    /// Rule: whether an update gets an outcome depends on no other registrar's updates, and on no
+    /// forgery. It gets none only if no registrar signed it, if it has or had one, if the date is
+    /// in doubt, or if its own registrar is [barred](crate::Barred) or must wait. Others' updates
+    /// bear on that only through the pool behind the default quotas.
+    fn update(&mut self, (request, checked): &Parsed, sender: &mut Sender) -> Option<()> {
+        let Sender { account, replay_floor, budget, .. } = sender;
+        if request.is_too_long_lived(self.progress.time_ms)
+            || self.progress.doubts_validity_of(request)
+            || account.postdates(request)
+            || outcomes::is_replay(self.books, *replay_floor, request)
+            || budget.barred(&self.pool, account).is_some()
+        {
+            return None;
+        }
+        let (key, owner) = (&account.registrar.public_key, account.owner);
+        let update = match checked.clone().filter(|checked| checked.public_key() == key) {
+            Some(checked) => checked,
+            None => request.clone().verify(key).ok()?,
+        };
+        let decided =
+            Decided { id: request.id(), owner, cost_us: request.cost_us(), is_saved: false };
+        // Only now, so that a forgery is not charged to the registrar that it names.
+        if budget.must_wait(self.progress.clock.steady_ms) {
+            self.deferred.push(decided);
+            return None;
+        }
+        let outcome = self.apply(&update, sender);
+        outcomes::remember(self.books, self.progress, (owner, request), outcome);
+        sender.budget.change(&mut self.pool, |usage| usage.outcomes += 1);
+        self.decided.push(Decided { is_saved: outcome.is_ok(), ..decided });
+        Some(())
+    }
+
+    fn apply(&mut self, update: &Verified, Sender { account, budget, .. }: &mut Sender) -> Outcome {
+        let (time_ms, author) = (self.progress.time_ms, Author::Registrar(account.owner));
+        // Rule: a refusal is final. The date can go back, so one that rests on it is remembered too.
+        let (validity, latest_s) =
+            (update.request().validity(), self.progress.latest_inception_s());
+        Refusal::Expired.unless(u64::from(validity.expiration) >= time_ms / 1000)?;
+        Refusal::NotYetValid.unless(u64::from(validity.inception) <= latest_s)?;
+        Refusal::Frozen.unless(!self.is_frozen)?;
+        budget.spend(&mut self.pool, self.progress.clock.steady_ms, |allowance| {
+            update.apply_within(allowance, account.owner, self.zone, |name, change| {
+                history::note(self.books, time_ms, author, name, change);
+            })
+        })
+    }
+}
