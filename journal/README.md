@@ -44,6 +44,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 **The zone**
 
+- [execution-cost](execution-cost.md): from a notarized block to a sealed version in half the time.
 - [zone-structure](zone-structure.md): the shape of the trie.
 - [store](store.md): a journal and an image, against two databases.
 - [inheritance](inheritance.md): why a new incarnation reads the old folder, and when a file may be deleted.

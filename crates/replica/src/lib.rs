@@ -6,7 +6,7 @@
 //! |------------|------|
 //! | `intake`   | checks it, holds it for a leader, and keeps its sender waiting |
 //! | `order`    | agrees on a block that contains it |
-//! | `pipeline` | executes the block, and takes the version through signing and sealing |
+//! | `execute` | executes the block, and takes the version through signing and sealing |
 //! | `sign`     | runs the two rounds of each batch |
 //! | `store`    | writes the sealed version to disk |
 //! | `fresh`    | serves it once no peer can answer without it, and lets `intake` acknowledge |
@@ -26,6 +26,7 @@ mod consensus;
 mod date_quorum;
 mod dates;
 mod disk_failure;
+mod execute;
 pub mod files;
 mod fitness;
 mod forks;
@@ -37,7 +38,6 @@ mod meter;
 mod metered;
 mod notary;
 mod pass_through;
-mod pipeline;
 mod problems;
 pub mod process;
 mod publish;
@@ -49,7 +49,6 @@ pub mod secrets;
 mod served;
 mod shared;
 mod sign;
-mod speculations;
 mod store;
 mod succession;
 mod sync;

@@ -4,7 +4,7 @@
 //! answer gets this replica further is asked again, so a source that stalls costs only its turn.
 
 use super::{Reply, Request, client::Source, server::WAIT_FOR_STEP, snapshot};
-use crate::{Runtime, forks::Forked, pipeline::Fetched, shared::Shared, watched::Watched};
+use crate::{Runtime, execute::Fetched, forks::Forked, shared::Shared, watched::Watched};
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;
 use futures::future::{join_all, join4};

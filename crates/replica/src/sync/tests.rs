@@ -1,7 +1,7 @@
 //! Fetching and following, against peers that the test plays on a simulated network.
 
 use super::{deltas::Follower, snapshot::Fetcher, *};
-use crate::pipeline::Fetched;
+use crate::execute::Fetched;
 use commonware_macros::select;
 use commonware_runtime::{
     Clock, Listener, Network, Runner as _, Spawner, Supervisor,

@@ -4,6 +4,9 @@
 //! for the seal of the one before. They leave in order. A version that a peer has already sealed
 //! may come in from the side at any time, and then takes the place of this replica's own work.
 
+mod assembler;
+mod speculations;
+
 use crate::{
     Runtime,
     consensus::Held,
@@ -15,17 +18,18 @@ use crate::{
     served::served,
     shared::{Head, Shared},
     sign::{Signature, Signer, Signers},
-    speculations::{Speculation, Speculations},
     store::ToStore,
     sync::History,
 };
 use anyhow::Context as _;
+use assembler::Assembler;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use septet_ledger::{
     Executed, Finalized, Ledger, Period, Roster, State, Step, Unsealed, Unsound, Version,
 };
 use septet_zone::Fact;
+use speculations::{Speculation, Speculations};
 use std::{collections::VecDeque, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 
@@ -57,6 +61,7 @@ pub struct Pipeline<E> {
     ledger: Ledger,
     speculations: Speculations,
     signing: VecDeque<Signing>,
+    assembler: Assembler,
     /// The last version whose records are signed.
     signed: State,
     sealing: VecDeque<(Unsealed, Option<Signature>)>,
@@ -66,24 +71,27 @@ pub struct Pipeline<E> {
 }
 
 struct Signing {
-    executed: Executed,
+    executed: Arc<Executed>,
     /// None if this incarnation is not among them. It then waits for the sealed version.
     signers: Option<Signers>,
+    /// Present from when they are made until assembly takes them.
     signatures: Option<Vec<Signature>>,
 }
 
 enum Finished {
     Records { height: u64, signatures: Vec<Signature> },
+    Assembly(Box<Unsealed>),
     Seal { height: u64, signature: Signature },
 }
 
 impl<E: Runtime> Pipeline<E> {
-    pub fn new(stages: Stages<E>, state: State) -> Self {
+    pub fn new(ctx: E, stages: Stages<E>, state: State) -> Self {
         Self {
             ledger: Ledger::new(stages.shared.cluster.clone(), &state),
             stages,
             speculations: Speculations::default(),
             signing: VecDeque::new(),
+            assembler: Assembler::start(ctx.child("assemble")),
             signed: state.clone(),
             sealing: VecDeque::new(),
             sealed: state,
@@ -194,7 +202,7 @@ impl<E: Runtime> Pipeline<E> {
                 async move { Some(Finished::Records { height, signatures: signatures.await? }) };
             self.batches.push(finished.boxed());
         }
-        self.signing.push_back(Signing { executed, signers, signatures: None });
+        self.signing.push_back(Signing { executed: Arc::new(executed), signers, signatures: None });
         Ok(())
     }
 
@@ -210,6 +218,7 @@ impl<E: Runtime> Pipeline<E> {
                     waiting.signatures = Some(signatures);
                 }
             }
+            Some(Finished::Assembly(unsealed)) => self.start_sealing(*unsealed),
             Some(Finished::Seal { height, signature }) => {
                 if let Some(waiting) =
                     self.sealing.iter_mut().find(|s| s.0.state.height() == height)
@@ -223,29 +232,43 @@ impl<E: Runtime> Pipeline<E> {
 
     /// Moves on every version whose turn has come.
     async fn advance(&mut self) {
-        while let Some(Signing { executed, signers: Some(signers), signatures: Some(signatures) }) =
-            self.signing.pop_front_if(|first| first.signatures.is_some())
+        while let Some(Signing { executed, signatures, .. }) = self.signing.front_mut()
+            && let Some(signatures) = signatures.take()
         {
-            let (unsealed, height) =
-                (self.signed.assemble(&executed, &signatures), executed.height());
-            self.stages.shared.meter.passed(Stage::Assembling, height);
-            let signature = self.stages.signer.sign_seal(&unsealed, &signers);
-            let finished =
-                async move { Some(Finished::Seal { height, signature: signature.await? }) };
-            self.batches.push(finished.boxed());
-            match executed.decides_updates() {
-                true => self.stages.freshness.offer(unsealed.signed()),
-                false => self.stages.freshness.signed(height),
+            if Assembler::is_worth_it(executed) {
+                let unsealed =
+                    self.assembler.assemble(self.signed.clone(), executed.clone(), signatures);
+                let finished =
+                    async move { Some(Finished::Assembly(Box::new(unsealed.await.ok()?))) };
+                self.batches.push(finished.boxed());
+            } else {
+                let unsealed = self.signed.assemble(executed, &signatures);
+                self.start_sealing(unsealed);
             }
-            self.signed = unsealed.state.clone();
-            self.ledger.rebase(&self.signed);
-            self.speculations.rebase(&self.signed);
-            self.sealing.push_back((unsealed, None));
         }
         while let Some((unsealed, Some(signature))) = self.sealing.pop_front_if(|s| s.1.is_some()) {
             let (version, step) = unsealed.seal(signature);
             self.pass_on(Arc::new(version), Some(&step)).await;
         }
+    }
+
+    /// Takes the first version in signing on to its seal, unless a fetched one has overtaken it.
+    fn start_sealing(&mut self, unsealed: Unsealed) {
+        let height = unsealed.state.height();
+        let first = self.signing.pop_front_if(|first| first.executed.height() == height);
+        let Some(Signing { executed, signers: Some(signers), .. }) = first else { return };
+        self.stages.shared.meter.passed(Stage::Assembling, height);
+        let signature = self.stages.signer.sign_seal(&unsealed, &signers);
+        let finished = async move { Some(Finished::Seal { height, signature: signature.await? }) };
+        self.batches.push(finished.boxed());
+        match executed.decides_updates() {
+            true => self.stages.freshness.offer(unsealed.signed()),
+            false => self.stages.freshness.signed(height),
+        }
+        self.signed = unsealed.state.clone();
+        self.ledger.rebase(&self.signed);
+        self.speculations.rebase(&self.signed);
+        self.sealing.push_back((unsealed, None));
     }
 
     async fn follow(&mut self, mut steps: Vec<Step>) -> Result<bool, Unsound> {
