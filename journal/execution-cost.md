@@ -42,7 +42,7 @@ Microseconds for an update in a block of 400. One run each, with 4 million deleg
 | Keep each leaf's hash in its bucket | 140 MB at 4 million ([memory](memory.md)), and inner nodes stay as slow |
 | SHA-256, which the processor has | An inner node takes two of its blocks, and the format of proofs would change. Not built |
 | The `blake3` crate's `hash_many` | It is hidden and unstable, and takes only whole blocks, so it cannot finish a leaf. Not built |
-| **Sixteen lanes of our own** | About 190 lines in `crates/simd`, with [its safeguards](simd.md). Assembly takes 16 µs, and 24 with `SEPTET_SIMD=off` |
+| **Sixteen lanes of our own** | 180 lines in `crates/simd`, with [its safeguards](simd.md). Assembly takes 16 µs, and 24 with `SEPTET_SIMD=off` |
 
 ## The result
 
