@@ -3,7 +3,7 @@
 //! It is in the file `warden/site.key`, unless `warden/token.toml` names a [token](crate::token).
 
 use crate::{
-    Folder, files,
+    Folder, Handout, files,
     token::{Settings, TokenKey},
 };
 use anyhow::{Context, Result, ensure};
@@ -57,6 +57,16 @@ impl SiteKey {
             }
             Place::Token(key) => {
                 ensure!(path.exists(), "the key is in a token already, and cannot leave it");
+                // An interrupted move may have left zeros.
+                let in_file = read_key(folder)?;
+                ensure!(
+                    in_file.verifying_key().to_bytes() == key.public()
+                        || *in_file.as_bytes() == [0; 32],
+                    "{} names another key than the one in {}, so nothing was erased: if it was \
+                     copied from another folder, remove it",
+                    TokenKey::file(folder).display(),
+                    path.display()
+                );
                 key.test(folder)?;
             }
         }
@@ -73,12 +83,13 @@ impl SiteKey {
         if let Some(key) = TokenKey::load(folder)? {
             return Ok(Self { folder: folder.clone(), place: Place::Token(key) });
         }
-        let path = folder.site_key_file();
-        let mut seed = Zeroizing::new([0; 32]);
-        File::open(&path)
-            .and_then(|mut file| file.read_exact(&mut *seed))
-            .with_context(|| format!("cannot read the site key in {}", path.display()))?;
-        Ok(Self { folder: folder.clone(), place: Place::File(SigningKey::from_bytes(&seed)) })
+        Ok(Self { folder: folder.clone(), place: Place::File(read_key(folder)?) })
+    }
+
+    /// As [`Self::load`], and fails unless it is the key that the cluster knows for this site.
+    pub fn load_checked(folder: &Folder) -> Result<Self> {
+        let last_good = Handout::last_good(folder).unwrap_or_default();
+        last_good.map_or_else(|| Handout::load(folder), Ok)?.site_key(folder)
     }
 
     /// The file that it was loaded from.
@@ -113,4 +124,12 @@ impl SiteKey {
             Place::Token(key) => key.test(&self.folder),
         }
     }
+}
+
+fn read_key(folder: &Folder) -> Result<SigningKey> {
+    let (path, mut seed) = (folder.site_key_file(), Zeroizing::new([0; 32]));
+    File::open(&path)
+        .and_then(|mut file| file.read_exact(&mut *seed))
+        .with_context(|| format!("cannot read the site key in {}", path.display()))?;
+    Ok(SigningKey::from_bytes(&seed))
 }

@@ -236,3 +236,17 @@ fn a_key_that_was_made_in_a_token_takes_a_site_over_and_signs_its_testimony() {
     survivors.iter().for_each(|survivor| drop(survivor.succeed(&withdraw)));
     survivors[1].succeed(&step(RENEW, "rescue settle"));
 }
+
+#[test]
+fn another_sites_token_file_costs_no_key_and_no_withdrawal() {
+    let (mut cluster, token, first) = cluster_with_token();
+    let second = first.at(2).with("LOST", "3,4");
+    second.copy("site-1/warden/token.toml", "site-2/warden/token.toml");
+    second.fail(&token.step("site move-key"), "names another key");
+
+    cluster.kill_all();
+    second.fail(&step(RENEW, "rescue withdraw"), "does not name this site's key");
+    assert!(!Folder::new(cluster.site_dir(2)).has_withdrawn());
+    fs::remove_file(cluster.site_dir(2).join("warden/token.toml")).unwrap();
+    second.succeed(&step(RENEW, "rescue withdraw"));
+}
