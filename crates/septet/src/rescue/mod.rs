@@ -102,6 +102,9 @@ pub enum Command {
         /// Give up the cluster that this site dealt to before, and every update that it has saved
         #[arg(long)]
         abandon: bool,
+        /// Another survivor's dealing. That one renews no more, so deal even just before signatures expire
+        #[arg(long, value_name = "DEALING")]
+        after: Option<PathBuf>,
     },
     /// Write the new cluster's genesis file from the survivors' dealings
     Found {
@@ -160,8 +163,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::ProposeFounding { at, cards, operators, terms } => {
             refound::propose(&survivor(at)?, &cards, &operators, &terms)
         }
-        Command::Deal { at, file, out, abandon } => {
-            refound::deal(&survivor(at)?, &file, &out, abandon)
+        Command::Deal { at, file, out, abandon, after } => {
+            refound::deal(&survivor(at)?, &file, &out, abandon, after.as_deref())
         }
         Command::Found { dealings, out } => refound::found(&dealings, &out),
         Command::Join { at, genesis, estate } => refound::join(&at.dir, &genesis, &estate),

@@ -66,13 +66,29 @@ pub fn propose(
         .propose(&survivor.cluster, Action::Refound { estate: estate.id(), step, sites, operators })
 }
 
-pub fn deal(survivor: &Survivor, file: &Path, out: &Path, abandon: bool) -> Result<()> {
+/// Fails unless a survivor of this cluster has dealt in `file`.
+fn check_dealing(survivor: &Survivor, file: &Path) -> Result<()> {
+    let is_dealt = |it: Heritage| it.predecessor == survivor.cluster.id && !it.dealings.is_empty();
+    let heritage = files::read_genesis(file)?.heritage;
+    ensure!(heritage.is_some_and(is_dealt), "{} is no dealing of this cluster", file.display());
+    Ok(())
+}
+
+pub fn deal(
+    survivor: &Survivor,
+    file: &Path,
+    out: &Path,
+    abandon: bool,
+    after: Option<&Path>,
+) -> Result<()> {
     paths::ensure_free(out)?;
     let (proposal, estate) = survivor.approved(file)?;
     let Action::Refound { step, sites, operators, .. } = &proposal.action else {
         bail!("{} orders no founding", file.display())
     };
-    if !survivor.has_dealt()? {
+    if let Some(dealing) = after {
+        check_dealing(survivor, dealing)?;
+    } else if !survivor.has_dealt()? {
         let lifetime_s = survivor.cluster.genesis.settings.signature_lifetime_s;
         safety::check_time_to_found(survivor.expiry_s(&estate)?, lifetime_s, now_s())?;
     }

@@ -81,7 +81,8 @@ pub fn check_withdrawal(
 pub fn check_time_to_found(expiry_s: u64, lifetime_s: u32, now_s: u64) -> Result<()> {
     ensure!(
         !(now_s..now_s + u64::from(lifetime_s) / 8).contains(&expiry_s),
-        "signatures expire on {}, and cannot be renewed after a dealing: run `rescue renew` first",
+        "signatures expire on {}, and cannot be renewed after a dealing: run `rescue renew` first, or \
+         if another survivor has dealt already, give its dealing with --after",
         date(expiry_s)
     );
     Ok(())

@@ -109,3 +109,31 @@ fn a_site_that_has_only_dealt_can_deal_another_estate_by_abandoning_the_first() 
     shell.at(1).fail(&again, "give it up with --abandon");
     shell.at(1).succeed(&(again + " --abandon"));
 }
+
+/// The first dealer signs no more, so a refusal to deal before a renewal would last until the expiry.
+#[test]
+fn a_survivor_follows_anothers_dealing_even_just_before_the_signatures_expire() {
+    let ((cluster, shell), ports) = (survivors(), Ports::reserve().unwrap());
+    for site in 1..=4 {
+        let init = "site init $N --dir new-$N --host $HOST --administrator";
+        shell.at(site).init(&format!("{init} administrators/site-$N.administrator"), site, &ports);
+    }
+    [3, 4].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([3, 4]))));
+    let propose = "rescue propose-founding --dir $DIR --cards new-*/card.json --valid-for 7d";
+    shell.at(3).succeed(&format!("{propose} --out founding.json"));
+    let approve = "operator approve founding.json --key $KEY";
+    ["o1", "o2"].iter().for_each(|operator| shell.approve(approve, operator));
+    shell.approve_for_sites(approve, &[1, 2]);
+    let deal = "rescue deal --dir $DIR founding.json --out dealing-$N.json";
+    shell.at(3).succeed(deal);
+
+    // The first signatures expire after half of their lifetime.
+    let later_s = cluster.genesis().settings.signature_lifetime_s / 16 * 7;
+    let late = shell.at(4).with("FAKETIME", format!("+{later_s}"));
+    let late =
+        dates::faketime().iter().fold(late, |it, (name, value)| it.with(name, value.display()));
+    late.fail(deal, "--after");
+    late.fail(&format!("{deal} --after genesis.json"), "is no dealing");
+    late.succeed(&format!("{deal} --after dealing-3.json"));
+    shell.succeed("rescue found dealing-*.json --out new-genesis.json");
+}
