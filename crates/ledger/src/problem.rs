@@ -87,6 +87,8 @@ pub enum CannotVote {
     NotInRoster,
     /// Its disk is full or failing. It answers marked until the disk takes writes again.
     DiskFailing,
+    /// Its warden cannot use the site's folders, as when a volume is not mounted.
+    FoldersAway,
     /// Its disk has lost versions that it had stored, and no peer has supplied them yet.
     LostVersions,
     /// More than f sites have shown seals of another history than the one on its disk.
@@ -114,6 +116,7 @@ impl CannotVote {
             Self::CatchingUp => "it is catching up, so wait",
             Self::NotInRoster => "the log names another incarnation, so wait for the handover",
             Self::DiskFailing => "its disk takes no writes, so make room or repair it",
+            Self::FoldersAway => "its folders are not in place, so do what its problem says",
             Self::LostVersions => {
                 "its disk has lost saved versions, so start a site that has them, and restore no \
                  backup"

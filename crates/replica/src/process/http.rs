@@ -43,6 +43,8 @@ const EXPORT_STALL: Duration = Duration::from_secs(30);
 
 pub const NOT_FOR_STRANGERS: (StatusCode, &str) =
     (StatusCode::FORBIDDEN, "add this address to export_to in site.toml\n");
+const NOT_SERVING: (StatusCode, &str) =
+    (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n");
 
 /// What a status holds that only the process knows.
 #[derive(Default)]
@@ -92,14 +94,38 @@ pub async fn serve(
         .with_state(port.clone())
         .merge(operators)
         .merge(page);
+    let is_listed = |address| {
+        listed.contains(address)
+            || port.export_to.contains(&address)
+            || port.replica.is_site(address)
+    };
+    listen(hatch, routes, is_listed).await
+}
+
+/// All that a process offers while it only stands in.
+pub async fn serve_status(
+    hatch: Hatch,
+    listed: Networks,
+    status: impl Fn() -> Status + Clone + Send + Sync + 'static,
+) -> io::Result<()> {
+    let routes = Router::new()
+        .route("/status", get(async move || status_reply(status())))
+        .route("/healthz", get(NOT_SERVING));
+    listen(hatch, routes, |address| listed.contains(address)).await
+}
+
+async fn listen(
+    hatch: Hatch,
+    routes: Router,
+    is_listed: impl Fn(IpAddr) -> bool,
+) -> io::Result<()> {
     let mut listener = Listener::new(vec![Entrance::of_hatch(hatch)?], CAPACITY);
     loop {
         let (stream, from) = listener.accept().await;
         let address = from.ip().to_canonical();
-        let is_listed = listed.contains(address)
-            || port.export_to.contains(&address)
-            || port.replica.is_site(address);
-        listener.spawn(address, is_listed, |slot| converse(stream, from, routes.clone(), slot));
+        listener.spawn(address, is_listed(address), |slot| {
+            converse(stream, from, routes.clone(), slot)
+        });
     }
 }
 
@@ -123,9 +149,13 @@ pub fn is_trusted(replica: &Replica, export_to: &[IpAddr], from: SocketAddr) -> 
     from.is_loopback() || export_to.contains(&from) || roster.sites.iter().any(|c| c.host == from)
 }
 
-/// The status pages of the other sites read this too.
 async fn status(State(port): State<Arc<Port>>) -> impl IntoResponse {
-    ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], Json(port.status()))
+    status_reply(port.status())
+}
+
+/// The status pages of the other sites read this too.
+fn status_reply(status: Status) -> impl IntoResponse {
+    ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], Json(status))
 }
 
 /// The newest stored seal with the log's pauses, by which `septet status` detects a rollback.
@@ -159,7 +189,7 @@ async fn metrics(State(port): State<Arc<Port>>) -> impl IntoResponse {
 async fn health(State(port): State<Arc<Port>>) -> (StatusCode, &'static str) {
     match port.replica.status().state {
         Phase::Serving => (StatusCode::OK, "serving\n"),
-        _ => (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n"),
+        _ => NOT_SERVING,
     }
 }
 

@@ -129,7 +129,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
         return stand_in::until_ended(setup);
     }
     if let Some(version) = stand_in::version_without_room(&setup)? {
-        return stand_in::until_there_is_room(setup, &version);
+        return stand_in::until_there_is_room(setup, version);
     }
     let Setup { site, incarnation, listen, .. } = setup;
     let folder = setup.data_dir.join(incarnation.to_string());

@@ -1,20 +1,23 @@
 //! What a process does if the disk has no room for it or takes no writes, or if a volume is missing.
 //!
 //! Somebody must answer meanwhile. So it loads the zone from whatever data folders the site has, and
-//! answers marked when it is told to. It writes nothing, has no keys and talks to no peer. It ends as
-//! soon as the disk is fit again.
+//! answers marked when it is told to. It writes nothing and has no keys. It ends as soon as the disk
+//! is fit again. A missing volume may have taken the zone with it, and may stay away for long, so it
+//! then keeps a [`Mirror`] of its peers' versions.
 
-use super::{Setup, UPDATE_GRACE, client_threads, warden};
+use super::{Setup, UPDATE_GRACE, client_threads, http, warden};
 use crate::{
     served::served,
     store::{self, DataFolder, FolderOnDisk, Room},
+    sync::Mirror,
 };
 use anyhow::{Context as _, Result, bail};
 use commonware_macros::select;
 use commonware_runtime::{Storage, tokio as runtime};
+use commonware_utils::sync::Mutex;
 use rustix::io::Errno;
 use septet_ledger::{
-    Cluster, Version,
+    CannotVote, Cluster, Phase, Status, Version,
     handover::{Order, Report},
 };
 use septet_server::{Exposed, Grace, NoUpdates, Options, View};
@@ -23,10 +26,13 @@ use std::{
     io::Write as _,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A mirror rests for this long, and for so many times as long as its last fetch took.
+const MIRROR_PAUSE: Duration = Duration::from_secs(2);
+const MIRROR_PAUSE_RATIO: u32 = 4;
 /// The secrets may lie on a small disk of their own.
 const SECRETS_BYTES: u64 = 256 << 10;
 
@@ -90,8 +96,8 @@ pub fn newest_version(cluster: &Cluster, folders: Vec<PathBuf>) -> Result<Option
 }
 
 /// Stands in until the disk has room for `version`.
-pub fn until_there_is_room(setup: Setup, version: &Version) -> Result<()> {
-    let (disks, bytes) = (disks(&setup), image_bytes(version));
+pub fn until_there_is_room(setup: Setup, version: Arc<Version>) -> Result<()> {
+    let (disks, bytes) = (disks(&setup), image_bytes(&version));
     if let Err(error) = check_room(&disks, bytes) {
         tracing::warn!("{error:#}; until there is room, this incarnation only stands in");
     }
@@ -109,7 +115,7 @@ pub fn while_disk_fails(setup: Setup, failure: anyhow::Error) -> Result<()> {
     if is_unfit() {
         tracing::warn!("{failure:#}; until the disk takes writes, this incarnation only stands in");
         let version = newest(&setup)?.inspect(|_| warden::report(Report::Loaded));
-        run(setup, version.as_deref(), is_unfit)?;
+        run(setup, version, is_unfit)?;
     }
     Err(failure)
 }
@@ -118,40 +124,107 @@ pub fn while_disk_fails(setup: Setup, failure: anyhow::Error) -> Result<()> {
 pub fn until_ended(setup: Setup) -> Result<()> {
     let version = newest(&setup).inspect_err(|error| tracing::warn!("{error:#}")).ok().flatten();
     let version = version.inspect(|_| warden::report(Report::Loaded));
-    run(setup, version.as_deref(), || true)
+    run(setup, version, || true)
+}
+
+/// What a process that stands in shows to clients and operators.
+struct Shown {
+    cluster: Arc<Cluster>,
+    refuse_stale: bool,
+    exposed: Exposed,
+    status: Mutex<Status>,
+}
+
+impl Shown {
+    fn new(cluster: Arc<Cluster>, refuse_stale: bool, status: Status) -> Self {
+        let exposed = Exposed::default();
+        exposed.publish(View { cut_off: true, ..View::default() });
+        let signature_lifetime_s = cluster.genesis.settings.signature_lifetime_s;
+        let status = Mutex::new(Status { state: Phase::CutOff, signature_lifetime_s, ..status });
+        Self { cluster, refuse_stale, exposed, status }
+    }
+
+    fn show(&self, version: &Version) {
+        let (claim, state) = (version.seal().claim, version.state());
+        self.exposed.publish(View {
+            fallback: served(&self.cluster, version).filter(|_| !self.refuse_stale),
+            newest_seal_s: Some(claim.time_s()),
+            cut_off: true,
+            ..View::default()
+        });
+        let mut status = self.status.lock();
+        (status.serial, status.height) = (Some(claim.serial), claim.height);
+        status.key_period = state.affairs.period.as_ref().map_or(0, |period| period.number);
+        status.earliest_expiry_s =
+            Some(state.progress.renewal.earliest_expiry_s(&self.cluster.genesis.settings));
+    }
+}
+
+/// Shows each version that `mirror` gets, from a thread of its own.
+fn follow(mut mirror: Mirror, shown: Arc<Shown>, mut is_loaded: bool) -> Result<()> {
+    let work = move || {
+        loop {
+            let started = Instant::now();
+            if let Some(version) = mirror.newer_version() {
+                shown.show(&version);
+                if !std::mem::replace(&mut is_loaded, true) {
+                    warden::report(Report::Loaded);
+                }
+                std::thread::sleep(started.elapsed() * MIRROR_PAUSE_RATIO);
+            }
+            std::thread::sleep(MIRROR_PAUSE);
+        }
+    };
+    std::thread::Builder::new().spawn(work).map(drop).context("cannot start a thread")
 }
 
 /// Answers from `version`, when it is told to, until it is retired or the disk is fit again.
-fn run(setup: Setup, version: Option<&Version>, is_unfit: impl Fn() -> bool) -> Result<()> {
-    let (exposed, fallback) =
-        (Exposed::default(), version.and_then(|it| served(&setup.cluster, it)));
-    exposed.publish(View {
-        fallback: fallback.filter(|_| !setup.policy.refuse_stale),
-        newest_seal_s: version.map(|version| version.seal().claim.time_s()),
-        cut_off: true,
-        ..View::default()
-    });
+fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool) -> Result<()> {
+    let Setup { site, incarnation, stands_in, replaced, .. } = setup;
+    let reason = if stands_in { CannotVote::FoldersAway } else { CannotVote::DiskFailing };
+    let status = Status { id: site, incarnation, cannot_vote: Some(reason), ..Status::default() };
+    let cluster = Arc::new(setup.cluster);
+    let shown = Arc::new(Shown::new(cluster.clone(), setup.policy.refuse_stale, status));
+    version.iter().for_each(|version| shown.show(version));
+    if stands_in {
+        let mut peers = if replaced.is_empty() { cluster.genesis.sites.clone() } else { replaced };
+        peers.retain(|card| card.id != site);
+        let is_loaded = version.is_some();
+        let mirror = Mirror::new(cluster, peers, version, setup.transfer_bytes_per_s);
+        follow(mirror, shown.clone(), is_loaded)?;
+    }
     let mut settings = setup.dns_settings;
-    settings.nsid.get_or_insert_with(|| format!("site-{}", setup.site));
-    let (mut orders, mut doors, mut server) = (warden::orders(), Some((setup.dns, settings)), None);
+    settings.nsid.get_or_insert_with(|| format!("site-{site}"));
+    let (mut orders, mut server) = (warden::orders(), None);
+    let mut doors = Some((setup.dns, setup.http, settings));
     client_threads().context("cannot start the threads for clients")?.block_on(async {
         while is_unfit() {
             let order = select! {
                 order = orders.recv() => order.unwrap_or(Order::Retire),
                 _ = tokio::time::sleep(PROBE_INTERVAL) => continue,
             };
-            if let Some((dns, settings)) = doors.take_if(|_| matches!(order, Order::Serve)) {
-                let options = Options { settings, ..Options::default() };
-                let updates = Arc::new(NoUpdates(
-                    "this site's disk is full, failing or missing, and it takes no updates",
-                ));
-                server = Some(septet_server::serve_with(options, dns, exposed.clone(), updates)?);
-                warden::report(Report::Serving);
-            } else if matches!(order, Order::Retire) {
-                if let Some(server) = server {
-                    server.stop(Grace { updates: UPDATE_GRACE, queries: UPDATE_GRACE }).await;
+            match order {
+                Order::Serve => {
+                    let Some((dns, hatch, settings)) = doors.take() else { continue };
+                    let (exposed, shown) = (shown.exposed.clone(), shown.clone());
+                    let status = move || shown.status.lock().clone();
+                    tokio::spawn(http::serve_status(hatch, settings.listed(), status));
+                    let options = Options { settings, ..Options::default() };
+                    let updates = Arc::new(NoUpdates(
+                        "this site's disk is full, failing or missing, and it takes no updates",
+                    ));
+                    server = Some(septet_server::serve_with(options, dns, exposed, updates)?);
+                    warden::report(Report::Serving);
                 }
-                std::process::exit(0);
+                Order::Problems(problems) => shown.status.lock().problems = problems,
+                Order::Recovery(progress) => shown.status.lock().recovery = progress,
+                Order::Retire => {
+                    if let Some(server) = server {
+                        server.stop(Grace { updates: UPDATE_GRACE, queries: UPDATE_GRACE }).await;
+                    }
+                    std::process::exit(0);
+                }
+                Order::Ticket(_) | Order::Alone => {}
             }
         }
         Ok(())

@@ -9,6 +9,7 @@ mod allowance;
 mod client;
 pub mod deltas;
 mod history;
+mod mirror;
 mod peer_rpc;
 pub mod server;
 pub mod snapshot;
@@ -20,6 +21,7 @@ mod work;
 pub use allowance::Allowance;
 pub use client::Source;
 pub use history::History;
+pub use mirror::Mirror;
 pub use peer_rpc::{exchange_marks, is_reached_by_quorum, present};
 
 use crate::{
