@@ -11,7 +11,6 @@ use std::{
     io::ErrorKind,
     net::{SocketAddr, TcpListener, UdpSocket},
     os::unix::fs::PermissionsExt,
-    path::PathBuf,
     thread,
 };
 
@@ -39,8 +38,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
 
     let mut warnings = crate::volumes::in_memory(folder);
     warnings.extend(token_warnings);
-    let stray = |dir: PathBuf| format!("{} is no incarnation's: move it elsewhere", dir.display());
-    warnings.extend(folder.strays().into_iter().map(stray));
+    warnings.extend(folder.strays());
     let card = handout.card().expect("its key is on one");
     if config.http_listen.port() != card.http_port {
         warnings.push(format!("operators ask port {}, which is not http_listen", card.http_port));

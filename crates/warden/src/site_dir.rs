@@ -330,7 +330,8 @@ impl Folder {
 
     /// All that the warden's state machine starts from.
     pub(crate) fn incarnations(&self) -> Result<Folders> {
-        let secrets = numbers(&self.secrets_dir(), "")?;
+        let mut secrets = numbers(&self.secrets_dir(), "")?;
+        secrets.retain(|number| !self.is_stray(*number));
         Ok(Folders::new(secrets, self.data_numbers()?, self.incarnation().ok()))
     }
 
@@ -347,14 +348,24 @@ impl Folder {
         Ok(found)
     }
 
-    /// The folders in `data/` that only have the name of an incarnation's, such as a dated backup.
-    pub(crate) fn strays(&self) -> Vec<PathBuf> {
-        let all = numbers(&self.data_dir(), "").unwrap_or_default().into_iter();
-        all.filter(|number| self.is_stray(*number)).map(|number| self.data_of(number)).collect()
+    /// A warning for each folder that only has the name of an incarnation's, such as a dated backup.
+    pub(crate) fn strays(&self) -> Vec<String> {
+        let numbers = self.numbers().into_iter().filter(|number| self.is_stray(*number));
+        let folders = numbers.flat_map(|number| {
+            [
+                (self.data_of(number), "move it elsewhere"),
+                (self.secrets_of(number), "no recovery erases its share, so do that yourself"),
+            ]
+        });
+        let warning = |(dir, advice): (PathBuf, _)| {
+            dir.exists().then(|| format!("{} is no incarnation's: {advice}", dir.display()))
+        };
+        folders.filter_map(warning).collect()
     }
 
-    /// A replica can forge its stamp to keep its files from being deleted. So the stamp counts only
-    /// for a number that has no secrets, and that the site has not reached yet.
+    /// Folders that were moved aside before a restore may hold the only copy of saved updates. But a
+    /// replica can forge its stamp to keep its files from being deleted. So the stamp counts only for
+    /// a number that the site has not reached yet, and never for one that the running warden began.
     fn is_stray(&self, number: u64) -> bool {
         let stamp = || {
             let (mut options, mut text) = (fs::File::options(), String::new());
@@ -363,9 +374,8 @@ impl Folder {
             file.take(MAX_STAMP_BYTES).read_to_string(&mut text).ok()?;
             text.split(' ').nth(2)?.parse::<u64>().ok()
         };
-        !self.secrets_of(number).exists()
-            && self.incarnation().is_ok_and(|active| active < number)
-            && stamp() != Some(number)
+        self.incarnation().is_ok_and(|active| active < number)
+            && stamp().map_or_else(|| !self.secrets_of(number).exists(), |own| own != number)
     }
 }
 

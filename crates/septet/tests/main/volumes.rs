@@ -105,6 +105,25 @@ fn a_warden_keeps_trying_until_it_can_list_both_folders() {
 }
 
 #[test]
+fn a_site_that_starts_without_its_data_volume_answers_from_its_peers_and_says_why() {
+    let rig = Rig::start(&["data"]);
+    rig.restart_warden("umount -l c/site-1/data");
+    rig.wait_for_log("no volume is mounted");
+    wait_for("status to give the reason", || {
+        let screen = rig.machine.run("status --cluster c/cluster.json", "").stdout;
+        screen.contains("no volume is mounted").then_some(())
+    });
+    rig.wait_for_marked_answer();
+    let script = "update add away.quill. 60 NS ns.example.\nsend\n";
+    assert_eq!(rig.machine.update("c", "r1", "", script).code, Some(0));
+    wait_for("an update that was saved without it", || {
+        dig("127.0.0.1", rig.ports.base + 1, "away.quill. NS").contains("ns.example").then_some(())
+    });
+    rig.shell("mount --bind volumes/data c/site-1/data");
+    rig.expect_vote_of_first_incarnation();
+}
+
+#[test]
 fn nothing_is_begun_under_the_volume_of_a_whole_site() {
     let rig = Rig::start(&["."]);
     let replica = rig.replica();
@@ -180,6 +199,19 @@ fn a_dated_backup_is_no_incarnation_and_holds_up_no_recovery() {
     (2..=4).for_each(|site| rig.succeed(&format!("site start {site} --dir c")));
     assert!(recovery.wait().success());
     assert!(!rig.machine.path("c/site-1/secrets/20270102").exists());
+}
+
+/// Had that been done at all sites, they would be the only copy of what was saved since the backup.
+#[test]
+fn folders_that_were_moved_aside_for_a_restore_are_kept() {
+    let rig = Rig::start(&[]);
+    let restore = "mv $it/1 $it/270101; cp -a $it/270101 $it/1";
+    rig.restart_warden(&format!("cd c/site-1; for it in data secrets; do {restore}; done"));
+    let has_recovered = || rig.machine.run("site recover 1 --dir c", "").code == Some(0);
+    wait_for("a recovery", || has_recovered().then_some(()));
+    assert!(rig.machine.path("c/site-1/data/270101/stamp").exists());
+    assert!(rig.machine.path("c/site-1/secrets/270101/identity").exists());
+    assert!(rig.machine.run("site check --dir c/site-1", "").stderr.contains("secrets/270101"));
 }
 
 #[test]
