@@ -181,3 +181,27 @@ fn a_dns_address_at_which_no_client_asks_is_refused_and_a_broken_redirection_is_
         "3 of 4 sites serving; can take no more",
     ]);
 }
+
+/// `false` stands for an old release that worked under the last warden, and cannot read this one's settings.
+#[test]
+fn a_warden_that_is_upgraded_before_its_pin_still_runs_a_replica() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let options = format!("--dir c --sites 4 --port {} --refresh off", ports.base);
+    let mut up = machine.up(&options);
+    let has_worked = || machine.path("c/site-1/warden/last-good-settings").exists();
+    wait_for("settings that have worked", || has_worked().then_some(()));
+    up.stop(Signal::SIGTERM);
+    machine.shell(
+        r#"cd c/site-1; sum() { sha256sum | cut -d' ' -f1; }; pin=$(sum < /bin/false)
+        sed -i "1i binary = { path = '/bin/false', sha256 = '$pin' }" site.toml
+        sed "1d; s|\"binary\":null|\"binary\":{\"path\":\"/bin/false\",\"sha256\":\"$pin\"}|" \
+            warden/last-good-settings > line
+        { sum < line; cat line; } > warden/last-good-settings"#,
+    );
+    let _up = machine.spawn(&format!("up {options}"));
+    wait_until_serving(ports.base + 1);
+    wait_for("status to give the reason", || {
+        let screen = machine.run("status --cluster c/cluster.json", "").stdout;
+        screen.contains("does not start under this warden").then_some(())
+    });
+}

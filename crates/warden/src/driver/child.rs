@@ -3,7 +3,7 @@
 //! Its standard input and output are pipes to the warden, and it ends when its input closes.
 //! Whatever it writes is untrusted text, of which the warden keeps a bounded amount.
 
-use super::release::Release;
+use super::{fetch::Fetch, release::Release};
 use crate::{Handout, Log, machine::Exit, token_bucket::TokenBucket};
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
@@ -52,7 +52,7 @@ pub(super) struct Child {
     /// What it has reported: anything at all, a loaded zone, how much of one, and keys for a ticket.
     pub has_reported: bool,
     pub is_loaded: bool,
-    pub fetched: Option<f64>,
+    pub fetched: Fetch,
     pub keys: Option<Candidacy>,
     /// The ticket that has been signed for it, until the machine grants it.
     pub ticket: Option<(Member, Vec<u8>)>,
@@ -76,6 +76,7 @@ pub(super) struct Child {
 struct History {
     has_voted: bool,
     is_unfit: bool,
+    has_started: bool,
     lacks_room: bool,
 }
 
@@ -114,7 +115,7 @@ impl Child {
             serves: false,
             has_reported: false,
             is_loaded: false,
-            fetched: None,
+            fetched: Fetch::default(),
             keys: None,
             ticket: None,
             started: Instant::now(),
@@ -201,6 +202,7 @@ impl Child {
         Ending {
             exit,
             lacks_room: history.lacks_room,
+            has_started: history.has_started,
             status,
             last_error: last_error.filter(|_| exit != Exit::Killed),
         }
@@ -224,6 +226,8 @@ pub(super) struct Ending {
     pub exit: Exit,
     /// The disk had no room for its copy of the zone.
     pub lacks_room: bool,
+    /// It got as far as a report, and so has understood its warden.
+    pub has_started: bool,
     status: Option<ExitStatus>,
     last_error: Option<String>,
 }
@@ -241,6 +245,7 @@ fn listen(pipe: impl Read, on_report: impl Fn(Report)) -> History {
     let (mut pipe, mut line, mut history) = (BufReader::new(pipe), Vec::new(), History::default());
     let mut allowance = TokenBucket::new(REPORTS_PER_S.into(), REPORT_BURST);
     while matches!(pipe.by_ref().take(MAX_REPORT_BYTES).read_until(b'\n', &mut line), Ok(1..)) {
+        history.has_started = true;
         match serde_json::from_slice(&line) {
             Ok(Report::Voting) => history.has_voted = true,
             Ok(Report::Unfit) => history.is_unfit = true,

@@ -4,6 +4,7 @@
 mod binary;
 mod child;
 mod cleaner;
+mod fetch;
 mod inventory;
 mod mounts;
 mod operators;

@@ -118,6 +118,11 @@ impl Warden {
         for (number, child) in dead {
             self.folder.remove_pid(child.pid());
             let (release, ending) = (child.release.clone(), child.end());
+            if ending.has_started {
+                self.releases.note_start(&release);
+            } else if ending.exit != Exit::Killed {
+                self.releases.note_false_start(&release, &ending.to_string());
+            }
             if ending.lacks_room {
                 let text = format!("incarnation {number} has no room: {ending}");
                 self.no_room = Some(Problem { kind: ProblemKind::DiskFull, text });

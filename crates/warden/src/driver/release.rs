@@ -47,6 +47,8 @@ pub(super) struct Releases {
     exempt: Option<u64>,
     /// Settings that have failed, and how. They get another chance at the next turn or request.
     rejected: Option<(Config, Problem)>,
+    /// The proven executable has run under this warden, and not only under an earlier one.
+    has_started: bool,
     /// What was wrong with the files when they were last read.
     findings: Vec<Problem>,
     key_problem: Option<Problem>,
@@ -88,6 +90,7 @@ impl Releases {
             trial: None,
             exempt: None,
             rejected: None,
+            has_started: false,
             findings: Vec::new(),
             key_problem: None,
             repaired: None,
@@ -303,6 +306,30 @@ impl Releases {
         true
     }
 
+    /// A process on `release` has reported to this warden.
+    pub fn note_start(&mut self, release: &Release) {
+        self.has_started |= Arc::ptr_eq(&release.binary, &self.proven.binary);
+    }
+
+    /// A process on `release` has failed before its first report. If the warden was upgraded before
+    /// the pin, none on that executable ever gets further. So the warden's own takes its place, and
+    /// the pin goes on trial at each recovery. No replica can bring this about: it reports first.
+    pub fn note_false_start(&mut self, release: &Arc<Release>, why: &str) {
+        if self.has_started || !Arc::ptr_eq(release, &self.proven) || release.binary.pin().is_none()
+        {
+            return;
+        }
+        let text = format!(
+            "the pinned executable does not start under this warden: {why}; the warden's own takes \
+             its place"
+        );
+        warn!(problem = %ProblemKind::ReleaseRejected, "{text}");
+        let problem = Problem { kind: ProblemKind::ReleaseRejected, text };
+        self.rejected = Some((release.config.clone(), problem));
+        self.good.config.binary = None;
+        self.proven = Release::new(self.good.config.clone(), Binary::Own.into());
+    }
+
     /// The failure may have had another cause, such as a full disk.
     pub fn forget_rejection(&mut self) {
         self.rejected = None;
@@ -316,7 +343,7 @@ impl Releases {
             let config =
                 Config { dns_listen, dns_redirected, http_listen, workers, ..trial.config.clone() };
             (self.good.config, self.exempt) = (config.clone(), None);
-            self.proven = Release::new(config, trial.binary.clone());
+            (self.proven, self.has_started) = (Release::new(config, trial.binary.clone()), true);
         }
         if self.saved.as_ref() != Some(&self.good) {
             self.save(folder).unwrap_or_else(|error| warn!("{error:#}"));

@@ -15,8 +15,19 @@ impl Warden {
         let Some((&number, child)) = sender else { return self.on_scout_report(pid, &report) };
         let decisive = machine::Report::of(&report);
         child.has_reported = true;
+        self.releases.note_start(&child.release);
         match report {
-            Report::Fetching(done) => child.fetched = Some(done.clamp(0.0, 1.0)),
+            Report::Fetching(done) => {
+                let now = Instant::now();
+                child.fetched.note(now, done);
+                // Nobody answers while the old replica is kept down for a transfer. If that cannot
+                // end in time even so, it is as good as no source.
+                let left = self.machine.suspension_left();
+                if left.is_some_and(|left| child.fetched.takes_longer_than(now, left)) {
+                    warn!("the old replica returns, since the transfer is too slow to wait for");
+                    self.step(Event::Report(number, machine::Report::NoSource));
+                }
+            }
             Report::Loaded => child.is_loaded = true,
             Report::Ready(keys) => return self.on_ready(number, keys),
             // A site that has lost its secrets no longer knows which tickets it signed.
@@ -96,7 +107,7 @@ impl Warden {
 
     /// What the recovery is doing, and which fraction of that is done.
     fn progress(&self) -> Option<(String, Option<f64>)> {
-        let fetched = |number| self.children.get(&number).filter(|it| !it.is_loaded)?.fetched;
+        let fetched = |number| self.children.get(&number).filter(|it| !it.is_loaded)?.fetched.done;
         Some(match self.machine.stage()? {
             Stage::Pausing => ("another candidate is about to begin: see site.log".into(), None),
             Stage::CatchingUp(number)

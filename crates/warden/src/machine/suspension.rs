@@ -19,7 +19,12 @@ const LOADING_RATIO: u32 = 4;
 impl Machine {
     /// Whether the active replica is kept down for its successor's sake.
     pub fn is_suspended(&self) -> bool {
-        self.recovery.and_then(|it| it.suspension).is_some_and(|left| !left.is_zero())
+        self.suspension_left().is_some()
+    }
+
+    /// How much longer it is kept down at most, if it is.
+    pub fn suspension_left(&self) -> Option<Duration> {
+        self.recovery?.suspension.filter(|left| !left.is_zero())
     }
 
     pub(super) fn is_starved(&self) -> bool {
