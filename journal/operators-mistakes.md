@@ -118,8 +118,8 @@ that file is how one would force a change through, so the genesis that has worke
 
 The warden took `data/20270101` for an incarnation and deleted it. `site recover` then waited for ever for a number above it, although the
 numbers had gone back. A folder is now left alone if its number is above the active one, has no secrets, and is not the one in its stamp.
-The stamp alone would not do, since a hostile replica writes its own. A numbered copy in `secrets/` is still erased, with the data folder of that
-number: it is a share that would outlive its recovery.
+The stamp alone would not do, since a hostile replica writes its own. A numbered copy that is only in `secrets/` is still erased:
+it is a share that would outlive its recovery. [A pair of folders](#folders-moved-aside-under-a-date) is kept.
 
 ## What is left
 
@@ -145,3 +145,66 @@ peers' seals itself. It cannot find a fork while no peer answers.
 Two of four survivors settled with a testimony that the other two lacked, and each pair started `rescue renew`. Nothing was signed,
 but no three could ever agree again. Nor could a survivor that turned up after a renewal stand in for a signer.
 [The rescue's entry](rescue.md#survivors-that-disagree) has the cure.
+
+## A sixth round
+
+It looked at tokens, volumes, scouts and the rescue's binding, on four real sites. It found five faults, and closed two that were known.
+
+### Folders moved aside under a date
+
+Before a backup was unpacked, `data/1` and `secrets/1` were renamed to `20270101` at all sites. The wardens took those for
+incarnations, and within 25 s had erased the only copy of a saved update. With `270101` the sites' numbers jumped there as well.
+
+Both folders are now left alone if their number is above the active one and the stamp names another. `site check` and the log say that
+the share must be erased by hand, as must one under any other name. A hostile candidate gains little by forging its stamp, since the warden that began it
+deletes it regardless. A name below the active number is still deleted.
+
+### Another folder's `token.toml`
+
+With a rehearsal's file in `warden/`, `site move-key` took the move for an interrupted one. It had the token sign with the wrong key,
+and erased `site.key`. Done at all sites, that left no recovery and no rescue, and `rescue withdraw` still went through. The first command
+now compares the two keys, and the second compares the key with the site's card.
+
+### One survivor deals, and the next only days later
+
+In the last eighth of the signatures' lifetime `rescue deal` said to renew first, and `rescue renew` refused at the site that had
+dealt. Nothing could be done until the zone was bogus.
+
+| Option | |
+|---|---|
+| Let a site renew after it has dealt | The serials may be its successor's by then. |
+| Judge by the date of the proposal | A second founding, with another survivor, meets the same refusal. |
+| **`--after` with the other's dealing** | Chosen. The file shows that it is too late to renew. |
+
+### A cold recovery that is slower than its time limit
+
+With `transfer_mb_per_s = 1`, a state of 126 MB and a period of 100 s, `site recover --cold` became overdue. The scout saw the log
+move, so the sound replica was suspended for a new cold candidate, which could not finish either. The site answered SERVFAIL for 26 s,
+which would be 150 s with the default period. A narrow link does the same.
+
+| Option | |
+|---|---|
+| Suspend nobody during an operator's cold recovery | That is the very command for a replica that was caught lying, which could then hold it up. |
+| Follow a cold candidate with a warm one | A narrow link could then never carry a cold recovery. |
+| **End the suspension if, at the rate of 5 s, the transfer cannot end within it** | Chosen. The old replica is down while the rate is taken, so it cannot spoil that. |
+
+The same run now gives SERVFAIL for 5.8 s. The overdue candidate's progress is still thrown away. Only the estimate has a test, since the whole takes minutes.
+
+### The warden upgraded before the pin
+
+The pinned release had worked, so it was never set aside. But it could not read a setting that the new warden handed it, and was restarted
+for ever. If such an executable fails before any process of it has reported, the warden now runs its own, and puts the pin on trial again.
+A peer port that is taken at the warden's start has the same effect until the next recovery. The test has `false` for the old release.
+The real older build with which we found this also stored its books in another format, so that site still could not serve.
+
+### A volume that is missing at boot
+
+Without `data/` the site had nothing to answer from, and status called it down. The process that stands in now serves `/status` with the reason,
+and fetches its peers' newest version into memory. It repeats that, resting four fifths of the time, since answers that grow ever older would be
+worse than SERVFAIL. It asks for one part at a time, so a large zone takes minutes over a long link. That was not measured.
+
+### What did no harm
+
+The two volumes were exchanged at all sites, and the volume of `data/` was mounted at both places. Each time all sites were unfit and
+deleted nothing, and they saved updates again once the mounts were right. One folder with the files of both, mounted twice, simply works.
+We read the quota pool and `priority_clients` for overflows and for settings that cannot be taken back, found none, and ran nothing there.
