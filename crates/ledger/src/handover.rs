@@ -75,6 +75,8 @@ pub enum Report {
     Unfit,
     /// From a scout: the sites have been sealing new versions for a while.
     LogMoves,
+    /// From a scout: no site has sealed a new version for some seconds.
+    LogStands,
 }
 
 /// What a roster says of one incarnation on one machine.

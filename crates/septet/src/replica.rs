@@ -31,6 +31,9 @@ pub struct Options {
     /// Run no incarnation, and only report when the log has been moving for a while
     #[arg(long)]
     pub scout: bool,
+    /// As a scout, report when the log stands still instead
+    #[arg(long, requires = "scout")]
+    pub standstill: bool,
     /// Another data folder of the site, from which it may inherit a version
     #[arg(long = "source")]
     pub sources: Vec<PathBuf>,
@@ -45,7 +48,7 @@ pub struct Options {
 /// Runs a replica until its warden is gone, or until it fails.
 pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     if options.scout {
-        return crate::scout::run();
+        return crate::scout::run(options.standstill);
     }
     let (dns, http) = Sockets::inherit()?;
     process::log_to_stderr();

@@ -4,6 +4,8 @@
 //! scout can open no file, so nothing that they have left reaches it. It asks at the other sites'
 //! transfer ports, as a candidate does.
 
+mod standstill;
+
 use anyhow::{Result, bail, ensure};
 use septet_ledger::{Cluster, handover::Report};
 use septet_replica::wire::{Reply, Request};
@@ -21,13 +23,16 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPLY_BYTES: usize = 256 << 10;
 
 /// Returns when every look for [`HANDOVER_TIMEOUT`] has found a newer seal at some site.
-pub(crate) fn run() -> Result<()> {
+pub(crate) fn run(awaits_standstill: bool) -> Result<()> {
     let handout = Handout::receive(io::stdin().lock())?;
     septet_warden::limit_resources(&handout.config)?;
     septet_warden::confine_to_network()?;
     let cluster = &handout.cluster()?;
     let peers = handout.cards().filter(|card| card.id != handout.config.id);
     let ports = Vec::from_iter(peers.flat_map(|card| [0, 1].map(|it| card.transfer_address(it))));
+    if awaits_standstill {
+        return standstill::report(&ports, |port| sealed_height(cluster, port).ok());
+    }
     let (mut newest, mut moving_since) = (None, None);
     loop {
         let height = thread::scope(|scope| {

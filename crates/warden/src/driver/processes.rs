@@ -108,6 +108,7 @@ impl Warden {
     /// Tells the machine of each process that has ended unasked.
     pub(super) fn reap(&mut self) {
         self.tend_scout();
+        self.tend_standstill_scout();
         let hangs = |child: &&mut Child| child.is_mute() && self.releases.is_trial(&child.release);
         if let Some(child) = self.children.values_mut().find(hangs) {
             child.kill();

@@ -16,16 +16,29 @@ const MIN_LIFE: Duration = Duration::from_secs(5);
 
 impl Warden {
     pub(super) fn start_scout(&mut self) {
+        self.scout = self.spawn_scout(&[]);
+    }
+
+    fn spawn_scout(&self, options: &[&str]) -> Option<Child> {
         let release = self.releases.of(self.machine.active());
         let mut command = release.binary.command();
         command.args(["replica", "--scout", "--dir"]).arg(self.folder.path());
         command.arg("--incarnation").arg(NUMBER.to_string()).args(&self.options.replica_args);
-        command.env("MALLOC_ARENA_MAX", "1");
+        command.args(options).env("MALLOC_ARENA_MAX", "1");
         let (messages, handout) = (self.messages.clone(), self.releases.handout(&release));
         let on_report =
             move |pid, report| drop(messages.send(Message::Report(pid, Box::new(report))));
         let scout = Child::spawn(command, NUMBER, &handout, release, &self.log, on_report);
-        self.scout = scout.inspect_err(|error| warn!("no scout runs: {error:#}")).ok();
+        scout.inspect_err(|error| warn!("no scout runs: {error:#}")).ok()
+    }
+
+    /// A second scout runs for as long as a suspension lasts, and reports a log that stands still.
+    pub(super) fn tend_standstill_scout(&mut self) {
+        let is_needed = self.machine.is_suspended();
+        self.standstill_scout.take_if(|it| !is_needed || (it.age() > MIN_LIFE && it.is_dead()));
+        if is_needed && self.standstill_scout.is_none() {
+            self.standstill_scout = self.spawn_scout(&["--standstill"]);
+        }
     }
 
     /// Ends a scout that is no longer needed, and replaces one that has died.
@@ -37,6 +50,10 @@ impl Warden {
     }
 
     pub(super) fn on_scout_report(&mut self, pid: u32, report: &Report) {
+        let sees_standstill = |it: &mut Child| it.pid() == pid && *report == Report::LogStands;
+        if self.standstill_scout.take_if(sees_standstill).is_some() {
+            return self.step(Event::LogStands);
+        }
         let has_seen = |scout: &mut Child| scout.pid() == pid && *report == Report::LogMoves;
         if self.scout.take_if(has_seen).is_none() {
             return;

@@ -74,6 +74,8 @@ pub enum Event {
         /// The disk has room for one more copy of the zone, if the reserve is counted.
         has_room: bool,
     },
+    /// A scout has seen no new seal for some seconds of a suspension.
+    LogStands,
     /// A running replica has reported.
     Report(u64, Report),
     /// A process has ended, or could not be started. Each [`Action::Start`] leads to one of these.
@@ -254,6 +256,7 @@ impl Machine {
             Event::Turn if self.is_stopped => {}
             Event::Turn => self.take_turn(),
             Event::LogMoves { has_room } => self.on_log_moves(has_room),
+            Event::LogStands => self.on_log_stands(),
             Event::Recover { cold } => self.recover_for_operator(cold),
             Event::CannotStart(fails) => self.cannot_start = fails,
             Event::CallOff(reason) => self.call_off(reason),

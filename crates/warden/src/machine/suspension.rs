@@ -4,8 +4,9 @@
 //! taken, but the new process reads the files of the old, and may take it all again at once. So if
 //! candidates keep failing or find no room, the active replica stays down until one has taken over.
 //!
-//! The cause may be an innocent one, and the site's vote may be needed. So a suspension is short,
-//! and there is at most one until the recovery is next overdue, or a scout has seen the log move.
+//! The cause may be an innocent one, and the site's vote may be needed. So a suspension ends
+//! when the log stands still, and there is at most one until the recovery is next overdue, or a
+//! scout has seen the log move.
 
 use super::{
     Machine,
@@ -50,6 +51,18 @@ impl Machine {
         (recovery.suspension, recovery.next_candidate_in) = (Some(time), Duration::ZERO);
         self.end_active();
         self.active.stay_down();
+    }
+
+    /// Rule: a replica is kept down only while the other sites can do without it. A hostile one gains
+    /// nothing by that: as one of at most f faults, it cannot stop the log by its absence.
+    pub(super) fn on_log_stands(&mut self) {
+        if self.is_suspended() {
+            tracing::warn!(
+                "the log stands still, so incarnation {} runs again",
+                self.active.number
+            );
+            self.end_suspension();
+        }
     }
 
     pub(super) fn time_to_load(&self) -> Duration {

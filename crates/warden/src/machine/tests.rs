@@ -372,7 +372,8 @@ fn a_suspended_replica_returns_if_that_does_not_help() {
     let loads = |site: &mut Site| [site.hear(8, &[Loaded]), site.wait_s(5)].concat();
     let fails = |site: &mut Site| site.on(Event::Exited(8, Exit::Failed));
     let hangs = |site: &mut Site| site.wait_s(15);
-    for candidate in [loads, fails, hangs] {
+    let stops_the_log = |site: &mut Site| site.on(Event::LogStands);
+    for candidate in [loads, fails, hangs, stops_the_log] {
         let mut site = Site::serving(POLICY);
         site.on(Event::Turn);
         for number in [2, 4, 6] {

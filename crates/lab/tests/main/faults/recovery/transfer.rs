@@ -1,6 +1,7 @@
 //! Where a new incarnation's state comes from.
 
 use super::*;
+use septet_lab::cluster::{PATIENCE, poll};
 use std::time::Instant;
 
 const LIMIT_BYTES_PER_S: u64 = 1_000_000;
@@ -55,4 +56,29 @@ fn sources_that_stall_are_named_and_passed_over() {
     request.succeed();
     let passed_over = status(&cluster, 1).passed_over;
     assert!(passed_over.contains_key(&6) && passed_over.contains_key(&7), "{passed_over:?}");
+}
+
+#[test]
+fn a_replica_that_is_suspended_for_a_slow_candidate_returns_when_its_vote_is_needed() {
+    let builder = Cluster::builder().zone(&Zone::new(30_000)).sites(4);
+    let cluster = builder.args(["--refresh", "off"]).start();
+    configure(&cluster, 1, "transfer_mb_per_s = 1");
+    cluster.recover(1);
+    let (replica, _request) = (cluster.replica(1).unwrap(), Request::new(&cluster, 1, &["--cold"]));
+    let mut last = None;
+    for signal in [Signal::SIGABRT, Signal::SIGABRT, Signal::SIGABRT, Signal::SIGSTOP] {
+        last = poll(PATIENCE, || candidate(&cluster, 1).filter(|new| Some(*new) != last));
+        last.unwrap().signal(signal).unwrap();
+    }
+    let log_date_ms = || status(&cluster, 2).log_date_ms.unwrap_or(0);
+    let later_ms = log_date_ms() + 7_000;
+    wait_until("the log has moved for longer than a scout waits", || log_date_ms() > later_ms);
+    let was_called_back = || cluster.log(1).contains("the log stands still");
+    assert!(!replica.is_alive() && !was_called_back());
+
+    let height = status(&cluster, 2).height;
+    cluster.stop(4);
+    wait_until("site 1 has caught up", || status(&cluster, 1).height > height);
+    assert!(was_called_back(), "it came back only when its suspension ran out");
+    cluster.save("r1", "update add new.quill. 3600 NS ns.example.");
 }
