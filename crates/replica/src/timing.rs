@@ -12,6 +12,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 pub(crate) const MAX_OVERRUN: Duration = Duration::from_secs(6);
 /// The same while views fail because the sites' dates differ, which more time would not cure.
 pub(crate) const MAX_OVERRUN_IF_DATES_DIFFER: Duration = Duration::from_secs(1);
+/// The most that the back-off adds to the wait for a leader that is silent or behind. The slowness
+/// that raised it may be over, and two such leaders in a row must cost less than 10 s.
+pub(crate) const MAX_EXTRA_SILENCE: Duration = Duration::from_secs(4);
 
 /// A site's return ends the throttle's pause after each of these times. The second is for a site
 /// that had not caught up by the first. Updates must be saved again within 10 s.

@@ -17,6 +17,7 @@ use super::{backoff::Backoff, laggards::Laggards, leaders::Leaders, throttle::Th
 use crate::{
     Peer,
     shared::{Identity, Shared},
+    timing::MAX_EXTRA_SILENCE,
     watched::Watched,
 };
 use commonware_runtime::Clock;
@@ -173,7 +174,8 @@ impl ViewTimer {
             }
             loop {
                 let extra = timer.extra().min(timed.extra);
-                let longest_silence = timing.longest_silence(*me, site) + extra;
+                let longest_silence =
+                    timing.longest_silence(*me, site) + extra.min(MAX_EXTRA_SILENCE);
                 let left = (due + extra).saturating_sub(meter.now());
                 if left.is_zero() {
                     break tracing::debug!(site, "the leader's view has timed out");
@@ -285,5 +287,17 @@ mod tests {
         assert_eq!(wait_ms(2, Awaited::Proposal, silence_site_2), 0);
         assert_eq!(wait_ms(2, Awaited::Votes, silence_site_2), 160);
         assert_eq!(wait_ms(3, Awaited::Proposal, silence_site_2), 135);
+    }
+
+    #[test]
+    fn the_longest_back_off_is_not_spent_on_a_leader_that_is_gone() {
+        let slow_and_silent = |timer: &ViewTimer| {
+            (1..=7).for_each(|site| timer.backoff.lock().record(site, Duration::from_secs(6)));
+            for view in [1, 3, 4, 5, 6] {
+                timer.shared.budgets.charge(timer.leaders.of(view), 1, Duration::from_secs(5));
+            }
+        };
+        assert_eq!(wait_ms(2, Awaited::Proposal, slow_and_silent), 0);
+        assert_eq!(wait_ms(3, Awaited::Proposal, slow_and_silent), 12_135);
     }
 }
