@@ -5,8 +5,12 @@
 //! dates are wrong or unconfirmed. Full disks would then keep the log from ever moving again.
 //!
 //! So each site tells the others its date, and which of their dates it would vote for. One that has
-//! refused a block for its date waits until a quorum would vote for one leader's. A hostile site can
-//! keep the timeouts running with a lie, but cannot stop them while a quorum of honest sites agrees.
+//! refused a block for its date waits until it is in a quorum that would vote for one leader's. A
+//! hostile site can keep the timeouts running with a lie, but cannot stop a quorum of honest sites
+//! that agree.
+//!
+//! Rule: a site never gives views up for a quorum that it is not part of. If all of that quorum vote,
+//! they do not need it. If one cannot, say for a disk that hangs, each view would fail.
 //!
 //! Rule: this module has no tolerance of its own. A report is judged by the rule that judges a block.
 
@@ -67,13 +71,20 @@ impl DateQuorum {
         reports.into_keys().collect()
     }
 
-    /// Whether a site that is not `benched` could propose a date that `quorum` sites accept.
-    fn exists(&self, quorum: usize, benched: &[Site], uptime_ms: u64) -> bool {
-        let reports = self.recent(uptime_ms);
-        let voters = |leader| reports.values().filter(|it| it.accepts.contains(leader)).count();
-        let mut leaders = reports.iter().filter(|(site, _)| !benched.contains(site));
-        reports.values().any(|report| report.holds_order)
-            || leaders.any(|(site, own)| own.accepts.contains(site) && voters(site) >= quorum)
+    /// The sites that accept a date which `quorum` sites accept, of a leader that is not `benched`.
+    fn members(&self, quorum: usize, benched: &[Site], uptime_ms: u64) -> BTreeSet<Site> {
+        let mut reports = self.recent(uptime_ms);
+        let voters = |leader| reports.values().filter(|it| it.accepts.contains(&leader)).count();
+        let can_lead = |site: &&Site| {
+            !benched.contains(site)
+                && reports[site].accepts.contains(site)
+                && voters(**site) >= quorum
+        };
+        let leaders: BTreeSet<Site> = reports.keys().filter(can_lead).copied().collect();
+        if !reports.values().any(|report| report.holds_order) {
+            reports.retain(|_, report| !report.accepts.is_disjoint(&leaders));
+        }
+        reports.into_keys().collect()
     }
 
     /// The reports of the sites that are up, with their dates carried on to `uptime_ms`.
@@ -90,7 +101,7 @@ impl DateQuorum {
 /// Never ends.
 pub async fn run(ctx: impl Runtime, shared: &Shared, intake: &Intake, gossip: &Outbox<Gossip>) {
     shared.caught_up.until(|is_caught_up| *is_caught_up).await;
-    let quorum = &shared.dates.quorum;
+    let (quorum, mut all_waited) = (&shared.dates.quorum, false);
     loop {
         let (now_ms, report) = (shared.uptime_ms(), shared.date_report(&intake.mandates()));
         if shared.is_in_force() {
@@ -100,14 +111,17 @@ pub async fn run(ctx: impl Runtime, shared: &Shared, intake: &Intake, gossip: &O
         let (height, benched) = shared
             .head
             .with(|head| (head.progress.height, Vec::from_iter(head.affairs.schedule.out())));
-        let is_lacking = *quorum.refused_at.lock() == Some(height)
-            && !quorum.exists(shared.cluster.quorum(), &benched, now_ms);
+        let has_refused = *quorum.refused_at.lock() == Some(height);
+        let members = quorum.members(shared.cluster.quorum(), &benched, now_ms);
+        let is_lacking = has_refused && !members.contains(&shared.site);
         if is_lacking != quorum.is_lacking.get() {
             quorum.is_lacking.set(is_lacking);
-            match is_lacking {
-                true => tracing::warn!("ordering waits until a quorum agrees on the date"),
-                false => tracing::info!("ordering no longer waits for the date"),
-            }
+        }
+        let all_wait = has_refused && members.is_empty();
+        match (std::mem::replace(&mut all_waited, all_wait), all_wait) {
+            (false, true) => tracing::warn!("ordering waits until a quorum agrees on the date"),
+            (true, false) => tracing::info!("ordering no longer waits for the date"),
+            _ => {}
         }
         ctx.sleep(PERIOD).await;
     }
@@ -117,6 +131,12 @@ pub async fn run(ctx: impl Runtime, shared: &Shared, intake: &Intake, gossip: &O
 mod tests {
     use super::*;
     use crate::dates::is_near;
+
+    impl DateQuorum {
+        fn exists(&self, quorum: usize, benched: &[Site], uptime_ms: u64) -> bool {
+            !self.members(quorum, benched, uptime_ms).is_empty()
+        }
+    }
 
     /// What each site knows once sites with these dates have exchanged two rounds of reports.
     fn exchanged(dates_ms: &[u64]) -> DateQuorum {
@@ -135,6 +155,12 @@ mod tests {
         assert!(!spread(10_001).exists(5, &[], 0));
         assert!(!spread(11_800).exists(5, &[], 0));
         assert!(!spread(10_000).exists(5, &[4], 0), "the only site near enough never leads");
+    }
+
+    #[test]
+    fn a_site_with_a_wrong_date_is_no_member_of_the_others_quorum() {
+        let quorum = exchanged(&[0, 0, 60_000, 0, 0, 10_000]);
+        assert!(quorum.members(5, &[], 0).into_iter().eq([1, 2, 4, 5, 6]));
     }
 
     #[test]

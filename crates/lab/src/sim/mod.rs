@@ -98,6 +98,7 @@ enum Plot {
     Split,
     Impostors,
     Unfinalized,
+    Stalemate,
     /// A test of the simulator itself, on four sites.
     #[cfg(test)]
     Test(fn(&World) -> futures::future::LocalBoxFuture<'_, Result<(), Violation>>),

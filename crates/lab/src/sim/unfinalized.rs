@@ -3,6 +3,8 @@
 //! Two hostile sites vote for every block and finalize none, while a third site is cut off. Later
 //! they also come and go, to end the pauses. Then the third site returns, and
 //! the cluster must go on although the other two are still hostile.
+//!
+//! Bad luck must not have the same effect: see [`stalemate`].
 
 use super::{Outcome, Plot, Promise, Violation, clients, faults::take_over, world::World};
 use bytes::Bytes;
@@ -33,6 +35,8 @@ const HALF_PERIOD: Duration = Duration::from_secs(3);
 const MAX_VIEWS: u64 = 600;
 /// One for each epoch, and the next while it replaces that.
 const MAX_VOTE_FILES: usize = 4;
+/// In the first seconds of a stalemate views still pass, until each site has refused a date.
+const MAX_STALEMATE_VIEWS: u64 = 8;
 
 /// Runs the attack on seven sites.
 pub fn attack(seed: u64) -> Outcome {
@@ -72,6 +76,40 @@ pub(super) async fn tell(world: &World) -> Result<(), Violation> {
     }
     expect_at_most(MAX_VIEWS)?;
     clients::wait_until_all_is_well(world).await
+}
+
+/// Leaves four sites that vote: one is cut off, one's disk hangs, and one's clock is wrong. The
+/// second still reports a right date, and the third could still vote to give views up.
+pub fn stalemate(seed: u64) -> Outcome {
+    super::play(seed, Plot::Stalemate, None, None)
+}
+
+pub(super) async fn tell_stalemate(world: &World) -> Result<(), Violation> {
+    const FOR_GOOD: Duration = Duration::from_secs(86_400);
+    clients::wait_until_all_is_well(world).await?;
+    let latest_view = Arc::new(AtomicU64::new(0));
+    let seen = latest_view.clone();
+    let watches = Arc::new(move |lane, _: Peer, bytes: &[u8]| {
+        seen.fetch_max(vote_in(lane, bytes).map_or(0, |vote| vote.view().get()), Relaxed);
+        false
+    });
+    world.warden(VICTIM).processes().for_each(|it| it.tap.lose(Some(watches.clone())));
+    let [hung, misdated] = [3, 4].map(|site| world.warden(site).machine.clone());
+    cut_off(world, CUT_OFF, world.time.now() + FOR_GOOD);
+    hung.condition.lock().flush = FOR_GOOD..2 * FOR_GOOD;
+    misdated.set_clock(60_000);
+    world.time.sleep(Duration::from_secs(1)).await;
+    let first_view = latest_view.load(Relaxed);
+    world.time.sleep(STEADY_TIME).await;
+    let views = latest_view.load(Relaxed) - first_view;
+    if views > MAX_STALEMATE_VIEWS {
+        let problem = format!("{views} views have failed, which leads to ever longer pauses");
+        return Err(Violation { promise: Promise::Live, problem });
+    }
+    misdated.set_clock(0);
+    let saved = || world.progress.saved.each_ref().map(|saved| saved.get());
+    let before = saved();
+    world.wait_for("a saved update", || saved() != before).await
 }
 
 fn cut_off(world: &World, site: Site, until: Duration) {

@@ -174,6 +174,11 @@ fn views_that_are_never_finalized_slow_down_and_the_cluster_goes_on_afterwards()
 }
 
 #[test]
+fn a_hung_disk_and_a_wrong_clock_beside_a_lost_site_pile_no_views_up() {
+    assert_eq!(septet_lab::sim::unfinalized::stalemate(0).violation, None);
+}
+
+#[test]
 fn four_identities_stolen_in_two_key_periods_make_no_answer_stale() {
     let Outcome { violation, tally, .. } = septet_lab::sim::impostors::attack(0);
     assert_eq!(violation, None);
