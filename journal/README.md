@@ -48,7 +48,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [zone-structure](zone-structure.md): the shape of the trie.
 - [store](store.md): a journal and an image, against two databases.
 - [inheritance](inheritance.md): why a new incarnation reads the old folder, and when a file may be deleted.
-- [failing-disks](failing-disks.md): answering on a full disk, following volumes that go and come, and noticing one that has gone back.
+- [failing-disks](failing-disks.md): answering on a full disk, following volumes that go and come, noticing one that has gone back, and stalls that outlasted their cause.
 - [few-sources](few-sources.md): fetching a version that only one peer holds.
 - [freeing](freeing.md): removing gigabytes without holding up a flush.
 - [memory](memory.md): what a replica holds besides the zone.

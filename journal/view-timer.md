@@ -22,7 +22,8 @@ Simplex takes two fixed timeouts. We give it two that are decades long, and its 
 - **An idle leader's wait.** Waiting 100 ms for updates keeps an idle cluster cheap, and would lengthen every hostile view. Starting the timer
   only when the voter has work fails: a hostile site can give work to one voter alone, and so spoil an honest view. Idleness is now read
   from notarized blocks, which voters pass on.
-- **The back-off** is twice the overrun that f + 1 leaders have shown in the last lap.
+- **The back-off** is twice the overrun that f + 1 leaders have shown in the last lap. A leader that is silent or behind gets
+  [4 s of it at most](failing-disks.md#three-faults-that-outlast-their-cause).
 
 ## With benching, and without
 

@@ -132,6 +132,8 @@ With those dates on real processes, one run each, the vote journal grew by 7 fil
 1.9 s after the clocks were set right. The price: with three sites 11.8 s behind, an update used to get through now and then, since a voter
 looks again at a block from the future while its view lasts. Now the cluster mostly waits, as it does for any larger difference.
 
+A site's timeouts run only if it is [among those five](failing-disks.md#three-faults-that-outlast-their-cause).
+
 Views still pile up while a hostile site reports what it does not vote for and the honest ones are no quorum, or while dates
 differ by 10 s to within the few milliseconds by which a block is slower than a report.
 
