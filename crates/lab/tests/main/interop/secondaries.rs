@@ -91,6 +91,31 @@ fn a_primary_that_was_replaced_or_killed_goes_on_by_ixfr() {
     }
 }
 
+/// NSD 4.6.1 crashes on a delegation of 254 octets that has an address at the cut, and stays stale.
+#[test]
+fn nsd_follows_the_longest_delegation_that_is_accepted() {
+    let builder = Cluster::builder().sites(4).args(["--refresh", "off"]);
+    let cluster = builder.zone_text(ORIGIN, ZONE).start();
+    let primary = cluster.dns_address(1);
+    let secondaries = [Secondary::nsd(ORIGIN, primary)];
+    configure(&cluster, &secondaries);
+    // Only an incremental transfer crashes it, so it has the zone before each change.
+    let await_nsd = || {
+        settle(&cluster);
+        wait_until("NSD has caught up", || serial(secondaries[0].address()) == serial(primary));
+    };
+    let is_accepted = |octets: usize| {
+        await_nsd();
+        let cut = format!("{0}.{0}.{0}.{1}.quill.", "x".repeat(63), "x".repeat(octets - 200));
+        let lines = format!("update add {cut} 60 NS {cut}\nupdate add {cut} 60 A 192.0.2.1\n");
+        cluster.update("r1", &lines).status.success()
+    };
+    let accepted = [253, 254, 255].map(is_accepted);
+    cluster.save("r1", "update add after.quill. 60 NS ns.example.\n");
+    await_nsd();
+    assert_eq!(accepted, [true, false, false]);
+}
+
 /// The option with which `dig` signs as a secondary.
 pub fn dig_key() -> String {
     format!("-yhmac-sha256:{}:{}", Secondary::KEY, Secondary::SECRET)
