@@ -44,8 +44,27 @@ That test also found what the model had not. Each warm candidate first showed th
 both, through five candidates. It now follows only the highest number that it has been shown in a recovery.
 
 An innocent cause that no candidate mends, such as a forked history or a firewall, now costs a suspension in each period, and the site is silent
-while the new candidate loads. That is why only two candidates are parked, and why a warden without its site key ignores its scout. A transfer that
-lasts beyond the time limit loses its progress, and gets twice as long the next time. We have not measured any of this with 4 million names.
+while the new candidate loads. That is why only two candidates are parked, and why a warden without its site key ignores its scout.
+
+## The time limit grows with the zone
+
+A limit of 150 s takes an honest cold recovery of 6 GB for a hostile one. We saw that on real processes, with 79 MB
+at 1 MB/s against the shortest limit, 60 s: the healthy replica was restarted in the middle of the transfer.
+
+| Option | |
+|---|---|
+| The successor inherits what was fetched | The healthy replica is still restarted and suspended in each period. A cold candidate may read nothing on this disk |
+| The limit grows while the candidate reports progress | A liar then puts off its replacement |
+| The size of the replica's images sets the limit | A hostile replica chooses that size, and a lost disk has none |
+| **A scout asks the other sites for the size, and takes the (f + 1)-th highest** | No hostile site or replica can raise it. It costs one request and one event |
+
+The same recovery now ends after 81 s, with one transfer and no restart.
+We chose 25 MB/s from our aims for 6 GB, which are 33 MB/s cold and about 85 MB/s
+warm, and have not run a zone of that size against the limit. A site that is slower still, and does not say so, loses its progress once it is overdue.
+
+The 20 s after a ticket still run on through an outage. From the warden's side an outage looks exactly like an old replica that withholds the fifth vote, and
+the scout cannot tell them apart either. So the restart may come just as the quorum returns. It comes once in a recovery, and costs the retirement, under
+1 s, and the time to load the zone. The model checks that timers add no more than 10 s.
 
 ## Smaller things
 
@@ -60,4 +79,13 @@ lasts beyond the time limit loses its progress, and gets twice as long the next 
 
 ## What is left
 
-A hostile candidate can still ask for the reserve and fill it. Only a quota for each incarnation would stop that, or deleting data on the scout's word.
+A candidate with a ticket keeps its folders, and so also the room that it was given. The reserve therefore has three shares, one for each candidate
+that a recovery may keep. That ends the hold of one or two hostile candidates, at the price of three more copies of the zone on a roomy disk. Three
+still hold a recovery up. No fixed reserve cures that, so room has to come back from incarnations that have tickets.
+
+| Option | Why it is not built |
+|---|---|
+| Park any number of candidates | A thief who has three can also fill the disk, and an innocent cause would add a copy of the zone in each period |
+| Delete a parked candidate's versions on the scout's word | Two hostile sites can replay old seals to a site that hears nobody else. That may cost a suspension, but not its newest version. Also, five other sites bring a hostile candidate into force unasked, and it can hide its bulk among its votes or secrets |
+| Delete them when the next candidate has stored its own ticket | That is safe, but a hostile candidate never says so |
+| Sign a ticket only when a share is whole again | This should work, and is the next step. The candidate must show before its ticket that it has flushed a version as new as any on this disk, say by asking five sites for their finalized heights. Its predecessors' versions can then go, and their votes and secrets need bounds that no correct replica exceeds |

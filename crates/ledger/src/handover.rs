@@ -77,6 +77,8 @@ pub enum Report {
     LogMoves,
     /// From a scout: no site has sealed a new version for some seconds.
     LogStands,
+    /// From a scout: more than f other sites say that a version has at least so many bytes.
+    StateBytes(u64),
 }
 
 /// What a roster says of one incarnation on one machine.

@@ -75,6 +75,8 @@ pub enum Request {
     CallBack { incarnation: u64 },
     /// Say who answers here.
     Identify,
+    /// Say how large the newest version is.
+    Size,
 }
 
 /// What it answers.
@@ -96,6 +98,8 @@ pub enum Reply {
     Forked(Identity, Box<PausesProof>),
     /// The incarnation that has answered.
     Identity(Identity),
+    /// About the bytes of all its chunks. No seal vouches for that.
+    Size(u64),
 }
 
 impl Reply {

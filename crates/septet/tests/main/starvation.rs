@@ -21,16 +21,22 @@ struct SmallDisk {
 impl SmallDisk {
     /// Only its `folder` lies there.
     fn start(folder: &str, megabytes: u32) -> Self {
+        Self::with_refresh(folder, megabytes, "off")
+    }
+
+    fn with_refresh(folder: &str, megabytes: u32, refresh: &str) -> Self {
         let (ports, machine) = (Ports::claim(), Machine::new());
-        let options = format!("--dir c --sites 4 --port {} --refresh off", ports.base);
-        machine.up(&options).stop(Signal::SIGTERM);
+        let options = format!("--dir c --sites 4 --port {}", ports.base);
+        machine.up(&format!("{options} --refresh off")).stop(Signal::SIGTERM);
+        // The site's turns are then counted from its next start.
+        fs::remove_file(machine.path("c/site-1/warden/first-seal")).unwrap();
         let script = format!(
             "D=c/site-1/{folder}; cp -a $D old
             mount -t tmpfs -o size={megabytes}m,nr_inodes=2000 none $D; cp -a old/. $D; exec \"$@\""
         );
         machine.write("mount.sh", &script);
         let wrappers = "unshare --map-root-user --mount sh -e mount.sh";
-        let up = machine.spawn_under(wrappers, &format!("up {options}"));
+        let up = machine.spawn_under(wrappers, &format!("up {options} --refresh {refresh}"));
         wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
         Self { up, machine, ports }
     }
@@ -93,6 +99,26 @@ fn a_replica_that_fills_the_disk_again_after_each_restart_is_replaced_all_the_sa
         }
         assert!(recovery.join().unwrap().success());
     });
+}
+
+/// No quorum is in reach while the candidate gets its ticket. It then destroys its own secrets.
+/// The test takes 70 s, mostly idle.
+#[test]
+fn a_candidate_that_fills_its_share_of_the_reserve_and_has_a_ticket_is_replaced_all_the_same() {
+    let site = SmallDisk::with_refresh("", 200, "60s");
+    let warden = parent(site.replica()).unwrap();
+    site.machine.succeed("site stop 2 --dir c");
+    site.fill("data/1/filler");
+    let mut recovery = site.recover();
+    wait_for("the ticket", || recovery.stderr().contains("has a ticket").then_some(()));
+    let candidate = process_of(warden, 2).unwrap();
+    signal(candidate, Signal::SIGSTOP);
+    site.fill("data/2/filler");
+    fs::remove_file(site.path("secrets/2/identity")).unwrap();
+    signal(candidate, Signal::SIGKILL);
+    site.machine.succeed("site start 2 --dir c");
+    assert!(recovery.wait().success());
+    assert!(!fs::exists(site.path("data/2")).unwrap());
 }
 
 /// The first suspension comes while no quorum is in reach, and so ends without a handover.

@@ -23,7 +23,7 @@ pub(crate) use binary::Binary;
 use crate::{
     Folder, Log,
     control::{self, Call},
-    machine::{Action, Event, Exit, Folders, Machine, Policy, Schedule},
+    machine::{Action, Event, Exit, Folders, Machine, Policy, Schedule, Stage},
     volumes,
 };
 use anyhow::{Context, Result, ensure};
@@ -168,6 +168,8 @@ struct Warden {
     children: BTreeMap<u64, Child>,
     scout: Option<Child>,
     standstill_scout: Option<Child>,
+    /// When a scout next asks for the zone's size, if a recovery is under way then.
+    size_due_at: Instant,
     sockets: PublicSockets,
     cleaner: Cleaner,
     reserve: Reserve,
@@ -213,6 +215,7 @@ impl Warden {
             children: BTreeMap::new(),
             scout: None,
             standstill_scout: None,
+            size_due_at: Instant::now() + scout::SIZE_INTERVAL,
             sockets: PublicSockets::default(),
             cleaner: Cleaner::new(folder.clone(), move |n| drop(cleaned.send(Message::Cleaned(n)))),
             reserve: Reserve::start(folder.clone()),
@@ -306,8 +309,10 @@ impl Warden {
                 self.carry_out(action);
             }
             // The process that may have filled the disk has ended, and cannot fill it again.
-            if self.machine.is_suspended() {
-                self.reserve.lend();
+            if let Some(Stage::CatchingUp(number) | Stage::Ticketed(number)) = self.machine.stage()
+                && self.machine.is_suspended()
+            {
+                self.reserve.lend_to(number);
             }
         }
         if self.machine.is_down() {

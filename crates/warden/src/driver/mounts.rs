@@ -119,7 +119,7 @@ impl Warden {
             return;
         }
         // Its open files would keep a failed file system from being mounted afresh.
-        self.reserve.lend();
+        self.reserve.give_up();
         let has_zone = self.children.values().any(|child| child.is_loaded);
         let opened = self.open_folders().and_then(|_| {
             let is_of_use = !has_zone || !self.folder.is_unusable();

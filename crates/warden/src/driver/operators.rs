@@ -40,7 +40,7 @@ impl Warden {
         let has_run = !self.children.is_empty();
         self.step(Event::Stop);
         // Its open files would keep the volumes from being unmounted.
-        self.reserve.lend();
+        self.reserve.give_up();
         self.folder.remove_pid_files();
         self.fail_calls("the site was stopped before the recovery had ended");
         if has_run { "the replica is stopped" } else { "no replica runs" }.into()

@@ -26,7 +26,8 @@ impl Warden {
             let spawned = self.spawn_process(number, false, false, serve);
             return spawned.map_err(|error| (Exit::Failed, error));
         }
-        if number == self.machine.active() && self.machine.stage().is_some() {
+        let is_active = number == self.machine.active();
+        if self.machine.stage().is_some() && (is_active || self.reserve.has_lent_after(number)) {
             self.reserve.take_back();
         }
         let secrets = self.folder.secrets_of(number);

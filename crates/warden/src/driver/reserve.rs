@@ -6,10 +6,13 @@
 //! so cannot take that room too. The file has no name, so no replica can reach
 //! it, no backup copies it, and it goes when the warden does.
 //!
+//! A candidate may be hostile too, and once it has a ticket its folders stay as well. So there is
+//! one such file, a *share*, for each candidate that a recovery may keep.
+//!
 //! Rule: the old replica never gets that room. Before it runs again the warden takes back what the
 //! candidate has left, and if the candidate is discarded, the warden keeps its files.
 
-use crate::Folder;
+use crate::{Folder, machine::MAX_PARKED};
 use anyhow::{Context, Result, ensure};
 use nix::{
     fcntl::{FallocateFlags, OFlag, fallocate, open},
@@ -23,17 +26,18 @@ use std::{
     fs::{self, File},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, Weak},
     thread,
     time::Duration,
 };
 
+const SHARES: usize = MAX_PARKED + 1;
 /// How often the reserve is fitted to the zone.
 const INTERVAL: Duration = Duration::from_secs(1);
 /// For votes, blocks and the shortest journal.
 const MIN_BYTES: u64 = 16 << 20;
 const SECRETS_BYTES: u64 = 1 << 20;
-/// The reserve takes at most one part in so many of the free room. Several sites may share a disk.
+/// A share takes at most one part in so many of the free room. Several sites may share a disk.
 const FREE_ROOM_RATIO: u64 = 8;
 /// A disk can also run out of inodes. So many are set aside, as empty files.
 const SPARE_FILES: u64 = 256;
@@ -67,35 +71,58 @@ impl Disk {
     }
 }
 
-/// The reserves, one for each [`Disk`]. A thread for each fits it to the zone.
+/// One share's room on each [`Disk`].
+type Share = [Arc<Mutex<Hold>>; 2];
+
+/// All shares. A thread for each [`Disk`] fits them to the zone.
 pub(super) struct Reserve {
-    holds: [Arc<Mutex<Hold>>; 2],
+    shares: [Share; SHARES],
     threads: [thread::Thread; 2],
     /// The incarnation for whose successor room is kept.
     kept_for: Option<u64>,
+    /// The last share that was lent since that one took over.
+    loan: Option<Loan>,
     is_lent: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Loan {
+    share: usize,
+    candidate: u64,
+    /// The candidate's folders are deleted, so the next one gets the same share.
+    is_repaid: bool,
 }
 
 impl Reserve {
     /// It holds no room yet.
     pub fn start(folder: Folder) -> Self {
-        let holds = Disk::ALL.map(|disk| Arc::new(Mutex::new(Hold::new(disk, folder.clone()))));
-        let threads = holds.each_ref().map(Arc::downgrade).map(|hold| {
+        let hold = |disk| Arc::new(Mutex::new(Hold::new(disk, folder.clone())));
+        let shares: [Share; SHARES] = std::array::from_fn(|_| Disk::ALL.map(hold));
+        let threads = Disk::ALL.map(|disk| {
+            let holds = shares.each_ref().map(|share| Arc::downgrade(&share[disk as usize]));
             let keep = move || {
-                while hold.upgrade().map(|hold| lock(&hold).fit()).is_some() {
+                let fit = |(index, hold): (usize, &Weak<_>)| {
+                    hold.upgrade().map(|hold| lock(&hold).fit(index == 0))
+                };
+                while holds.iter().enumerate().try_for_each(fit).is_some() {
                     thread::park_timeout(INTERVAL);
                 }
             };
             thread::spawn(keep).thread().clone()
         });
-        Self { holds, threads, kept_for: None, is_lent: false }
+        Self { shares, threads, kept_for: None, loan: None, is_lent: false }
     }
 
-    /// Keeps room for a copy of what incarnation `active` stores, if the disk has plenty.
+    fn holds(&self) -> impl Iterator<Item = MutexGuard<'_, Hold>> {
+        self.shares.iter().flatten().map(|hold| lock(hold))
+    }
+
+    /// Keeps room for copies of what incarnation `active` stores, if the disk has plenty.
     pub fn keep_for(&mut self, active: u64) {
         let is_new = self.kept_for.replace(active) != Some(active);
+        self.loan.take_if(|_| is_new);
         if std::mem::take(&mut self.is_lent) || is_new {
-            for mut hold in self.holds.iter().map(|hold| lock(hold)) {
+            for mut hold in self.holds() {
                 if is_new {
                     (hold.lent, hold.may_shrink) = (Room::default(), true);
                 }
@@ -105,37 +132,61 @@ impl Reserve {
         }
     }
 
-    /// Gives all of it up, to a candidate or so that the disk can be unmounted.
-    pub fn lend(&mut self) {
-        if !std::mem::replace(&mut self.is_lent, true) {
-            self.holds.iter().for_each(|hold| lock(hold).lend());
-        }
+    /// Gives all of it up, so that the disk can be unmounted.
+    pub fn give_up(&mut self) {
+        self.is_lent = true;
+        self.holds().for_each(|mut hold| hold.lend());
+    }
+
+    /// Rule: a candidate gets one share at most, and none after a later candidate has had one.
+    pub fn lend_to(&mut self, candidate: u64) {
+        let fullest = || {
+            let bytes =
+                |index: &usize| self.shares[*index].each_ref().map(|it| lock(it).room().bytes);
+            (0..SHARES).rev().max_by_key(bytes).expect("there are shares")
+        };
+        let share = match self.loan {
+            _ if self.has_lent_after(candidate) => return,
+            Some(loan) if loan.candidate == candidate && self.is_lent => return,
+            Some(loan) if loan.candidate == candidate || loan.is_repaid => loan.share,
+            _ => fullest(),
+        };
+        (self.loan, self.is_lent) = (Some(Loan { share, candidate, is_repaid: false }), true);
+        // A share that is not whole must not grow into the room of this one.
+        self.holds().for_each(|mut hold| hold.active = None);
+        self.shares[share].iter().for_each(|hold| lock(hold).lend());
+    }
+
+    /// Whether a share has gone to a later incarnation than `number`, which must not get that room.
+    pub fn has_lent_after(&self, number: u64) -> bool {
+        self.loan.is_some_and(|loan| loan.candidate > number)
     }
 
     /// Takes as much of what it has lent as is free, however little that leaves.
     pub fn take_back(&mut self) {
-        if self.is_lent {
-            self.holds.iter().for_each(|hold| lock(hold).take_back());
-        }
+        self.holds().filter(|hold| hold.is_lent).for_each(|mut hold| hold.take_back());
     }
 
     /// Keeps the room of a candidate whose data is about to be deleted, if that had been lent.
     pub fn adopt_files_of(&mut self, number: u64) {
-        if self.kept_for.is_some_and(|active| number > active) {
-            lock(&self.holds[Disk::Data as usize]).adopt_files_of(number);
+        if let Some(loan) = self.loan.as_mut().filter(|loan| loan.candidate <= number) {
+            loan.is_repaid |= loan.candidate == number;
+            lock(&self.shares[loan.share][Disk::Data as usize]).adopt_files_of(number);
         }
     }
 
-    /// Whether a further candidate would find room, if it were lent the reserve.
+    /// Whether a further candidate would find room, if it were lent a share.
     pub fn has_room_for_a_copy(&self) -> bool {
-        let hold = lock(&self.holds[Disk::Data as usize]);
-        let (held, active) = (hold.room().bytes, self.kept_for.unwrap_or_default());
-        // A replica can make its images seem large, but it cannot make the reserve grow by that.
-        let wanted = match held.max(hold.lent.bytes) {
-            0 => data_bytes(&hold.folder, active),
-            whole => whole,
-        };
-        held + free_bytes(&hold.dir()) >= wanted
+        self.shares.iter().any(|share| {
+            let hold = lock(&share[Disk::Data as usize]);
+            let (held, active) = (hold.room().bytes, self.kept_for.unwrap_or_default());
+            // A replica can make its images seem large, but it cannot make a share grow by that.
+            let wanted = match held.max(hold.lent.bytes) {
+                0 => data_bytes(&hold.folder, active),
+                whole => whole,
+            };
+            held + free_bytes(&hold.dir()) >= wanted
+        })
     }
 }
 
@@ -149,7 +200,7 @@ struct Room {
     files: usize,
 }
 
-/// The reserve on one disk.
+/// One share on one disk.
 struct Hold {
     disk: Disk,
     folder: Folder,
@@ -183,7 +234,8 @@ impl Hold {
         }
     }
 
-    fn fit(&mut self) {
+    /// Only the lack of the first share is worth a warning.
+    fn fit(&mut self, is_first: bool) {
         let Some(active) = self.active else { return };
         let (dir, wanted) = (self.dir(), self.disk.wanted_bytes(&self.folder, active));
         let may_shrink = std::mem::take(&mut self.may_shrink);
@@ -191,7 +243,7 @@ impl Hold {
             self.spares.retain(|file| file.metadata().is_ok_and(|about| about.len() == 0));
         }
         match fit(&mut self.file, &dir, wanted, may_shrink) {
-            Err(error) if !self.has_warned => {
+            Err(error) if is_first && !self.has_warned => {
                 tracing::warn!("{WARNING}: {error:#}");
                 self.has_warned = true;
             }
@@ -329,6 +381,24 @@ mod tests {
         hold.lent.bytes = 2 << 20;
         hold.adopt_files_of(2);
         assert!(!image.exists() && hold.room().bytes >= 1 << 20);
+    }
+
+    #[test]
+    fn each_candidate_that_stays_on_the_disk_gets_one_share() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(dir.path());
+        Disk::ALL.iter().for_each(|disk| fs::create_dir_all(disk.dir(&folder)).unwrap());
+        let mut reserve = Reserve::start(folder);
+        for mut hold in reserve.holds() {
+            hold.active = Some(1);
+            hold.fit(false);
+        }
+        for (candidate, shares_left) in [(2, 2), (2, 2), (4, 1), (2, 1), (6, 1), (8, 0)] {
+            reserve.lend_to(candidate);
+            assert_eq!(reserve.holds().filter(|hold| hold.file.is_some()).count(), 2 * shares_left);
+            // That candidate is discarded, and the others are parked.
+            reserve.adopt_files_of(if candidate == 4 { 4 } else { 0 });
+        }
     }
 
     #[test]

@@ -1,18 +1,37 @@
-//! Runs the scout of an overdue recovery: see [`crate::machine::Action::Scout`].
+//! Runs the scout of a slow recovery: see [`crate::machine::Action::Scout`].
 //!
 //! The warden takes a scout's word. It is a new process that can open no file, and its word only
 //! has a candidate parked and a replica suspended, once for each time that a recovery is overdue.
+//! Before that, it learns from the other sites how much time a candidate needs to get the zone.
 
 use super::{Message, Warden, child::Child};
-use crate::machine::Event;
+use crate::{Config, machine::Event};
 use septet_ledger::handover::Report;
-use std::time::Duration;
+use std::{
+    num::NonZeroU32,
+    time::{Duration, Instant},
+};
 use tracing::warn;
 
 /// A scout is no incarnation. This number stands for it in its arguments and in the log.
 const NUMBER: u64 = 0;
 /// One that has died is replaced no sooner than this after its start.
 const MIN_LIFE: Duration = Duration::from_secs(5);
+/// A recovery that is not overdue has the zone's size asked for this often. Most end sooner.
+pub(super) const SIZE_INTERVAL: Duration = Duration::from_secs(20);
+/// A candidate that reads or fetches the zone more slowly than this may become overdue.
+const MIN_LOADING_MB_PER_S: u64 = 25;
+/// If transfers are limited, a candidate has so many times what one takes at that limit.
+const TRANSFER_TIME_RATIO: u64 = 2;
+
+/// What a candidate is allowed for getting a version of this size, in whole seconds.
+fn loading_time(bytes: u64, config: &Config) -> Duration {
+    let megabytes = bytes / 1_000_000;
+    let at_limit = |limit: NonZeroU32| TRANSFER_TIME_RATIO * megabytes / u64::from(limit.get());
+    let seconds =
+        config.transfer_mb_per_s.map_or(0, at_limit).max(megabytes / MIN_LOADING_MB_PER_S);
+    Duration::from_secs(seconds)
+}
 
 impl Warden {
     pub(super) fn start_scout(&mut self) {
@@ -41,10 +60,15 @@ impl Warden {
         }
     }
 
-    /// Ends a scout that is no longer needed, and replaces one that has died.
+    /// Starts a scout for the zone's size, replaces one that has died, and ends a needless one.
     pub(super) fn tend_scout(&mut self) {
-        self.scout.take_if(|_| !self.machine.is_overdue());
-        if self.scout.as_mut().is_some_and(|scout| scout.age() > MIN_LIFE && scout.is_dead()) {
+        if self.machine.stage().is_none() {
+            (self.scout, self.size_due_at) = (None, Instant::now() + SIZE_INTERVAL);
+        } else if self.size_due_at <= Instant::now() && !self.machine.is_overdue() {
+            self.size_due_at = Instant::now() + SIZE_INTERVAL;
+            self.start_scout();
+        } else if self.scout.as_mut().is_some_and(|scout| scout.age() > MIN_LIFE && scout.is_dead())
+        {
             self.start_scout();
         }
     }
@@ -54,10 +78,19 @@ impl Warden {
         if self.standstill_scout.take_if(sees_standstill).is_some() {
             return self.step(Event::LogStands);
         }
-        let has_seen = |scout: &mut Child| scout.pid() == pid && *report == Report::LogMoves;
-        if self.scout.take_if(has_seen).is_none() {
-            return;
+        match *report {
+            _ if self.scout.as_ref().is_none_or(|scout| scout.pid() != pid) => {}
+            Report::StateBytes(bytes) => {
+                self.scout.take_if(|_| !self.machine.is_overdue());
+                self.step(Event::LoadingTime(loading_time(bytes, &self.releases.newest().config)));
+            }
+            Report::LogMoves => self.on_log_moves(),
+            _ => {}
         }
+    }
+
+    fn on_log_moves(&mut self) {
+        self.scout = None;
         // Without the site key no other candidate would fare better.
         if self.releases.site_key(&self.folder).is_some() && self.signer.problem().is_none() {
             self.step(Event::CannotStart(self.cannot_restart()));

@@ -29,6 +29,7 @@ mod suspension;
 mod tests;
 
 pub use folders::Folders;
+pub use overdue::MAX_PARKED;
 pub use recovery::{HANDOVER_TIMEOUT, MAX_NUMBER_JUMP, Reason};
 pub use schedule::Schedule;
 
@@ -76,6 +77,8 @@ pub enum Event {
     },
     /// A scout has seen no new seal for some seconds of a suspension.
     LogStands,
+    /// A candidate needs this long to read or fetch the zone. No replica has a say in that.
+    LoadingTime(Duration),
     /// A running replica has reported.
     Report(u64, Report),
     /// A process has ended, or could not be started. Each [`Action::Start`] leads to one of these.
@@ -257,6 +260,7 @@ impl Machine {
             Event::Turn => self.take_turn(),
             Event::LogMoves { has_room } => self.on_log_moves(has_room),
             Event::LogStands => self.on_log_stands(),
+            Event::LoadingTime(time) => self.set_loading_time(time),
             Event::Recover { cold } => self.recover_for_operator(cold),
             Event::CannotStart(fails) => self.cannot_start = fails,
             Event::CallOff(reason) => self.call_off(reason),

@@ -4,6 +4,8 @@
 //! its own files again, and may be broken into again by them. So a *scout*, which reads no file,
 //! watches whether the sites seal new versions. If they do, the cause lies at this site: the
 //! candidate gives way to a clean one, and the active replica is suspended for it.
+//!
+//! A large zone is no reason for any of that. So each time limit grows by the time to get the zone.
 
 use super::{Action, Machine, recovery::Candidate};
 use std::time::Duration;
@@ -16,12 +18,27 @@ const MAX_OVERDUE_DOUBLINGS: u8 = 3;
 /// From the site's turn, when the active replica has had its period, it has one part in so many.
 const TURN_RATIO: u32 = 4;
 /// Each parked candidate keeps a copy of the zone, and the cause may be one that no candidate mends.
-const MAX_PARKED: usize = 2;
+pub const MAX_PARKED: usize = 2;
 
 impl Machine {
+    pub(super) fn bounded_period(&self) -> Duration {
+        self.policy.refresh.unwrap_or(MAX_OVERDUE).clamp(MIN_OVERDUE, MAX_OVERDUE)
+    }
+
     pub(super) fn overdue_after(&self, doublings: u8) -> Duration {
-        let period = self.policy.refresh.unwrap_or(MAX_OVERDUE);
-        period.clamp(MIN_OVERDUE, MAX_OVERDUE) * (1 << doublings)
+        self.bounded_period() * (1 << doublings) + self.loading_time()
+    }
+
+    pub(super) fn loading_time(&self) -> Duration {
+        self.recovery.map_or(Duration::ZERO, |recovery| recovery.loading_time)
+    }
+
+    /// Rule: the time only grows during a recovery, so hostile sites cannot cut it short again by
+    /// claiming a small zone while few others answer, nor add to it twice.
+    pub(super) fn set_loading_time(&mut self, time: Duration) {
+        let Some(recovery) = &mut self.recovery else { return };
+        recovery.overdue_in += time.saturating_sub(recovery.loading_time);
+        recovery.loading_time = time.max(recovery.loading_time);
     }
 
     /// Rule: an overdue process is restarted from the checked binary, whatever it does or reports.
@@ -58,7 +75,7 @@ impl Machine {
     }
 
     pub(super) fn shorten_time_limit(&mut self) {
-        let limit = MIN_OVERDUE.max(self.overdue_after(0) / TURN_RATIO);
+        let limit = MIN_OVERDUE.max(self.bounded_period() / TURN_RATIO) + self.loading_time();
         self.recovery.iter_mut().for_each(|it| it.overdue_in = limit.min(it.overdue_in));
     }
 

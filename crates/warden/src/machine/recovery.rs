@@ -74,6 +74,8 @@ pub(super) struct Recovery {
     pub doublings: Option<u8>,
     pub next_candidate_in: Duration,
     pub overdue_in: Duration,
+    /// The longest that a scout has found a candidate to need for getting the zone.
+    pub loading_time: Duration,
     /// Runs from the first ticket. It is zero once the active replica has been restarted.
     pub handover_in: Option<Duration>,
     /// How much longer the active replica is suspended. It stays zero until the recovery is overdue.
@@ -139,6 +141,7 @@ impl Machine {
                 doublings: None,
                 next_candidate_in: Duration::ZERO,
                 overdue_in,
+                loading_time: Duration::ZERO,
                 handover_in: None,
                 suspension: None,
             }

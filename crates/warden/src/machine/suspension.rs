@@ -66,7 +66,7 @@ impl Machine {
     }
 
     pub(super) fn time_to_load(&self) -> Duration {
-        self.overdue_after(0) / LOADING_RATIO
+        self.bounded_period() / LOADING_RATIO + self.loading_time()
     }
 
     /// A suspension that is under way ends after `time` from now.

@@ -473,3 +473,15 @@ fn a_replica_that_makes_its_candidates_hang_gains_a_quarter_of_a_period() {
         assert!(site.0.is_suspended());
     }
 }
+
+#[test]
+fn a_recovery_gets_the_time_that_its_zone_takes_to_load_once() {
+    let mut site = Site::serving(Policy { refresh: Some(Duration::from_secs(600)), ..POLICY });
+    site.on(Event::Turn);
+    for seconds in [900, 0, 900] {
+        assert_eq!(site.wait_s(20), []);
+        site.on(Event::LoadingTime(Duration::from_secs(seconds)));
+    }
+    assert_eq!([site.wait_s(540), site.on(Event::Turn), site.wait_s(449)].concat(), []);
+    assert!(site.wait_s(1).contains(&Retire(1)));
+}

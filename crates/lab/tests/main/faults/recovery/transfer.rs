@@ -44,6 +44,30 @@ fn warm_takes_nothing_and_cold_takes_all_within_its_limit_and_resumes() {
     assert!(rest < whole * 9 / 10, "{rest} of {whole}");
 }
 
+/// It takes 100 s, mostly idle. At this period a small zone's recovery is overdue after 60 s.
+#[test]
+fn a_slow_transfer_of_a_large_zone_restarts_no_replica_and_fetches_nothing_twice() {
+    let builder = Cluster::builder().zone(&Zone::new(250_000)).sites(4);
+    let mut cluster = builder.args(["--refresh", "off"]).start();
+    cluster.terminate();
+    configure(&cluster, 1, "transfer_mb_per_s = 1");
+    let _wardens = [1, 2, 3, 4].map(|site| {
+        let mut command = cluster.septet();
+        command.args(["site", "run", "--quiet", "--dir"]).arg(cluster.site_dir(site));
+        Request(command.args(["--refresh", if site == 1 { "60s" } else { "off" }]).spawn().unwrap())
+    });
+    wait_until("site 1 serves", || cluster.serial(1).is_some());
+    let (mut request, began) = (Request::new(&cluster, 1, &["--cold"]), Instant::now());
+    let outcome = septet_lab::cluster::poll(Duration::from_secs(400), || {
+        assert!(!cluster.log(1).contains("held up"), "{}", cluster.log(1));
+        request.0.try_wait().unwrap()
+    });
+    assert!(outcome.unwrap().success());
+    let [whole] = transfers(&cluster)[..] else { panic!("{:?}", transfers(&cluster)) };
+    println!("{whole} bytes in {:?}", began.elapsed());
+    assert!(whole > 70 * LIMIT_BYTES_PER_S, "{whole}");
+}
+
 #[test]
 fn sources_that_stall_are_named_and_passed_over() {
     let builder = Cluster::builder().zone(&Zone::new(30_000));
