@@ -93,6 +93,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 - [independent-check](independent-check.md) and [separate-machines](separate-machines.md): every run, failures too.
 - [starvation](starvation.md): attacks on the 2 s, three quick fixes, and what still worked.
+- [congestion-control](congestion-control.md): between continents BBR delays blocks, and CUBIC stalls when packets are lost.
 - [searching-attacker](searching-attacker.md): an attacker that composes small moves, and the bounds that it broke.
 - [late-replies](late-replies.md): the wrong answers that were right.
 - [aimed-faults](aimed-faults.md): a fault at every step of the disk, and why 10,010 seeds had missed a total loss.

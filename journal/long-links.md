@@ -44,7 +44,7 @@ Writing and loading the image takes 4 to 6 s of the rest, and the ticket and the
 
 **These are not figures of real TCP.** The kernel had no `netem`, so the delay was the lab's proxy, which lets each connection
 have 3 MiB under way in a round trip, and has no slow start, bottleneck or loss. By that limit five plain streams to Sydney would
-carry 84 MB/s. The first row does come close to what the separate machines showed. We have not run 6 GB.
+carry 84 MB/s. The first row does come close to what the separate machines showed. Separate machines have since [moved 6 GB in 44 s](separate-machines.md#a-cold-recovery-of-6-gb-in-sydney).
 
 The steps after the transfer needed no change. With all sites 330 ms apart by round trip, 300 updates a second and two hostile
 sources, a transfer was held to 29 s. The candidate then caught up in 3.1 s, and the whole recovery took 40.7 s:

@@ -5,7 +5,7 @@ first moment. D is the longest one-way delay. Figures are from the simulator unl
 
 ## A link that stalls
 
-On [seven machines](separate-machines.md#between-continents), under `withhold`, site 1 did not hear site 3 for 5.4 s, and 10,788 answers were marked.
+On [seven machines](separate-machines.md#the-first-run-between-continents), under `withhold`, site 1 did not hear site 3 for 5.4 s, and 10,788 answers were marked.
 The logs show how it ended. Site 3 heard site 1 throughout, so nobody had blocked or closed the link. A read gave up after 5 s, and a new link takes
 three round trips of 123 ms: that is 5.37 s, and the logs have 5.38. **Why the bytes stopped is not known.** No packets were captured, and we
 found nothing in commonware's sender or ours that could hold one direction of one link. `sim --measure --stall 3-1@2` plays that fault.

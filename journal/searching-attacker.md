@@ -109,6 +109,31 @@ The times are close to those of the first core-hour. The marked answers were new
 **A fifth of the runs were wasted.** With `false-time` the attacker's own arithmetic overflowed, and so did the simulator's clock in a sleep without
 end. In nine of the searches those panics filled the archive for the slowest update, so their figures between handovers are weaker than the time suggests. Both are mended.
 
+## Eleven more core-hours
+
+Twelve searches ran for 400 s on 8 cores each, with seeds 201 to 212 and the same settings, at dbf4f22. They made 8,490 runs, and all but one began from the
+worst plans above. **None broke a promise of safety, and no answer was marked.**
+
+| Setting | Also | Slowest between handovers, ms | At a handover |
+|---|---|--:|--:|
+| 25 ms: claims 800 and 875 | | 706 | 588 |
+| | `--recover-every 4` | 713 | 592 |
+| | 3 and 5 benched | **865**, with 20 updates a second | 710 |
+| 100 ms: 2,000 and 2,300 | | 1,939 | 1,923 |
+| | From random plans | 1,932 | 1,530 |
+| | `--recover-every 4` | 1,930 | 1,920 |
+| | 3 and 4 benched | 1,940 | 1,937 |
+| | `--recover-every 4`, 2 benched | 1,908 | 2,014 |
+| The map: 2,600 and 3,400 | | 2,437 | 2,399 |
+| | `--recover-every 4` | 2,479 | 2,456 |
+| | 1 and 2 benched | 2,562 | 2,473 |
+| | `--recover-every 4`, 6 benched | 2,423 | 2,792 |
+
+- The 865 ms are [the idle cluster](view-timer.md#left-as-it-is) again. With 40, 100 or 300 updates a second the same plan takes 717.
+- The map kept to its target this time. But the search was half as long, and nothing was changed to mend the 2,651 ms.
+- Two runs with `inflate 2000` were killed, on a machine whose 32 GiB were nearly full. Replayed alone, one passes and takes 9.9 GB, for seven sites and their simulated disks.
+  We did not find out how much of that the replicas hold.
+
 ## What it cannot see, and what went wrong
 
 - Computing takes no simulated time, so floods and costly updates are left to the benchmarks.

@@ -6,8 +6,8 @@ again without reading the implementation. [Its page](independent-check.md) expla
 **At f29949c all three parts passed.** No round has found a break of P1, P2 or P3, or a saved update lost. But six of the eight
 [earlier rounds](#earlier-rounds) failed some check of time, and each part was run only once.
 
-[Between continents](#between-continents), and with hostile sites, safety held as well. But at b5b6f6d **three targets were missed**:
-the time with two slow disks, the time with two sites cut off, and that no answer is marked beside two hostile sites.
+[Between continents](#between-continents), and with hostile sites, safety held as well, and at dbf4f22 no answer was marked beside two hostile sites.
+But **the 2 s were missed** with two sites killed and with two slow disks, and with CUBIC [1% packet loss stalled updates for 43 s](congestion-control.md).
 
 ## Results
 
@@ -50,14 +50,58 @@ Replicas were being replaced throughout.
 
 ## Between continents
 
-Commit b5b6f6d, with the round trips of [world.csv](../deploy/world.csv) between the sites, and the recorder in Washington (site 2).
-The machines are [as below](#the-set-up), but with `--delays` and `--refresh 2m`, so there is a handover every 17 s. The check had
-`--lease-ms 1512`. Each run was made once, on a newly founded cluster, and its rows followed each other. The recorder's delays
-were taken away for the audit, which otherwise takes as long as the load.
+Commit dbf4f22, with the round trips of [world.csv](../deploy/world.csv) between the sites, and the recorder in Washington (site 2).
+The machines are [as below](#the-set-up), but with `--delays` and `--refresh 2m`, so there is a handover every 17 s. Their TCP used BBR. The check had
+`--lease-ms 438 --query-wait-ms 1612`, as SECURITY.md gives them for this map. Each run was made once, on a newly founded cluster, and its rows followed each other.
 
 **In no run was a saved update lost, an unmarked answer stale, or an update left without an outcome.** Times are in ms from the send to
 the third acknowledgment. The percentiles are of saved updates, and the slowest is of refused ones too. An update is *at a handover* if an epoch
 began while it waited. Marks are among the recorder's answers, of which there are about 5,000 a second.
+
+| Run | Fault | For | Saved | p50 | p99 | Slowest | At a handover | Target | Marked | Benched |
+|---|---|--:|--:|--:|--:|--:|--:|---|---|---|
+| 1 | None | 70 s | 9,168 | 748 | **960** | 1,040 | 1,081 | p99 850, handover 1,100 | 0 | |
+| | 3 and 4 killed | 35 s | 4,109 | 971 | 1,863 | **2,259** | | 1,900 | 0 | 3, 4 |
+| | 1 and 2 cut off | 35 s | 3,776 | 1,106 | 1,685 | 1,896 | 1,768 | 1,900 | Only at those | 1, 2 |
+| | 4 and 5 with 20 disk operations a second | 35 s | 3,684 | 1,086 | 2,012 | **2,285** | 1,790 | 1,900 | Only at those | Still 1, 2; then 4, 5 |
+| | None, with `--hot-names 50000` | 55 s | 16,146 | 630 | 784 | 931, handovers included | | p99 850, handover 1,100 | 0 | |
+| 2 | 4 and 5 `grind,slow-fence` | 60 s | 7,802 | 934 | 1,436 | 1,657 | 1,642 | 2,600, handover 3,400 | 0 | 4, 5 |
+| 3 | 4 and 5 `withhold` | 60 s | 8,020 | 762 | 1,231 | 1,480 | 1,274 | The same | 0 | **6**, then 4, 5 |
+| 4 | 1 and 4 `starve` | 60 s | 8,188 | 871 | 1,146 | 1,247 | 1,270 | The same | 0 | 1, 4 |
+| 5 | All without power | 5 s | 309 | 698 | 8,306 | 8,345 | | Nothing lost | 2,785, as they start | |
+| | 1% of packets lost | 60 s | 7,205 | 843 | 1,378 | 1,505 | 1,551 | Nothing lost or stale | 0 | **5, 6** |
+| 6 | The same, and 4 and 5 `grind,slow-fence` | 60 s | 5,972 | 1,193 | 2,413 | 2,702 | 2,571 | Nothing lost or stale | Only at those | 4, 5 |
+
+The check passed runs 2, 3 and 4, and **failed 1, 5 and 6** for time alone.
+
+- **No fault:** the median has grown by 130 ms since the first run. The check's registrars keep adding and deleting eight names, and such versions are now
+  [acknowledged one delay later](deferred-nsec3-fences.md). The simulator gives 611 and 735 ms without and with such a registrar. With 50,000 names the target is met.
+  With 3,000, each of which came and went several times in 40 s, the p99 was 898 ms. So every row but that one has the extra delay.
+- **Two killed:** 83 updates took over 2 s, all in one stall of 1.4 s. A further run with the debug log had one too, of 2,375 ms, and showed two honest leaders' views time
+  out in a row, because their blocks reached Tokyo late. [With CUBIC in place of BBR](congestion-control.md) no view did, and the slowest took 1,541 ms.
+- **Slow disks:** 101 updates took over 2 s. The two sites that had been cut off still held both places on the bench 16 s after the disks became slow.
+  In a further run on a new cluster, the slow sites were benched within 12 s, the slowest update took 1,792 ms in 60 s, and the check passed.
+  We did not find out which views made the two stalls of the first run.
+- **Packet loss:** each site lost 1% of all that it sent, replies to the recorder included. In runs 5 and 6, 84 and 81 answers took longer than the query wait, and in run 6
+  1,150 updates took over 2 s. Packets were up to 60 kB, which flatters these rows: [with 1,500 bytes](congestion-control.md) the slowest update took 3.2 s, or 43 s.
+
+### A cold recovery of 6 GB in Sydney
+
+Seven machines of 8 cores held a million ordinary delegations, and 280,000 of 20 kB each, which are quick to sign and cheaper to check. Every site had 120,000 queries a
+second, there were 300 updates a second, and the sources were `1=bad-chunks 5=drip`. The plain TCP streams came from the four honest sources under the same query load.
+
+| Recovery | Received | Fetching | MB/s | Five TCP streams, MB/s | Loaded after | Whole recovery | Target |
+|---|--:|--:|--:|--:|--:|--:|---|
+| Cold | 6.09 GB | 43.7 s | 139 | 45 | 64 s | **77 s** | 3 minutes, and 80% of plain TCP |
+| Warm, at the site's turn | | | | | 42 s | 53 s | |
+
+In the cold one the slowest update took 1,092 ms, no query of the sites' own load was lost, and no answer was marked or wrong. **The check failed it**, for two proofs from Sydney that took 1.8 s
+during the transfer, where 1.7 are allowed. The warm one was not judged. A turn's recovery [is overdue](../docs/recovery.md#when-it-does-not-go-through) after a quarter of the
+period, which is 150 s by default and 60 s at least. Neither came to that, but a cold one of this size would with a period of 5 minutes or less.
+
+### The first run between continents
+
+That was at b5b6f6d, in the same way, but with `--lease-ms 1512` and no limit on the wait for a changing name. Safety held.
 
 | Run | Fault | For | Saved | p50 | p99 | Slowest | At a handover | Target | Marked | Benched |
 |---|---|--:|--:|--:|--:|--:|--:|---|---|---|
@@ -90,7 +134,7 @@ Today it would fail run 3.
   out, and Sydney took a hostile site's place on the bench. Without loss, Sydney was never benched.
 - The query load began late in run 1 through a mistake in its script. Run 2 was begun twice: the first time only one site was started, and nothing was recorded.
 
-### A cold recovery in Sydney
+#### Its cold recovery in Sydney
 
 Seven more machines had 4 million delegations (1.27 GB), `1=bad-chunks 5=drip`, and 300 updates a second. The plain TCP streams came from
 the four honest sources, two of them from Washington, under the same query load.
@@ -103,7 +147,6 @@ the four honest sources, two of them from Washington, under the same query load.
 That is 150 to 170% of five plain streams, where the target is 80%, since a transfer has three connections to each source. No answer was marked
 or wrong. In the second run the four cores also made the queries, and in Washington ran the recorder, and three sites lost queries.
 A first measurement of TCP had only four working streams, and gave 33 MB/s.
-**6 GB was not run**, as the disks were too small. At these rates it would take about two minutes.
 
 ## The set-up
 
