@@ -36,6 +36,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [sandbox](sandbox.md): a list of allowed system calls, and a reserve on the disk.
 - [starving-the-successor](starving-the-successor.md): why a restart is not enough, and who answers on a full disk.
 - [scouts](scouts.md): why the warden checks seals, and how it tells a hostile candidate from a lack of quorum.
+- [crowded-ports](crowded-ports.md): a third attempt on the key and on recovery, and the replica that took its site's places at every peer.
 - [sockets](sockets.md): why no socket serves two incarnations.
 - [rescue](rescue.md): what three survivors can do.
 - [pending-cards](pending-cards.md): moving a site without taking a working one out.

@@ -23,7 +23,7 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPLY_BYTES: usize = 256 << 10;
 
-/// Returns when every look for [`HANDOVER_TIMEOUT`] has found a newer seal at some site.
+/// Returns when every look for [`HANDOVER_TIMEOUT`] has found a newer seal at f + 1 sites.
 pub(crate) fn run(awaits_standstill: bool) -> Result<()> {
     let handout = Handout::receive(io::stdin().lock())?;
     septet_warden::limit_resources(&handout.config)?;
@@ -41,7 +41,9 @@ pub(crate) fn run(awaits_standstill: bool) -> Result<()> {
         if let Some(bytes) = sizes.get(cluster.faults()) {
             report(&Report::StateBytes(*bytes))?;
         }
-        let height = survey(&sites, |port| sealed_height(cluster, port)).first().copied();
+        // Fewer sites could feign a move, by showing old seals one after another.
+        let heights = survey(&sites, |port| sealed_height(cluster, port));
+        let height = heights.get(cluster.faults()).copied();
         let has_moved = newest.is_some() && height > newest;
         newest = newest.max(height);
         moving_since = has_moved.then(|| moving_since.unwrap_or_else(Instant::now));
@@ -87,7 +89,9 @@ fn ask(cluster: &Cluster, port: SocketAddr, request: Request) -> Result<Reply> {
     let deadline = Instant::now() + REPLY_TIMEOUT;
     let mut stream = TcpStream::connect_timeout(&port, REPLY_TIMEOUT)?;
     let request = borsh::to_vec(&(cluster.id, request))?;
-    stream.write_all(&[&u32::try_from(request.len())?.to_be_bytes()[..], &request].concat())?;
+    let request = [&u32::try_from(request.len())?.to_be_bytes()[..], &request].concat();
+    // A peer that has no place for the connection has sent its newest seal, and closed it already.
+    let _closed = stream.write_all(&request);
     let (mut received, mut buffer) = (Vec::new(), [0; 4096]);
     let reply = loop {
         if let Some((length, reply)) = received.split_first_chunk()

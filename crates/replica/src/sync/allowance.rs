@@ -30,7 +30,8 @@ impl Allowance {
         self.limits.get().into_iter().for_each(|(_, lower_priority)| lower_priority());
     }
 
-    /// Waits until the limit allows for `bytes` more. All connections share it.
+    /// Waits until the limit allows for `bytes` more. All connections share it. A wait that is
+    /// cancelled costs nothing, so that connections which are closed leave no debt to later ones.
     pub async fn spend(&self, clock: &impl Clock, bytes: usize) {
         let Some(bytes_per_s) = self.bytes_per_s() else { return };
         let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
@@ -42,7 +43,21 @@ impl Allowance {
             from
         };
         if due > now {
+            let mut refund = Refund { allowance: self, cost };
             clock.sleep_until(due).await;
+            refund.cost = Duration::ZERO;
         }
+    }
+}
+
+/// Gives `cost` back when it is dropped.
+struct Refund<'a> {
+    allowance: &'a Allowance,
+    cost: Duration,
+}
+
+impl Drop for Refund<'_> {
+    fn drop(&mut self) {
+        self.allowance.paid_at.lock().iter_mut().for_each(|paid_at| *paid_at -= self.cost);
     }
 }

@@ -104,9 +104,14 @@ impl<E: Runtime> Source<E> {
             }
         };
         for request in &requests[connection.unanswered..] {
-            super::send(&mut connection.sink, &(self.shared.cluster.id, request)).await?;
+            // A source that has no place for the connection has answered and closed it already.
+            let _closed =
+                super::send(&mut connection.sink, &(self.shared.cluster.id, request)).await;
         }
         let reply: Reply = super::receive(&mut connection.stream, MAX_REPLY_BYTES).await?;
+        let is_unasked =
+            matches!(reply, Reply::Newest(..)) && !matches!(requests[0], Request::Newest);
+        ensure!(!is_unasked, "it has no place for this connection");
         *self.shared.transferred_bytes.lock() += borsh::object_length(&reply)? as u64;
         self.connection = Some(Connection { unanswered: requests.len() - 1, ..connection });
         Ok(reply)

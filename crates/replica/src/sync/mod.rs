@@ -11,6 +11,7 @@ pub mod deltas;
 mod history;
 mod mirror;
 mod peer_rpc;
+mod places;
 pub mod server;
 pub mod snapshot;
 #[cfg(test)]
@@ -85,7 +86,8 @@ pub enum Request {
 pub enum Reply {
     /// The source does not have what was asked for.
     Lacking,
-    /// With the proof of the history that it belongs to.
+    /// With the proof of the history that it belongs to. A connection that finds no place gets this
+    /// unasked, and is closed.
     Newest(Box<Summary>, Box<PausesProof>),
     /// Encoded steps, and whether the source has more.
     Steps(Vec<Bytes>, bool),

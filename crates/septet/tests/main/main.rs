@@ -2,6 +2,7 @@
 
 mod boot;
 mod confinement;
+mod crowding;
 mod deploy;
 mod formats;
 mod guide;

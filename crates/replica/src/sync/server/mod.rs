@@ -1,7 +1,11 @@
 //! The source's side: hands out sealed versions to the other sites.
+//!
+//! Rule: whatever else comes from its address, a site can learn the newest seal. The scout of an
+//! overdue recovery depends on that, and calls from the address of the replica that is to go.
 
 use super::{
     Allowance, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, Table, history::HOLD_MS,
+    places::Places,
 };
 use crate::{
     Runtime,
@@ -20,7 +24,6 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::Semaphore;
 
 /// For each site at an address: two incarnations, each following and fetching.
 const CONNECTIONS_PER_SITE: usize = 24;
@@ -40,14 +43,14 @@ pub struct Server {
     pub history: Arc<History>,
     intake: Arc<Intake>,
     chunk_bytes: usize,
-    places: Mutex<BTreeMap<IpAddr, Share>>,
+    shares: Mutex<BTreeMap<IpAddr, Share>>,
     marks: Mutex<BTreeMap<Site, SignedMark>>,
 }
 
 /// What the sites at one address may use.
 #[derive(Clone)]
 struct Share {
-    connections: Arc<Semaphore>,
+    places: Arc<Mutex<Places>>,
     bytes: Arc<Allowance>,
 }
 
@@ -55,7 +58,7 @@ impl Share {
     fn of(sites: usize) -> Self {
         let bytes = Arc::<Allowance>::default();
         bytes.limit((sites as u64 * BYTES_PER_SITE_S).try_into().ok(), || {});
-        Self { connections: Arc::new(Semaphore::new(sites * CONNECTIONS_PER_SITE)), bytes }
+        Self { places: Arc::new(Mutex::new(Places::new(sites * CONNECTIONS_PER_SITE))), bytes }
     }
 }
 
@@ -66,7 +69,7 @@ impl Server {
             history: Default::default(),
             intake,
             chunk_bytes,
-            places: Default::default(),
+            shares: Default::default(),
             marks: Default::default(),
         }
     }
@@ -77,31 +80,43 @@ impl Server {
         let listener = ctx.bind(address).await;
         let mut listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         loop {
-            let Ok((from, sink, stream)) = listener.accept().await else {
+            let Ok((from, mut sink, stream)) = listener.accept().await else {
                 ctx.sleep(WAIT_FOR_STEP).await;
                 continue;
             };
-            let Some(Share { connections, bytes }) = self.places(from.ip()) else { continue };
-            let Ok(place) = connections.try_acquire_owned() else { continue };
-            let server = self.clone();
+            let Some(Share { places, bytes }) = self.share(from.ip()) else { continue };
+            let (place, server) = (places.lock().take(ctx.current()), self.clone());
             ctx.child("connection").spawn(move |ctx| async move {
-                if let Err(error) = server.converse(&ctx, bytes, sink, stream).await {
+                let ended = match place {
+                    Some(place) => select! {
+                        ended = server.converse(&ctx, bytes, sink, stream) => ended,
+                        _ = place => Err(anyhow::anyhow!("another has taken its place")),
+                    },
+                    None => server.turn_away(&mut sink).await,
+                };
+                ended.unwrap_or_else(|error| {
                     tracing::trace!(%from, "a transfer connection ended: {error:#}");
-                }
-                drop(place);
+                });
             });
         }
     }
 
     /// The zone is not for strangers, and one site cannot use up another's connections.
-    fn places(&self, from: IpAddr) -> Option<Share> {
+    fn share(&self, from: IpAddr) -> Option<Share> {
         let (from, roster) = (from.to_canonical(), self.shared.head.get().affairs.roster);
         let there = roster.cards().filter(|card| card.host == from).count();
         // On one machine a site may call from any loopback address.
         let is_local = from.is_loopback() && roster.sites.iter().any(|c| c.host.is_loopback());
         let sites = there.max(is_local.into());
         let new = || Share::of(sites);
-        (sites > 0).then(|| self.places.lock().entry(from).or_insert_with(new).clone())
+        (sites > 0).then(|| self.shares.lock().entry(from).or_insert_with(new).clone())
+    }
+
+    /// The reply fits into the socket's buffer, so the caller cannot make this wait.
+    async fn turn_away(&self, sink: &mut impl Sink) -> anyhow::Result<()> {
+        let newest = self.shared.sealed.get().and_then(|version| Reply::newest(&version));
+        let reply = newest.and_then(|reply| self.shared.conduct.transfer(reply));
+        super::send(sink, &reply.context("it has no place")?).await
     }
 
     /// Parts of the pinned version are served by a thread of low priority. It does nothing else,
@@ -113,7 +128,8 @@ impl Server {
         sink: impl Sink,
         stream: impl Stream,
     ) -> anyhow::Result<()> {
-        let mut talk = Conversation { server: self, allowance, sink, stream, pinned: None };
+        let mut talk =
+            Conversation { server: self, allowance, sink, stream, pinned: None, is_new: true };
         let mut request = unless_idle(ctx, talk.receive()).await?;
         loop {
             while !talk.pin_for(&request) {
@@ -228,6 +244,8 @@ struct Conversation<Out, In> {
     sink: Out,
     stream: In,
     pinned: Option<Arc<Version>>,
+    /// Nothing has been answered on it yet.
+    is_new: bool,
 }
 
 impl<Out: Sink, In: Stream> Conversation<Out, In> {
@@ -254,11 +272,15 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
 
     /// Returns the next request.
     async fn answer(&mut self, ctx: &impl Runtime, request: Request) -> anyhow::Result<Request> {
+        // It would have got this much without a place.
+        let is_free = std::mem::take(&mut self.is_new) && matches!(request, Request::Newest);
         let reply = self.server.reply(ctx, request, &mut self.pinned).await;
         let (reply, conduct) = (reply.unwrap_or(Reply::Lacking), &self.server.shared.conduct);
         let steps = if let Reply::Steps(steps, _) = &reply { &steps[..] } else { &[] };
         let bytes = steps.iter().map(|step| step.len()).sum::<usize>();
-        self.allowance.spend(ctx, bytes.max(BYTES_PER_REQUEST)).await;
+        if !is_free {
+            self.allowance.spend(ctx, bytes.max(BYTES_PER_REQUEST)).await;
+        }
         let delay = conduct.transfer_delay(&reply);
         if !delay.is_zero() {
             ctx.sleep(delay).await;
@@ -279,3 +301,6 @@ async fn unless_idle<T>(
         _ = ctx.sleep(IDLE) => anyhow::bail!("it is idle"),
     }
 }
+
+#[cfg(test)]
+mod tests;

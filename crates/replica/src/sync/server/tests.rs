@@ -1,0 +1,75 @@
+//! A hostile replica calls from the same address as its candidate and its scout.
+
+use super::{
+    super::{Source, places::MIN_STAY},
+    *,
+};
+use commonware_runtime::{
+    Clock, Network, Runner, SinkOf, Spawner, StreamOf, Supervisor, deterministic,
+};
+use septet_ledger::testing::Log;
+
+type Context = deterministic::Context;
+
+const LIMIT: Duration = Duration::from_millis(500);
+
+/// A running server, and a source that asks it. All callers have the address of site 1.
+async fn serve(ctx: &Context) -> (Arc<Server>, Source<Context>) {
+    let crate::Replica { shared, intake, .. } = crate::Replica::for_test(0);
+    shared.sealed.set(Some(Arc::new(Log::serving(1, 0).versions.last().unwrap().0.clone())));
+    let (server, host) = (Arc::new(Server::new(shared.clone(), intake, 1)), shared.card().host);
+    let loopback = [127, 0, 0, 1].into();
+    shared.head.update(|head| Arc::make_mut(&mut head.affairs.roster).sites[0].host = loopback);
+    let running = server.clone();
+    ctx.child("server").spawn(move |ctx| running.run(ctx, host));
+    ctx.sleep(Duration::from_millis(10)).await;
+    (server, Source::new(ctx.child("source"), shared.clone(), shared.site))
+}
+
+/// Opens more connections than there are places, and says nothing on them.
+async fn crowd(ctx: &Context, server: &Server) -> Vec<(SinkOf<Context>, StreamOf<Context>)> {
+    let (address, mut connections) = (server.shared.card().transfer_address(1), Vec::new());
+    for _ in 0..2 * CONNECTIONS_PER_SITE {
+        connections.push(ctx.dial(address).await.unwrap());
+    }
+    connections
+}
+
+#[test]
+fn a_caller_that_finds_no_place_learns_the_newest_seal_and_mistakes_it_for_nothing_else() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, mut source) = serve(&ctx).await;
+        let _crowd = crowd(&ctx, &server).await;
+        assert!(source.newest(LIMIT).await.is_ok());
+        assert!(source.ask(Request::Steps { after: 0, wait: false }, LIMIT).await.is_err());
+    });
+}
+
+#[test]
+fn connections_that_were_left_behind_give_way() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, mut source) = serve(&ctx).await;
+        let mut crowd = crowd(&ctx, &server).await;
+        ctx.sleep(MIN_STAY).await;
+        let began = ctx.current();
+        assert!(matches!(source.ask(Request::Hold, LIMIT).await, Ok(Reply::Noted)));
+        assert!(crowd[0].1.recv(1).await.is_err() && ctx.current() < began + LIMIT);
+    });
+}
+
+#[test]
+fn others_at_the_address_cannot_make_the_seal_wait_and_leave_no_debt() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, mut source) = serve(&ctx).await;
+        source.ask(Request::Hold, LIMIT).await.unwrap();
+        let bytes = server.shares.lock().values().next().unwrap().bytes.clone();
+        let second = bytes.bytes_per_s().unwrap() as usize;
+        bytes.spend(&ctx, 2 * second).await;
+        assert!(source.twin().newest(LIMIT).await.is_ok());
+        select! {
+            _ = bytes.spend(&ctx, 100 * second) => panic!("it has not had to wait"),
+            _ = ctx.sleep(LIMIT) => {},
+        }
+        assert!(source.ask(Request::Hold, 4 * LIMIT).await.is_ok());
+    });
+}

@@ -1,0 +1,83 @@
+//! A replica that is broken into takes all of its site's places at the peers' transfer ports, which
+//! its candidate and the scout need too. The test acts for it.
+
+use crate::{
+    harness::{Machine, Ports, wait_for, wait_for_answer},
+    liars::process_of,
+};
+use nix::sys::signal::Signal;
+use septet_replica::wire::Request;
+use septet_warden::{Folder, Handout};
+use std::{
+    io::{ErrorKind, Read, Write},
+    net::{SocketAddr, TcpStream},
+    thread,
+    time::{Duration, Instant},
+};
+
+/// More than the seven sites at this machine's address have together.
+const CONNECTIONS: usize = 172;
+/// Sent ahead on each connection. A peer waits half a second before it answers one.
+const REQUESTS: usize = 600;
+/// The recovery is overdue after each 60 s, and a scout needs 25 s.
+const PATIENCE: Duration = Duration::from_secs(280);
+
+/// The connections to one peer.
+struct Crowd {
+    port: SocketAddr,
+    connections: Vec<TcpStream>,
+}
+
+impl Crowd {
+    /// Replaces those that the peer has closed. True if there were any.
+    fn renew(&mut self, requests: &[u8]) -> bool {
+        let before = self.connections.len();
+        self.connections.retain_mut(|stream| match stream.read(&mut [0; 4096]) {
+            Ok(count) => count > 0,
+            Err(error) => error.kind() == ErrorKind::WouldBlock,
+        });
+        let left = self.connections.len();
+        for _ in left..CONNECTIONS {
+            let Ok(mut stream) = TcpStream::connect(self.port) else { continue };
+            let _closed = stream.write_all(requests);
+            stream.set_nonblocking(true).unwrap();
+            self.connections.push(stream);
+        }
+        left < before
+    }
+}
+
+/// Its files break into it again at each restart. Its connections stay open when it ends, as they do
+/// if the network loses their resets. It takes up to 90 s, mostly idle.
+#[test]
+fn a_replica_that_takes_its_sites_places_at_all_peers_is_replaced() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let mut up = machine.up(&format!("--dir c --workers 1 --refresh off --port {}", ports.base));
+    up.stop(Signal::SIGTERM);
+    let run = |site, refresh| {
+        let warden = machine.spawn(&format!("site run --dir c/site-{site} --refresh {refresh}"));
+        (warden, ports.base + site)
+    };
+    let peers = [2, 3, 4, 5, 6, 7].map(|site| run(site, "off"));
+    for (_, port) in &peers {
+        wait_for_answer("127.0.0.1", *port, "quill. SOA", "NOERROR");
+    }
+    let handout = Handout::load(&Folder::new(machine.path("c/site-1"))).unwrap();
+    let request = Request::Steps { after: 1 << 60, wait: true };
+    let request = borsh::to_vec(&(handout.cluster().unwrap().id, request)).unwrap();
+    let requests = [&(request.len() as u32).to_be_bytes()[..], &request].concat().repeat(REQUESTS);
+    let crowd_at = |port| Crowd { port, connections: Vec::new() };
+    let mut crowds =
+        Vec::from_iter(handout.cards().skip(1).map(|card| crowd_at(card.transfer_address(1))));
+    let mut renew = || crowds.iter_mut().filter_map(|it| it.renew(&requests).then_some(())).count();
+    wait_for("the peers to run out of places", || (renew() == peers.len()).then_some(()));
+
+    let ((warden, _), began) = (run(1, "60s"), Instant::now());
+    wait_for("its replica", || process_of(warden.pid(), 1));
+    let _recovery = machine.spawn("site recover 1 --dir c");
+    while machine.path("c/site-1/secrets/1").exists() {
+        assert!(began.elapsed() < PATIENCE, "{}", machine.read("c/site-1/site.log"));
+        process_of(warden.pid(), 1).inspect(|_| _ = renew());
+        thread::sleep(Duration::from_millis(50));
+    }
+}
