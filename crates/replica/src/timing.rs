@@ -129,9 +129,10 @@ impl Timing {
     /// The least time from one block to the next, since Simplex has no pace of its own. It counts
     /// from the proposal before, and so adds nothing between sites that are half of it apart. Between
     /// nearer ones it exceeds the pace only by what the timeouts allow for distance.
-    pub fn block_gap(&self, updates_per_s: u32) -> Duration {
+    pub fn block_gap(&self, updates_per_s: u32, turnaround: Duration) -> Duration {
         let longest = (2 * self.pace).min(self.pace + self.delays.shortest_round_trip());
-        (updates_per_s * Duration::from_micros(20)).clamp(Duration::from_millis(8), longest)
+        let shortest = turnaround.clamp(Duration::from_millis(8), self.pace);
+        (updates_per_s * Duration::from_micros(20)).clamp(shortest, longest)
     }
 
     /// How long a grant between two sites lasts. The holder counts it from one delay before it is

@@ -102,15 +102,14 @@ impl<E: Runtime> Voter<E> {
 
 impl<E: Runtime> Inner<E> {
     async fn propose(&self, view: View) -> Digest {
-        let (timing, parent) = (self.shared.timing, view.parent.1.0);
+        let parent = view.parent.1.0;
         let mut time_is_up = pin!(self.timer.proposal_time(&self.ctx, view.round.view().get()));
         self.timer.permit(view.round.view().get()).await;
         self.wait_for_signers(view.round).await;
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
         let parent_at = self.proposed_at(self.blocks.get(&parent).as_deref(), parent_time_ms);
         let since_parent = self.shared.meter.now().saturating_sub(parent_at);
-        let gap = timing.block_gap(self.intake.updates_per_s());
-        self.ctx.sleep(gap.saturating_sub(since_parent)).await;
+        self.ctx.sleep(self.intake.block_gap().saturating_sub(since_parent)).await;
 
         let mut block = Block {
             epoch: view.round.epoch().get(),

@@ -1,15 +1,20 @@
-//! Measures how busy the zone is, so that a busy one gets fewer and larger blocks.
+//! Measures how busy the zone and the machines are, so that busy ones get fewer and larger blocks.
 //!
 //! A block costs each replica as much as some twenty updates do, whatever it holds. But each
-//! millisecond between two blocks is one that updates wait. So the gap grows with the rate.
+//! millisecond between two blocks is one that updates wait. So the gap grows with the rate of
+//! updates, and with the time that a block takes, which rises when the cores are short.
 //!
-//! Neither refused updates count, nor those of the busiest registrar. Otherwise one registrar, or a
-//! crowd that races for names, could make all others wait longer.
+//! Neither refused updates count towards the rate, nor those of the busiest registrar. Otherwise one
+//! registrar, or a crowd that races for names, could make all others wait longer.
 
 use septet_ledger::Decided;
 use std::{collections::BTreeMap, time::Duration};
 
 const WINDOW: Duration = Duration::from_millis(500);
+/// The mean turnaround follows about so many blocks.
+const BLOCKS_AVERAGED: u32 = 16;
+/// A longer turnaround is a stall, and says no more about the cores.
+const MAX_TURNAROUND: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Load {
@@ -17,6 +22,7 @@ pub struct Load {
     saved_by_owner: BTreeMap<u32, u32>,
     /// In the window before.
     per_s: u32,
+    turnaround: Duration,
 }
 
 impl Load {
@@ -33,8 +39,18 @@ impl Load {
         }
     }
 
+    /// A block's updates were answered so long after it came.
+    pub fn note_turnaround(&mut self, time: Duration) {
+        let sum = self.turnaround * (BLOCKS_AVERAGED - 1) + time.min(MAX_TURNAROUND);
+        self.turnaround = sum / BLOCKS_AVERAGED;
+    }
+
     pub fn updates_per_s(&self) -> u32 {
         self.per_s
+    }
+
+    pub fn turnaround(&self) -> Duration {
+        self.turnaround
     }
 }
 

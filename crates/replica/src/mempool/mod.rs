@@ -93,9 +93,11 @@ impl Intake {
         }
     }
 
-    /// The saved updates a second that [count towards the size of blocks](load).
-    pub fn updates_per_s(&self) -> u32 {
-        self.pool.with(|pool| pool.load.updates_per_s())
+    /// The least time from one block to the next, at the present [load].
+    pub fn block_gap(&self) -> Duration {
+        let (rate, turnaround) =
+            self.pool.with(|it| (it.load.updates_per_s(), it.load.turnaround()));
+        self.shared.timing.block_gap(rate, turnaround)
     }
 
     /// When clients handed these updates in, for those that they handed in here.
@@ -165,6 +167,9 @@ impl Intake {
         let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
         self.pool.with(|pool| {
             pool.executed(block.height, executed.map_or(&[], |it| &it.decided), final_at);
+            pool.decided
+                .entry(block.height)
+                .and_modify(|it| it.came_at = held.kept_at.get().copied());
             // They have taken room in the block, and will take it again.
             for update in executed.iter().flat_map(|it| &it.deferred) {
                 pool.queue.charge(update.owner.0, update.cost_us, final_at);
@@ -187,8 +192,12 @@ impl Intake {
     /// Acknowledges, or refuses for good, all updates whose outcome `exposed` holds.
     pub fn settle(&self, exposed: Arc<State>) {
         // The version before is freed, and the senders are woken, outside the lock.
-        let (settled, _before) =
-            self.pool.with(|pool| (pool.settle(&exposed), pool.exposed.replace(exposed)));
+        let (settled, _before) = self.pool.with(|pool| {
+            if let Some(came_at) = pool.decided.get(&exposed.height()).and_then(|it| it.came_at) {
+                pool.load.note_turnaround(self.shared.meter.now().saturating_sub(came_at));
+            }
+            (pool.settle(&exposed), pool.exposed.replace(exposed))
+        });
         let of_update = |(Pending { waiters, fingerprint, .. }, answer)| {
             waiters.into_iter().map(move |waiter| (waiter, fingerprint, answer))
         };

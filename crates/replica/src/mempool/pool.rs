@@ -98,6 +98,7 @@ pub struct Waiter {
 pub struct ExecutedBlock {
     /// The updates that got their outcome in it.
     pub updates: Vec<Decided>,
+    pub came_at: Option<Duration>,
     pub final_at: Duration,
 }
 
@@ -182,7 +183,8 @@ impl Pool {
                 self.pending.entry(arrival).and_modify(|pending| pending.is_decided = true);
             }
         }
-        self.decided.insert(height, ExecutedBlock { updates: decided.to_vec(), final_at });
+        self.decided
+            .insert(height, ExecutedBlock { updates: decided.to_vec(), came_at: None, final_at });
         if self.decided.len() > MAX_UNEXPOSED_BLOCKS {
             self.decided.pop_first();
         }
