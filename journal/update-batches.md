@@ -20,6 +20,9 @@ leader only for what they have told it, so with no gossip at all a censor would 
 **The time between blocks follows the load,** from 8 ms up to 400 updates a second to 50 ms at 2,500. The rate leaves out refused updates and the busiest registrar, so that neither
 can make others wait. We first meant to take the size of the parent block. But a hostile leader chooses that, and could have had its successor blamed as slow.
 
+The gap is also at least as long as a block has lately taken from its proposal to its acknowledgments, up to 25 ms. We added that after a Larkspur run on a machine that was too
+small for it lost 3.8% of its queries: the short gap took cores from them, and gained no time.
+
 ## Measured
 
 One run each of 6 s, on 32 quiet cores, with 50,000 delegations and 400 registrars. Other threads are as at 0b12a65.
@@ -32,7 +35,18 @@ One run each of 6 s, on 32 quiet cores, with 50,000 delegations and 400 registra
 | 1 | 0.92 | 23 | 467 | 103 |
 | 1, leases on it, and 1 thread for clients | 0.91 | 29 | 424 | 96 |
 
-We took two threads, and left the leases their own. With one, any task that blocks by mistake would hold up votes and leases.
+Beside Larkspur's queries and two hostile sites, for 20 s on 200,000 delegations, one run each:
+
+| Threads | Gap | Answers per CPU-second | Median to save, ms |
+|--:|---|--:|--:|
+| 0b12a65, with 4 | 25 ms | 70,400 | 31 |
+| 2 | 25 ms | 73,900 | 32 |
+| 2 | 8 ms | 58,000 | 18 |
+| 2 | By the load | 58,900 | 20 |
+| **1** | **By the load** | **65,800** | **21** |
+
+We first took two threads, so that a task that blocks by mistake would not hold up votes. The second table changed our mind. The store and the follower now have
+threads of their own, as the leases and execution had.
 
 At 300 a second, latency and CPU conflict: three times the blocks take the p99 from 41 ms to about 25, and cost half as much CPU again. We expected the
 changes above to halve the cost at 3,000 a second. They took off a quarter, because the profile is flat: no function has more than 8%.

@@ -502,7 +502,7 @@ impl Replica {
             task!(heavy("pipeline"), [], |ctx| Pipeline::new(ctx, stages, state)
                 .run(finalized, fetched)),
             task!(light("sign"), [], |_| signer.listen(links.signing.1)),
-            task!(light("storing"), [shared], |_| store.run(&shared, sealed)),
+            task!(heavy("storing"), [shared], |_| store.run(&shared, sealed)),
             task!(heavy("fresh"), [], |ctx| exposer.run(ctx, links.leases, on_disk)),
             task!(heavy("resharing"), [], |_| resharer.run()),
             task!(heavy("fitness"), [shared, keyring], |ctx| crate::fitness::run(
@@ -515,7 +515,7 @@ impl Replica {
             task!(light("loss"), [shared], |ctx| crate::disk_failure::watch_for_loss(ctx, &shared)),
             task!(light("tls"), [notary, exposed, tls], |_| notary
                 .keep_key_current(&exposed, &tls)),
-            task!(light("follow"), [], |ctx| follower.run(ctx)),
+            task!(heavy("follow"), [], |ctx| follower.run(ctx)),
             task!(light("serve"), [server, listen], |ctx| server.run(ctx, listen)),
         ])
     }

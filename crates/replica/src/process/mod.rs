@@ -42,8 +42,9 @@ use std::{
 };
 use tokio::task::{JoinError, JoinSet};
 
-/// Threads for votes and links. Each further one adds wake-ups, and a single one could be held up.
-const CONSENSUS_THREADS: usize = 2;
+/// Threads for votes and links. Their tasks wake each other some hundred times for each block, which
+/// costs next to nothing on one thread. Rule: a task that may take long has a thread of its own.
+const CONSENSUS_THREADS: usize = 1;
 /// Threads for TCP clients. Signing and UDP have their own.
 const MAX_WORKER_THREADS: usize = 4;
 /// More would hardly read an image faster, and each keeps some megabytes to itself.
