@@ -43,6 +43,11 @@ impl Scene {
         }
     }
 
+    /// How often [`Self::did`] has been told of `deed`.
+    pub fn times(&self, deed: &'static str) -> u64 {
+        lock(&self.deeds).get(deed).copied().unwrap_or(0)
+    }
+
     pub fn is_hostile(&self, site: Site) -> bool {
         self.gang.contains(&site)
     }

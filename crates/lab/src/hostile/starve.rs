@@ -8,6 +8,8 @@
 //! 2. *Hiding.* Each hostile block holds the waiting updates behind a forgery, where execution
 //!    stops. The block is notarized but not finalized, so it is not executed in time for the next
 //!    leaders to learn that. If they take its updates for proposed, nobody proposes them.
+//!
+//! Framing may never succeed, or may get the framers benched. So each site hides a few times first.
 
 use super::{forge_updates::forgeries, letter::Vote, *};
 use commonware_consensus::simplex::types::Nullify;
@@ -19,6 +21,8 @@ const MAX_HIDDEN_UPDATES: usize = 300;
 /// How far back it looks for the gang's last block.
 const MAX_ANCESTORS: usize = 8;
 const HELLO_PERIOD: Duration = Duration::from_millis(20);
+const HID: &str = "hid updates behind a forgery";
+const HIDDEN_BEFORE_FRAMING: u64 = 8;
 
 pub struct Starve;
 
@@ -58,7 +62,7 @@ impl Behaviour for Starve {
 }
 
 fn is_framing(scene: &Scene) -> bool {
-    scene.head().1.schedule.out().next().is_none()
+    scene.times(HID) >= HIDDEN_BEFORE_FRAMING && scene.head().1.schedule.out().next().is_none()
 }
 
 /// A block's digest decides which peers are asked for it first. This one names the gang.
@@ -104,7 +108,7 @@ fn hide_updates(scene: &Scene, block: &mut Block) {
     hidden.retain(|update| seen.insert(update.clone()));
     hidden.truncate(MAX_HIDDEN_UPDATES);
     if !hidden.is_empty() {
-        scene.did("hid updates behind a forgery");
+        scene.did(HID);
     }
     block.updates = [forgeries(scene, 1), hidden].concat();
 }
