@@ -44,4 +44,4 @@ Septet leaves the congestion control to the machine. Setting CUBIC on the links 
 
 - With BBR the 2 s do not hold on this map with two sites down. A larger `--slack` should cover its delays, and was not tried.
 - Lease messages and votes share one connection with blocks and updates. A connection of their own would keep answers fresh when the other is full.
-- A wait of 4.5 s is longer than many resolvers' patience. That limit grows with the distance, and has no ceiling.
+- A wait of 4.5 s is longer than many resolvers' patience. It has since been cut to 1.2 s, or to the usual limit where that is longer. That was not measured here.

@@ -78,7 +78,7 @@ pub struct Timing {
     pub unsteady_query_wait: Duration,
     /// With longer round trips than this, the network is far slower than its setting.
     pub slow_round_trip: Duration,
-    /// Queries then wait this long, or no answer would be fresh.
+    /// Queries then wait this long, or no answer would be fresh. Resolvers would give up on more.
     pub slow_query_wait: Duration,
     /// A peer that has sent nothing for this long is reported as silent.
     pub silence: Duration,
@@ -118,7 +118,7 @@ impl Timing {
             unsteady: of(4_000, 0),
             unsteady_query_wait: query_wait * 3 / 5,
             slow_round_trip: of(200, 8),
-            slow_query_wait: 3 * of(200, 8),
+            slow_query_wait: (3 * of(200, 8)).min(query_wait.max(of(1_200, 0))),
             silence: 2 * query_wait,
             redial: of(50, 0),
             linking: of(200, 12),
