@@ -85,6 +85,9 @@ pub struct Traffic {
     pub queries: u64,
     /// Updates in the blocks that it has executed.
     pub updates: u64,
+    /// Bytes in the messages that it has received from peers, without the links' framing.
+    #[serde(default)]
+    pub peer_bytes: u64,
     /// Updates that clients handed to it, and that it has timed.
     pub timed: u64,
     /// The time that those have spent in each stage.

@@ -185,6 +185,7 @@ impl Receiver for Receiving {
             if message.len() > self.ends.lane.max_bytes() {
                 self.ends.shared.blame(site, "an oversized message");
             } else if self.bytes.take(site, message.len(), (self.now)()) {
+                self.ends.shared.meter.peer_bytes.inc_by(message.len() as u64);
                 return Ok((key, message));
             } else {
                 self.ends.shared.blame(site, "a flood");

@@ -58,6 +58,7 @@ pub struct Meter {
     pub updates: Counter,
     pub versions: Counter,
     pub signatures: Counter,
+    pub peer_bytes: Counter,
 }
 
 /// One version's way through the stages.
@@ -72,10 +73,21 @@ impl Meter {
     pub fn new(clock: Uptime) -> Self {
         // From a quarter of a millisecond to eight seconds.
         let histogram = || Histogram::new(exponential_buckets(0.000_25, 2.0, 16));
-        let [blocks, updates, versions, signatures] = Default::default();
+        let [blocks, updates, versions, signatures, peer_bytes] = Default::default();
         let (journeys, traffic) = Default::default();
         let (stages, total) = (STAGES.map(|_| histogram()), histogram());
-        Self { clock, journeys, traffic, stages, total, blocks, updates, versions, signatures }
+        Self {
+            clock,
+            journeys,
+            traffic,
+            stages,
+            total,
+            blocks,
+            updates,
+            versions,
+            signatures,
+            peer_bytes,
+        }
     }
 
     pub fn now(&self) -> Duration {
@@ -84,7 +96,8 @@ impl Meter {
 
     /// All but the queries, which the server counts.
     pub fn traffic(&self) -> Traffic {
-        Traffic { updates: self.updates.get(), ..self.traffic.lock().clone() }
+        let (updates, peer_bytes) = (self.updates.get(), self.peer_bytes.get());
+        Traffic { updates, peer_bytes, ..self.traffic.lock().clone() }
     }
 
     /// A version has been executed. `before` are the ends of the three stages before that.

@@ -76,6 +76,11 @@ pub struct Verdict {
 pub const BUSY_ERROR: u16 = 49_152;
 /// The same, if there is no room for more updates of its registrar.
 pub const OVER_SHARE_ERROR: u16 = 49_153;
+/// The same, if a crowd races for names and a prerequisite of the update fails in the served zone.
+pub const HOPELESS_ERROR: u16 = 49_155;
+/// The text of [`HOPELESS_ERROR`].
+pub const HOPELESS: &str =
+    "its prerequisite fails in the served zone, and a race leaves no room to log that";
 /// The text of [`BUSY_ERROR`].
 pub const BUSY: &str = "too many updates are waiting: send the same bytes again later";
 
@@ -83,6 +88,10 @@ pub const BUSY: &str = "too many updates are waiting: send the same bytes again 
 pub const KEY_MAY_COME: &str = "no known key signed it, and it is not valid yet";
 
 impl Verdict {
+    fn lacks_room(&self) -> bool {
+        matches!(self.reason, Some((BUSY_ERROR | OVER_SHARE_ERROR, _)))
+    }
+
     /// Whether no registrar signed the update.
     pub fn is_of_forgery(&self) -> bool {
         self.rcode == Rcode::NOTAUTH
@@ -208,7 +217,9 @@ impl<To> Clerk<To> {
                 Some((waiting, (verdict, was_first), room)) = verdicts.next() => {
                     let (Waiting::<To> { message, from, to }, room): (_, Option<_>) = (waiting, room);
                     self.slot.iter().filter(|_| room.is_some()).for_each(|it| it.update_decided());
-                    self.is_proven = was_first && self.slot.is_some();
+                    // Being turned away says nothing against a sender, and must stay cheap.
+                    let stays_proven = self.is_proven && Verdict::lacks_room(&verdict);
+                    self.is_proven = stays_proven || (was_first && self.slot.is_some());
                     if was_first {
                         self.note(from, &verdict);
                         rest_until = rest_until.filter(|_| verdict.rcode != Rcode::NOERROR);

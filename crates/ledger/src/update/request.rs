@@ -132,6 +132,15 @@ impl Request {
         Verified { request: self, public_key }
     }
 
+    /// The name of its first record in wire form, and whether its only prerequisite is that something
+    /// is absent there, as when it creates that name.
+    pub fn subject(&self) -> Option<(Bytes, bool)> {
+        let sections = self.sections().ok()?;
+        let first = sections.prerequisites().chain(sections.changes()).next()?;
+        let is_claim = sections.prerequisites().count() == 1 && first.class == Class::NONE;
+        Some((Bytes::copy_from_slice(first.record.name), is_claim))
+    }
+
     /// Checks the signature, but not its times.
     pub fn verify(self, public_key: &[u8; 32]) -> Result<Verified, Refusal> {
         Self::verify_each(&[(self, *public_key)]).pop().expect("there is a result for each")

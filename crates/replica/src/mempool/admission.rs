@@ -29,7 +29,7 @@ const MAX_UNCHECKED_BYTES: usize = 24 << 10;
 /// A peer's updates are checked so many at a time, so a forgery wastes no more checks than that.
 const GOSSIP_BATCH: usize = 8;
 /// Trying the prerequisites of a costlier update could take longer than checking its signature.
-const MAX_TRIED_COST_US: u32 = 1_000;
+pub(super) const MAX_TRIED_COST_US: u32 = 1_000;
 
 /// An update of which nothing has been checked.
 pub(super) struct Unchecked {
@@ -92,9 +92,13 @@ impl Intake {
 
     /// Takes the updates that a peer has passed on. No honest peer passes on a forgery.
     pub(super) fn admit_gossip(&self, updates: &[Bytes]) {
+        let now = self.shared.meter.now();
         let is_new = |bytes: &&Bytes| {
             let fingerprint = fingerprint(bytes);
-            self.pool.with(|pool| !pool.arrival_of.contains_key(&fingerprint))
+            self.pool.with(|pool| {
+                let known = pool.arrival_of.get(&fingerprint).copied();
+                known.inspect(|arrival| pool.let_go(*arrival, now)).is_none()
+            })
         };
         let mut new = updates.iter().filter(is_new).cloned().peekable();
         while new.peek().is_some() {
@@ -115,16 +119,24 @@ impl Intake {
         }
         let fingerprints = Vec::from_iter(updates.iter().map(|update| fingerprint(&update.bytes)));
         let checked = self.check_signatures(&updates, &fingerprints);
-        let (now, mut turned_away) = (self.shared.meter.now(), Vec::new());
+        let (signers, mut turned_away) = (Signers::of(&self.shared), Vec::new());
         let answers = self.pool.update(|pool| {
+            let in_race = pool.exposed.as_ref().filter(|_| pool.race.is_on(signers.now));
+            let zone =
+                in_race.map(|it| Draft::new(self.shared.cluster.origin.clone(), it.zone.clone()));
             let all = updates.into_iter().zip(fingerprints).zip(checked);
             let enter = |((Unchecked { mut waiter, .. }, fingerprint), checked): (_, Checked)| {
+                let zone = zone.as_ref().filter(|_| !pool.arrival_of.contains_key(&fingerprint));
                 let enter = |(update, owner)| {
-                    pool.add(Pending::new(update, fingerprint, owner), &mut waiter, now)
+                    pool.add(Pending::new(update, fingerprint, owner), &mut waiter, signers.now)
                 };
-                let answer = checked.and_then(enter).err()?;
-                turned_away.extend(waiter.map(|waiter| (waiter, fingerprint, answer)));
-                Some(answer)
+                if let Err(answer) = checked.and_then(enter) {
+                    turned_away.extend(waiter.map(|waiter| (waiter, fingerprint, answer)));
+                    return Some(answer);
+                }
+                let hopeless = pool.enter_race(&fingerprint, zone?, signers)?;
+                turned_away.extend(hopeless.answered(Err(Unknown::Hopeless)));
+                Some(Err(Unknown::Hopeless))
             };
             all.map(enter).collect()
         });
@@ -201,10 +213,9 @@ impl Intake {
 
     /// Why a new update of `owner` is turned away, if it is.
     ///
-    /// Shares are no help against hundreds of registrars that each ask for a little, as when they
-    /// race for names that are about to be dropped. Nearly all such attempts fail on the published
-    /// `zone` already, so those give way while the signers are behind. Their registrars' other
-    /// updates do not.
+    /// Shares are no help against hundreds of registrars that each ask for a little. So updates that
+    /// fail on the published `zone` already give way while the signers are behind. The attempts in a
+    /// [race](super::race) get a better answer, which their senders do not try again.
     pub(super) fn lacks_room(
         &self,
         request: &Request,
@@ -213,12 +224,18 @@ impl Intake {
         signers: Signers,
         zone: impl FnOnce() -> Draft,
     ) -> Option<Unknown> {
-        let (is_within_share, is_behind) =
-            self.pool.with(|pool| (pool.queue.admits(owner, source), pool.are_behind(signers)));
+        let (is_within_share, is_behind, is_race) = self.pool.with(|pool| {
+            (
+                pool.queue.admits(owner, source),
+                pool.are_behind(signers),
+                pool.race.is_on(signers.now),
+            )
+        });
         if !is_within_share {
             return Some(Unknown::OverShare);
         }
-        let may_try = is_behind && request.cost_us() <= MAX_TRIED_COST_US;
+        let is_in_race = || is_race && request.subject().is_some_and(|(_, is_attempt)| is_attempt);
+        let may_try = is_behind && !is_in_race() && request.cost_us() <= MAX_TRIED_COST_US;
         (may_try && request.fails_prerequisites(&zone())).then_some(Unknown::Busy)
     }
 

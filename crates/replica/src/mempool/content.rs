@@ -157,6 +157,20 @@ impl Pool {
         chosen
     }
 
+    /// Call it before the version at `height` is settled. Refusals prove nothing, since they take
+    /// far less time than their cost says.
+    pub(super) fn note_published(&mut self, height: u64, signers: Signers) {
+        let updates = self.decided.range(..=height).flat_map(|(_, block)| &block.updates);
+        let saved_us = updates.filter(|it| it.is_saved).map(|it| u64::from(it.cost_us)).sum();
+        self.window.note_finished(saved_us, signers);
+    }
+
+    /// Call it often while updates wait.
+    pub(super) fn watch_for_overload(&mut self, signers: Signers) {
+        let crowded_us = self.window.overload(self.queue.demand_us(), signers);
+        self.queue.set_overload(crowded_us);
+    }
+
     pub(super) fn are_behind(&self, signers: Signers) -> bool {
         let oldest = being_signed(&self.decided, signers).next();
         oldest.is_some_and(|block| block.final_at + signers.usual_time < signers.now)

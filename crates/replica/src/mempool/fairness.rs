@@ -9,12 +9,14 @@
 //! 2. A leader takes what is due in rounds: one [`QUANTUM_US`] of each registrar, oldest first.
 //!    What a registrar has in unexecuted blocks counts as taken.
 //! 3. A registrar with three and a half seconds of its rate waiting gets no more in.
+//! 4. When the queue is *crowded*, neither does one with more than an equal share of it.
 //!
 //! All of this counts an update by its [`weight_us`].
 //!
 //! All times are on the uptime.
 
 use crate::timing::{BURST, MAX_DEBT};
+use septet_ledger::Block;
 use std::{collections::BTreeMap, time::Duration};
 
 /// The cost that becomes due for one registrar in a millisecond: two or three ordinary updates.
@@ -55,6 +57,7 @@ pub struct FairQueue {
     /// The operators admit a bounded number of registrars.
     queues: BTreeMap<u32, Queue>,
     cost_us: u64,
+    overload_us: Option<u64>,
     /// The registrar that sent last, and when it began to be the only one, unless it always was.
     last_sender: Option<(u32, Option<Duration>)>,
 }
@@ -84,9 +87,20 @@ impl FairQueue {
     pub fn admits(&self, owner: u32, source: Source) -> bool {
         let limit = |limit_us| if source == Source::Peer { limit_us * 3 / 2 } else { limit_us };
         let own_us = self.queues.get(&owner).map_or(0, |queue| queue.cost_us);
-        let equal_share_us = limit(CROWDED_US) / self.queues.len().max(1) as u64;
-        own_us < limit(MAX_QUEUE_US)
-            && (self.cost_us < limit(CROWDED_US) || own_us < equal_share_us)
+        let crowded_us = limit(self.overload_us.unwrap_or(CROWDED_US));
+        let equal_share_us = crowded_us / self.queues.len().max(1) as u64;
+        own_us < limit(MAX_QUEUE_US) && (self.cost_us < crowded_us || own_us < equal_share_us)
+    }
+
+    /// During an overload the queue is crowded at a lower cost, which the window gives.
+    pub fn set_overload(&mut self, crowded_us: Option<u64>) {
+        self.overload_us = crowded_us;
+    }
+
+    /// The cost that waits, with no more of each registrar's than one block may have. So a few
+    /// backlogs do not look like an overload.
+    pub fn demand_us(&self) -> u64 {
+        self.queues.values().map(|it| it.cost_us.min(Block::MAX_SIGNER_COST_US.into())).sum()
     }
 
     pub fn push(&mut self, owner: u32, arrival: u64, cost_us: u32, now: Duration) {

@@ -6,6 +6,7 @@ mod content;
 mod fairness;
 mod load;
 mod pool;
+mod race;
 mod response;
 #[cfg(test)]
 mod tests;
@@ -26,13 +27,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use content::NOTICE_BYTES;
-use pool::{Pending, Pool, Waiter};
-use response::{Answer, is_for_stranger, verdict};
+use pool::{Pool, Waiter};
+use response::{Answer, Unknown, is_for_stranger, verdict};
 use septet_ledger::{
     Executed, Notice, Site, State, Tenure, operators::Mandate, update::acknowledgment,
 };
-use septet_zone::trie::Hash;
+use septet_zone::{Draft, trie::Hash};
 use std::{sync::Arc, time::Duration};
+use window::Signers;
 
 pub use response::Reply;
 
@@ -192,16 +194,19 @@ impl Intake {
     /// Acknowledges, or refuses for good, all updates whose outcome `exposed` holds.
     pub fn settle(&self, exposed: Arc<State>) {
         // The version before is freed, and the senders are woken, outside the lock.
-        let (settled, _before) = self.pool.with(|pool| {
+        let signers = Signers::of(&self.shared);
+        let zone = Draft::new(self.shared.cluster.origin.clone(), exposed.zone.clone());
+        let (settled, hopeless, _before) = self.pool.with(|pool| {
             if let Some(came_at) = pool.decided.get(&exposed.height()).and_then(|it| it.came_at) {
-                pool.load.note_turnaround(self.shared.meter.now().saturating_sub(came_at));
+                pool.load.note_turnaround(signers.now.saturating_sub(came_at));
             }
-            (pool.settle(&exposed), pool.exposed.replace(exposed))
+            pool.note_published(exposed.height(), signers);
+            let settled = pool.settle(&exposed);
+            (settled, pool.review_race(&zone, signers.now), pool.exposed.replace(exposed))
         });
-        let of_update = |(Pending { waiters, fingerprint, .. }, answer)| {
-            waiters.into_iter().map(move |waiter| (waiter, fingerprint, answer))
-        };
-        self.reply(settled.into_iter().flat_map(of_update).collect());
+        let hopeless = hopeless.into_iter().map(|attempt| (attempt, Err(Unknown::Hopeless)));
+        let all = settled.into_iter().chain(hopeless);
+        self.reply(all.flat_map(|(update, answer)| update.answered(answer)).collect());
     }
 
     /// Takes in what peers pass on.
@@ -229,7 +234,9 @@ impl Intake {
             self.pool.until(|pool| !pool.pending.is_empty() || !pool.unchecked.is_empty()).await;
             ctx.sleep(GOSSIP_PERIOD).await;
             self.try_check_waiting();
+            let signers = Signers::of(&self.shared);
             let (late, due) = self.pool.update(|pool| {
+                pool.watch_for_overload(signers);
                 let now_ms = now_ms(&ctx);
                 (
                     pool.tick(now_ms, meter.now()),

@@ -5,6 +5,7 @@ use super::{
     admission::Unchecked,
     fairness::{FairQueue, QUANTUM_US},
     load::Load,
+    race::Race,
     response::{Answer, Reply, Unknown, has_lost_key, judge},
     window::Window,
 };
@@ -34,6 +35,10 @@ const MAX_WAITERS: usize = 8;
 /// What a replica passes on to each peer, at most. Votes share the link, so under overload gossip
 /// must give way: an update that misses it is still proposed in this replica's own turn.
 const GOSSIP_BYTES_PER_MS: usize = 1_500;
+/// With so many updates due, they wait for room in a block and not for news of them.
+const CROWDED_UPDATES: usize = 1_000;
+/// Going through so many takes long, so it is then done only this often.
+const CROWDED_GOSSIP_MS: u64 = 50;
 /// A replica without a quorum exposes nothing, and forgets what its oldest blocks decided.
 const MAX_UNEXPOSED_BLOCKS: usize = 128;
 
@@ -56,10 +61,13 @@ pub struct Pool {
     pub queue: FairQueue,
     pub window: Window,
     pub load: Load,
+    pub race: Race,
     /// The token bucket for gossip: the bytes that were missing from it, and when.
     gossiped: (usize, u64),
     /// When the next update may be passed on that all peers should have already.
     sample_at_ms: u64,
+    /// Nothing is passed on before this time.
+    quiet_until_ms: u64,
     /// By site, topic, and whether the sender is the site's pending machine.
     pub notices: BTreeMap<(Site, (u8, Site), bool), Notice>,
     pub hellos: BTreeMap<Site, Run>,
@@ -118,6 +126,11 @@ impl Pending {
             asked_at,
         }
     }
+
+    /// What each of its senders is to be told.
+    pub fn answered(self, answer: Answer) -> impl Iterator<Item = (Waiter, Fingerprint, Answer)> {
+        self.waiters.into_iter().map(move |waiter| (waiter, self.fingerprint, answer))
+    }
 }
 
 impl Pool {
@@ -172,6 +185,9 @@ impl Pool {
     /// Notes what the block at `height` has decided.
     pub fn executed(&mut self, height: u64, decided: &[Decided], final_at: Duration) {
         self.load.note(decided, final_at);
+        for refused in decided.iter().filter(|update| !update.is_saved) {
+            self.race.note_loss(refused.owner.0, final_at);
+        }
         for &Decided { id, owner, cost_us, .. } in decided {
             self.queue.charge(owner.0, cost_us, final_at);
             for (copy, &(_, arrival)) in self.by_id.range((id, 0)..=(id, u64::MAX)).enumerate() {
@@ -230,12 +246,13 @@ impl Pool {
         (is_whole && second(old) == second(new)).then(|| arrivals.collect())
     }
 
-    fn remove(&mut self, arrival: u64) -> Pending {
+    pub(super) fn remove(&mut self, arrival: u64) -> Pending {
         let pending = self.pending.remove(&arrival).expect("the caller has just seen it");
         self.arrival_of.remove(&pending.fingerprint);
         self.by_id.remove(&(pending.update.request().id(), arrival));
         self.pending_bytes -= pending.update.request().bytes().len();
         self.queue.remove(pending.owner, arrival);
+        self.race.forget(arrival);
         pending
     }
 
@@ -244,6 +261,7 @@ impl Pool {
     pub fn tick(&mut self, now_ms: u64, now: Duration) -> Vec<(Waiter, Fingerprint, Answer)> {
         // Updates may have become due.
         self.arrivals += 1;
+        self.let_overdue_go(now);
         self.queue.forget_idle(now);
         let mut late = Vec::new();
         for Pending { waiters, fingerprint, seen_ms, .. } in self.pending.values_mut() {
@@ -255,14 +273,20 @@ impl Pool {
     }
 
     /// The updates to pass on now. One whose sender asks every site is passed on only when it has
-    /// been due for `patience` outside any block. A sample of those goes at once all the same, since
+    /// been due for `patience` outside any block, and few others are. A sample of those goes at once all the same, since
     /// a leader is blamed only for leaving out what it has been told of.
     pub fn take_gossip(&mut self, now_ms: u64, now: Duration, patience: Duration) -> Vec<Bytes> {
+        if now_ms < self.quiet_until_ms {
+            return Vec::new();
+        }
         let (owed_bytes, owed_at_ms) = self.gossiped;
         let paid_bytes =
             (now_ms.saturating_sub(owed_at_ms) as usize).saturating_mul(GOSSIP_BYTES_PER_MS);
         let (mut due, mut due_bytes) = (Vec::new(), owed_bytes.saturating_sub(paid_bytes));
-        for soon in self.queue.due(now + GOSSIP_AHEAD) {
+        let all = self.queue.due(now + GOSSIP_AHEAD);
+        let is_crowded = all.len() > CROWDED_UPDATES;
+        self.quiet_until_ms = if is_crowded { now_ms + CROWDED_GOSSIP_MS } else { 0 };
+        for soon in all {
             let pending = self.pending.get_mut(&soon.arrival).expect("all in the queue are here");
             let is_sent_to_all = pending.waiters.iter().all(|waiter| waiter.wants_signature);
             let may_go = match pending.told_ms {
@@ -273,7 +297,7 @@ impl Pool {
             if !may_go || pending.waiters.is_empty() || due_bytes >= MAX_GOSSIP_BYTES {
                 continue;
             }
-            if is_sent_to_all && now < soon.since + patience {
+            if is_sent_to_all && (is_crowded || now < soon.since + patience) {
                 if now_ms < self.sample_at_ms {
                     continue;
                 }

@@ -1,5 +1,10 @@
 use super::{
-    admission::Unchecked, fairness::Source, pool::Pool, response::Unknown, window::Signers, *,
+    admission::Unchecked,
+    fairness::Source,
+    pool::{Pending, Pool},
+    response::Unknown,
+    window::Signers,
+    *,
 };
 use rand::{SeedableRng, rngs::StdRng};
 use septet_ledger::{
@@ -208,6 +213,53 @@ fn on_a_slow_machine_a_backlog_gets_the_spare_time_and_holds_up_nobody() {
 }
 
 #[test]
+fn more_may_be_in_flight_only_while_the_signers_have_just_saved_as_much() {
+    let (log, mut pool) = (Log::serving(1, 1), Pool::default());
+    for (owner, id) in (1..=20).flat_map(|owner| (0..20).map(move |id| (owner, id))) {
+        wait(&mut pool, owner, padded(&log, (owner, id), 60, 16_000));
+    }
+    let mut in_flight_after = |height, is_saved, after_ms| {
+        let (id, now) = (request(&ordinary(&log, 99, 0)).id(), START + Duration::from_secs(height));
+        pool.decided.clear();
+        pool.executed(
+            height,
+            &[Decided { id, owner: Owner(99), cost_us: 4_000_000, is_saved }],
+            now,
+        );
+        pool.note_published(height, Signers { sealed_height: 0, usual_time: USUAL_TIME, now });
+        pool.decided.clear();
+        let (mut proposed, at_ms) = (Vec::new(), 1_000 * height + after_ms);
+        (0..10).for_each(|_| proposed.extend(choose(&mut pool, &log, &proposed, at_ms)));
+        proposed.iter().map(|update| request(update).cost_us()).sum::<u32>() / 100_000
+    };
+    assert_eq!(in_flight_after(1, true, 100), 40);
+    assert_eq!([in_flight_after(2, true, 500), in_flight_after(3, false, 100)], [16, 16]);
+}
+
+#[test]
+fn an_overload_makes_blocks_small_and_then_the_queue_short_until_it_is_over() {
+    let (log, mut pool) = (Log::serving(1, 1), Pool::default());
+    for (owner, id) in (1..=20).flat_map(|owner| (0..2).map(move |id| (owner, id))) {
+        wait(&mut pool, owner, padded(&log, (owner, id), 60, 16_000));
+    }
+    let id = request(&ordinary(&log, 99, 0)).id();
+    pool.executed(1, &[Decided { id, owner: Owner(99), cost_us: 500, is_saved: true }], START);
+    assert_eq!([100, 300].map(|ms| choose(&mut pool, &log, &[], ms).len()), [30, 10]);
+    pool.decided.clear();
+    let admitted_at = |pool: &mut Pool, ms, is_moving| {
+        let now = START + Duration::from_millis(ms);
+        let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
+        pool.window.note_finished(if is_moving { 500 } else { 0 }, signers);
+        pool.watch_for_overload(signers);
+        [1, 21].map(|owner| pool.queue.admits(owner, Source::Client))
+    };
+    assert_eq!(admitted_at(&mut pool, 400, true), [true, true]);
+    assert_eq!(admitted_at(&mut pool, 4_000, true), [false, true]);
+    assert_eq!(admitted_at(&mut pool, 6_000, false), [true, true], "an outage is no overload");
+    assert_eq!([8_000, 10_000].map(|ms| choose(&mut pool, &log, &[], ms).len()), [10, 30]);
+}
+
+#[test]
 fn a_voter_refuses_a_block_beyond_any_limit() {
     let log = Log::serving(1, 1);
     let of = |owners: u32, each: u16, padding_bytes| {
@@ -308,6 +360,92 @@ fn while_the_signers_are_behind_only_hopeless_attempts_are_turned_away() {
     assert_eq!(obstacle(&hopeless, START + USUAL_TIME), None);
     assert_eq!(obstacle(&hopeless, START + 2 * USUAL_TIME), Some(Unknown::Busy));
     assert_eq!(obstacle(&valid, START + 2 * USUAL_TIME), None);
+}
+
+/// An update that creates the name `label`, if that is free.
+fn attempt(log: &Log, id: u8, label: &[u8; 2]) -> Bytes {
+    let start = b"\x28\0\0\x01\0\x01\0\x01\0\0\x05quill\0\0\x06\0\x01\x02";
+    let rest = b"\xc0\x0c\0\xff\0\xfe\0\0\0\0\0\0\xc0\x17\0\x02\0\x01\0\0\0\x3c\0\x06\x02ns\x01x\0";
+    signed(log, 1, [&[0, id], &start[..], label, rest].concat(), 60)
+}
+
+/// A mempool that has just seen 400 updates of so many registrars refused.
+fn after_refusals(log: &Log, registrars: u32) -> Arc<Intake> {
+    let intake = intake();
+    intake.settle(Arc::new(log.state().clone()));
+    let (id, now) = (request(&ordinary(log, 99, 0)).id(), intake.shared.meter.now());
+    let refused =
+        |k| Decided { id, owner: Owner(10 + k % registrars), cost_us: 0, is_saved: false };
+    intake.pool.with(|pool| pool.executed(0, &Vec::from_iter((0..400).map(refused)), now));
+    intake
+}
+
+/// All that waits in the fair queue.
+fn queued(intake: &Intake) -> Vec<Bytes> {
+    intake.check_waiting();
+    let later = intake.shared.meter.now() + Duration::from_secs(1);
+    intake.pool.with(|pool| {
+        let bytes = |arrival| pool.pending[&arrival].update.request().bytes().clone();
+        pool.queue.due(later).into_iter().map(|due| bytes(due.arrival)).collect()
+    })
+}
+
+fn publish(intake: &Intake, log: &mut Log, update: &Bytes) {
+    let executed = log.append(|block| block.updates.push(update.clone())).unwrap();
+    let now = intake.shared.meter.now();
+    intake.pool.with(|pool| pool.executed(executed.height(), &executed.decided, now));
+    intake.settle(Arc::new(log.state().clone()));
+}
+
+#[test]
+fn the_losers_of_a_race_stay_out_of_the_log_and_get_no_receipt() {
+    let mut log = Log::serving(1, 1);
+    let intake = after_refusals(&log, 40);
+    let [winner, loser, late] = [1, 2, 3].map(|id| attempt(&log, id, b"d1"));
+    let valid = attempt(&log, 4, b"d2");
+    let [mut won, mut lost, _] = [&winner, &loser, &valid].map(|it| intake.submit(it.clone(), 0));
+    assert_eq!(queued(&intake), [winner.clone(), valid]);
+
+    publish(&intake, &mut log, &winner);
+    assert_eq!(won.try_recv().unwrap().verdict, verdict(Ok(Ok(()))));
+    let told = lost.try_recv().unwrap().verdict;
+    assert_eq!((told.rcode.to_int(), told.reason.unwrap().0, told.option), (2, 49_155, None));
+    assert_eq!(answer_at_once(&intake, late.clone()), Some(Err(Unknown::Hopeless)));
+
+    // A few registrars cannot take the others' receipts away.
+    assert_eq!(answer_at_once(&after_refusals(&log, 10), late), None);
+}
+
+#[test]
+fn an_attempt_waits_for_the_deletion_of_its_name_but_not_for_long_nor_against_a_peer() {
+    let mut log = Log::serving(1, 1);
+    let created = attempt(&log, 0, b"d1");
+    log.append(|block| block.updates.push(created));
+    let intake = after_refusals(&log, 40);
+    let delete = b"\0\0\x28\0\0\x01\0\0\0\x01\0\0\x05quill\0\0\x06\0\x01\x02d1\xc0\x0c\0\xff\0\xff\0\0\0\0\0\0";
+    let delete = signed(&log, 1, delete.to_vec(), 60);
+    let [first, passed_on, last] = [1, 2, 3].map(|id| attempt(&log, id, b"d1"));
+    let now = intake.shared.meter.now();
+    let zone = Draft::new(log.cluster.origin.clone(), log.state().zone.clone());
+    intake.pool.with(|pool| {
+        wait_from(pool, 2, &delete, now);
+        let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
+        assert!(pool.enter_race(&fingerprint(&delete), &zone, signers).is_none());
+    });
+    let _replies = [&first, &passed_on, &last].map(|it| intake.submit(it.clone(), 0));
+    assert_eq!(queued(&intake), std::slice::from_ref(&delete));
+    publish(&intake, &mut log, &delete);
+    assert_eq!(queued(&intake), std::slice::from_ref(&first));
+    intake.admit_gossip(std::slice::from_ref(&passed_on));
+    assert_eq!(queued(&intake), [first.clone(), passed_on.clone()]);
+    let overdue = intake.shared.meter.now() + intake.shared.timing.backlog;
+    intake.pool.with(|pool| pool.tick(0, overdue));
+    assert_eq!(queued(&intake), [first.clone(), passed_on, last]);
+
+    // A registrar that deletes a name and creates it again keeps its order.
+    let (intake, again) = (after_refusals(&Log::serving(1, 1), 40), [delete, first]);
+    let _replies = again.clone().map(|update| intake.submit(update, 0));
+    assert_eq!(queued(&intake), again);
 }
 
 #[test]

@@ -5,18 +5,44 @@
 //! behind for good. So each registrar also has a congestion window, as a TCP connection has: when
 //! the signers are behind it shrinks to half of what the busiest registrar has in flight, and
 //! then it grows at a constant rate. Registrars with less in flight than that notice nothing.
+//!
+//! Those limits suit a small machine, and would leave most of a large one idle. So they rise with
+//! what the signers have just shown that they can do: all that they finished in the last
+//! [`Signers::proving_time`] may be in flight, and an eighth of it for one registrar.
+//!
+//! A full block can take a small machine so long that its answers are marked as stale. So once the
+//! signers have been behind, the window is *tight*: blocks are limited by what is proven too. If
+//! much then keeps waiting, that is an *overload*, and the queue is cut to twice what is proven.
+//! A longer one would only add to the work for each block.
 
 use crate::shared::Shared;
 use septet_ledger::Block;
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
-/// All registrars together may have so many cores' work in flight, and one full block.
+/// All registrars together may have so many cores' work in flight, and one full block unless the
+/// window is tight.
 const CORES_FOR_ALL: u64 = 3;
 /// One registrar may have so many at most.
 const CORES_FOR_ONE: u64 = 2;
 /// About 130 ordinary updates.
 const MIN_WINDOW_US: u64 = 60_000;
 const GROWTH_US_PER_MS: u64 = 50;
+/// Of the work that the signers have proven, one registrar may have this part in flight.
+const PROVEN_PART: u64 = 8;
+/// While the window is tight, a block has half of the proven work, or about 500 ordinary updates.
+const BLOCKS_PER_PROVEN: u64 = 2;
+const MIN_BLOCK_US: u64 = 300_000;
+/// It stays tight for so long after the signers were behind, or much was waiting.
+const TIGHT_FOR: Duration = Duration::from_secs(5);
+/// The backlog after a site's failure is gone sooner, so none of it is turned away.
+const OVERLOAD_AFTER: Duration = Duration::from_secs(1);
+/// What may wait in an overload, at least: about 1,700 ordinary updates.
+const MIN_QUEUE_US: u64 = 1_000_000;
+/// What large blocks add to the signers' usual time, with room to catch up.
+const LARGE_BLOCKS: Duration = Duration::from_millis(250);
 
 /// How far the signers have come.
 #[derive(Clone, Copy)]
@@ -33,6 +59,11 @@ impl Signers {
         Self { sealed_height, usual_time: shared.timing.backlog, now }
     }
 
+    /// Also about the longest that proven work can make an update wait in the log, on any machine.
+    fn proving_time(self) -> Duration {
+        self.usual_time + LARGE_BLOCKS
+    }
+
     fn work_us(self, cores: u64) -> u64 {
         cores * self.usual_time.as_micros() as u64
     }
@@ -43,6 +74,10 @@ impl Signers {
 pub struct Window {
     /// When it last shrank, and to what cost.
     shrunk: Option<(Duration, u64)>,
+    /// When recent versions were published, and the cost of what each saved.
+    finished: VecDeque<(Duration, u64)>,
+    tight_until: Duration,
+    much_waits_since: Option<Duration>,
 }
 
 /// The cost that is in flight, and its limits.
@@ -51,9 +86,37 @@ pub struct InFlight {
     all_us: u64,
     max_each_us: u64,
     max_all_us: u64,
+    proven_us: u64,
+    /// What `all_us` is limited to in a tight window, at least.
+    tight_all_us: u64,
+    /// What the next block may bring `all_us` to.
+    block_end_us: u64,
 }
 
 impl Window {
+    /// Notes that updates of this cost have been saved and published.
+    pub fn note_finished(&mut self, cost_us: u64, signers: Signers) {
+        self.finished.retain(|(at, _)| *at + signers.proving_time() > signers.now);
+        self.finished.extend((cost_us > 0).then_some((signers.now, cost_us)));
+    }
+
+    fn proven_us(&self, signers: Signers) -> u64 {
+        let recent =
+            self.finished.iter().filter(|(at, _)| *at + signers.proving_time() > signers.now);
+        recent.map(|(_, cost_us)| cost_us).sum()
+    }
+
+    /// How much may wait, if `demand_us` shows an overload. An outage is none.
+    pub fn overload(&mut self, demand_us: u64, signers: Signers) -> Option<u64> {
+        let (now, queue_us) = (signers.now, MIN_QUEUE_US.max(2 * self.proven_us(signers)));
+        let is_moving = self.finished.back().is_some_and(|(at, _)| *at + OVERLOAD_AFTER > now);
+        let much_waits = now < self.tight_until && is_moving && 3 * demand_us > queue_us;
+        self.much_waits_since = much_waits.then(|| self.much_waits_since.unwrap_or(now));
+        let is_overload = self.much_waits_since? + OVERLOAD_AFTER <= now;
+        self.tight_until = now + TIGHT_FOR;
+        is_overload.then_some(queue_us)
+    }
+
     /// Holds `updates`, each a registrar and a cost, against the window, which shrinks first if the
     /// signers `are_behind`. That happens at most once in their usual time.
     pub fn measure(
@@ -62,10 +125,27 @@ impl Window {
         signers: Signers,
         are_behind: bool,
     ) -> InFlight {
-        let max_all_us = signers.work_us(CORES_FOR_ALL) + u64::from(Block::MAX_COST_US);
+        if are_behind {
+            self.tight_until = signers.now + TIGHT_FOR;
+        }
+        let (is_tight, tight_all_us) =
+            (signers.now < self.tight_until, signers.work_us(CORES_FOR_ALL));
+        let max_all_us = tight_all_us + if is_tight { 0 } else { Block::MAX_COST_US.into() };
         let max_each_us = signers.work_us(CORES_FOR_ONE).max(Block::MAX_SIGNER_COST_US.into());
-        let mut flight = InFlight { by_owner: BTreeMap::new(), all_us: 0, max_each_us, max_all_us };
+        let (by_owner, proven_us) = (BTreeMap::new(), self.proven_us(signers));
+        let mut flight = InFlight {
+            by_owner,
+            all_us: 0,
+            max_each_us,
+            max_all_us,
+            proven_us,
+            tight_all_us,
+            block_end_us: u64::MAX,
+        };
         updates.for_each(|(owner, cost_us)| flight.add(owner, cost_us));
+        if is_tight {
+            flight.block_end_us = flight.all_us + MIN_BLOCK_US.max(proven_us / BLOCKS_PER_PROVEN);
+        }
 
         let busiest_us = flight.by_owner.values().copied().max().unwrap_or(0);
         let may_shrink = self.shrunk.is_none_or(|(at, _)| at + signers.usual_time <= signers.now);
@@ -93,11 +173,16 @@ impl InFlight {
 
     /// Whether `owner` may have one more update in flight, whatever that costs.
     pub fn has_room(&self, owner: u32) -> bool {
-        self.of(owner) < self.max_each_us && self.all_us < self.max_all_us
+        self.of(owner) < self.max_each_us.max(self.proven_us / PROVEN_PART) && !self.is_full()
     }
 
-    /// Whether it has so much room that every honest leader must find that it has some.
+    fn is_full(&self) -> bool {
+        self.all_us >= self.max_all_us.max(self.proven_us).min(self.block_end_us)
+    }
+
+    /// Whether it has so much room that every honest leader must find that it has some, whatever
+    /// that leader's own signers have proven.
     pub fn has_ample_room(&self, owner: u32) -> bool {
-        2 * self.of(owner) < self.max_each_us && 2 * self.all_us < self.max_all_us
+        2 * self.of(owner) < self.max_each_us && 4 * self.all_us < 3 * self.tight_all_us
     }
 }
