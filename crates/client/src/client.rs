@@ -2,23 +2,24 @@
 
 use crate::{
     Cluster, Outcome, Receipt, SignedUpdate,
-    link::{Backoff, Link},
+    link::{Backoff, Link, ReplyTo},
     tally::{Reply, Tally},
     trust::Trust,
 };
 use domain::base::iana::Rcode;
-use futures::{Stream, StreamExt, stream};
+use futures::{StreamExt, stream::FuturesUnordered};
 use septet_ledger::{
     Site,
     update::{Refusal, limits::MAX_MESSAGE_BYTES},
 };
 use std::{
+    pin::pin,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 use tokio::{
-    sync::SetOnce,
-    time::{Instant, sleep, timeout_at},
+    sync::{SetOnce, mpsc},
+    time::{Instant, sleep, sleep_until},
 };
 
 /// A replica that cannot order an update says SERVFAIL sooner than this.
@@ -28,7 +29,7 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(15);
 /// less: room for clocks that differ. Once it has expired, no replica can tell its outcome.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(20);
 
-/// A site that has signed is asked again after this long. Its next incarnation may answer by then,
+/// A site that has signed is asked again within this time. Its next incarnation may answer by then,
 /// with the key that the roster now wants, or it may have a newer seal to show.
 const SIGN_AGAIN: Duration = Duration::from_millis(750);
 
@@ -67,7 +68,8 @@ impl Client {
     }
 
     /// Sends the update to all replicas until f+1 sign the same final answer. Gives up at
-    /// `deadline`, or shortly before the signature expires if that comes first.
+    /// `deadline`, or shortly before the signature expires if that comes first, or when 2f+1 sites
+    /// say that it has lost a race for its name.
     pub async fn submit(&self, update: &SignedUpdate, deadline: impl Into<Instant>) -> Outcome {
         self.submit_for_receipt(update, deadline).await.0
     }
@@ -89,20 +91,58 @@ impl Client {
         };
         let deadline = deadline.into().min(last_safe_moment(update));
         let mut tally = Tally::new(trust, update);
-        let decided = SetOnce::new();
-        let mut streams = Vec::with_capacity(self.links.len());
-        for (site, link) in self.links.iter() {
-            streams.push(Box::pin(replies(*site, link, update, &decided)));
-        }
-        let mut replies = stream::select_all(streams);
-        while Instant::now() < deadline
-            && let Ok(Some((site, reply))) = timeout_at(deadline, replies.next()).await
-        {
-            if let Some(settled) = tally.count(site, reply, SystemTime::now()) {
-                return settled;
+        let settled = self.ask_until(deadline, update, &mut tally).await;
+        settled.unwrap_or_else(|| (tally.give_up(SystemTime::now()), None))
+    }
+
+    /// Each site has the update once at a time, and is sent it again some time after each reply.
+    /// The usual update needs one channel and one timer, and replies after its outcome are not parsed.
+    async fn ask_until(
+        &self,
+        deadline: Instant,
+        update: &SignedUpdate,
+        tally: &mut Tally<'_>,
+    ) -> Option<(Outcome, Option<Receipt>)> {
+        let start = Some(Instant::now()).filter(|now| *now < deadline)?;
+        // It holds one reply for each site at most.
+        let (sender, mut replies) = mpsc::unbounded_channel();
+        let send = |to: usize| self.links[to].1.send(update, ReplyTo::new(to, sender.clone()));
+        (0..self.links.len()).for_each(send);
+
+        let (decided, mut have_signed) = (SetOnce::new(), Vec::new());
+        let (mut backoffs, mut pauses) = (Vec::new(), FuturesUnordered::new());
+        let quorum = 2 * crate::cluster::threshold(self.links.len()) - 1;
+        let mut timer = pin!(sleep_until(deadline.min(start + SIGN_AGAIN)));
+        loop {
+            tokio::select! {
+                biased;
+                Some((from, frame)) = replies.recv() => {
+                    let (site, link) = &self.links[from];
+                    let reply = frame.and_then(|frame| Reply::parse(&frame));
+                    let is_signed = reply.as_ref().is_some_and(Reply::is_signed);
+                    let is_busy = reply.as_ref().is_some_and(Reply::is_busy);
+                    let count = |reply| tally.count(*site, reply, SystemTime::now());
+                    if let Some(settled) = reply.and_then(count) {
+                        return Some(settled);
+                    } else if is_signed {
+                        let _already = decided.set(());
+                        have_signed.push(from);
+                    } else if tally.is_hopeless_at(quorum) {
+                        return None;
+                    } else {
+                        backoffs.resize_with(self.links.len(), Backoff::default);
+                        let time = backoffs[from].next_pause();
+                        pauses.push(pause(from, time, is_busy.then_some(link), &decided));
+                    }
+                }
+                () = &mut timer => {
+                    let now = Some(Instant::now()).filter(|now| *now < deadline)?;
+                    have_signed.drain(..).for_each(send);
+                    timer.as_mut().reset(deadline.min(now + SIGN_AGAIN));
+                }
+                Some(to) = pauses.next() => send(to),
             }
         }
-        (tally.give_up(SystemTime::now()), None)
     }
 }
 
@@ -111,38 +151,17 @@ fn last_safe_moment(update: &SignedUpdate) -> Instant {
     Instant::now() + left.saturating_sub(EXPIRY_MARGIN.min(update.lifetime / 4))
 }
 
-/// One site's replies to the same bytes, sent again and again. Once any site has `decided`, the
-/// others need no room to say the same.
-fn replies(
-    site: Site,
-    link: &Link,
-    update: &SignedUpdate,
-    decided: &SetOnce<()>,
-) -> impl Stream<Item = (Site, Reply)> {
-    stream::unfold((Backoff::default(), None, false), move |state| async move {
-        let (mut backoff, mut was_signed, mut was_busy) = state;
-        loop {
-            match was_signed {
-                Some(true) => sleep(SIGN_AGAIN).await,
-                Some(false) => backoff.wait().await,
-                None => {}
-            }
-            if was_busy {
-                tokio::select! {
-                    biased;
-                    _ = decided.wait() => {}
-                    () = link.turn_to_insist() => {}
-                }
-            }
-            let reply = link.exchange(update).await;
-            was_signed = Some(reply.as_ref().is_some_and(Reply::is_signed));
-            was_busy = reply.as_ref().is_some_and(Reply::is_busy);
-            if let Some(reply) = reply {
-                if reply.is_signed() {
-                    let _already = decided.set(());
-                }
-                return Some(((site, reply), (backoff, was_signed, was_busy)));
-            }
+/// Gives `place` when the site there may be sent the update again. One that was `busy` is sent few
+/// at a time. But once any site has `decided`, the others need no room to say the same.
+async fn pause(place: usize, time: Duration, busy: Option<&Link>, decided: &SetOnce<()>) -> usize {
+    busy.inspect(|link| link.note_busy());
+    sleep(time).await;
+    if let Some(link) = busy {
+        tokio::select! {
+            biased;
+            _ = decided.wait() => {}
+            () = link.turn_to_insist() => {}
         }
-    })
+    }
+    place
 }

@@ -8,31 +8,42 @@
 //! A machine that loses power closes nothing. An update may take seconds, so a replica that is
 //! silent is *pinged* with a query that never waits, and one that stays silent is dialled again.
 
-use crate::{SignedUpdate, tally::Reply};
-use bytes::{BufMut, Bytes};
+use crate::SignedUpdate;
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use std::{
     collections::HashMap,
     convert::Infallible,
     io::{self, ErrorKind},
     net::SocketAddr,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
-    sync::{Notify, mpsc, oneshot},
+    sync::{Notify, mpsc},
     task::AbortHandle,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-/// Updates that wait for the connection. More wait in their own `submit`.
-const MAX_QUEUED: usize = 1024;
+/// Updates that wait for the connection. More are sent again after a pause.
+const MAX_QUEUED: usize = 16 * 1024;
 /// Updates sent on one connection and not yet answered.
 const MAX_IN_FLIGHT: usize = 16 * 1024;
 const MAX_PER_WRITE: usize = 64;
+/// Room made for each read: a few replies, or a hundred once a read has filled it.
+const READ_BYTES: [usize; 2] = [4 << 10, 64 << 10];
+/// The bits of a message's third byte that hold QR and the opcode, and their values in replies.
+const KIND: u8 = 0xf8;
+const REPLY_TO_QUERY: u8 = 0x80;
+const REPLY_TO_UPDATE: u8 = 0xa8;
 /// Between two updates that are offered again to a replica that had no room for them.
 const INSISTING_GAP: Duration = Duration::from_millis(5);
+/// The same while that replica is still turning updates away.
+const BUSY_GAP: Duration = Duration::from_millis(50);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica that owes a reply is pinged after so much silence, and has twice as long to answer.
 const MIN_PING_GAP: Duration = Duration::from_millis(500);
@@ -46,13 +57,45 @@ pub(crate) struct Link {
     queue: mpsc::Sender<Job>,
     task: AbortHandle,
     may_insist_at: tokio::sync::Mutex<Instant>,
+    /// The replica has turned an update away since the last turn to insist.
+    is_busy: AtomicBool,
 }
 
-/// Dropping a job tells its sender that no reply will come.
 struct Job {
     message_id: u16,
     bytes: Bytes,
-    reply: oneshot::Sender<Reply>,
+    reply: ReplyTo,
+}
+
+/// The place of a link among its client's, and the reply that came on it, if one did.
+type Delivery = (usize, Option<Bytes>);
+
+/// Where a reply goes. It makes its one delivery when it is dropped, with a reply or without.
+pub(crate) struct ReplyTo {
+    place: usize,
+    sender: mpsc::UnboundedSender<Delivery>,
+    frame: Option<Bytes>,
+}
+
+impl ReplyTo {
+    pub fn new(place: usize, sender: mpsc::UnboundedSender<Delivery>) -> Self {
+        Self { place, sender, frame: None }
+    }
+
+    /// Nobody waits if other sites have already settled the outcome.
+    fn is_closed(&self) -> bool {
+        self.sender.is_closed()
+    }
+
+    fn deliver(mut self, frame: &[u8]) {
+        self.frame = (!self.is_closed()).then(|| Bytes::copy_from_slice(frame));
+    }
+}
+
+impl Drop for ReplyTo {
+    fn drop(&mut self) {
+        let _nobody_waits = self.sender.send((self.place, self.frame.take()));
+    }
 }
 
 impl Link {
@@ -60,7 +103,11 @@ impl Link {
     pub fn spawn(address: SocketAddr, patience: Duration) -> Self {
         let (queue, jobs) = mpsc::channel(MAX_QUEUED);
         let task = tokio::spawn(run(address, patience, jobs)).abort_handle();
-        Self { queue, task, may_insist_at: Instant::now().into() }
+        Self { queue, task, may_insist_at: Instant::now().into(), is_busy: false.into() }
+    }
+
+    pub fn note_busy(&self) {
+        self.is_busy.store(true, Relaxed);
     }
 
     /// Waits until one more update that the replica had no room for may be sent again. Without
@@ -68,15 +115,14 @@ impl Link {
     pub async fn turn_to_insist(&self) {
         let mut at = self.may_insist_at.lock().await;
         sleep_until(*at).await;
-        *at = Instant::now() + INSISTING_GAP;
+        *at = Instant::now()
+            + if self.is_busy.swap(false, Relaxed) { BUSY_GAP } else { INSISTING_GAP };
     }
 
-    /// Sends the update once. `None` if it could not be sent just now, or the connection ended.
-    pub async fn exchange(&self, update: &SignedUpdate) -> Option<Reply> {
-        let (reply, awaited) = oneshot::channel();
+    /// Sends the update once. There is no reply if it cannot be sent just now, or the connection ends.
+    pub fn send(&self, update: &SignedUpdate, reply: ReplyTo) {
         let job = Job { message_id: update.message_id, bytes: update.sent.clone(), reply };
-        self.queue.send(job).await.ok()?;
-        awaited.await.ok()
+        let _dropped_if_full = self.queue.try_send(job);
     }
 }
 
@@ -92,9 +138,13 @@ pub(crate) struct Backoff(Duration);
 
 impl Backoff {
     pub async fn wait(&mut self) {
+        sleep(self.next_pause()).await;
+    }
+
+    pub fn next_pause(&mut self) -> Duration {
         self.0 = (2 * self.0).clamp(Duration::from_millis(50), Duration::from_secs(1));
         // Jitter keeps the updates that failed together from returning together.
-        sleep(self.0.mul_f64(rand::random_range(0.5..=1.0))).await;
+        self.0.mul_f64(rand::random_range(0.5..=1.0))
     }
 }
 
@@ -123,7 +173,7 @@ struct Connection {
 
 #[derive(Default)]
 struct InFlight {
-    by_id: HashMap<u16, (Instant, oneshot::Sender<Reply>)>,
+    by_id: HashMap<u16, (Instant, ReplyTo)>,
     ever_answered: bool,
     /// Since when something has been owed, and nothing heard.
     silent_since: Option<Instant>,
@@ -134,6 +184,22 @@ struct InFlight {
 impl InFlight {
     fn note_life(&mut self) {
         self.silent_since = (!self.by_id.is_empty()).then(Instant::now);
+    }
+
+    /// Hands a reply on by its header alone.
+    fn take(&mut self, frame: &[u8]) -> Result<(), &'static str> {
+        let [high, low, flags, ..] = *frame else { return Err("a malformed reply") };
+        match flags & KIND {
+            REPLY_TO_QUERY if self.pings > 0 => self.pings -= 1,
+            REPLY_TO_UPDATE => {
+                let sent = self.by_id.remove(&u16::from_be_bytes([high, low]));
+                sent.ok_or("a reply to no update")?.1.deliver(frame);
+                self.ever_answered = true;
+            }
+            _ => return Err("a malformed reply"),
+        }
+        self.note_life();
+        Ok(())
     }
 }
 
@@ -162,7 +228,7 @@ impl Connection {
         // In this order, so that a pause of our own is not taken for the replica's silence.
         tokio::select! {
             biased;
-            ended = self.receive(BufReader::new(reader)) => ended,
+            ended = self.receive(reader) => ended,
             ended = self.send(writer, first, jobs) => ended,
             ended = self.listen_for_life(ping_gap) => ended,
             ended = self.watch(patience) => ended,
@@ -208,24 +274,19 @@ impl Connection {
     }
 
     async fn receive(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
-        let invalid = |problem| io::Error::new(ErrorKind::InvalidData, problem);
+        let mut input = BytesMut::with_capacity(READ_BYTES[0]);
         loop {
-            let mut frame = vec![0; reader.read_u16().await?.into()];
-            reader.read_exact(&mut frame).await?;
-            let in_flight = &mut *self.in_flight();
-            let is_reply_to_query = frame.get(2).is_some_and(|flags| flags & 0xf8 == 0x80);
-            if is_reply_to_query && in_flight.pings > 0 {
-                in_flight.pings -= 1;
-                in_flight.note_life();
-                continue;
+            if reader.read_buf(&mut input).await? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
             }
-            let reply = Reply::parse(&frame).ok_or_else(|| invalid("a malformed reply"))?;
-            let sent = in_flight.by_id.remove(&reply.message_id);
-            let (_, waiter) = sent.ok_or_else(|| invalid("a reply to no update"))?;
-            in_flight.ever_answered = true;
-            in_flight.note_life();
-            // Nobody waits if other sites have already settled the outcome.
-            let _ = waiter.send(reply);
+            let (in_flight, was_full) = (&mut *self.in_flight(), input.len() == input.capacity());
+            while let Some((length, rest)) = input.split_first_chunk()
+                && let Some(frame) = rest.get(..u16::from_be_bytes(*length).into())
+            {
+                in_flight.take(frame).map_err(|it| io::Error::new(ErrorKind::InvalidData, it))?;
+                input.advance(2 + frame.len());
+            }
+            input.reserve(READ_BYTES[usize::from(was_full)]);
         }
     }
 

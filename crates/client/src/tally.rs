@@ -17,7 +17,7 @@ use septet_ledger::{
     Site,
     update::acknowledgment::{self, Acknowledgment, Finding, TreeSignature},
 };
-use septet_server::{BUSY_ERROR, OVER_SHARE_ERROR};
+use septet_server::{BUSY_ERROR, HOPELESS_ERROR, OVER_SHARE_ERROR};
 use std::{collections::BTreeMap, time::SystemTime};
 
 const MAX_REASON_CHARS: usize = 200;
@@ -51,7 +51,6 @@ pub enum Outcome {
 /// One site's reply to an update.
 #[derive(Debug)]
 pub(crate) struct Reply {
-    pub message_id: u16,
     rcode: Rcode,
     extended_error: u16,
     pub reason: Option<String>,
@@ -76,7 +75,6 @@ impl Reply {
             borsh::from_slice(option.as_slice()).ok()
         });
         Some(Self {
-            message_id: header.id(),
             rcode: header.rcode(),
             extended_error: error.as_ref().map_or(0, |error| error.code().to_int()),
             reason: error.as_ref().and_then(ExtendedError::text_slice).map(printable),
@@ -199,6 +197,15 @@ impl<'a> Tally<'a> {
             roster: roster.sealed.clone(),
             signatures,
         })
+    }
+
+    /// Whether so many `sites` say that the update has lost a race for its name, and none that the
+    /// log has it. That proves nothing, but sending it again would only add to the crowd.
+    pub fn is_hopeless_at(&self, sites: usize) -> bool {
+        let says_so =
+            |it: &&Reply| (it.rcode, it.extended_error) == (Rcode::SERVFAIL, HOPELESS_ERROR);
+        self.replies.values().filter(says_so).count() >= sites
+            && !self.replies.values().any(Reply::is_signed)
     }
 
     /// The outcome when no more replies are awaited.

@@ -148,6 +148,27 @@ async fn without_agreement_the_outcome_is_unknown() {
 }
 
 #[tokio::test]
+async fn it_takes_five_sites_to_make_the_client_give_up_an_attempt_in_a_race() {
+    let lost = (Rcode::SERVFAIL, septet_server::HOPELESS_ERROR, "lost");
+    let (update, began) = (sign(DEFAULT_LIFETIME), Instant::now());
+    let client = Client::new(&cluster(answering([lost, lost, lost, lost, lost, BUSY, BUSY]).await));
+    let (outcome, receipt) = client.submit_for_receipt(&update, began + FOREVER).await;
+    assert!(matches!(outcome, Outcome::Unknown { reason: Some(r), .. } if r == "lost"));
+    assert!(receipt.is_none() && began.elapsed() < FOREVER);
+
+    let mut ports = join_all((1..=4).map(|site| always(site, 7, lost))).await;
+    for site in 5..=7 {
+        let has_answered = std::sync::atomic::AtomicBool::new(false);
+        let answer = move || match has_answered.swap(true, std::sync::atomic::Ordering::Relaxed) {
+            true => SAVED,
+            false => BUSY,
+        };
+        ports.push(replica(move |update| reply(site, 7, update, answer())).await);
+    }
+    assert_eq!(submit(ports).await, Outcome::Saved { sites: vec![5, 6, 7] });
+}
+
+#[tokio::test]
 async fn an_update_near_its_expiry_is_not_sent() {
     let client = Client::new(&cluster(answering([SAVED; 4]).await));
     let key = RegistrarKey::generate(name("r1."));
