@@ -18,6 +18,7 @@ held the others up for 3 to 7 s, and one hostile leader with a registrar's key f
    millisecond, or 4.5 if it is alone, and [large ones count more](update-path-measured.md#what-was-changed). It earns that while it waits, so a hostile turn takes nothing from it. It may have 3.5 s waiting.
 4. **A congestion window** (`mempool/window.rs`) bounds what each registrar has proposed and not yet sealed. While the signers
    are behind, it shrinks to half of what the busiest has. An update whose prerequisites already fail is then turned away.
+   It [also follows what the machine has just done](limits-under-load.md).
 5. **What only the state can tell** (`ledger/src/quota.rs`) is for each registrar, and applies at execution: growth,
    remembered outcomes, and a token bucket for the bytes of large delegations.
 

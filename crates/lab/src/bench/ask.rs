@@ -78,7 +78,7 @@ pub fn run(options: Options) -> Result<Report> {
         processes: None,
     };
 
-    let mut clients = super::spawn(demand.orders(run).map(Orders::Ask))?;
+    let mut clients = super::Client::spawn_all(demand.orders(run).map(Orders::Ask))?;
     let (no_samples, before) = (&mpsc::sync_channel(0).0, cpu_time());
     run.start(clients.iter_mut())?;
     thread::scope(|scope| {

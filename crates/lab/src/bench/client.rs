@@ -71,8 +71,16 @@ pub(super) struct Client {
 }
 
 impl Client {
-    /// Returns when it is ready.
-    pub fn spawn(orders: &Orders) -> Result<Self> {
+    /// The clients prepare their work side by side. Returns when all are ready.
+    pub fn spawn_all(orders: impl Iterator<Item = Orders>) -> Result<Vec<Self>> {
+        let mut clients = orders.map(|orders| Self::spawn(&orders)).collect::<Result<Vec<_>>>()?;
+        for client in &mut clients {
+            client.news.read_exact(&mut [0]).context("a client ended before it was ready")?;
+        }
+        Ok(clients)
+    }
+
+    fn spawn(orders: &Orders) -> Result<Self> {
         let mut command = tether::command(&crate::cluster::executable("septet-lab")?);
         command.arg("client").stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child =
@@ -80,7 +88,6 @@ impl Client {
         let news = BufReader::new(child.stdout.take().expect("it is piped"));
         let mut client = Self { child, news };
         client.tell(orders)?;
-        client.news.read_exact(&mut [0]).context("a client ended before it was ready")?;
         Ok(client)
     }
 

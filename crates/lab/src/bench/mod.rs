@@ -15,6 +15,7 @@ mod report;
 mod resolvers;
 pub mod rivals;
 mod run;
+mod schedule;
 mod tally;
 mod usage;
 
@@ -22,7 +23,7 @@ pub use options::Options;
 pub use report::{Report, UNSAVED_MS};
 
 use crate::{
-    cluster::{Cluster, Guard, PATIENCE},
+    cluster::{Cluster, Guard, PATIENCE, Process},
     delay::CLIENTS_SITE,
     model::Checker,
 };
@@ -145,16 +146,19 @@ fn load(
     let delays = options.delays.as_ref().map(|_| cluster.genesis().settings.delays);
     let one_way = |site| delays.map_or(Duration::ZERO, |it| it.one_way(CLIENTS_SITE, site));
     let (file, processes) = (cluster.file_from_afar(one_way)?, options.registrar_processes);
-    let updates = registrars::orders(run, cluster, &file, processes.unwrap_or(1));
-    let mut updating = spawn(updates.into_iter().map(Orders::Update))?;
-    let mut asking = spawn(options.demand().orders(run).map(Orders::Ask))?;
-    let mut vying = spawn(options.rivals.orders(run, cluster).into_iter().map(Orders::Vie))?;
+    let enough = options.updates.div_ceil(schedule::UPDATES_PER_PROCESS_S).max(1);
+    let updates = registrars::orders(run, cluster, &file, processes.unwrap_or(enough));
+    let mut updating = Client::spawn_all(updates.into_iter().map(Orders::Update))?;
+    let mut asking = Client::spawn_all(options.demand().orders(run).map(Orders::Ask))?;
+    let mut vying =
+        Client::spawn_all(options.rivals.orders(run, cluster).into_iter().map(Orders::Vie))?;
     let pids: Vec<_> = updating.iter().chain(&asking).chain(&vying).map(Client::pid).collect();
     eprintln!("loading it for {} s, from {} processes", options.seconds, pids.len());
     for client in asking.iter().filter(|_| options.favour_queries) {
         favour(client.pid()).context("--favour-queries cannot raise a priority: run it as root")?;
     }
     let mut usage = Usage::start(cluster, options.plan().gang(), &pids);
+    usage.registrars = updating.iter().filter_map(|it| Process::find(it.pid())).collect();
     run.start(updating.iter_mut().chain(&mut asking).chain(&mut vying))?;
     cluster.attack(&options.plan().to_string());
 
@@ -181,10 +185,6 @@ fn load(
         threads.into_iter().try_for_each(join)
     })?;
     Ok(usage)
-}
-
-fn spawn(orders: impl Iterator<Item = Orders>) -> Result<Vec<Client>> {
-    orders.map(|orders| Client::spawn(&orders)).collect()
 }
 
 fn favour(thread: u32) -> rustix::io::Result<()> {

@@ -79,7 +79,7 @@ pub struct Options {
     #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub asked: Option<u8>,
-    /// Processes for the registrars, up to one each [default: 1]
+    /// Processes for the registrars, up to one each [default: one for 5,000 updates a second]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub registrar_processes: Option<u32>,

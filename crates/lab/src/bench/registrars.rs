@@ -3,25 +3,18 @@
 
 use super::{
     Run,
-    client::{self, Clock},
+    schedule::{Ended, Schedule},
 };
 use crate::cluster::Cluster;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_client::{Client, DEFAULT_LIFETIME, Outcome, RegistrarKey, Update, script};
+use septet_client::Outcome;
 use std::{
     collections::BTreeMap,
     io::{self, Write},
     path::Path,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant, SystemTime},
+    sync::atomic::Ordering::Relaxed,
 };
-use tokio::task::JoinSet;
-
-/// An update that is not saved this long after it was due counts as unsaved.
-const PATIENCE_NS: u64 = 10_000_000_000;
-/// What one thread signs, sends and verifies with time to spare.
-const UPDATES_PER_THREAD_S: u64 = 1_000;
 
 /// The work of one process.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -83,45 +76,24 @@ pub(super) fn hear(run: &Run, news: News) {
     }
 }
 
-/// In the client's process. Returns when every update has an outcome. This thread keeps the time,
-/// since the runtime's timers would start each update up to a millisecond late.
+/// In the client's process. Returns when every update has an outcome.
 pub(super) fn run(orders: Orders) -> Result<()> {
-    let span = Duration::from_nanos(orders.errands.last().map_or(0, |last| last.due_ns));
-    let threads = 1 + orders.errands.len() as u64 / (span.as_secs() + 1) / UPDATES_PER_THREAD_S;
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(threads as usize).enable_all().build()?;
-    let _inside = runtime.enter();
     let cluster = septet_client::Cluster::load(&orders.cluster_file)?;
-    let (mut registrars, first) = (BTreeMap::new(), Client::new(&cluster));
-    for (number, file) in orders.key_files {
-        registrars.insert(number, Arc::new((RegistrarKey::load(file)?, first.sibling(&cluster))));
+    let mut schedule = Schedule::new(&cluster, orders.key_files)?;
+    for Errand { place, registrar, due_ns, script } in orders.errands {
+        schedule.add(place, registrar, due_ns, &script)?;
     }
-
-    let (clock, mut tasks) = (client::await_start()?, JoinSet::new());
-    for errand in orders.errands {
-        let update = script::parse(&errand.script, &cluster.origin)?.pop();
-        let update = update.context("a planned update is empty")?;
-        let by = registrars[&errand.registrar].clone();
-        clock.sleep_until(errand.due_ns);
-        tasks.spawn(submit(clock, errand, update, by));
-        while let Some(done) = tasks.try_join_next() {
-            done??;
-        }
-    }
-    Ok(runtime.block_on(tasks.join_all()).into_iter().collect::<io::Result<()>>()?)
+    schedule.run(|outcomes| {
+        let (mut bytes, mut out) = (Vec::new(), io::stdout().lock());
+        outcomes.into_iter().try_for_each(|ended| news(ended).serialize(&mut bytes))?;
+        out.write_all(&bytes)?;
+        Ok(out.flush()?)
+    })
 }
 
-async fn submit(
-    clock: Clock,
-    Errand { place, due_ns, .. }: Errand,
-    update: Update,
-    by: Arc<(RegistrarKey, Client)>,
-) -> io::Result<()> {
-    let (key, client) = &*by;
-    let signed = update.sign(key, SystemTime::now(), DEFAULT_LIFETIME);
-    let deadline = Instant::now() + clock.until(due_ns + PATIENCE_NS);
-    let news = match client.submit(&signed, deadline).await {
-        Outcome::Saved { .. } => News::Saved { place, at_ns: clock.now_ns() },
+fn news(Ended { tag: place, outcome, at_ns }: Ended<usize>) -> News {
+    match outcome {
+        Outcome::Saved { .. } => News::Saved { place, at_ns },
         Outcome::Refused { rcode, reason, .. } => {
             let reason = reason.map_or(rcode.to_string(), |reason| format!("{rcode} ({reason})"));
             News::Refused { place, reason }
@@ -129,8 +101,5 @@ async fn submit(
         Outcome::Unknown { reason, .. } => {
             News::GivenUp { reason: reason.unwrap_or("no reply".into()) }
         }
-    };
-    let mut out = io::stdout().lock();
-    news.serialize(&mut out)?;
-    out.flush()
+    }
 }

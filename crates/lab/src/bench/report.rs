@@ -1,6 +1,8 @@
 //! The line that ends a run. Versions are compared by these fields: add, but never change.
 
-use super::{Options, Run, SECOND_NS, rivals::Deeds, tally::Tally, usage::Usage};
+use super::{
+    Options, Run, SECOND_NS, resolvers::Regard, rivals::Deeds, tally::Tally, usage::Usage,
+};
 use crate::model::Change;
 use hdrhistogram::Histogram;
 use septet_ledger::Traffic;
@@ -64,7 +66,15 @@ pub struct Report {
     pub replica_cpu_s: f64,
     /// The same for the benchmark and its clients.
     pub load_cpu_s: f64,
-    /// The same for the guard, if there is one.
+    /// The CPU time of one honest replica for each update that was saved during the load. Queries
+    /// count too, so use few.
+    pub cpu_us_per_update: f64,
+    /// The CPU time of the measured registrars for each update that they sent. They sign beforehand.
+    pub client_cpu_us_per_update: f64,
+    /// The messages that all honest replicas received from peers, without the links' framing, for
+    /// each saved update. It is too low if replicas were replaced or killed.
+    pub site_bytes_per_update: f64,
+    /// The CPU time of the guard, if there is one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub guard_cpu_s: Option<f64>,
     /// The highest peak of any replica since its start, in units of 2^20 bytes.
@@ -91,6 +101,9 @@ pub struct Report {
     /// The 99th percentile of the updates that were due while they were at work.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rivalled_p99_ms: Option<f64>,
+    /// The 99th percentile of the valid updates of the registrars in a storm.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub racers_p99_ms: Option<f64>,
     /// What was asked for.
     pub options: Options,
 }
@@ -112,9 +125,14 @@ impl Report {
         let tally = Tally::sum(&run.timeline());
         let (answered, all_ns) = (tally.counts.answered, tally.all_ns());
         let rivals = *findings.rivals.lock().expect("a panic ends the process");
+        let racers_ms = findings.racers_ms.lock().expect("a panic ends the process");
         let second_half = run.span_ns / 2..run.span_ns;
         let late =
             changes.iter().filter_map(|c| c.saved_ns().filter(|ns| second_half.contains(ns)));
+        let in_time = changes.iter().filter(|c| c.saved_ns().is_some_and(|ns| ns < run.span_ns));
+        let honest = run.replicas.iter().filter(|it| it.target.regard == Regard::Honest).count();
+        let us_each =
+            |cpu: Duration, count: usize| ratio(cpu.as_micros() as u64, count as f64).round();
         let Traffic { timed, stage_seconds, .. } = usage.traffic;
         Self {
             saved_p50_ms: percentile(&all, 50),
@@ -141,6 +159,9 @@ impl Report {
             answers_per_cpu_s: ratio(answered, usage.replica_cpu().as_secs_f64()).round(),
             replica_cpu_s: seconds(usage.replica_cpu()),
             load_cpu_s: seconds(usage.own_cpu()),
+            cpu_us_per_update: us_each(usage.replica_cpu(), honest * in_time.count()),
+            client_cpu_us_per_update: us_each(usage.registrar_cpu(), changes.len()),
+            site_bytes_per_update: ratio(usage.received_bytes.iter().sum(), saved as f64).round(),
             guard_cpu_s: usage.guard_cpu.map(seconds),
             peak_rss_mb: ratio(usage.peak_rss_bytes, f64::from(1 << 20)),
             disk_mb: ratio(usage.disk_bytes, f64::from(1 << 20)),
@@ -153,6 +174,7 @@ impl Report {
             stages_ms: stage_seconds.map(|seconds| ratio((seconds * 1e3) as u64, timed as f64)),
             rivals,
             rivalled_p99_ms: rivals.map(|deeds| p99_ms(changes, 0..deeds.ended_ms * 1_000_000)),
+            racers_p99_ms: options.rivals.storm_valid.map(|_| percentile(&racers_ms, 99)),
             options,
         }
     }

@@ -105,6 +105,8 @@ pub(super) struct Findings {
     /// Updates that were given up, by what the sites said of them.
     pub given_up: Mutex<BTreeMap<String, u64>>,
     pub rivals: Mutex<Option<Deeds>>,
+    /// The latency of each valid update of the registrars in a storm.
+    pub racers_ms: Mutex<Vec<f64>>,
 }
 
 impl Findings {

@@ -16,7 +16,13 @@ pub(super) struct Usage {
     /// The CPU time of each process when the load began, and when it was last seen.
     replicas: HashMap<Process, (Duration, Duration)>,
     own: HashMap<Process, (Duration, Duration)>,
+    /// Those of `own` that send the measured updates.
+    pub registrars: Vec<Process>,
     honest: Vec<Site>,
+    /// What each replica had received from its peers when the load began.
+    received_before: HashMap<Site, u64>,
+    /// What each has received since, of those that answer at the end.
+    pub received_bytes: Vec<u64>,
     pub liars: BTreeSet<Site>,
     pub not_leading: Vec<Site>,
     /// Of the first of them.
@@ -33,6 +39,8 @@ impl Usage {
         let own = clients.iter().copied().chain([std::process::id()]).filter_map(Process::find);
         let own = own.map(|process| (process, Default::default())).collect();
         let mut usage = Self { honest, own, ..Self::default() };
+        let statuses = cluster.status().into_iter().flatten();
+        usage.received_before = statuses.map(|it| (it.id, it.traffic.peer_bytes)).collect();
         usage.read(cluster);
         for (first, last) in usage.replicas.values_mut().chain(usage.own.values_mut()) {
             *first = *last;
@@ -63,12 +71,19 @@ impl Usage {
         for status in honest.rev() {
             self.liars.extend(status.lies.into_keys());
             self.not_leading = status.not_leading;
+            let before = self.received_before.get(&status.id).copied().unwrap_or(0);
+            self.received_bytes.push(status.traffic.peer_bytes.saturating_sub(before));
             self.traffic = status.traffic;
         }
     }
 
     pub fn replica_cpu(&self) -> Duration {
         self.replicas.values().map(|&(first, last)| last - first).sum()
+    }
+
+    pub fn registrar_cpu(&self) -> Duration {
+        let times = self.registrars.iter().filter_map(|process| self.own.get(process));
+        times.map(|&(first, last)| last - first).sum()
     }
 
     pub fn own_cpu(&self) -> Duration {

@@ -31,7 +31,9 @@ use std::{num::NonZeroU32, ops::Range, str::FromStr, time::Duration};
 const PATIENCE: Duration = Duration::from_secs(10);
 const SLOW_FLUSH: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(1);
 const DELEGATIONS: usize = 400;
-const REGISTRARS: u8 = 20;
+/// Enough for each of some hundred uneven registrars to have its share of them.
+const UNEVEN_DELEGATIONS: usize = 10_000;
+const REGISTRARS: u16 = 20;
 
 /// The load and the faults. Each fault lasts to the end.
 #[derive(clap::Args, Clone, Debug)]
@@ -40,6 +42,9 @@ pub struct Trial {
     /// Updates a second, from 20 registrars
     #[arg(long, value_name = "PER_S", default_value_t = 300)]
     pub updates: u32,
+    /// In their place, so many unevenly busy ones, whose updates cost what those of `bench` do
+    #[arg(long, value_name = "N", requires = "measure", value_parser = clap::value_parser!(u16).range(1..=3_000))]
+    pub registrars: Option<u16>,
     /// How long the load lasts
     #[arg(long, value_name = "S", default_value_t = 10)]
     pub seconds: u32,
@@ -124,6 +129,7 @@ impl Default for Trial {
         Self {
             updates,
             seconds,
+            registrars: None,
             neighbour: None,
             recover_every,
             kill,
@@ -273,8 +279,10 @@ impl Meter {
 
 pub(super) fn script(trial: &Trial) -> Script {
     let (poll, max_thinking) = (Duration::from_millis(50), Duration::from_millis(500));
-    let (delegations, bulk_registrars) = (DELEGATIONS, REGISTRARS);
-    let quiet = Script { neighbour: trial.neighbour, ..Script::quiet(7) };
+    let (delegations, bulk_registrars) =
+        trial.registrars.map_or((DELEGATIONS, REGISTRARS), |count| (UNEVEN_DELEGATIONS, count));
+    let is_uneven = trial.registrars.is_some();
+    let quiet = Script { is_uneven, neighbour: trial.neighbour, ..Script::quiet(7) };
     Script { delegations, bulk_registrars, skew_ms: 0, poll, max_thinking, ..quiet }
 }
 

@@ -23,7 +23,9 @@ pub struct Script {
     /// Besides those that the writers change. A large zone has more than one chunk.
     pub delegations: usize,
     /// Further registrars, which share those delegations, for a measured load.
-    pub bulk_registrars: u8,
+    pub bulk_registrars: u16,
+    /// Their sizes follow Zipf's law, as in the benchmark.
+    pub is_uneven: bool,
     /// How many updates a second the [hostile neighbour](super::neighbour) sends, if there is one.
     pub neighbour: Option<NonZeroU32>,
     /// The shortest keeps signatures being renewed.
@@ -61,6 +63,7 @@ impl Script {
             sites: if is_large || dice.random() { 4 } else { 7 },
             delays: None,
             bulk_registrars: 0,
+            is_uneven: false,
             neighbour: NonZeroU32::new(10).filter(|_| has_neighbour && bug.is_none()),
             delegations: if is_large { 2_000 } else { 8 },
             lifetime_s: if !is_large && dice.random_ratio(1, 4) { 300 } else { 86_400 },
@@ -92,6 +95,7 @@ impl Script {
             sites,
             delays: None,
             bulk_registrars: 0,
+            is_uneven: false,
             neighbour: None,
             delegations: 8,
             lifetime_s: 86_400,

@@ -8,6 +8,7 @@ use crate::{
     dns::{self, Reply},
     hostile::StolenKey,
     model::nsec3_hash,
+    zone::{dice, zipf},
 };
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -20,8 +21,8 @@ use std::{cell::Cell, ops::RangeInclusive, time::Duration};
 pub const ORIGIN: &str = "quill.";
 pub const WRITERS: usize = 3;
 /// The registrar that owns the writers' names, and one that owns nothing.
-pub const OWNER: u8 = 1;
-pub const INTRUDER: u8 = 2;
+pub const OWNER: u16 = 1;
+pub const INTRUDER: u16 = 2;
 const UPDATE_LIFETIME_S: u32 = 600;
 
 /// A number of updates of one writer.
@@ -51,11 +52,14 @@ fn beside(name: &str) -> String {
     candidates.min_by_key(|it| goal.wrapping_sub(place(it))).expect("there are some")
 }
 
-fn key_of(registrar: u8) -> SigningKey {
-    SigningKey::from_bytes(&[registrar; 32])
+fn key_of(registrar: u16) -> SigningKey {
+    let [high, low] = registrar.to_be_bytes();
+    let mut seed = [low; 32];
+    seed[0] ^= high;
+    SigningKey::from_bytes(&seed)
 }
 
-pub fn stolen_key(registrar: u8) -> StolenKey {
+pub fn stolen_key(registrar: u16) -> StolenKey {
     StolenKey {
         name: format!("r{registrar}.").parse().expect("it is a name"),
         key: key_of(registrar),
@@ -74,14 +78,19 @@ pub fn registrars(script: &Script) -> Vec<Registrar> {
 
 /// They give no mandate.
 pub fn operators() -> Vec<Operator> {
-    let public_key = |number: u8| key_of(100 + number).verifying_key().to_bytes();
+    let public_key =
+        |number: u8| SigningKey::from_bytes(&[100 + number; 32]).verifying_key().to_bytes();
     (1..=3).map(|k| Operator { name: format!("o{k}"), public_key: public_key(k) }).collect()
 }
 
 /// The registrar of the delegation `d{k}`.
-fn owner_of(script: &Script, k: usize) -> u8 {
+fn owner_of(script: &Script, k: usize) -> u16 {
+    if script.is_uneven {
+        let rank = zipf(&mut dice(0, b'o', k as u32), script.bulk_registrars.into());
+        return INTRUDER + 1 + rank as u16;
+    }
     let place = k.checked_rem(script.bulk_registrars.into());
-    place.map_or(OWNER, |place| INTRUDER + 1 + place as u8)
+    place.map_or(OWNER, |place| INTRUDER + 1 + place as u16)
 }
 
 pub fn zone(script: &Script) -> Result<Trie> {
@@ -102,7 +111,7 @@ pub fn zone(script: &Script) -> Result<Trie> {
 }
 
 /// The update that brings `writer` to `count`, signed at a Unix time.
-pub fn update(writer: usize, count: Count, registrar: u8, now: Duration) -> Bytes {
+pub fn update(writer: usize, count: Count, registrar: u16, now: Duration) -> Bytes {
     let ds = |count: Count| [&count.to_be_bytes()[..], &[15, 2], &[0; 32]].concat();
     let (name, new_name) = (name_of(writer), added_by(writer, count));
     let records = [
@@ -121,6 +130,9 @@ pub fn bulk_update(script: &Script, number: usize, now: Duration) -> Bytes {
     let name = format!("d{k}.{ORIGIN}");
     let records =
         [(&name, Rtype::DS, Class::ANY, 0, Vec::new()), (&name, Rtype::DS, Class::IN, 60, ds)];
+    // With this record it has as many bytes as the mean of the benchmark's mix, and so its cost.
+    let absent = (&name, Rtype::DS, Class::NONE, 0, [&[0, 0, 15, 4][..], &[1; 48]].concat());
+    let records = Vec::from_iter(records.into_iter().chain(script.is_uneven.then_some(absent)));
     signed(&records, 0, owner_of(script, k), now)
 }
 
@@ -128,7 +140,7 @@ pub fn bulk_update(script: &Script, number: usize, now: Duration) -> Bytes {
 type Record<'a> = (&'a String, Rtype, Class, u32, Vec<u8>);
 
 /// The first of `records` are the prerequisites.
-pub fn signed(records: &[Record], prerequisites: u8, registrar: u8, now: Duration) -> Bytes {
+pub fn signed(records: &[Record], prerequisites: u8, registrar: u16, now: Duration) -> Bytes {
     // The opcode UPDATE, and one zone (RFC 2136, section 2).
     let changes = records.len() as u8 - prerequisites;
     let mut message = vec![0, 0, 0x28, 0, 0, 1, 0, prerequisites, 0, changes, 0, 0];

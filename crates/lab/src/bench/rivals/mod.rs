@@ -5,7 +5,7 @@ mod hostile;
 mod registrars;
 mod strangers;
 
-use super::Run;
+use super::{Run, schedule::UPDATES_PER_PROCESS_S};
 use crate::{cluster::Cluster, zone::Zone};
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,8 +19,6 @@ use std::{
 /// The rivals' names begin at this index.
 pub(super) const FIRST_NAME: u32 = Zone::NAMES - MAX_NAMES - 10_000;
 const MAX_NAMES: u32 = 10_000_000;
-/// What one process signs, sends and verifies with time to spare.
-const ATTEMPTS_PER_PROCESS_S: u32 = 1_000;
 
 /// At most one kind of rival.
 #[derive(clap::Args, BorshSerialize, BorshDeserialize, Clone, Debug, Default, Serialize)]
@@ -42,6 +40,10 @@ pub struct Options {
     #[arg(long, value_name = "N", requires = "storm", value_parser = value_parser!(u32).range(1..))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub storm_registrars: Option<u32>,
+    /// Valid updates a second that the same registrars send on the same connections
+    #[arg(long, value_name = "PER_S", requires = "storm", value_parser = value_parser!(u32).range(1..))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub storm_valid: Option<u32>,
     /// One more registrar does what harm it can within the limits on an update
     #[arg(long, value_name = "KIND", group = "rival")]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -70,6 +72,8 @@ pub struct Deeds {
     pub saved: u64,
     /// Updates that f+1 sites refused. Strangers do not count them.
     pub refused: u64,
+    /// Attempts of a storm that were given up because the sites called them hopeless.
+    pub hopeless: u64,
     /// When the last rival was done.
     pub ended_ms: u64,
 }
@@ -105,7 +109,7 @@ impl Options {
     pub(super) fn orders(&self, run: &Run, cluster: &Cluster) -> Vec<Orders> {
         let (zone, strangers) = (run.model.zone(), self.forgeries.or(self.idlers));
         let processes = match (self.storm, strangers) {
-            (Some(per_s), _) => per_s.div_ceil(ATTEMPTS_PER_PROCESS_S).min(self.registrars()),
+            (Some(per_s), _) => per_s.div_ceil(UPDATES_PER_PROCESS_S / 2).min(self.registrars()),
             (_, Some(_)) => cluster.sites().count() as u32,
             _ => self.registrars(),
         };
@@ -126,34 +130,42 @@ impl Options {
     }
 }
 
-pub(super) fn hear(run: &Run, news: Deeds) {
+pub(super) fn hear(run: &Run, (news, racers_ms): (Deeds, Vec<f64>)) {
+    run.findings.racers_ms.lock().expect("a panic ends the process").extend(racers_ms);
     let mut all = run.findings.rivals.lock().expect("a panic ends the process");
     let all = all.get_or_insert_default();
     all.sent += news.sent;
     all.saved += news.saved;
     all.refused += news.refused;
+    all.hopeless += news.hopeless;
     all.ended_ms = all.ended_ms.max(news.ended_ms);
 }
 
 /// In the client's process.
 pub(super) fn run(orders: Orders) -> Result<()> {
+    let cluster = septet_client::Cluster::load(&orders.cluster_file)?;
+    let news = match orders.options.storm {
+        Some(per_s) => registrars::storm(&orders, &cluster, per_s)?,
+        None => (run_others(&orders, &cluster)?, Vec::new()),
+    };
+    io::stdout().write_all(&borsh::to_vec(&news)?)?;
+    Ok(io::stdout().flush()?)
+}
+
+fn run_others(orders: &Orders, cluster: &septet_client::Cluster) -> Result<Deeds> {
     let threads = if orders.options.is_one_registrar() { 4 } else { 1 };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(threads).enable_all().build()?;
-    let cluster = septet_client::Cluster::load(&orders.cluster_file)?;
-    let deeds = runtime.block_on(async {
+    runtime.block_on(async {
         match orders.options {
-            Options { bulk: Some(_), .. } => registrars::move_names(&orders, &cluster).await,
-            Options { storm: Some(per_s), .. } => registrars::storm(&orders, &cluster, per_s).await,
-            Options { hostile_registrar: Some(kind), .. } => kind.run(&orders, &cluster).await,
+            Options { bulk: Some(_), .. } => registrars::move_names(orders, cluster).await,
+            Options { hostile_registrar: Some(kind), .. } => kind.run(orders, cluster).await,
             Options { forgeries: Some(per_s), .. } => {
-                strangers::forge(&orders, &cluster, per_s).await
+                strangers::forge(orders, cluster, per_s).await
             }
-            Options { idlers, .. } => strangers::idle(&orders, &cluster, idlers.unwrap_or(0)).await,
+            Options { idlers, .. } => strangers::idle(orders, cluster, idlers.unwrap_or(0)).await,
         }
-    })?;
-    io::stdout().write_all(&borsh::to_vec(&deeds)?)?;
-    Ok(io::stdout().flush()?)
+    })
 }
 
 impl Orders {

@@ -1,7 +1,11 @@
 //! Rivals who hold a registrar's key, and use the real client.
 
-use super::{Deeds, FIRST_NAME, Orders};
-use crate::bench::client::{self, Clock};
+use super::{Deeds, FIRST_NAME, MAX_NAMES, Orders};
+use crate::bench::{
+    UNSAVED_MS,
+    client::{self, Clock},
+    schedule::{Ended, Schedule},
+};
 use anyhow::{Context, Result};
 use septet_client::{Client, Cluster, DEFAULT_LIFETIME, Outcome, RegistrarKey, script};
 use std::{
@@ -35,18 +39,55 @@ pub(super) async fn move_names(orders: &Orders, cluster: &Cluster) -> Result<Dee
     attempts.end(clock).await
 }
 
-pub(super) async fn storm(orders: &Orders, cluster: &Cluster, per_s: u32) -> Result<Deeds> {
-    let (zone, mut attempts) = (orders.zone(), Attempts::new(orders, cluster)?);
-    let clock = client::await_start()?;
-    for (k, due_ns) in (0..).zip(orders.times_ns(f64::from(per_s) / f64::from(orders.processes))) {
-        let name = zone.name(FIRST_NAME + k * orders.processes / ATTEMPTS_PER_NAME);
-        clock.sleep_until(due_ns);
-        attempts.send(&format!(
-            "prereq nxdomain {name}\nupdate add {name} 86400 NS ns.won.example.\n"
-        ))?;
-        attempts.settle(usize::MAX).await?;
+/// Gives the latency of each valid update too.
+pub(super) fn storm(orders: &Orders, cluster: &Cluster, per_s: u32) -> Result<(Deeds, Vec<f64>)> {
+    let (zone, registrars) = (orders.zone(), orders.key_files.len() as u32);
+    let create = |index| {
+        let name = zone.name(index);
+        format!("prereq nxdomain {name}\nupdate add {name} 86400 NS ns.won.example.\nsend\n")
+    };
+    let times_ns =
+        |per_s| (0..).zip(orders.times_ns(f64::from(per_s) / f64::from(orders.processes)));
+    // The tag of a valid update is the time when it is due.
+    let mut schedule = Schedule::new(cluster, (0..).zip(orders.key_files.clone()))?;
+    for (k, due_ns) in times_ns(per_s) {
+        let script = create(FIRST_NAME + k * orders.processes / ATTEMPTS_PER_NAME);
+        schedule.add(None, k % registrars, due_ns, &script)?;
     }
-    attempts.end(clock).await
+    for (k, due_ns) in orders.options.storm_valid.into_iter().flat_map(times_ns) {
+        let script = create(FIRST_NAME + MAX_NAMES - k * orders.processes - orders.number);
+        schedule.add(Some(due_ns), k % registrars, due_ns, &script)?;
+    }
+    let (mut deeds, mut valid_ms) = (Deeds::default(), Vec::new());
+    schedule.run(|outcomes| {
+        for Ended { tag, outcome, at_ns } in outcomes {
+            match (tag, outcome) {
+                (Some(due_ns), Outcome::Saved { .. }) => {
+                    valid_ms.push((at_ns - due_ns) as f64 / 1e6)
+                }
+                (Some(_), _) => valid_ms.push(UNSAVED_MS),
+                (None, outcome) => {
+                    deeds.sent += 1;
+                    deeds.count(&outcome);
+                }
+            }
+            deeds.ended_ms = at_ns / 1_000_000;
+        }
+        Ok(())
+    })?;
+    Ok((deeds, valid_ms))
+}
+
+impl Deeds {
+    fn count(&mut self, outcome: &Outcome) {
+        match outcome {
+            Outcome::Saved { .. } => self.saved += 1,
+            Outcome::Refused { .. } => self.refused += 1,
+            Outcome::Unknown { reason, .. } => {
+                self.hopeless += u64::from(reason.as_deref() == Some(septet_server::HOPELESS));
+            }
+        }
+    }
 }
 
 /// Updates on their way, from each registrar in turn.
@@ -86,11 +127,7 @@ impl<'a> Attempts<'a> {
             true => self.tasks.join_next().await,
             false => self.tasks.try_join_next(),
         } {
-            match outcome? {
-                Outcome::Saved { .. } => self.deeds.saved += 1,
-                Outcome::Refused { .. } => self.deeds.refused += 1,
-                Outcome::Unknown { .. } => {}
-            }
+            self.deeds.count(&outcome?);
         }
         Ok(())
     }
