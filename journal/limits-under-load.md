@@ -63,4 +63,7 @@ Of 30,000 attempts at 5,000 a second, 300 were saved, 678 refused by the log, an
 At 2,500 a second we saw no gain (31 s): these cores were full with the work for each block. The others' p99 was 144 ms against 109 before, and 300 ms at 5,000 a second.
 The racers' own valid updates (`--storm-valid`) had 549 and 837 ms, in runs of 6 s that began with 3,500 new connections. An attempt still costs each replica about 50 µs for its connection and its signature.
 
+At first an attempt was held for 7 D + 50 ms at most. On a starved host that let 52,000 of 62,500 attempts into the log, and the others' p99 was 3.2 s.
+Now it also waits until a later update has been published, which shows that the update ahead of it is slow and not the cluster.
+
 An error before the signature's check would be cheaper still. But the client would send again, and strangers could start a race.

@@ -227,6 +227,7 @@ impl Pool {
         let concerned = concerned.unwrap_or_else(|| self.pending.keys().copied().collect());
         let settle = |arrival| {
             let answer = answer(self.pending.get(&arrival)?)?;
+            self.race.last_settled = self.race.last_settled.max(arrival);
             Some((self.remove(arrival), answer))
         };
         concerned.into_iter().filter_map(settle).collect()

@@ -30,6 +30,8 @@ use std::{
 const PERIOD: Duration = Duration::from_millis(500);
 const MIN_LOSSES: u32 = 250;
 const MIN_LOSERS: usize = 32;
+/// However slow the cluster is, an attempt is held no more than this beyond the usual time.
+const MAX_OVERDUE: Duration = Duration::from_secs(1);
 /// Held attempts count against no share. Any more go into the fair queue.
 const MAX_HELD: usize = 8_192;
 
@@ -43,10 +45,12 @@ pub struct Race {
     lines: BTreeMap<Bytes, Line>,
     /// The same updates, by their number of arrival.
     names: BTreeMap<u64, Bytes>,
-    /// The held attempts, each with the time at which it goes into the fair queue at the latest.
+    /// The held attempts, each with the time by which an update ahead of it is usually published.
     held: BTreeMap<u64, Duration>,
     /// The lines that an update has left since the last review.
     moved: BTreeSet<Bytes>,
+    /// The highest number of arrival among the updates that have been published.
+    pub last_settled: u64,
 }
 
 /// Numbers of arrival.
@@ -150,9 +154,13 @@ impl Pool {
         None
     }
 
-    /// What is ahead of an attempt may be in a hostile registrar's backlog, so it waits only so long.
+    /// What is ahead of an attempt may be in a hostile registrar's backlog. So an overdue attempt goes
+    /// once a later update has been published. Until then the whole cluster is slow, and letting all
+    /// losers into the log would keep it so.
     pub(super) fn let_overdue_go(&mut self, now: Duration) {
-        while let Some((&arrival, _)) = self.race.held.first_key_value().filter(|it| *it.1 <= now) {
+        while let Some((&arrival, &due)) = self.race.held.first_key_value()
+            && ((due <= now && arrival < self.race.last_settled) || due + MAX_OVERDUE <= now)
+        {
             self.let_go(arrival, now);
         }
     }

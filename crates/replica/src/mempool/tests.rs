@@ -440,6 +440,11 @@ fn an_attempt_waits_for_the_deletion_of_its_name_but_not_for_long_nor_against_a_
     assert_eq!(queued(&intake), [first.clone(), passed_on.clone()]);
     let overdue = intake.shared.meter.now() + intake.shared.timing.backlog;
     intake.pool.with(|pool| pool.tick(0, overdue));
+    assert!(!queued(&intake).contains(&last), "it goes though the whole cluster is slow");
+    let later = attempt(&log, 4, b"d2");
+    assert_eq!(answer_at_once(&intake, later.clone()), None);
+    publish(&intake, &mut log, &later);
+    intake.pool.with(|pool| pool.tick(0, overdue));
     assert_eq!(queued(&intake), [first.clone(), passed_on, last]);
 
     // A registrar that deletes a name and creates it again keeps its order.
