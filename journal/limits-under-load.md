@@ -1,6 +1,6 @@
 # Limits that follow the machine, races, and a cheaper load
 
-All runs on real processes had 8 cores for seven sites and the load, on a host that took up to 30% of their time away. Each is one run, and
+All runs on real processes had 8 cores for seven sites and the load, on a host that took up to 45% of their time away. Each is one run, and
 shows a direction and no more. None of this has been measured on 32 quiet cores yet.
 
 ## 1. The client and the load
@@ -31,7 +31,7 @@ That is a time, so it holds on any machine, and refusals prove nothing.
 
 | In virtual time, where computing is free | Median, ms | p99 | Slowest | Unsaved |
 |---|--:|--:|--:|--:|
-| 20,000 a second | 182 | 237 | 300 | 0 |
+| 20,000 a second | 182 | 238 | 300 | 0 |
 | 10,000 a second, two sites killed | 175 | 359 | 403 | 0 |
 
 ## 3. Overload
@@ -45,13 +45,16 @@ The 8 cores saved 3,600 a second when the host was calm. Offered 6,000 to 7,400:
 | The same | 2,577 | 16 kB | 0 | 578 | 25% taken |
 | And small blocks once the signers are behind | 1,171; 838 | 17 kB; 29 kB | 0; 7,858 | 105; 62 | 28% taken |
 | A short queue for all, in place of that for each | 1,638 | 12 kB | 0 | 56 | 31% taken |
+| The same, with tight blocks of half the proven work and not a third: **as built** | 2,468 | 12 kB | 0 | 30 | calm |
+| That with no tight window, and twice the queue | 2,534 | 12 kB | 0 | 294 | calm |
 
 - Every site had every update, and passed them on all the same because they had waited. With over 1,000 due, only samples go now.
 - A full block took these cores over 500 ms, and a replica that publishes nothing for so long marks its answers. Hence the *tight* window.
 - Small blocks alone were a mistake: a replica goes through its whole queue for each block, and the queue was 15,000 long. It is now cut to about a second's work.
 - A lower priority for the threads that read clients did not help: 470 a second against 838.
 
-**Open:** on a starved host small blocks buy fewer marks with less throughput, and neither target is met there. A tight block was then raised from a third of the proven work to half.
+**Open:** as built it saves 69% of its best and not 90%, it still marks some answers, and the p99 of queries is 174 ms. Honest leaders get benched.
+The tight window costs little and takes away nine marks in ten. The one run that reached 97% limited each registrar's queue by its own progress, so that rule deserves a second trial on a quiet machine.
 
 ## 4. A race for names
 
@@ -65,5 +68,6 @@ The racers' own valid updates (`--storm-valid`) had 549 and 837 ms, in runs of 6
 
 At first an attempt was held for 7 D + 50 ms at most. On a starved host that let 52,000 of 62,500 attempts into the log, and the others' p99 was 3.2 s.
 Now it also waits until a later update has been published, which shows that the update ahead of it is slow and not the cluster.
+With 45% of the cores' time taken away, 14,000 then reached the log. The others' p99 was 831 ms, and that of the racers' valid updates 1,788.
 
 An error before the signature's check would be cheaper still. But the client would send again, and strangers could start a race.
