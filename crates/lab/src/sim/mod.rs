@@ -99,6 +99,7 @@ enum Plot {
     Impostors,
     Unfinalized,
     Stalemate,
+    Straggler,
     /// A test of the simulator itself, on four sites.
     #[cfg(test)]
     Test(fn(&World) -> futures::future::LocalBoxFuture<'_, Result<(), Violation>>),

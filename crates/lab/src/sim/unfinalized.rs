@@ -4,7 +4,7 @@
 //! they also come and go, to end the pauses. Then the third site returns, and
 //! the cluster must go on although the other two are still hostile.
 //!
-//! Bad luck must not have the same effect: see [`stalemate`].
+//! Bad luck must not have the same effect: see [`stalemate`] and [`straggler`].
 
 use super::{Outcome, Plot, Promise, Violation, clients, faults::take_over, world::World};
 use bytes::Bytes;
@@ -26,6 +26,7 @@ const CUT_OFF: Site = 1;
 const VICTIM: Site = 2;
 const GANG: [Site; 2] = [6, 7];
 const STEADY_TIME: Duration = Duration::from_secs(40);
+const FOR_GOOD: Duration = Duration::from_secs(86_400);
 /// At full speed there would be about twice as many.
 const MAX_STEADY_VIEWS: u64 = 500;
 /// How often the gang then returns, and for how long it is away and then in reach.
@@ -85,15 +86,8 @@ pub fn stalemate(seed: u64) -> Outcome {
 }
 
 pub(super) async fn tell_stalemate(world: &World) -> Result<(), Violation> {
-    const FOR_GOOD: Duration = Duration::from_secs(86_400);
     clients::wait_until_all_is_well(world).await?;
-    let latest_view = Arc::new(AtomicU64::new(0));
-    let seen = latest_view.clone();
-    let watches = Arc::new(move |lane, _: Peer, bytes: &[u8]| {
-        seen.fetch_max(vote_in(lane, bytes).map_or(0, |vote| vote.view().get()), Relaxed);
-        false
-    });
-    world.warden(VICTIM).processes().for_each(|it| it.tap.lose(Some(watches.clone())));
+    let latest_view = watch_views(world);
     let [hung, misdated] = [3, 4].map(|site| world.warden(site).machine.clone());
     cut_off(world, CUT_OFF, world.time.now() + FOR_GOOD);
     hung.condition.lock().flush = FOR_GOOD..2 * FOR_GOOD;
@@ -110,6 +104,49 @@ pub(super) async fn tell_stalemate(world: &World) -> Result<(), Violation> {
     let saved = || world.progress.saved.each_ref().map(|saved| saved.get());
     let before = saved();
     world.wait_for("a saved update", || saved() != before).await
+}
+
+/// A site misses many blocks, and returns as two others go. Its transfer takes so long that the
+/// other four's timeouts grow to their limit, since it can only vote to give views up.
+pub fn straggler(seed: u64) -> Outcome {
+    super::play(seed, Plot::Straggler, None, None)
+}
+
+pub(super) async fn tell_straggler(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    let latest_view = watch_views(world);
+    let delay_transfers = |is_slow| {
+        for site in world.sites() {
+            let warden = world.warden(site);
+            warden.processes().for_each(|it| it.tap.withholds_versions.store(is_slow, Relaxed));
+        }
+        // So the checker counts its time from the end of the transfer.
+        let until = if is_slow { FOR_GOOD } else { world.time.now() };
+        world.network.link(VICTIM, CUT_OFF, |link| link.slow_until = until);
+    };
+    cut_off(world, CUT_OFF, world.time.now() + STEADY_TIME);
+    world.time.sleep(STEADY_TIME - Duration::from_secs(1)).await;
+    delay_transfers(true);
+    GANG.into_iter().for_each(|site| cut_off(world, site, FOR_GOOD));
+    world.time.sleep(2 * STEADY_TIME).await;
+    let view = latest_view.load(Relaxed);
+    world.wait_for("another view", || latest_view.load(Relaxed) > view).await?;
+    delay_transfers(false);
+    let saved = || world.progress.saved.each_ref().map(|saved| saved.get());
+    let before = saved();
+    world.wait_for("a saved update", || saved() != before).await
+}
+
+/// Follows the latest view in which [`VICTIM`] has voted.
+fn watch_views(world: &World) -> Arc<AtomicU64> {
+    let latest_view = Arc::new(AtomicU64::new(0));
+    let seen = latest_view.clone();
+    let watches = Arc::new(move |lane, _: Peer, bytes: &[u8]| {
+        seen.fetch_max(vote_in(lane, bytes).map_or(0, |vote| vote.view().get()), Relaxed);
+        false
+    });
+    world.warden(VICTIM).processes().for_each(|it| it.tap.lose(Some(watches.clone())));
+    latest_view
 }
 
 fn cut_off(world: &World, site: Site, until: Duration) {

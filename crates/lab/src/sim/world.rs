@@ -74,9 +74,11 @@ impl World {
             Plot::Siege(_) => super::siege::script(seed),
             Plot::Measure(trial, _) => super::measure::script(trial),
             Plot::Attack(_) => super::search::script(),
-            Plot::Sleeper(_) | Plot::Impostors | Plot::Unfinalized | Plot::Stalemate => {
-                Script::quiet(7)
-            }
+            Plot::Sleeper(_)
+            | Plot::Impostors
+            | Plot::Unfinalized
+            | Plot::Stalemate
+            | Plot::Straggler => Script::quiet(7),
             Plot::Split => super::split::script(),
             #[cfg(test)]
             Plot::Test(_) => Script::quiet(4),
@@ -154,6 +156,7 @@ impl World {
                 Plot::Impostors => return super::impostors::tell(self).await,
                 Plot::Unfinalized => return super::unfinalized::tell(self).await,
                 Plot::Stalemate => return super::unfinalized::tell_stalemate(self).await,
+                Plot::Straggler => return super::unfinalized::tell_straggler(self).await,
                 #[cfg(test)]
                 Plot::Test(story) => return story(self).await,
                 Plot::Random => {}

@@ -179,6 +179,11 @@ fn a_hung_disk_and_a_wrong_clock_beside_a_lost_site_pile_no_views_up() {
 }
 
 #[test]
+fn the_fifth_site_ends_the_long_timeouts_that_its_slow_transfer_has_caused() {
+    assert_eq!(septet_lab::sim::unfinalized::straggler(1).violation, None);
+}
+
+#[test]
 fn four_identities_stolen_in_two_key_periods_make_no_answer_stale() {
     let Outcome { violation, tally, .. } = septet_lab::sim::impostors::attack(0);
     assert_eq!(violation, None);

@@ -31,7 +31,7 @@ const MAX_OFFERED_BYTES: usize = 8 * Block::MAX_BYTES;
 /// One that was away may lack hundreds of blocks, and cannot afford a round trip for each.
 const MAX_ANCESTORS: usize = 32;
 /// Blocks kept below the stored version, for peers that are a little behind.
-const RETAINED_BLOCKS: u64 = 64;
+pub const RETAINED_BLOCKS: u64 = 64;
 /// A request of 34 bytes can fetch a whole block, or many small ones.
 const WANTED_BYTES_PER_S: u64 = 8 << 20;
 const MIN_WANTED_BYTES: usize = 2 << 10;

@@ -21,7 +21,7 @@ mod timer;
 mod vote_journal;
 mod votes;
 
-pub use blocks::{Blocks, Held, Message as BlockMessage};
+pub use blocks::{Blocks, Held, Message as BlockMessage, RETAINED_BLOCKS};
 pub use monitor::Proposal;
 pub use returns::Returns;
 pub use scheme::Scheme;

@@ -4,6 +4,9 @@
 //! slow cluster, so the [back-off](super::backoff) and the [throttle](super::throttle) both grow.
 //! Only the site's return shows that they are no longer needed, and a hostile site can feign one.
 //!
+//! A site that is too far behind to execute blocks is absent too, although it is heard. While it
+//! fetches a version it votes only to give views up. So it returns again when it has caught up.
+//!
 //! **Rule:** each site's return counts a few times from one finalization to the next. So hostile
 //! sites can put those two off only so often, and cannot use up an honest site's turns.
 
@@ -19,14 +22,19 @@ pub struct Returns {
     /// Each with its time on the replica's uptime.
     counted: Vec<(Site, Duration)>,
     is_news: bool,
+    silent: Vec<Site>,
+    behind: Vec<Site>,
 }
 
 impl Returns {
-    /// The silent sites have changed from `before` to `after`.
-    pub fn note(&mut self, before: &[Site], after: &[Site], now: Duration) {
-        for site in before.iter().filter(|site| !after.contains(site)) {
-            if self.counted.iter().filter(|earlier| earlier.0 == *site).count() < MAX_RETURNS {
-                self.counted.push((*site, now));
+    /// These sites are now `silent`, and these are heard but far `behind`.
+    pub fn note(&mut self, silent: &[Site], behind: Vec<Site>, now: Duration) {
+        let was_silent = std::mem::replace(&mut self.silent, silent.into());
+        let mut was_behind = std::mem::replace(&mut self.behind, behind);
+        was_behind.retain(|site| !self.behind.contains(site));
+        for site in was_silent.into_iter().chain(was_behind).filter(|it| !silent.contains(it)) {
+            if self.counted.iter().filter(|earlier| earlier.0 == site).count() < MAX_RETURNS {
+                self.counted.push((site, now));
                 self.is_news = true;
             }
         }
@@ -54,8 +62,22 @@ mod tests {
     use super::*;
 
     fn counts(returns: &mut Returns, site: Site, second: u64) -> bool {
-        returns.note(&[site], &[], Duration::from_secs(second));
+        returns.note(&[site], vec![], Duration::from_secs(second));
+        returns.note(&[], vec![], Duration::from_secs(second));
         returns.take_news()
+    }
+
+    #[test]
+    fn a_site_returns_when_it_is_heard_and_again_when_it_has_caught_up() {
+        let mut returns = Returns::default();
+        let mut counts = |(silent, behind): (&[Site], &[Site])| {
+            returns.note(silent, behind.into(), Duration::ZERO);
+            returns.take_news()
+        };
+        let [silent, behind, well]: [(&[Site], &[Site]); 3] =
+            [(&[1], &[]), (&[], &[1]), (&[], &[])];
+        let news = [behind, silent, behind, behind, well, well].map(&mut counts);
+        assert_eq!(news, [false, false, true, false, true, false]);
     }
 
     #[test]

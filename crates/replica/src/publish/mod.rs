@@ -14,6 +14,7 @@ mod unsealed;
 
 use crate::{
     Runtime, Timing,
+    consensus::RETAINED_BLOCKS,
     links::{Channel, Outbox, Peer},
     mempool::{Gossip, Intake},
     secrets::Keyring,
@@ -309,8 +310,9 @@ impl Exposer {
     fn note_silence(&self, leases: &Leases) {
         let silent: Vec<_> = self.shared.peers().filter(|site| !leases.hears(*site)).collect();
         let before = std::mem::replace(&mut *self.shared.silent.lock(), silent.clone());
+        let behind = self.shared.peers().filter(|site| leases.trails(*site, RETAINED_BLOCKS));
+        self.shared.returns.lock().note(&silent, behind.collect(), self.shared.meter.now());
         if before != silent {
-            self.shared.returns.lock().note(&before, &silent, self.shared.meter.now());
             tracing::info!(?silent, "the sites in reach have changed");
         }
         let is_peer = |site| site != self.shared.site && leases.hears(site);

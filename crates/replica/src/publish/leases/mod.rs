@@ -420,6 +420,13 @@ impl Leases {
         self.peers.values().any(|peer| peer.site == site)
     }
 
+    /// Whether `site` is heard, and has fenced nothing within `blocks` of this replica's newest version.
+    pub fn trails(&self, site: Site, blocks: u64) -> bool {
+        let incarnations = self.peers.values().filter(|peer| peer.site == site);
+        let fenced = incarnations.map(|peer| peer.report.1.records).max();
+        fenced.is_some_and(|height| height < self.fence.height.saturating_sub(blocks))
+    }
+
     /// What to send: each to one peer, or to all.
     pub fn take_messages(&mut self) -> Vec<(Option<Identity>, Message)> {
         std::mem::take(&mut self.outbox)
