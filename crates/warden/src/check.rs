@@ -4,6 +4,7 @@ use crate::{
     Config, Folder, Handout, confine,
     driver::{Binary, reserve},
     files,
+    routes::{self, is_own},
 };
 use anyhow::{Context, Result, bail, ensure};
 use septet_ledger::SiteCard;
@@ -14,7 +15,8 @@ use std::{
     thread,
 };
 
-/// Fails on what the warden would refuse or set aside. Returns what is merely doubtful.
+/// Fails on what the warden would refuse or set aside, and on routes with which no recovery could end.
+/// Returns what is merely doubtful.
 pub fn check(folder: &Folder) -> Result<Vec<String>> {
     crate::volumes::check(folder)?;
     let handout = Handout::load(folder)?;
@@ -35,6 +37,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     Binary::load(config.binary.as_ref())?;
     check_own_addresses(config, Config::last_good(folder).as_ref())?;
     check_addresses(config, handout.card())?;
+    routes::check(config.id, &Vec::from_iter(handout.cards()))?;
 
     let mut warnings = crate::volumes::in_memory(folder);
     warnings.extend(token_warnings);
@@ -103,7 +106,7 @@ pub(crate) fn check_own_addresses(config: &Config, good: Option<&Config>) -> Res
 pub(crate) fn check_addresses(config: &Config, card: Option<&SiteCard>) -> Result<()> {
     let host = card.map_or(config.peer_listen, |card| card.host);
     // Only behind address translation do the two differ, and the machine then lacks the card's.
-    let has_host = UdpSocket::bind((host, 0)).is_ok();
+    let has_host = is_own(host);
     let is_translated = !has_host && !config.peer_listen.is_loopback();
     let takes_all = config.peer_listen.is_unspecified();
     ensure!(

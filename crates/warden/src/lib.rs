@@ -16,6 +16,7 @@ mod handout;
 mod listeners;
 mod log;
 pub mod machine;
+mod routes;
 mod sandbox;
 mod site_dir;
 mod site_key;
@@ -31,6 +32,7 @@ pub use driver::{Options, run};
 pub use handout::Handout;
 pub use listeners::{Listeners, retry_while_replica_dies};
 pub use log::{Log, LogFormat};
+pub use routes::check as check_routes;
 pub use sandbox::{
     Gap, confine, confine_to, confine_to_network, confine_to_reading, limits::limit_resources,
 };

@@ -364,8 +364,8 @@ impl Folder {
     }
 
     /// Folders that were moved aside before a restore may hold the only copy of saved updates. But a
-    /// replica can forge its stamp to keep its files from being deleted. So the stamp counts only for
-    /// a number that the site has not reached yet, and never for one that the running warden began.
+    /// replica can forge its stamp to keep its files from being deleted. So the stamp never counts
+    /// for the active number, nor for a folder that the running warden has taken for an incarnation's.
     fn is_stray(&self, number: u64) -> bool {
         let stamp = || {
             let (mut options, mut text) = (fs::File::options(), String::new());
@@ -374,8 +374,10 @@ impl Folder {
             file.take(MAX_STAMP_BYTES).read_to_string(&mut text).ok()?;
             text.split(' ').nth(2)?.parse::<u64>().ok()
         };
-        self.incarnation().is_ok_and(|active| active < number)
-            && stamp().map_or_else(|| !self.secrets_of(number).exists(), |own| own != number)
+        let Ok(active) = self.incarnation() else { return false };
+        // A deletion that was interrupted leaves a lower number without a stamp.
+        let is_bare = || number > active && !self.secrets_of(number).exists();
+        number != active && stamp().map_or_else(is_bare, |own| own != number)
     }
 }
 

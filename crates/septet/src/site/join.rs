@@ -75,7 +75,9 @@ pub(crate) fn ensure_never_ran(folder: &Folder) -> Result<()> {
 
 /// Stores the zone and the books, and then the genesis, whose presence says that the site has joined.
 pub(crate) fn install(folder: &Folder, genesis: &Genesis, tries: [&Trie; 2]) -> Result<()> {
-    septet_warden::check_durable(folder, Config::load(folder)?.peer_listen)?;
+    let config = Config::load(folder)?;
+    septet_warden::check_durable(folder, config.peer_listen)?;
+    septet_warden::check_routes(config.id, &Vec::from_iter(&genesis.sites))?;
     let _owner = files::AsOwner::of(folder.path())?;
     septet_replica::process::prepare(&folder.data_dir(), folder.incarnation()?, tries)?;
     files::write_json(&folder.genesis_file(), genesis)

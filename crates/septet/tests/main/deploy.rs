@@ -27,13 +27,16 @@ fn send(from: &Machine, name: &str, to: &Machine, new_name: &str) {
 }
 
 pub fn init(id: usize, port: u16) -> Machine {
-    let site = Machine::new();
+    init_at(Machine::new(), id, &host(id), port)
+}
+
+fn init_at(site: Machine, id: usize, host: &str, port: u16) -> Machine {
     let ports =
         format!("--dns-port {} --http-port {} --peer-port {}", port + 1, port + 2, port + 3);
     let administrator = Machine::new();
     administrator.succeed("operator keygen dee --administrator");
     send(&administrator, "dee.administrator", &site, "dee.administrator");
-    site.succeed(&format!("site init {id} {INIT} --host {} {ports}", host(id)));
+    site.succeed(&format!("site init {id} {INIT} --host {host} {ports}"));
     site
 }
 
@@ -145,6 +148,29 @@ fn a_site_joins_only_a_genesis_with_its_own_card_and_the_same_zone() {
     sites[2].write("genesis.json", &genesis.to_string());
     sites[2].fail(&join, "does not hold this site's card");
     assert_eq!(fs::read_dir(sites[2].path("site/data")).unwrap().count(), 0);
+}
+
+/// It would serve, and could never catch up or recover.
+#[test]
+fn a_machine_that_calls_from_another_address_than_its_cards_is_refused() {
+    let machine = || Machine::with_env("SEPTET_ALLOW_TMPFS", "1");
+    let sites =
+        Vec::from_iter((1..=4).map(|id| init_at(machine(), id, &format!("192.0.2.{id}"), 5300)));
+    found(&sites, &Machine::new());
+    let network = "ip link set lo up; ip address add 192.0.2.1/32 dev lo; ip address add 198.51.100.1/32 dev lo
+                   ip route add 192.0.2.0/24 dev lo src $1; shift; exec \"$@\"";
+    sites[0].write("network.sh", network);
+    for line in [&format!("{JOIN} --owners owners.txt"), "site check --dir site"] {
+        let calling_from = |source: &str| {
+            let wrappers = format!("unshare --map-root-user --net sh -e network.sh {source}");
+            let mut command = sites[0].spawn_under(&wrappers, line);
+            (command.wait().success(), command.stderr())
+        };
+        let (is_accepted, said) = calling_from("198.51.100.1");
+        assert!(!is_accepted && said.contains("`src 192.0.2.1`"), "{line}: {said}");
+        let (is_accepted, said) = calling_from("192.0.2.1");
+        assert!(is_accepted, "{line}: {said}");
+    }
 }
 
 #[test]

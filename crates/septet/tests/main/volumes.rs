@@ -205,13 +205,16 @@ fn a_dated_backup_is_no_incarnation_and_holds_up_no_recovery() {
 #[test]
 fn folders_that_were_moved_aside_for_a_restore_are_kept() {
     let rig = Rig::start(&[]);
-    let restore = "mv $it/1 $it/270101; cp -a $it/270101 $it/1";
+    let restore = "mv $it/1 $it/270101; cp -a $it/270101 $it/1; cp -a $it/1 $it/0";
     rig.restart_warden(&format!("cd c/site-1; for it in data secrets; do {restore}; done"));
     let has_recovered = || rig.machine.run("site recover 1 --dir c", "").code == Some(0);
     wait_for("a recovery", || has_recovered().then_some(()));
-    assert!(rig.machine.path("c/site-1/data/270101/stamp").exists());
-    assert!(rig.machine.path("c/site-1/secrets/270101/identity").exists());
-    assert!(rig.machine.run("site check --dir c/site-1", "").stderr.contains("secrets/270101"));
+    let warnings = rig.machine.run("site check --dir c/site-1", "").stderr;
+    for name in ["270101", "0"] {
+        assert!(rig.machine.path(format!("c/site-1/data/{name}/stamp")).exists(), "{name}");
+        assert!(rig.machine.path(format!("c/site-1/secrets/{name}/identity")).exists(), "{name}");
+        assert!(warnings.contains(&format!("secrets/{name}")), "{warnings}");
+    }
 }
 
 #[test]
