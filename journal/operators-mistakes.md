@@ -157,7 +157,7 @@ incarnations, and within 25 s had erased the only copy of a saved update. With `
 
 Both folders are now left alone if their number is above the active one and the stamp names another. `site check` and the log say that
 the share must be erased by hand, as must one under any other name. A hostile candidate gains little by forging its stamp, since the warden that began it
-deletes it regardless. A name below the active number is still deleted.
+deletes it regardless. [The next round](#a-name-below-the-active-number) extended this to lower numbers.
 
 ### Another folder's `token.toml`
 
@@ -208,3 +208,45 @@ worse than SERVFAIL. It asks for one part at a time, so a large zone takes minut
 The two volumes were exchanged at all sites, and the volume of `data/` was mounted at both places. Each time all sites were unfit and
 deleted nothing, and they saved updates again once the mounts were right. One folder with the files of both, mounted twice, simply works.
 We read the quota pool and `priority_clients` for overflows and for settings that cannot be taken back, found none, and ran nothing there.
+
+## A seventh round
+
+It looked at quotas, `priority_clients`, `--drop-own` and moving a site, on four and seven real sites. It found one fault, and closed one that was known.
+
+### A machine that calls from another address
+
+Each card named the second address of its machine, so the kernel chose the first for its calls. Links accept any address, and the
+transfer ports only a card's. The founding went well, `site check` passed and status said OK. But no recovery ended, a site that had been down for 25 s
+stayed cut off, and one without its `data/` answered SERVFAIL. The documents said to list such an address in `priority_clients`, which did not help.
+Nothing was lost, and all sites served as soon as their routes were corrected.
+
+| Option | |
+|---|---|
+| Bind each call to the card's address | The real cure for such a machine, and not tried. The sandbox would have to let replicas and scouts bind TCP sockets. |
+| Open the transfer ports to `priority_clients` | Registrars and guards could then fetch the zone and the books. |
+| **`site join`, `rescue join` and `site check` refuse such routes** | Chosen. The message gives the route's option that cures it. |
+
+A route that changes later is found only by `site check`, and a gateway that translates to another address by nothing but the overdue recovery.
+
+### A name below the active number
+
+`data/2` and `secrets/2` were renamed to `0` at all sites before a backup was unpacked, and the only copy of a saved update was erased.
+A site takes 144 numbers a day or more, so after ten days `1231` is such a name. The stamp now counts for every number but the active one.
+The price is that a hostile replica with a forged stamp keeps its folders, if its warden is restarted after the handover and before they are deleted.
+`site check` and the log then name them.
+
+### What did no harm
+
+| Tried | |
+|---|---|
+| Quotas of 0, 1 and 2³² − 1, for one registrar and for all | Updates stopped at 0 and 1, orders still worked, and the next quota undid it. No run filled the pool. |
+| Orders that delete the apex's SOA, NS or DNSKEY, move the apex, or repeat a registrar | Refused. A needless `take-date-back` changed no answer. |
+| `priority_clients` with everything, with 20,000 entries, and without a prefix length | The last was set aside, and the others worked. |
+| Moves: onto the same machine, with the site's own card, cancelled and ordered again, there and back, and of all four sites before a rescue | Refused or completed. The old machines, started together, saved nothing. |
+| `--drop-own` where it was needed, where it was not, and with one testimony given twice | Settling again with all files brought the update back. |
+| A founding proposed at a survivor that had not signed, and two genesis files from different dealings | The five sites with one file served, and `rescue erase` refused the other. |
+| Copies of three or all sites' folders, run on other machines beside the originals | They stayed cut off, and the cluster saved updates. |
+
+Two things are left. A site that is moved by copying its folder to another address passes `site check`, which takes that for address translation.
+It is cut off at once, as status shows, and serves again when the old machine is started. And where all sites share one machine, the transfer ports
+cannot tell a copy from its original. Copies that we forced past the address checks there took their sites over, and updates stopped when they had.
