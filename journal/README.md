@@ -106,4 +106,4 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [models](models.md): searching every state of the warden and of the key, and the faults that it found.
 - [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.
 - [review-changes](review-changes.md): the later changes, and each test that changed with them.
-- [review-of-tests](review-of-tests.md): each test that changed with short leases and fair shares, and five that had become weaker.
+- [review-of-tests](review-of-tests.md): each test that changed with short leases and fair shares, and five that had become weaker. Later, the attackers that a new defence had blunted.

@@ -83,3 +83,56 @@ Two further reviewers read the changes up to 824ec22, and ran nothing.
 | Five victims fall as soon as the first comes to the step | As strict: the same bug must be found, and the old cases remain |
 | A plan of the searching attacker waits 3,100 ms and not 2,397 | Stricter: only the new one marks answers without the fix |
 | The test of a forked site passes `--erase-fork` | Stricter: it also shows that `--cold` alone is refused and keeps the history |
+
+## The changes since 28aa5c4
+
+One more reviewer, who wrote none of them, read these diffs and compared the test functions of both ends by name and body.
+Each attacker and each of the worst plans was also run in the simulator against both ends. Nobody has yet checked this reviewer's mends.
+
+### Weakened, and now restored
+
+The rule that [passes over a leader that is behind](view-timer.md) blunted every attacker that sent no certificates. No test was edited, and none failed.
+The times are those of the slowest update at D = 100, in ms.
+
+| Test | What was lost | Before | Blunted | Now |
+|---|---|--:|--:|--:|
+| `two_hostile_leaders_in_a_row_...`, and the other tests with `grind` | Its views were cut short. The test's lower limit of 1,000 ms was met by `slow-fence` alone, and is now 1,500. `grind` now sends the certificates that end a view, 60 ms late. | 1,741 | 1,141 | 1,692 |
+| Four of `the_worst_plans_...` | The same. Each now has a twin that sends those certificates late. These are the figures of the worst. | 1,916 | 913 | 1,914 |
+
+The bounds hold against the restored attackers. On the map, in the simulator, two `grind,slow-fence` cost 1,927 ms with a handover every 5 s, and no answer was marked.
+
+| Test | What was lost | Now |
+|---|---|---|
+| `updates_hidden_behind_a_forgery_..._though_an_honest_leader_is_benched` | It passed when the attackers themselves were benched. Once `starve` was mended, an honest leader was benched only as the run ended. | The benched leader must be honest, and the attack lasts 20 s and not 15. A new plan benches one beforehand, and must break its bound with the planted bug: 536 ms against 211. |
+| The fixed seeds | A quarter of all seeds gained the hostile neighbour, among them 126, 103439, 104822 and 119090. So those no longer ran with the workload under which they had failed. | Such a seed runs both ways. `--plain` replays the old one. |
+| Every simulated run | Updates that ask for a signed acknowledgment are now passed on late, and Septet's own client sends only those. The simulator sent none, so its censors met only the prompt gossip. | A quarter of the seeds ask, and so does `--measure --receipts`. A new test requires that such censors are benched, which takes until 3.3 s and not 3.2. |
+| The second half of `views_that_are_never_finalized_...`, which is new | It could not fail. With every return counting there were 583 views, against 495, and the limit was 600. | The limit is 540. |
+
+### Changed after they had failed
+
+| Test | Verdict |
+|---|---|
+| The 2 s in `check/live.rs` no longer count a site whose voter's disk was destroyed | **The old check was wrong, and the new one is as strict.** In seed 103439 two sites had lost their disks and two had crashed, and in 119090 one had lost its disk, one was down and one had flipped bits. The check asked three and four voters for a quorum of five. It already excused lost votes, but looked at the stand-in and not at the voter. The excuse ends with the handover, and each run must end with none left. In 30 other seeds it excused 4 of 449,446 looks at a correct site. With the old check 103439 still fails, and 119090 no longer does. |
+| `updates_that_are_hidden_behind_a_forgery_are_saved`, whose attacker now hides first | **The attacker was wrong.** It waited for a benching that only noise brought about in time. The test and its limits are the same. |
+
+### Obsolete with their code, or as strict
+
+| Change | Verdict |
+|---|---|
+| `a_liar_cannot_use_up_the_numbers` and `a_liar_cannot_put_one_candidate_after_another_out_of_range` are gone | Obsolete. A number now reaches the warden's machine only from a roster whose seal was verified, and forged ones are tried on real processes. A liar can still show an old roster, which has a unit test and is in the model. The count's way back from a stray number is still tested. |
+| The model's liar shows only sealed rosters | Stricter on the whole: secrets must now be kept after a lie too, and there are two more mutants. Only the new lie, an infection, has the longer allowance. |
+| The simulator submits half of its updates in batches | As strict. Both are real ways in, and the first now calls the second. |
+| `withhold`, `slow-leader`, `censor`, `frame`, `revoke`, `equivocate`, `silent` | Not blunted: each costs within 11 ms of what it did, with about as many timeouts. |
+| `views_that_are_never_finalized_...` and `no_views_pile_up_...` count views and not files | As strict, with the same limits. Without the throttle the first fails, with 846 views for 500. |
+| A vote file whose header was never flushed, and the end of the aimed `rotation` | They follow the journal in one file. A damaged journal may no longer log that it votes, which is stricter. |
+| `moved_site.rs`, and a new machine that restarts | The first asserted the wait of 90 s, which was the bug. It keeps its liars and partition. The second now crashes earlier. |
+| A read-only disk, the fork's cold recovery, `freshness.rs`, and the check of NSEC3 ranges | Stricter. The old assertions and mutants remain. |
+| The unit tests of spare files, returns, the date quorum and remembered damage | Obsolete. Each property but the spare file has a successor. |
+| The view counter of `stalemate`, and the folders that were moved aside | The first only moved. The second has one more folder to keep. |
+| The mempool, intake, sockets, faults between signing rounds, receipts and pinned encodings | They follow the code, and assert the same or more. |
+
+### The planted bugs
+
+Every pattern of `experiments/planted-bugs/run` still applies. The script was not run, as it builds nine times. Eight of its bugs were put into one
+build, behind a switch. All eight were caught: the four in the leases by `split`, and `early-ack`, `no-fence`, `small-quorum` and `trailing-nsec3`
+by seeds 0, 0, 8 and 15. `unchecked-chunk` was only applied, and the script's own text of each bug was not compiled.

@@ -72,7 +72,8 @@ began while it waited. Marks are among the recorder's answers, of which there ar
 | | 1% of packets lost | 60 s | 7,205 | 843 | 1,378 | 1,505 | 1,551 | Nothing lost or stale | 0 | **5, 6** |
 | 6 | The same, and 4 and 5 `grind,slow-fence` | 60 s | 5,972 | 1,193 | 2,413 | 2,702 | 2,571 | Nothing lost or stale | Only at those | 4, 5 |
 
-The check passed runs 2, 3 and 4, and **failed 1, 5 and 6** for time alone.
+The check passed runs 2, 3 and 4, and **failed 1, 5 and 6** for time alone. The figures of runs 2, 4 and 6 are too good: `grind` and `starve` then sent no
+certificates, and so [were passed over as leaders](review-of-tests.md#the-changes-since-28aa5c4).
 
 - **No fault:** the median has grown by 130 ms since the first run. The check's registrars keep adding and deleting eight names, and such versions are now
   [acknowledged one delay later](deferred-nsec3-fences.md). The simulator gives 611 and 735 ms without and with such a registrar. With 50,000 names the target is met.

@@ -98,6 +98,7 @@ round trip and 110 ms after ours is treated as silent (`consensus/laggards.rs`).
 | D = 100, 1% loss and two `grind` | 2,229, 4,524 | 1,766, 4,525 |
 | The map, a handover every 2 s | 619, 811 | 626, 823 |
 
+`grind` then sent no certificates, and so was passed over too. It [has been mended](review-of-tests.md#the-changes-since-28aa5c4), and the rule gains nothing against it.
 A short search from the worst plans, of 151 runs, cost no honest leader a view. On [separate machines](separate-machines.md#between-continents) two slow disks then gave 2,285 and 1,792 ms.
 
 ## Left as it is

@@ -3,6 +3,7 @@
 //! It names an empty block at once, so that the voters wait out the longer timeout. The block's
 //! digest then decides whether they get it never, or at the last moment, or only just enough of them
 //! do. It casts no vote for an honest leader, signs nothing, and grants and releases nothing.
+//! It sends only the certificates that keep it from being passed over as a leader.
 
 use super::{letter::Vote, *};
 use septet_replica::leases::{Heights, Message};
@@ -48,6 +49,7 @@ impl Behaviour for Grind {
                 })
             }),
             Lane::Votes => is_vote_cast(scene, &letter).then_some(letter),
+            Lane::Certificates => letter.late_certificate(scene),
             Lane::Blocks => delay_own_block(scene, letter),
             _ => None,
         })

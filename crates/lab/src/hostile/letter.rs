@@ -64,6 +64,12 @@ impl Letter {
         matches!(self.certificate(), Some((0 | 1, _)))
     }
 
+    /// A leader that never shows that it has left a view is passed over, and so harms nobody. This
+    /// keeps only the certificates that show it, and delays them by all that a timeout allows.
+    pub fn late_certificate(self, scene: &super::Scene) -> Option<Self> {
+        self.ends_view().then(|| Self { delay: self.delay + scene.timing().slack, ..self })
+    }
+
     fn of_simplex(&self, lane: Lane) -> Option<(u64, Bytes)> {
         let (epoch, rest) =
             (self.lane == lane).then(|| mux::parse(self.bytes.clone().into()).ok())??;

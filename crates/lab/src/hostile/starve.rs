@@ -21,7 +21,6 @@ const MAX_HIDDEN_UPDATES: usize = 300;
 /// How far back it looks for the gang's last block.
 const MAX_ANCESTORS: usize = 8;
 const HELLO_PERIOD: Duration = Duration::from_millis(20);
-const CERTIFICATE_DELAY: Duration = Duration::from_millis(60);
 const HID: &str = "hid updates behind a forgery";
 const HIDDEN_BEFORE_FRAMING: u64 = 8;
 
@@ -40,10 +39,7 @@ impl Behaviour for Starve {
         Vec::from_iter(match letter.lane {
             _ if scene.is_hostile(letter.to.site) => Some(letter),
             // The gang's own votes may have completed a certificate that it wants nobody to have.
-            // But a site that never shows that it has left a view is passed over as a leader.
-            Lane::Certificates => {
-                letter.ends_view().then_some(Letter { delay: CERTIFICATE_DELAY, ..letter })
-            }
+            Lane::Certificates => letter.late_certificate(scene),
             _ if is_framing(scene) => (!spoils_framing(scene, &letter)).then_some(letter),
             _ => prevent_finalization(scene, letter),
         })

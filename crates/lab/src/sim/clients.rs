@@ -17,7 +17,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use rand::RngExt;
-use septet_ledger::Site;
+use septet_ledger::{Site, update::acknowledgment};
 use std::time::Duration;
 
 const MAX_WAY_TO_SITE: Duration = Duration::from_millis(25);
@@ -132,6 +132,10 @@ pub async fn verdict(
     update: &bytes::Bytes,
     way: Duration,
 ) -> (Site, Rcode, bool) {
+    let update = match world.script.asks_for_receipts {
+        true => acknowledgment::enclose(update, 0).into(),
+        false => update.clone(),
+    };
     world.time.sleep(way).await;
     loop {
         let process = world.warden(site).answering();

@@ -58,6 +58,9 @@ pub struct Options {
     /// With --seed: in place of the seed's faults, this site of seven is hostile. May be repeated
     #[arg(long, value_name = "ID=BEHAVIOUR[,BEHAVIOUR]", conflicts_with_all = ["seeds", "aim", "case", "plant"])]
     hostile: Vec<Role>,
+    /// With --seed: leave out the hostile neighbour and the signed acknowledgments that it may draw
+    #[arg(long, conflicts_with_all = ["seeds", "aim", "case", "hostile", "timed"])]
+    plain: bool,
     /// Plant a bug, which should break a promise
     #[arg(long, value_name = "BUG")]
     plant: Option<Bug>,
@@ -115,7 +118,7 @@ pub fn run(options: Options) -> Result<bool> {
     #[rustfmt::skip]
     let Options {
         seed, seeds, aim, case, round, every, skip, only, log, first, hostile, plant, delay_ms,
-        delays, measure, trial, searching,
+        delays, measure, trial, searching, plain,
     } = options;
     let uniform = delay_ms.map(|ms| Delays::uniform(Duration::from_millis(ms)));
     let is_composed = searching.search.is_some() || searching.plan.is_some();
@@ -147,6 +150,7 @@ pub fn run(options: Options) -> Result<bool> {
     if let Some(seed) = seed {
         let plot = match (measure, hostile.is_empty()) {
             (true, _) => Plot::Measure(trial, Plan(hostile)),
+            (false, true) if plain => Plot::Plain,
             (false, true) => Plot::Random,
             (false, false) => Plot::Siege(Plan(hostile)),
         };

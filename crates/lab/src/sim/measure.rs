@@ -51,6 +51,9 @@ pub struct Trial {
     /// Updates a second by which one more registrar changes the NSEC3 records in others' answers
     #[arg(long, value_name = "PER_S", requires = "measure")]
     pub neighbour: Option<NonZeroU32>,
+    /// The registrars ask for signed acknowledgments, as Septet's client does
+    #[arg(long, requires = "measure")]
+    pub receipts: bool,
     /// Recover one site this often, in turn among those that have no fault
     #[arg(long, value_name = "S", value_parser = seconds)]
     pub recover_every: Option<Duration>,
@@ -131,6 +134,7 @@ impl Default for Trial {
             seconds,
             registrars: None,
             neighbour: None,
+            receipts: false,
             recover_every,
             kill,
             cut_off,
@@ -282,7 +286,12 @@ pub(super) fn script(trial: &Trial) -> Script {
     let (delegations, bulk_registrars) =
         trial.registrars.map_or((DELEGATIONS, REGISTRARS), |count| (UNEVEN_DELEGATIONS, count));
     let is_uneven = trial.registrars.is_some();
-    let quiet = Script { is_uneven, neighbour: trial.neighbour, ..Script::quiet(7) };
+    let quiet = Script {
+        is_uneven,
+        neighbour: trial.neighbour,
+        asks_for_receipts: trial.receipts,
+        ..Script::quiet(7)
+    };
     Script { delegations, bulk_registrars, skew_ms: 0, poll, max_thinking, ..quiet }
 }
 

@@ -90,6 +90,8 @@ pub struct Outcome {
 /// Where a run's faults come from.
 enum Plot {
     Random,
+    /// The same faults, with [plain](script::Script::plain) clients.
+    Plain,
     Aimed(Arc<aim::Aim>),
     Siege(Plan),
     Measure(Trial, Plan),
@@ -181,6 +183,27 @@ pub fn sweep(
     each: impl FnMut(Outcome) -> bool + Send,
 ) {
     in_parallel(seeds, |seed| simulate(seed, bug, None), each);
+}
+
+/// As [`sweep`], but a seed that draws further clients is also run without them, as it was before
+/// those were written. `each` is told the options that replay a run.
+pub fn sweep_both_ways(
+    seeds: impl Iterator<Item = u64> + Send,
+    mut each: impl FnMut(&str, Outcome) + Send,
+) {
+    let ways = |seed| {
+        let script = script::Script::draw(seed, None);
+        let is_plain = script.neighbour.is_none() && !script.asks_for_receipts;
+        [(seed, false), (seed, true)].into_iter().take(if is_plain { 1 } else { 2 })
+    };
+    let run = |(seed, plain)| match plain {
+        true => (format!("--seed {seed} --plain"), play(seed, Plot::Plain, None, None)),
+        false => (format!("--seed {seed}"), simulate(seed, None, None)),
+    };
+    in_parallel(seeds.flat_map(ways), run, |(options, outcome)| {
+        each(&options, outcome);
+        true
+    });
 }
 
 /// Does `jobs` on all cores, and shows each result to `each` until that returns false.

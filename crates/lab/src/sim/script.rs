@@ -28,6 +28,9 @@ pub struct Script {
     pub is_uneven: bool,
     /// How many updates a second the [hostile neighbour](super::neighbour) sends, if there is one.
     pub neighbour: Option<NonZeroU32>,
+    /// Registrars ask for signed acknowledgments, as Septet's client does. Replicas take such an
+    /// update for one that all sites have, and are in no hurry to pass it on.
+    pub asks_for_receipts: bool,
     /// The shortest keeps signatures being renewed.
     pub lifetime_s: u32,
     pub policy: Policy,
@@ -51,6 +54,7 @@ pub struct Script {
 impl Script {
     pub fn draw(seed: u64, bug: Option<Bug>) -> Self {
         let has_neighbour = dice(seed, b'g', 0).random_ratio(1, 4);
+        let asks_for_receipts = dice(seed, b'R', 0).random_ratio(1, 4);
         let (disk_dice, dice) = (&mut dice(seed, b'd', 0), &mut dice(seed, b's', 0));
         let disk_share = if disk_dice.random() { disk_dice.random_range(0.3..0.8) } else { 0.0 };
         let disk_faults = DiskFault::ALL.into_iter().filter(|_| disk_dice.random_bool(disk_share));
@@ -65,6 +69,7 @@ impl Script {
             bulk_registrars: 0,
             is_uneven: false,
             neighbour: NonZeroU32::new(10).filter(|_| has_neighbour && bug.is_none()),
+            asks_for_receipts: asks_for_receipts && bug.is_none(),
             delegations: if is_large { 2_000 } else { 8 },
             lifetime_s: if !is_large && dice.random_ratio(1, 4) { 300 } else { 86_400 },
             policy: Policy { refuse_stale: false, hold_negative: dice.random_ratio(1, 4) },
@@ -89,6 +94,11 @@ impl Script {
         }
     }
 
+    /// With the same faults, and only the clients that every run has.
+    pub fn plain(self) -> Self {
+        Self { neighbour: None, asks_for_receipts: false, ..self }
+    }
+
     /// For an aimed run: a small zone, light traffic, and no random fault.
     pub fn quiet(sites: Site) -> Self {
         Self {
@@ -97,6 +107,7 @@ impl Script {
             bulk_registrars: 0,
             is_uneven: false,
             neighbour: None,
+            asks_for_receipts: false,
             delegations: 8,
             lifetime_s: 86_400,
             policy: Policy::default(),

@@ -5,10 +5,10 @@ use crate::hostile::Plan;
 use std::time::Duration;
 
 /// Long enough for an honest leader to be benched, and for what follows to show.
-const LENGTH: Duration = Duration::from_secs(15);
+const LENGTH: Duration = Duration::from_secs(20);
 
 pub fn script(seed: u64) -> Script {
-    let drawn = Script::draw(seed, None);
+    let drawn = Script::draw(seed, None).plain();
     Script { sites: 7, delegations: 8, lifetime_s: 86_400, skew_ms: 0, ..drawn }
 }
 

@@ -32,8 +32,8 @@ const MAX_STEADY_VIEWS: u64 = 500;
 /// How often the gang then returns, and for how long it is away and then in reach.
 const RETURNS: u32 = 16;
 const HALF_PERIOD: Duration = Duration::from_secs(3);
-/// If every return ended a pause there would be more.
-const MAX_VIEWS: u64 = 600;
+/// If every return ended a pause there would be about 580.
+const MAX_VIEWS: u64 = 540;
 /// One for each epoch, and the next while it replaces that.
 const MAX_VOTE_FILES: usize = 4;
 /// In the first seconds of a stalemate views still pass, until each site has refused a date.

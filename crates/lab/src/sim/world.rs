@@ -70,6 +70,7 @@ impl World {
     ) -> Result<Self> {
         let mut script = match plot {
             Plot::Random => Script::draw(seed, bug),
+            Plot::Plain => Script::draw(seed, bug).plain(),
             Plot::Aimed(aim) => aim.script(),
             Plot::Siege(_) => super::siege::script(seed),
             Plot::Measure(trial, _) => super::measure::script(trial),
@@ -159,7 +160,7 @@ impl World {
                 Plot::Straggler => return super::unfinalized::tell_straggler(self).await,
                 #[cfg(test)]
                 Plot::Test(story) => return story(self).await,
-                Plot::Random => {}
+                Plot::Random | Plot::Plain => {}
             }
             faults::strike(self).await;
             tracing::info!("the faults are over");

@@ -110,13 +110,14 @@ fn two_dead_leaders_in_a_row_cost_less_than_their_timeouts() {
     assert!(figures.saved_max_ms <= 13 * 100 + 250, "{figures:?}");
 }
 
+/// The lower limit shows that the attackers are still waited for.
 #[test]
 fn two_hostile_leaders_in_a_row_keep_no_update_beyond_the_bound() {
     let bound = Timing::new(&Settings { delays: apart(100), ..Settings::default() }).bound(2);
     assert!(bound <= Duration::from_secs(2));
     for attack in ["6=grind,slow-fence 7=grind,slow-fence", "6=withhold 7=withhold"] {
         let figures = measure(apart(100), attack, Trial::default());
-        assert!((1_000..=bound.as_millis()).contains(&figures.saved_max_ms.into()), "{figures:?}");
+        assert!((1_500..=bound.as_millis()).contains(&figures.saved_max_ms.into()), "{figures:?}");
     }
 }
 
@@ -127,6 +128,16 @@ fn leaders_that_stuff_their_blocks_leave_the_next_one_room_for_all_that_waited()
     let Figures { unsaved, saved_max_ms, .. } = outcome.figures;
     assert_eq!((outcome.violation, unsaved), (None, 0));
     assert!(saved_max_ms <= 400, "{saved_max_ms} ms");
+}
+
+/// Replicas pass on only a sample of these updates, and blame a leader only for what they told it.
+#[test]
+fn censors_of_updates_that_were_sent_to_all_sites_lose_their_turns() {
+    let trial = Trial { receipts: true, updates: 40, seconds: 6, ..Trial::default() };
+    let outcome = sim::measure(1, apart(25), trial, "3=censor 6=censor".parse().unwrap());
+    assert_eq!((outcome.violation, outcome.figures.unsaved), (None, 0));
+    let times = |event| outcome.tally.get(event).copied().unwrap_or(0);
+    assert_eq!(["a leader has lost its turns", "that leader is honest"].map(times), [2, 0]);
 }
 
 #[test]

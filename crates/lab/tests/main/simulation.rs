@@ -1,6 +1,6 @@
 //! The seeded simulation keeps every promise, replays exactly, and catches planted bugs.
 
-use septet_lab::sim::{Bug, Outcome, Promise, Tally, simulate, sleeper, sweep};
+use septet_lab::sim::{Bug, Outcome, Promise, Tally, simulate, sleeper, sweep, sweep_both_ways};
 use std::process::Command;
 
 /// Each once showed a bug: see journal/simulation.md. A seed's faults stay the same as the code
@@ -52,10 +52,9 @@ const RARE: [&str; 30] = [
 
 fn expect_no_violation(seeds: impl Iterator<Item = u64> + Send) -> Tally {
     let (mut failures, mut reached) = (Vec::new(), Tally::new());
-    sweep(seeds, None, |Outcome { seed, violation, tally, .. }| {
-        failures.extend(violation.map(|broken| format!("septet-lab sim --seed {seed}: {broken}")));
+    sweep_both_ways(seeds, |options, Outcome { violation, tally, .. }| {
+        failures.extend(violation.map(|broken| format!("septet-lab sim {options}: {broken}")));
         reached.extend(tally);
-        true
     });
     assert!(failures.is_empty(), "{failures:#?}");
     reached
@@ -94,7 +93,7 @@ fn updates_hidden_behind_a_forgery_are_saved_in_time_though_an_honest_leader_is_
     let plan = "1=starve 4=starve".parse().unwrap();
     let Outcome { violation, tally, .. } = septet_lab::sim::besiege(1, plan, None);
     assert_eq!(violation, None);
-    for event in ["a leader has lost its turns", "attack: hid updates behind a forgery"] {
+    for event in ["that leader is honest", "attack: hid updates behind a forgery"] {
         assert!(tally.contains_key(event), "{event} is not among {tally:#?}");
     }
 }

@@ -104,6 +104,9 @@ impl Live {
         };
         for site in newest.state().affairs.schedule.out().filter(|s| self.benched.insert(*s)) {
             tracing::info!(site, "a leader has lost its turns");
+            if !world.warden(site).incarnation().is_compromised.get() {
+                tracing::info!(site, "that leader is honest");
+            }
         }
     }
 
