@@ -38,6 +38,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [starving-the-successor](starving-the-successor.md): why a restart is not enough, and who answers on a full disk.
 - [scouts](scouts.md): why the warden checks seals, and how it tells a hostile candidate from a lack of quorum.
 - [crowded-ports](crowded-ports.md): a third attempt on the key and on recovery, and the replica that took its site's places at every peer.
+- [blind-scouts](blind-scouts.md): a fourth attempt, four ways to blind the scout, and why the replicas are paused for it.
 - [sockets](sockets.md): why no socket serves two incarnations.
 - [rescue](rescue.md): what three survivors can do.
 - [pending-cards](pending-cards.md): moving a site without taking a working one out.

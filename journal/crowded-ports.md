@@ -46,6 +46,6 @@ date, since a stepped clock would then hold a recovery up.
 - The scout still shares its machine and its link with the thief. We tried to use up the machine's 28,232 local ports with connections in `TIME_WAIT`, which outlast their
   process by a minute. That reached 19,000 in 45 s, as the kernel's search for a free port slowed down, and connections still succeeded. More cores might do it. With
   `net.ipv4.tcp_max_tw_buckets=4096` the same attack held 4,096. The cure would be a network namespace for each incarnation.
-- The scout needs twelve threads, under a limit that a hostile replica and a hostile candidate could reach together. That comes from reading. It should ask on one thread.
 - Someone on the path to f + 1 sites can still feign a move with old seals, and so have a sound replica suspended once each time that a recovery is overdue.
-- A machine's first replica can keep the first seal from its warden. A turn is then called off if the candidate reaches no peer, as in a cluster that is still being founded.
+
+The [next attempt](blind-scouts.md) exploited two further leads from this list, and found another way to take the ports.

@@ -22,7 +22,7 @@ pub enum Order {
     Ticket(#[serde(with = "hex")] Vec<u8>),
     /// Answer on the site's sockets. Until then they are another's to read.
     Serve,
-    /// No earlier run or incarnation of this site is running any more.
+    /// No earlier run or incarnation of this site is running any more. To a scout: it may look again.
     Alone,
     /// How far its successor has come, if it has one: for its status.
     Recovery(Option<String>),
@@ -38,7 +38,7 @@ pub enum Order {
 pub enum Report {
     /// It has read what its warden handed it.
     Started,
-    /// No peer in reach has sealed the whole zone yet.
+    /// No peer in reach has sealed the whole zone yet. Only a scout is believed.
     TooEarly,
     /// It has no version, and no peer in reach offers one.
     NoSource,
@@ -48,7 +48,7 @@ pub enum Report {
     Chartered(#[serde(with = "hex")] Vec<u8>),
     /// The encoding of a [`crate::RosterProof`] in which a site has moved to another machine.
     Moved(#[serde(with = "hex")] Vec<u8>),
-    /// It has stored a sealed version of the whole zone.
+    /// It has stored a sealed version of the whole zone, or as a scout has seen such a seal.
     Sealed,
     /// It has a version from which it can answer queries.
     Loaded,
@@ -73,6 +73,10 @@ pub enum Report {
     NoRoom,
     /// Its disk does not let it go on as this incarnation. It ends, and says why.
     Unfit,
+    /// From a scout: it has heard too few sites, and waits for [`Order::Alone`] to ask them again.
+    Blind,
+    /// From a scout: it has asked them again, and says whether it has heard enough of them now.
+    Looked(bool),
     /// From a scout: the sites have been sealing new versions for a while.
     LogMoves,
     /// From a scout: no site has sealed a new version for some seconds.

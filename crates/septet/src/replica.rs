@@ -60,7 +60,8 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined {
         septet_warden::limit_resources(&config)?;
-        for gap in septet_warden::confine(&folder, options.incarnation, &options.sources)? {
+        let (sources, listeners) = (&options.sources, peer_ports.descriptors());
+        for gap in septet_warden::confine(&folder, options.incarnation, sources, &listeners)? {
             tracing::warn!("{}", gap.warning());
         }
     }

@@ -7,13 +7,17 @@
 
 mod standstill;
 
-use anyhow::{Result, ensure};
-use septet_ledger::{Cluster, handover::Report};
+use anyhow::{Context, Result, ensure};
+use septet_ledger::{
+    Cluster,
+    handover::{Order, Report},
+};
 use septet_replica::wire::{Reply, Request};
 use septet_warden::{Handout, machine::HANDOVER_TIMEOUT};
 use std::{
     io::{self, Read, Write},
     net::{SocketAddr, TcpStream},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
@@ -23,27 +27,40 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPLY_BYTES: usize = 256 << 10;
 
-/// Returns when every look for [`HANDOVER_TIMEOUT`] has found a newer seal at f + 1 sites.
+/// It stays until its warden ends it, which would take no report from a scout that it has found dead.
 pub(crate) fn run(awaits_standstill: bool) -> Result<()> {
+    watch(awaits_standstill)?;
+    Ok(io::copy(&mut io::stdin(), &mut io::sink()).map(drop)?)
+}
+
+/// Returns when every look for [`HANDOVER_TIMEOUT`] has found a newer seal at f + 1 sites.
+fn watch(awaits_standstill: bool) -> Result<()> {
     let handout = Handout::receive(io::stdin().lock())?;
-    septet_warden::limit_resources(&handout.config)?;
+    septet_warden::limit_scouts_resources(&handout.config)?;
     septet_warden::confine_to_network()?;
     let cluster = &handout.cluster()?;
     let peers = handout.cards().filter(|card| card.id != handout.config.id);
     let sites = Vec::from_iter(peers.map(|card| [0, 1].map(|it| card.transfer_address(it))));
     if awaits_standstill {
-        return standstill::report(sites.as_flattened(), |port| sealed_height(cluster, *port));
+        let sealed_height = |port: &_| Some(newest_seal(cluster, *port)?.0);
+        return standstill::report(sites.as_flattened(), sealed_height);
     }
     let (mut newest, mut moving_since) = (None, None);
     loop {
-        let sizes = survey(&sites, |port| state_bytes(cluster, port));
+        let mut look = Look::at(cluster, &sites);
+        // Rule: the replicas may be why few sites are heard, so the warden may pause them.
+        if look.is_blind(cluster.faults(), newest) {
+            report(&Report::Blind)?;
+            wait_until_alone()?;
+            look = Look::at(cluster, &sites);
+            report(&Report::Looked(!look.is_blind(cluster.faults(), newest)))?;
+        }
+        report(if look.is_founded { &Report::Sealed } else { &Report::TooEarly })?;
         // Rule: hostile sites cannot lengthen a recovery's time limit, since one of f + 1 is correct.
-        if let Some(bytes) = sizes.get(cluster.faults()) {
+        if let Some(bytes) = look.sizes.get(cluster.faults()) {
             report(&Report::StateBytes(*bytes))?;
         }
-        // Fewer sites could feign a move, by showing old seals one after another.
-        let heights = survey(&sites, |port| sealed_height(cluster, port));
-        let height = heights.get(cluster.faults()).copied();
+        let height = look.height(cluster.faults());
         let has_moved = newest.is_some() && height > newest;
         newest = newest.max(height);
         moving_since = has_moved.then(|| moving_since.unwrap_or_else(Instant::now));
@@ -52,6 +69,47 @@ pub(crate) fn run(awaits_standstill: bool) -> Result<()> {
         }
         thread::sleep(INTERVAL);
     }
+}
+
+/// What the other sites have said, with one number for each that has answered, highest first.
+struct Look {
+    heights: Vec<u64>,
+    sizes: Vec<u64>,
+    /// One of them has shown a seal of the whole zone.
+    is_founded: bool,
+}
+
+impl Look {
+    /// Asks everything at once, so that a site that is slow to answer delays no question to another.
+    fn at(cluster: &Cluster, sites: &[[SocketAddr; 2]]) -> Self {
+        let is_founded = AtomicBool::new(false);
+        let height = |port| {
+            let (height, is_whole) = newest_seal(cluster, port)?;
+            is_founded.fetch_or(is_whole, Relaxed);
+            Some(height)
+        };
+        thread::scope(|scope| {
+            let sizes = scope.spawn(|| survey(sites, |port| state_bytes(cluster, port)));
+            let (heights, sizes) = (survey(sites, height), sizes.join().unwrap_or_default());
+            Self { heights, sizes, is_founded: is_founded.load(Relaxed) }
+        })
+    }
+
+    /// What f + 1 sites have reached. Fewer could feign a move, by showing old seals in turn.
+    fn height(&self, faults: usize) -> Option<u64> {
+        self.heights.get(faults).copied()
+    }
+
+    /// It shows neither a move beyond `newest`, nor f + 1 correct sites that have not moved.
+    fn is_blind(&self, faults: usize, newest: Option<u64>) -> bool {
+        self.height(faults) <= newest && self.heights.len() <= 2 * faults
+    }
+}
+
+fn wait_until_alone() -> Result<()> {
+    let line = io::stdin().lines().next().context("the warden is gone")??;
+    ensure!(serde_json::from_str::<Order>(&line)? == Order::Alone, "an order is not for a scout");
+    Ok(())
 }
 
 fn report(report: &Report) -> Result<()> {
@@ -73,10 +131,10 @@ fn survey(sites: &[[SocketAddr; 2]], ask: impl Fn(SocketAddr) -> Option<u64> + S
     numbers
 }
 
-/// The height of the newest seal at `port`, checked.
-fn sealed_height(cluster: &Cluster, port: SocketAddr) -> Option<u64> {
+/// The height of the newest seal at `port`, checked, and whether it covers the whole zone.
+fn newest_seal(cluster: &Cluster, port: SocketAddr) -> Option<(u64, bool)> {
     let Ok(Reply::Newest(summary, _)) = ask(cluster, port, Request::Newest) else { return None };
-    summary.verify(cluster).is_ok().then_some(summary.seal.claim.height)
+    summary.verify(cluster).is_ok().then_some((summary.seal.claim.height, summary.seal.claim.whole))
 }
 
 fn state_bytes(cluster: &Cluster, port: SocketAddr) -> Option<u64> {
@@ -111,6 +169,16 @@ fn ask(cluster: &Cluster, port: SocketAddr, request: Request) -> Result<Reply> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_scout_is_blind_only_if_it_sees_no_move_and_hears_too_few_sites() {
+        let is_blind = |heights: &[u64], newest| {
+            Look { heights: heights.into(), sizes: Vec::new(), is_founded: true }
+                .is_blind(2, newest)
+        };
+        assert!(is_blind(&[], None) && is_blind(&[9, 9], None) && is_blind(&[9, 9, 5, 5], Some(5)));
+        assert!(!is_blind(&[9, 9, 9], Some(5)) && !is_blind(&[5; 5], Some(5)));
+    }
 
     #[test]
     fn a_site_that_answers_at_both_its_ports_counts_once() {

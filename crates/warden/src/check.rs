@@ -63,7 +63,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
             warnings.push(format!("others can read secrets: chmod go= {}", path.display()));
         }
     }
-    let tried = thread::scope(|scope| scope.spawn(|| confine(folder, 0, &[])).join());
+    let tried = thread::scope(|scope| scope.spawn(|| confine(folder, 0, &[], &[])).join());
     let gaps = tried.expect("a panic ends the process")?;
     warnings.extend(gaps.into_iter().map(|gap| gap.warning().to_owned()));
     warnings.extend(crate::sandbox::limits::gap().map(String::from));

@@ -34,7 +34,8 @@ pub use listeners::{Listeners, retry_while_replica_dies};
 pub use log::{Log, LogFormat};
 pub use routes::check as check_routes;
 pub use sandbox::{
-    Gap, confine, confine_to, confine_to_network, confine_to_reading, limits::limit_resources,
+    Gap, confine, confine_to, confine_to_network, confine_to_reading,
+    limits::{limit_resources, limit_scouts_resources},
 };
 pub use site_dir::Folder;
 pub use site_key::SiteKey;

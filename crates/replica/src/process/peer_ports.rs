@@ -24,6 +24,7 @@ use std::{
     io,
     net::{IpAddr, Shutdown, SocketAddr},
     ops::RangeInclusive,
+    os::fd::{AsRawFd, RawFd},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -62,6 +63,11 @@ impl PeerPorts {
             addresses.map(|at| bind(at).with_context(|| format!("cannot listen on {at}")));
         let idle = Arc::new(Mutex::new(sockets.collect::<Result<_, _>>()?));
         Ok(Self { idle, is_expected: Arc::new(|_| false) })
+    }
+
+    /// The descriptors on which it will listen, if it has not begun to.
+    pub fn descriptors(&self) -> Vec<RawFd> {
+        self.idle.lock().values().map(Socket::as_raw_fd).collect()
     }
 
     /// Says which addresses are no strangers'.

@@ -43,7 +43,7 @@ pub(super) fn compare(folder: &Folder) -> Result<()> {
     let cards = moved.map_or_else(|| cluster.genesis.sites.clone(), |(roster, _)| roster.sites);
     let sources = Vec::from_iter(fs::read_dir(folder.data_dir())?.flatten().map(|it| it.path()));
     // No thread has been started yet, so this binds them all. No incarnation has the number 0.
-    septet_warden::confine(folder, 0, &sources)?;
+    septet_warden::confine(folder, 0, &sources, &[])?;
     let version = septet_replica::process::newest_version(&cluster, sources)?;
     let version = version.context("the site holds no version")?;
     let dnskey = version.key().dnskey_text(&cluster.origin);

@@ -10,7 +10,9 @@ use nix::{
     sys::{
         ptrace,
         signal::{Signal, kill},
-        socket::{AddressFamily, SockFlag, SockType, setsockopt, socketpair, sockopt},
+        socket::{
+            AddressFamily, Backlog, SockFlag, SockType, listen, setsockopt, socketpair, sockopt,
+        },
     },
     unistd::Pid,
 };
@@ -18,9 +20,12 @@ use septet_warden::{Folder, Gap, confine, confine_to_reading};
 use std::{
     fs::{self, File, Permissions},
     net::{SocketAddr, TcpListener, TcpStream},
-    os::unix::{
-        fs::{PermissionsExt, symlink},
-        net::{UnixDatagram, UnixListener, UnixStream},
+    os::{
+        fd::AsRawFd,
+        unix::{
+            fs::{PermissionsExt, symlink},
+            net::{UnixDatagram, UnixListener, UnixStream},
+        },
     },
     process::Command,
     thread,
@@ -78,7 +83,7 @@ fn a_replica_reaches_only_its_own_folders() {
     }
     let confined = || {
         let sources = [site.path("site/data/0")];
-        let gaps = confine(&Folder::new(site.path("site")), 1, &sources).unwrap();
+        let gaps = confine(&Folder::new(site.path("site")), 1, &sources, &[]).unwrap();
         assert_eq!(site.read("site/data/0/steps/0"), "inherited");
         site.write("site/data/1/votes/1", "its own");
         site.write("site/secrets/1/share", "its own");
@@ -121,7 +126,7 @@ fn a_withdrawn_sites_server_cannot_read_its_share() {
 
 /// Runs `act` on a thread that is confined as incarnation 1 of `site`.
 fn as_replica(site: &Machine, act: impl FnOnce(Vec<Gap>) + Send) {
-    let confined = || act(confine(&Folder::new(site.path("site")), 1, &[]).unwrap());
+    let confined = || act(confine(&Folder::new(site.path("site")), 1, &[], &[]).unwrap());
     thread::scope(|scope| scope.spawn(confined).join()).unwrap();
 }
 
@@ -205,6 +210,26 @@ fn a_replica_binds_no_port_and_leaves_no_connection_that_keeps_one_taken() {
             None
         })
     });
+}
+
+/// A socket that listens without a port is given a free one. Each connection to it then keeps that
+/// port from all callers on the machine, also when the replica has ended.
+#[test]
+fn a_replica_listens_only_on_the_sockets_that_were_bound_for_it() {
+    let (site, own) = (Machine::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let number = own.as_raw_fd();
+    let confined = || {
+        confine(&Folder::new(site.path("site")), 1, &[], &[number]).unwrap();
+        assert_eq!(listen(&own, Backlog::MAXCONN), Ok(()));
+        assert_eq!(listen(&TcpSocket::new_v4().unwrap(), Backlog::MAXCONN), Err(Errno::ENOSYS));
+        // Any of these would let another socket have its descriptor.
+        assert!(!reaches_kernel(libc::SYS_close, &[number]));
+        assert!(!reaches_kernel(libc::SYS_close_range, &[1, 0]));
+        assert!(!reaches_kernel(libc::SYS_dup3, &[-1, number]));
+        #[cfg(target_arch = "x86_64")]
+        assert!(!reaches_kernel(libc::SYS_dup2, &[-1, number]));
+    };
+    thread::scope(|scope| scope.spawn(confined).join()).unwrap();
 }
 
 /// `strace` plays an older kernel, by giving its own answer to a system call.

@@ -1,8 +1,7 @@
-//! A replica that is broken into takes all of its site's places at the peers' transfer ports, which
-//! its candidate and the scout need too. The test acts for it.
+//! A replica that is broken into keeps its candidate and the scout from the peers. The tests act for it.
 
 use crate::{
-    harness::{Machine, Ports, wait_for, wait_for_answer},
+    harness::{Machine, Ports, signal, wait_for, wait_for_answer},
     liars::process_of,
 };
 use nix::sys::signal::Signal;
@@ -47,6 +46,7 @@ impl Crowd {
     }
 }
 
+/// It takes all of its site's places at the transfer ports.
 /// Its files break into it again at each restart. Its connections stay open when it ends, as they do
 /// if the network loses their resets. It takes up to 90 s, mostly idle.
 #[test]
@@ -80,4 +80,32 @@ fn a_replica_that_takes_its_sites_places_at_all_peers_is_replaced() {
         process_of(warden.pid(), 1).inspect(|_| _ = renew());
         thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// The site's first replica has never reported a seal, and leaves its candidates no version. The test
+/// stands for its threads, which take all cores: no peer answers the site unless it is paused.
+#[test]
+fn a_replica_that_keeps_its_site_from_hearing_any_peer_is_paused_for_the_scout() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let mut up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
+    up.stop(Signal::SIGTERM);
+    machine.shell("cd c/site-1; rm -r warden/first-seal data/1/*; mkfifo data/1/stamp");
+    let wardens =
+        [2, 3, 4].map(|site| machine.spawn(&format!("site run --dir c/site-{site} --refresh off")));
+    for site in 2..=4 {
+        wait_for_answer("127.0.0.1", ports.base + site, "quill. SOA", "NOERROR");
+    }
+    let peers = wardens.each_ref().map(|warden| process_of(warden.pid(), 1).unwrap());
+    let tell_peers = |what| peers.into_iter().for_each(|pid| signal(pid, what));
+    tell_peers(Signal::SIGSTOP);
+
+    let warden = machine.spawn("site run --dir c/site-1 --refresh 5s");
+    let hostile = wait_for("its replica", || process_of(warden.pid(), 1));
+    let is_paused = || machine.read(&format!("/proc/{hostile}/status")).contains("T (stopped)");
+    wait_for("the warden to learn of the first seal", || {
+        tell_peers(if is_paused() { Signal::SIGCONT } else { Signal::SIGSTOP });
+        machine.path("c/site-1/warden/first-seal").exists().then_some(())
+    });
+    tell_peers(Signal::SIGCONT);
+    wait_for("its replacement", || (!machine.path("c/site-1/secrets/1").exists()).then_some(()));
 }

@@ -6,7 +6,10 @@
 use super::{fetch::Fetch, release::Release};
 use crate::{Handout, Log, machine::Exit, token_bucket::TokenBucket};
 use anyhow::{Context, Result};
-use nix::sys::signal::Signal;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
 use septet_ledger::{
     Candidacy, Member, Problem,
     handover::{Order, Report, SERVING_LIMIT, retirement_limit},
@@ -61,6 +64,8 @@ pub(super) struct Child {
     kills_before: Option<u64>,
     /// The warden has ended it, for a fault of its own or of its sockets.
     is_condemned: bool,
+    /// The warden has stopped it with SIGSTOP.
+    is_paused: bool,
     retirement_limit: Duration,
     orders: mpsc::SyncSender<String>,
     /// What it was last told for its status.
@@ -121,6 +126,7 @@ impl Child {
             started: Instant::now(),
             kills_before: out_of_memory_kills(),
             is_condemned: false,
+            is_paused: false,
             retirement_limit: retirement_limit(&handout.genesis.settings),
             orders,
             told: Default::default(),
@@ -163,6 +169,24 @@ impl Child {
             thread::sleep(Duration::from_millis(1));
         }
         self.kill();
+    }
+
+    /// Stops all its threads until [`Self::resume`]. One that an operator has stopped stays so.
+    pub fn pause(&mut self) {
+        let is_stopped = status_of(self.pid(), "State:").is_some_and(|it| it.starts_with('T'));
+        self.is_paused |= !is_stopped && self.signal(Signal::SIGSTOP);
+    }
+
+    pub fn resume(&mut self) {
+        if std::mem::take(&mut self.is_paused) {
+            self.signal(Signal::SIGCONT);
+        }
+    }
+
+    /// The id of a process that has been reaped may be another's.
+    fn signal(&mut self, signal: Signal) -> bool {
+        matches!(self.process.try_wait(), Ok(None))
+            && kill(Pid::from_raw(self.pid().cast_signed()), signal).is_ok()
     }
 
     pub fn is_mute(&self) -> bool {
@@ -297,10 +321,14 @@ fn out_of_memory_kills() -> Option<u64> {
     counters.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
 }
 
+fn status_of(pid: u32, field: &str) -> Option<String> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    status.lines().find_map(|line| Some(line.strip_prefix(field)?.trim().to_owned()))
+}
+
 /// A signal that kills a process stays in its pending set until it is reaped: see proc(5).
 fn has_fatal_signal(pid: u32) -> bool {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
-    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).unwrap_or(0);
+    let pending = status_of(pid, "ShdPnd:");
+    let pending = pending.and_then(|mask| u64::from_str_radix(&mask, 16).ok()).unwrap_or(0);
     FATAL.iter().any(|signal| pending & 1 << (*signal as i32 - 1) != 0)
 }

@@ -168,6 +168,10 @@ struct Warden {
     children: BTreeMap<u64, Child>,
     scout: Option<Child>,
     standstill_scout: Option<Child>,
+    /// When the replicas were last paused for a scout.
+    paused_at: Option<Instant>,
+    /// The last pause has helped the scout, or there has been none since the recovery was last overdue.
+    may_pause: bool,
     /// When a scout next asks for the zone's size, if a recovery is under way then.
     size_due_at: Instant,
     sockets: PublicSockets,
@@ -215,6 +219,8 @@ impl Warden {
             children: BTreeMap::new(),
             scout: None,
             standstill_scout: None,
+            paused_at: None,
+            may_pause: false,
             size_due_at: Instant::now() + scout::SIZE_INTERVAL,
             sockets: PublicSockets::default(),
             cleaner: Cleaner::new(folder.clone(), move |n| drop(cleaned.send(Message::Cleaned(n)))),
@@ -291,7 +297,8 @@ impl Warden {
     fn step(&mut self, event: Event) {
         self.events.push_back(event);
         while let Some(event) = self.events.pop_front() {
-            for action in self.machine.step(event) {
+            let active = self.machine.active();
+            for action in end_active_first(self.machine.step(event), active) {
                 if self.postpone(action) {
                     continue;
                 }
@@ -323,6 +330,8 @@ impl Warden {
     }
 
     fn carry_out(&mut self, action: Action) {
+        // The warden may be about to wait for one of them.
+        self.resume_replicas();
         match action {
             Action::Start { number, is_new, is_cold, serve } => {
                 if let Err((exit, error)) = self.spawn(number, is_new, is_cold, serve) {
@@ -344,7 +353,7 @@ impl Warden {
                     self.events.push_back(Event::Exited(number, Exit::Killed));
                 }
             }
-            Action::Scout => self.start_scout(),
+            Action::Scout => self.scout_for_overdue(),
             Action::Alone(number) => self.order(number, &Order::Alone),
             Action::Ticket(number) => self.give_ticket(number),
             Action::MarkActive(number) => {
@@ -369,6 +378,30 @@ impl Warden {
     }
 }
 
+/// The warden waits for each process that it ends. A candidate needs a core to end, also for its
+/// threads of low priority, and the active replica may be taking them all.
+fn end_active_first(mut actions: Vec<Action>, active: u64) -> Vec<Action> {
+    let both_end = |pair: &[Action]| matches!(*pair, [Action::Retire(_) | Action::Kill(_), Action::Retire(second)] if second == active);
+    if let Some(first) = actions.windows(2).position(both_end) {
+        actions.swap(first, first + 1);
+    }
+    actions
+}
+
 fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Action::*, *};
+
+    #[test]
+    fn the_active_replica_is_ended_before_its_candidate_but_not_before_that_one_serves() {
+        assert_eq!(
+            end_active_first(vec![Scout, Kill(2), Retire(1)], 1),
+            [Scout, Retire(1), Kill(2)]
+        );
+        assert_eq!(end_active_first(vec![Serve(2), Retire(1)], 1), [Serve(2), Retire(1)]);
+    }
 }

@@ -1,7 +1,7 @@
 //! What the warden does with its replicas' reports, and what it tells them for their status.
 
 use super::{PROGRESS_INTERVAL, Warden, unix_ms};
-use crate::machine::{self, Event, Reason, Stage};
+use crate::machine::{self, Event, Stage};
 use septet_ledger::{
     Problem, ProblemKind,
     handover::{Report, Standing},
@@ -45,11 +45,7 @@ impl Warden {
                 let learned = self.releases.learn_cards(&self.folder, &proof);
                 learned.unwrap_or_else(|error| warn!("{error:#}"));
             }
-            // Rule: no replica can put off its replacement, so this only brings a turn forward.
-            Report::Sealed if self.first_seal_ms.is_none() => {
-                self.folder.set_first_seal_ms(*self.first_seal_ms.insert(unix_ms()));
-                self.turn_at = self.turn_at.min(self.next_turn());
-            }
+            Report::Sealed => self.on_sealed(),
             Report::NoRoom if number != self.machine.active() => {
                 let text =
                     format!("incarnation {number} has no room: the disk is too small or full");
@@ -57,15 +53,25 @@ impl Warden {
                 self.step(Event::CannotStart(self.cannot_restart()));
             }
             Report::Standing(identity, proof) => self.on_standing(number, identity, &proof),
-            // There is nothing to recover before the zone has been signed.
+            // The active replica may have kept the first seal from the warden, and this one from its peers.
             Report::TooEarly if self.first_seal_ms.is_none() && number != self.machine.active() => {
-                self.step(Event::CallOff(Reason::Turn));
+                if self.scout.is_none() {
+                    self.start_scout();
+                }
                 // An earlier warden's candidate stays, and must not keep the active replica down.
                 self.step(Event::Report(number, machine::Report::NoSource));
             }
             _ => {}
         }
         decisive.into_iter().for_each(|report| self.step(Event::Report(number, report)));
+    }
+
+    /// Rule: no replica can put off its replacement, so this only brings a turn forward.
+    pub(super) fn on_sealed(&mut self) {
+        if self.first_seal_ms.is_none() {
+            self.folder.set_first_seal_ms(*self.first_seal_ms.insert(unix_ms()));
+            self.turn_at = self.turn_at.min(self.next_turn());
+        }
     }
 
     /// Rule: the machine hears nothing of the roster that a seal does not show.

@@ -3,20 +3,31 @@
 //! The warden takes a scout's word. It is a new process that can open no file, and its word only
 //! has a candidate parked and a replica suspended, once for each time that a recovery is overdue.
 //! Before that, it learns from the other sites how much time a candidate needs to get the zone.
+//!
+//! The replicas share its cores and its link. So they are paused for a moment when it hears too few sites.
 
 use super::{Message, Warden, child::Child};
-use crate::{Config, machine::Event};
-use septet_ledger::handover::Report;
+use crate::{
+    Config,
+    machine::{Event, Reason},
+};
+use septet_ledger::handover::{Order, Report};
 use std::{
     num::NonZeroU32,
     time::{Duration, Instant},
 };
-use tracing::warn;
+use tracing::{info, warn};
 
 /// A scout is no incarnation. This number stands for it in its arguments and in the log.
 const NUMBER: u64 = 0;
 /// One that has died is replaced no sooner than this after its start.
 const MIN_LIFE: Duration = Duration::from_secs(5);
+/// One that is older is replaced when the recovery is next overdue, in case it hangs.
+const MAX_LIFE: Duration = Duration::from_secs(1800);
+/// The replicas are paused for this long at most. A look takes two round trips.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// And no sooner after the last pause began, whatever a scout says. It looks every 5 s.
+const MIN_PAUSE_INTERVAL: Duration = Duration::from_secs(4);
 /// A recovery that is not overdue has the zone's size asked for this often. Most end sooner.
 pub(super) const SIZE_INTERVAL: Duration = Duration::from_secs(20);
 /// A candidate that reads or fetches the zone more slowly than this may become overdue.
@@ -36,6 +47,14 @@ fn loading_time(bytes: u64, config: &Config) -> Duration {
 impl Warden {
     pub(super) fn start_scout(&mut self) {
         self.scout = self.spawn_scout(&[]);
+    }
+
+    /// One that runs already goes on, since it may have had little of the cores so far.
+    pub(super) fn scout_for_overdue(&mut self) {
+        self.may_pause = true;
+        if self.scout.as_ref().is_none_or(|scout| scout.age() > MAX_LIFE) {
+            self.start_scout();
+        }
     }
 
     fn spawn_scout(&self, options: &[&str]) -> Option<Child> {
@@ -62,8 +81,13 @@ impl Warden {
 
     /// Starts a scout for the zone's size, replaces one that has died, and ends a needless one.
     pub(super) fn tend_scout(&mut self) {
+        if self.paused_at.is_some_and(|at| at.elapsed() >= MAX_PAUSE) {
+            self.resume_replicas();
+        }
         if self.machine.stage().is_none() {
             (self.scout, self.size_due_at) = (None, Instant::now() + SIZE_INTERVAL);
+            // Before the first seal, a scout that hears nobody has the turn called off.
+            self.may_pause = self.first_seal_ms.is_none();
         } else if self.size_due_at <= Instant::now() && !self.machine.is_overdue() {
             self.size_due_at = Instant::now() + SIZE_INTERVAL;
             self.start_scout();
@@ -85,8 +109,33 @@ impl Warden {
                 self.step(Event::LoadingTime(loading_time(bytes, &self.releases.newest().config)));
             }
             Report::LogMoves => self.on_log_moves(),
+            Report::Blind => self.leave_scout_alone(),
+            Report::Looked(has_heard) => {
+                self.may_pause |= has_heard;
+                self.resume_replicas();
+            }
+            Report::Sealed => self.on_sealed(),
+            // There is nothing to recover before the zone has been signed.
+            Report::TooEarly if self.first_seal_ms.is_none() => {
+                self.step(Event::CallOff(Reason::Turn))
+            }
             _ => {}
         }
+    }
+
+    /// Rule: a scout's blindness counts only if the replicas were paused. An outage costs one pause
+    /// each time that the recovery is overdue.
+    fn leave_scout_alone(&mut self) {
+        if self.may_pause && self.paused_at.is_none_or(|at| at.elapsed() >= MIN_PAUSE_INTERVAL) {
+            info!("the replicas are paused for a scout that hears too few sites");
+            self.children.values_mut().for_each(Child::pause);
+            (self.paused_at, self.may_pause) = (Some(Instant::now()), false);
+        }
+        self.scout.iter().for_each(|scout| scout.order(&Order::Alone));
+    }
+
+    pub(super) fn resume_replicas(&mut self) {
+        self.children.values_mut().for_each(Child::resume);
     }
 
     fn on_log_moves(&mut self) {

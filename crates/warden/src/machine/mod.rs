@@ -183,7 +183,7 @@ pub enum Action {
     Alone(u64),
     /// Sign the ticket for which it has just asked.
     Ticket(u64),
-    /// Start a scout, in the place of any earlier one: a process from the checked binary that reads
+    /// Start a scout, unless one runs already: a process from the checked binary that reads
     /// no file, and watches the sites' seals until [`Event::LogMoves`] or the recovery's end.
     Scout,
     /// Note on the disk that it is active, for [`Folders::new`]. If that fails, no harm is done.

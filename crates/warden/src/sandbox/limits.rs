@@ -26,11 +26,20 @@ const UNUSED_BYTES: u64 = 3 << 29;
 
 /// Limits this whole process for good.
 pub fn limit_resources(config: &Config) -> Result<()> {
+    limit(config, Threads::of_user()?.for_replica())
+}
+
+/// As [`limit_resources`], with room for threads that no replica can take.
+pub fn limit_scouts_resources(config: &Config) -> Result<()> {
+    limit(config, Threads::of_user()?.for_scout())
+}
+
+fn limit(config: &Config, threads: u64) -> Result<()> {
     // When memory runs out, the kernel is to kill a replica and never the warden.
     let _no_proc = fs::write("/proc/self/oom_score_adj", "1000");
     let limits = [
         (Resource::RLIMIT_AS, memory_bytes(config)?.saturating_add(UNUSED_BYTES)),
-        (Resource::RLIMIT_NPROC, threads_of_user()?),
+        (Resource::RLIMIT_NPROC, threads),
         (Resource::RLIMIT_NOFILE, MAX_OPEN_FILES),
     ];
     limits.into_iter().try_for_each(|(resource, most)| {
@@ -55,26 +64,46 @@ fn memory_bytes(config: &Config) -> Result<u64> {
     Ok(config.memory_mb.map_or(default, |mb| u64::from(mb.get()) * 1_000_000))
 }
 
-/// The kernel compares this limit with the threads of the whole user. A replica may add a quarter
-/// of what the site can have, and whatever its siblings hold, a quarter is left for the warden.
-fn threads_of_user() -> Result<u64> {
-    let (mut siblings, mut others) = (0, 0);
-    for process in fs::read_dir("/proc").into_iter().flatten().flatten() {
-        let status = fs::read_to_string(process.path().join("status")).unwrap_or_default();
-        let field = |name: &str| -> Option<u64> {
-            let rest = status.lines().find_map(|line| line.strip_prefix(name))?;
-            rest.split_whitespace().next()?.parse().ok()
-        };
-        if field("Uid:") == Some(getuid().as_raw().into()) {
-            let is_sibling = field("PPid:") == getppid().as_raw().try_into().ok();
-            *if is_sibling { &mut siblings } else { &mut others } += field("Threads:").unwrap_or(0);
-        }
+/// The kernel compares a process's limit with the threads of its whole user.
+struct Threads {
+    /// Those of the warden's children.
+    siblings: u64,
+    others: u64,
+    /// Of what the site can have.
+    quarter: u64,
+}
+
+impl Threads {
+    /// A replica may add a quarter, and whatever its siblings hold, a quarter is left.
+    fn for_replica(&self) -> u64 {
+        self.others + (self.siblings + self.quarter).min(3 * self.quarter)
     }
-    let of_kernel =
-        ["pid_max", "threads-max"].map(|name| number_in(&Path::new("/proc/sys/kernel").join(name)));
-    let of_user = getrlimit(Resource::RLIMIT_NPROC)?.0.saturating_sub(others);
-    let quarter = of_kernel.into_iter().fold(of_user.min(of_cgroup("pids.max")), u64::min) / 4;
-    Ok(others + (siblings + quarter).min(3 * quarter))
+
+    /// The scouts share that last quarter with the warden.
+    fn for_scout(&self) -> u64 {
+        self.others + 3 * self.quarter + self.quarter / 2
+    }
+
+    fn of_user() -> Result<Self> {
+        let (mut siblings, mut others) = (0, 0);
+        for process in fs::read_dir("/proc").into_iter().flatten().flatten() {
+            let status = fs::read_to_string(process.path().join("status")).unwrap_or_default();
+            let field = |name: &str| -> Option<u64> {
+                let rest = status.lines().find_map(|line| line.strip_prefix(name))?;
+                rest.split_whitespace().next()?.parse().ok()
+            };
+            if field("Uid:") == Some(getuid().as_raw().into()) {
+                let is_sibling = field("PPid:") == getppid().as_raw().try_into().ok();
+                *if is_sibling { &mut siblings } else { &mut others } +=
+                    field("Threads:").unwrap_or(0);
+            }
+        }
+        let of_kernel = ["pid_max", "threads-max"]
+            .map(|name| number_in(&Path::new("/proc/sys/kernel").join(name)));
+        let of_user = getrlimit(Resource::RLIMIT_NPROC)?.0.saturating_sub(others);
+        let quarter = of_kernel.into_iter().fold(of_user.min(of_cgroup("pids.max")), u64::min) / 4;
+        Ok(Self { siblings, others, quarter })
+    }
 }
 
 /// The least limit in the files with this `name` of the process's cgroup (version 2) and its parents.
@@ -88,4 +117,16 @@ fn of_cgroup(name: &str) -> u64 {
 /// A file that is missing, or says `max`, sets no limit.
 fn number_in(file: &Path) -> u64 {
     fs::read_to_string(file).ok().and_then(|text| text.trim().parse().ok()).unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replicas_leave_threads_for_a_scout_and_scouts_for_the_warden() {
+        let beside = |siblings| Threads { siblings, others: 10, quarter: 100 };
+        let most = (0..400).map(|siblings| beside(siblings).for_replica()).max().unwrap();
+        assert_eq!([most, beside(0).for_scout(), beside(300).for_scout()], [310, 360, 360]);
+    }
 }

@@ -18,7 +18,7 @@ use landlock::{
     ABI, Access, AccessFs, AccessNet, BitFlags, LandlockStatus, Ruleset, RulesetAttr,
     RulesetCreatedAttr, Scope, make_bitflags, path_beneath_rules,
 };
-use std::path::PathBuf;
+use std::{os::fd::RawFd, path::PathBuf};
 
 /// Linux 6.12. An older kernel enforces the part that it knows.
 const LANDLOCK: ABI = ABI::V6;
@@ -64,8 +64,14 @@ impl Gap {
 }
 
 /// Confines this thread, and all that it starts, to the two folders of `incarnation`. It may
-/// also read the stored versions in the data folders `sources`.
-pub fn confine(folder: &Folder, incarnation: u64, sources: &[PathBuf]) -> Result<Vec<Gap>> {
+/// also read the stored versions in the data folders `sources`, and listen on the `listeners`, which
+/// must have been bound to ports of the caller's choice.
+pub fn confine(
+    folder: &Folder,
+    incarnation: u64,
+    sources: &[PathBuf],
+    listeners: &[RawFd],
+) -> Result<Vec<Gap>> {
     let own = [folder.data_of(incarnation), folder.secrets_of(incarnation)];
     // To flush the entries of its own two.
     let mut parents = vec![folder.data_dir(), folder.secrets_dir()];
@@ -75,31 +81,32 @@ pub fn confine(folder: &Folder, incarnation: u64, sources: &[PathBuf]) -> Result
         sources.iter().flat_map(|it| [it.join("images"), it.join("steps")]).collect();
     let grants =
         [(&own[..], READ_AND_WRITE), (&parents, AccessFs::ReadDir.into()), (&versions, READ)];
-    enter(&grants, &[])
+    enter(&grants, &[], listeners)
 }
 
 /// As [`confine`], for a process that only reads what lies under `public`.
 pub fn confine_to_reading(public: PathBuf) -> Result<Vec<Gap>> {
-    enter(&[(&[public], AccessFs::ReadFile.into())], &[])
+    enter(&[(&[public], AccessFs::ReadFile.into())], &[], &[])
 }
 
 /// As [`confine`], for a process that needs no file.
 pub fn confine_to_network() -> Result<Vec<Gap>> {
-    enter(&[], &[])
+    enter(&[], &[], &[])
 }
 
 /// As [`confine`], for a command that parses what replicas or other sites have written.
 pub fn confine_to(writable: &[PathBuf], readable: &[PathBuf]) -> Result<Vec<Gap>> {
     let grants = [(writable, READ_AND_WRITE), (readable, AccessFs::ReadFile.into())];
-    enter(&grants, syscalls::TO_WRITE_AS_OWNER)
+    enter(&grants, syscalls::TO_WRITE_AS_OWNER, &[])
 }
 
 /// Some folders, and what may be done under them.
 type Grant<'a> = (&'a [PathBuf], BitFlags<AccessFs>);
 
-fn enter(grants: &[Grant], more_calls: &[i64]) -> Result<Vec<Gap>> {
+fn enter(grants: &[Grant], more_calls: &[i64], listeners: &[RawFd]) -> Result<Vec<Gap>> {
     let abi = apply_landlock(grants).context("cannot apply Landlock")?;
-    let is_filtered = syscalls::filter(more_calls).context("cannot filter system calls")?;
+    let is_filtered =
+        syscalls::filter(more_calls, listeners).context("cannot filter system calls")?;
     let gaps = [
         (Gap::Files, abi < ABI::V1),
         (Gap::Truncation, abi < ABI::V3),

@@ -13,6 +13,9 @@
 //!   a replica that dies of SIGKILL, SIGTERM or SIGINT to have been stopped by an operator.
 //! - Changes of credentials, and most of `prctl`. They clear the signal that ends a replica when
 //!   its warden dies.
+//! - `listen`, except on the sockets that were bound before. On any other it takes a free port,
+//!   which a connection then keeps from the whole machine. No other socket can get the descriptor
+//!   of one of those, since they cannot be closed or replaced.
 //! - `io_uring` and `clone3`, whose arguments no filter can see. On `ENOSYS` the C library falls
 //!   back to `clone`.
 
@@ -23,7 +26,7 @@ use seccompiler::{
     SeccompCmpOp::{self, Eq, Lt, MaskedEq, Ne},
     SeccompCondition, SeccompFilter, SeccompRule,
 };
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, os::fd::RawFd};
 
 /// A command that root runs makes files as the owner of the site: see [`crate::files::AsOwner`].
 pub(super) const TO_WRITE_AS_OWNER: &[i64] = &[SYS_setfsuid, SYS_setfsgid];
@@ -48,15 +51,14 @@ const WITH_ANY_ARGUMENTS: &[i64] = &[
     SYS_epoll_create1, SYS_epoll_ctl, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_eventfd2,
     // Descriptors.
     SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_write, SYS_writev, SYS_pwrite64,
-    SYS_pwritev, SYS_pwritev2, SYS_lseek, SYS_copy_file_range, SYS_close, SYS_close_range, SYS_dup,
-    SYS_dup3, SYS_pipe2,
+    SYS_pwritev, SYS_pwritev2, SYS_lseek, SYS_copy_file_range, SYS_dup, SYS_pipe2,
     // Files. The runtime reads past the page cache with asynchronous I/O.
     SYS_openat, SYS_mkdirat, SYS_unlinkat, SYS_getdents64, SYS_readlinkat, SYS_faccessat,
     SYS_faccessat2, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_statfs, SYS_fstatfs, SYS_ftruncate,
     SYS_fallocate, SYS_flock, SYS_fsync, SYS_fdatasync, SYS_syncfs, SYS_readahead, SYS_io_setup,
     SYS_io_submit, SYS_io_getevents, SYS_io_cancel, SYS_io_destroy,
     // Sockets.
-    SYS_bind, SYS_listen, SYS_accept, SYS_accept4, SYS_connect, SYS_shutdown, SYS_getsockname,
+    SYS_bind, SYS_accept, SYS_accept4, SYS_connect, SYS_shutdown, SYS_getsockname,
     SYS_getpeername, SYS_getsockopt, SYS_sendto, SYS_sendmsg, SYS_sendmmsg, SYS_recvfrom,
     SYS_recvmsg, SYS_recvmmsg,
 ];
@@ -66,7 +68,7 @@ const WITH_ANY_ARGUMENTS: &[i64] = &[
 #[rustfmt::skip]
 const OF_THIS_ARCHITECTURE: &[i64] = &[
     SYS_open, SYS_mkdir, SYS_rmdir, SYS_unlink, SYS_rename, SYS_renameat, SYS_readlink, SYS_access,
-    SYS_stat, SYS_lstat, SYS_getdents, SYS_fadvise64, SYS_sync_file_range, SYS_dup2, SYS_pipe,
+    SYS_stat, SYS_lstat, SYS_getdents, SYS_fadvise64, SYS_sync_file_range, SYS_pipe,
     SYS_poll, SYS_select, SYS_pause, SYS_epoll_create, SYS_epoll_wait, SYS_eventfd, SYS_time,
     SYS_getrlimit,
 ];
@@ -80,7 +82,7 @@ const OF_THIS_ARCHITECTURE: &[i64] = &[38, 84, 163, 223];
 type Test = (u8, SeccompCmpOp, c_int);
 
 /// Calls that are allowed if all the tests of any one of their entries hold.
-fn with_some_arguments() -> Vec<(i64, Vec<Test>)> {
+fn with_some_arguments(listeners: &[RawFd]) -> Vec<(i64, Vec<Test>)> {
     const NEW_NAMESPACES: c_int = CLONE_NEWNS
         | CLONE_NEWCGROUP
         | CLONE_NEWUTS
@@ -109,6 +111,14 @@ fn with_some_arguments() -> Vec<(i64, Vec<Test>)> {
         // A pair for datagrams could send to any local address, and so park a socket there.
         (SYS_socketpair, vec![(0, Eq, AF_UNIX), (1, TYPE, SOCK_STREAM)]),
     ];
+    calls.extend(listeners.iter().map(|socket| (SYS_listen, vec![(0, Eq, *socket)])));
+    let spares_listeners = |index| {
+        // An entry needs at least one test.
+        Vec::from_iter(listeners.iter().chain(&[-1]).map(|socket| (index, Ne, *socket)))
+    };
+    calls.extend([(SYS_close, spares_listeners(0)), (SYS_dup3, spares_listeners(1))]);
+    #[cfg(target_arch = "x86_64")]
+    calls.push((SYS_dup2, spares_listeners(1)));
     // Landlock's rules for ports do not bind other protocols, such as MPTCP.
     for family in [AF_INET, AF_INET6] {
         for (kind, protocol) in [(SOCK_STREAM, IPPROTO_TCP), (SOCK_DGRAM, IPPROTO_UDP)] {
@@ -138,10 +148,10 @@ fn with_some_arguments() -> Vec<(i64, Vec<Test>)> {
 
 /// Limits this thread, and all that it starts, to the calls above and to `more`. Returns false if
 /// the kernel has no seccomp filters.
-pub(super) fn filter(more: &[i64]) -> Result<bool> {
+pub(super) fn filter(more: &[i64], listeners: &[RawFd]) -> Result<bool> {
     let always = [WITH_ANY_ARGUMENTS, OF_THIS_ARCHITECTURE, more].concat();
     let mut rules: BTreeMap<_, _> = always.into_iter().map(|call| (call, Vec::new())).collect();
-    for (call, tests) in with_some_arguments() {
+    for (call, tests) in with_some_arguments(listeners) {
         let condition = |(index, test, value): Test| {
             SeccompCondition::new(
                 index,

@@ -195,7 +195,7 @@ fn a_refused_pin_is_not_presented_again_and_no_replica_can_read_the_token() {
     let readable = || paths.iter().filter(|path| fs::File::open(path).is_ok()).count();
     assert_eq!(readable(), paths.len());
     let as_replica = || {
-        let gaps = septet_warden::confine(&Folder::new(&site), 2, &[]).unwrap();
+        let gaps = septet_warden::confine(&Folder::new(&site), 2, &[], &[]).unwrap();
         assert!(readable() == 0 || gaps.contains(&Gap::Files));
     };
     thread::scope(|scope| scope.spawn(as_replica).join()).unwrap();
