@@ -25,7 +25,8 @@ small for it lost 3.8% of its queries: the short gap took cores from them, and g
 
 ## Measured
 
-One run each of 6 s, on 32 quiet cores, with 50,000 delegations and 400 registrars. Other threads are as at 0b12a65.
+One run each of 6 s, on 32 quiet cores, with 50,000 delegations and 400 registrars. **These figures are without SIMD.** We noticed only afterwards that such a
+machine can be an EPYC of the third generation, which has no AVX-512, and the times for signing fit that.
 
 | Threads for votes and links | 300 a second: cores of one replica | p99, ms | 3,000 a second: µs an update | p99, ms |
 |---|--:|--:|--:|--:|
@@ -49,4 +50,22 @@ We first took two threads, so that a task that blocks by mistake would not hold 
 threads of their own, as the leases and execution had.
 
 At 300 a second, latency and CPU conflict: three times the blocks take the p99 from 41 ms to about 25, and cost half as much CPU again. We expected the
-changes above to halve the cost at 3,000 a second. They took off a quarter, because the profile is flat: no function has more than 8%.
+changes above to halve the cost at 3,000 a second. They took off a quarter.
+
+## Where the cost lies now
+
+From one replica's profile with SIMD, at 1,800 updates a second on a busy machine, before [execution was made cheaper](execution-cost.md). It is flat.
+
+| | Share |
+|---|--:|
+| Execution, assembly and the tries | 21% |
+| Threshold signing, of which two thirds is dalek on the nonces | 20% |
+| Wake-ups and polling | 19% |
+| Clients' connections, with their system calls | 11% |
+| Links and Simplex | 11% |
+| Flushes | 6% |
+| SIG(0) | 4% |
+| The mempool, leases and acknowledgments | 6% |
+
+A block costs 7 to 8 ms whatever it holds: about 66 messages each way, four flushes and a seal. The next steps are to seal several blocks at once, and to join a
+connection's two tasks, which take four turns for each update.
