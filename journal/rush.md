@@ -49,3 +49,10 @@ beyond a millisecond. So nothing happens while the threads keep up, and no rate 
 Strangers could make up the number with junk, and a replayed update reset a connection: only new verdicts count now. A
 rest is cut short by a success. And once the back row had waited a second it all came forward at once, which undid the
 rows: now 16 do in each block.
+
+## A regression, and its cure
+
+Checking signatures [by the batch](update-batches.md) let a connection take several updates in one turn, so it no longer measured its wait, and never rested. A race's
+losers, who are now told SERVFAIL, did not count as refused either. Beside 10,000 attempts a second on 16 cores, 88% of the ordinary updates were then not saved at all.
+A connection in a rush now always waits for its turn, and a lost race counts as a refusal. On 8 cores of a busy machine, beside 6,500 attempts a second, the p99 of
+ordinary updates fell from 6.5 s to 0.5 s, and beside 9,000 it was 0.4 s. Each is one run of 8 s. No test would have caught this: only the benchmark did.

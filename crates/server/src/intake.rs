@@ -89,7 +89,11 @@ pub const KEY_MAY_COME: &str = "no known key signed it, and it is not valid yet"
 
 impl Verdict {
     fn lacks_room(&self) -> bool {
-        matches!(self.reason, Some((BUSY_ERROR | OVER_SHARE_ERROR, _)))
+        matches!(self.reason, Some((BUSY_ERROR | OVER_SHARE_ERROR | HOPELESS_ERROR, _)))
+    }
+
+    fn is_hopeless(&self) -> bool {
+        matches!(self.reason, Some((HOPELESS_ERROR, _)))
     }
 
     /// Whether no registrar signed the update.
@@ -220,7 +224,7 @@ impl<To> Clerk<To> {
                     // Being turned away says nothing against a sender, and must stay cheap.
                     let stays_proven = self.is_proven && Verdict::lacks_room(&verdict);
                     self.is_proven = stays_proven || (was_first && self.slot.is_some());
-                    if was_first {
+                    if was_first || verdict.is_hopeless() {
                         self.note(from, &verdict);
                         rest_until = rest_until.filter(|_| verdict.rcode != Rcode::NOERROR);
                     }
@@ -269,13 +273,15 @@ impl<To> Clerk<To> {
         if verdict.rcode == Rcode::NOERROR {
             self.unchecked.with(|lobby| lobby.befriend(from));
         }
-        self.standing.iter_mut().for_each(|standing| standing.note(verdict.rcode));
+        let rcode = if verdict.is_hopeless() { Rcode::REFUSED } else { verdict.rcode };
+        self.standing.iter_mut().for_each(|standing| standing.note(rcode));
     }
 
     /// After a signature check, since queries share this thread. Says how long to rest besides.
     async fn give_way(&self, was_forged: bool) -> Option<Instant> {
         let since = Instant::now();
-        if self.is_proven {
+        // A connection in a rush must wait for a turn, to learn how far behind the threads are.
+        if self.is_proven && !self.standing.as_ref().is_some_and(Standing::is_in_rush) {
             end_turn_if_long().await
         } else {
             end_turn().await

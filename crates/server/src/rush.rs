@@ -48,9 +48,13 @@ impl Standing {
         }
     }
 
+    pub fn is_in_rush(&self) -> bool {
+        self.place.as_ref().is_some_and(|place| Arc::strong_count(place) > MIN_CONNECTIONS)
+    }
+
     /// How long to leave its next update, after it has `waited` for a turn.
     pub fn rest(&self, waited: Duration) -> Duration {
-        match self.place.as_ref().is_some_and(|place| Arc::strong_count(place) > MIN_CONNECTIONS) {
+        match self.is_in_rush() {
             true => MAX_REST.min(waited.saturating_sub(USUAL_WAIT) * REST_PER_WAIT),
             false => Duration::ZERO,
         }

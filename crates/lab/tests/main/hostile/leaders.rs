@@ -150,6 +150,8 @@ fn twins_of_one_site_are_one_voice() {
     let siege = Siege::by(NEIGHBOURS, "equivocate");
     let (cluster, ports) = (&siege.cluster, Ports::reserve().unwrap());
     cluster.kill(7);
+    let pid_file = cluster.site_dir(7).join("replica.pid");
+    wait_until("the warden has removed the pid file", || !pid_file.exists());
     let twin = cluster.dir().join("twin");
     let mut copy = Command::new("cp");
     assert!(copy.arg("-a").arg(cluster.site_dir(7)).arg(&twin).status().unwrap().success());
