@@ -86,7 +86,7 @@ Two further reviewers read the changes up to 824ec22, and ran nothing.
 
 ## The changes since 28aa5c4
 
-One more reviewer, who wrote none of them, read these diffs and compared the test functions of both ends by name and body.
+One more reviewer, who wrote none of them, read the diffs up to 4663aeb and compared the test functions of both ends by name and body.
 Each attacker and each of the worst plans was also run in the simulator against both ends. Nobody has yet checked this reviewer's mends.
 
 ### Weakened, and now restored
@@ -105,7 +105,7 @@ The bounds hold against the restored attackers. On the map, in the simulator, tw
 |---|---|---|
 | `updates_hidden_behind_a_forgery_..._though_an_honest_leader_is_benched` | It passed when the attackers themselves were benched. Once `starve` was mended, an honest leader was benched only as the run ended. | The benched leader must be honest, and the attack lasts 20 s and not 15. A new plan benches one beforehand, and must break its bound with the planted bug: 536 ms against 211. |
 | The fixed seeds | A quarter of all seeds gained the hostile neighbour, among them 126, 103439, 104822 and 119090. So those no longer ran with the workload under which they had failed. | Such a seed runs both ways. `--plain` replays the old one. |
-| Every simulated run | Updates that ask for a signed acknowledgment are now passed on late, and Septet's own client sends only those. The simulator sent none, so its censors met only the prompt gossip. | A quarter of the seeds ask, and so does `--measure --receipts`. A new test requires that such censors are benched, which takes until 3.3 s and not 3.2. |
+| Every simulated run | Updates that ask for a signed acknowledgment are now passed on late, and Septet's own client sends only those. The simulator sent none, so its censors met only the prompt gossip. | A quarter of the seeds ask, and so does `--measure --receipts`. A new test requires that such censors are benched, which takes until 3.3 s and not 3.2. Without the sample that is passed on at once, they never are. |
 | The second half of `views_that_are_never_finalized_...`, which is new | It could not fail. With every return counting there were 583 views, against 495, and the limit was 600. | The limit is 540. |
 
 ### Changed after they had failed
@@ -129,10 +129,10 @@ The bounds hold against the restored attackers. On the map, in the simulator, tw
 | A read-only disk, the fork's cold recovery, `freshness.rs`, and the check of NSEC3 ranges | Stricter. The old assertions and mutants remain. |
 | The unit tests of spare files, returns, the date quorum and remembered damage | Obsolete. Each property but the spare file has a successor. |
 | The view counter of `stalemate`, and the folders that were moved aside | The first only moved. The second has one more folder to keep. |
-| The mempool, intake, sockets, faults between signing rounds, receipts and pinned encodings | They follow the code, and assert the same or more. |
+| The mempool, intake, sockets, confinement, faults between signing rounds, receipts and pinned encodings | They follow the code, and assert the same or more. |
 
 ### The planted bugs
 
-Every pattern of `experiments/planted-bugs/run` still applies. The script was not run, as it builds nine times. Eight of its bugs were put into one
-build, behind a switch. All eight were caught: the four in the leases by `split`, and `early-ack`, `no-fence`, `small-quorum` and `trailing-nsec3`
-by seeds 0, 0, 8 and 15. `unchecked-chunk` was only applied, and the script's own text of each bug was not compiled.
+Every pattern of `experiments/planted-bugs/run` still applies. The script was not run, as it builds nine times. Its nine bugs were put into one
+build, behind a switch. All were caught: the four in the leases by `split`, and `early-ack`, `no-fence`, `small-quorum`, `unchecked-chunk` and
+`trailing-nsec3` by seeds 0, 0, 8, 10 and 15. The script's own text of each bug was not compiled.
