@@ -86,7 +86,7 @@ Two further reviewers read the changes up to 824ec22, and ran nothing.
 
 ## The changes since 28aa5c4
 
-One more reviewer, who wrote none of them, read the diffs up to 4663aeb and compared the test functions of both ends by name and body.
+One more reviewer, who wrote none of them, read the diffs up to 76d6b2b and compared the test functions of both ends by name and body.
 Each attacker and each of the worst plans was also run in the simulator against both ends. Nobody has yet checked this reviewer's mends.
 
 ### Weakened, and now restored
@@ -114,6 +114,7 @@ The bounds hold against the restored attackers. On the map, in the simulator, tw
 |---|---|
 | The 2 s in `check/live.rs` no longer count a site whose voter's disk was destroyed | **The old check was wrong, and the new one is as strict.** In seed 103439 two sites had lost their disks and two had crashed, and in 119090 one had lost its disk, one was down and one had flipped bits. The check asked three and four voters for a quorum of five. It already excused lost votes, but looked at the stand-in and not at the voter. The excuse ends with the handover, and each run must end with none left. In 30 other seeds it excused 4 of 449,446 looks at a correct site. With the old check 103439 still fails, and 119090 no longer does. |
 | `updates_that_are_hidden_behind_a_forgery_are_saved`, whose attacker now hides first | **The attacker was wrong.** It waited for a benching that only noise brought about in time. The test and its limits are the same. |
+| `twins_of_one_site_are_one_voice` waits for a pid file to go | **The test was wrong, and is as strict.** Its own copy of the site's folder raced with the warden. The attack and the checks are the same. |
 
 ### Obsolete with their code, or as strict
 
