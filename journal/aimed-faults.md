@@ -87,7 +87,7 @@ Those are the 22,169 cases of round 0. They move with the code, and `--aim --eve
 23rd case of round 1, 947 in all, took 1.1 CPU-seconds each on a busy machine, and none failed. In a profile
 of handover cases, most of the time was Curve25519.
 
-At bc3e640 the whole search had 25,432 cases, and none failed. At dbf4f22 none of 24,204 did, in 7 core-hours.
+At bc3e640 the whole search had 25,432 cases, and none failed. At dbf4f22 none of 24,204 did, in 7 core-hours, and at cc62793 none of 23,769.
 
 ## Not covered
 

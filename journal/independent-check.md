@@ -11,6 +11,32 @@ It was the first commit to do so. But each run was made once, and three of the n
 A *gap* is an answer that came too late: as a rule, after 600 ms. A *mark* is an answer that says it may be out of date, which a healthy
 cluster must not give. An update is *late* after 2 s. A *lag* is a time for which the recorder itself was held up, and excuses nothing.
 
+## Commit cc62793
+
+The same eight kinds of run as [below](#commit-bc3e640), on new seeds, each made once, and alone on a virtual machine of 8 cores. Whoever made them had written none of Septet.
+**Five passed, and three failed on time.** None had a wrong answer, or a lost or late update.
+
+| Seed | Faults | Updates | Slowest, ms | Longest lag, ms | Result |
+|--:|---|--:|--:|--:|---|
+| 8423000 | disasters | 9,789 | 96 | 219 | **Failed**: 3 gaps |
+| 8423001 | disasters | 9,858 | 117 | 201 | **Failed**: 1 gap |
+| 8423002 | all | 8,466 | 324 | 178 | Passed |
+| 8423003 | all, 25 ms | 8,737 | 447 | 352 | Passed |
+| 8423004 | liars | 3,284 | 342 | 84 | Passed |
+| 8423005 | flooders | 4,547 | 1,227 | 947 | **Failed**: 21 marks |
+| 8423006 | grinders | 7,324 | 535 | 127 | Passed |
+| 8423007 | 150 updates a second, 25 ms | 17,488 | 436 | 208 | Passed |
+
+Both causes are open.
+
+- **A site whose turn came while its disk was full lost a few queries**, in the same way in both runs. Its warden restarted the old replica for a candidate that had no room, and the candidate ended 0.2 s later.
+  Questions from the 10 ms around that end were answered after 1.001 s, which is when the recorder asks again. Those just before and after were answered at once.
+  Such a restart is meant to drop no query. By the logs, the queries were lost with the candidate, but that was not shown by a test.
+- **Honest sites and the guard marked answers beside two flooders.** Those that the report lists came 5.0 to 5.4 s after four sites had been started again from a stop of 27 s, and just after a handover.
+  The machine was short of cores: its load average ended at 32, and with the recorder's own time there were 329 gaps. That suggests the cause, and does not prove it.
+
+The check itself is the same as at b6dc536. [docs/promises.md](../docs/promises.md#all-that-the-documents-promise) lists the newer promises, nearly all of which it does not judge.
+
 ## Commit b6dc536
 
 The same eight kinds of run as [below](#commit-bc3e640), on new seeds, each made once. **Seven passed.** None had a wrong answer, a lost or late update, or a gap.

@@ -134,6 +134,31 @@ worst plans above. **None broke a promise of safety, and no answer was marked.**
 - Two runs with `inflate 2000` were killed, on a machine whose 32 GiB were nearly full. Replayed alone, one passes and takes 9.9 GB, for seven sites and their simulated disks.
   We did not find out how much of that the replicas hold.
 
+## Eight more, from sharpened plans
+
+By dbf4f22 a leader that sends no certificates was passed over, which had [blunted some of the starting plans](review-of-tests.md#the-changes-since-28aa5c4). So twelve searches ran again at cc62793,
+for 300 s on 8 cores each, with seeds 301 to 312. They made 7,128 runs. All but one began from `worst.txt`, which has the sharpened plans, and from their own setting's worst at dbf4f22.
+**None broke a promise of safety, and no answer was marked.**
+
+| Setting | Also | Slowest between handovers, ms | At a handover |
+|---|---|--:|--:|
+| 25 ms: claims 800 and 875 | | 786 | 702 |
+| | `--recover-every 4` | 727 | 723 |
+| | 3 and 5 benched | 727 | 726 |
+| 100 ms: 2,000 and 2,300 | | 1,915 | 1,922 |
+| | From random plans | 1,920 | 1,785 |
+| | `--recover-every 4` | 1,933 | 1,534 |
+| | 3 and 4 benched | 1,937 | 1,936 |
+| | `--recover-every 4`, 2 benched | 1,932 | 2,032 |
+| The map: 2,600 and 3,400 | | 2,539 | 2,399 |
+| | `--recover-every 4` | 2,563 | 2,780 |
+| | 1 and 2 benched | **2,622** | 2,616 |
+| | `--recover-every 4`, 6 benched | 2,430 | 2,788 |
+
+- **The map misses its target again**, in 77 of that search's 751 runs. Between handovers, all four of its settings are worse than at dbf4f22, by 7 to 102 ms.
+- At 100 ms, plans with `inflate` made honest leaders lose up to 10 views in a run. That did not lengthen the slowest update, and was not looked into.
+- The 865 ms of the idle cluster were not reached with these seeds. Nothing was changed to mend them.
+
 ## What it cannot see, and what went wrong
 
 - Computing takes no simulated time, so floods and costly updates are left to the benchmarks.

@@ -73,7 +73,7 @@ began while it waited. Marks are among the recorder's answers, of which there ar
 | 6 | The same, and 4 and 5 `grind,slow-fence` | 60 s | 5,972 | 1,193 | 2,413 | 2,702 | 2,571 | Nothing lost or stale | Only at those | 4, 5 |
 
 The check passed runs 2, 3 and 4, and **failed 1, 5 and 6** for time alone. The figures of runs 2, 4 and 6 are too good: `grind` and `starve` then sent no
-certificates, and so [were passed over as leaders](review-of-tests.md#the-changes-since-28aa5c4).
+certificates, and so [were passed over as leaders](review-of-tests.md#the-changes-since-28aa5c4). Run 2 [was made again](#again-with-the-sharpened-grind).
 
 - **No fault:** the median has grown by 130 ms since the first run. The check's registrars keep adding and deleting eight names, and such versions are now
   [acknowledged one delay later](deferred-nsec3-fences.md). The simulator gives 611 and 735 ms without and with such a registrar. With 50,000 names the target is met.
@@ -85,6 +85,20 @@ certificates, and so [were passed over as leaders](review-of-tests.md#the-change
   We did not find out which views made the two stalls of the first run.
 - **Packet loss:** each site lost 1% of all that it sent, replies to the recorder included. In runs 5 and 6, 84 and 81 answers took longer than the query wait, and in run 6
   1,150 updates took over 2 s. Packets were up to 60 kB, which flatters these rows: [with 1,500 bytes](congestion-control.md) the slowest update took 3.2 s, or 43 s.
+
+### Again, with the sharpened `grind`
+
+Commit cc62793, in the same way, on two newly founded clusters of other machines. Each row was recorded once. **The check passed all three**, and no answer was marked.
+
+| Cluster | Fault | For | Saved | p50 | p99 | Slowest | At a handover | Target |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| 1 | None | 70 s | 8,844 | 747 | **954** | 1,073 | 1,037 | p99 850, handover 1,100 |
+| | None, with `--hot-names 50000` | 55 s | 16,146 | 612 | 783 | 874 | 894 | The same |
+| 2 | 4 and 5 `grind,slow-fence` | 60 s | 7,698 | 955 | 1,632 | 1,839 | 1,752 | 2,600, handover 3,400 |
+
+The sharpened attacker costs about 200 ms more, in the p99 and in the slowest update, though machines also differ in speed. After the first 26 s no update took over 1,330 ms.
+That fits the two being benched, but that cluster's replicas' logs were not kept, so its handovers are timed by the wardens' logs. Runs 4 and 6 were not made again, and their figures remain too good.
+Seven of the fourteen sites lost 1 to 5% of their own query load in its first 10 s, before the recording began, and none after that.
 
 ### A cold recovery of 6 GB in Sydney
 
