@@ -111,8 +111,10 @@ fn a_candidate_that_fills_its_share_of_the_reserve_and_has_a_ticket_is_replaced_
     site.fill("data/1/filler");
     let mut recovery = site.recover();
     wait_for("the ticket", || recovery.stderr().contains("has a ticket").then_some(()));
-    let candidate = process_of(warden, 2).unwrap();
+    let candidate = wait_for("the candidate", || process_of(warden, 2));
     signal(candidate, Signal::SIGSTOP);
+    // The disk may have no inode left, so the candidate takes one over from its predecessor.
+    fs::rename(site.path("data/1/filler-1"), site.path("data/2/filler-0")).unwrap();
     site.fill("data/2/filler");
     fs::remove_file(site.path("secrets/2/identity")).unwrap();
     signal(candidate, Signal::SIGKILL);

@@ -147,7 +147,9 @@ impl Case {
             matches!(self.scenario, Scenario::Image | Scenario::Rotation | Scenario::Unsealed);
         let is_costly = self.victims == Victims::Five && !is_short;
         let is_sampled = (!is_routine || one_in(11)) && (!is_costly || one_in(5));
-        is_wanted && self.harm.can_strike(target.op) && (is_plain || is_sampled)
+        // Only one or two of these steps leave two sites ahead of all others.
+        let needs_every_step = is_plain || self.victims == Victims::FiveAtOnce;
+        is_wanted && self.harm.can_strike(target.op) && (needs_every_step || is_sampled)
     }
 
     /// This case and its variants. A kill just before a directory's flush leaves a name that looks
