@@ -137,3 +137,15 @@ The bounds hold against the restored attackers. On the map, in the simulator, tw
 Every pattern of `experiments/planted-bugs/run` still applies. The script was not run, as it builds nine times. Its nine bugs were put into one
 build, behind a switch. All were caught: the four in the leases by `split`, and `early-ack`, `no-fence`, `small-quorum`, `unchecked-chunk` and
 `trailing-nsec3` by seeds 0, 0, 8, 10 and 15. The script's own text of each bug was not compiled.
+
+## The last changes of that day
+
+A second reader checked the mends above by reading, and accepted them with two remarks. Seeds that draw both a hostile neighbour and signed acknowledgments have no run
+with the neighbour alone, and sieges now run without the neighbour.
+
+Two more tests failed at 76d6b2b.
+
+- **The aimed search no longer found the planted stall of a fetch.** Two steps of its scenario show it, and the sample had skipped both. That kind of case now runs at every step. Accepted.
+- **The candidate that fills its share of the reserve found no inode to start with.** We take it that the warden had already taken the share back, as the log shows it doing. Our first mend let the
+  test go on with nothing filled, and the reader rejected it as weaker. The test now stages its attack again, up to five times, until the candidate has taken an inode and over 8 MB.
+  Nobody else has read that version.

@@ -69,3 +69,18 @@ From one replica's profile with SIMD, at 1,800 updates a second on a busy machin
 
 A block costs 7 to 8 ms whatever it holds: about 66 messages each way, four flushes and a seal. The next steps are to seal several blocks at once, and to join a
 connection's two tasks, which take four turns for each update.
+
+## At the end of that work
+
+The README has three runs of 76d6b2b against 0b12a65. With two sites dead and 30,000 queries a second at each other, the p99 was 31, 34 and 47 ms, against 284, 265 and 269 at the
+baseline 6dc0466. With no fault, on that noisier machine, it was 55, 44 and 34 against 51, 56 and 49. All of the following are single runs on 32 cores without AVX-512.
+
+| | Result | Aim |
+|---|---|---|
+| 10,000 a second for 12 s, on 300,000 delegations | All saved, median 192 ms, p99 9.4 s | |
+| 15,000 and 20,000 a second | About 7,900 and 6,700 a second are saved. The replicas take 25 of the 32 cores | 20,000 |
+| Two sites killed at 10,000 a second, 25 ms apart | All saved, the slowest in 8.8 s | 2 s |
+| Beside 10,000 refused attempts a second, on 16 cores | p99 397 ms. Over 1% of the racers' own valid updates were not saved in 10 s | Twice the usual |
+| Larkspur for 8 minutes, at dbf4f22 | p99 99 ms, slowest 234, worst registrar's p99 208; no answer wrong or marked; 1.96 GB | 50 and 100 ms |
+| The same | The machine was too small: 3.8% of the queries were lost, and their p99 was 308 ms. It was not run again with fewer threads | |
+| First signing of 4 million, in that run | 200 s. On 1 million, 0b12a65 took as long as this code | 60 s |
