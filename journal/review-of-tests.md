@@ -146,6 +146,7 @@ with the neighbour alone, and sieges now run without the neighbour.
 Two more tests failed at 76d6b2b.
 
 - **The aimed search no longer found the planted stall of a fetch.** Two steps of its scenario show it, and the sample had skipped both. That kind of case now runs at every step. Accepted.
-- **The candidate that fills its share of the reserve found no inode to start with.** We take it that the warden had already taken the share back, as the log shows it doing. Our first mend let the
-  test go on with nothing filled, and the reader rejected it as weaker. The test now stages its attack again, up to five times, until the candidate has taken an inode and over 8 MB.
+- **The candidate that fills its share of the reserve found no inode to start with.** Our first mend let the test go on with nothing filled, and the reader rejected it as
+  weaker. Demanding 8 MB at that point then failed five times of five: the ticket comes only after the warden has taken the share back, so the test had not been filling a share at all.
+  The candidate now takes two inodes and 8 MB while the share is lent, and all that is left once it has its ticket. We did not check that it still fails with a single share.
   Nobody else has read that version.

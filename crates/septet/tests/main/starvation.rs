@@ -105,23 +105,20 @@ fn a_replica_that_fills_the_disk_again_after_each_restart_is_replaced_all_the_sa
 /// The test takes 70 s, mostly idle.
 #[test]
 fn a_candidate_that_fills_its_share_of_the_reserve_and_has_a_ticket_is_replaced_all_the_same() {
-    // If the ticket takes over 5 s, the warden has taken the share back, and there is none to fill.
-    let with_a_filled_share = |_| {
-        let site = SmallDisk::with_refresh("", 200, "60s");
-        let warden = parent(site.replica()).unwrap();
-        site.machine.succeed("site stop 2 --dir c");
-        site.fill("data/1/filler");
-        let recovery = site.recover();
-        wait_for("the ticket", || recovery.stderr().contains("has a ticket").then_some(()));
-        let candidate = wait_for("the candidate", || process_of(warden, 2));
-        signal(candidate, Signal::SIGSTOP);
-        File::create(site.path("data/2/filler-0")).ok()?;
-        site.fill("data/2/filler");
-        let taken_bytes = fs::metadata(site.path("data/2/filler-0")).unwrap().len();
-        (taken_bytes > 8 << 20).then_some((site, recovery, candidate))
-    };
-    let staged = (0..5).find_map(with_a_filled_share);
-    let (site, mut recovery, candidate) = staged.expect("no candidate was lent bytes and inodes");
+    let site = SmallDisk::with_refresh("", 200, "60s");
+    let warden = parent(site.replica()).unwrap();
+    site.machine.succeed("site stop 2 --dir c");
+    site.fill("data/1/filler");
+    let mut recovery = site.recover();
+    // The warden takes back what is left of the share after 5 s, which is before the ticket.
+    let has_image = || fs::read_dir(site.path("data/2/images")).ok()?.next().map(drop);
+    wait_for("the candidate to use its share", has_image);
+    fs::write(site.path("data/2/filler-0"), []).unwrap();
+    fs::write(site.path("data/2/hoard"), vec![1; 8 << 20]).unwrap();
+    wait_for("the ticket", || recovery.stderr().contains("has a ticket").then_some(()));
+    let candidate = wait_for("the candidate", || process_of(warden, 2));
+    signal(candidate, Signal::SIGSTOP);
+    site.fill("data/2/filler");
     fs::remove_file(site.path("secrets/2/identity")).unwrap();
     signal(candidate, Signal::SIGKILL);
     site.machine.succeed("site start 2 --dir c");
