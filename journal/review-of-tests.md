@@ -149,4 +149,5 @@ Two more tests failed at 76d6b2b.
 - **The candidate that fills its share of the reserve found no inode to start with.** Our first mend let the test go on with nothing filled, and the reader rejected it as
   weaker. Demanding 8 MB at that point then failed five times of five: the ticket comes only after the warden has taken the share back, so the test had not been filling a share at all.
   The candidate now takes two inodes and 8 MB while the share is lent, and all that is left once it has its ticket. We did not check that it still fails with a single share.
-  Nobody else has read that version.
+  Another reader found that version at least as strict, but true to its name only in part: a share has 16 MB or more, and the warden takes the rest back before it can be filled.
+  The test should exhaust the share while it is lent. Until then, only a unit test shows that the reserve has more than one share.
