@@ -7,8 +7,10 @@ use septet_lab::{
     cluster::{PATIENCE, executable},
     dns::{self, Reply},
     hostile::FORGED_ADDRESS,
+    outside::Unbound,
 };
 use std::{
+    net::UdpSocket,
     process::Command,
     time::{Duration, Instant, SystemTime},
 };
@@ -111,4 +113,60 @@ fn without_fences_a_cut_off_site_is_stale_and_unmarked() {
     cluster.save("r1", "update add new.quill. 60 NS ns.example.");
     let reply = cluster.query(1, "new.quill.", Rtype::NS);
     assert_eq!((reply.rcode, reply.marked), (Rcode::NXDOMAIN, false));
+}
+
+/// One hostile site of four, and a stock Unbound that has happened to pick it.
+fn unbound_at_a_site_that_does(attack: &str) -> (Cluster, Unbound) {
+    let zone = format!(
+        "quill. 3600 SOA ns.quill. hostmaster.quill. 1 1800 900 604800 3600\n\
+         quill. 3600 NS ns.quill.\nns.quill. 3600 A 127.0.0.1\n\
+         bank.quill. 3600 NS ns.bank.quill.\nns.bank.quill. 3600 A 127.0.0.53\n\
+         old.quill. 3600 NS ns.example.\nold.quill. 3600 DS 1 15 2 {}\n",
+        "ab".repeat(32)
+    );
+    let hostile = format!("--hostile=4={attack}");
+    let builder = Cluster::builder().lab().sites(4).zone_text("quill.", &zone);
+    let cluster = builder.args([&hostile, "--refresh", "off"]).start();
+    let begun = format!("attacks are now: [{attack}]");
+    wait_until("the attack has begun", || cluster.log(4).contains(&begun));
+    let servers = [cluster.dns_address(4)];
+    let unbound = Unbound::start(&cluster.description().dnskey, &servers, "  verbosity: 3");
+    (cluster, unbound)
+}
+
+/// No server can prevent this: see `journal/bug-40-forged-referrals-and-replays.md`.
+#[test]
+#[should_panic(expected = "a stock resolver validated a DS that was withdrawn")]
+fn known_bug_40_a_hostile_site_replays_a_withdrawn_ds_to_a_stock_resolver() {
+    let (cluster, unbound) = unbound_at_a_site_that_does("replay");
+    // The site keeps the first version from which it answers.
+    wait_until("it has a version", || {
+        cluster.query(4, "old.quill.", Rtype::DS).records(Rtype::DS).count() == 1
+    });
+    cluster.save("r1", "update delete old.quill. DS");
+    let (security, reply) = unbound.resolve("old.quill.", Rtype::DS);
+    let is_misled = security == Security::Secure && reply.records(Rtype::DS).count() > 0;
+    assert!(!is_misled, "a stock resolver validated a DS that was withdrawn");
+}
+
+/// Nor this.
+#[test]
+#[should_panic(expected = "a stock resolver followed glue that nobody registered")]
+fn known_bug_40_a_hostile_site_sends_a_stock_resolver_to_forged_glue() {
+    const SENT: &str = "sending to target: <bank.quill.> ";
+    let (cluster, unbound) = unbound_at_a_site_that_does("forge-referral");
+    wait_until("it has a version", || {
+        cluster.query(4, "bank.quill.", Rtype::NS).records(Rtype::NS).count() == 1
+    });
+    let mut query = Vec::new();
+    dns::push_query(&mut query, 0, "www.bank.quill.", Rtype::A, false);
+    query[2] |= 1; // Recursion desired.
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    // Nothing listens at either address, so Unbound's log tells where it went.
+    wait_until("Unbound has followed the referral", || {
+        socket.send_to(&query, unbound.address()).unwrap();
+        unbound.log().contains(SENT)
+    });
+    let is_misled = unbound.log().contains(&format!("{SENT}{FORGED_ADDRESS}#"));
+    assert!(!is_misled, "a stock resolver followed glue that nobody registered");
 }
