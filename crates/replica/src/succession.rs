@@ -163,7 +163,10 @@ impl Replica {
     /// Hands `ticket` to every peer, again and again until a stored version shows it logged or void.
     pub async fn present(&self, ctx: impl Runtime, ticket: Notice) {
         let (shared, ctx) = (&self.shared, Clocked::steady(ctx, self.uptime.clone()));
-        let Statement::Ticket(Candidacy { seal, .. }) = &ticket.statement else { return };
+        let Statement::Ticket(Candidacy { member, seal, .. }) = &ticket.statement else { return };
+        if member.identity != shared.identity {
+            return tracing::error!("the warden has signed a ticket for another's keys");
+        }
         let is_settled = |affairs: &Affairs| {
             is_known(shared, affairs) || is_void(shared, affairs, seal.claim.height)
         };

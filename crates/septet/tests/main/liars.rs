@@ -2,8 +2,9 @@
 
 use crate::harness::{Machine, Ports, Running, descendants, signal, wait_for, wait_for_answer};
 use nix::sys::signal::Signal;
-use septet_ledger::handover::Report;
-use std::{fs, thread, time::Duration};
+use septet_ledger::{Candidacy, RosterProof, handover::Report, testing::Keys};
+use septet_warden::Folder;
+use std::{fs, io::Write, thread, time::Duration};
 
 /// The process of the incarnation with this `number` under `warden`.
 pub fn process_of(warden: i32, number: u64) -> Option<i32> {
@@ -13,10 +14,64 @@ pub fn process_of(warden: i32, number: u64) -> Option<i32> {
 }
 
 /// Stops the process, and writes to its warden in its name.
-fn take_over(pid: i32, report: &Report) {
+pub fn take_over(pid: i32, report: &Report) {
     signal(pid, Signal::SIGSTOP);
-    let line = serde_json::to_string(report).unwrap() + "\n";
-    let _ended = fs::write(format!("/proc/{pid}/fd/1"), line);
+    let _ended = fs::write(format!("/proc/{pid}/fd/1"), line_of(report));
+}
+
+fn line_of(report: &Report) -> String {
+    serde_json::to_string(report).unwrap() + "\n"
+}
+
+/// Asks for a ticket of site 1 for a thief's own keys. Site 3 must run.
+pub fn ready_with_other_keys(machine: &Machine, ports: &Ports, number: u64) -> Report {
+    machine.shell(&format!("curl -s -o proof http://127.0.0.1:{}/roster", ports.base + 83));
+    let proof: RosterProof = borsh::from_slice(&fs::read(machine.path("proof")).unwrap()).unwrap();
+    let cluster = Folder::new(machine.path("c/site-3")).cluster().unwrap().id;
+    let mut keys = Keys::new(number);
+    let member = keys.member(number);
+    let identity = &keys.identities[&member.identity];
+    Report::Ready(Candidacy::sign(&cluster, 1, member, identity, &proof.summary.seal))
+}
+
+/// The warden has a PID namespace of its own, in which the test chooses the next process id. No
+/// other site runs, so an honest candidate asks for no ticket.
+#[test]
+fn the_pipe_of_a_dead_replica_does_not_speak_for_a_candidate_with_its_process_id() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let mut up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
+    let lie = line_of(&ready_with_other_keys(&machine, &ports, 2));
+    up.stop(Signal::SIGTERM);
+    let namespace = "env -u SEPTET_PARENT unshare --map-root-user --pid --kill-child --mount-proc";
+    let running = machine.spawn_under(namespace, "site run --dir c/site-1 --refresh off");
+    let inner_id = |pid| {
+        let status = machine.read(&format!("/proc/{pid}/status"));
+        let ids = status.lines().find(|line| line.starts_with("NSpid:")).unwrap();
+        ids.split_whitespace().last().unwrap().parse::<i32>().unwrap()
+    };
+    let hostile = wait_for("its replica", || process_of(running.pid(), 1));
+    let pipe = fs::File::options().write(true).open(format!("/proc/{hostile}/fd/1"));
+    let (mut pipe, dead_id) = (pipe.unwrap(), inner_id(hostile));
+    signal(hostile, Signal::SIGKILL);
+    let next = wait_for("a restart", || process_of(running.pid(), 1).filter(|it| *it != hostile));
+    signal(next, Signal::SIGSTOP);
+    machine.shell(&format!(
+        "nsenter -t {next} --user --pid --preserve-credentials \
+         sh -c 'echo {} > /proc/sys/kernel/ns_last_pid'",
+        dead_id - 1
+    ));
+    let _recovery = machine.spawn("site recover 1 --dir c");
+    let candidate = wait_for("the candidate", || process_of(running.pid(), 2));
+    assert_eq!(inner_id(candidate), dead_id, "the scene is not set");
+
+    wait_for("the warden to close the pipe", || {
+        assert!(!machine.read("c/site-1/site.log").contains("ticket signed"));
+        pipe.write_all(lie.as_bytes()).err()
+    });
+    take_over(candidate, &Report::Moved(Vec::new()));
+    let log = || machine.read("c/site-1/site.log");
+    wait_for("the candidate to be heard", || log().contains("a malformed roster").then_some(()));
+    assert!(!log().contains("ticket signed"));
 }
 
 /// Begins a recovery of site 1 while no quorum is left. Returns it, and the process of its
