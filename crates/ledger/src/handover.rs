@@ -81,7 +81,7 @@ pub enum Report {
     LogMoves,
     /// From a scout: no site has sealed a new version for some seconds.
     LogStands,
-    /// From a scout: more than f other sites say that a version has at least so many bytes.
+    /// From a scout: more than f sites have signed that a version has at least so many bytes.
     StateBytes(u64),
 }
 

@@ -30,6 +30,7 @@ mod roster;
 mod roster_proof;
 mod rotation;
 mod schedule;
+mod size_claim;
 mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -57,6 +58,7 @@ pub use replacement::{Pending, Tenure};
 pub use roster::{Member, Roster, Site};
 pub use roster_proof::RosterProof;
 pub use schedule::{Gravity, Schedule};
+pub use size_claim::SizeClaim;
 pub use status::{Phase, Status, Traffic};
 pub use tickets::MAX_INCARNATION_STEP;
 pub use version::{Signed, State, Step, Summary, Unsealed, Unsound, Version};

@@ -7,7 +7,7 @@ use crate::{secrets::Keyring, shared::Shared};
 use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
 use septet_ledger::{
-    Version,
+    SizeClaim, Version,
     update::acknowledgment::{self, Acknowledgment, Finding, SealedRoster},
 };
 use septet_server::{Exposed, Verdict, tls::ServerKey};
@@ -64,6 +64,15 @@ impl Notary {
             drop(version);
             version = stored.wait(|it| it.clone().filter(has_other_keys)).await;
         }
+    }
+
+    /// The size of the stored version for a scout, if this incarnation is in force.
+    pub fn sign_size(&self) -> Option<SizeClaim> {
+        let (Shared { cluster, site, .. }, version) = (&*self.shared, self.shared.stored.get()?);
+        let state = version.state();
+        let key = self.keyring.statement_key(*site, &state.affairs.roster)?;
+        let bytes = crate::store::image_bytes([&state.zone, &state.books]);
+        Some(with_clean_stack(|| SizeClaim::sign(cluster, &version, *site, bytes, &key)))
     }
 
     /// Adds a signature to each verdict that is final, if this incarnation is in force. Each comes

@@ -9,7 +9,7 @@ mod standstill;
 
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
-    Cluster,
+    Cluster, SizeClaim,
     handover::{Order, Report},
 };
 use septet_replica::wire::{Reply, Request};
@@ -56,9 +56,8 @@ fn watch(awaits_standstill: bool) -> Result<()> {
             report(&Report::Looked(!look.is_blind(cluster.faults(), newest)))?;
         }
         report(if look.is_founded { &Report::Sealed } else { &Report::TooEarly })?;
-        // Rule: hostile sites cannot lengthen a recovery's time limit, since one of f + 1 is correct.
-        if let Some(bytes) = look.sizes.get(cluster.faults()) {
-            report(&Report::StateBytes(*bytes))?;
+        if let Some(bytes) = look.state_bytes {
+            report(&Report::StateBytes(bytes))?;
         }
         let height = look.height(cluster.faults());
         let has_moved = newest.is_some() && height > newest;
@@ -71,10 +70,11 @@ fn watch(awaits_standstill: bool) -> Result<()> {
     }
 }
 
-/// What the other sites have said, with one number for each that has answered, highest first.
+/// What the other sites have said.
 struct Look {
+    /// One for each that has answered, highest first.
     heights: Vec<u64>,
-    sizes: Vec<u64>,
+    state_bytes: Option<u64>,
     /// One of them has shown a seal of the whole zone.
     is_founded: bool,
 }
@@ -89,9 +89,12 @@ impl Look {
             Some(height)
         };
         thread::scope(|scope| {
-            let sizes = scope.spawn(|| survey(sites, |port| state_bytes(cluster, port)));
-            let (heights, sizes) = (survey(sites, height), sizes.join().unwrap_or_default());
-            Self { heights, sizes, is_founded: is_founded.load(Relaxed) }
+            let ask_size = |port| scope.spawn(move || size_claim(cluster, port));
+            let claims = Vec::from_iter(sites.as_flattened().iter().copied().map(ask_size));
+            let heights = survey(sites, height);
+            let claims = Vec::from_iter(claims.into_iter().filter_map(|it| it.join().ok()?));
+            let state_bytes = SizeClaim::proven(cluster, &claims);
+            Self { heights, state_bytes, is_founded: is_founded.load(Relaxed) }
         })
     }
 
@@ -137,9 +140,9 @@ fn newest_seal(cluster: &Cluster, port: SocketAddr) -> Option<(u64, bool)> {
     summary.verify(cluster).is_ok().then_some((summary.seal.claim.height, summary.seal.claim.whole))
 }
 
-fn state_bytes(cluster: &Cluster, port: SocketAddr) -> Option<u64> {
-    let Ok(Reply::Size(bytes)) = ask(cluster, port, Request::Size) else { return None };
-    Some(bytes)
+fn size_claim(cluster: &Cluster, port: SocketAddr) -> Option<SizeClaim> {
+    let Ok(Reply::Size(claim)) = ask(cluster, port, Request::Size) else { return None };
+    Some(*claim)
 }
 
 /// A peer that drips its reply gains no time.
@@ -169,11 +172,52 @@ fn ask(cluster: &Cluster, port: SocketAddr, request: Request) -> Result<Reply> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use septet_ledger::{Site, testing::Log};
+    use std::net::TcpListener;
+
+    /// What a scout believes, if each of `claims` is the answer at another site's ports.
+    fn size_believed(log: &Log, claims: &[SizeClaim]) -> Option<u64> {
+        let listen = |claim: &SizeClaim| {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let port = listener.local_addr().unwrap();
+            let reply = borsh::to_vec(&Reply::Size(claim.clone().into())).unwrap();
+            let reply = [&(reply.len() as u32).to_be_bytes()[..], &reply].concat();
+            thread::spawn(move || {
+                let answer = |mut caller: TcpStream| caller.write_all(&reply).map(|()| caller);
+                let callers = Vec::from_iter(listener.incoming().flatten().take(4).map(answer));
+                for mut caller in callers.into_iter().flatten() {
+                    let _closed = io::copy(&mut caller, &mut io::sink());
+                }
+            });
+            [port; 2]
+        };
+        Look::at(&log.cluster, &Vec::from_iter(claims.iter().map(listen))).state_bytes
+    }
+
+    #[test]
+    fn a_size_counts_only_if_three_sites_of_one_key_period_have_signed_it() {
+        let mut log = Log::serving(1, 1);
+        let claim = |log: &Log, site: Site, signer: Site, bytes| {
+            let key = log.affairs().roster.card(signer).unwrap().member.voting_key;
+            let version = &log.versions.last().unwrap().0;
+            SizeClaim::sign(&log.cluster, version, site, bytes, &log.keys.identities[&key])
+        };
+        let stolen_earlier = claim(&log, 4, 4, u64::MAX);
+        log.open_refresh(4);
+        log.finish_resharing();
+        let honest = [5, 6, 7].map(|site| claim(&log, site, site, 1000));
+        let hostile = [2, 3].map(|site| claim(&log, site, site, u64::MAX));
+        let forged = [5, 6, 7].map(|site| claim(&log, site, 2, u64::MAX));
+        assert_eq!(size_believed(&log, &forged), None);
+        assert_eq!(size_believed(&log, &[hostile.clone(), hostile.clone()].concat()), None);
+        let all = [&hostile[..], &[stolen_earlier], &honest].concat();
+        assert_eq!(size_believed(&log, &all), Some(1000));
+    }
 
     #[test]
     fn a_scout_is_blind_only_if_it_sees_no_move_and_hears_too_few_sites() {
         let is_blind = |heights: &[u64], newest| {
-            Look { heights: heights.into(), sizes: Vec::new(), is_founded: true }
+            Look { heights: heights.into(), state_bytes: None, is_founded: true }
                 .is_blind(2, newest)
         };
         assert!(is_blind(&[], None) && is_blind(&[9, 9], None) && is_blind(&[9, 9, 5, 5], Some(5)));

@@ -69,7 +69,7 @@ pub enum Gossip {
 
 pub struct Intake {
     shared: Arc<Shared>,
-    notary: Arc<Notary>,
+    pub notary: Arc<Notary>,
     pool: Watched<Pool>,
     /// Held while clients' updates are checked, so that they enter the pool in their order.
     checking: Mutex<()>,

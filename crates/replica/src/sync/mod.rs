@@ -100,8 +100,8 @@ pub enum Reply {
     Forked(Identity, Box<PausesProof>),
     /// The incarnation that has answered.
     Identity(Identity),
-    /// About the bytes of all its chunks. No seal vouches for that.
-    Size(u64),
+    /// About the bytes of all its chunks.
+    Size(Box<septet_ledger::SizeClaim>),
 }
 
 impl Reply {

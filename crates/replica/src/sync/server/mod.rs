@@ -187,12 +187,7 @@ impl Server {
                 Some(Reply::Forked(self.shared.identity, PausesProof::of(&*sealed.get()?)?.into()))
             }
             Request::Mark(mark) => Some(Reply::Mark(self.keep(mark))),
-            Request::Size => self.shared.sealed.get().map(|version| {
-                Reply::Size(crate::store::image_bytes([
-                    &version.state().zone,
-                    &version.state().books,
-                ]))
-            }),
+            Request::Size => Some(Reply::Size(self.intake.notary.sign_size()?.into())),
             Request::Identify => Some(Reply::Identity(self.shared.identity)),
             Request::CallBack { incarnation } => select! {
                 identity = self.call_back(ctx, incarnation) => identity.map(Reply::Identity),
