@@ -20,6 +20,8 @@ const PERIOD: Key = key(0x20);
 const OPEN: Key = key(0x30);
 const CHARTER: Key = key(0x40);
 const SCHEDULE: Key = key(0x48);
+/// An entry for each site key that has been in force, and whose replacement has been ordered.
+const OUTGOING_MACHINES: Key = key(0x4c);
 pub(crate) const REGISTRARS: Key = key(0x50);
 pub(crate) const QUOTAS: Key = key(0x58);
 pub(crate) const OUTCOMES: Key = key(0x60);
@@ -100,6 +102,13 @@ pub(crate) fn parse_name(text: &str) -> Option<Name> {
 pub(crate) fn account_key(signer: &Name) -> Key {
     let hash = crate::digest("septet 1 signer", &signer.as_slice().to_ascii_lowercase());
     let mut key = REGISTRARS;
+    key[1..].copy_from_slice(&hash[..19]);
+    key
+}
+
+pub(crate) fn outgoing_machine_key(site_key: &[u8; 32]) -> Key {
+    let hash = crate::digest("septet 1 site key", site_key);
+    let mut key = OUTGOING_MACHINES;
     key[1..].copy_from_slice(&hash[..19]);
     key
 }

@@ -61,9 +61,7 @@ impl Office<'_> {
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),
             Action::TakeDateBack { .. } => self.take_date_back(mandate)?,
-            Action::ReplaceSite(card) => {
-                membership::replace_site(self.affairs, card, self.progress.height)?
-            }
+            Action::ReplaceSite(card) => self.replace_site(card)?,
             Action::CancelReplacement { site } => {
                 membership::cancel_replacement(self.affairs, *site)?
             }
@@ -75,6 +73,18 @@ impl Office<'_> {
             }
             Action::Renew { .. } | Action::Refound { .. } => Err(Objection::NotForTheLog)?,
         }
+        Ok(())
+    }
+
+    /// Rule: a site key is in force only once. A machine that came back with it would count its
+    /// incarnations from 1 again, and its warden, which erases all below a number that a sealed roster
+    /// names, could be shown a roster from before it left.
+    fn replace_site(&mut self, new: &crate::SiteCard) -> Decision {
+        let has_served = self.books.get(&books::outgoing_machine_key(&new.site_key)).is_some();
+        Objection::KeyInUse.unless(!has_served)?;
+        membership::replace_site(self.affairs, new, self.progress.height)?;
+        let old = self.affairs.roster.card(new.id).expect("the order was accepted").site_key;
+        self.books.put(books::outgoing_machine_key(&old), Some(Bytes::from_static(&[1])));
         Ok(())
     }
 

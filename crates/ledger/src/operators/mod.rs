@@ -179,7 +179,7 @@ pub enum Objection {
     NegativeTtl,
     #[error("the name would have too many records")]
     TooManyRecords,
-    #[error("that key is in use already")]
+    #[error("that key is in use already, or has been")]
     KeyInUse,
     #[error("it is for `septet rescue`, and not for the log")]
     NotForTheLog,

@@ -152,7 +152,7 @@ fn a_ticket_from_before_its_machines_order_gives_a_thief_no_share() {
 }
 
 #[test]
-fn a_site_that_moves_back_to_an_old_machine_revives_none_of_its_tickets() {
+fn a_site_does_not_move_back_to_an_old_site_key_and_revives_none_of_its_tickets() {
     let mut log = Log::serving(1, 1);
     let (first_machine, robbed) = (card(&log, 3), log.keys.member(2));
     let logged = log.ticket(3, robbed);
@@ -165,7 +165,11 @@ fn a_site_that_moves_back_to_an_old_machine_revives_none_of_its_tickets() {
     log.open_refresh(5);
     log.finish_resharing();
 
-    order(&mut log, Action::ReplaceSite(first_machine)).unwrap();
+    for id in [3, 4] {
+        let card = SiteCard { site_key: first_machine.site_key, ..new_card(&log, id) };
+        assert_eq!(order(&mut log, Action::ReplaceSite(card)), Err(Objection::KeyInUse));
+    }
+    assert_eq!(order(&mut log, Action::ReplaceSite(first_machine)), Err(Objection::KeyInUse));
     assert_void(&mut log, logged);
 }
 

@@ -273,6 +273,48 @@ fn an_old_roster_in_which_a_candidate_is_out_of_range_deletes_no_other_incarnati
     assert_eq!(deletions(&site.hear(number + 1, &[ActiveIs(1), OutOfRange(1)])), []);
 }
 
+/// A machine is replaced when it has incarnation 3, is wiped, and is ordered again under its site key.
+/// If the log lets it count to 2 once more, its candidate 3 shows a restarted warden the old roster.
+#[test]
+fn no_roster_from_before_a_machine_was_replaced_has_its_secrets_erased() {
+    use ed25519_dalek::SigningKey;
+    use septet_ledger::{
+        Notice, RosterProof, SiteCard, Statement, operators,
+        testing::{Log, site_key},
+    };
+    let take_over = |log: &mut Log, key: &SigningKey, number| {
+        let member = log.keys.member(number);
+        let ticket = Statement::Ticket(log.candidacy(1, member));
+        log.post([Notice::sign(&log.cluster.id, 1, ticket, key)]);
+        log.idle(5_000);
+        log.finish_resharing();
+        assert_eq!(log.affairs().roster.sites[0].member.identity, member.identity);
+        member.identity
+    };
+    let is_ordered = |log: &mut Log, card: &SiteCard| {
+        let mandate = log.mandate(operators::Action::ReplaceSite(card.clone()));
+        log.append(|block| block.mandates.push(mandate));
+        log.affairs().roster.pending.is_some()
+    };
+    let mut log = Log::serving(1, 1);
+    let (card, other_key) = (log.affairs().roster.sites[0].clone(), SigningKey::from([77; 32]));
+    let old_identity = take_over(&mut log, &site_key(1), 3);
+    let old_roster = borsh::to_vec(&RosterProof::of(&log.versions.last().unwrap().0)).unwrap();
+    let other = SiteCard { site_key: other_key.verifying_key().to_bytes(), ..card.clone() };
+    assert!(is_ordered(&mut log, &other));
+    take_over(&mut log, &other_key, 1);
+
+    let has_returned = is_ordered(&mut log, &card);
+    if has_returned {
+        take_over(&mut log, &site_key(1), 2);
+        let (mut site, _) = Site::with(POLICY, &[2, 3], 2);
+        let shown = Standing::proven(&log.cluster, &old_roster, &card.site_key, (3, old_identity));
+        let reports = shown.map(|it| Report::of_standing(3, it)).unwrap_or_default();
+        assert_eq!(deletions(&site.hear(3, &reports)), [], "incarnation 2 is in force");
+    }
+    assert!(!has_returned);
+}
+
 #[test]
 fn a_parked_incarnation_with_a_stray_number_does_not_keep_the_count_out_of_range() {
     let number = MAX_NUMBER_JUMP + 2;
