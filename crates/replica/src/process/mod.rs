@@ -137,6 +137,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let owner = (&setup.cluster, site, incarnation);
     let opened = disk::open_secrets(&setup.secrets_dir, &folder, owner, setup.is_new);
     let opened = opened.and_then(|vault| {
+        strays::remove_probe(&folder);
         strays::rename(&folder);
         unflushed::discard(&folder).map(|()| vault)
     });

@@ -15,7 +15,7 @@ use anyhow::{Context as _, Result, bail};
 use commonware_macros::select;
 use commonware_runtime::{Storage, tokio as runtime};
 use commonware_utils::sync::Mutex;
-use rustix::io::Errno;
+use rustix::{fs::OFlags, io::Errno};
 use septet_ledger::{
     CannotVote, Cluster, Phase, Status, Version,
     handover::{Order, Report},
@@ -24,6 +24,7 @@ use septet_server::{Exposed, Grace, NoUpdates, Options, View};
 use std::{
     fs::File,
     io::Write as _,
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
@@ -48,11 +49,11 @@ pub fn check_room([data, secrets]: &[PathBuf; 2], bytes: u64) -> Result<()> {
 }
 
 /// Whether the disk under `folder` fails a write in a way that no other process can bring about.
+/// The file has no name, so a crash leaves nothing behind and nothing can be in its way.
 fn is_failing(folder: &Path) -> bool {
-    let path = folder.join("probe");
-    let written =
-        File::create(&path).and_then(|mut file| file.write_all(&[0]).and(file.sync_all()));
-    let _ = std::fs::remove_file(path);
+    let mut options = File::options();
+    let file = options.write(true).custom_flags(OFlags::TMPFILE.bits().cast_signed()).open(folder);
+    let written = file.and_then(|mut file| file.write_all(&[0]).and(file.sync_all()));
     let errno = written.err().and_then(|error| Errno::from_io_error(&error));
     matches!(errno, Some(Errno::IO | Errno::ROFS | Errno::FBIG))
 }

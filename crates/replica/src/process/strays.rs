@@ -1,7 +1,13 @@
 //! Deals with entries in the data folder whose names the runtime would refuse to list, such as an
-//! operator's `0000000000000007.bak`. Nothing is deleted here.
+//! operator's `0000000000000007.bak`. Nothing that may hold data is deleted here.
 
 use std::{fs, io, path::Path};
+
+/// Removes whatever has the name of the store's probe, which would fail on a file there for ever.
+pub fn remove_probe(data: &Path) {
+    let path = data.join(crate::store::PROBE);
+    let _absent = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
+}
 
 /// Gives each stray image or segment a free number, so that the store judges it by its contents.
 /// Moves any other stray out of its partition, to a name that begins with `stray.`.

@@ -44,7 +44,7 @@ use tokio::sync::mpsc;
 /// Versions that may wait for the disk before the pipeline does.
 pub const MAX_QUEUED_VERSIONS: usize = 1024;
 const STEPS: &str = "steps";
-const PROBE: &str = "probe";
+pub(crate) const PROBE: &str = "probe";
 
 /// When the store begins a new segment or image. Only tests and the simulator change the defaults.
 #[derive(Clone, Copy, Debug)]

@@ -57,10 +57,17 @@ impl SmallDisk {
         assert_eq!([no_bytes.kind(), no_inodes.kind()], [io::ErrorKind::StorageFull; 2]);
     }
 
+    /// Runs the command that follows where the small disk is mounted.
+    fn inside(&self) -> String {
+        format!("nsenter -t {} --user --mount --wd --preserve-credentials", self.up.pid())
+    }
+
+    fn run_inside(&self, line: &str) {
+        assert!(self.machine.spawn_under(&self.inside(), line).wait().success(), "{line}");
+    }
+
     fn recover(&self) -> Running {
-        let pid = self.up.pid();
-        let inside = format!("nsenter -t {pid} --user --mount --wd --preserve-credentials");
-        self.machine.spawn_under(&inside, "site recover 1 --dir c")
+        self.machine.spawn_under(&self.inside(), "site recover 1 --dir c")
     }
 }
 
@@ -165,6 +172,33 @@ fn a_site_whose_disk_stays_full_answers_while_its_replica_is_restarted() {
     assert!(answers_in_between > 0);
     (0..200).for_each(|number| fs::remove_file(site.path(&format!("filler-{number}"))).unwrap());
     assert!(recovery.wait().success());
+}
+
+/// A crash may leave either.
+#[test]
+fn neither_a_file_nor_a_folder_named_probe_misleads_a_replica_about_its_disk() {
+    let site = SmallDisk::start("data", 30);
+    let status = || {
+        let port = site.ports.base + 81;
+        site.machine.shell(&format!("curl -s -m 1 http://127.0.0.1:{port}/status || true"))
+    };
+    let is_failing = || status().contains("disk-failing").then_some(());
+    site.run_inside("site stop 1 --dir c");
+    fs::write(site.path("data/1/probe"), [0]).unwrap();
+    site.run_inside("site start 1 --dir c");
+    let replica = site.replica();
+    wait_for("it to serve", || status().contains("serving").then_some(()));
+    site.fill("data/filler");
+    wait_for("it to find the disk full", is_failing);
+    (0..200)
+        .for_each(|number| fs::remove_file(site.path(&format!("data/filler-{number}"))).unwrap());
+    wait_for("it to find the disk sound", || parent(replica).is_none().then_some(()));
+
+    site.run_inside("site stop 1 --dir c");
+    fs::create_dir_all(site.path("data/1/probe")).unwrap();
+    site.machine.shell(&format!("{} mount -o remount,bind,ro c/site-1/data", site.inside()));
+    site.run_inside("site start 1 --dir c");
+    wait_for("it to stand in on a read-only disk", is_failing);
 }
 
 #[test]
