@@ -79,7 +79,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         listen: config.peer_listen,
         peer_ports,
         export_to: config.export_to,
-        policy: Policy { refuse_stale: config.refuse_stale, hold_negative: config.hold_negative },
+        policy: Policy { refuse_stale: config.refuse_stale },
         dns,
         dns_settings: config.dns,
         http,

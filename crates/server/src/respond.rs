@@ -5,7 +5,8 @@
 //!
 //! 1. It waits for a view whose lease covers its arrival. That view has fenced all such versions.
 //! 2. If the answer reads nothing that they change, it is given at once.
-//! 3. If it does, the query waits until they are exposed, and not for any fenced later.
+//! 3. If it does, the query waits until they are exposed, and not for any fenced later. Any version
+//!    may change the serial, which every denial shows.
 //!
 //! Ordinary answers may come from a version that is not yet sealed. Proofs, the SOA and the seal
 //! itself wait for the seal.
@@ -170,7 +171,8 @@ impl View {
         let answer = out.answer(served, fences, false);
         let tells_version = match answer.shows {
             Shows::Leaves => false,
-            Shows::Denial => self.hold_negative,
+            // Its SOA shows the serial.
+            Shows::Denial => true,
             Shows::Version if !wait.needs_seal => {
                 *wait = Wait { needs_seal: true, ..before };
                 return self.fresh_from_sealed(out, wait);

@@ -78,8 +78,6 @@ pub struct View {
     /// The part of that which a connection's first query is taken to have spent on its way: on a
     /// truncated reply, a handshake, and in the warden's hands.
     pub connecting: Duration,
-    /// Negative answers carry the serial, and so may be made to wait like the SOA.
-    pub hold_negative: bool,
 }
 
 impl View {

@@ -40,9 +40,6 @@ pub struct Config {
     /// Answer SERVFAIL where the answer would be marked as perhaps out of date.
     #[serde(default)]
     pub refuse_stale: bool,
-    /// Make negative answers wait like the SOA, so that the SOA in them never trails.
-    #[serde(default)]
-    pub hold_negative: bool,
     /// The most that a replica sends and receives in transfers of the zone, in megabytes a second.
     pub transfer_mb_per_s: Option<NonZeroU32>,
     /// The most memory that one replica may take, in megabytes. Unless set, three quarters of the

@@ -72,7 +72,11 @@ impl Script {
             asks_for_receipts: asks_for_receipts && bug.is_none(),
             delegations: if is_large { 2_000 } else { 8 },
             lifetime_s: if !is_large && dice.random_ratio(1, 4) { 300 } else { 86_400 },
-            policy: Policy { refuse_stale: false, hold_negative: dice.random_ratio(1, 4) },
+            policy: {
+                // This once chose a setting. Without it each seed would draw other faults.
+                let _ = dice.random_ratio(1, 4);
+                Policy::default()
+            },
             skew_ms: *[0, 20, 200].choose(dice).expect("it is not empty"),
             faults,
             disk_faults: disk_faults.collect(),

@@ -83,15 +83,20 @@ fn on_the_map_two_leaders_with_slow_disks_are_not_waited_for() {
     assert!(figures.saved_max_ms <= 1_900, "{figures:?}");
 }
 
-/// Without the deferred fences, 40% of those queries waited.
+/// Without the deferred fences, 40% of those referrals waited. A denial shows the serial, and so waits
+/// for each version, but only for the one delay in two that any version is fenced.
 #[test]
-fn a_registrar_that_keeps_changing_others_nsec3_records_makes_no_query_wait() {
+fn a_registrar_that_keeps_changing_others_nsec3_records_makes_no_referral_wait() {
     let trial = Trial { neighbour: 23.try_into().ok(), seconds: 4, ..Trial::default() };
     let outcome = sim::measure(1, apart(25), Trial { updates: 20, ..trial }, Plan::default());
     let Figures { untouched_waited_permille, denials_waited_permille, saved_max_ms, .. } =
         outcome.figures;
     assert_eq!(outcome.violation, None);
-    assert!(untouched_waited_permille.max(denials_waited_permille) <= 10, "{:?}", outcome.figures);
+    assert!(
+        untouched_waited_permille <= 10 && denials_waited_permille <= 500,
+        "{:?}",
+        outcome.figures
+    );
     assert!((6 * 25 + 40..=7 * 25 + 40).contains(&saved_max_ms), "{:?}", outcome.figures);
 }
 

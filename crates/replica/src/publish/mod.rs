@@ -49,8 +49,6 @@ const MAX_BURST: usize = 64;
 pub struct Policy {
     /// Answer SERVFAIL where the answer would be marked.
     pub refuse_stale: bool,
-    /// Make negative answers wait too, so that the SOA in them never trails.
-    pub hold_negative: bool,
 }
 
 /// A monotonic clock that goes on while the machine sleeps. The server must read the same one.
@@ -178,7 +176,6 @@ impl Exposer {
             fenced: on_disk.height,
             wait_limit: timing.query_wait,
             connecting: timing.connecting,
-            hold_negative: self.policy.hold_negative,
             ..View::default()
         };
         let mut leases =

@@ -77,7 +77,6 @@ pub(super) fn run(options: Options) -> Result<()> {
         workers: None,
         export_to: Vec::new(),
         refuse_stale: false,
-        hold_negative: false,
         transfer_mb_per_s: None,
         memory_mb: None,
         stop_first: false,

@@ -82,9 +82,6 @@ pub struct Options {
     /// Answer SERVFAIL where the answer would be marked as perhaps out of date. Kept in site.toml
     #[arg(long)]
     refuse_stale: bool,
-    /// Make negative answers wait, so that the SOA in them never trails. Kept in site.toml
-    #[arg(long)]
-    hold_negative: bool,
     #[command(flatten)]
     confirm_date: ConfirmDate,
     /// The cluster's settings
@@ -178,7 +175,6 @@ fn configure(dir: &Dir, genesis: &Genesis, port: u16, options: &Options) -> Resu
             http_listen: (HOST, ports.http).into(),
             workers: options.workers.or(Some(share)),
             refuse_stale: options.refuse_stale || before.refuse_stale,
-            hold_negative: options.hold_negative || before.hold_negative,
             ..before
         };
         config.save(&folder)?;

@@ -52,13 +52,13 @@ fn only_what_a_fenced_version_changes_waits() {
     let mut versioned = still(1);
     *versioned.last_mut().unwrap() = 4;
     versioned.extend([0, 19, 0, 0]);
-    let (never, if_held, always) = ([false, false], [false, true], [true, true]);
+    let (never, always) = (false, true);
     let cases = [
         (still(1), never),
         (query(1, "quill.", Rtype::DNSKEY), never),
         (query(1, "elsewhere.", Rtype::SOA), never),
-        (query(1, "nothing.quill.", Rtype::A), if_held),
-        (query(1, "still.quill.", Rtype::DS), if_held),
+        (query(1, "nothing.quill.", Rtype::A), always),
+        (query(1, "still.quill.", Rtype::DS), always),
         (moving(1), always),
         (query(1, "neighbour.quill.", Rtype::NS), always),
         (query(1, "www.born.quill.", Rtype::A), always),
@@ -70,12 +70,10 @@ fn only_what_a_fenced_version_changes_waits() {
     let (behind, level) = (between(1, 2), between(2, 2));
     for (i, (plain, waits)) in cases.into_iter().enumerate() {
         for query in [asking(Wants::Proof, 0, &plain), asking(Wants::Digest, 0, &plain), plain] {
-            for hold_negative in [false, true] {
-                let reply = whole(&View { hold_negative, ..behind.clone() }, &query);
-                assert_eq!(reply.is_none(), waits[usize::from(hold_negative)], "case {i}");
-                assert!(!reply.is_some_and(|reply| is_marked(&reply)));
-                assert!(whole(&View { hold_negative, ..level.clone() }, &query).is_some());
-            }
+            let reply = whole(&behind, &query);
+            assert_eq!(reply.is_none(), waits, "case {i}");
+            assert!(!reply.is_some_and(|reply| is_marked(&reply)));
+            assert!(whole(&level, &query).is_some());
         }
     }
     assert!(at_once(&View { fences: Fences::everything(), ..behind }, &still(1)).is_none());
@@ -125,14 +123,12 @@ fn a_new_next_hash_holds_up_only_the_answers_that_depend_on_it() {
         waits
     };
     for shared in ["quill.", "*.quill."] {
-        assert!(
-            !waits(shared, "www.still.quill.", true) && !waits(shared, "nothing.quill.", false)
-        );
+        assert!(!waits(shared, "www.still.quill.", true));
         assert!(waits(shared, "nothing.quill.", true), "the record could deny a saved name");
     }
-    for name in ["still.quill.", "nothing.quill."] {
-        assert!(waits(name, name, true) && !waits(name, name, false));
-    }
+    assert!(waits("still.quill.", "still.quill.", true));
+    assert!(!waits("still.quill.", "still.quill.", false));
+    assert!(waits("nothing.quill.", "nothing.quill.", true));
 }
 
 #[test]

@@ -160,9 +160,7 @@ impl Checkers {
             let due = known.counts[writer];
             Promise::Saved.at(site, self.saved.answered(site, writer, counts, due))?;
         }
-        // The SOA of a denial may trail, unless the operator has those answers held too.
-        let is_held = matches!(question, Question::Serial) || world.setup.policy.hold_negative;
-        let Some(serial) = reply.serial().filter(|_| is_held) else { return Ok(()) };
+        let Some(serial) = reply.serial() else { return Ok(()) };
         Promise::Rising.at(site, self.rising.answered(serial, known.serial))
     }
 
