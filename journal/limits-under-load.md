@@ -58,8 +58,10 @@ The tight window costs little and takes away nine marks in ten. The one run that
 
 ## 4. A race for names
 
+**This was taken out again**, because it broke the 2 s: see [bug 56](bug-56-race-losers-had-no-verdict.md).
+
 The attempts of `--storm` come while their name is still free, so checking them against the served zone finds nothing. But all except the first are behind
-another attempt for the same name. So those are [held](../crates/replica/src/mempool/race.rs) until it is decided, and then turned away with SERVFAIL and no receipt.
+another attempt for the same name. So those are held until it is decided, and then turned away with SERVFAIL and no receipt.
 That happens only while at least 32 registrars lose, so a few cannot take the others' receipts away.
 
 Of 30,000 attempts at 5,000 a second, 300 were saved, 678 refused by the log, and 29,022 turned away. The replicas took 32 CPU-seconds, against 29 for half as many attempts before.

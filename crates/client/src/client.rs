@@ -68,8 +68,7 @@ impl Client {
     }
 
     /// Sends the update to all replicas until f+1 sign the same final answer. Gives up at
-    /// `deadline`, or shortly before the signature expires if that comes first, or when 2f+1 sites
-    /// say that it has lost a race for its name.
+    /// `deadline`, or shortly before the signature expires if that comes first.
     pub async fn submit(&self, update: &SignedUpdate, deadline: impl Into<Instant>) -> Outcome {
         self.submit_for_receipt(update, deadline).await.0
     }
@@ -111,7 +110,6 @@ impl Client {
 
         let (decided, mut have_signed) = (SetOnce::new(), Vec::new());
         let (mut backoffs, mut pauses) = (Vec::new(), FuturesUnordered::new());
-        let quorum = 2 * crate::cluster::threshold(self.links.len()) - 1;
         let mut timer = pin!(sleep_until(deadline.min(start + SIGN_AGAIN)));
         loop {
             tokio::select! {
@@ -127,8 +125,6 @@ impl Client {
                     } else if is_signed {
                         let _already = decided.set(());
                         have_signed.push(from);
-                    } else if tally.is_hopeless_at(quorum) {
-                        return None;
                     } else {
                         backoffs.resize_with(self.links.len(), Backoff::default);
                         let time = backoffs[from].next_pause();

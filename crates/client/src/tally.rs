@@ -17,7 +17,7 @@ use septet_ledger::{
     Site,
     update::acknowledgment::{self, Acknowledgment, Finding, TreeSignature},
 };
-use septet_server::{BUSY_ERROR, HOPELESS_ERROR, OVER_SHARE_ERROR};
+use septet_server::{BUSY_ERROR, OVER_SHARE_ERROR};
 use std::{collections::BTreeMap, time::SystemTime};
 
 const MAX_REASON_CHARS: usize = 200;
@@ -197,15 +197,6 @@ impl<'a> Tally<'a> {
             roster: roster.sealed.clone(),
             signatures,
         })
-    }
-
-    /// Whether so many `sites` say that the update has lost a race for its name, and none that the
-    /// log has it. That proves nothing, but sending it again would only add to the crowd.
-    pub fn is_hopeless_at(&self, sites: usize) -> bool {
-        let says_so =
-            |it: &&Reply| (it.rcode, it.extended_error) == (Rcode::SERVFAIL, HOPELESS_ERROR);
-        self.replies.values().filter(says_so).count() >= sites
-            && !self.replies.values().any(Reply::is_signed)
     }
 
     /// The outcome when no more replies are awaited.

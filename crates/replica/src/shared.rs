@@ -212,6 +212,11 @@ impl Shared {
 impl crate::Replica {
     /// See [`Shared::for_test_with`].
     pub(crate) fn for_test(delegations: usize) -> Self {
+        Self::for_test_at(delegations, Default::default())
+    }
+
+    /// The same, with an `uptime` that stands still there.
+    pub(crate) fn for_test_at(delegations: usize, uptime: std::time::Duration) -> Self {
         let folder = tempfile::tempdir().unwrap();
         crate::secrets::create(folder.path(), 1).unwrap();
         let config = crate::Config {
@@ -227,7 +232,7 @@ impl crate::Replica {
             conduct: Arc::new(crate::Honest),
             policy: Default::default(),
             serials: Default::default(),
-            uptime: Arc::new(Default::default),
+            uptime: Arc::new(move || uptime),
             date: Arc::new(std::time::SystemTime::now),
         };
         Self::new(config).unwrap()

@@ -76,11 +76,6 @@ pub struct Verdict {
 pub const BUSY_ERROR: u16 = 49_152;
 /// The same, if there is no room for more updates of its registrar.
 pub const OVER_SHARE_ERROR: u16 = 49_153;
-/// The same, if a crowd races for names and a prerequisite of the update fails in the served zone.
-pub const HOPELESS_ERROR: u16 = 49_155;
-/// The text of [`HOPELESS_ERROR`].
-pub const HOPELESS: &str =
-    "its prerequisite fails in the served zone, and a race leaves no room to log that";
 /// The text of [`BUSY_ERROR`].
 pub const BUSY: &str = "too many updates are waiting: send the same bytes again later";
 
@@ -89,11 +84,7 @@ pub const KEY_MAY_COME: &str = "no known key signed it, and it is not valid yet"
 
 impl Verdict {
     fn lacks_room(&self) -> bool {
-        matches!(self.reason, Some((BUSY_ERROR | OVER_SHARE_ERROR | HOPELESS_ERROR, _)))
-    }
-
-    fn is_hopeless(&self) -> bool {
-        matches!(self.reason, Some((HOPELESS_ERROR, _)))
+        matches!(self.reason, Some((BUSY_ERROR | OVER_SHARE_ERROR, _)))
     }
 
     /// Whether no registrar signed the update.
@@ -224,7 +215,7 @@ impl<To> Clerk<To> {
                     // Being turned away says nothing against a sender, and must stay cheap.
                     let stays_proven = self.is_proven && Verdict::lacks_room(&verdict);
                     self.is_proven = stays_proven || (was_first && self.slot.is_some());
-                    if was_first || verdict.is_hopeless() {
+                    if was_first {
                         self.note(from, &verdict);
                         rest_until = rest_until.filter(|_| verdict.rcode != Rcode::NOERROR);
                     }
@@ -273,8 +264,7 @@ impl<To> Clerk<To> {
         if verdict.rcode == Rcode::NOERROR {
             self.unchecked.with(|lobby| lobby.befriend(from));
         }
-        let rcode = if verdict.is_hopeless() { Rcode::REFUSED } else { verdict.rcode };
-        self.standing.iter_mut().for_each(|standing| standing.note(rcode));
+        self.standing.iter_mut().for_each(|standing| standing.note(verdict.rcode));
     }
 
     /// After a signature check, since queries share this thread. Says how long to rest besides.

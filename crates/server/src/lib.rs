@@ -45,8 +45,7 @@ use crate::front::Front;
 pub use crate::hatch::{Entrance, Hatch, Porter};
 use crate::intake::Intake;
 pub use crate::intake::{
-    BUSY, BUSY_ERROR, HOPELESS, HOPELESS_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Updates,
-    Verdict,
+    BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Updates, Verdict,
 };
 pub use crate::listener::{Capacity, Listener, Slot};
 pub use crate::respond::{Response, Wait};

@@ -148,24 +148,17 @@ async fn without_agreement_the_outcome_is_unknown() {
 }
 
 #[tokio::test]
-async fn it_takes_five_sites_to_make_the_client_give_up_an_attempt_in_a_race() {
-    let lost = (Rcode::SERVFAIL, septet_server::HOPELESS_ERROR, "lost");
-    let (update, began) = (sign(DEFAULT_LIFETIME), Instant::now());
-    let client = Client::new(&cluster(answering([lost, lost, lost, lost, lost, BUSY, BUSY]).await));
-    let (outcome, receipt) = client.submit_for_receipt(&update, began + FOREVER).await;
-    assert!(matches!(outcome, Outcome::Unknown { reason: Some(r), .. } if r == "lost"));
-    assert!(receipt.is_none() && began.elapsed() < FOREVER);
-
-    let mut ports = join_all((1..=4).map(|site| always(site, 7, lost))).await;
-    for site in 5..=7 {
+async fn no_number_of_sites_that_say_servfail_makes_the_client_give_up() {
+    let mut ports = Vec::new();
+    for site in 1..=7 {
         let has_answered = std::sync::atomic::AtomicBool::new(false);
         let answer = move || match has_answered.swap(true, std::sync::atomic::Ordering::Relaxed) {
             true => SAVED,
-            false => BUSY,
+            false => (Rcode::SERVFAIL, 49_155, "lost a race"),
         };
         ports.push(replica(move |update| reply(site, 7, update, answer())).await);
     }
-    assert_eq!(submit(ports).await, Outcome::Saved { sites: vec![5, 6, 7] });
+    assert!(matches!(submit(ports).await, Outcome::Saved { .. }));
 }
 
 #[tokio::test]

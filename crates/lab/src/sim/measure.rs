@@ -30,6 +30,7 @@ use std::{num::NonZeroU32, ops::Range, str::FromStr, time::Duration};
 /// An update that is not saved after this long counts as unsaved.
 const PATIENCE: Duration = Duration::from_secs(10);
 const SLOW_FLUSH: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_secs(2);
 const DELEGATIONS: usize = 400;
 /// Enough for each of some hundred uneven registrars to have its share of them.
 const UNEVEN_DELEGATIONS: usize = 10_000;
@@ -51,6 +52,9 @@ pub struct Trial {
     /// Updates a second by which one more registrar changes the NSEC3 records in others' answers
     #[arg(long, value_name = "PER_S", requires = "measure")]
     pub neighbour: Option<NonZeroU32>,
+    /// Attempts a second by which the registrars race for a few names, each for a second
+    #[arg(long, value_name = "PER_S", default_value_t = 0, requires = "measure")]
+    pub attempts: u32,
     /// The registrars ask for signed acknowledgments, as Septet's client does
     #[arg(long, requires = "measure")]
     pub receipts: bool,
@@ -60,6 +64,9 @@ pub struct Trial {
     /// Kill a site's processes this many seconds into the load. May be repeated
     #[arg(long, value_name = "ID@S")]
     pub kill: Vec<Strike>,
+    /// Pause a site's machine, for two seconds only. May be repeated
+    #[arg(long, value_name = "ID@S")]
+    pub pause: Vec<Strike>,
     /// Cut a site off from the other sites. May be repeated
     #[arg(long, value_name = "ID@S")]
     pub cut_off: Vec<Strike>,
@@ -134,9 +141,11 @@ impl Default for Trial {
             seconds,
             registrars: None,
             neighbour: None,
+            attempts: 0,
             receipts: false,
             recover_every,
             kill,
+            pause: Vec::new(),
             cut_off,
             slow_disk,
             stall,
@@ -150,7 +159,8 @@ impl Default for Trial {
 
 impl Trial {
     pub(super) fn struck_sites(&self) -> impl Iterator<Item = Site> {
-        self.kill.iter().chain(&self.cut_off).chain(&self.slow_disk).map(|strike| strike.site)
+        let strikes = [&self.kill, &self.pause, &self.cut_off, &self.slow_disk];
+        strikes.into_iter().flatten().map(|strike| strike.site)
     }
 }
 
@@ -173,6 +183,9 @@ pub struct Figures {
     pub saved: u64,
     /// Updates that were refused, or not saved within 10 s.
     pub unsaved: u64,
+    /// The longest that an attempt in a race waited for three final verdicts, up to 10 s.
+    #[serde(default)]
+    pub attempt_max_ms: u64,
     /// Queries that were answered by honest sites with no fault.
     pub queries: u64,
     /// The longest that one of those waited.
@@ -332,7 +345,7 @@ pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Resu
         }
     };
     select! {
-        () = load(world, trial) => {},
+        _ = futures::future::join(load(world, trial), race(world, trial)) => {},
         violation = denials => return Err(violation),
         _ = beside => {},
         violation = clients::ask_steadily(world, Question::Untouched) => return Err(violation),
@@ -381,9 +394,34 @@ async fn save(world: &World, trial: &Trial, number: usize) {
     }
 }
 
+/// Returns when each attempt has an outcome. Its sender asks again after each SERVFAIL.
+async fn race(world: &World, trial: &Trial) {
+    let attempt = |number| async move {
+        let (sent_at, name) = (world.time.now(), number / trial.attempts);
+        let update = &workload::attempt(&world.script, name, number, world.time.date());
+        let verdict = |site| clients::verdict(world, site, update, Duration::ZERO);
+        let verdicts: FuturesUnordered<_> = world.sites().map(verdict).collect();
+        select! {
+            _ = verdicts.take(world.setup.cluster.faults() + 1).count() => {},
+            () = world.time.sleep(PATIENCE) => {},
+        }
+        let slowest_ms = &mut world.meter.borrow_mut().figures.attempt_max_ms;
+        *slowest_ms = ((world.time.now() - sent_at).as_millis() as u64).max(*slowest_ms);
+    };
+    let began = world.time.now();
+    let due = stream::iter(0..trial.attempts * trial.seconds).then(|number| {
+        let after = Duration::from_secs(number.into()) / trial.attempts;
+        world.time.until(began + after).map(move |()| number)
+    });
+    due.for_each_concurrent(None, attempt).await;
+}
+
 async fn strike(world: &World, trial: &Trial) {
     let end = world.time.now() + Duration::from_secs(trial.seconds.into()) + 2 * PATIENCE;
     let kill = |site| faults::crash(world, site, Crash::Kill, end);
+    let pause = |site| {
+        world.warden(site).machine.condition.lock().paused_until = world.time.now() + PAUSE;
+    };
     let cut_off = |site| {
         for other in world.sites().filter(|other| *other != site) {
             world.network.link(site, other, |link| link.cut_until = end);
@@ -391,7 +429,8 @@ async fn strike(world: &World, trial: &Trial) {
         }
     };
     let slow_disk = |site| world.warden(site).machine.condition.lock().flush = SLOW_FLUSH;
-    let kinds: [(_, _, &dyn Fn(Site)); 3] = [
+    let kinds: [(_, _, &dyn Fn(Site)); 4] = [
+        ("a machine is paused", &trial.pause, &pause),
         ("processes are killed", &trial.kill, &kill),
         ("a site is cut off", &trial.cut_off, &cut_off),
         ("a disk is slow", &trial.slow_disk, &slow_disk),

@@ -24,6 +24,7 @@ pub const WRITERS: usize = 3;
 pub const OWNER: u16 = 1;
 pub const INTRUDER: u16 = 2;
 const UPDATE_LIFETIME_S: u32 = 600;
+const CONTESTED_NAMES: u32 = 4;
 
 /// A number of updates of one writer.
 pub type Count = u16;
@@ -134,6 +135,26 @@ pub fn bulk_update(script: &Script, number: usize, now: Duration) -> Bytes {
     let absent = (&name, Rtype::DS, Class::NONE, 0, [&[0, 0, 15, 4][..], &[1; 48]].concat());
     let records = Vec::from_iter(records.into_iter().chain(script.is_uneven.then_some(absent)));
     signed(&records, 0, owner_of(script, k), now)
+}
+
+fn contested(name: u32) -> String {
+    format!("race{}.{ORIGIN}", name % CONTESTED_NAMES)
+}
+
+/// How many of the races have been won.
+pub fn contested_names_in(zone: &Trie) -> usize {
+    (0..CONTESTED_NAMES).filter(|name| zone.get(&nsec3_hash(&contested(*name))).is_some()).count()
+}
+
+/// The attempt with this `number` to create the contested name with the number `name`.
+pub fn attempt(script: &Script, name: u32, number: u32, now: Duration) -> Bytes {
+    let name = contested(name);
+    // The TTL makes each attempt differ from all before it.
+    let records = [
+        (&name, Rtype::ANY, Class::NONE, 0, Vec::new()),
+        (&name, Rtype::NS, Class::IN, number, b"\x02ns\x07example\0".to_vec()),
+    ];
+    signed(&records, 1, INTRUDER + 1 + (number % u32::from(script.bulk_registrars)) as u16, now)
 }
 
 /// A name, a type, a class, a TTL and the data.

@@ -27,6 +27,18 @@ fn leaders_that_revoke_their_blocks_delay_nothing() {
     assert!(attacked <= clean + 10, "{attacked} ms against {clean}");
 }
 
+#[test]
+fn in_a_race_beside_paused_sites_each_attempt_and_each_update_has_its_outcome_in_two_seconds() {
+    let pause = ["2@0.5", "5@2"].map(|strike| strike.parse().unwrap()).into();
+    let race =
+        Trial { attempts: 2_000, registrars: Some(60), receipts: true, pause, ..Trial::default() };
+    let outcome =
+        sim::measure(1, apart(25), Trial { updates: 60, seconds: 3, ..race }, Plan::default());
+    let figures = outcome.figures;
+    assert_eq!((outcome.violation, figures.unsaved), (None, 0));
+    assert!((1..2_000).contains(&figures.attempt_max_ms.max(figures.saved_max_ms)), "{figures:?}");
+}
+
 /// An update is final within five delays and 27 ms, and released three delays and 120 ms later.
 #[test]
 fn holders_that_hide_their_fences_cost_a_lease_and_a_delay() {

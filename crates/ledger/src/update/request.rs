@@ -106,15 +106,6 @@ impl Request {
         self.0.sig0.validity
     }
 
-    /// Whether its prerequisites fail in `zone`. Anyone may ask that of the public zone, so this
-    /// needs no signature. It reads at most one large delegation.
-    pub fn fails_prerequisites(&self, zone: &Draft) -> bool {
-        let Ok(sections) = self.sections() else { return true };
-        let mut zone = View::new(zone, 0);
-        prerequisites::check(sections.prerequisites(), &mut zone).is_err()
-            && zone.rewrite_bytes >= 0
-    }
-
     /// The key of the leaf that it most likely reads first: that of its first record's name, cut
     /// down to one label below `origin`.
     pub(crate) fn first_leaf(&self, origin: &Name) -> Option<Key> {
@@ -130,15 +121,6 @@ impl Request {
     #[cfg(feature = "testing")]
     pub fn assume_signed_by(self, public_key: [u8; 32]) -> Verified {
         Verified { request: self, public_key }
-    }
-
-    /// The name of its first record in wire form, and whether its only prerequisite is that something
-    /// is absent there, as when it creates that name.
-    pub fn subject(&self) -> Option<(Bytes, bool)> {
-        let sections = self.sections().ok()?;
-        let first = sections.prerequisites().chain(sections.changes()).next()?;
-        let is_claim = sections.prerequisites().count() == 1 && first.class == Class::NONE;
-        Some((Bytes::copy_from_slice(first.record.name), is_claim))
     }
 
     /// Checks the signature, but not its times.

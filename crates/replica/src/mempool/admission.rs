@@ -10,7 +10,6 @@ use super::{
     fingerprint,
     pool::{Pending, Waiter},
     response::{Answer, Reply, Unknown, is_for_stranger, judge, judge_unsigned, may_be_signed_by},
-    window::Signers,
 };
 use crate::{consensus::Held, timing::OUTCOME_WAIT_MS};
 use bytes::Bytes;
@@ -18,7 +17,6 @@ use septet_ledger::{
     Account, State,
     update::{Refusal, Request, Verified, acknowledgment},
 };
-use septet_zone::Draft;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
@@ -28,8 +26,6 @@ const MAX_UNCHECKED: usize = 64;
 const MAX_UNCHECKED_BYTES: usize = 24 << 10;
 /// A peer's updates are checked so many at a time, so a forgery wastes no more checks than that.
 const GOSSIP_BATCH: usize = 8;
-/// Trying the prerequisites of a costlier update could take longer than checking its signature.
-pub(super) const MAX_TRIED_COST_US: u32 = 1_000;
 
 /// An update of which nothing has been checked.
 pub(super) struct Unchecked {
@@ -92,13 +88,9 @@ impl Intake {
 
     /// Takes the updates that a peer has passed on. No honest peer passes on a forgery.
     pub(super) fn admit_gossip(&self, updates: &[Bytes]) {
-        let now = self.shared.meter.now();
         let is_new = |bytes: &&Bytes| {
             let fingerprint = fingerprint(bytes);
-            self.pool.with(|pool| {
-                let known = pool.arrival_of.get(&fingerprint).copied();
-                known.inspect(|arrival| pool.let_go(*arrival, now)).is_none()
-            })
+            self.pool.with(|pool| !pool.arrival_of.contains_key(&fingerprint))
         };
         let mut new = updates.iter().filter(is_new).cloned().peekable();
         while new.peek().is_some() {
@@ -119,24 +111,16 @@ impl Intake {
         }
         let fingerprints = Vec::from_iter(updates.iter().map(|update| fingerprint(&update.bytes)));
         let checked = self.check_signatures(&updates, &fingerprints);
-        let (signers, mut turned_away) = (Signers::of(&self.shared), Vec::new());
+        let (now, mut turned_away) = (self.shared.meter.now(), Vec::new());
         let answers = self.pool.update(|pool| {
-            let in_race = pool.exposed.as_ref().filter(|_| pool.race.is_on(signers.now));
-            let zone =
-                in_race.map(|it| Draft::new(self.shared.cluster.origin.clone(), it.zone.clone()));
             let all = updates.into_iter().zip(fingerprints).zip(checked);
             let enter = |((Unchecked { mut waiter, .. }, fingerprint), checked): (_, Checked)| {
-                let zone = zone.as_ref().filter(|_| !pool.arrival_of.contains_key(&fingerprint));
                 let enter = |(update, owner)| {
-                    pool.add(Pending::new(update, fingerprint, owner), &mut waiter, signers.now)
+                    pool.add(Pending::new(update, fingerprint, owner), &mut waiter, now)
                 };
-                if let Err(answer) = checked.and_then(enter) {
-                    turned_away.extend(waiter.map(|waiter| (waiter, fingerprint, answer)));
-                    return Some(answer);
-                }
-                let hopeless = pool.enter_race(&fingerprint, zone?, signers)?;
-                turned_away.extend(hopeless.answered(Err(Unknown::Hopeless)));
-                Some(Err(Unknown::Hopeless))
+                let answer = checked.and_then(enter).err()?;
+                turned_away.extend(waiter.map(|waiter| (waiter, fingerprint, answer)));
+                Some(answer)
             };
             all.map(enter).collect()
         });
@@ -153,8 +137,7 @@ impl Intake {
         let Some(exposed) = exposed.filter(|_| self.shared.disk_fault.get().is_none()) else {
             return vec![Err(Err(Unknown::NotReady)); updates.len()];
         };
-        let signers = Signers::of(&self.shared);
-        let screen = |(update, known)| self.screen(update, known, &exposed, signers);
+        let screen = |(update, known)| self.screen(update, known, &exposed);
         let screened: Vec<_> = updates.iter().zip(known).map(screen).collect();
         let new = screened.iter().flatten().filter(|it| it.known.is_none());
         let new = new.map(|it| (it.request.clone(), it.account.registrar.public_key));
@@ -173,12 +156,14 @@ impl Intake {
     }
 
     /// All checks but the signature's. Turning an update away must cost less than taking it.
+    ///
+    /// Rule: what an update asks for is no reason to turn it away, however sure it is to be refused.
+    /// Only the log can refuse it for good, and a sender who is told SERVFAIL comes back.
     fn screen(
         &self,
         Unchecked { bytes, waiter }: &Unchecked,
         known: Option<Verified>,
         exposed: &State,
-        signers: Signers,
     ) -> Result<Screened, Answer> {
         let (origin, refused) = (&self.shared.cluster.origin, |refusal| Ok(Err(refusal)));
         let request = match &known {
@@ -198,10 +183,8 @@ impl Intake {
         }
         let source = if waiter.is_some() { Source::Client } else { Source::Peer };
         let obstacle = exposed.barred(&account).map(Unknown::Barred).or_else(|| {
-            let zone = || Draft::new(origin.clone(), exposed.zone.clone());
-            known
-                .is_none()
-                .then(|| self.lacks_room(&request, account.owner.0, source, signers, zone))?
+            let has_room = || self.pool.with(|pool| pool.queue.admits(account.owner.0, source));
+            (known.is_none() && !has_room()).then_some(Unknown::OverShare)
         });
         match obstacle {
             Some(obstacle) if judge(exposed, &request).is_none_or(|answer| answer.is_err()) => {
@@ -209,34 +192,6 @@ impl Intake {
             }
             _ => Ok(Screened { request, account, known }),
         }
-    }
-
-    /// Why a new update of `owner` is turned away, if it is.
-    ///
-    /// Shares are no help against hundreds of registrars that each ask for a little. So updates that
-    /// fail on the published `zone` already give way while the signers are behind. The attempts in a
-    /// [race](super::race) get a better answer, which their senders do not try again.
-    pub(super) fn lacks_room(
-        &self,
-        request: &Request,
-        owner: u32,
-        source: Source,
-        signers: Signers,
-        zone: impl FnOnce() -> Draft,
-    ) -> Option<Unknown> {
-        let (is_within_share, is_behind, is_race) = self.pool.with(|pool| {
-            (
-                pool.queue.admits(owner, source),
-                pool.are_behind(signers),
-                pool.race.is_on(signers.now),
-            )
-        });
-        if !is_within_share {
-            return Some(Unknown::OverShare);
-        }
-        let is_in_race = || is_race && request.subject().is_some_and(|(_, is_attempt)| is_attempt);
-        let may_try = is_behind && !is_in_race() && request.cost_us() <= MAX_TRIED_COST_US;
-        (may_try && request.fails_prerequisites(&zone())).then_some(Unknown::Busy)
     }
 
     /// The updates of a block whose signatures are good under their registrars' published keys.

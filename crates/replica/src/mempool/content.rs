@@ -171,7 +171,7 @@ impl Pool {
         self.queue.set_overload(crowded_us);
     }
 
-    pub(super) fn are_behind(&self, signers: Signers) -> bool {
+    fn are_behind(&self, signers: Signers) -> bool {
         let oldest = being_signed(&self.decided, signers).next();
         oldest.is_some_and(|block| block.final_at + signers.usual_time < signers.now)
     }

@@ -6,7 +6,6 @@ mod content;
 mod fairness;
 mod load;
 mod pool;
-mod race;
 mod response;
 #[cfg(test)]
 mod tests;
@@ -28,11 +27,11 @@ use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use content::NOTICE_BYTES;
 use pool::{Pool, Waiter};
-use response::{Answer, Unknown, is_for_stranger, verdict};
+use response::{Answer, is_for_stranger, verdict};
 use septet_ledger::{
     Executed, Notice, Site, State, Tenure, operators::Mandate, update::acknowledgment,
 };
-use septet_zone::{Draft, trie::Hash};
+use septet_zone::trie::Hash;
 use std::{sync::Arc, time::Duration};
 use window::Signers;
 
@@ -195,18 +194,14 @@ impl Intake {
     pub fn settle(&self, exposed: Arc<State>) {
         // The version before is freed, and the senders are woken, outside the lock.
         let signers = Signers::of(&self.shared);
-        let zone = Draft::new(self.shared.cluster.origin.clone(), exposed.zone.clone());
-        let (settled, hopeless, _before) = self.pool.with(|pool| {
+        let (settled, _before) = self.pool.with(|pool| {
             if let Some(came_at) = pool.decided.get(&exposed.height()).and_then(|it| it.came_at) {
                 pool.load.note_turnaround(signers.now.saturating_sub(came_at));
             }
             pool.note_published(exposed.height(), signers);
-            let settled = pool.settle(&exposed);
-            (settled, pool.review_race(&zone, signers.now), pool.exposed.replace(exposed))
+            (pool.settle(&exposed), pool.exposed.replace(exposed))
         });
-        let hopeless = hopeless.into_iter().map(|attempt| (attempt, Err(Unknown::Hopeless)));
-        let all = settled.into_iter().chain(hopeless);
-        self.reply(all.flat_map(|(update, answer)| update.answered(answer)).collect());
+        self.reply(settled.into_iter().flat_map(|(it, answer)| it.answered(answer)).collect());
     }
 
     /// Takes in what peers pass on.

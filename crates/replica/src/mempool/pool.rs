@@ -5,7 +5,6 @@ use super::{
     admission::Unchecked,
     fairness::{FairQueue, QUANTUM_US},
     load::Load,
-    race::Race,
     response::{Answer, Reply, Unknown, has_lost_key, judge},
     window::Window,
 };
@@ -61,7 +60,6 @@ pub struct Pool {
     pub queue: FairQueue,
     pub window: Window,
     pub load: Load,
-    pub race: Race,
     /// The token bucket for gossip: the bytes that were missing from it, and when.
     gossiped: (usize, u64),
     /// When the next update may be passed on that all peers should have already.
@@ -185,9 +183,6 @@ impl Pool {
     /// Notes what the block at `height` has decided.
     pub fn executed(&mut self, height: u64, decided: &[Decided], final_at: Duration) {
         self.load.note(decided, final_at);
-        for refused in decided.iter().filter(|update| !update.is_saved) {
-            self.race.note_loss(refused.owner.0, final_at);
-        }
         for &Decided { id, owner, cost_us, .. } in decided {
             self.queue.charge(owner.0, cost_us, final_at);
             for (copy, &(_, arrival)) in self.by_id.range((id, 0)..=(id, u64::MAX)).enumerate() {
@@ -227,7 +222,6 @@ impl Pool {
         let concerned = concerned.unwrap_or_else(|| self.pending.keys().copied().collect());
         let settle = |arrival| {
             let answer = answer(self.pending.get(&arrival)?)?;
-            self.race.last_settled = self.race.last_settled.max(arrival);
             Some((self.remove(arrival), answer))
         };
         concerned.into_iter().filter_map(settle).collect()
@@ -247,13 +241,12 @@ impl Pool {
         (is_whole && second(old) == second(new)).then(|| arrivals.collect())
     }
 
-    pub(super) fn remove(&mut self, arrival: u64) -> Pending {
+    fn remove(&mut self, arrival: u64) -> Pending {
         let pending = self.pending.remove(&arrival).expect("the caller has just seen it");
         self.arrival_of.remove(&pending.fingerprint);
         self.by_id.remove(&(pending.update.request().id(), arrival));
         self.pending_bytes -= pending.update.request().bytes().len();
         self.queue.remove(pending.owner, arrival);
-        self.race.forget(arrival);
         pending
     }
 
@@ -262,7 +255,6 @@ impl Pool {
     pub fn tick(&mut self, now_ms: u64, now: Duration) -> Vec<(Waiter, Fingerprint, Answer)> {
         // Updates may have become due.
         self.arrivals += 1;
-        self.let_overdue_go(now);
         self.queue.forget_idle(now);
         let mut late = Vec::new();
         for Pending { waiters, fingerprint, seen_ms, .. } in self.pending.values_mut() {

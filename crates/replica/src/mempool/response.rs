@@ -5,7 +5,7 @@ use septet_ledger::{
     Account, Barred, MAX_CLOCK_SKEW_MS, Outcome, State,
     update::{Refusal, Request, Verified},
 };
-use septet_server::{BUSY, BUSY_ERROR, HOPELESS, HOPELESS_ERROR, OVER_SHARE_ERROR, Verdict};
+use septet_server::{BUSY, BUSY_ERROR, OVER_SHARE_ERROR, Verdict};
 
 /// An Extended DNS Error from the range for private use (RFC 8914 section 5.2).
 const TOO_MANY_OUTCOMES_ERROR: u16 = 49_154;
@@ -17,8 +17,6 @@ pub enum Unknown {
     Busy,
     /// Its registrar has its share of the waiting updates.
     OverShare,
-    /// It has lost a [race](super::race) for its name.
-    Hopeless,
     Barred(Barred),
     TooLongLived,
     DateInDoubt,
@@ -97,7 +95,6 @@ pub fn verdict(answer: Answer) -> Verdict {
         }
         Err(Unknown::NotReady) => unknown(14, "this replica is not ready: ask another"),
         Err(Unknown::Busy) => unknown(BUSY_ERROR, BUSY),
-        Err(Unknown::Hopeless) => unknown(HOPELESS_ERROR, HOPELESS),
         Err(Unknown::OverShare) => unknown(
             OVER_SHARE_ERROR,
             "this registrar has its share of the waiting updates: send the same bytes again later",

@@ -13,7 +13,7 @@ use septet_ledger::{
     testing::{Log, registrar_key, site_key},
     update::{Refusal, Request, sign},
 };
-use septet_zone::{Draft, Owner, Validity};
+use septet_zone::{Owner, Validity};
 use std::collections::BTreeSet;
 use tokio::sync::oneshot;
 
@@ -341,43 +341,11 @@ fn an_update_that_was_saved_under_an_earlier_key_is_never_refused() {
     assert_eq!(answer(&log), Some(Ok(Err(Refusal::Expired))), "that is no receipt");
 }
 
-#[test]
-fn while_the_signers_are_behind_only_hopeless_attempts_are_turned_away() {
-    let (log, intake) = (Log::serving(1, 1), intake());
-    let requiring_absent = |label: &[u8; 2]| {
-        let start = b"\0\0\x28\0\0\x01\0\x01\0\0\0\0\x05quill\0\0\x06\0\x01\x02";
-        let message = [&start[..], label, b"\xc0\x0c\0\xff\0\xfe\0\0\0\0\0\0"].concat();
-        request(&signed(&log, 1, message, 60))
-    };
-    let (hopeless, valid) = (requiring_absent(b"d0"), requiring_absent(b"d1"));
-    let decided = Decided { id: valid.id(), owner: Owner(2), cost_us: 500, is_saved: true };
-    intake.pool.with(|pool| pool.executed(1, &[decided], START));
-    let obstacle = |request, now| {
-        let zone = || Draft::new(log.cluster.origin.clone(), log.state().zone.clone());
-        let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
-        intake.lacks_room(request, 1, Source::Client, signers, zone)
-    };
-    assert_eq!(obstacle(&hopeless, START + USUAL_TIME), None);
-    assert_eq!(obstacle(&hopeless, START + 2 * USUAL_TIME), Some(Unknown::Busy));
-    assert_eq!(obstacle(&valid, START + 2 * USUAL_TIME), None);
-}
-
 /// An update that creates the name `label`, if that is free.
 fn attempt(log: &Log, id: u8, label: &[u8; 2]) -> Bytes {
     let start = b"\x28\0\0\x01\0\x01\0\x01\0\0\x05quill\0\0\x06\0\x01\x02";
     let rest = b"\xc0\x0c\0\xff\0\xfe\0\0\0\0\0\0\xc0\x17\0\x02\0\x01\0\0\0\x3c\0\x06\x02ns\x01x\0";
     signed(log, 1, [&[0, id], &start[..], label, rest].concat(), 60)
-}
-
-/// A mempool that has just seen 400 updates of so many registrars refused.
-fn after_refusals(log: &Log, registrars: u32) -> Arc<Intake> {
-    let intake = intake();
-    intake.settle(Arc::new(log.state().clone()));
-    let (id, now) = (request(&ordinary(log, 99, 0)).id(), intake.shared.meter.now());
-    let refused =
-        |k| Decided { id, owner: Owner(10 + k % registrars), cost_us: 0, is_saved: false };
-    intake.pool.with(|pool| pool.executed(0, &Vec::from_iter((0..400).map(refused)), now));
-    intake
 }
 
 /// All that waits in the fair queue.
@@ -390,67 +358,28 @@ fn queued(intake: &Intake) -> Vec<Bytes> {
     })
 }
 
-fn publish(intake: &Intake, log: &mut Log, update: &Bytes) {
-    let executed = log.append(|block| block.updates.push(update.clone())).unwrap();
-    let now = intake.shared.meter.now();
-    intake.pool.with(|pool| pool.executed(executed.height(), &executed.decided, now));
+#[test]
+fn every_loser_of_a_race_is_refused_for_good_even_while_the_signers_are_behind() {
+    let (mut log, intake) = (Log::serving(1, 1), crate::Replica::for_test_at(0, START).intake);
+    let winner = attempt(&log, 0, b"d1");
+    log.append(|block| block.updates.push(winner));
     intake.settle(Arc::new(log.state().clone()));
-}
-
-#[test]
-fn the_losers_of_a_race_stay_out_of_the_log_and_get_no_receipt() {
-    let mut log = Log::serving(1, 1);
-    let intake = after_refusals(&log, 40);
-    let [winner, loser, late] = [1, 2, 3].map(|id| attempt(&log, id, b"d1"));
-    let valid = attempt(&log, 4, b"d2");
-    let [mut won, mut lost, _] = [&winner, &loser, &valid].map(|it| intake.submit(it.clone(), 0));
-    assert_eq!(queued(&intake), [winner.clone(), valid]);
-
-    publish(&intake, &mut log, &winner);
-    assert_eq!(won.try_recv().unwrap().verdict, verdict(Ok(Ok(()))));
-    let told = lost.try_recv().unwrap().verdict;
-    assert_eq!((told.rcode.to_int(), told.reason.unwrap().0, told.option), (2, 49_155, None));
-    assert_eq!(answer_at_once(&intake, late.clone()), Some(Err(Unknown::Hopeless)));
-
-    // A few registrars cannot take the others' receipts away.
-    assert_eq!(answer_at_once(&after_refusals(&log, 10), late), None);
-}
-
-#[test]
-fn an_attempt_waits_for_the_deletion_of_its_name_but_not_for_long_nor_against_a_peer() {
-    let mut log = Log::serving(1, 1);
-    let created = attempt(&log, 0, b"d1");
-    log.append(|block| block.updates.push(created));
-    let intake = after_refusals(&log, 40);
-    let delete = b"\0\0\x28\0\0\x01\0\0\0\x01\0\0\x05quill\0\0\x06\0\x01\x02d1\xc0\x0c\0\xff\0\xff\0\0\0\0\0\0";
-    let delete = signed(&log, 1, delete.to_vec(), 60);
-    let [first, passed_on, last] = [1, 2, 3].map(|id| attempt(&log, id, b"d1"));
-    let now = intake.shared.meter.now();
-    let zone = Draft::new(log.cluster.origin.clone(), log.state().zone.clone());
+    // A crowd has just been refused, in a block that has waited for its seal for a long time.
+    let (id, now) = (request(&ordinary(&log, 99, 0)).id(), intake.shared.meter.now());
+    let refused = |k: u32| Decided { id, owner: Owner(10 + k), cost_us: 0, is_saved: false };
     intake.pool.with(|pool| {
-        wait_from(pool, 2, &delete, now);
-        let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
-        assert!(pool.enter_race(&fingerprint(&delete), &zone, signers).is_none());
+        pool.executed(1_000, &[refused(0)], Duration::ZERO);
+        pool.executed(1_001, &Vec::from_iter((0..400).map(refused)), now);
     });
-    let _replies = [&first, &passed_on, &last].map(|it| intake.submit(it.clone(), 0));
-    assert_eq!(queued(&intake), std::slice::from_ref(&delete));
-    publish(&intake, &mut log, &delete);
-    assert_eq!(queued(&intake), std::slice::from_ref(&first));
-    intake.admit_gossip(std::slice::from_ref(&passed_on));
-    assert_eq!(queued(&intake), [first.clone(), passed_on.clone()]);
-    let overdue = intake.shared.meter.now() + intake.shared.timing.backlog;
-    intake.pool.with(|pool| pool.tick(0, overdue));
-    assert!(!queued(&intake).contains(&last), "it goes though the whole cluster is slow");
-    let later = attempt(&log, 4, b"d2");
-    assert_eq!(answer_at_once(&intake, later.clone()), None);
-    publish(&intake, &mut log, &later);
-    intake.pool.with(|pool| pool.tick(0, overdue));
-    assert_eq!(queued(&intake), [first.clone(), passed_on, last]);
 
-    // A registrar that deletes a name and creates it again keeps its order.
-    let (intake, again) = (after_refusals(&Log::serving(1, 1), 40), [delete, first]);
-    let _replies = again.clone().map(|update| intake.submit(update, 0));
-    assert_eq!(queued(&intake), again);
+    let attempts = [(1, b"d1"), (2, b"d2"), (3, b"d2")].map(|(id, name)| attempt(&log, id, name));
+    let replies = attempts.clone().map(|it| intake.submit(it, 0));
+    assert_eq!(queued(&intake), attempts);
+    log.append(|block| block.updates = attempts.into());
+    intake.settle(Arc::new(log.state().clone()));
+    let verdicts = replies.map(|mut it| it.try_recv().unwrap().verdict);
+    let lost = Ok(Err(Refusal::NameInUse));
+    assert_eq!(verdicts, [lost, Ok(Ok(())), lost].map(verdict));
 }
 
 #[test]

@@ -72,8 +72,6 @@ pub struct Deeds {
     pub saved: u64,
     /// Updates that f+1 sites refused. Strangers do not count them.
     pub refused: u64,
-    /// Attempts of a storm that were given up because the sites called them hopeless.
-    pub hopeless: u64,
     /// When the last rival was done.
     pub ended_ms: u64,
 }
@@ -137,7 +135,6 @@ pub(super) fn hear(run: &Run, (news, racers_ms): (Deeds, Vec<f64>)) {
     all.sent += news.sent;
     all.saved += news.saved;
     all.refused += news.refused;
-    all.hopeless += news.hopeless;
     all.ended_ms = all.ended_ms.max(news.ended_ms);
 }
 

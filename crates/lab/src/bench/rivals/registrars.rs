@@ -83,9 +83,7 @@ impl Deeds {
         match outcome {
             Outcome::Saved { .. } => self.saved += 1,
             Outcome::Refused { .. } => self.refused += 1,
-            Outcome::Unknown { reason, .. } => {
-                self.hopeless += u64::from(reason.as_deref() == Some(septet_server::HOPELESS));
-            }
+            Outcome::Unknown { .. } => {}
         }
     }
 }

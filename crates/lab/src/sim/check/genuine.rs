@@ -6,7 +6,7 @@ use crate::{
     model::Validator,
     sim::{
         process::Process,
-        workload::{Count, ORIGIN, Question, WRITERS},
+        workload::{self, Count, ORIGIN, Question, WRITERS},
         world::World,
     },
 };
@@ -93,6 +93,7 @@ impl Genuine {
 
         let counts = counts_in(version, !world.stop.has_begun.get())?;
         let added = counts.iter().map(|count| usize::from(*count)).sum::<usize>();
+        let added = added + workload::contested_names_in(zone);
         ensure!(zone.len() == self.imported_leaves + added, "height {height} has stray names");
         let this = (claim, counts);
         let sent = (claim, world.progress.sent.each_ref().map(|sent| sent.get()));
