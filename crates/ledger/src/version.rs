@@ -132,6 +132,7 @@ impl State {
                 owner: Owner(number),
                 registrar: registrar.clone(),
                 first_inception_s: 0,
+                earlier_keys: Vec::new(),
                 suspended: false,
             };
             entries.insert(books::account_key(&signer), Some(books::encode(&account)));

@@ -4,7 +4,7 @@ use crate::{process::say, text::list};
 use anyhow::{Context, Result};
 use domain::{
     base::{
-        Message, ParsedName,
+        Message, ParsedName, ParsedRecord, ToName, UnknownRecordData,
         iana::{Class, Rcode},
     },
     rdata::AllRecordData,
@@ -53,25 +53,52 @@ pub fn run(Command::Verify { cluster, dnskey, files }: Command) -> Result<()> {
             // Anyone can spoil a copy of a saved update, and get a receipt for its refusal.
             say("  (of these very bytes: another message with the same changes may be saved)");
         }
-        changes(&receipt.update).into_iter().flatten().for_each(say);
+        changes(&receipt.update).into_iter().for_each(say);
     }
     Ok(())
 }
 
-/// The update's changes, as lines of a script. None if it is malformed.
-fn changes(update: &[u8]) -> Option<Vec<String>> {
-    let message = Message::from_octets(update).ok()?;
-    let lines = message.update().ok()?.map(|record| {
-        let record = record.ok()?;
-        let (owner, rtype) = (record.owner(), record.rtype());
-        if record.class() == Class::ANY {
-            return Some(format!("  delete {owner}. {rtype}"));
-        }
-        let whole = record.to_any_record::<AllRecordData<_, ParsedName<_>>>().ok()?;
-        Some(match record.class() {
-            Class::NONE => format!("  delete {owner}. {rtype} {}", whole.data()),
-            _ => format!("  add {owner}. {} {rtype} {}", record.ttl().as_secs(), whole.data()),
-        })
-    });
-    lines.collect()
+/// The update's changes, as lines of a script. Only a refused one can be malformed.
+fn changes(update: &[u8]) -> Vec<String> {
+    let malformed = || "  (the rest of the message is malformed)".to_owned();
+    let message = Message::from_octets(update).ok();
+    let Some(records) = message.as_ref().and_then(|message| message.update().ok()) else {
+        return vec![malformed()];
+    };
+    records.map(|record| record.ok().and_then(change).unwrap_or_else(malformed)).collect()
+}
+
+fn change(record: ParsedRecord<&[u8]>) -> Option<String> {
+    let (owner, rtype) = (record.owner().fmt_with_dot().to_string(), record.rtype());
+    // Deleting what cannot exist is no error, so a saved update can have any bytes as data.
+    let data = match record.to_any_record::<AllRecordData<_, ParsedName<_>>>() {
+        Ok(whole) => whole.data().to_string(),
+        Err(_) => record.to_record::<UnknownRecordData<_>>().ok()??.data().to_string(),
+    };
+    Some(match record.class() {
+        Class::ANY => format!("  delete {owner} {rtype}"),
+        Class::NONE => format!("  delete {owner} {rtype} {data}"),
+        _ => format!("  add {owner} {} {rtype} {data}", record.ttl().as_secs()),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_that_cannot_be_parsed_hides_no_change() {
+        let update = b"\0\0\x28\0\0\x01\0\0\0\x03\0\0\x05quill\0\0\x06\0\x01\
+            \x01a\xc0\x0c\0\x2b\0\xfe\0\0\0\0\0\x01\x07\
+            \x01b\xc0\x0c\0\x02\0\xff\0\0\0\0\0\0\
+            \x01c\xc0\x0c\0\x02\0\x01\0\0\0\x3c\0\x02\xc0\x0c";
+        let lines = [
+            r"  delete a.quill. DS \# 1 07",
+            "  delete b.quill. NS",
+            "  add c.quill. 60 NS quill.",
+        ];
+        assert_eq!(changes(update), lines);
+        let cut_short = changes(&update[..update.len() - 1]);
+        assert_eq!(cut_short, [lines[0], lines[1], "  (the rest of the message is malformed)"]);
+    }
 }

@@ -122,7 +122,8 @@ impl Office<'_> {
         // No account is ever removed, so no number is used twice.
         let owner = Owner(self.accounts().count() as u32 + 1);
         let first_inception_s = self.first_inception_s();
-        self.write(Account { owner, registrar: new.clone(), first_inception_s, suspended: false });
+        let (registrar, earlier_keys) = (new.clone(), Vec::new());
+        self.write(Account { owner, registrar, first_inception_s, earlier_keys, suspended: false });
         Ok(())
     }
 
@@ -133,7 +134,8 @@ impl Office<'_> {
         Objection::KeyInUse.unless(old.registrar.public_key != new.public_key)?;
         let first_inception_s = self.first_inception_s();
         outcomes::lower_floor(self.books, old.owner, (self.time_ms / 1000) as u32);
-        self.write(Account { registrar: new.clone(), first_inception_s, ..old });
+        let earlier_keys = [&old.earlier_keys[..], &[old.registrar.public_key]].concat();
+        self.write(Account { registrar: new.clone(), first_inception_s, earlier_keys, ..old });
         Ok(())
     }
 

@@ -70,5 +70,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "d4278c279f2aa40f5d6979ce24a151ef");
+    assert_eq!(&digest.to_hex()[..32], "59d9738b973f03f9123110fa945936ad");
 }

@@ -9,7 +9,10 @@ use super::{
     fairness::Source,
     fingerprint,
     pool::{Pending, Waiter},
-    response::{Answer, Reply, Unknown, is_for_stranger, judge, judge_unsigned, may_be_signed_by},
+    response::{
+        Answer, Reply, Unknown, is_for_stranger, judge, judge_under_earlier_key, judge_unsigned,
+        may_be_signed_by,
+    },
 };
 use crate::{consensus::Held, timing::OUTCOME_WAIT_MS};
 use bytes::Bytes;
@@ -145,9 +148,8 @@ impl Intake {
         let mut conclude = |Screened { request, account, known }| {
             // The log's date can go back, so the key before may have signed it whatever its inception.
             let miskeyed = |refusal| {
-                let earlier = judge(&exposed, &request).filter(|_| account.first_inception_s > 0);
                 let unsigned = || judge_unsigned(&exposed, &request, refusal);
-                earlier.filter(Result::is_ok).unwrap_or_else(unsigned)
+                judge_under_earlier_key(&exposed, &account, &request).unwrap_or_else(unsigned)
             };
             let verdict = known.map(Ok).or_else(|| verdicts.next()).expect("each new one has one");
             Ok((verdict.map_err(miskeyed)?, account.owner.0))
@@ -179,7 +181,8 @@ impl Intake {
             account.ok_or_else(|| judge_unsigned(exposed, &request, Refusal::UnknownKey))?;
         if account.postdates(&request) {
             // It may have been saved under the key before.
-            return Err(judge(exposed, &request).unwrap_or(refused(Refusal::BeforeKey)));
+            let earlier = judge_under_earlier_key(exposed, &account, &request);
+            return Err(earlier.unwrap_or(refused(Refusal::BeforeKey)));
         }
         let source = if waiter.is_some() { Source::Client } else { Source::Peer };
         let obstacle = exposed.barred(&account).map(Unknown::Barred).or_else(|| {

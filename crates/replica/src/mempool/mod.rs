@@ -27,7 +27,7 @@ use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use content::NOTICE_BYTES;
 use pool::{Pool, Waiter};
-use response::{Answer, is_for_stranger, verdict};
+use response::{Answer, Unknown, is_for_stranger, verdict};
 use septet_ledger::{
     Executed, Notice, Site, State, Tenure, operators::Mandate, update::acknowledgment,
 };
@@ -79,7 +79,8 @@ impl Intake {
         Self { shared, notary, pool: Watched::default(), checking: Mutex::default() }
     }
 
-    /// Tells each sender its answer. Those who asked for a signature share one.
+    /// Tells each sender its answer. Those who asked for a signature share one. A replica whose key is
+    /// no longer in force sends them to another.
     fn reply(&self, answers: Vec<(Waiter, Fingerprint, Answer)>) {
         let mut verdicts = Vec::from_iter(answers.iter().map(|(.., answer)| verdict(*answer)));
         let may_sign = |answer| !is_for_stranger(answer) || self.notary.has_time_for_stranger();
@@ -88,7 +89,11 @@ impl Intake {
                 (waiter.wants_signature && may_sign(*answer)).then_some((*update, verdict))
             });
         self.notary.sign(to_sign.collect());
-        for ((waiter, ..), verdict) in answers.into_iter().zip(verdicts) {
+        for ((waiter, _, answer), mut verdict) in answers.into_iter().zip(verdicts) {
+            let is_owed_one = waiter.wants_signature && answer.is_ok() && !is_for_stranger(answer);
+            if is_owed_one && verdict.option.is_none() {
+                verdict = response::verdict(Err(Unknown::NotReady));
+            }
             let _client_has_gone =
                 waiter.sender.send(Reply { verdict, was_first: waiter.is_first });
         }

@@ -56,6 +56,17 @@ pub fn judge(state: &State, request: &Request) -> Option<Answer> {
     }
 }
 
+/// What became of an update that an earlier key of `account` has signed, unless it never had an
+/// outcome. Outcomes are kept under an id that leaves the signature out, and a forgery shares that.
+pub fn judge_under_earlier_key(
+    exposed: &State,
+    account: &Account,
+    request: &Request,
+) -> Option<Answer> {
+    let has_signed = |key| request.clone().verify(key).is_ok();
+    judge(exposed, request).filter(|it| it.is_ok() && account.earlier_keys.iter().any(has_signed))
+}
+
 /// The answer to an update that no registrar's present key has signed. Operators may yet admit
 /// the key that did, but only for updates that become valid after that.
 pub fn judge_unsigned(exposed: &State, request: &Request, refusal: Refusal) -> Answer {

@@ -341,6 +341,42 @@ fn an_update_that_was_saved_under_an_earlier_key_is_never_refused() {
     assert_eq!(answer(&log), Some(Ok(Err(Refusal::Expired))), "that is no receipt");
 }
 
+#[test]
+fn a_damaged_copy_of_a_saved_update_is_refused_under_every_key() {
+    let (mut log, intake) = (Log::serving(1, 1), intake());
+    let change_key = |log: &mut Log, key: ed25519_dalek::SigningKey| {
+        let public_key = key.verifying_key().to_bytes();
+        let registrar = Registrar { public_key, ..log.cluster.genesis.registrars[0].clone() };
+        let order = log.mandate(Action::ChangeKey(registrar));
+        log.append(|block| block.mandates.push(order));
+        log.idle(12_000);
+    };
+    change_key(&mut log, site_key(1));
+    change_key(&mut log, registrar_key());
+    let saved = ordinary(&log, 1, 0);
+    log.append(|block| block.updates.push(saved.clone()));
+    let refusals = [Refusal::BadSignature, Refusal::BeforeKey, Refusal::BeforeKey];
+    for (refusal, next_key) in refusals.into_iter().zip(2..) {
+        intake.pool.with(|pool| expose(pool, &log));
+        let answers = [saved.clone(), forged(&saved)].map(|it| answer_at_once(&intake, it));
+        assert_eq!(answers, [Some(Ok(Ok(()))), Some(Ok(Err(refusal)))]);
+        change_key(&mut log, site_key(next_key));
+    }
+}
+
+#[test]
+fn a_replica_that_cannot_sign_gives_no_verdict_to_a_sender_who_asks_for_a_signature() {
+    let (mut log, intake) = (Log::serving(1, 1), intake());
+    let saved = ordinary(&log, 1, 0);
+    log.append(|block| block.updates.push(saved.clone()));
+    intake.pool.with(|pool| expose(pool, &log));
+    let messages = [acknowledgment::enclose(&saved, 0).into(), saved];
+    let replies = messages.map(|message| intake.submit(message, 0));
+    intake.check_waiting();
+    let verdicts = replies.map(|mut reply| reply.try_recv().unwrap().verdict);
+    assert_eq!(verdicts, [Err(Unknown::NotReady), Ok(Ok(()))].map(verdict));
+}
+
 /// An update that creates the name `label`, if that is free.
 fn attempt(log: &Log, id: u8, label: &[u8; 2]) -> Bytes {
     let start = b"\x28\0\0\x01\0\x01\0\x01\0\0\x05quill\0\0\x06\0\x01\x02";
