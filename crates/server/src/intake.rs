@@ -261,7 +261,8 @@ impl<To> Clerk<To> {
     }
 
     fn note(&mut self, from: IpAddr, verdict: &Verdict) {
-        if verdict.rcode == Rcode::NOERROR {
+        // One sender has nobody to take turns with, and its later updates would pass those that wait.
+        if verdict.rcode == Rcode::NOERROR && self.standing.is_none() {
             self.unchecked.with(|lobby| lobby.befriend(from));
         }
         self.standing.iter_mut().for_each(|standing| standing.note(verdict.rcode));
@@ -290,6 +291,35 @@ mod tests {
         fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
             std::future::ready(self.clone()).boxed()
         }
+    }
+
+    /// Saves each update a moment after it has come.
+    struct Saver;
+
+    impl Updates for Saver {
+        fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
+            let saved = Verdict { rcode: Rcode::NOERROR, reason: None, option: None };
+            tokio::task::yield_now().map(|()| saved).boxed()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_connections_updates_keep_their_order_when_its_first_is_saved() {
+        let update = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01";
+        let (intake, mut clerk) =
+            Intake::new(Arc::new(Saver), budget(1 << 20), Networks::default());
+        clerk.standing = Some(Rush::default().standing());
+        let offer = |intake: &Intake<u8>, numbers: std::ops::Range<u8>| {
+            numbers.for_each(|number| assert!(intake.offer(update, [0; 4].into(), number)));
+        };
+        offer(&intake, 0..20);
+        let (mut intake, mut order) = (Some(intake), Vec::new());
+        let deliver = |number, _| {
+            order.push(number);
+            intake.take().iter().for_each(|intake| offer(intake, 20..40));
+        };
+        clerk.run(deliver).await;
+        assert_eq!(order, Vec::from_iter(0..40));
     }
 
     #[tokio::test]

@@ -268,6 +268,9 @@ impl Pool {
     /// The updates to pass on now. One whose sender asks every site is passed on only when it has
     /// been due for `patience` outside any block, and few others are. A sample of those goes at once all the same, since
     /// a leader is blamed only for leaving out what it has been told of.
+    ///
+    /// Rule: a registrar's updates are passed on in their order, since a peer proposes them in the
+    /// order in which it learns of them. So one that goes takes along the earlier ones that have not.
     pub fn take_gossip(&mut self, now_ms: u64, now: Duration, patience: Duration) -> Vec<Bytes> {
         if now_ms < self.quiet_until_ms {
             return Vec::new();
@@ -279,8 +282,12 @@ impl Pool {
         let all = self.queue.due(now + GOSSIP_AHEAD);
         let is_crowded = all.len() > CROWDED_UPDATES;
         self.quiet_until_ms = if is_crowded { now_ms + CROWDED_GOSSIP_MS } else { 0 };
+        let mut untold = BTreeMap::<u32, Vec<u64>>::new();
         for soon in all {
             let pending = self.pending.get_mut(&soon.arrival).expect("all in the queue are here");
+            let is_untold = pending.asked_at.is_some() && pending.told_ms.is_none();
+            let going = untold.entry(pending.owner).or_default();
+            going.extend(is_untold.then_some(soon.arrival));
             let is_sent_to_all = pending.waiters.iter().all(|waiter| waiter.wants_signature);
             let may_go = match pending.told_ms {
                 None => !is_sent_to_all || pending.gossip_at_ms <= now_ms,
@@ -296,11 +303,18 @@ impl Pool {
                 }
                 self.sample_at_ms = now_ms + GOSSIP_SAMPLE_MS;
             }
-            pending.told_ms.get_or_insert(now_ms);
-            pending.gossip_at_ms = now_ms + GOSSIP_AGAIN_MS;
-            let bytes = pending.update.request().bytes();
-            due_bytes += bytes.len();
-            due.push(bytes.clone());
+            going.extend((!is_untold).then_some(soon.arrival));
+            for arrival in going.drain(..) {
+                if due_bytes >= MAX_GOSSIP_BYTES {
+                    break;
+                }
+                let pending = self.pending.get_mut(&arrival).expect("it has just been seen");
+                pending.told_ms.get_or_insert(now_ms);
+                pending.gossip_at_ms = now_ms + GOSSIP_AGAIN_MS;
+                let bytes = pending.update.request().bytes();
+                due_bytes += bytes.len();
+                due.push(bytes.clone());
+            }
         }
         self.gossiped = (due_bytes, now_ms);
         due

@@ -467,6 +467,19 @@ fn an_update_that_all_sites_were_sent_is_passed_on_only_if_no_block_takes_it() {
     assert_eq!([10, 40, 50].map(&mut gossip_at), [vec![sample, to_one], vec![], vec![to_all]]);
 }
 
+/// The first two are in a block that may yet fail.
+#[test]
+fn gossip_lets_no_update_pass_an_earlier_one_of_its_registrar() {
+    let (log, mut pool) = (Log::serving(1, 1), Pool::default());
+    let updates = [0, 1, 2].map(|id| wait(&mut pool, 1, ordinary(&log, 1, id)));
+    let cases = [(true, 1_000), (true, 1_000), (false, 0)];
+    for (pending, (wants_signature, gossip_at_ms)) in pool.pending.values_mut().zip(cases) {
+        pending.waiters.push(waiter(wants_signature));
+        (pending.asked_at, pending.gossip_at_ms) = (Some(START), gossip_at_ms);
+    }
+    assert_eq!(pool.take_gossip(10, START, USUAL_TIME), updates);
+}
+
 #[test]
 fn each_update_of_a_batch_gets_its_own_answer_and_a_block_needs_no_tick_to_take_them() {
     let (mut log, intake) = (Log::serving(1, 1), intake());
