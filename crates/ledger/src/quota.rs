@@ -5,7 +5,8 @@
 //!
 //! The one exception is the pool. A default quota that suits a large registrar, given to hundreds, is
 //! more than a site's memory. So those who have the default also share [`POOL_QUOTAS`] of them. While
-//! that is used up, each has only the small part of its quota that is reserved for it.
+//! that is used up, each has only the small part of its quota that is reserved for it. Others have brought
+//! that about, so an update for which the pool has no room is never refused: it gets no outcome.
 
 use crate::{
     Account, State,
@@ -160,6 +161,11 @@ impl Budget {
                 if self.is_pooled { POOL_QUOTAS * quota[k] - pool.0[k] } else { i64::MAX };
             (quota[k] - used[k]).min(in_pool.max(quota[k] / RESERVED_PART - used[k]))
         })
+    }
+
+    /// Whether the pool leaves the registrar less growth than its own quota does.
+    pub fn is_held_by(&self, pool: &Pool) -> bool {
+        self.left(pool)[0] < (i64::from(self.quota.growth_mib) << 20) - self.usage.growth_bytes
     }
 
     /// `account` is the registrar's.

@@ -46,6 +46,9 @@ pub struct Executed {
     pub decided: Vec<Decided>,
     /// Those that got none because their registrar must wait. They are to be proposed again.
     pub deferred: Vec<Decided>,
+    /// Those that got none because the pool behind the default quotas is used up. Their senders
+    /// may send them again.
+    pub crowded_out: Vec<Decided>,
     block_name: Vec<u8>,
     pub(crate) books: Changes,
     pub(crate) progress: Progress,
@@ -245,14 +248,14 @@ impl Ledger {
             self.zone.publish_key(&key);
             changed = true;
         }
-        let (mut decided, mut deferred) = (Vec::new(), Vec::new());
+        let mut results = updates::Results::default();
         if whole {
             changed |= self.run_mandates(&block.mandates);
             let Self { cluster, zone, books, progress, .. } = self;
-            (decided, deferred) =
-                updates::run(&cluster.origin, zone, books, progress, &block.updates, checked);
+            results = updates::run(&cluster.origin, zone, books, progress, &block.updates, checked);
             // Leaders take deferred updates for proposed until a version follows them.
-            changed |= !decided.is_empty() || !deferred.is_empty();
+            let updates::Results { decided, deferred, crowded_out } = &results;
+            changed |= !(decided.is_empty() && deferred.is_empty() && crowded_out.is_empty());
         } else if block.sign_more {
             self.progress.renewal.sign_first(&mut self.zone, self.progress.clock.signing_ms);
             changed = true;
@@ -266,11 +269,13 @@ impl Ledger {
             let time_ms = self.progress.clock.signing_ms;
             self.progress.renewal.renew(&mut self.zone, settings, time_ms, block.sign_more);
         }
+        let updates::Results { decided, deferred, crowded_out } = results;
         history::drop_oldest_pages(&mut self.books);
         outcomes::forget_expired(&mut self.books, &self.progress, decided.len());
         Some(Executed {
             decided,
             deferred,
+            crowded_out,
             ..self.finish(key, period, before.roster, affairs, whole)
         })
     }
@@ -324,6 +329,7 @@ impl Ledger {
             zone,
             decided,
             deferred: Vec::new(),
+            crowded_out: Vec::new(),
             block_name: [&b"septet 1 block"[..], &books::encode(&(height, progress.digest))]
                 .concat(),
             books,

@@ -29,14 +29,20 @@ struct Run<'a> {
     progress: &'a Progress,
     is_frozen: bool,
     pool: Pool,
-    decided: Vec<Decided>,
-    deferred: Vec<Decided>,
+    results: Results,
+}
+
+/// See the fields of [`Executed`](super::Executed) that have these names.
+#[derive(Default)]
+pub(super) struct Results {
+    pub decided: Vec<Decided>,
+    pub deferred: Vec<Decided>,
+    pub crowded_out: Vec<Decided>,
 }
 
 /// An update, and its check if it has had one.
 type Parsed = (Request, Option<Verified>);
 
-/// Gives the updates that got an outcome, and those that must be proposed again.
 pub(super) fn run(
     origin: &Name,
     zone: &mut Draft,
@@ -44,7 +50,7 @@ pub(super) fn run(
     progress: &Progress,
     updates: &[Bytes],
     checked: impl Fn(usize) -> Option<Verified>,
-) -> (Vec<Decided>, Vec<Decided>) {
+) -> Results {
     let parse = |(index, bytes): (usize, &Bytes)| match checked(index)
         .filter(|checked| checked.request().bytes() == bytes)
     {
@@ -54,8 +60,7 @@ pub(super) fn run(
     let parsed: Vec<Parsed> = updates.iter().enumerate().filter_map(parse).collect();
     let is_frozen = books.get(&books::FROZEN).is_some();
     let pool = Pool::of(|key| books.get(key));
-    let mut run =
-        Run { zone, books, progress, is_frozen, pool, decided: Vec::new(), deferred: Vec::new() };
+    let mut run = Run { zone, books, progress, is_frozen, pool, results: Results::default() };
     let mut senders = BTreeMap::new();
     for group in parsed.chunks(PREFETCH_KEYS) {
         run.prefetch(group, origin);
@@ -70,7 +75,7 @@ pub(super) fn run(
     }
     senders.into_values().flatten().for_each(|sender| sender.budget.write(run.books));
     run.pool.write(run.books);
-    (run.decided, run.deferred)
+    run.results
 }
 
 impl Sender {
@@ -117,13 +122,17 @@ impl Run<'_> {
             Decided { id: request.id(), owner, cost_us: request.cost_us(), is_saved: false };
         // Only now, so that a forgery is not charged to the registrar that it names.
         if budget.must_wait(self.progress.clock.steady_ms) {
-            self.deferred.push(decided);
+            self.results.deferred.push(decided);
             return None;
         }
         let outcome = self.apply(&update, sender);
+        if outcome == Err(Refusal::OverQuota) && sender.budget.is_held_by(&self.pool) {
+            self.results.crowded_out.push(decided);
+            return None;
+        }
         outcomes::remember(self.books, self.progress, (owner, request), outcome);
         sender.budget.change(&mut self.pool, |usage| usage.outcomes += 1);
-        self.decided.push(Decided { is_saved: outcome.is_ok(), ..decided });
+        self.results.decided.push(Decided { is_saved: outcome.is_ok(), ..decided });
         Some(())
     }
 

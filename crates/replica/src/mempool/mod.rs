@@ -171,7 +171,7 @@ impl Intake {
         let (Held { block, notices, .. }, final_at) =
             (held, held.finalized_at.get().copied().unwrap_or_default());
         let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
-        self.pool.with(|pool| {
+        let crowded_out = self.pool.with(|pool| {
             pool.executed(block.height, executed.map_or(&[], |it| &it.decided), final_at);
             pool.decided
                 .entry(block.height)
@@ -183,7 +183,10 @@ impl Intake {
             pool.notices.retain(|_, notice| !is_in_block(notice));
             pool.mandates.retain(|mandate| !block.mandates.contains(mandate));
             pool.hellos.retain(|_, hello| !block.hellos.contains(hello));
+            pool.crowd_out(executed.map_or(&[], |it| &it.crowded_out), final_at)
         });
+        let told = crowded_out.into_iter().flat_map(|it| it.answered(Err(Unknown::PoolUsedUp)));
+        self.reply(told.collect());
     }
 
     pub async fn arrival_after(&self, token: u64) {

@@ -201,6 +201,18 @@ impl Pool {
         }
     }
 
+    /// Takes out the updates that a block has [crowded out](septet_ledger::Executed::crowded_out).
+    /// Proposing them again would be in vain until the operators act.
+    pub fn crowd_out(&mut self, updates: &[Decided], now: Duration) -> Vec<Pending> {
+        let mut gone = Vec::new();
+        for &Decided { id, owner, cost_us, .. } in updates {
+            self.queue.charge(owner.0, cost_us, now);
+            let copies = Vec::from_iter(self.by_id.range((id, 0)..=(id, u64::MAX)).copied());
+            gone.extend(copies.into_iter().map(|(_, arrival)| self.remove(arrival)));
+        }
+        gone
+    }
+
     /// Moves on to `exposed`, and takes out all updates on which it has the last word.
     pub fn settle(&mut self, exposed: &Arc<State>) -> Vec<(Pending, Answer)> {
         let accounts = self.exposed.as_ref().map(|before| before.accounts_digest());

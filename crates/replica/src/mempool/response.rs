@@ -9,6 +9,8 @@ use septet_server::{BUSY, BUSY_ERROR, OVER_SHARE_ERROR, Verdict};
 
 /// An Extended DNS Error from the range for private use (RFC 8914 section 5.2).
 const TOO_MANY_OUTCOMES_ERROR: u16 = 49_154;
+/// Another of them.
+const POOL_USED_UP_ERROR: u16 = 49_156;
 
 /// Why a replica cannot say what became of an update.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -18,6 +20,8 @@ pub enum Unknown {
     /// Its registrar has its share of the waiting updates.
     OverShare,
     Barred(Barred),
+    /// The log has found no room for it in the pool behind the default quotas.
+    PoolUsedUp,
     TooLongLived,
     DateInDoubt,
     KeyMayCome,
@@ -114,6 +118,10 @@ pub fn verdict(answer: Answer) -> Verdict {
         Err(Unknown::Barred(why @ Barred::TooManyOutcomes)) => {
             unknown(TOO_MANY_OUTCOMES_ERROR, &why.to_string())
         }
+        Err(Unknown::PoolUsedUp) => unknown(
+            POOL_USED_UP_ERROR,
+            "the pool behind the default quotas is used up: ask the registry for a quota of your own",
+        ),
         Err(Unknown::TooLongLived) => unknown(0, "its signature must expire within a day"),
         Err(Unknown::DateInDoubt) => unknown(0, "not valid now, unless the sites' date is wrong"),
         Err(Unknown::KeyMayCome) => unknown(0, septet_server::KEY_MAY_COME),

@@ -377,6 +377,20 @@ fn a_replica_that_cannot_sign_gives_no_verdict_to_a_sender_who_asks_for_a_signat
     assert_eq!(verdicts, [Err(Unknown::NotReady), Ok(Ok(()))].map(verdict));
 }
 
+#[test]
+fn the_sender_of_an_update_that_is_crowded_out_is_told_why_and_may_send_it_again() {
+    let (mut log, intake) = (Log::serving(1, 1), intake());
+    intake.pool.with(|pool| expose(pool, &log));
+    let update = ordinary(&log, 1, 0);
+    let mut reply = intake.submit(update.clone(), 0);
+    intake.check_waiting();
+    let mut executed = log.append(|block| block.updates.push(update.clone())).unwrap();
+    executed.crowded_out = std::mem::take(&mut executed.decided);
+    intake.executed(&Held::new(Block::default().into()), Some(&executed));
+    assert_eq!(reply.try_recv().unwrap().verdict, verdict(Err(Unknown::PoolUsedUp)));
+    assert_eq!((intake.pending(), answer_at_once(&intake, update)), (0, None));
+}
+
 /// An update that creates the name `label`, if that is free.
 fn attempt(log: &Log, id: u8, label: &[u8; 2]) -> Bytes {
     let start = b"\x28\0\0\x01\0\x01\0\x01\0\0\x05quill\0\0\x06\0\x01\x02";

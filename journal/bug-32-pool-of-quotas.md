@@ -1,0 +1,18 @@
+# Bug 32: a registrar was refused for good because others had used up the pool of quotas
+
+**How it showed.** By reading, and a test of the ledger asserted it. Once four registrars had filled their default quotas, any other that had grown by 4 MiB got REFUSED with
+"your quota is full", and a receipt, though it was far within its quota.
+
+**The cause.** Execution took the lesser of what the quota and the pool left, and refused an update beyond that, whichever of the two it was.
+
+**The fix.** While the pool leaves a registrar less than its own quota does, an update that does not fit gets no outcome. The sites drop it, and say SERVFAIL with the new
+error 49156, which names the pool. The same bytes are saved once there is room.
+
+**The tests.** `an_update_for_which_others_have_left_no_room_is_not_refused_and_is_saved_once_there_is_some` and
+`the_sender_of_an_update_that_is_crowded_out_is_told_why_and_may_send_it_again`.
+
+**What is left.** Such a registrar still cannot grow until the operators give it a quota by name. That cannot be helped while the default quotas add up to more than a site's memory:
+400 of them are 200 GB. Without the pool, the same registrars could end all sites at once.
+
+**The cost.** Execution gives another result for such an update, so this release cannot share a cluster with the last. Each time that the update is sent again, it is ordered
+and tried again, within its registrar's share.
