@@ -14,8 +14,9 @@ use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{
     Blocker, CheckedSender, LimitedSender, Message, Receiver, Recipients, authenticated::lookup,
+    utils::mux,
 };
-use commonware_runtime::{Clock, IoBufs};
+use commonware_runtime::{Clock, IoBuf, IoBufs};
 use septet_ledger::Block;
 use std::{
     collections::BTreeMap,
@@ -27,6 +28,11 @@ use std::{
 
 /// From one site in one lane. An honest one at full load sends less than a third of it.
 const MAX_BYTES_PER_S: u64 = 64 << 20;
+
+/// Messages of a later epoch that one peer may send in one lane of Simplex. Nobody reads them until
+/// that epoch begins, and then all are verified before any vote. An honest peer is a few views ahead,
+/// or else does not need this replica, which then catches up from a later certificate.
+const MAX_EARLY: u32 = 32;
 
 /// One kind of traffic. Each has a queue of its own, so that none can crowd out another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,6 +94,28 @@ impl Ration {
             *paid_at += Duration::from_nanos(amount as u64 * 1_000_000_000 / self.per_s);
         }
         allowed
+    }
+}
+
+/// Counts what each peer has sent of later epochs, since this replica's own began.
+#[derive(Default)]
+struct Early {
+    epoch: u64,
+    counts: BTreeMap<Identity, u32>,
+}
+
+impl Early {
+    /// Whether to keep a message of Simplex, while this replica is in `epoch`.
+    fn admits(&mut self, from: Identity, message: &IoBuf, epoch: u64) -> bool {
+        if mux::parse(message.clone()).is_ok_and(|(its_epoch, _)| its_epoch <= epoch) {
+            return true;
+        }
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.counts.clear();
+        }
+        let count = self.counts.entry(from).or_default();
+        *count = count.saturating_add(1);
+        *count <= MAX_EARLY
     }
 }
 
@@ -156,6 +184,7 @@ pub struct Receiving {
     oracle: lookup::Oracle<PublicKey>,
     now: Box<dyn Fn() -> SystemTime + Send + Sync>,
     bytes: Ration,
+    early: Early,
 }
 
 impl Receiving {
@@ -166,11 +195,20 @@ impl Receiving {
         oracle: lookup::Oracle<PublicKey>,
     ) -> Self {
         let now = Box::new(move || clock.current());
-        Self { receiver, ends, oracle, now, bytes: Ration::new(MAX_BYTES_PER_S) }
+        Self {
+            receiver,
+            ends,
+            oracle,
+            now,
+            bytes: Ration::new(MAX_BYTES_PER_S),
+            early: Early::default(),
+        }
     }
 
-    pub fn now(&self) -> SystemTime {
-        (self.now)()
+    fn has_room_for(&mut self, from: Identity, message: &IoBuf) -> bool {
+        let epoch = || self.ends.shared.head.with(|head| head.progress.epoch);
+        !matches!(self.ends.lane, Lane::Votes | Lane::Certificates | Lane::Repairs)
+            || self.early.admits(from, message, epoch())
     }
 }
 
@@ -181,11 +219,14 @@ impl Receiver for Receiving {
     async fn recv(&mut self) -> Result<Message<PublicKey>, Self::Error> {
         loop {
             let (key, message) = self.receiver.recv().await?;
-            let Some(Peer { site, .. }) = self.ends.peer(&key) else { continue };
+            let Some(Peer { site, identity }) = self.ends.peer(&key) else { continue };
             if message.len() > self.ends.lane.max_bytes() {
                 self.ends.shared.blame(site, "an oversized message");
             } else if self.bytes.take(site, message.len(), (self.now)()) {
                 self.ends.shared.meter.peer_bytes.inc_by(message.len() as u64);
+                if !self.has_room_for(identity, &message) {
+                    continue;
+                }
                 return Ok((key, message));
             } else {
                 self.ends.shared.blame(site, "a flood");
@@ -202,5 +243,22 @@ impl Receiver for Receiving {
 impl fmt::Debug for Receiving {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.ends.lane.fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_can_leave_only_a_few_messages_for_the_next_epoch_and_displaces_nobodys() {
+        let mut early = Early::default();
+        let mut kept = |peer, its_epoch: u8, epoch| {
+            let message = IoBuf::from(vec![its_epoch, 0]);
+            (0..1_000).filter(|_| early.admits([peer; 32], &message, epoch)).count() as u32
+        };
+        assert_eq!([kept(1, 4, 3), kept(1, 5, 3), kept(2, 4, 3)], [MAX_EARLY, 0, MAX_EARLY]);
+        assert_eq!([kept(1, 2, 3), kept(1, 3, 3)], [1_000, 1_000]);
+        assert_eq!([kept(1, 4, 4), kept(1, 5, 4)], [1_000, MAX_EARLY]);
     }
 }

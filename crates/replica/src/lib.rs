@@ -30,6 +30,7 @@ mod execute;
 pub mod files;
 mod fitness;
 mod forks;
+mod inbox;
 mod inside;
 mod lane;
 mod links;

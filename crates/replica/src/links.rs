@@ -6,6 +6,7 @@ use crate::{
     Runtime,
     admission::{MAX_INCARNATIONS_PER_SITE, follow_rosters},
     encode,
+    inbox::Inbox,
     lane::{Ends, Lane, Receiving, Sending},
     metered::Metered,
     shared::{Identity, Shared},
@@ -20,7 +21,7 @@ use commonware_cryptography::{
     ed25519::{PrivateKey, PublicKey},
 };
 use commonware_macros::select;
-use commonware_p2p::{Receiver as _, Recipients, Sender as _, authenticated::lookup};
+use commonware_p2p::{Recipients, Sender as _, authenticated::lookup};
 use commonware_runtime::{Handle, Quota};
 use commonware_stream::{cups, sake};
 use commonware_utils::{
@@ -32,7 +33,7 @@ use std::{collections::BTreeMap, marker::PhantomData, net::SocketAddr, sync::Arc
 
 const MAX_MESSAGE_BYTES: usize = Lane::Blocks.max_bytes();
 /// From one address, which all sites share on one machine.
-const HANDSHAKES_PER_S: u32 = 128;
+pub const HANDSHAKES_PER_S: u32 = 128;
 
 pub type RawChannel<E> = (Sending<E>, Receiving);
 /// Sends without asking the replica's conduct.
@@ -155,10 +156,12 @@ pub fn start<E: Runtime>(
     (links, task)
 }
 
-fn typed<E: Runtime, M>((sender, receiver): RawChannel<E>) -> Channel<M> {
+fn typed<E: Runtime, M: BorshDeserialize + 'static>(
+    (sender, receiver): RawChannel<E>,
+) -> Channel<M> {
     let (directory, sender) = (receiver.ends.directory.clone(), Mutex::new(sender));
     let send = Arc::new(move |to, bytes: Bytes| drop(sender.lock().send(to, bytes, true)));
-    (Outbox { send, directory, message: PhantomData }, Inbox { receiver, message: PhantomData })
+    (Outbox { send, directory, message: PhantomData }, Inbox::new(receiver))
 }
 
 pub struct Outbox<M> {
@@ -182,33 +185,5 @@ impl<M: BorshSerialize> Outbox<M> {
         if let Some(key) = known {
             (self.send)(Recipients::One(key), encode(message));
         }
-    }
-}
-
-pub struct Inbox<M> {
-    receiver: Receiving,
-    message: PhantomData<fn(M)>,
-}
-
-impl<M: BorshDeserialize> Inbox<M> {
-    /// The next well-formed message. Safe to cancel.
-    pub async fn recv(&mut self) -> (Peer, M) {
-        loop {
-            let Ok((key, bytes)) = self.receiver.recv().await else {
-                // The links' own task reports that they have failed.
-                return std::future::pending().await;
-            };
-            let ends = &self.receiver.ends;
-            let Some(peer) = ends.peer(&key) else { continue };
-            match borsh::from_slice(bytes.as_ref()) {
-                Ok(message) => return (peer, message),
-                Err(_) => ends.shared.blame(peer.site, "a malformed message"),
-            }
-        }
-    }
-
-    /// For rationing what a message makes this replica do.
-    pub fn now(&self) -> std::time::SystemTime {
-        self.receiver.now()
     }
 }

@@ -490,12 +490,12 @@ impl Replica {
         let heavy = |name| ctx.child(name).dedicated();
         Ok(vec![
             linking,
-            task!(heavy("gossip"), [intake], |_| intake.listen(links.gossip.1)),
+            task!(light("gossip"), [intake], |ctx| intake.listen(ctx, links.gossip.1)),
             task!(light("date_quorum"), [shared, intake, gossip], |ctx| crate::date_quorum::run(
                 ctx, &shared, &intake, &gossip
             )),
             task!(light("intake"), [intake], |ctx| intake.tend(ctx, &gossip)),
-            task!(light("offers"), [blocks], |_| blocks.listen(links.blocks.1)),
+            task!(light("offers"), [blocks], |ctx| blocks.listen(ctx, links.blocks.1)),
             task!(light("shelve"), [blocks], |_| blocks.write(block_journal)),
             task!(light("epochs"), [], |_| order.run(links.consensus)),
             task!(light("deliver"), [], |ctx| blocks.deliver(ctx, to_pipeline)),
@@ -516,7 +516,7 @@ impl Replica {
             task!(light("tls"), [notary, exposed, tls], |_| notary
                 .keep_key_current(&exposed, &tls)),
             task!(heavy("follow"), [], |ctx| follower.run(ctx)),
-            task!(light("serve"), [server, listen], |ctx| server.run(ctx, listen)),
+            task!(heavy("serve"), [server, listen], |ctx| server.run(ctx, listen)),
         ])
     }
 }

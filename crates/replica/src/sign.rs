@@ -6,7 +6,8 @@
 
 use crate::{
     Runtime,
-    links::{Inbox, Outbox, Peer},
+    inbox::Inbox,
+    links::{Outbox, Peer},
     shared::{Identity, Shared},
 };
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -55,7 +55,7 @@ pub use crate::settings::Settings;
 pub use crate::sockets::{Sockets, listen_even_if_absent, make_room_for_files};
 pub use crate::stop::{Grace, Server};
 use crate::stop::{Phase, UntilClosing};
-pub use crate::view::{Served, Unsealed, View, uptime};
+pub use crate::view::{Served, Unsealed, View, thread_time, uptime};
 
 /// Bounds on what strangers can make the server hold.
 #[derive(Clone, Copy, Debug)]

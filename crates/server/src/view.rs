@@ -15,6 +15,12 @@ pub fn uptime() -> Duration {
     clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has had this clock since 2.6.39").into()
 }
 
+/// The CPU time that the calling thread has used.
+pub fn thread_time() -> Duration {
+    let time = clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID);
+    time.expect("Linux has had this clock since 2.6.12").into()
+}
+
 /// A sealed version, with what its proofs need besides the zone.
 pub struct Served {
     /// The zone and its seal.

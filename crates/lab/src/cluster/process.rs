@@ -28,7 +28,11 @@ struct Stat {
 
 impl Stat {
     fn read(pid: u32) -> Option<Self> {
-        let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        Self::at(&format!("/proc/{pid}"))
+    }
+
+    fn at(folder: &str) -> Option<Self> {
+        let text = fs::read_to_string(format!("{folder}/stat")).ok()?;
         let fields: Vec<_> = text.rsplit_once(") ")?.1.split(' ').collect();
         // Numbered as in proc(5), where the state is the third.
         let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
@@ -76,6 +80,12 @@ impl Process {
     /// User and system time so far.
     pub fn cpu_time(self) -> Option<Duration> {
         self.stat().map(|stat| Duration::from_millis(stat.cpu_ticks * TICK_MS))
+    }
+
+    /// The same of one of its threads.
+    pub fn cpu_time_of(self, thread: u32) -> Option<Duration> {
+        let stat = Stat::at(&format!("/proc/{}/task/{thread}", self.pid))?;
+        Some(Duration::from_millis(stat.cpu_ticks * TICK_MS))
     }
 
     /// The most memory that it has had resident.

@@ -6,8 +6,9 @@
 
 use crate::{
     Runtime, encode,
+    inbox::Inbox,
     lane::Ration,
-    links::{Inbox, Outbox, Peer},
+    links::{Outbox, Peer},
     mempool::{Fingerprint, fingerprint, notice_fingerprint},
     shared::{Identity, Shared},
     store::Journal,
@@ -21,7 +22,7 @@ use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::{Arc, OnceLock},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 use tokio::sync::mpsc;
 
@@ -103,14 +104,15 @@ impl Shelf {
         self.kept(digest).or_else(offered)
     }
 
-    fn offer(&mut self, site: Site, held: Arc<Held>) {
+    /// Gives the site's earlier offers for which there is no room any more.
+    fn offer(&mut self, site: Site, blocks: Vec<Arc<Held>>) -> VecDeque<Arc<Held>> {
         let (offered, mut bytes) = (self.offered.entry(site).or_default(), 0);
-        offered.truncate(MAX_OFFERED - 1);
-        offered.push_front(held);
-        offered.retain(|held| {
+        blocks.into_iter().for_each(|held| offered.push_front(held));
+        let fitting = offered.iter().take(MAX_OFFERED).take_while(|held| {
             bytes += held.bytes;
             bytes <= MAX_OFFERED_BYTES
         });
+        offered.split_off(fitting.count())
     }
 
     /// A kept block and then its ancestors, as far as they are no larger together than one may be.
@@ -226,24 +228,24 @@ impl Blocks {
         self.shelf.with(|shelf| Some(shelf.kept(&shelf.finalized.get(&epoch)?.1)?.block.height))
     }
 
-    pub async fn listen(&self, mut inbox: Inbox<Message>) {
+    pub async fn listen(self: Arc<Self>, ctx: impl Runtime, inbox: Inbox<Message>) {
         let mut ration = Ration::new(WANTED_BYTES_PER_S);
-        loop {
-            match inbox.recv().await {
-                (peer, Message::Want(digest, ancestors)) => {
-                    let affordable = |held: &Arc<Held>| {
-                        ration.take(peer.site, held.bytes.max(MIN_WANTED_BYTES), inbox.now())
-                    };
-                    let wanted: Vec<_> = self.shelf.with(|shelf| {
-                        let lineage = shelf.lineage(&digest).take(1 + usize::from(ancestors));
-                        lineage.take_while(affordable).collect()
-                    });
-                    self.hand_out(peer, wanted);
-                }
-                (peer, Message::Block(block)) => self.take(peer.site, vec![block]),
-                (peer, Message::Ancestors(blocks)) => self.take(peer.site, blocks),
+        let take = inbox.serve(ctx, move |peer, message, _| match message {
+            Message::Want(digest, ancestors) => {
+                let now = UNIX_EPOCH + self.shared.meter.now();
+                let affordable = |held: &Arc<Held>| {
+                    ration.take(peer.site, held.bytes.max(MIN_WANTED_BYTES), now)
+                };
+                let wanted: Vec<_> = self.shelf.with(|shelf| {
+                    let lineage = shelf.lineage(&digest).take(1 + usize::from(ancestors));
+                    lineage.take_while(affordable).collect()
+                });
+                self.hand_out(peer, wanted);
             }
-        }
+            Message::Block(block) => self.take(peer.site, vec![block]),
+            Message::Ancestors(blocks) => self.take(peer.site, blocks),
+        });
+        take.await
     }
 
     fn take(&self, site: Site, blocks: Vec<Arc<Block>>) {
@@ -251,7 +253,8 @@ impl Blocks {
             return self.shared.blame(site, "an oversized block");
         }
         let held: Vec<_> = blocks.into_iter().map(Held::new).collect();
-        self.shelf.update(|shelf| held.into_iter().for_each(|held| shelf.offer(site, held)));
+        // Those that give way are freed outside the lock, which the thread that votes takes too.
+        let _displaced = self.shelf.update(|shelf| shelf.offer(site, held));
     }
 
     fn hand_out(&self, peer: Peer, lineage: Vec<Arc<Held>>) {

@@ -5,6 +5,7 @@
 //! replaced incarnation goes on fencing in time, so its last queries are answered unmarked.
 
 use super::{Blocks, Scheme};
+use crate::shared::Identity;
 use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::simplex::types::{Attributable, Certificate, Proposal, Vote};
 use commonware_cryptography::{
@@ -16,7 +17,7 @@ use commonware_p2p::Receiver;
 use commonware_parallel::Sequential;
 use commonware_utils::{N3f1, Participant, ordered::Quorum as _};
 use rand_core::CryptoRng;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Finalize votes that are kept from each voter. One that is further ahead of the others has
 /// usually sent a certificate too.
@@ -29,12 +30,21 @@ pub struct Observer<R> {
     epoch: u64,
     finalized_view: u64,
     votes: BTreeMap<Participant, VecDeque<Proposal<Digest>>>,
+    /// They have sent a forgery. This is the thread that votes, so nothing more of theirs is verified.
+    forgers: BTreeSet<Identity>,
 }
 
 impl<R: CryptoRng> Observer<R> {
     /// `scheme` verifies the votes of `epoch`.
     pub fn new(rng: R, scheme: Scheme, epoch: u64) -> Self {
-        Self { rng, scheme, epoch, finalized_view: 0, votes: BTreeMap::new() }
+        Self {
+            rng,
+            scheme,
+            epoch,
+            finalized_view: 0,
+            votes: BTreeMap::new(),
+            forgers: BTreeSet::new(),
+        }
     }
 
     /// Tells `blocks` of each finalization, until the links close.
@@ -43,13 +53,13 @@ impl<R: CryptoRng> Observer<R> {
         loop {
             let finalized = select! {
                 message = votes.recv() => {
-                    let Ok((_, bytes)) = message else { return };
-                    Vote::decode(bytes).ok().and_then(|vote| self.on_vote(vote))
+                    let Ok((from, bytes)) = message else { return };
+                    Vote::decode(bytes).ok().and_then(|vote| self.on_vote(from[..].try_into().ok()?, vote))
                 },
                 message = proofs.recv() => {
-                    let Ok((_, bytes)) = message else { return };
+                    let Ok((from, bytes)) = message else { return };
                     let certificate = Certificate::decode_cfg(bytes, &limits);
-                    certificate.ok().and_then(|certificate| self.on_certificate(certificate))
+                    certificate.ok().and_then(|it| self.on_certificate(from[..].try_into().ok()?, it))
                 },
             };
             if let Some(Proposal { round, payload, .. }) = finalized {
@@ -60,9 +70,10 @@ impl<R: CryptoRng> Observer<R> {
     }
 
     /// Returns the proposal that this vote finalizes, if any.
-    fn on_vote(&mut self, vote: Vote<Scheme, Digest>) -> Option<Proposal<Digest>> {
+    fn on_vote(&mut self, from: Identity, vote: Vote<Scheme, Digest>) -> Option<Proposal<Digest>> {
         let Vote::Finalize(vote) = vote else { return None };
-        if !self.is_news(&vote.proposal) || !vote.verify(&mut self.rng, &self.scheme, &Sequential) {
+        let verify = |rng: &mut R, scheme: &Scheme| vote.verify(rng, scheme, &Sequential);
+        if !self.is_news(&vote.proposal) || !self.is_genuine(from, verify) {
             return None;
         }
         let of_voter = self.votes.entry(vote.signer()).or_default();
@@ -74,10 +85,20 @@ impl<R: CryptoRng> Observer<R> {
         (voters >= self.scheme.participants().quorum::<N3f1>() as usize).then_some(vote.proposal)
     }
 
-    fn on_certificate(&mut self, proof: Certificate<Scheme, Digest>) -> Option<Proposal<Digest>> {
+    fn on_certificate(
+        &mut self,
+        from: Identity,
+        proof: Certificate<Scheme, Digest>,
+    ) -> Option<Proposal<Digest>> {
         let Certificate::Finalization(proof) = proof else { return None };
-        (self.is_news(&proof.proposal) && proof.verify(&mut self.rng, &self.scheme, &Sequential))
-            .then_some(proof.proposal)
+        let verify = |rng: &mut R, scheme: &Scheme| proof.verify(rng, scheme, &Sequential);
+        (self.is_news(&proof.proposal) && self.is_genuine(from, verify)).then_some(proof.proposal)
+    }
+
+    fn is_genuine(&mut self, from: Identity, verify: impl FnOnce(&mut R, &Scheme) -> bool) -> bool {
+        let is_genuine = !self.forgers.contains(&from) && verify(&mut self.rng, &self.scheme);
+        self.forgers.extend((!is_genuine).then_some(from));
+        is_genuine
     }
 
     fn is_news(&self, Proposal { round, .. }: &Proposal<Digest>) -> bool {
@@ -115,14 +136,22 @@ mod tests {
             let mut observer = Observer::new(rand::rng(), scheme.clone(), 3);
             let all = NonEmpty::try_new(votes.iter()).unwrap();
             let proof = Finalization::from_finalizes(&scheme, all, &Sequential).ok();
-            let by_proof =
-                proof.and_then(|it| observer.on_certificate(Certificate::Finalization(it)));
-            let by_votes = votes.into_iter().find_map(|it| observer.on_vote(Vote::Finalize(it)));
+            let by_proof = proof
+                .and_then(|it| observer.on_certificate([6; 32], Certificate::Finalization(it)));
+            let by_votes =
+                votes.into_iter().find_map(|it| observer.on_vote([7; 32], Vote::Finalize(it)));
             (by_votes.is_some(), by_proof.is_some())
         };
         assert_eq!(finalizes(3, (5, 5)), (true, true));
         for (epoch, fifth) in [(3, (4, 4)), (3, (5, 4)), (2, (5, 5))] {
             assert_eq!(finalizes(epoch, fifth), (false, false), "{epoch} {fifth:?}");
         }
+
+        // One forgery is all that a peer has verified, and it silences no other peer.
+        let mut observer = Observer::new(rand::rng(), scheme.clone(), 3);
+        for (from, by) in [(6, (5, 4)), (6, (1, 1)), (7, (2, 2))] {
+            observer.on_vote([from; 32], Vote::Finalize(vote(3, by)));
+        }
+        assert!(observer.votes.keys().eq([&vote(3, (2, 2)).signer()]));
     }
 }

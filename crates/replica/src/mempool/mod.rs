@@ -15,7 +15,8 @@ use crate::{
     Runtime,
     consensus::Held,
     date_quorum::DateReport,
-    links::{Inbox, Outbox},
+    inbox::Inbox,
+    links::Outbox,
     notary::Notary,
     publish::leases::Run,
     shared::Shared,
@@ -213,20 +214,19 @@ impl Intake {
     }
 
     /// Takes in what peers pass on.
-    pub async fn listen(&self, mut inbox: Inbox<Gossip>) {
-        let shared = &self.shared;
-        loop {
-            match inbox.recv().await {
-                (peer, Gossip::Hello(hello)) => self.hello(peer.site, hello),
-                (peer, Gossip::Date(report)) => {
-                    shared.dates.quorum.hear(peer.site, report, shared.uptime_ms())
-                }
-                (_, Gossip::Notice(notice)) => drop(self.post(*notice)),
-                (_, Gossip::Updates(updates)) => {
-                    self.admit_gossip(&updates[..updates.len().min(MAX_GOSSIP_UPDATES)]);
-                }
+    pub async fn listen(self: Arc<Self>, ctx: impl Runtime, inbox: Inbox<Gossip>) {
+        let take = inbox.serve(ctx, move |peer, gossip, came_at| match gossip {
+            Gossip::Hello(hello) => self.hello(peer.site, hello),
+            // A report that has waited would otherwise pass for a wrong date.
+            Gossip::Date(report) => {
+                self.shared.dates.quorum.hear(peer.site, report, came_at.as_millis() as u64)
             }
-        }
+            Gossip::Notice(notice) => drop(self.post(*notice)),
+            Gossip::Updates(updates) => {
+                self.admit_gossip(&updates[..updates.len().min(MAX_GOSSIP_UPDATES)]);
+            }
+        });
+        take.await
     }
 
     /// Passes on the updates for which clients wait here, since `nsupdate` tells only one

@@ -179,6 +179,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let (listed, sites) = (doors.settings.listed(), replica.clone());
     let ports =
         setup.peer_ports.expecting(move |from| listed.contains(from) || sites.is_site(from));
+    let ports = ports.with_transfers_at(replica.shared.card().transfer_address(incarnation).port());
     let clients = clients.handle();
     let blame = disk::blame_for_panics(&folder);
     runner(&folder).start(|ctx| async move {

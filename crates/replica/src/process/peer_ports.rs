@@ -7,6 +7,11 @@
 //! The links allow only so many handshakes at once, and a stranger could keep all of them open. So
 //! connections from addresses that are neither a site's nor listed are let in at a low rate. They
 //! are not all refused, because a site's traffic may leave from another address than its own.
+//!
+//! Rule: nobody chooses how much the thread that votes has to do here. Each port has a thread that
+//! accepts, and that passes only so many of an address's connections on to the links. The transfer
+//! port cannot be limited so, since a hostile replica shares its address with its scout and its
+//! successor. Its connections have a reactor of their own instead, as their server has a thread.
 
 use super::DEAD_CONNECTION;
 use anyhow::Context as _;
@@ -18,35 +23,50 @@ use commonware_utils::{NZU32, sync::Mutex};
 use futures::{StreamExt, stream::FuturesUnordered};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use rand_core::CryptoRng;
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, Socket, Type};
 use std::{
     collections::BTreeMap,
     io,
     net::{IpAddr, Shutdown, SocketAddr},
     ops::RangeInclusive,
     os::fd::{AsRawFd, RawFd},
-    sync::Arc,
-    time::{Duration, SystemTime},
+    sync::{Arc, LazyLock},
+    thread::{self, JoinHandle},
+    time::{Duration, Instant, SystemTime},
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
-    net::{TcpListener, TcpStream, tcp},
+    net::{TcpStream, tcp},
+    sync::mpsc,
     time::timeout,
 };
 
 const BACKLOG: i32 = 4096;
 /// For each port. That is a quarter of what the links keep places for, beside the hostile sites.
 const STRANGERS_PER_S: u32 = 32;
+/// From one address to a port of the links. They would make no more handshakes in any second.
+const LINKS_PER_S: u32 = 2 * crate::links::HANDSHAKES_PER_S;
+/// Connections that have been let in, and wait for their stage.
+const MAX_ADMITTED: usize = 16;
+/// After a failure to accept, as for lack of descriptors.
+const ACCEPT_AGAIN: Duration = Duration::from_millis(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel would send a lost SYN again only after a second. This is RFC 8305's delay.
 const CONNECT_AGAIN: Duration = Duration::from_millis(250);
 const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// Its thread hears of all events at the transfer port's connections.
+static TRANSFER_REACTOR: LazyLock<io::Result<tokio::runtime::Runtime>> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("transfer-port").enable_io().build()
+});
 
 /// Sockets that have their addresses, and refuse connections until a stage listens on them.
 #[derive(Clone)]
 pub struct PeerPorts {
     idle: Arc<Mutex<BTreeMap<SocketAddr, Socket>>>,
     is_expected: Arc<dyn Fn(IpAddr) -> bool + Send + Sync>,
+    transfer_port: Option<u16>,
 }
 
 impl PeerPorts {
@@ -55,14 +75,13 @@ impl PeerPorts {
         let bind = |address: SocketAddr| -> io::Result<_> {
             let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
             socket.set_reuse_address(true)?;
-            socket.set_nonblocking(true)?;
             socket.bind(&address.into()).map(|()| (address, socket))
         };
         let addresses = ports.iter().map(|port| SocketAddr::new(host, *port));
         let sockets =
             addresses.map(|at| bind(at).with_context(|| format!("cannot listen on {at}")));
         let idle = Arc::new(Mutex::new(sockets.collect::<Result<_, _>>()?));
-        Ok(Self { idle, is_expected: Arc::new(|_| false) })
+        Ok(Self { idle, is_expected: Arc::new(|_| false), transfer_port: None })
     }
 
     /// The descriptors on which it will listen, if it has not begun to.
@@ -78,35 +97,89 @@ impl PeerPorts {
         Self { is_expected: Arc::new(is_expected), ..self }
     }
 
+    /// Says which port is not for links.
+    pub(super) fn with_transfers_at(self, port: u16) -> Self {
+        Self { transfer_port: Some(port), ..self }
+    }
+
     fn listen(&self, address: SocketAddr) -> io::Result<Listener> {
+        let is_for_links = self.transfer_port != Some(address.port());
+        let reactor = match is_for_links {
+            true => tokio::runtime::Handle::current(),
+            false => TRANSFER_REACTOR.as_ref().map_err(io::Error::kind)?.handle().clone(),
+        };
         let mut idle = self.idle.lock();
         let socket = idle.get(&address).ok_or(io::ErrorKind::AddrInUse)?;
         socket.listen(BACKLOG)?;
-        let listener = TcpListener::from_std(socket.try_clone()?.into())?;
-        let strangers = RateLimiter::direct(Quota::per_second(NZU32!(STRANGERS_PER_S)));
-        Ok(Listener {
-            listener,
-            address,
-            socket: idle.remove(&address),
-            ports: self.clone(),
-            strangers,
-        })
+        let gate = Gate {
+            is_expected: self.is_expected.clone(),
+            strangers: RateLimiter::direct(Quota::per_second(NZU32!(STRANGERS_PER_S))),
+            links: is_for_links.then(|| (Instant::now(), BTreeMap::new())),
+        };
+        let (listening, (admit, admitted)) = (socket.try_clone()?, mpsc::channel(MAX_ADMITTED));
+        let thread = thread::Builder::new().name("accept".into());
+        let thread = thread.spawn(move || gate.run(&listening, &admit))?;
+        let running = idle.remove(&address).map(|socket| (socket, thread));
+        Ok(Listener { admitted, reactor, address, running, ports: self.clone() })
+    }
+}
+
+type Admitted = (Socket, SocketAddr);
+
+/// Decides which connections of one port are let in.
+struct Gate {
+    is_expected: Arc<dyn Fn(IpAddr) -> bool + Send + Sync>,
+    strangers: DefaultDirectRateLimiter,
+    /// At a port of the links: when this second began, and each address's connections in it.
+    links: Option<(Instant, BTreeMap<IpAddr, u32>)>,
+}
+
+impl Gate {
+    fn run(mut self, socket: &Socket, admit: &mpsc::Sender<Admitted>) {
+        while !admit.is_closed() {
+            let Ok((connection, from)) = socket.accept() else {
+                thread::sleep(ACCEPT_AGAIN);
+                continue;
+            };
+            match from.as_socket().filter(|from| self.admits(from.ip().to_canonical())) {
+                Some(from) => drop(admit.blocking_send((connection, from))),
+                None => drop(connection.set_linger(Some(Duration::ZERO))),
+            }
+        }
+    }
+
+    fn admits(&mut self, address: IpAddr) -> bool {
+        // Sites that share a machine call each other from addresses of their own in 127.0.0.0/16.
+        let is_local = matches!(address, IpAddr::V4(v4) if v4.octets()[..2] == [127, 0]);
+        if !is_local && !(self.is_expected)(address) {
+            return self.strangers.check().is_ok();
+        }
+        let Some((began, counts)) = &mut self.links else { return true };
+        if began.elapsed() >= Duration::from_secs(1) {
+            (*began, *counts) = (Instant::now(), BTreeMap::new());
+        }
+        let count = counts.entry(address).or_default();
+        *count += 1;
+        *count <= LINKS_PER_S
     }
 }
 
 /// When it is dropped, its socket stops listening and can be used again.
 pub struct Listener {
-    listener: TcpListener,
+    admitted: mpsc::Receiver<Admitted>,
+    reactor: tokio::runtime::Handle,
     address: SocketAddr,
-    socket: Option<Socket>,
+    running: Option<(Socket, JoinHandle<()>)>,
     ports: PeerPorts,
-    strangers: DefaultDirectRateLimiter,
 }
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        let _ = SockRef::from(&self.listener).shutdown(Shutdown::Read);
-        self.ports.idle.lock().extend(self.socket.take().map(|socket| (self.address, socket)));
+        let Some((socket, thread)) = self.running.take() else { return };
+        self.admitted.close();
+        // That also wakes the thread, which must not take the next listener's connections.
+        let _ = (socket.shutdown(Shutdown::Read), thread.join());
+        self.ports.idle.lock().insert(self.address, socket);
     }
 }
 
@@ -115,17 +188,12 @@ impl runtime::Listener for Listener {
     type Stream = Stream;
 
     async fn accept(&mut self) -> Result<(SocketAddr, Sink, Stream), Error> {
-        loop {
-            let (connection, from) = self.listener.accept().await.map_err(|_| Error::Closed)?;
-            let address = from.ip().to_canonical();
-            // Sites that share a machine call each other from addresses of their own in 127.0.0.0/16.
-            let is_local = matches!(address, IpAddr::V4(v4) if v4.octets()[..2] == [127, 0]);
-            if is_local || (self.ports.is_expected)(address) || self.strangers.check().is_ok() {
-                let (sink, stream) = split(connection);
-                return Ok((from, sink, stream));
-            }
-            let _already_gone = connection.set_zero_linger();
-        }
+        let (connection, from) = self.admitted.recv().await.ok_or(Error::Closed)?;
+        let _inside = self.reactor.enter();
+        let connection =
+            connection.set_nonblocking(true).and_then(|()| TcpStream::from_std(connection.into()));
+        let (sink, stream) = split(connection.map_err(|_| Error::ConnectionFailed)?);
+        Ok((from, sink, stream))
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {

@@ -73,7 +73,7 @@ fn badly_signed_updates_crowd_out_no_real_one() {
     load.audit(&cluster);
 }
 
-struct StopOnDrop<'a>(&'a AtomicBool);
+pub struct StopOnDrop<'a>(pub &'a AtomicBool);
 
 impl Drop for StopOnDrop<'_> {
     fn drop(&mut self) {

@@ -7,6 +7,7 @@ mod keys;
 mod leaders;
 mod registrar;
 mod sockets;
+mod work;
 
 use crate::faults::load::{Load, Weight};
 use septet_lab::{

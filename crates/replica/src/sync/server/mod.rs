@@ -17,6 +17,7 @@ use anyhow::{Context as _, ensure};
 use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};
 use commonware_utils::sync::Mutex;
+use futures::StreamExt as _;
 use septet_ledger::{PausesProof, Site, Version};
 use std::{
     collections::BTreeMap,
@@ -27,7 +28,7 @@ use std::{
 
 /// For each site at an address: two incarnations, each following and fetching.
 const CONNECTIONS_PER_SITE: usize = 24;
-/// What each site at an address may have of the threads that also carry votes. Chunks are made
+/// What each site at an address may have of the server's thread. Chunks are made
 /// elsewhere, so they count only as a request.
 const BYTES_PER_SITE_S: u64 = 16 << 20;
 const BYTES_PER_REQUEST: usize = 16 << 10;
@@ -79,26 +80,39 @@ impl Server {
         let address = SocketAddr::new(listen, port);
         let listener = ctx.bind(address).await;
         let mut listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-        loop {
-            let Ok((from, mut sink, stream)) = listener.accept().await else {
-                ctx.sleep(WAIT_FOR_STEP).await;
-                continue;
-            };
-            let Some(Share { places, bytes }) = self.share(from.ip()) else { continue };
-            let (place, server) = (places.lock().take(ctx.current()), self.clone());
-            ctx.child("connection").spawn(move |ctx| async move {
-                let ended = match place {
-                    Some(place) => select! {
-                        ended = server.converse(&ctx, bytes, sink, stream) => ended,
-                        _ = place => Err(anyhow::anyhow!("another has taken its place")),
-                    },
-                    None => server.turn_away(&mut sink).await,
-                };
-                ended.unwrap_or_else(|error| {
-                    tracing::trace!(%from, "a transfer connection ended: {error:#}");
-                });
-            });
-        }
+        let callers = futures::stream::unfold(&mut listener, |listener| async {
+            loop {
+                match listener.accept().await {
+                    Ok(caller) => return Some((caller, listener)),
+                    Err(_) => ctx.sleep(WAIT_FOR_STEP).await,
+                }
+            }
+        });
+        // Rule: all connections share this task. One of their own would run on the thread that votes.
+        let attend = |(from, sink, stream)| self.attend(&ctx, from, sink, stream);
+        callers.for_each_concurrent(None, attend).await;
+        Ok(())
+    }
+
+    async fn attend(
+        self: &Arc<Self>,
+        ctx: &impl Runtime,
+        from: SocketAddr,
+        mut sink: impl Sink,
+        stream: impl Stream,
+    ) {
+        let Some(Share { places, bytes }) = self.share(from.ip()) else { return };
+        let place = places.lock().take(ctx.current());
+        let ended = match place {
+            Some(place) => select! {
+                ended = self.clone().converse(ctx, bytes, sink, stream) => ended,
+                _ = place => Err(anyhow::anyhow!("another has taken its place")),
+            },
+            None => self.turn_away(&mut sink).await,
+        };
+        ended.unwrap_or_else(|error| {
+            tracing::trace!(%from, "a transfer connection ended: {error:#}");
+        });
     }
 
     /// The zone is not for strangers, and one site cannot use up another's connections.
@@ -143,7 +157,7 @@ impl Server {
                 }
                 anyhow::Ok((talk, request))
             });
-            (talk, request) = parts.await??;
+            (talk, request) = parts.abort_on_drop().join().await??;
         }
     }
 
