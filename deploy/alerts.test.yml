@@ -125,7 +125,17 @@ tests:
       - { series: 'septet_lies_total{site="1",instance="d",again="1"}', values: 0+1x90 }
       - { series: 'septet_lies_total{site="4",instance="a"}', values: 0x9 1x80 }
       - { series: 'septet_lies_total{site="4",instance="b"}', values: 0x9 1x80 }
+      - { series: 'septet_suspicions_total{site="2",instance="a"}', values: 0+1x90 }
+      - { series: 'septet_suspicions_total{site="2",instance="c"}', values: 0x9 1x80 }
     alert_rule_test:
+      - eval_time: 5m
+        alertname: SeptetSiteSuspected
+      - eval_time: 12m
+        alertname: SeptetSiteSuspected
+        exp_alerts:
+          - exp_labels: { severity: warning, site: "2" }
+            exp_annotations:
+              summary: "False data or a flood comes from the address of site 2: run septet status."
       - eval_time: 5m
         alertname: SeptetSiteLying
       - eval_time: 12m

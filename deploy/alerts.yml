@@ -79,6 +79,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Site {{ $labels.site }} was caught lying: keep its log, and recover it cold."
+      # A stranger on the path can raise this one, so it accuses nobody.
+      - alert: SeptetSiteSuspected
+        expr: >
+          count by (site) (max by (site, instance) (increase(septet_suspicions_total[10m])) > 0)
+          > scalar(septet:faults_tolerated)
+        labels: { severity: warning }
+        annotations:
+          summary: "False data or a flood comes from the address of site {{ $labels.site }}: run septet status."
       - alert: SeptetLinkDown
         expr: >
           max by (site, instance) (septet_site_silent) == 1

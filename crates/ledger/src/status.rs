@@ -71,6 +71,9 @@ pub struct Status {
     pub transferred_bytes: u64,
     /// How often it has caught each site lying.
     pub lies: std::collections::BTreeMap<Site, u64>,
+    /// How often false data has come from each site's address, or its link was flooded. Whoever is
+    /// on the path can bring that about.
+    pub suspicions: std::collections::BTreeMap<Site, u64>,
     /// How often a transfer of its own has gone on without each site.
     pub passed_over: std::collections::BTreeMap<Site, u64>,
     /// For the plots of the status page.

@@ -229,7 +229,7 @@ impl Receiver for Receiving {
                 }
                 return Ok((key, message));
             } else {
-                self.ends.shared.blame(site, "a flood");
+                self.ends.shared.suspect(site, "a flood");
             }
             self.oracle.block(key);
         }

@@ -80,7 +80,7 @@ impl<R: Receiver> Receiver for Reader<R> {
                 Verdict::Close => {
                     tracing::info!(site, "closing a link that is far over its budget")
                 }
-                Verdict::Shun(_) => shared.blame(site, "a flood"),
+                Verdict::Shun(_) => shared.suspect(site, "a flood"),
                 Verdict::Read | Verdict::Wait(_) => {}
             }
         }

@@ -152,6 +152,7 @@ impl Replica {
             problems: Default::default(),
             transferred_bytes: Default::default(),
             lies: Default::default(),
+            suspicions: Default::default(),
             passed_over: Default::default(),
             cluster,
         });
@@ -332,6 +333,7 @@ impl Replica {
             }),
             transferred_bytes: *shared.transferred_bytes.lock(),
             lies: shared.lies.lock().clone(),
+            suspicions: shared.suspicions.lock().clone(),
             passed_over: shared.passed_over.lock().clone(),
             ..Status::default()
         }

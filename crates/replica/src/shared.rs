@@ -78,6 +78,7 @@ pub struct Shared {
     pub problems: Problems,
     pub transferred_bytes: Mutex<u64>,
     pub lies: Mutex<BTreeMap<Site, u64>>,
+    pub suspicions: Mutex<BTreeMap<Site, u64>>,
     pub passed_over: Mutex<BTreeMap<Site, u64>>,
 }
 
@@ -184,7 +185,20 @@ impl Shared {
         }
     }
 
+    /// Notes what `site` has done, unless someone on the path to it has. A transfer port proves no
+    /// key, and the path decides how a link's messages are bunched.
+    pub fn suspect(&self, site: Site, what: impl std::fmt::Display) {
+        let mut suspicions = self.suspicions.lock();
+        let count = suspicions.entry(site).or_default();
+        *count += 1;
+        if count.is_power_of_two() {
+            tracing::warn!(site, times = *count, "from a site, or from the path to it: {what}");
+        }
+    }
+
     /// Notes that `site` did what no honest replica does. A liar cannot fill the log.
+    ///
+    /// Rule: only for what its key has vouched for, on a link or in the log.
     pub fn blame(&self, site: Site, what: impl std::fmt::Display) {
         let mut lies = self.lies.lock();
         let count = lies.entry(site).or_default();

@@ -219,7 +219,7 @@ fn recover(cluster: &Cluster, site: Site, kind: Kind) -> Result<Recovery> {
         took_s,
         transferred_bytes: status.transferred_bytes,
         state_bytes: status.state_bytes,
-        liars: status.lies.into_keys().collect(),
+        liars: status.lies.into_keys().chain(status.suspicions.into_keys()).collect(),
         passed_over: status.passed_over.into_keys().collect(),
     };
     eprintln!("{}", serde_json::to_string(&recovery)?);

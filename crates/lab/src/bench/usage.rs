@@ -69,7 +69,7 @@ impl Usage {
     pub fn read_status(&mut self, cluster: &Cluster) {
         let honest = cluster.status().into_iter().flatten().filter(|s| self.honest.contains(&s.id));
         for status in honest.rev() {
-            self.liars.extend(status.lies.into_keys());
+            self.liars.extend(status.lies.into_keys().chain(status.suspicions.into_keys()));
             self.not_leading = status.not_leading;
             let before = self.received_before.get(&status.id).copied().unwrap_or(0);
             self.received_bytes.push(status.traffic.peer_bytes.saturating_sub(before));

@@ -101,6 +101,7 @@ impl Scrape {
         let sites = || group.sites().map(|site: Site| (vec![("site", site.to_string())], site));
         let counters = [
             ("lies", "Times that this replica has caught a site lying.", &status.lies),
+            ("suspicions", "False data or floods, from a site or its path.", &status.suspicions),
             ("passed_over", "Times that a transfer went on without a site.", &status.passed_over),
         ];
         for (name, help, counts) in counters {

@@ -135,7 +135,7 @@ impl<E: Runtime> Source<E> {
             bail!("it has no version")
         };
         let checked = summary.verify(&self.shared.cluster);
-        checked.inspect_err(|unsound| self.shared.blame(self.site, unsound))?;
+        checked.inspect_err(|unsound| self.shared.suspect(self.site, unsound))?;
         ensure!(!self.shared.is_fork(*proof), Forked);
         self.shared.note_seal(summary.seal.claim);
         Ok(*summary)
@@ -204,6 +204,8 @@ mod tests {
                 assert_eq!(source.newest(Duration::from_secs(1)).await.is_ok(), is_genuine);
                 assert_eq!(shared.expiry_time_s(), Some(expected.seal().claim.time_s()));
             }
+            // Anyone may have answered at that port.
+            assert!(shared.lies.lock().is_empty() && shared.suspicions.lock().keys().eq([&1]));
         });
     }
 

@@ -123,7 +123,7 @@ impl Follower {
                     Err(lie) => {
                         // An honest site's steps do not fit either, if it holds another history.
                         if !source.newest(STEPS_LIMIT).await.is_err_and(|it| it.is::<Forked>()) {
-                            self.shared.blame(site, lie);
+                            self.shared.suspect(site, lie);
                         }
                         ctx.sleep(REST_AFTER_LIE).await;
                     }

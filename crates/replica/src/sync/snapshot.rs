@@ -305,7 +305,7 @@ impl Job {
             Reply::Lacking => bail!("it does not hold that version"),
             _ => {}
         }
-        self.shared.blame(site, "a chunk that is not the sealed one");
+        self.shared.suspect(site, "a chunk that is not the sealed one");
         bail!("it lied")
     }
 }

@@ -217,7 +217,7 @@ fn a_higher_version_of_another_history_is_not_fetched() {
         let shared = stage(&ctx, &[own.clone(), own.clone(), other], &cast).await;
         let (mut fetcher, mut tries) = (Fetcher::default(), Default::default());
         let fetched = fetcher.newer_than(&ctx, &shared, own.height(), &mut tries, |_| async {});
-        assert!(fetched.await.is_none() && shared.lies.lock().is_empty());
+        assert!(fetched.await.is_none() && shared.suspicions.lock().is_empty());
     });
 }
 

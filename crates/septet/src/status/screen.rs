@@ -73,6 +73,7 @@ fn cells(row: &Row) -> [String; HEADING.len()] {
     };
     let hearsay = [
         by("lied", &row.caught_lying_by),
+        by("suspected", &row.suspected_by),
         by("silent", &row.unheard_by),
         (!row.leads).then(|| "may not lead".into()),
     ];

@@ -71,6 +71,7 @@ pub struct Row {
     pub earliest_expiry_s: Option<u64>,
     pub lies: BTreeMap<Site, u64>,
     pub caught_lying_by: Vec<Site>,
+    pub suspected_by: Vec<Site>,
     pub unheard_by: Vec<Site>,
     pub leads: bool,
     pub is_faulty: bool,
@@ -215,7 +216,8 @@ impl Summary {
             self.frozen.then(|| (Health::Warning, frozen.into())),
         ];
         let of_sites = self.replicas.iter().flat_map(|row| {
-            std::iter::once(row.finding(witnesses.threshold, self)).chain(row.problem_findings())
+            let own = [row.finding(witnesses.threshold, self), row.suspicion(witnesses.threshold)];
+            own.into_iter().chain(row.problem_findings())
         });
         let findings = witnesses.dates.findings().into_iter().chain(of_zone).chain(of_sites);
         findings.chain([self.last_resort(witnesses)]).flatten().collect()
@@ -300,12 +302,23 @@ impl Row {
             leads: witnesses.reached(|report| Some(report.not_leading.contains(&id))) != Some(true),
             is_faulty: is_accused || state != State::Up(Phase::Serving) || cannot_vote.is_some(),
             caught_lying_by,
+            suspected_by: witnesses.who_say(id, |report| report.suspicions.contains_key(&id)),
             unheard_by,
         }
     }
 
     fn is_unfit(&self) -> bool {
         self.is_faulty && self.problems.iter().any(|problem| problem.kind == ProblemKind::Unfit)
+    }
+
+    /// It is no fault of the site's, since a stranger can bring it about.
+    fn suspicion(&self, threshold: usize) -> Option<(Health, String)> {
+        let advice = format!(
+            "False data or a flood has come from the address of site {}, sent by its replica or by \
+             someone on the path: read the others' site.log, and see who listens on its peer ports.",
+            self.id
+        );
+        (self.suspected_by.len() >= threshold).then_some((Health::Warning, advice))
     }
 
     /// One line of advice for each kind of problem that the site reports.

@@ -112,6 +112,14 @@ fn it_takes_three_sites_to_say_anything_of_others_or_of_the_zone() {
 }
 
 #[test]
+fn false_data_from_three_sites_addresses_is_a_warning_and_makes_none_a_liar_or_a_fault() {
+    let suspect = |report: &mut Status| report.suspicions = [(1, 9), (2, 9), (3, 9)].into();
+    let (two, all) = (with(2, suspect), with(7, suspect));
+    assert_eq!((two.health, all.health, all.faults_to_spare), (Health::Ok, Health::Warning, 2));
+    assert!(all.advice[0].contains("on the path") && !all.to_string().contains("lying"), "{all}");
+}
+
+#[test]
 fn liars_can_neither_feign_nor_hide_an_expiry() {
     let in_days = |days| move |report: &mut Status| report.earliest_expiry_s = Some(days * DAY_S);
     assert_eq!(with(2, in_days(0)).health, Health::Ok);

@@ -65,7 +65,8 @@ impl Secret {
             }
         }
         for process in warden.processes().filter(|process| process.is_honest()) {
-            for liar in process.replica.status().lies.into_keys() {
+            let status = process.replica.status();
+            for liar in status.lies.into_keys().chain(status.suspicions.into_keys()) {
                 let was_taken = self.seen.iter().any(|secret| secret.0 == liar)
                     || world.plan.borrow().gang().contains(&liar);
                 ensure!(was_taken, "it has caught site {liar} lying, which is honest");

@@ -76,6 +76,7 @@ fn sites_can_go_back_to_the_earlier_history_one_at_a_time() {
         wait_until("it has the update", || has(&cluster, site, "last.quill."));
         wait_until("it votes", || status(&cluster, site).cannot_vote.is_none());
         assert!(has(&cluster, site, SAVED) && status(&cluster, site).lies.is_empty());
+        assert!(status(&cluster, site).suspicions.is_empty());
     }
 }
 

@@ -70,7 +70,7 @@ fn forged_and_endless_tickets_put_off_no_recovery() {
 #[test]
 fn bad_chunks_and_steps_are_named_and_spoil_no_recovery() {
     let siege = Siege::of(Cluster::builder().zone(&Zone::new(3_000)), NEIGHBOURS, "bad-chunks");
-    siege.has_done("forged a step", 1).both_are_named();
+    siege.has_done("forged a step", 1).both_are_only_suspected();
     wait_until("a recovery has drawn a bad chunk", || {
         siege.recover(1, &["--cold"]);
         siege.gang.iter().any(|site| siege.cluster.log(*site).contains("spoiled a chunk"))

@@ -72,6 +72,17 @@ impl Siege {
         self
     }
 
+    /// What comes from a transfer port may be anybody's, so it makes no site a liar.
+    #[track_caller]
+    fn both_are_only_suspected(&self) -> &Self {
+        wait_until("both are suspected", || {
+            let statuses = self.statuses(&self.honest()).into_iter();
+            BTreeSet::from_iter(statuses.flat_map(|s| s.suspicions.into_keys())) == self.gang.into()
+        });
+        assert_eq!(self.named(), BTreeSet::new());
+        self
+    }
+
     fn not_leading(&self) -> Vec<Site> {
         self.statuses(&self.honest()).pop().expect("an honest site runs").not_leading
     }

@@ -94,7 +94,8 @@ fn sources_that_drip_or_offer_an_old_seal_are_named_and_passed_over() {
     Request::new(&cluster, 1, &["--cold"]).succeed();
 
     assert_eq!(cluster.query(1, "new.quill.", Rtype::NS).records(Rtype::NS).count(), 1);
-    let Status { passed_over, lies, .. } = status(&cluster, 1);
+    let Status { passed_over, lies, suspicions, .. } = status(&cluster, 1);
+    assert!(suspicions.is_empty(), "{suspicions:?}");
     assert!(passed_over.contains_key(&DRIPPER) && lies.is_empty(), "{passed_over:?} {lies:?}");
     assert!(cluster.log(1).contains(&format!("it offered an old seal site={LAGGARD}")));
     assert!(dripped.load(Relaxed) > 1);
