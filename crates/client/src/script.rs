@@ -2,17 +2,16 @@
 //!
 //! As there, every name is absolute, with or without its final dot, and `send` or a blank line
 //! ends an update. Commands that choose a server or only print are accepted and do nothing.
+//!
+//! Rule: nothing in a command is skipped. What would be is an error, since a deletion or a
+//! prerequisite that lacks its last words means more than it did.
 
 use crate::Update;
-use bytes::Bytes;
-use domain::{
-    base::{
-        iana::{Class, Rtype},
-        rdata::ComposeRecordData,
-    },
-    zonefile::inplace::{Entry, Zonefile},
-};
-use septet_zone::{Name, Record};
+use domain::base::iana::{Class, Rtype};
+use septet_zone::{Name, Record, import};
+
+/// Any other kind of space is a character like others.
+const BLANKS: [char; 2] = [' ', '\t'];
 
 /// What is wrong with a script, and where.
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -33,14 +32,18 @@ pub fn parse(script: &str, origin: &Name) -> Result<Vec<Update>, ScriptError> {
         if state.update.is_empty() {
             started_at = line;
         }
-        let mut words = Words(text);
+        let (mut words, error) = (Words(text), |problem| ScriptError { line, problem });
+        if text.contains('\r') {
+            return Err(error("a carriage return is not at the end of the line".into()));
+        }
         match words.next().map(str::to_ascii_lowercase).as_deref() {
-            None if !text.trim().is_empty() => {} // A comment.
-            None | Some("send") => updates.extend(state.finish()),
-            Some("quit") => return Ok(updates),
-            Some(command) => {
-                state.run(command, words).map_err(|problem| ScriptError { line, problem })?
+            Some(comment) if comment.starts_with(';') => {}
+            None | Some("send") => {
+                words.end().map_err(error)?;
+                updates.extend(state.finish());
             }
+            Some("quit") => break,
+            Some(command) => state.run(command, words).map_err(error)?,
         }
     }
     // nsupdate drops such an update without a word, and reports success.
@@ -75,10 +78,10 @@ impl State {
             "add" | "del" | "delete" => self.change(command, words)?,
             "prereq" => self.require(&words.expect("a condition")?.to_ascii_lowercase(), words)?,
             "nxdomain" | "yxdomain" | "nxrrset" | "yxrrset" => self.require(command, words)?,
-            "zone" => self.update.zone = words.name()?,
-            "class" => only_class_in(words.expect("a class")?)?,
+            "zone" => self.update.zone = Words(words.last("a name")?).name()?,
+            "class" => only_class_in(words.last("a class")?)?,
             "ttl" => {
-                self.default_ttl = match words.expect("seconds or `none`")? {
+                self.default_ttl = match words.last("seconds or `none`")? {
                     word if word.eq_ignore_ascii_case("none") => None,
                     word => Some(ttl(word)?),
                 }
@@ -87,7 +90,7 @@ impl State {
             "key" | "gsstsig" | "oldgsstsig" | "realm" => {
                 return Err("TSIG is not accepted: sign with the registrar's key file".into());
             }
-            _ => return Err(format!("unknown command `{command}`")),
+            _ => return Err(format!("unknown command `{}`", command.escape_default())),
         }
         Ok(())
     }
@@ -113,6 +116,10 @@ impl State {
         let operands = Operands::read(words)?;
         let name = &operands.name;
         match (kind, operands.rtype, operands.data) {
+            ("nxdomain" | "yxdomain", Some(_), _) => {
+                return Err(format!("{kind} takes only a name"));
+            }
+            ("nxrrset", _, Some(_)) => return Err("nxrrset takes no data".into()),
             ("nxdomain", ..) => self.update.require_no_name(name),
             ("yxdomain", ..) => self.update.require_name(name),
             (_, None, _) => return Err("expected a record type".into()),
@@ -139,7 +146,7 @@ impl<'a> Operands<'a> {
         let is_class = |word: &str| word.parse::<Class>().is_ok() && word.parse::<Rtype>().is_err();
         words.next_if(is_class).map(only_class_in).transpose()?;
         let rtype = words.next().map(rtype).transpose()?;
-        let data = words.peek().map(|_| words.0.trim());
+        let data = words.peek().map(|_| words.0.trim_start_matches(BLANKS));
         Ok(Self { name, ttl: ttl.transpose()?, rtype, data })
     }
 
@@ -149,23 +156,26 @@ impl<'a> Operands<'a> {
 
     fn record(&self, ttl: u32) -> Result<Record, String> {
         let rtype = self.rtype.ok_or("expected a record type")?;
-        let data = self.data.ok_or_else(|| format!("expected the data of the {rtype} record"))?;
-        let rdata = rdata(rtype, data).ok_or_else(|| format!("`{data}` is not {rtype} data"))?;
-        Ok(Record { name: self.name.clone(), rtype, ttl, rdata })
+        // As in a zone file, a comment may follow the data.
+        let data = self.data.filter(|data| !data.starts_with(';'));
+        let data = data.ok_or_else(|| format!("expected the data of the {rtype} record"))?;
+        let rdata = import::record_data(rtype, data);
+        let rdata = rdata.map_err(|why| format!("`{data}` is not {rtype} data: {why}"))?;
+        Ok(Record { name: self.name.clone(), rtype, ttl, rdata: rdata.into() })
     }
 }
 
-/// The rest of a line, up to its comment.
+/// The rest of a line.
 struct Words<'a>(&'a str);
 
 impl<'a> Words<'a> {
     fn peek(&self) -> Option<&'a str> {
-        self.0.split_whitespace().next().filter(|word| !word.starts_with(';'))
+        self.0.split(BLANKS).find(|word| !word.is_empty())
     }
 
     fn next_if(&mut self, wanted: impl Fn(&str) -> bool) -> Option<&'a str> {
         let word = self.peek().filter(|word| wanted(word))?;
-        self.0 = &self.0.trim_start()[word.len()..];
+        self.0 = &self.0.trim_start_matches(BLANKS)[word.len()..];
         Some(word)
     }
 
@@ -175,6 +185,17 @@ impl<'a> Words<'a> {
 
     fn expect(&mut self, what: &str) -> Result<&'a str, String> {
         self.next().ok_or_else(|| format!("expected {what}"))
+    }
+
+    fn last(mut self, what: &str) -> Result<&'a str, String> {
+        let word = self.expect(what)?;
+        self.end().map(|()| word)
+    }
+
+    /// A comment may follow a command that is whole.
+    fn end(self) -> Result<(), String> {
+        let more = self.peek().filter(|word| !word.starts_with(';'));
+        more.map_or(Ok(()), |word| Err(format!("`{word}` is one word too many")))
     }
 
     fn name(&mut self) -> Result<Name, String> {
@@ -197,13 +218,4 @@ fn only_class_in(word: &str) -> Result<(), String> {
         Ok(Class::IN) => Ok(()),
         _ => Err(format!("the class must be IN, not `{word}`")),
     }
-}
-
-fn rdata(rtype: Rtype, data: &str) -> Option<Bytes> {
-    let mut zonefile = Zonefile::from(format!("x. 0 IN {rtype} {data}\n").as_str());
-    zonefile.set_origin(Name::root());
-    let Ok(Some(Entry::Record(record))) = zonefile.next_entry() else { return None };
-    let mut rdata = Vec::new();
-    record.data().compose_canonical_rdata(&mut rdata).ok()?;
-    Some(rdata.into())
 }

@@ -44,8 +44,9 @@ delete ink.quill 300 IN A
 update del ink.quill ANY
 update delete ink.quill 300 NS ns.example.net.
 send
-add never.quill 1 NS ns.net
 quit
+add never.quill 1 NS ns.net
+send
 ";
 
 /// The messages that `nsupdate -k` sends for a script.

@@ -25,6 +25,29 @@ fn a_cluster_file_lists_every_site_once() {
 }
 
 #[test]
+fn a_script_is_refused_rather_than_taken_for_something_else() {
+    for (lines, problem) in [
+        ("add a.quill 1 NS x.net\nquit", "line 1: the update that starts here is never sent"),
+        ("nxdomain a.quill\n\u{a0}\nadd a.quill 1 NS x.net", "line 2: unknown command `\\u{a0}`"),
+        ("nxdomain a.quill\n\x0c\nadd a.quill 1 NS x.net", "line 2: unknown command"),
+        ("del a.quill ;NS x.net", "line 1: `;NS` is not a record type"),
+        ("del a.quill DS ;1 13 2 00", "line 1: expected the data"),
+        ("yxrrset a.quill NS ;x.net", "line 1: expected the data"),
+        ("yxdomain a.quill DS", "line 1: yxdomain takes only a name"),
+        ("nxrrset a.quill NS x.net", "line 1: nxrrset takes no data"),
+        ("send del a.quill", "line 1: `del` is one word too many"),
+        ("ttl 1 0", "line 1: `0` is one word too many"),
+        ("show\rdel a.quill", "line 1: a carriage return"),
+        ("add a.quill 1 NS x..net", "line 1: `x..net` is not NS data"),
+    ] {
+        let error = script::parse(&format!("{lines}\nsend\n"), &origin()).err();
+        assert!(error.as_ref().is_some_and(|it| it.to_string().starts_with(problem)), "{lines}");
+    }
+    let commented = "add a.quill 1 NS x.net ; why\r\n \t\r\ndel b.quill\r\nsend ; now\r\n";
+    assert_eq!(script::parse(commented, &origin()).unwrap().len(), 2);
+}
+
+#[test]
 fn script_errors_name_their_line() {
     for (line, problem) in [
         ("frobnicate", "unknown command `frobnicate`"),

@@ -15,7 +15,10 @@ mod table;
 use std::io::{self, BufRead};
 
 use domain::base::iana::{Class, Rtype};
+use domain::base::rdata::ComposeRecordData;
 
+use self::entry::Entries;
+use self::scan::{FileName, Tokens};
 pub(crate) use self::table::labels;
 use crate::draft::lower_case;
 use crate::names::UnsafeName;
@@ -38,8 +41,8 @@ pub struct Imported {
 /// Reads the zone `origin` from `input`. `owner_of` is asked about each delegation.
 ///
 /// Duplicate records merge, and an RRset takes the lowest of its TTLs (RFC 2181 section 5.2).
-/// DNSSEC records other than DS are dropped, as are an old seal and the apex's CDS, CDNSKEY and
-/// ZONEMD. `file_name` is only for errors.
+/// What an earlier signer added is dropped: RRSIG, NSEC and NSEC3 records, an old seal, and the apex's
+/// DNSKEY, NSEC3PARAM, CDS, CDNSKEY and ZONEMD. `file_name` is only for errors.
 pub fn import(
     origin: &Name,
     file_name: &str,
@@ -73,6 +76,20 @@ pub fn record(
     let run = table.sorted_runs().pop().ok_or(Reason::Type(rtype))?;
     let row = table.rows(&run).next().ok_or(Reason::Type(rtype))?;
     Ok(Record { name: lower_case(name), rtype, ttl: row.ttl, rdata: row.rdata.to_vec().into() })
+}
+
+/// The canonical wire form of a record's `data`, which is read as by [`record`] and not judged.
+pub fn record_data(rtype: Rtype, data: &str) -> Result<Vec<u8>, Reason> {
+    if data.contains(['\n', '\r']) {
+        return Err(Reason::syntax("a record's data must be on one line"));
+    }
+    let (mut entries, root) = (Entries::new(data.as_bytes()), FileName::root_vec());
+    let entry = entries.next().map_err(|fault| fault.reason)?;
+    let entry = entry.ok_or_else(|| Reason::syntax("there is no data"))?;
+    let mut wire = Vec::new();
+    let Ok(()) =
+        rdata::scan(rtype, &mut Tokens::new(entry, &root))?.compose_canonical_rdata(&mut wire);
+    Ok(wire)
 }
 
 /// Why an import stopped, and where.

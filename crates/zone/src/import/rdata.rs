@@ -20,14 +20,7 @@ type Data = ZoneRecordData<Vec<u8>, FileName>;
 
 /// Reads the rest of the entry into `rdata`, which must be empty.
 pub(super) fn read(rtype: Rtype, tokens: &mut Tokens, rdata: &mut Vec<u8>) -> Result<(), Reason> {
-    let generic = tokens.peek().is_some_and(|token| !token.quoted && token.text == b"\\#");
-    let data = match rtype {
-        Rtype::SOA if !generic => scan_soa(tokens)?,
-        Rtype::SPF => Data::scan(Rtype::TXT, tokens)?,
-        _ => Data::scan(rtype, tokens).map_err(|reason| explain(rtype, reason))?,
-    };
-    tokens.expect_end()?;
-    match data {
+    match scan(rtype, tokens)? {
         Data::Unknown(generic) => canonicalise(rtype, generic.data(), rdata)?,
         known => {
             let Ok(()) = known.compose_canonical_rdata(rdata);
@@ -37,6 +30,17 @@ pub(super) fn read(rtype: Rtype, tokens: &mut Tokens, rdata: &mut Vec<u8>) -> Re
         return Err(Reason::Oversized { what: "this record", max_bytes: MAX_RDATA_BYTES });
     }
     if rtype == Rtype::DS { check_digest(rdata) } else { Ok(()) }
+}
+
+/// Reads the rest of the entry, and does not judge it. The generic form may spell any bytes.
+pub(super) fn scan(rtype: Rtype, tokens: &mut Tokens) -> Result<Data, Reason> {
+    let generic = tokens.peek().is_some_and(|token| !token.quoted && token.text == b"\\#");
+    let data = match rtype {
+        Rtype::SOA if !generic => scan_soa(tokens)?,
+        Rtype::SPF => Data::scan(Rtype::TXT, tokens)?,
+        _ => Data::scan(rtype, tokens).map_err(|reason| explain(rtype, reason))?,
+    };
+    tokens.expect_end().map(|()| data)
 }
 
 fn explain(rtype: Rtype, reason: Reason) -> Reason {

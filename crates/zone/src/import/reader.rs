@@ -131,7 +131,8 @@ fn ttl_and_type(tokens: &mut Tokens) -> Result<(Option<u32>, Rtype), Reason> {
 /// What an earlier signer added, or what speaks of its keys and would now be false.
 fn is_leftover(owner: &[u8], rtype: Rtype) -> bool {
     match rtype {
-        Rtype::RRSIG | Rtype::NSEC | Rtype::NSEC3 | Rtype::NSEC3PARAM | Rtype::DNSKEY => true,
+        Rtype::RRSIG | Rtype::NSEC | Rtype::NSEC3 => true,
+        Rtype::DNSKEY | Rtype::NSEC3PARAM => owner.is_empty(),
         Rtype::CDS | Rtype::CDNSKEY | Rtype::ZONEMD | SIGNING_STATE => owner.is_empty(),
         Rtype::TXT => owner == SEAL_LABEL,
         _ => false,
@@ -158,6 +159,8 @@ fn check_supported(owner: &[u8], rtype: Rtype) -> Result<(), Reason> {
         Rtype::NSAPPTR => Err(Reason::Type(rtype)),
         // Means nothing below the apex (RFC 8976 section 2.1).
         Rtype::ZONEMD => Err(Reason::Type(rtype)),
+        // Below the apex no signer has added them, and they would pass for a zone's.
+        Rtype::DNSKEY | Rtype::NSEC3PARAM => Err(Reason::Type(rtype)),
         // Not zone data (RFC 1035 section 3.3.4, RFC 6895 section 3.1).
         Rtype::MD | Rtype::MF | Rtype::OPT => Err(Reason::Type(rtype)),
         _ if matches!(rtype.to_int(), 0 | 128..=255) => Err(Reason::Type(rtype)),

@@ -4,6 +4,7 @@
 //! trait. Its own zone-file scanner is not used: see `journal/zone-file-reader.md`.
 
 use domain::base::CharStr;
+use domain::base::iana::SvcParamKey;
 use domain::base::scan::{ConvertSymbols, EntrySymbol, Scanner, ScannerError, Symbol};
 use domain::dep::octseq::Str;
 
@@ -231,7 +232,13 @@ impl Scanner for Tokens<'_> {
         if !self.has_space() {
             parameter.extend(self.scan_octets()?);
         }
-        Ok(parameter)
+        // The value of `keyN` is in wire form (RFC 9460 section 2.1), and `domain` reads it as text.
+        let key = parameter.split(|byte| *byte == b'=').next().unwrap_or_default();
+        let number = key.strip_prefix(b"key").and_then(|it| str::from_utf8(it).ok()?.parse().ok());
+        match number.and_then(|number| SvcParamKey::from_int(number).to_mnemonic_str()) {
+            Some(name) => Err(Reason::Syntax(format!("write this key by its name, `{name}`"))),
+            None => Ok(parameter),
+        }
     }
 
     fn scan_ascii_str<F, T>(&mut self, read: F) -> Result<T, Reason>

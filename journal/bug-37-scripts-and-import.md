@@ -1,0 +1,16 @@
+# Bug 37: a script or a zone file was taken for something that it did not say
+
+**How it showed.** `septet update` dropped an update before `quit`, and exited with 0. A line with only a no-break space parted a change from its prerequisite.
+`update delete NAME ;NS x` deleted the whole name. The import signed `HTTPS 1 . key1="\002h2"` as another record, and dropped a DNSKEY below the apex without a word.
+
+**The causes.** The script's reader knew all of Unicode's spaces, ended a line at any `;`, and skipped words that it had no use for. It read data with a scanner
+that [the import had found unfit](zone-file-reader.md). The `domain` library reads the value of a numbered SVCB key as text if that key has a name. The import took every DNSKEY for an earlier signer's.
+
+**The fix.** Only spaces and tabs part words. A comment takes a line of its own, or follows something that is whole. A word that would be skipped is an error with its line, and so is an update before `quit`
+that lacks its `send`. Scripts read data as the import does. The import refuses a numbered SVCB key that has a name, and a DNSKEY or NSEC3PARAM below the apex.
+
+**The tests.** `a_script_is_refused_rather_than_taken_for_something_else`, and four more entries in the import's test of refusals.
+
+**What is left.** The import still drops what an earlier signer added, and gives an RRset the lowest of its TTLs. Both are on purpose.
+
+**The cost.** Some scripts and zone files that were taken are now refused, such as `prereq nxrrset NAME NS DATA`, whose data was ignored.
