@@ -1,4 +1,7 @@
 //! The way of an update from a socket to [`Updates`], and of its verdict back.
+//!
+//! Rule: no memory for waiting updates is shared out here, where nobody knows whose they are. Once
+//! an update is submitted only a stub of its message is kept, and [`Updates`] bounds how many wait.
 
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -10,17 +13,17 @@ use domain::base::iana::Rcode;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use septet_zone::answer::Query;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep_until};
 
-use crate::budget::Budget;
 use crate::listener::{end_turn, end_turn_if_long};
 use crate::lobby::Lobby;
 use crate::rush::{Rush, Standing};
 use crate::settings::Networks;
 use crate::{Slot, respond};
 
-/// What a waiting update is taken to cost besides its own bytes.
+/// What an unchecked update is taken to cost besides its own bytes.
 const OVERHEAD_BYTES: usize = 1024;
 /// A connection is not read while its unchecked updates cost this much.
 const MAX_UNCHECKED_BYTES: usize = 48 << 10;
@@ -32,7 +35,7 @@ pub trait Updates: Send + Sync + 'static {
     /// Takes a whole message with opcode UPDATE, of which nothing else has been checked.
     ///
     /// The call may cost a signature check. The future must resolve in bounded time, and is
-    /// dropped if its client goes away.
+    /// dropped if its client goes away. Only a bounded number may be unresolved.
     fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict>;
 
     /// As [`Self::submit`], but the signature may be checked later, together with others, which
@@ -100,16 +103,19 @@ pub fn busy_reply(message: &[u8]) -> Vec<u8> {
     respond::to_update(message, &Verdict { rcode: Rcode::SERVFAIL, reason, option: None })
 }
 
-/// This much memory for genuine updates that wait for their verdict.
-pub fn budget(bytes: usize) -> Budget {
-    Budget::new(bytes, OVERHEAD_BYTES)
-}
-
 /// An update, and the address `To` which its reply goes.
 struct Waiting<To> {
     message: Bytes,
     from: IpAddr,
     to: To,
+}
+
+impl<To> Waiting<To> {
+    /// Keeps of the message only what its reply needs.
+    fn into_stub(self) -> Self {
+        let query = Query::parse(&self.message).expect("it was parsed when it came");
+        Self { message: query.stub().into(), ..self }
+    }
 }
 
 /// The near end of a queue of updates. It never blocks, and any thread may use it.
@@ -142,7 +148,6 @@ pub struct Clerk<To> {
     bell: mpsc::UnboundedReceiver<()>,
     updates: Arc<dyn Updates>,
     unchecked: Arc<Unchecked<To>>,
-    budget: Budget,
     /// Both are None if it serves many senders, whom it cannot make wait for one.
     standing: Option<Standing>,
     slot: Option<Arc<Slot>>,
@@ -162,11 +167,7 @@ enum Submission {
 
 impl<To> Intake<To> {
     /// Updates from the `listed` networks are checked ahead of strangers'.
-    pub fn new(
-        updates: Arc<dyn Updates>,
-        budget: Budget,
-        listed: Networks,
-    ) -> (Intake<To>, Clerk<To>) {
+    pub fn new(updates: Arc<dyn Updates>, listed: Networks) -> (Intake<To>, Clerk<To>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         let unchecked = Arc::new(Unchecked {
             lobby: Mutex::new(Lobby::new(listed)),
@@ -175,7 +176,7 @@ impl<To> Intake<To> {
         });
         let intake = Intake { bell: sender, unchecked: unchecked.clone() };
         let (standing, slot, is_proven) = Default::default();
-        (intake, Clerk { bell: receiver, updates, unchecked, budget, standing, slot, is_proven })
+        (intake, Clerk { bell: receiver, updates, unchecked, standing, slot, is_proven })
     }
 
     /// Whether a sender that can be made to wait should be.
@@ -209,9 +210,9 @@ impl<To> Clerk<To> {
         loop {
             tokio::select! {
                 biased;
-                Some((waiting, (verdict, was_first), room)) = verdicts.next() => {
-                    let (Waiting::<To> { message, from, to }, room): (_, Option<_>) = (waiting, room);
-                    self.slot.iter().filter(|_| room.is_some()).for_each(|it| it.update_decided());
+                Some((waiting, (verdict, was_first), is_taken)) = verdicts.next() => {
+                    let Waiting::<To> { message, from, to } = waiting;
+                    self.slot.iter().filter(|_| is_taken).for_each(|it| it.update_decided());
                     // Being turned away says nothing against a sender, and must stay cheap.
                     let stays_proven = self.is_proven && Verdict::lacks_room(&verdict);
                     self.is_proven = stays_proven || (was_first && self.slot.is_some());
@@ -226,17 +227,11 @@ impl<To> Clerk<To> {
                 Some(()) = self.bell.recv(), if rest_until.is_none() => {
                     let waiting = self.unchecked.with(Lobby::call).expect("it has rung");
                     self.unchecked.shrunk.notify_one();
-                    let room = self.budget.take(&waiting.message);
-                    if room.is_none() {
-                        deliver(waiting.to, busy_reply(&waiting.message));
-                        continue;
-                    }
                     let (verdict, submission) = self.submit(&waiting.message);
-                    // Only the first sender of a genuine, undecided update keeps its room. So
-                    // neither forgeries nor copies can fill the budget.
-                    let room = room.filter(|_| submission == Submission::Taken);
-                    self.slot.iter().filter(|_| room.is_some()).for_each(|it| it.update_taken());
-                    verdicts.push(async move { (waiting, verdict.await, room) });
+                    let is_taken = submission == Submission::Taken;
+                    self.slot.iter().filter(|_| is_taken).for_each(|it| it.update_taken());
+                    let waiting = waiting.into_stub();
+                    verdicts.push(async move { (waiting, verdict.await, is_taken) });
                     rest_until = self.give_way(submission == Submission::Forged).await;
                 }
                 else => return,
@@ -306,8 +301,7 @@ mod tests {
     #[tokio::test]
     async fn a_connections_updates_keep_their_order_when_its_first_is_saved() {
         let update = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01";
-        let (intake, mut clerk) =
-            Intake::new(Arc::new(Saver), budget(1 << 20), Networks::default());
+        let (intake, mut clerk) = Intake::new(Arc::new(Saver), Networks::default());
         clerk.standing = Some(Rush::default().standing());
         let offer = |intake: &Intake<u8>, numbers: std::ops::Range<u8>| {
             numbers.for_each(|number| assert!(intake.offer(update, [0; 4].into(), number)));
@@ -328,7 +322,7 @@ mod tests {
         let dated_ahead = Some((0, KEY_MAY_COME.to_owned()));
         for (rcode, reason) in [(Rcode::NOTAUTH, None), (Rcode::SERVFAIL, dated_ahead)] {
             let verdict = Arc::new(Verdict { rcode, reason, option: None });
-            let (intake, mut clerk) = Intake::new(verdict, budget(1 << 20), Networks::default());
+            let (intake, mut clerk) = Intake::new(verdict, Networks::default());
             clerk.standing = Some(Rush::default().standing());
             (0..3).for_each(|_| assert!(intake.offer(update, [0; 4].into(), ())));
             drop(intake);

@@ -67,9 +67,6 @@ pub struct Limits {
     /// A connection is closed after this long with no whole message in, no bytes out and no
     /// reply to wait for (RFC 7766 §6.2.3).
     pub tcp_idle: Duration,
-    /// Memory for genuine updates that wait for their verdict. One that does not fit gets SERVFAIL. UDP
-    /// and TCP have this much each, so that forged datagrams cannot crowd out connections.
-    pub waiting_update_bytes: usize,
     /// Memory for waiting queries, each counted as its length and 256 bytes. One that does not fit
     /// gets the fallback. UDP and TCP have this much each, and a quarter more for queries that ask
     /// for a height above the fenced one. Each connection also has a small reserve of its own.
@@ -83,7 +80,6 @@ impl Default for Limits {
             tcp_connections: 6_500,
             tcp_connections_per_source: 512,
             tcp_idle: Duration::from_secs(10),
-            waiting_update_bytes: 64 << 20,
             // About 100,000 queries: more than a busy replica gets in one lease time.
             waiting_query_bytes: 32 << 20,
         }
@@ -127,7 +123,6 @@ pub fn serve_with(
 ) -> io::Result<Server> {
     let (mut tasks, phase) = (JoinSet::new(), watch::Sender::new(Phase::Serving));
     let updates = Arc::new(UntilClosing { updates, phase: phase.subscribe() });
-    let budget = || intake::budget(limits.waiting_update_bytes);
     let seats = [(); 2].map(|()| Seats::new(limits.waiting_query_bytes));
 
     let front = Arc::new(Front::new(&settings, serials)?);
@@ -140,7 +135,7 @@ pub fn serve_with(
         }
     });
 
-    let (intake, clerk) = Intake::new(updates.clone(), budget(), settings.listed());
+    let (intake, clerk) = Intake::new(updates.clone(), settings.listed());
     let limiter = front.clone();
     tasks.spawn(clerk.run(move |to, reply| udp::send_verdict(&limiter, to, reply)));
     let for_udp = udp::Service {
@@ -156,7 +151,6 @@ pub fn serve_with(
         exposed,
         front,
         updates,
-        budget: budget(),
         seats: seats[1].clone(),
         edge,
         rush: Default::default(),

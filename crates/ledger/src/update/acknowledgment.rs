@@ -136,10 +136,11 @@ impl SealedRoster {
 }
 
 /// The update for which `message` asks an acknowledgment: itself, or the one that it encloses.
+/// That is a copy, so that keeping it does not keep all of the message.
 pub fn asked_for(message: &Bytes) -> Option<Bytes> {
     let query = Query::parse(message)?;
     let (_, enclosed) = query.edns()?.options().find(|(code, _)| *code == OPTION)?;
-    Some(if enclosed.is_empty() { message.clone() } else { message.slice_ref(enclosed) })
+    Some(if enclosed.is_empty() { message.clone() } else { Bytes::copy_from_slice(enclosed) })
 }
 
 /// A message that asks for the acknowledgment of `update`, which was signed without [`OPTION`]

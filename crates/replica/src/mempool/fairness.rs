@@ -92,6 +92,11 @@ impl FairQueue {
         own_us < limit(MAX_QUEUE_US) && (self.cost_us < crowded_us || own_us < equal_share_us)
     }
 
+    /// Whether all that `owner` has waiting fits into one round.
+    pub fn is_modest(&self, owner: u32) -> bool {
+        self.queues.get(&owner).is_none_or(|queue| queue.cost_us < QUANTUM_US)
+    }
+
     /// During an overload the queue is crowded at a lower cost, which the window gives.
     pub fn set_overload(&mut self, crowded_us: Option<u64>) {
         self.overload_us = crowded_us;

@@ -25,8 +25,8 @@ use std::{
 };
 use tokio::sync::oneshot;
 
-/// The fair queue keeps well below these, but updates also stay here from their execution until
-/// they are published.
+/// The fair queue keeps a few registrars below these, but updates also stay here from their execution
+/// until they are published. Beyond them only registrars with little waiting get in, up to twice as much.
 const MAX_PENDING: usize = 65_536;
 const MAX_PENDING_BYTES: usize = 64 << 20;
 /// Senders waiting for one update: a client's resends, at most.
@@ -167,7 +167,10 @@ impl Pool {
     }
 
     fn insert(&mut self, new: Pending, now: Duration) -> Result<u64, Answer> {
-        if self.pending.len() >= MAX_PENDING || self.pending_bytes >= MAX_PENDING_BYTES {
+        let times = if self.queue.is_modest(new.owner) { 2 } else { 1 };
+        if self.pending.len() >= times * MAX_PENDING
+            || self.pending_bytes >= times * MAX_PENDING_BYTES
+        {
             return Err(Err(Unknown::Busy));
         }
         let request = new.update.request();

@@ -150,6 +150,29 @@ fn one_registrars_padded_updates_leave_room_for_anothers() {
 }
 
 #[test]
+fn a_waiting_update_does_not_keep_the_message_that_enclosed_it() {
+    let (log, intake) = (Log::serving(1, 1), intake());
+    intake.pool.with(|pool| expose(pool, &log));
+    let message = Bytes::from(acknowledgment::enclose(&ordinary(&log, 1, 0), 0));
+    let _reply = intake.submit(message.clone(), 0);
+    intake.check_waiting();
+    assert!(intake.pending() == 1 && message.is_unique());
+}
+
+#[test]
+fn registrars_that_fill_the_pool_together_leave_room_for_one_with_little_waiting() {
+    let (log, mut pool) = (Log::serving(1, 1), Pool::default());
+    let key = registrar_key().verifying_key().to_bytes();
+    let update = request(&padded(&log, (1, 0), 60, 16_000)).verify(&key).unwrap();
+    let mut add = |number: u32, owner| {
+        let new = Pending::new(update.clone(), fingerprint(&number.to_le_bytes()), owner);
+        pool.add(new, &mut None, START)
+    };
+    let is_full = (1..5_000).any(|number| add(number, number % 100) == Err(Err(Unknown::Busy)));
+    assert!(is_full && add(0, 100).is_ok());
+}
+
+#[test]
 fn after_hostile_turns_one_block_takes_each_registrars_share_of_what_waited() {
     let (log, mut pool) = (Log::serving(1, 1), Pool::default());
     let mut waiting = Vec::new();

@@ -60,8 +60,7 @@ pub async fn serve(
 ) -> io::Result<()> {
     // Bounded by MAX_WAITING_UPDATES.
     let (sender, mut verdicts) = mpsc::unbounded_channel();
-    let (intake, clerk) =
-        Intake::new(service.updates.clone(), service.budget.clone(), Default::default());
+    let (intake, clerk) = Intake::new(service.updates.clone(), Default::default());
     // A task of its own, so that queries do not wait for signature checks. It ends with this one.
     let mut clerk_task = JoinSet::new();
     let clerk = clerk.of_connection(&service.rush, slot.clone());

@@ -10,7 +10,6 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
-use crate::budget::Budget;
 use crate::front::Front;
 use crate::room::Seats;
 use crate::rush::Rush;
@@ -27,7 +26,6 @@ pub struct Service {
     pub exposed: Exposed,
     pub front: Arc<Front>,
     pub updates: Arc<dyn Updates>,
-    pub budget: Budget,
     pub seats: Seats,
     pub rush: Rush,
     pub edge: Option<Arc<dyn Edge>>,

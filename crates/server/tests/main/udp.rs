@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use domain::base::iana::Rcode;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use septet_server::{Edge, Limits, Options, View};
+use septet_server::{Edge, Options, View};
 use septet_zone::answer::Transport;
 
 use crate::fixture::*;
@@ -74,21 +74,21 @@ fn an_update_is_passed_on_whole_and_its_verdict_comes_back() {
 }
 
 #[test]
-fn updates_beyond_the_budget_get_servfail_until_there_is_room() {
-    let server = Fixture::new(Limits { waiting_update_bytes: 1500, ..patient() });
-    let (udp, tcp) = (Udp::to(server.address), Tcp::to(server.address));
-    for _ in 0..2 {
-        udp.send(&update(1));
-        let by_udp = server.next_update();
-        tcp.send(&update(1));
-        let by_tcp = server.next_update();
-        assert_eq!(id_and_rcode(&udp.ask(&update(2))), (2, Rcode::SERVFAIL));
-        assert_eq!(id_and_rcode(&tcp.ask(&update(2))), (2, Rcode::SERVFAIL));
-        by_udp.decide(Rcode::NOERROR);
-        by_tcp.decide(Rcode::NOERROR);
-        assert_eq!(id_and_rcode(&udp.receive()), (1, Rcode::NOERROR));
-        assert_eq!(id_and_rcode(&tcp.receive()), (1, Rcode::NOERROR));
-    }
+fn waiting_updates_keep_no_message_and_take_no_room_from_another_connection() {
+    let server = Fixture::new(patient());
+    let (hog, other) = (Tcp::to(server.address), Tcp::to(server.address));
+    let padded = [update(1), vec![0; 65_000]].concat();
+    let wait = |_| {
+        hog.send(&padded);
+        let mut submitted = server.next_update();
+        (std::mem::take(&mut submitted.message), submitted)
+    };
+    let waiting = Vec::from_iter((0..1_100).map(wait));
+    other.send(&update(2));
+    server.next_update().decide(Rcode::NOERROR);
+    assert_eq!(id_and_rcode(&other.receive()), (2, Rcode::NOERROR));
+    // The server is done with a message by the time that it submits the next.
+    assert!(waiting[..1_099].iter().all(|(message, _)| message.is_unique()));
 }
 
 #[test]

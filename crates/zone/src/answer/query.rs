@@ -179,6 +179,18 @@ impl<'a> Query<'a> {
         self.ask.as_ref()
     }
 
+    /// A message of under 300 bytes that gets the same reply, if that is only a code with options.
+    pub fn stub(&self) -> Vec<u8> {
+        let (questions, additionals) = (!self.question.is_empty(), self.edns.is_some());
+        let header = [self.id, self.flags, questions.into(), 0, 0, additionals.into()];
+        let opt = self.edns.map(|Edns { udp_bytes, version, dnssec_ok, .. }| {
+            let [high, low] = udp_bytes.to_be_bytes();
+            [0, 0, 41, high, low, 0, version, u8::from(dnssec_ok) << 7, 0, 0, 0]
+        });
+        let opt = opt.as_ref().map_or(&[][..], |opt| opt);
+        [header.map(u16::to_be_bytes).as_flattened(), self.question, opt].concat()
+    }
+
     pub(crate) fn flags(&self) -> u16 {
         self.flags
     }
