@@ -1,26 +1,50 @@
-//! Fetching the signed zone from a replica that is not trusted.
+//! Fetching the signed zone from replicas that are not trusted, over a path that is not trusted either.
+//!
+//! The sites take turns. Each goes on from what the others have delivered, so neither a handover nor a
+//! liar that sends slowly costs more than a turn.
 
-use crate::{Cluster, ReplicaEntry, http, status};
+use crate::{Cluster, ReplicaEntry, http, status, trust::Vouched};
 use borsh::BorshDeserialize;
-use septet_zone::{Name, Seal, Snapshot, Trie, ZoneKey, key::DnskeyError, seal, trie::Hash};
+use septet_ledger::{
+    Account,
+    update::acknowledgment::{Acknowledgment, Finding, fence_digest},
+};
+use septet_zone::{
+    Leaf, Name, Owner, Seal, Snapshot, ZoneKey,
+    key::DnskeyError,
+    proof::ProvenLeaf,
+    seal,
+    trie::{Download, DownloadError, Hash, Summary},
+};
 use std::{
     cmp::Reverse,
-    collections::VecDeque,
-    io::{self, BufReader, Write},
-    time::Duration,
+    collections::{BTreeMap, BTreeSet},
+    io::{self, BufReader, Read, Write},
+    thread,
+    time::{Duration, Instant},
 };
 
-/// What one hostile replica can cost, with a slow or an endless reply.
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(600);
-const MAX_HEIGHT_BYTES: u64 = 64;
-const MAX_IMAGE_BYTES: u64 = 16 << 30;
+/// The turns double from round to round, so that on a slow link each is still worth its start.
+const FIRST_TURN: Duration = Duration::from_secs(20);
+const LONGEST_TURN: Duration = Duration::from_secs(640);
+/// While the zone stands still, a summary of this size says all that matters. It fits into a URL.
+const BRIEF_SUMMARY_BYTES: usize = 1 << 10;
+const MAX_FENCE_BYTES: u64 = 8 << 10;
+/// The sites are asked for their fences so often, since their keys may be changing just then.
+const FENCE_TRIES: u32 = 3;
+const FENCE_PAUSE: Duration = Duration::from_millis(200);
+/// Room for some 50,000 registrars.
+const MAX_ACCOUNTS_BYTES: u64 = 64 << 20;
+
+/// Stands for the registry in an owners file.
+pub const REGISTRY_AS_OWNER: &str = "@";
 
 /// What was exported.
 #[derive(Clone, Debug)]
 pub struct Exported {
     /// The zone matches it.
     pub seal: Seal,
-    /// By the word of f + 1 sites, it has every update that was saved before the export began.
+    /// By the signatures of f + 1 sites, it has every update that was saved before the export began.
     pub is_fresh: bool,
 }
 
@@ -48,8 +72,10 @@ enum Failure {
     BadSeal,
     #[error("the zone is still being signed for the first time")]
     NotWhole,
-    #[error("its zone does not match its seal")]
-    WrongRoot,
+    #[error(transparent)]
+    Image(#[from] DownloadError),
+    #[error("it does not prove who owns each delegation")]
+    NoOwners,
     #[error("its seal is old, of height {0}")]
     Behind(u64),
 }
@@ -57,71 +83,149 @@ enum Failure {
 /// Writes the newest version that can be had as a zone file. Nothing is written before all of it
 /// has been checked. Blocks.
 pub fn export(cluster: &Cluster, out: impl Write) -> Result<Exported, ExportError> {
-    let saved_height = saved_height(cluster);
-    let snapshot = newest(cluster, cluster.zone_key()?, saved_height.unwrap_or(0))?;
+    export_with_owners(cluster, out, None::<io::Sink>)
+}
+
+/// As [`export`], and writes the owners file of the same version: lines of `name registrar`.
+pub fn export_with_owners(
+    cluster: &Cluster,
+    out: impl Write,
+    owners: Option<impl Write>,
+) -> Result<Exported, ExportError> {
+    let key = cluster.zone_key()?;
+    let saved_height = saved_height(cluster, key);
+    let (origin, (download, serials)) = (&cluster.origin, Default::default());
+    let fetcher = Fetcher { origin, key, wants_owners: owners.is_some(), download, serials };
+    let (snapshot, names) = fetcher.newest(cluster, saved_height.unwrap_or(0))?;
     septet_zone::export(&snapshot, out).map_err(ExportError::Write)?;
+    if let Some(out) = owners {
+        let name_of = |owner: Owner| names[&owner.0].as_str();
+        septet_zone::export_owners(&snapshot, name_of, out).map_err(ExportError::Write)?;
+    }
     let seal = snapshot.seal().clone();
     Ok(Exported { is_fresh: saved_height.is_some_and(|it| it <= seal.claim.height), seal })
 }
 
 /// A height that covers all saved updates. Stored heights do not show it, since an update is
-/// acknowledged before it is sealed. Of the f + 1 lowest fences, one is an honest site's.
-fn saved_height(cluster: &Cluster) -> Option<u64> {
-    let replies = http::ask_all::<Option<u64>>(cluster, "/fence", MAX_HEIGHT_BYTES);
-    let mut fences: Vec<u64> = replies.into_iter().flatten().flatten().collect();
-    fences.sort_unstable();
-    fences.get(cluster.threshold() - 1).copied()
+/// acknowledged before it is sealed. Of f + 1 fences that keys of one roster have signed together
+/// with a new nonce, one is an honest site's, and is not from before now.
+fn saved_height(cluster: &Cluster, zone_key: ZoneKey) -> Option<u64> {
+    let nonce = rand::random();
+    let verified = |(replica, reply): (&ReplicaEntry, Option<Option<(u64, String)>>)| {
+        let (height, signed) = reply??;
+        let signed: Acknowledgment = borsh::from_slice(&hex::decode(signed).ok()?).ok()?;
+        let roster = Vouched::new(signed.roster, &cluster.origin, &zone_key)?;
+        let update = fence_digest(nonce, height);
+        let finding = Finding { zone_key, update, rcode: 0, extended_error: 0 };
+        roster.has_signed(replica.id, &finding, &signed.signature).then_some((roster, height))
+    };
+    (0..FENCE_TRIES).find_map(|tries| {
+        thread::sleep(tries * FENCE_PAUSE);
+        let replies = http::ask_all(cluster, &format!("/fence/{nonce}"), MAX_FENCE_BYTES);
+        let mut fences = Vec::from_iter(cluster.replicas.iter().zip(replies).filter_map(verified));
+        fences.sort_by_key(|(_, height)| *height);
+        let vouched_for = |(roster, _): &(Vouched, u64)| {
+            let keys = &roster.sealed.voting_keys;
+            let mut alike = fences.iter().filter(|(other, _)| other.sealed.voting_keys == *keys);
+            alike.nth(roster.threshold() - 1).map(|(_, height)| *height)
+        };
+        fences.iter().filter_map(vouched_for).min()
+    })
 }
 
-fn newest(cluster: &Cluster, key: ZoneKey, saved_height: u64) -> Result<Snapshot, ExportError> {
-    let heights = status(cluster).into_iter().map(|status| status.map(|status| status.height));
-    let mut sources: Vec<_> = heights.zip(&cluster.replicas).collect();
-    sources.sort_by_key(|(height, _)| Reverse(*height));
+/// A version, and if they are wanted the names of its owners, by their numbers.
+type Fetched = (Snapshot, BTreeMap<u32, String>);
 
-    // A liar can claim any height and then hand out an old version, truly sealed. The height
-    // that f+1 sites claim has been reached by an honest one, so what is older is a last resort.
-    let stored = sources.get(cluster.threshold() - 1).and_then(|(height, _)| *height);
-    let floor = stored.unwrap_or(0).max(saved_height);
-    let mut sources: VecDeque<_> = sources.into_iter().map(|(_, replica)| replica).collect();
-    let (mut behind, mut failures) = (Vec::new(), Vec::new());
-    loop {
-        behind.sort_by_key(|(height, _)| *height);
-        let is_last_resort = sources.is_empty();
-        let next = sources.pop_front().map(|replica| (floor, replica)).or_else(|| behind.pop());
-        let Some((least_height, replica)) = next else {
-            return Err(ExportError::NoSource(failures));
-        };
-        match fetch(replica, &cluster.origin, key, least_height) {
-            Ok(snapshot) => return Ok(snapshot),
-            Err(Failure::Behind(height)) if !is_last_resort => behind.push((height, replica)),
-            Err(failure) => {
-                let failure =
-                    format!("site {} at {}: {failure}", replica.id, replica.http_address());
-                tracing::warn!("no zone from {failure}");
-                failures.push(failure);
+struct Fetcher<'a> {
+    origin: &'a Name,
+    key: ZoneKey,
+    wants_owners: bool,
+    download: Download,
+    /// Of the versions that it has begun to read.
+    serials: BTreeSet<u32>,
+}
+
+impl Fetcher<'_> {
+    /// Goes on for as long as a round brings anything, or longer turns might.
+    fn newest(mut self, cluster: &Cluster, saved_height: u64) -> Result<Fetched, ExportError> {
+        let heights = status(cluster).into_iter().map(|status| status.map(|status| status.height));
+        let mut sources: Vec<_> = heights.zip(&cluster.replicas).collect();
+        sources.sort_by_key(|(height, _)| Reverse(*height));
+
+        // A liar can claim any height and then hand out an old version, truly sealed. The height
+        // that f+1 sites claim has been reached by an honest one, so what is older is a last resort.
+        let stored = sources.get(cluster.threshold() - 1).and_then(|(height, _)| *height);
+        let (mut floor, mut turn) = (stored.unwrap_or(0).max(saved_height), FIRST_TURN);
+        loop {
+            let (mut failures, mut last_resort) = (Vec::new(), None);
+            let (received_bytes, mut needs_time) = (self.download.received_bytes(), false);
+            for (_, replica) in &sources {
+                let began = Instant::now();
+                match self.fetch(replica, floor, turn) {
+                    Ok(fetched) => return Ok(fetched),
+                    Err(Failure::Behind(height)) => last_resort = last_resort.max(Some(height)),
+                    Err(failure) => {
+                        let failure =
+                            format!("site {} at {}: {failure}", replica.id, replica.http_address());
+                        tracing::warn!("no whole zone from {failure}");
+                        failures.push(failure);
+                    }
+                }
+                needs_time |= began.elapsed() >= turn && turn < LONGEST_TURN;
+            }
+            if self.download.received_bytes() > received_bytes || needs_time {
+                turn = LONGEST_TURN.min(2 * turn);
+            } else {
+                floor = last_resort.ok_or(ExportError::NoSource(failures))?;
             }
         }
     }
-}
 
-fn fetch(
-    replica: &ReplicaEntry,
-    origin: &Name,
-    key: ZoneKey,
-    least_height: u64,
-) -> Result<Snapshot, Failure> {
-    let mut body = BufReader::new(http::get(replica, "/zone", DOWNLOAD_TIMEOUT, MAX_IMAGE_BYTES)?);
-    let (seal, books) = <(Seal, Hash)>::deserialize_reader(&mut body)?;
-    if !seal.verify(origin, &key) {
-        return Err(Failure::BadSeal);
-    } else if !seal.claim.whole {
-        return Err(Failure::NotWhole);
-    } else if seal.claim.height < least_height {
-        return Err(Failure::Behind(seal.claim.height));
+    /// All that is kept of the reply will have been checked, so only its time is limited.
+    fn ask(&self, replica: &ReplicaEntry, turn: Duration) -> Result<Box<dyn Read>, ureq::Error> {
+        let get = |path: &str| http::get(replica, path, turn, u64::MAX);
+        let is_brief = self.serials.len() <= 1 && turn == FIRST_TURN;
+        let max_bytes = if is_brief { BRIEF_SUMMARY_BYTES } else { Summary::MAX_BYTES };
+        Ok(match self.download.summary(max_bytes) {
+            None => Box::new(get("/zone")?),
+            Some(has) if is_brief => {
+                Box::new(get(&format!("/zone?{}", hex::encode(has.as_bytes())))?)
+            }
+            Some(has) => Box::new(http::post(replica, ("/zone", has.as_bytes()), turn, u64::MAX)?),
+        })
     }
-    let zone = Trie::read_from(body)?;
-    if seal::root(&zone.root(), &books) != seal.claim.root {
-        return Err(Failure::WrongRoot);
+
+    fn fetch(
+        &mut self,
+        replica: &ReplicaEntry,
+        least_height: u64,
+        turn: Duration,
+    ) -> Result<Fetched, Failure> {
+        let mut body = BufReader::new(self.ask(replica, turn)?);
+        let (seal, books) = <(Seal, Hash)>::deserialize_reader(&mut body)?;
+        if !seal.verify(self.origin, &self.key) {
+            return Err(Failure::BadSeal);
+        } else if !seal.claim.whole {
+            return Err(Failure::NotWhole);
+        } else if seal.claim.height < least_height {
+            return Err(Failure::Behind(seal.claim.height));
+        }
+        self.serials.insert(seal.claim.serial);
+        let is_sealed = |zone: &Hash| seal::root(zone, &books) == seal.claim.root;
+        let zone = self.download.read_from(&mut body, is_sealed)?;
+
+        let mut names = BTreeMap::from([(Owner::REGISTRY.0, REGISTRY_AS_OWNER.to_owned())]);
+        if self.wants_owners {
+            let mut body = body.take(MAX_ACCOUNTS_BYTES);
+            for _ in 0..u32::deserialize_reader(&mut body)? {
+                let entry = ProvenLeaf::deserialize_reader(&mut body)?;
+                let account = Account::proven_by(&entry, &books).ok_or(Failure::NoOwners)?;
+                names.insert(account.owner.0, account.registrar.name);
+            }
+            if zone.iter().any(|(_, leaf)| !names.contains_key(&Leaf::new(leaf).owner().0)) {
+                return Err(Failure::NoOwners);
+            }
+        }
+        Ok((Snapshot::new(self.origin.clone(), self.key, zone, seal), names))
     }
-    Ok(Snapshot::new(origin.clone(), key, zone, seal))
 }

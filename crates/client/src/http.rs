@@ -69,6 +69,17 @@ pub(crate) fn get(
     Ok(response.into_body().into_with_config().limit(max_bytes).reader())
 }
 
+/// The same, in reply to `body`.
+pub(crate) fn post(
+    replica: &ReplicaEntry,
+    (path, body): (&str, &[u8]),
+    timeout: Duration,
+    max_bytes: u64,
+) -> Result<impl Read + use<>, ureq::Error> {
+    let response = agent(timeout).post(url(replica, path)).send(body)?;
+    Ok(response.into_body().into_with_config().limit(max_bytes).reader())
+}
+
 pub(crate) fn url(replica: &ReplicaEntry, path: &str) -> String {
     format!("http://{}{path}", replica.http_address())
 }

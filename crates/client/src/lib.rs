@@ -46,7 +46,7 @@ mod update;
 
 pub use client::Client;
 pub use cluster::{Cluster, RegistrarEntry, ReplicaEntry};
-pub use export::{ExportError, Exported, export};
+pub use export::{ExportError, Exported, REGISTRY_AS_OWNER, export, export_with_owners};
 pub use http::{seals, status, status_of};
 pub use key::RegistrarKey;
 pub use receipt::{InvalidReceipt, Receipt};

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_zone::{
     Name, Owner,
+    proof::ProvenLeaf,
     trie::{Changes, Hash, Key, Trie},
 };
 use std::sync::Arc;
@@ -82,6 +83,13 @@ pub struct Account {
 }
 
 impl Account {
+    /// Reads `entry`, if its path shows it among the accounts in the books that have this root.
+    pub fn proven_by(entry: &ProvenLeaf, books_root: &Hash) -> Option<Self> {
+        let is_proven = entry.path.root(&entry.key, &entry.value) == *books_root;
+        (is_proven && entry.key[0] == REGISTRARS[0])
+            .then(|| borsh::from_slice(&entry.value).ok())?
+    }
+
     /// Whether `request` dates from before its key. No later key can take such an update either.
     pub fn postdates(&self, request: &Request) -> bool {
         u64::from(request.validity().inception) < self.first_inception_s

@@ -3,7 +3,9 @@
 use crate::{Account, Affairs, Charter, Clock, Cluster, Executed, Pauses, Progress, books, rescue};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
-    Claim, Draft, Name, Owner, Seal, ZoneKey, seal,
+    Claim, Draft, Name, Owner, Seal, ZoneKey,
+    proof::ProvenLeaf,
+    seal,
     trie::{Changes, Hash, Prefix, Trie},
 };
 
@@ -150,6 +152,13 @@ impl State {
     /// The registrar that signs as `signer`.
     pub fn account(&self, signer: &Name) -> Option<Account> {
         self.books.get(&books::account_key(signer)).map(books::decode)
+    }
+
+    /// All accounts, for [`Account::proven_by`].
+    pub fn prove_accounts(&self) -> Vec<ProvenLeaf> {
+        let keys = self.books.iter_from(&books::REGISTRARS).map(|(key, _)| key);
+        let keys = keys.take_while(|key| key[0] == books::REGISTRARS[0]);
+        keys.filter_map(|key| ProvenLeaf::of(&self.books, key)).collect()
     }
 
     /// Differs between two states if any account does.

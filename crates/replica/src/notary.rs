@@ -75,6 +75,13 @@ impl Notary {
         Some(with_clean_stack(|| SizeClaim::sign(cluster, &version, *site, bytes, &key)))
     }
 
+    /// The encoded [`Acknowledgment`] of [a fence](acknowledgment::fence_digest).
+    pub fn sign_fence(&self, nonce: u64, height: u64) -> Option<Vec<u8>> {
+        let mut verdict = Verdict { rcode: Rcode::NOERROR, reason: None, option: None };
+        self.sign(vec![(acknowledgment::fence_digest(nonce, height), &mut verdict)]);
+        verdict.option.map(|(_, signed)| signed)
+    }
+
     /// Adds a signature to each verdict that is final, if this incarnation is in force. Each comes
     /// with the [digest](acknowledgment::digest) of its update.
     pub fn sign(&self, mut verdicts: Vec<(Hash, &mut Verdict)>) {

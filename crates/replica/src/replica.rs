@@ -78,7 +78,7 @@ pub struct Replica {
     pub(crate) shared: Arc<Shared>,
     pub(crate) keyring: Arc<Keyring>,
     pub(crate) intake: Arc<Intake>,
-    notary: Arc<Notary>,
+    pub(crate) notary: Arc<Notary>,
     pub(crate) freshness: Arc<Freshness>,
     exposed: Exposed,
     tls: ServerKey,

@@ -1,9 +1,10 @@
 //! `septet export`: the signed zone, checked against its seal.
 
-use crate::process::note;
+use crate::process::{log_to_stderr, note};
 use anyhow::{Context, Result};
 use septet_client::Cluster;
 use std::{
+    fs,
     io::{self, BufWriter, Write},
     path::PathBuf,
 };
@@ -14,16 +15,25 @@ pub struct Options {
     /// The cluster's cluster.json
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
+    /// Also write who holds each delegation, as `genesis --owners` reads it. A backup needs both
+    #[arg(long, value_name = "FILE")]
+    owners: Option<PathBuf>,
 }
 
 /// Runs the command.
 pub fn run(options: Options) -> Result<()> {
+    log_to_stderr();
     let cluster = Cluster::load(&options.cluster)?;
     let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
-    if !septet_client::export(&cluster, &mut out)?.is_fresh {
+    let mut owners = options.owners.as_ref().map(|_| Vec::new());
+    if !septet_client::export_with_owners(&cluster, &mut out, owners.as_mut())?.is_fresh {
         note(
             "warning: too few sites vouch that this version is the newest, so it may lack saved updates",
         );
+    }
+    // Only now, so that an export that fails leaves the file of the last backup alone.
+    if let Some((path, owners)) = options.owners.zip(owners) {
+        fs::write(&path, owners).with_context(|| format!("cannot write {}", path.display()))?;
     }
     out.flush().context("cannot write the zone")
 }

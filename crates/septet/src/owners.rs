@@ -55,6 +55,7 @@ impl Owners {
         strangers: Strangers,
     ) -> Result<()> {
         let mut numbers: HashMap<_, _> = self.registrars.iter().cloned().zip(1..).collect();
+        numbers.insert(septet_client::REGISTRY_AS_OWNER.into(), Owner::REGISTRY.0);
         for (line, line_number) in text.lines().zip(1u64..) {
             let take_line = || {
                 let Some((name, registrar)) = parse_line(&line?, origin)? else { return Ok(()) };
@@ -129,6 +130,12 @@ mod tests {
         assert_eq!(names.map(|name| owners.owner_of(&name.parse().unwrap()).0), [2, 2, 3, 1]);
         assert_eq!(owners.registrars(), ["r1", "r2", "acme"]);
         assert_eq!(owners.unused(), 1);
+    }
+
+    #[test]
+    fn a_name_may_be_the_registrys_own() {
+        let owners = read("a @", Strangers::Refuse).unwrap();
+        assert_eq!(owners.owner_of(&"a.quill.".parse().unwrap()), Owner::REGISTRY);
     }
 
     #[test]

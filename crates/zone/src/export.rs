@@ -14,7 +14,7 @@ use base64::prelude::BASE64_STANDARD;
 use domain::base::iana::Rtype;
 use rayon::prelude::*;
 
-use crate::{Record, Records, Snapshot, nsec3};
+use crate::{Leaf, Owner, Record, Records, Snapshot, nsec3};
 
 /// How many leaves one thread writes out at a time, and how many such pieces wait at most.
 const PIECE_LEAVES: usize = 256;
@@ -46,6 +46,21 @@ pub fn export(snapshot: &Snapshot, mut out: impl Write) -> io::Result<()> {
         for piece in batch.par_chunks(PIECE_LEAVES).map(text).collect::<Vec<_>>() {
             out.write_all(piece?.as_bytes())?;
         }
+    }
+    out.flush()
+}
+
+/// Writes a line of `name registrar` for each delegation, with what `name_of` calls its owner.
+pub fn export_owners<'a>(
+    snapshot: &Snapshot,
+    name_of: impl Fn(Owner) -> &'a str,
+    mut out: impl Write,
+) -> io::Result<()> {
+    let (leaves, mut name) = (snapshot.trie().iter().map(|(_, it)| Leaf::new(it)), String::new());
+    for leaf in leaves.filter(Leaf::is_delegation) {
+        name.clear();
+        write_name(&mut name, &mut leaf.name()).map_err(io::Error::other)?;
+        writeln!(out, "{name} {}", name_of(leaf.owner()))?;
     }
     out.flush()
 }

@@ -25,7 +25,7 @@ pub mod trie;
 
 pub use answer::Snapshot;
 pub use draft::{Delegation, Draft, Place, Unsigned, touched};
-pub use export::{export, rdata_text};
+pub use export::{export, export_owners, rdata_text};
 pub use fact::Fact;
 pub use import::{ImportError, Imported, import};
 pub use key::{Validity, ZoneKey};

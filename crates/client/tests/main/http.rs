@@ -2,11 +2,18 @@
 
 use super::*;
 use septet_client::{ExportError, export, status};
-use septet_ledger::Status;
-use septet_zone::{Seal, Trie, Validity, testing::LocalSigner};
+use septet_ledger::{
+    Status,
+    update::acknowledgment::{Acknowledgment, Finding, fence_digest},
+};
+use septet_zone::{Seal, Trie, Validity, testing::LocalSigner, trie::Summary};
 use std::{
-    io::{BufRead, BufReader, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::TcpListener,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 fn signer() -> LocalSigner {
@@ -30,26 +37,56 @@ fn image((seal, zone): (Seal, Trie)) -> Vec<u8> {
 
 /// Starts a replica that claims a height and hands out an image, and returns its port.
 fn replica(height: u64, image: Vec<u8>) -> u16 {
-    fenced_replica(height, None, image)
+    fenced_replica(height, |_| "null".into(), image)
 }
 
-/// The same for one that has a lease, if it has a `fence`.
-fn fenced_replica(height: u64, fence: Option<u64>, image: Vec<u8>) -> u16 {
-    let fence = serde_json::to_vec(&fence).unwrap();
+/// What `site` replies to a nonce, with the key of this `incarnation`, if it has a `fence`.
+fn signed_fence(site: u8, incarnation: u8, fence: Option<u64>, nonce: u64) -> String {
+    let signing::Voice { key, roster, .. } = signing::Voice::new(site, &[incarnation; 4], 1);
+    let sign = |height| {
+        let (zone_key, update) = (signing::zone_key(), fence_digest(nonce, height));
+        let signature = Finding { zone_key, update, rcode: 0, extended_error: 0 }.sign(site, &key);
+        (height, hex::encode(borsh::to_vec(&Acknowledgment { signature, roster }).unwrap()))
+    };
+    serde_json::to_string(&fence.map(sign)).unwrap()
+}
+
+/// The same for one that answers a nonce with a `fence`.
+fn fenced_replica(
+    height: u64,
+    fence: impl Fn(u64) -> String + Send + 'static,
+    image: Vec<u8>,
+) -> u16 {
+    serve(height, fence, move |_| image.clone())
+}
+
+/// The same for one whose `image` depends on what the client has.
+fn serve(
+    height: u64,
+    fence: impl Fn(u64) -> String + Send + 'static,
+    image: impl Fn(Option<Summary>) -> Vec<u8> + Send + 'static,
+) -> u16 {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = listener.local_addr().unwrap().port();
     let status = serde_json::to_vec(&Status { height, ..Status::default() }).unwrap();
     std::thread::spawn(move || {
-        for mut stream in listener.incoming().flatten() {
-            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
-            let request: String = lines.take_while(|line| !line.is_empty()).collect();
-            let body = match request.split(' ').nth(1) {
-                Some("/zone") => &image,
-                Some("/fence") => &fence,
-                _ => &status,
+        for stream in listener.incoming().flatten() {
+            let mut reader = BufReader::new(&stream);
+            let lines = reader.by_ref().lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let length = head.iter().find_map(|it| it.strip_prefix("content-length: "));
+            let mut request = vec![0; length.map_or(0, |length| length.parse().unwrap())];
+            reader.read_exact(&mut request).unwrap();
+            let path = head[0].split(' ').nth(1).unwrap();
+            let (path, query) = path.split_once('?').unwrap_or((path, ""));
+            request.extend(hex::decode(query).unwrap());
+            let body = match path.strip_prefix("/fence/") {
+                Some(nonce) => fence(nonce.parse().unwrap()).into_bytes(),
+                None if path == "/zone" => image(Summary::from_bytes(request)),
+                None => status.clone(),
             };
             let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len());
-            let _ = stream.write_all(&[head.as_bytes(), body].concat());
+            let _ = (&stream).write_all(&[head.as_bytes(), &body].concat());
         }
     });
     port
@@ -104,16 +141,88 @@ fn export_has_an_update_that_is_saved_and_not_yet_sealed_or_says_that_it_may_not
         let cluster = Cluster { dnskey: signer().key().dnskey_text(&origin()), ..cluster(ports) };
         export(&cluster, Vec::new()).map(|it| (it.seal.claim.height, it.is_fresh)).unwrap()
     };
-    let site = |fence, serves| fenced_replica(5, fence, image(version(serves)));
-    let liar = |fence| fenced_replica(99, Some(fence), image(version(5)));
+    let signing = |id, fence| move |nonce| signed_fence(id, 1, fence, nonce);
+    let site = |id, fence, serves| fenced_replica(5, signing(id, fence), image(version(serves)));
+    let liar = |fence| fenced_replica(99, signing(1, Some(fence)), image(version(5)));
     for fence in [0, 99] {
         assert_eq!(
-            exported([liar(fence), site(None, 5), site(Some(6), 6), site(Some(6), 6)]),
+            exported([liar(fence), site(2, None, 5), site(3, Some(6), 6), site(4, Some(6), 6)]),
             (6, true)
         );
     }
-    assert_eq!(exported([liar(5), site(Some(6), 5), site(Some(6), 5), DEAD]), (5, false));
-    assert_eq!(exported([liar(5), site(None, 5), site(None, 5), DEAD]), (5, false));
+    assert_eq!(exported([liar(5), site(2, Some(6), 5), site(3, Some(6), 5), DEAD]), (5, false));
+    assert_eq!(exported([liar(5), site(2, None, 5), site(3, None, 5), DEAD]), (5, false));
+}
+
+/// It answers for every site, with version 5 and all that it can have to show for that.
+#[test]
+fn someone_on_the_path_cannot_pass_an_old_version_off_as_the_newest() {
+    let is_fresh = |fence: fn(u8, u64) -> String| {
+        let site = |id| fenced_replica(5, move |nonce| fence(id, nonce), image(version(5)));
+        export(&cluster([1, 2, 3, 4].map(site)), Vec::new()).unwrap().is_fresh
+    };
+    assert!(is_fresh(|site, nonce| signed_fence(site, 1, Some(5), nonce)), "with all keys it can");
+    assert!(!is_fresh(|_, _| "5".into()), "with no signature");
+    assert!(!is_fresh(|site, _| signed_fence(site, 1, Some(5), 0)), "with recorded replies");
+    assert!(!is_fresh(|_, nonce| signed_fence(1, 1, Some(5), nonce)), "with one site's key");
+    assert!(
+        !is_fresh(|site, nonce| signed_fence(site, site, Some(5), nonce)),
+        "with one of each period"
+    );
+}
+
+/// Each reply is of a new version, in which some of all parts have changed, and ends after 400 kB.
+#[test]
+fn an_export_ends_though_every_download_breaks_off_and_the_zone_keeps_changing() {
+    let zone_at = |height: u64| {
+        let host = format!("{0}.{0}.{0}.net.", "x".repeat(60));
+        let ttl = |n: u64| 60 + (0..=height).filter(|at| n % 50 == at % 50).count();
+        let names = (0..2_000).map(|n| format!("d{n}.quill. {} NS a.{host}\n", ttl(n)));
+        let names = names.flat_map(|line| ["a.", "b.", "c."].map(|ns| line.replace("a.", ns)));
+        let apex = "quill. 60 SOA ns.net. me.net. 1 2 3 4 5\nquill. 60 NS ns.net.\n".to_owned();
+        signer().sign_zone(&origin(), &String::from_iter([apex].into_iter().chain(names)))
+    };
+    let newest = Arc::new(AtomicU64::new(0));
+    let site = |()| {
+        let newest = newest.clone();
+        let image = move |has: Option<Summary>| {
+            let height = newest.fetch_add(1, Relaxed) + 1;
+            assert!(height < 20, "the export makes no headway");
+            let zone = zone_at(height);
+            let seal = signer().seal(&origin(), &zone, height);
+            let mut image = borsh::to_vec(&(seal, [0u8; 32])).unwrap();
+            match has {
+                Some(has) => zone.write_rest_to(&has, &mut image).unwrap(),
+                None => zone.write_to(&mut image).unwrap(),
+            }
+            image.truncate(400_000);
+            image
+        };
+        serve(0, |_| "null".into(), image)
+    };
+    let mut text = Vec::new();
+    let seal = export(&cluster([(); 4].map(site)), &mut text).unwrap().seal;
+    assert!(seal.claim.height > 4, "one round was enough");
+    let zone = zone_at(seal.claim.height);
+    let mut expected = Vec::new();
+    let snapshot = septet_zone::Snapshot::new(origin(), signer().key(), zone, seal);
+    septet_zone::export(&snapshot, &mut expected).unwrap();
+    assert!(text == expected);
+}
+
+/// Keys that collide make a chunk take 70 times its length in memory. These replies end where the
+/// chunk would begin, so a client that went on to read it would find it cut short.
+#[test]
+fn export_reads_no_chunk_that_is_oversized_or_not_under_the_seal() {
+    let (seal, zone) = version(9);
+    for (hash, length_bytes) in [([0; 32], 1_000), (zone.root(), 64u64 << 20)] {
+        let rows = vec![([0u8; 21], hash, length_bytes)];
+        let table = borsh::to_vec(&(*b"septtrie", 1u32, rows)).unwrap();
+        let head = borsh::to_vec(&(&seal, [0u8; 32])).unwrap();
+        let liar = replica(9, [&head[..], &table, blake3::hash(&table).as_bytes()].concat());
+        let error = exported([liar, DEAD, DEAD, DEAD]).unwrap_err().to_string();
+        assert!(error.contains("does not match its seal"), "{error}");
+    }
 }
 
 #[test]

@@ -110,6 +110,12 @@ pub fn digest(update: &[u8]) -> [u8; 32] {
     blake3::derive_key("septet 1 acknowledged update", update)
 }
 
+/// Takes the place of a [`digest`] where a site says, with NOERROR, that `height` covers all updates
+/// that were saved before it saw `nonce`.
+pub fn fence_digest(nonce: u64, height: u64) -> [u8; 32] {
+    crate::digest("septet 1 fence", &(nonce, height))
+}
+
 /// The data of [`OPTION`] in a reply.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgment {

@@ -4,17 +4,19 @@ use crate::{Replica, encode};
 use axum::{
     Extension, Json, Router,
     body::Body,
-    extract::{ConnectInfo, State},
+    extract::{ConnectInfo, Path, RawQuery, State},
     http::{StatusCode, header},
     response::{IntoResponse, Response},
     routing::get,
 };
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
+use futures::StreamExt;
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use septet_ledger::{PausesProof, Phase, Problem, Status, Version};
 use septet_server::{Capacity, Entrance, Hatch, Listener, Slot, settings::Networks};
+use septet_zone::trie::Summary;
 use std::{
     future::poll_fn,
     io::{self, BufWriter, Write},
@@ -87,10 +89,10 @@ pub async fn serve(
     let routes = Router::new()
         .route("/status", get(status))
         .route("/seal", get(seal))
-        .route("/fence", get(fence))
+        .route("/fence/{nonce}", get(signed_fence))
         .route("/healthz", get(health))
         .route("/metrics", get(metrics))
-        .route("/zone", get(zone))
+        .route("/zone", get(zone).post(zone))
         .with_state(port.clone())
         .merge(operators)
         .merge(page);
@@ -164,6 +166,15 @@ async fn seal(State(port): State<Arc<Port>>) -> Json<Option<String>> {
     Json(proof.map(|proof| hex::encode(encode(&proof))))
 }
 
+/// The [`fence`], and this site's signature on it and the asker's `nonce`.
+async fn signed_fence(
+    State(port): State<Arc<Port>>,
+    Path(nonce): Path<u64>,
+) -> Json<Option<(u64, String)>> {
+    let sign = |height| Some((height, hex::encode(port.replica.notary.sign_fence(nonce, height)?)));
+    Json(fence(State(port.clone())).await.and_then(sign))
+}
+
 /// A height that covers every update that was acknowledged before this request, or null if no lease
 /// says so in time. Like an unmarked answer, it is what was fenced when a lease covered the arrival.
 async fn fence(State(port): State<Arc<Port>>) -> Json<Option<u64>> {
@@ -193,35 +204,59 @@ async fn health(State(port): State<Arc<Port>>) -> (StatusCode, &'static str) {
     }
 }
 
+/// The request's body, or its query in hexadecimal, can be a [`Summary`] of what the asker has already.
 async fn zone(
     State(port): State<Arc<Port>>,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
+    RawQuery(query): RawQuery,
+    request: Body,
 ) -> Response {
     if !is_trusted(&port.replica, &port.export_to, from) {
         return NOT_FOR_STRANGERS.into_response();
     }
+    let Ok(turn) = port.exports.clone().try_acquire_owned() else {
+        return (StatusCode::SERVICE_UNAVAILABLE, "too many exports\n").into_response();
+    };
+    let Some(request) = read_summary(request).await else {
+        return (StatusCode::BAD_REQUEST, "the summary is too long, or has stalled\n")
+            .into_response();
+    };
+    let has = Summary::from_bytes(query.and_then(|it| hex::decode(it).ok()).unwrap_or(request));
     // An update may be acknowledged before its version is sealed, and the export must have it.
     let shared = &port.replica.shared;
     let executed = shared.head.with(|head| head.version_height).saturating_sub(1);
     let _ = tokio::time::timeout(shared.timing.query_wait, shared.stored.after(executed)).await;
-    let version = port.replica.stored().filter(|version| version.seal().claim.whole);
-    let (Some(version), Ok(turn)) = (version, port.exports.clone().try_acquire_owned()) else {
-        return (StatusCode::SERVICE_UNAVAILABLE, "no zone yet, or too many exports\n")
-            .into_response();
+    let Some(version) = port.replica.stored().filter(|version| version.seal().claim.whole) else {
+        return (StatusCode::SERVICE_UNAVAILABLE, "no zone yet\n").into_response();
     };
     let (sender, mut pieces) = mpsc::channel(2);
     tokio::task::spawn_blocking(move || {
         // The reader sees a failure as a short body.
-        let _ = write_zone(&version, BufWriter::with_capacity(EXPORT_BUFFER_BYTES, Pipe(sender)));
+        let out = BufWriter::with_capacity(EXPORT_BUFFER_BYTES, Pipe(sender));
+        let _ = write_zone(&version, has, out);
         drop(turn);
     });
     let pieces = futures::stream::poll_fn(move |task| pieces.poll_recv(task));
     Body::from_stream(pieces).into_response()
 }
 
-fn write_zone(version: &Version, mut out: impl Write) -> io::Result<()> {
-    out.write_all(&encode(&(version.seal(), version.state().books.root())))?;
-    version.state().zone.write_to(&mut out)?;
+async fn read_summary(request: Body) -> Option<Vec<u8>> {
+    let (mut pieces, mut bytes) = (request.into_data_stream(), Vec::new());
+    while let Some(piece) = tokio::time::timeout(EXPORT_STALL, pieces.next()).await.ok()? {
+        bytes.extend_from_slice(&piece.ok()?);
+        (bytes.len() <= Summary::MAX_BYTES).then_some(())?;
+    }
+    Some(bytes)
+}
+
+fn write_zone(version: &Version, has: Option<Summary>, mut out: impl Write) -> io::Result<()> {
+    let state = version.state();
+    out.write_all(&encode(&(version.seal(), state.books.root())))?;
+    match has {
+        Some(has) => state.zone.write_rest_to(&has, &mut out)?,
+        None => state.zone.write_to(&mut out)?,
+    }
+    out.write_all(&encode(&state.prove_accounts()))?;
     out.flush()
 }
 

@@ -54,7 +54,10 @@ fn seven_sites_serve_the_sample_and_resume_with_what_was_saved() {
     let script = "prereq yxrrset ink.quill. NS\nupdate add ink.quill. 3600 NS b.example.\nsend\n";
     let saved = machine.update("c", "r2", "", script);
     assert_eq!(saved.code, Some(0), "{saved:?}");
-    assert!(machine.succeed("export --cluster c/cluster.json").contains("ns.ink.example."));
+    let zone = machine.succeed("export --cluster c/cluster.json --owners owners");
+    assert!(zone.contains("ns.ink.example."));
+    let owners = machine.read("owners");
+    assert!(["ink.quill. r2", "alder.quill. r1"].iter().all(|it| owners.contains(it)), "{owners}");
 }
 
 #[test]

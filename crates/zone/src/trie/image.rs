@@ -19,38 +19,46 @@ use super::{Hash, Prefix, Subtree, Trie};
 
 const MAGIC: [u8; 8] = *b"septtrie";
 const FORMAT: u32 = 1;
-const CHUNK_BYTES: usize = 256 << 10;
+pub(super) const CHUNK_BYTES: usize = 256 << 10;
 /// Room for more than 100 GB.
 const MAX_ROWS: usize = 1 << 20;
 /// How much is read ahead of the threads that decode it.
 const READ_AHEAD_BYTES: u64 = 32 << 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Row {
-    prefix: Prefix,
-    hash: Hash,
-    length_bytes: u64,
+pub(super) struct Row {
+    pub prefix: Prefix,
+    pub hash: Hash,
+    pub length_bytes: u64,
 }
 
 impl Trie {
     /// Writes an image, in large pieces: `writer` needs no buffer.
-    pub fn write_to(&self, mut writer: impl Write) -> io::Result<()> {
-        let parts = self.cut(Prefix::ALL, CHUNK_BYTES, MAX_ROWS).into_iter();
-        let rows: Vec<Row> = parts
+    pub fn write_to(&self, writer: impl Write) -> io::Result<()> {
+        self.write_rows(&Vec::from_iter(self.rows(Prefix::ALL)), writer)
+    }
+
+    /// The chunks of all that is `within` a prefix.
+    pub(super) fn rows(&self, within: Prefix) -> impl Iterator<Item = Row> {
+        let parts = self.cut(within, CHUNK_BYTES, MAX_ROWS).into_iter();
+        parts
             .map(|(prefix, span)| (prefix, span.hash(), span.size().bytes as u64))
             .map(|(prefix, hash, length_bytes)| Row { prefix, hash, length_bytes })
             .filter(|row| row.length_bytes > 0)
-            .collect();
-        let table = encode_table(&rows)?;
+    }
+
+    pub(super) fn write_rows(&self, rows: &[Row], mut writer: impl Write) -> io::Result<()> {
+        let table = encode_table(rows)?;
         writer.write_all(&table)?;
         writer.write_all(blake3::hash(&table).as_bytes())?;
-        rows.iter().try_for_each(|row| writer.write_all(&self.chunk(row.prefix)))
+        let mut with_chunk = rows.iter().filter(|row| row.length_bytes > 0);
+        with_chunk.try_for_each(|row| writer.write_all(&self.chunk(row.prefix)))
     }
 
     /// Reads an image and not a byte more, and hashes it anew on all cores.
     pub fn read_from(mut reader: impl Read) -> io::Result<Trie> {
         let mut trie = Trie::default();
-        for wave in waves(&read_table(&mut reader)?) {
+        for wave in waves(&read_table::<MAX_ROWS>(&mut reader)?) {
             for (row, subtree) in wave.iter().zip(read_chunks(&mut reader, wave)?) {
                 let damaged = || invalid(format!("the image's chunk {} is damaged", row.prefix));
                 trie = trie.graft(subtree.ok_or_else(damaged)?);
@@ -64,7 +72,7 @@ fn encode_table(rows: &[Row]) -> io::Result<Vec<u8>> {
     borsh::to_vec(&(MAGIC, FORMAT, rows))
 }
 
-fn read_table(reader: &mut impl Read) -> io::Result<Vec<Row>> {
+pub(super) fn read_table<const LIMIT: usize>(reader: &mut impl Read) -> io::Result<Vec<Row>> {
     let (magic, format) = <([u8; 8], u32)>::deserialize_reader(reader)?;
     if magic != MAGIC {
         return Err(invalid("this is not the image of a trie".into()));
@@ -74,7 +82,7 @@ fn read_table(reader: &mut impl Read) -> io::Result<Vec<Row>> {
             "the image has format {format}, and this program reads {FORMAT}: use the release that wrote it"
         )));
     }
-    let rows = read_at_most::<MAX_ROWS, Row>(reader)?;
+    let rows = read_at_most::<LIMIT, Row>(reader)?;
     if blake3::hash(&encode_table(&rows)?) != Hash::deserialize_reader(reader)? {
         return Err(invalid("the image's table of chunks is damaged".into()));
     }
@@ -106,7 +114,7 @@ fn read_chunks(reader: &mut impl Read, rows: &[Row]) -> io::Result<Vec<Option<Su
     Ok(subtrees)
 }
 
-fn read_chunk(reader: &mut impl Read, row: &Row) -> io::Result<Vec<u8>> {
+pub(super) fn read_chunk(reader: &mut impl Read, row: &Row) -> io::Result<Vec<u8>> {
     // The length may be a lie, so memory is taken only as the bytes arrive.
     let mut chunk = Vec::with_capacity(row.length_bytes.min(CHUNK_BYTES as u64) as usize);
     if reader.take(row.length_bytes).read_to_end(&mut chunk)? as u64 != row.length_bytes {

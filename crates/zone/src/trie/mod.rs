@@ -23,6 +23,7 @@
 
 mod bucket;
 mod diff;
+mod download;
 mod hash;
 mod image;
 mod iter;
@@ -39,6 +40,7 @@ use std::fmt;
 
 use bytes::Bytes;
 
+pub use download::{Download, DownloadError, Summary};
 pub(crate) use hash::read_at_most;
 pub use hash::{EMPTY_HASH, Path};
 pub use iter::Iter;

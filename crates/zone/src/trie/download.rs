@@ -1,0 +1,162 @@
+//! Taking an [image](super::image) from sources that may lie or break off, while the trie changes.
+//!
+//! The receiver checks an image's table against a root that it trusts, and then each chunk against
+//! the table. It keeps what has passed. To the next source it sends a [`Summary`] of that, and gets an
+//! image of that source's version without the parts that it has.
+
+use std::io::{self, Read, Write};
+
+use super::image::{self, CHUNK_BYTES, Row};
+use super::span::Span;
+use super::{EMPTY_HASH, Hash, Prefix, Subtree, Trie, hash};
+
+/// Too short a hash could only make an honest source leave out a part that is needed.
+const DIGEST_BYTES: usize = 8;
+/// A summary has at most two million parts, in 16 MB.
+const MAX_DEPTH: usize = 21;
+/// A row for each part of a summary, and room for those that are cut further.
+const MAX_ROWS: usize = 3 << (MAX_DEPTH - 1);
+
+/// The start of the hash of each prefix of one length, in their order.
+pub struct Summary(Vec<u8>);
+
+impl Summary {
+    /// The size of the longest.
+    pub const MAX_BYTES: usize = DIGEST_BYTES << MAX_DEPTH;
+
+    /// None unless there is one digest for each prefix of some length.
+    pub fn from_bytes(bytes: Vec<u8>) -> Option<Self> {
+        let is_in_range = (DIGEST_BYTES..=Self::MAX_BYTES).contains(&bytes.len());
+        (is_in_range && bytes.len().is_power_of_two()).then_some(Self(bytes))
+    }
+
+    /// See [`Self::from_bytes`].
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+fn summarize(span: Span, depth: usize, digests: &mut Vec<u8>) {
+    match depth {
+        0 => digests.extend(&span.hash()[..DIGEST_BYTES]),
+        _ => span.halves().into_iter().for_each(|half| summarize(half, depth - 1, digests)),
+    }
+}
+
+impl Trie {
+    /// Writes an image in which the parts that the receiver `has` are rows without a chunk.
+    pub fn write_rest_to(&self, has: &Summary, writer: impl Write) -> io::Result<()> {
+        let mut own = Vec::with_capacity(has.0.len());
+        summarize(self.span(Prefix::ALL), (has.0.len() / DIGEST_BYTES).ilog2() as usize, &mut own);
+        let mut rows = Vec::new();
+        self.list_rest(Prefix::ALL, [&own, &has.0], &mut rows);
+        self.write_rows(&rows, writer)
+    }
+
+    /// `own` and `theirs` are the digests within `prefix`.
+    fn list_rest(&self, prefix: Prefix, [own, theirs]: [&[u8]; 2], rows: &mut Vec<Row>) {
+        let span = self.span(prefix);
+        let mut pairs = own.chunks(DIGEST_BYTES).zip(theirs.chunks(DIGEST_BYTES));
+        if own == theirs {
+            rows.push(Row { prefix, hash: span.hash(), length_bytes: 0 });
+        } else if !span.has_several() || pairs.all(|(own, theirs)| own != theirs) {
+            rows.extend(self.rows(prefix));
+        } else {
+            let [left, right] = prefix.halves().expect("a summary is far less deep than a key");
+            let middle = own.len() / 2;
+            self.list_rest(left, [&own[..middle], &theirs[..middle]], rows);
+            self.list_rest(right, [&own[middle..], &theirs[middle..]], rows);
+        }
+    }
+}
+
+/// Why an image was not taken to its end.
+#[derive(Debug, thiserror::Error)]
+pub enum DownloadError {
+    /// It broke off, or is no image.
+    #[error(transparent)]
+    Read(#[from] io::Error),
+    /// The source has lied.
+    #[error("its zone does not match its seal")]
+    Mismatch,
+}
+
+/// What has been received so far. Each part is of some genuine version.
+#[derive(Default)]
+pub struct Download {
+    held: Trie,
+    /// How many parts the summary is to have, as a power of two.
+    depth: usize,
+    received_bytes: u64,
+}
+
+impl Download {
+    /// The size of all chunks that have been found sound.
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes
+    }
+
+    /// What to tell the next source in at most `max_bytes`, if there is anything to tell.
+    pub fn summary(&self, max_bytes: usize) -> Option<Summary> {
+        let depth = self.depth.min((max_bytes / DIGEST_BYTES).checked_ilog2()? as usize);
+        let mut digests = Vec::new();
+        summarize(self.held.span(Prefix::ALL), depth, &mut digests);
+        (!self.held.is_empty()).then_some(Summary(digests))
+    }
+
+    /// Reads an image and not a byte more. No chunk is read unless its root `is_trusted`, and a
+    /// false one costs no more memory than a chunk of the usual size can.
+    pub fn read_from(
+        &mut self,
+        mut reader: impl Read,
+        is_trusted: impl FnOnce(&Hash) -> bool,
+    ) -> Result<Trie, DownloadError> {
+        let rows = image::read_table::<MAX_ROWS>(&mut reader)?;
+        let mut rest = rows.as_slice();
+        let root = add_up(Prefix::ALL, &mut rest, &mut |_| {}).filter(|_| rest.is_empty());
+        let is_modest = rows.iter().all(|row| row.length_bytes <= CHUNK_BYTES as u64);
+        if !(is_modest && root.as_ref().is_some_and(is_trusted)) {
+            return Err(DownloadError::Mismatch);
+        }
+        add_up(Prefix::ALL, &mut rows.as_slice(), &mut |empty| {
+            self.held = self.held.graft(Trie::default().subtree(empty));
+        });
+        for row in &rows {
+            if row.length_bytes > 0 {
+                let chunk = image::read_chunk(&mut reader, row)?;
+                let part = Subtree::decode(row.prefix, &chunk).ok();
+                self.keep(part.filter(|it| it.hash() == row.hash).ok_or(DownloadError::Mismatch)?);
+                self.received_bytes += row.length_bytes;
+            }
+        }
+        (Some(self.held.root()) == root).then(|| self.held.clone()).ok_or(DownloadError::Mismatch)
+    }
+
+    /// Keys are hashes, so a part tells how many there are in all. The summary gets one digest for
+    /// every two to four, and so a change costs the next source about as many entries.
+    fn keep(&mut self, part: Subtree) {
+        let prefix = part.prefix();
+        self.held = self.held.graft(part);
+        let entries = self.held.span(prefix).size().entries;
+        if entries > 1 {
+            self.depth = MAX_DEPTH.min(prefix.bits() + entries.ilog2() as usize - 1);
+        }
+    }
+}
+
+/// The hash of `prefix` by the rows within it, which it takes off the front of `rows`. Whatever no
+/// row covers is empty, and is given to `note_empty`.
+fn add_up(prefix: Prefix, rows: &mut &[Row], note_empty: &mut impl FnMut(Prefix)) -> Option<Hash> {
+    match rows.first().filter(|row| prefix.contains(&row.prefix.first())) {
+        None => {
+            note_empty(prefix);
+            Some(EMPTY_HASH)
+        }
+        Some(row) if row.prefix == prefix => rows.split_off_first().map(|row| row.hash),
+        Some(_) => {
+            let [left, right] = prefix.halves()?;
+            let left = add_up(left, rows, note_empty)?;
+            Some(hash::inner(&left, &add_up(right, rows, note_empty)?))
+        }
+    }
+}

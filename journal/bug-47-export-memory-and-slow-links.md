@@ -1,0 +1,16 @@
+# Bug 47: one hostile site ended the export, and a slow export always failed
+
+**How it showed.** A reply of 63 MB from one site took over 2 GB of the client's memory, and ended it. A download that took longer than a refresh period failed at all seven sites.
+
+**The causes.** The client decoded chunks of any length, and compared the root with the seal only at the end. It read the whole zone from one incarnation, and began anew after each failure.
+
+**The fix.** The client checks the table of chunks against the seal first, refuses a chunk of over 256 kB, and checks each before it reads the next. It keeps what has passed.
+The sites take turns of 20 s, which double from round to round. Each is sent a short hash for every few names that the client has, and sends only the parts of its own version that differ.
+So a handover, or a liar that sends slowly, costs one turn. The export gives up when a whole round brings nothing.
+
+**The tests.** `export_reads_no_chunk_that_is_oversized_or_not_under_the_seal` and `an_export_ends_though_every_download_breaks_off_and_the_zone_keeps_changing`.
+
+**What is left.** A changed name is sent again together with its neighbours: two to four up to 8 million names, and more beyond. So the link must be some times faster than the zone changes.
+On one that is not, the export goes on for ever, and logs each turn. It has not been tried with a zone of 6 GB.
+
+**The cost.** Chunks are checked on one thread. Each turn after the first sends up to 16 MB to a site, as the body or the query of `/zone`.
