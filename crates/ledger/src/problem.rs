@@ -53,6 +53,8 @@ pub enum ProblemKind {
     Unreachable,
     /// The PKCS#11 token that holds the site key does not sign, so no recovery can end.
     TokenUnavailable,
+    /// The zone needs most of the memory that a replica may have. When it needs all, updates stop.
+    ShortOfMemory,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -73,6 +75,7 @@ impl ProblemKind {
         Self::Unfit,
         Self::Unreachable,
         Self::TokenUnavailable,
+        Self::ShortOfMemory,
         Self::Other,
     ];
 }

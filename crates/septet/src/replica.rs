@@ -57,6 +57,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     let ports = handout.peer_ports(options.incarnation);
     let peer_ports = PeerPorts::bind(handout.config.peer_listen, &ports)?;
     let (cluster, Handout { config, replaced, .. }) = (handout.cluster()?, handout);
+    let memory_bytes = septet_warden::memory_bytes(&config)?;
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined {
         septet_warden::limit_resources(&config)?;
@@ -73,6 +74,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         is_new: options.new,
         stands_in: options.stand_in,
         transfer_bytes_per_s: config.transfer_mb_per_s.map(|mb| MEGABYTE.saturating_mul(mb.into())),
+        memory_bytes,
         data_dir: folder.data_dir(),
         sources: options.sources,
         secrets_dir: folder.secrets_dir(),

@@ -35,7 +35,7 @@ pub use log::{Log, LogFormat};
 pub use routes::check as check_routes;
 pub use sandbox::{
     Gap, confine, confine_to, confine_to_network, confine_to_reading,
-    limits::{limit_resources, limit_scouts_resources},
+    limits::{limit_resources, limit_scouts_resources, memory_bytes},
 };
 pub use site_dir::Folder;
 pub use site_key::SiteKey;

@@ -3,6 +3,7 @@
 
 mod disk;
 mod http;
+mod memory;
 mod metrics;
 mod operators;
 mod page;
@@ -76,6 +77,8 @@ pub struct Setup {
     pub stands_in: bool,
     /// The most that it sends and receives in transfers.
     pub transfer_bytes_per_s: Option<NonZeroU64>,
+    /// The most memory that it may take.
+    pub memory_bytes: u64,
     /// Holds a folder for each incarnation's votes and versions.
     pub data_dir: PathBuf,
     /// The site's other data folders, from which it may inherit a version.
@@ -174,7 +177,13 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     settings.nsid.get_or_insert_with(|| format!("site-{site}"));
     let born_s = disk::born_s(&folder);
     let about = Arc::new(http::Circumstances { born_s, ..Default::default() });
-    let doors = Doors { dns: setup.dns, settings, http: setup.http, export_to: setup.export_to };
+    let doors = Doors {
+        memory_bytes: setup.memory_bytes,
+        dns: setup.dns,
+        settings,
+        http: setup.http,
+        export_to: setup.export_to,
+    };
     let clients = client_threads().context("cannot start the threads for clients")?;
     let (listed, sites) = (doors.settings.listed(), replica.clone());
     let ports =
@@ -207,6 +216,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
 
 /// The ways in for clients. Nothing comes by them until the warden says to serve.
 struct Doors {
+    memory_bytes: u64,
     dns: Sockets,
     settings: Settings,
     http: Hatch,
@@ -235,9 +245,12 @@ async fn obey(
                     .spawn(move |ctx| async move { replica.present(ctx, ticket).await });
             }
             Some(Order::Serve) => {
-                let Some(Doors { dns, settings, http, export_to }) = doors.take() else { continue };
-                let (updates, listed) = (replica.clone(), settings.listed());
-                let _inside = clients.enter();
+                let Some(Doors { memory_bytes, dns, settings, http, export_to }) = doors.take()
+                else {
+                    continue;
+                };
+                let (listed, _inside) = (settings.listed(), clients.enter());
+                let updates = memory::WithinMemory::start(replica.clone(), memory_bytes);
                 server = Some(septet_server::serve_with(
                     Options { settings, ..replica.server_options() },
                     dns,

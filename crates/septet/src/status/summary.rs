@@ -408,6 +408,9 @@ fn advice_on(kind: ProblemKind) -> &'static str {
         ProblemKind::TokenUnavailable => {
             "cannot sign with its token, and so cannot recover: see docs/runbooks/token.md"
         }
+        ProblemKind::ShortOfMemory => {
+            "is short of memory for the zone: raise memory_mb, and run `septet site recover` there"
+        }
         ProblemKind::ForeignTicket => {
             "has a ticket that it did not sign: unless it was restored from a backup, its site key \
              is stolen, so see docs/runbooks/replace-a-site.md"

@@ -56,9 +56,9 @@ pub fn gap() -> Option<&'static str> {
         .then_some("a replica can take all threads: run the site as a user other than root")
 }
 
-/// Recoveries need memory for two replicas, so they fail and raise alerts long before a growing
-/// zone reaches the default.
-fn memory_bytes(config: &Config) -> Result<u64> {
+/// The most that a replica may take. Recoveries need memory for two replicas, so they fail and raise
+/// alerts long before a growing zone reaches the default.
+pub fn memory_bytes(config: &Config) -> Result<u64> {
     let machine = of_cgroup("memory.max").min(sysinfo()?.ram_total());
     let default = if config.stop_first { machine } else { machine / 4 * 3 };
     Ok(config.memory_mb.map_or(default, |mb| u64::from(mb.get()) * 1_000_000))
@@ -122,6 +122,14 @@ fn number_in(file: &Path) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A machine whose kernel allows 500,000 threads, without the shipped unit's `TasksMax`.
+    #[test]
+    #[should_panic(expected = "it can keep its warden from the cores")]
+    fn known_bug_41_a_replica_may_spin_in_any_number_of_threads() {
+        let most = Threads { siblings: 0, others: 0, quarter: 125_000 }.for_replica();
+        assert!(most <= 4000, "it can keep its warden from the cores");
+    }
 
     #[test]
     fn replicas_leave_threads_for_a_scout_and_scouts_for_the_warden() {
