@@ -7,6 +7,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use nix::libc;
+use rustix::fs::{XattrFlags, lgetxattr, lremovexattr, lsetxattr};
 use septet_ledger::{Cluster, Genesis, Roster, RosterProof, SiteCard};
 use septet_zone::ZoneKey;
 use std::{
@@ -24,6 +25,10 @@ const ACTIVE_MARK: &str = "active-";
 const CHECKSUM_COMMENT: &str = "; sha256 ";
 /// A data folder's stamp names a cluster, a site, an incarnation and its identity, in that order.
 const MAX_STAMP_BYTES: u64 = 256;
+/// Extended attributes, which no replica can set. A data folder has the number under which it was
+/// first run, and a folder of secrets the identity in its ticket, or nothing before it has one.
+const NUMBER_ATTRIBUTE: &str = "user.septet.incarnation";
+const TICKET_ATTRIBUTE: &str = "user.septet.ticket";
 
 /// The folder of one site.
 #[derive(Clone, Debug)]
@@ -363,9 +368,29 @@ impl Folder {
         folders.filter_map(warning).collect()
     }
 
+    /// Notes that this data folder is an incarnation's, whatever its replica makes of its stamp.
+    pub(crate) fn claim(&self, number: u64) {
+        let (dir, value) = (self.data_of(number), number.to_be_bytes());
+        let _unsupported = lsetxattr(dir, NUMBER_ATTRIBUTE, &value, XattrFlags::CREATE);
+    }
+
+    /// Notes for a later warden the `identity` in an incarnation's ticket, which is empty if it has none.
+    pub(crate) fn note_ticket(&self, number: u64, identity: &[u8]) {
+        let dir = self.secrets_of(number);
+        if lsetxattr(&dir, TICKET_ATTRIBUTE, identity, XattrFlags::empty()).is_err() {
+            let _unsupported = lremovexattr(&dir, TICKET_ATTRIBUTE);
+        }
+        let _failing = fs::File::open(dir).and_then(|dir| dir.sync_all());
+    }
+
+    /// What [`Self::note_ticket`] has noted, if the file system has kept it.
+    pub(crate) fn noted_ticket(&self, number: u64) -> Option<Vec<u8>> {
+        attribute(&self.secrets_of(number), TICKET_ATTRIBUTE)
+    }
+
     /// Folders that were moved aside before a restore may hold the only copy of saved updates. But a
     /// replica can forge its stamp to keep its files from being deleted. So the stamp never counts
-    /// for the active number, nor for a folder that the running warden has taken for an incarnation's.
+    /// for the active number, nor for a folder that a warden has claimed under the name that it has.
     fn is_stray(&self, number: u64) -> bool {
         let stamp = || {
             let (mut options, mut text) = (fs::File::options(), String::new());
@@ -377,8 +402,16 @@ impl Folder {
         let Ok(active) = self.incarnation() else { return false };
         // A deletion that was interrupted leaves a lower number without a stamp.
         let is_bare = || number > active && !self.secrets_of(number).exists();
-        number != active && stamp().map_or_else(is_bare, |own| own != number)
+        let claimed = attribute(&self.data_of(number), NUMBER_ATTRIBUTE);
+        let is_claimed = claimed.is_some_and(|it| it == number.to_be_bytes());
+        number != active && !is_claimed && stamp().map_or_else(is_bare, |own| own != number)
     }
+}
+
+fn attribute(dir: &Path, name: &str) -> Option<Vec<u8>> {
+    let mut value = [0; 32];
+    let length = lgetxattr(dir, name, &mut value[..]).ok()?;
+    Some(value[..length].into())
 }
 
 /// The numbers that follow `prefix` in the names in `dir`.

@@ -148,6 +148,49 @@ fn a_replica_and_its_candidate_that_are_broken_into_at_each_restart_are_both_rep
     assert!([1, 2].iter().all(|number| process_of(warden, *number).is_none()));
 }
 
+/// Begins a recovery of site 1 while no other site runs, and stops its warden before any ticket.
+fn leave_a_candidate(machine: &Machine, ports: &Ports) {
+    let mut up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
+    up.stop(Signal::SIGTERM);
+    let mut warden = machine.spawn("site run --dir c/site-1 --refresh off");
+    wait_for("its replica", || process_of(warden.pid(), 1));
+    let _recovery = machine.spawn("site recover 1 --dir c");
+    wait_for("the candidate", || machine.path("c/site-1/data/2/stamp").exists().then_some(()));
+    warden.stop(Signal::SIGTERM);
+}
+
+/// The old folders are put back, as if the warden had ended between the handover and their deletion.
+#[test]
+fn a_forged_stamp_does_not_keep_a_replicas_folders_across_a_restart_of_its_warden() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let mut up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
+    machine.succeed("site stop 1 --dir c");
+    machine.shell("cp -a c/site-1/data/1 data; cp -a c/site-1/secrets/1 secrets");
+    machine.succeed("site start 1 --dir c");
+    machine.succeed("site recover 1 --dir c");
+    up.stop(Signal::SIGTERM);
+    machine.write("data/stamp", "a backup 9 it says\n");
+    machine.shell("mv data c/site-1/data/1; mv secrets c/site-1/secrets/1");
+    let _up = machine.up("--dir c --refresh off");
+    machine.succeed("site recover 1 --dir c");
+    assert!(!machine.path("c/site-1/secrets/1").exists());
+    assert!(!machine.path("c/site-1/data/1").exists());
+}
+
+/// The test reports the ticket, as an honest replica does that finds it on the log.
+#[test]
+fn a_foreign_ticket_under_the_number_of_an_earlier_wardens_candidate_raises_the_alarm() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    leave_a_candidate(&machine, &ports);
+    let warden = machine.spawn("site run --dir c/site-1 --refresh off");
+    let replica = wait_for("its replica", || process_of(warden.pid(), 1));
+    take_over(replica, &Report::Ticketed(Keys::new(1).member(2), Vec::new()));
+    take_over(replica, &Report::Moved(Vec::new()));
+    let log = || machine.read("c/site-1/site.log");
+    wait_for("both to be heard", || log().contains("a malformed roster").then_some(()));
+    assert!(log().contains("did not sign the ticket of incarnation 2"));
+}
+
 /// A file that is mounted over `/proc/vmstat` stands for the kernel's count of such kills.
 #[test]
 fn a_replica_that_is_killed_for_lack_of_memory_does_not_make_its_site_skip_its_turn() {

@@ -212,7 +212,8 @@ impl Warden {
         let none = |_| Folders::new([].into(), [].into(), self.folder.incarnation().ok());
         let incarnations = opened.unwrap_or_else(none);
         (self.mounts.postponed, self.mounts.has_stand_in) = (Vec::new(), false);
-        (self.tickets, self.unfit) = (TicketWatch::new(incarnations.with_secrets()), None);
+        let found = incarnations.with_secrets().map(|it| (it, self.folder.noted_ticket(it)));
+        (self.tickets, self.unfit) = (TicketWatch::new(found), None);
         self.machine = Machine::new(self.policy, incarnations);
     }
 }

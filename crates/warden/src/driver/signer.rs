@@ -124,6 +124,7 @@ impl Warden {
     pub(super) fn give_ticket(&mut self, number: u64) {
         let Some(child) = self.children.get_mut(&number) else { return };
         let Some((member, ticket)) = child.ticket.take() else { return };
+        self.folder.note_ticket(number, &member.identity);
         self.tickets.on_signed(&member, self.machine.active());
         info!(incarnation = number, "recovery: ticket signed");
         child.order(&Order::Ticket(ticket));

@@ -6,7 +6,8 @@ use tracing::error;
 
 /// What one run of the warden knows of its site's tickets.
 pub(super) struct TicketWatch {
-    /// By number: the identity for which it signed. An earlier run may have signed for any.
+    /// By number: the identity for which it signed. Where an earlier run has left no note, it may
+    /// have signed for any.
     signed: BTreeMap<u64, Option<[u8; 32]>>,
     /// The highest number that it saw on the log while it knew of no incarnation of its own.
     forgotten: u64,
@@ -17,10 +18,12 @@ pub(super) struct TicketWatch {
 }
 
 impl TicketWatch {
-    /// `found` are the incarnations that had secrets when the warden started.
-    pub fn new(found: impl Iterator<Item = u64>) -> Self {
+    /// `found` are the incarnations that had secrets when the warden started, each with its
+    /// [`crate::Folder::noted_ticket`].
+    pub fn new(found: impl Iterator<Item = (u64, Option<Vec<u8>>)>) -> Self {
+        let ticketed = found.filter(|(_, note)| note.as_ref().is_none_or(|it| !it.is_empty()));
         Self {
-            signed: found.map(|number| (number, None)).collect(),
+            signed: ticketed.map(|(n, note)| (n, note.and_then(|it| it.try_into().ok()))).collect(),
             forgotten: 0,
             foreign: None,
             alleged: None,

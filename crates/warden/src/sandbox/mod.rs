@@ -135,3 +135,22 @@ fn apply_landlock(grants: &[Grant]) -> Result<ABI> {
         _ => ABI::Unsupported,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    /// A token on the network locks itself after a few wrong PINs, from whoever they come.
+    #[test]
+    #[should_panic(expected = "a replica reaches the token")]
+    fn known_bug_42_a_replica_can_call_a_token_on_the_network() {
+        let (token, dir) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
+        let (address, folder) = (token.local_addr().unwrap(), crate::Folder::new(dir.path()));
+        let replica = std::thread::spawn(move || {
+            super::confine(&folder, 1, &[], &[]).unwrap();
+            TcpStream::connect(address).is_ok()
+        });
+        assert!(!replica.join().unwrap(), "a replica reaches the token");
+    }
+}
