@@ -77,8 +77,12 @@ pub enum Report {
     Blind,
     /// From a scout: it has asked them again, and says whether it has heard enough of them now.
     Looked(bool),
-    /// From a scout: the sites have been sealing new versions for a while.
+    /// From a scout: a quorum of other sites have been sealing new versions for a while.
     LogMoves,
+    /// From a scout: a quorum of other sites have shown new seals in the last seconds.
+    VoteIsSpare,
+    /// From a scout: more than f other sites have, but no quorum.
+    VoteIsNeeded,
     /// From a scout: no site has sealed a new version for some seconds.
     LogStands,
     /// From a scout: more than f sites have signed that a version has at least so many bytes.

@@ -31,9 +31,9 @@ pub struct Options {
     /// Run no incarnation, and only report when the log has been moving for a while
     #[arg(long)]
     pub scout: bool,
-    /// As a scout, report when the log stands still instead
+    /// As a scout, report all the time whether the log moves, and whether it needs this site
     #[arg(long, requires = "scout")]
-    pub standstill: bool,
+    pub watch: bool,
     /// Another data folder of the site, from which it may inherit a version
     #[arg(long = "source")]
     pub sources: Vec<PathBuf>,
@@ -48,7 +48,7 @@ pub struct Options {
 /// Runs a replica until its warden is gone, or until it fails.
 pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     if options.scout {
-        return crate::scout::run(options.standstill);
+        return crate::scout::run(options.watch);
     }
     let (dns, http) = Sockets::inherit()?;
     process::log_to_stderr();

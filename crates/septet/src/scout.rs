@@ -5,7 +5,7 @@
 //! scout can open no file, so nothing that they have left reaches it. It asks at the other sites'
 //! transfer ports, as a candidate does.
 
-mod standstill;
+mod watch;
 
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
@@ -28,22 +28,23 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPLY_BYTES: usize = 256 << 10;
 
 /// It stays until its warden ends it, which would take no report from a scout that it has found dead.
-pub(crate) fn run(awaits_standstill: bool) -> Result<()> {
-    watch(awaits_standstill)?;
+pub(crate) fn run(keeps_watch: bool) -> Result<()> {
+    scout(keeps_watch)?;
     Ok(io::copy(&mut io::stdin(), &mut io::sink()).map(drop)?)
 }
 
-/// Returns when every look for [`HANDOVER_TIMEOUT`] has found a newer seal at f + 1 sites.
-fn watch(awaits_standstill: bool) -> Result<()> {
+/// Returns when every look for [`HANDOVER_TIMEOUT`] has found a newer seal at a quorum of other
+/// sites. With fewer, this site's vote may be the one that keeps the log moving.
+fn scout(keeps_watch: bool) -> Result<()> {
     let handout = Handout::receive(io::stdin().lock())?;
     septet_warden::limit_scouts_resources(&handout.config)?;
     septet_warden::confine_to_network()?;
     let cluster = &handout.cluster()?;
     let peers = handout.cards().filter(|card| card.id != handout.config.id);
     let sites = Vec::from_iter(peers.map(|card| [0, 1].map(|it| card.transfer_address(it))));
-    if awaits_standstill {
+    if keeps_watch {
         let sealed_height = |port: &_| Some(newest_seal(cluster, *port)?.0);
-        return standstill::report(sites.as_flattened(), sealed_height);
+        return watch::report(cluster, &sites, sealed_height);
     }
     let (mut newest, mut moving_since) = (None, None);
     loop {
@@ -59,9 +60,8 @@ fn watch(awaits_standstill: bool) -> Result<()> {
         if let Some(bytes) = look.state_bytes {
             report(&Report::StateBytes(bytes))?;
         }
-        let height = look.height(cluster.faults());
-        let has_moved = newest.is_some() && height > newest;
-        newest = newest.max(height);
+        let has_moved = look.has_moved(cluster.quorum(), newest);
+        newest = newest.max(look.height(cluster.faults()));
         moving_since = has_moved.then(|| moving_since.unwrap_or_else(Instant::now));
         if moving_since.is_some_and(|since| since.elapsed() >= HANDOVER_TIMEOUT) {
             return report(&Report::LogMoves);
@@ -101,6 +101,11 @@ impl Look {
     /// What f + 1 sites have reached. Fewer could feign a move, by showing old seals in turn.
     fn height(&self, faults: usize) -> Option<u64> {
         self.heights.get(faults).copied()
+    }
+
+    /// Whether a `quorum` of other sites are beyond `newest`, which is from the looks before.
+    fn has_moved(&self, quorum: usize, newest: Option<u64>) -> bool {
+        newest.is_some() && self.heights.get(quorum - 1).copied() > newest
     }
 
     /// It shows neither a move beyond `newest`, nor f + 1 correct sites that have not moved.
@@ -222,6 +227,15 @@ mod tests {
         };
         assert!(is_blind(&[], None) && is_blind(&[9, 9], None) && is_blind(&[9, 9, 5, 5], Some(5)));
         assert!(!is_blind(&[9, 9, 9], Some(5)) && !is_blind(&[5; 5], Some(5)));
+    }
+
+    #[test]
+    fn a_log_that_moves_at_only_four_other_sites_needs_this_one() {
+        let has_moved = |heights: &[u64]| {
+            Look { heights: heights.into(), state_bytes: None, is_founded: true }
+                .has_moved(5, Some(5))
+        };
+        assert!(has_moved(&[9; 5]) && !has_moved(&[9; 4]) && !has_moved(&[9, 9, 9, 9, 5, 5]));
     }
 
     #[test]

@@ -449,7 +449,8 @@ impl Run {
             state: warden::Machine::new(POLICY, folders),
             life: Life::new(machine.clone(), WARDEN),
             children: BTreeMap::new(),
-            events: [Event::Start].into(),
+            // A scout's view is some seconds old, so a suspension may come at the worst of times.
+            events: [Event::Vote(warden::Vote::Spare), Event::Start].into(),
             chores: VecDeque::new(),
             chores_at: Duration::ZERO,
             ticked_at: machine.time.now(),

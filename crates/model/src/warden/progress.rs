@@ -8,7 +8,7 @@ use super::{
     log::{Identity, LogStep, Peers},
     site::{Conduct, Process},
 };
-use septet_warden::machine::{Event, Exit, Report};
+use septet_warden::machine::{Event, Exit, Report, Vote};
 
 /// A step that needs no fault and no operator. A number names a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +31,8 @@ pub enum Progress {
     Establish(u64),
     /// The log moves.
     Log(LogStep),
+    /// A scout sees whether the site's vote is needed. Until then the warden goes by an older view.
+    Watch(Vote),
     /// The scout has seen it move. That takes so long that it comes after all other steps.
     Scout,
 }
@@ -45,8 +47,17 @@ impl Driver<'_> {
         site.log.steps(|who| site.votes(who), |who| site.follows(who), &mut of_log);
         let of_processes = site.processes.iter().filter_map(|(n, it)| self.next_of(*n, it));
         let steps: Vec<_> = of_processes.chain(of_log.into_iter().map(Progress::Log)).collect();
-        let log_moves = site.log.has_quorum(site.votes(site.log.sealed));
-        if steps.is_empty() && site.has_scout && log_moves { vec![Progress::Scout] } else { steps }
+        let vote = match site.log.peers {
+            Peers::Five => Vote::Spare,
+            Peers::Four if site.votes(site.log.sealed) && site.exposure.is_none() => Vote::Needed,
+            _ => Vote::Unknown,
+        };
+        match vote {
+            _ if !steps.is_empty() => steps,
+            _ if vote != site.machine.vote() => vec![Progress::Watch(vote)],
+            Vote::Spare if site.has_scout => vec![Progress::Scout],
+            _ => steps,
+        }
     }
 
     fn next_of(&self, number: u64, process: &Process) -> Option<Progress> {
@@ -154,6 +165,7 @@ impl Driver<'_> {
                 self.send(Event::Report(number, Report::Established));
             }
             Progress::Log(step) => self.move_log(step),
+            Progress::Watch(vote) => self.send(Event::Vote(vote)),
             Progress::Scout => {
                 self.site.has_scout = false;
                 self.send(Event::LogMoves { has_room: true });

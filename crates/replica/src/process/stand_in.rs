@@ -228,6 +228,10 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                 Order::Ticket(_) | Order::Alone => {}
             }
         }
+        // What it has not read by then waits in the sockets for the incarnation's next process.
+        if let Some(server) = server {
+            server.stop(Grace { updates: UPDATE_GRACE, queries: UPDATE_GRACE }).await;
+        }
         Ok(())
     })
 }

@@ -2,13 +2,18 @@
 
 use crate::{
     harness::{Machine, Ports, Running, dig, parent, signal, wait_for},
-    liars::process_of,
+    liars::{process_of, ready_with_other_keys, take_over},
 };
 use nix::sys::signal::Signal;
+use septet_ledger::handover::Report;
+use septet_warden::machine::HANDOVER_TIMEOUT;
 use std::{
     fs::{self, File},
     io::{self, Write},
+    net::UdpSocket,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
+    time::Duration,
 };
 
 /// A cluster whose site 1 lies on a small disk, in a mount namespace that ends with the cluster.
@@ -55,6 +60,23 @@ impl SmallDisk {
         let no_bytes = io::copy(&mut io::repeat(1), &mut filler(0).unwrap()).unwrap_err();
         let no_inodes = (1..).find_map(|number| filler(number).err()).unwrap();
         assert_eq!([no_bytes.kind(), no_inodes.kind()], [io::ErrorKind::StorageFull; 2]);
+    }
+
+    /// Takes every byte that is free now, and says how many that were.
+    fn hoard(&self, name: &str) -> u64 {
+        let mut file = File::options().create(true).append(true).open(self.path(name)).unwrap();
+        let before = file.metadata().unwrap().len();
+        io::copy(&mut io::repeat(1), &mut file).unwrap_err();
+        file.metadata().unwrap().len() - before
+    }
+
+    /// Begins a recovery on a disk that is too full for the candidate, and takes that one's process
+    /// over, to say so. Site 2 is down, so the warden lends it nothing.
+    fn recover_until_no_room(&self) -> (Running, i32) {
+        let (recovery, warden) = (self.recover(), parent(self.replica()).unwrap());
+        let candidate = wait_for("the candidate", || process_of(warden, 2));
+        [Report::Loaded, Report::NoRoom].iter().for_each(|report| take_over(candidate, report));
+        (recovery, candidate)
     }
 
     /// Runs the command that follows where the small disk is mounted.
@@ -108,52 +130,104 @@ fn a_replica_that_fills_the_disk_again_after_each_restart_is_replaced_all_the_sa
     });
 }
 
-/// No quorum is in reach while the candidate gets its ticket. It then destroys its own secrets.
-/// The test takes 70 s, mostly idle.
+/// The candidate gets a ticket that it does not present, takes every byte of its share, and ends
+/// without secrets to start from. The test takes 70 s, mostly idle.
 #[test]
 fn a_candidate_that_fills_its_share_of_the_reserve_and_has_a_ticket_is_replaced_all_the_same() {
     let site = SmallDisk::with_refresh("", 200, "60s");
-    let warden = parent(site.replica()).unwrap();
     site.machine.succeed("site stop 2 --dir c");
-    site.fill("data/1/filler");
-    let mut recovery = site.recover();
-    // The warden takes back what is left of the share after 5 s, which is before the ticket.
-    let has_image = || fs::read_dir(site.path("data/2/images")).ok()?.next().map(drop);
-    wait_for("the candidate to use its share", has_image);
-    fs::write(site.path("data/2/filler-0"), []).unwrap();
-    fs::write(site.path("data/2/hoard"), vec![1; 8 << 20]).unwrap();
+    site.hoard("data/1/filler");
+    let (mut recovery, candidate) = site.recover_until_no_room();
+    take_over(candidate, &ready_with_other_keys(&site.machine, &site.ports, 2));
     wait_for("the ticket", || recovery.stderr().contains("has a ticket").then_some(()));
-    let candidate = wait_for("the candidate", || process_of(warden, 2));
-    signal(candidate, Signal::SIGSTOP);
-    site.fill("data/2/filler");
-    fs::remove_file(site.path("secrets/2/identity")).unwrap();
-    signal(candidate, Signal::SIGKILL);
     site.machine.succeed("site start 2 --dir c");
+    let mut taken = 0;
+    wait_for("it to take its share", || {
+        taken += site.hoard("data/2/hoard");
+        (taken >= 16 << 20).then_some(())
+    });
+    site.hoard("data/2/hoard");
+    signal(candidate, Signal::SIGKILL);
     assert!(recovery.wait().success());
     assert!(!fs::exists(site.path("data/2")).unwrap());
 }
 
-/// The first suspension comes while no quorum is in reach, and so ends without a handover.
+/// The candidate has used 2 MB of its share when the suspension ends without a handover.
 #[test]
-fn a_replica_that_returns_from_a_suspension_does_not_get_the_reserve() {
-    let site = SmallDisk::start("", 160);
-    let (first, warden) = (site.replica(), parent(site.replica()).unwrap());
-    let others = [3, 4].map(|it| site.machine.pid_in(&format!("c/site-{it}/replica.pid")).unwrap());
-    others.into_iter().for_each(|pid| signal(pid, Signal::SIGSTOP));
-    site.fill("data/1/filler");
-    let _recovery = site.recover();
-    wait_for("it to return", || process_of(warden, 1).filter(|pid| *pid != first));
-    let mut filler = File::options().append(true).open(site.path("data/1/filler-0")).unwrap();
-    let before = filler.metadata().unwrap().len();
-    io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
-    let taken = filler.metadata().unwrap().len() - before;
-    assert!(taken < 1 << 20, "it has taken {taken} bytes");
+fn a_replica_that_returns_from_a_suspension_has_the_room_that_it_had_and_not_the_reserve() {
+    let site = SmallDisk::start("data", 160);
+    let warden = parent(site.replica()).unwrap();
+    site.machine.succeed("site stop 2 --dir c");
+    let filler = site.hoard("data/filler");
+    let own_room = 3 << 20;
+    let file = File::options().write(true).open(site.path("data/filler")).unwrap();
+    file.set_len(filler - own_room).unwrap();
+    let (_recovery, _) = site.recover_until_no_room();
+    site.machine.succeed("site start 2 --dir c");
+    let free = || {
+        let disk = nix::sys::statvfs::statvfs(site.path("data").as_str()).unwrap();
+        disk.blocks_available() * disk.fragment_size()
+    };
+    wait_for("the loan", || (free() > 16 << 20).then_some(()));
+    fs::write(site.path("data/2/copy"), vec![1; 2 << 20]).unwrap();
+    wait_for("the replica to return", || process_of(warden, 1));
+    let free = free();
+    assert!((own_room - (1 << 20)..own_room + (1 << 20)).contains(&free), "{free} bytes are free");
+}
+
+/// One of four sites is down, so the other three are the quorum.
+#[test]
+fn a_replica_whose_vote_is_needed_is_not_suspended_for_a_candidate_without_room() {
+    let site = SmallDisk::start("data", 160);
+    let replica = site.replica();
+    site.machine.succeed("site stop 2 --dir c");
+    let filler = site.hoard("data/filler");
+    let file = File::options().write(true).open(site.path("data/filler")).unwrap();
+    file.set_len(filler - (3 << 20)).unwrap();
+    let (recovery, candidate) = site.recover_until_no_room();
+    take_over(candidate, &ready_with_other_keys(&site.machine, &site.ports, 2));
+    wait_for("the ticket", || recovery.stderr().contains("has a ticket").then_some(()));
+    thread::sleep(HANDOVER_TIMEOUT + Duration::from_secs(3));
+    assert!(parent(replica).is_some(), "{}", site.up.stderr());
+}
+
+/// That is the least that docs/deploy.md advises.
+#[test]
+fn a_replica_that_fills_a_disk_of_100_mb_is_replaced_all_the_same() {
+    let site = SmallDisk::start("data", 100);
+    site.hoard("data/1/filler");
+    assert!(site.recover().wait().success());
+}
+
+/// Room appears from the reserve, so the candidate that stands in ends and starts again. Each client
+/// sends its next query when it has the last reply, so no queue overflows however busy the machine is.
+#[test]
+fn a_site_whose_turn_comes_on_a_full_disk_replies_to_every_query() {
+    const QUERY: &[u8] = b"\0\0\0\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x02\0\x01";
+    let site = SmallDisk::start("data", 160);
+    site.hoard("data/filler");
+    let is_over = AtomicBool::new(false);
+    let ask = || {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(("127.0.0.1", site.ports.base + 1)).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        while !is_over.load(Relaxed) {
+            socket.send(QUERY).and_then(|_| socket.recv(&mut [0; 512])).expect("a query is lost");
+        }
+    };
+    thread::scope(|scope| {
+        (0..4).for_each(|_| drop(scope.spawn(ask)));
+        let recovery = scope.spawn(|| site.recover().wait()).join();
+        is_over.store(true, Relaxed);
+        assert!(recovery.unwrap().success());
+    });
+    assert!(site.up.stderr().contains("has room again"), "the scene is not set");
 }
 
 /// The disk is too small for a reserve, and the files that fill it are not the replica's.
 #[test]
 fn a_site_whose_disk_stays_full_answers_while_its_replica_is_restarted() {
-    let site = SmallDisk::start("", 60);
+    let site = SmallDisk::start("", 30);
     let (first, port) = (site.replica(), site.ports.base + 1);
     let warden = parent(first).unwrap();
     site.fill("filler");
@@ -199,6 +273,28 @@ fn neither_a_file_nor_a_folder_named_probe_misleads_a_replica_about_its_disk() {
     site.machine.shell(&format!("{} mount -o remount,bind,ro c/site-1/data", site.inside()));
     site.run_inside("site start 1 --dir c");
     wait_for("it to stand in on a read-only disk", is_failing);
+}
+
+#[test]
+fn sites_whose_zone_has_reached_their_memory_take_no_updates_say_why_and_go_on_answering() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let mut zone = "quill. 60 SOA ns.example. a.example. 1 1 1 1 1\n".to_owned();
+    zone += "quill. 60 NS ns.example.\n";
+    zone.extend((0..4000).map(|k| format!("d{k}.quill. 60 NS ns.example.\n")));
+    machine.write("zone", &zone);
+    let options = format!("--dir c --sites 4 --zone zone --refresh off --port {}", ports.base);
+    machine.up(&options).stop(Signal::SIGTERM);
+    machine.shell("sed -i 's/^#memory_mb.*/memory_mb = 1/' c/site-*/site.toml");
+    let _up = machine.up("--dir c --refresh off");
+    let script = "update add new.quill. 3600 NS ns.example.\nsend\n";
+    let update = machine.update("c", "r1", "--timeout 3s", script);
+    assert_ne!(update.code, Some(0), "{update:?}");
+    let status = machine.run("status --cluster c/cluster.json", "");
+    assert!(status.stdout.contains("short-of-memory"), "{status:?}");
+    assert!(dig("127.0.0.1", ports.base + 1, "new.quill. NS").contains("NXDOMAIN"));
+    machine.shell("sed -i 's/^memory_mb.*/memory_mb = 1000/' c/site-*/site.toml");
+    (1..=4).for_each(|site| drop(machine.succeed(&format!("site recover {site} --dir c"))));
+    assert_eq!(machine.update("c", "r1", "", script).code, Some(0));
 }
 
 #[test]

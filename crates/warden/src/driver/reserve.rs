@@ -11,6 +11,9 @@
 //!
 //! Rule: the old replica never gets that room. Before it runs again the warden takes back what the
 //! candidate has left, and if the candidate is discarded, the warden keeps its files.
+//!
+//! Rule: the warden takes back only what exceeds the room that was free before the loan. The old
+//! replica had that room anyway, and needs it to vote.
 
 use crate::{Folder, machine::MAX_PARKED};
 use anyhow::{Context, Result, ensure};
@@ -39,6 +42,8 @@ const MIN_BYTES: u64 = 16 << 20;
 const SECRETS_BYTES: u64 = 1 << 20;
 /// A share takes at most one part in so many of the free room. Several sites may share a disk.
 const FREE_ROOM_RATIO: u64 = 8;
+/// The first may take more, so that it fits on a disk of the size that docs/deploy.md advises.
+const FIRST_FREE_ROOM_RATIO: u64 = 2;
 /// A disk can also run out of inodes. So many are set aside, as empty files.
 const SPARE_FILES: u64 = 256;
 /// They take at most one part in so many of the warden's limit on open files.
@@ -135,6 +140,7 @@ impl Reserve {
     /// Gives all of it up, so that the disk can be unmounted.
     pub fn give_up(&mut self) {
         self.is_lent = true;
+        self.holds().for_each(|mut hold| hold.note_free_room());
         self.holds().for_each(|mut hold| hold.lend());
     }
 
@@ -154,6 +160,8 @@ impl Reserve {
         (self.loan, self.is_lent) = (Some(Loan { share, candidate, is_repaid: false }), true);
         // A share that is not whole must not grow into the room of this one.
         self.holds().for_each(|mut hold| hold.active = None);
+        // Both may lie on one disk.
+        self.shares[share].iter().for_each(|hold| lock(hold).note_free_room());
         self.shares[share].iter().for_each(|hold| lock(hold).lend());
     }
 
@@ -162,7 +170,7 @@ impl Reserve {
         self.loan.is_some_and(|loan| loan.candidate > number)
     }
 
-    /// Takes as much of what it has lent as is free, however little that leaves.
+    /// Takes as much of what it has lent as has become free since.
     pub fn take_back(&mut self) {
         self.holds().filter(|hold| hold.is_lent).for_each(|mut hold| hold.take_back());
     }
@@ -185,7 +193,7 @@ impl Reserve {
                 0 => data_bytes(&hold.folder, active),
                 whole => whole,
             };
-            held + free_bytes(&hold.dir()) >= wanted
+            held + free_room(&hold.dir()).bytes >= wanted
         })
     }
 }
@@ -211,6 +219,8 @@ struct Hold {
     spares: Vec<File>,
     /// The most that it has lent since that incarnation took over.
     lent: Room,
+    /// What was free on the disk just before it was last lent.
+    free_before: Room,
     is_lent: bool,
     may_shrink: bool,
     has_warned: bool,
@@ -219,7 +229,18 @@ struct Hold {
 impl Hold {
     fn new(disk: Disk, folder: Folder) -> Self {
         let (active, file, spares, lent, is_lent, may_shrink, has_warned) = Default::default();
-        Self { disk, folder, active, file, spares, lent, is_lent, may_shrink, has_warned }
+        Self {
+            disk,
+            folder,
+            active,
+            file,
+            spares,
+            lent,
+            free_before: lent,
+            is_lent,
+            may_shrink,
+            has_warned,
+        }
     }
 
     fn dir(&self) -> PathBuf {
@@ -242,7 +263,8 @@ impl Hold {
         if may_shrink {
             self.spares.retain(|file| file.metadata().is_ok_and(|about| about.len() == 0));
         }
-        match fit(&mut self.file, &dir, wanted, may_shrink) {
+        let ratio = if is_first { FIRST_FREE_ROOM_RATIO } else { FREE_ROOM_RATIO };
+        match fit(&mut self.file, &dir, wanted, ratio, may_shrink) {
             Err(error) if is_first && !self.has_warned => {
                 tracing::warn!("{WARNING}: {error:#}");
                 self.has_warned = true;
@@ -250,7 +272,7 @@ impl Hold {
             fitted => self.has_warned = fitted.is_err(),
         }
         // Just after a handover, the only free inodes may be those that the new replica needs.
-        let free_inodes = statvfs(&dir).map_or(0, |disk| disk.files_available());
+        let free_inodes = free_room(&dir).files as u64;
         let open_files = getrlimit(Resource::RLIMIT_NOFILE).map_or(0, |(soft, _)| soft);
         let count =
             SPARE_FILES.min(open_files / OPEN_FILES_RATIO).min(free_inodes / FREE_ROOM_RATIO);
@@ -262,6 +284,12 @@ impl Hold {
         self.spares.extend((self.spares.len()..count).map_while(|_| create(&dir).ok()));
     }
 
+    fn note_free_room(&mut self) {
+        if !self.is_lent {
+            self.free_before = free_room(&self.dir());
+        }
+    }
+
     fn lend(&mut self) {
         let (held, lent) = (self.room(), self.lent);
         self.lent = Room { bytes: held.bytes.max(lent.bytes), files: held.files.max(lent.files) };
@@ -270,13 +298,15 @@ impl Hold {
 
     fn take_back(&mut self) {
         self.is_lent = false;
+        let free = free_room(&self.dir());
         self.file = create(&self.dir()).ok();
-        let mut bytes = self.lent.bytes.min(free_bytes(&self.dir()));
+        let mut bytes = self.lent.bytes.min(free.bytes.saturating_sub(self.free_before.bytes));
         // The candidate may be writing, and the file's own index takes room.
         while bytes > 0 && self.file.as_ref().is_some_and(|file| grow(file, bytes).is_err()) {
             bytes -= bytes.div_ceil(16);
         }
-        self.add_spares(self.lent.files);
+        let gained = free.files.saturating_sub(self.free_before.files + 1);
+        self.add_spares(self.lent.files.min(gained));
     }
 
     /// The files lose their names and stay open, so their room is never free.
@@ -294,8 +324,11 @@ impl Hold {
     }
 }
 
-fn free_bytes(dir: &Path) -> u64 {
-    statvfs(dir).map_or(0, |disk| disk.blocks_available() * disk.fragment_size())
+fn free_room(dir: &Path) -> Room {
+    statvfs(dir).map_or(Room::default(), |disk| Room {
+        bytes: disk.blocks_available() * disk.fragment_size(),
+        files: disk.files_available() as usize,
+    })
 }
 
 /// Fails if a warden that started now could keep no reserve. Takes hardly any room itself.
@@ -303,7 +336,7 @@ pub(crate) fn check(folder: &Folder, active: u64) -> Result<()> {
     let tried = Disk::ALL.into_iter().try_for_each(|disk| {
         let (dir, wanted) = (disk.dir(folder), disk.wanted_bytes(folder, active));
         let file = create(&dir)?;
-        ensure_room(&file, &dir, wanted)?;
+        ensure_room(&file, &dir, wanted, FIRST_FREE_ROOM_RATIO)?;
         grow(&file, 64 << 10)
     });
     tried.context(WARNING)
@@ -313,14 +346,20 @@ const WARNING: &str = "a replica can keep its successor out by filling the disk"
 
 /// A replica can make its images seem small or large. So the reserve shrinks only when a new
 /// incarnation takes over, and then by half at most.
-fn fit(reserve: &mut Option<File>, dir: &Path, wanted: u64, may_shrink: bool) -> Result<()> {
+fn fit(
+    reserve: &mut Option<File>,
+    dir: &Path,
+    wanted: u64,
+    ratio: u64,
+    may_shrink: bool,
+) -> Result<()> {
     let file = match reserve {
         Some(file) => file,
         None => reserve.insert(create(dir)?),
     };
     let held = file.metadata()?.len();
     if wanted > held {
-        ensure_room(file, dir, wanted)?;
+        ensure_room(file, dir, wanted, ratio)?;
         grow(file, wanted)?;
     } else if may_shrink && wanted < held / 2 {
         file.set_len(held / 2)?;
@@ -343,10 +382,10 @@ fn create(dir: &Path) -> Result<File> {
     file.with_context(|| format!("cannot make a file without a name in {}", dir.display()))
 }
 
-fn ensure_room(file: &File, dir: &Path, wanted: u64) -> Result<()> {
+fn ensure_room(file: &File, dir: &Path, wanted: u64, ratio: u64) -> Result<()> {
     let disk = fstatvfs(file)?;
     let free = disk.blocks_available() * disk.fragment_size() + file.metadata()?.len();
-    let needed = wanted.saturating_mul(FREE_ROOM_RATIO);
+    let needed = wanted.saturating_mul(ratio);
     ensure!(
         free >= needed,
         "a reserve needs {} MB free for {}",
@@ -406,7 +445,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let mut file = None;
         let mut held_after = |wanted, may_shrink| {
-            let _ = fit(&mut file, dir.path(), wanted, may_shrink);
+            let _ = fit(&mut file, dir.path(), wanted, FREE_ROOM_RATIO, may_shrink);
             file.as_ref().unwrap().metadata().unwrap().len()
         };
         assert_eq!(held_after(8192, false), 8192);

@@ -32,6 +32,7 @@ pub use folders::Folders;
 pub use overdue::MAX_PARKED;
 pub use recovery::{HANDOVER_TIMEOUT, MAX_NUMBER_JUMP, Reason};
 pub use schedule::Schedule;
+pub use suspension::Vote;
 
 use recovery::{Candidate, Recovery, Request};
 use replica::{MAX_EXITS, Replica};
@@ -70,11 +71,14 @@ pub enum Event {
     /// Whether no process could start now, for a cause that no replica can bring about: a failing
     /// disk, or a folder that the warden cannot use. No running process is restarted meanwhile.
     CannotStart(bool),
-    /// The scout that [`Action::Scout`] began has seen the log move for as long as a handover may take.
+    /// The scout that [`Action::Scout`] began has seen the log move at a quorum of other sites,
+    /// for as long as a handover may take.
     LogMoves {
         /// The disk has room for one more copy of the zone, if the reserve is counted.
         has_room: bool,
     },
+    /// What a scout sees now of the other sites.
+    Vote(Vote),
     /// A scout has seen no new seal for some seconds of a suspension.
     LogStands,
     /// A candidate needs this long to read or fetch the zone. No replica has a say in that.
@@ -225,6 +229,7 @@ pub struct Machine {
     /// An operator has stopped the active replica, and the site skips its turns.
     is_stopped: bool,
     cannot_start: bool,
+    vote: Vote,
     actions: Vec<Action>,
 }
 
@@ -243,6 +248,7 @@ impl Machine {
             ending: BTreeSet::new(),
             is_stopped: true,
             cannot_start: false,
+            vote: Vote::Unknown,
             actions: Vec::new(),
         }
     }
@@ -259,6 +265,7 @@ impl Machine {
             Event::Turn if self.is_stopped => {}
             Event::Turn => self.take_turn(),
             Event::LogMoves { has_room } => self.on_log_moves(has_room),
+            Event::Vote(vote) => self.on_vote(vote),
             Event::LogStands => self.on_log_stands(),
             Event::LoadingTime(time) => self.set_loading_time(time),
             Event::Recover { cold } => self.recover_for_operator(cold),

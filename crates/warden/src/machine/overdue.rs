@@ -42,6 +42,7 @@ impl Machine {
     }
 
     /// Rule: an overdue process is restarted from the checked binary, whatever it does or reports.
+    /// Only a scout can spare it that, while the cluster needs its vote.
     pub(super) fn on_overdue(&mut self) {
         self.end_suspension();
         let Some(mut recovery) = self.recovery else { return };
@@ -71,7 +72,10 @@ impl Machine {
                 self.end(Action::Retire, replica.number);
             }
         }
-        if self.is_starved() { self.suspend_active_once() } else { self.restart_active() }
+        self.suspend_if_starved();
+        if !self.is_suspended() && !self.is_vote_needed() {
+            self.restart_active();
+        }
     }
 
     pub(super) fn shorten_time_limit(&mut self) {

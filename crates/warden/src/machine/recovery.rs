@@ -57,6 +57,8 @@ pub(super) struct Candidate {
     has_asked: bool,
     /// Its process has found no room on the disk, and will end when there is some.
     pub lacks_room: bool,
+    /// One of its processes has.
+    pub has_lacked_room: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -87,7 +89,7 @@ impl Candidate {
     pub fn found(number: u64) -> Self {
         let (replica, request) = (Replica::new(number), Request::default());
         let (is_fresh, is_cold, has_asked, lacks_room) = Default::default();
-        Self { replica, is_fresh, is_cold, request, has_asked, lacks_room }
+        Self { replica, is_fresh, is_cold, request, has_asked, lacks_room, has_lacked_room: false }
     }
 
     pub fn stage(&self) -> Stage {
@@ -369,9 +371,13 @@ impl Machine {
     }
 
     pub(super) fn on_candidate_exit(&mut self, exit: Exit) {
+        let is_suspended = self.is_suspended();
         let Some(new) = &mut self.candidate else { return };
-        let (had_loaded, has_found_room) =
-            (new.replica.is_loaded(), std::mem::take(&mut new.lacks_room));
+        let had_loaded = new.replica.is_loaded();
+        // The room may be gone again before its next process has used it. Queries wait in its sockets
+        // then, which no other incarnation may have, so it is started again to stand in.
+        let has_found_room = std::mem::take(&mut new.lacks_room)
+            || (new.has_lacked_room && is_suspended && !had_loaded);
         new.replica.on_exit();
         let costs_nothing = new.is_fresh && exit != Exit::Killed && !has_found_room;
         let is_given_up = costs_nothing || exit == Exit::Unfit || new.replica.exits == MAX_EXITS;
@@ -393,8 +399,8 @@ impl Machine {
         if self.is_named(new.replica.number) {
             // The active one has no vote any more, and so its ports go to the next candidate.
             self.replace_active(new.replica.number);
-        } else if self.is_starved() {
-            self.suspend_active_once();
+        } else {
+            self.suspend_if_starved();
         }
     }
 
@@ -443,10 +449,11 @@ impl Machine {
     }
 
     fn restart_active_once(&mut self) {
+        let is_spared = (self.cannot_start && self.active.is_coming()) || self.is_vote_needed();
         let Some(recovery) = self.recovery.as_mut().filter(|it| !it.has_restarted_active()) else {
             return;
         };
-        if self.cannot_start && self.active.is_coming() {
+        if is_spared {
             recovery.handover_in = recovery.handover_in.map(|_| HANDOVER_TIMEOUT);
         } else {
             self.restart_active();

@@ -4,9 +4,9 @@
 //! taken, but the new process reads the files of the old, and may take it all again at once. So if
 //! candidates keep failing or find no room, the active replica stays down until one has taken over.
 //!
-//! The cause may be an innocent one, and the site's vote may be needed. So a suspension ends
-//! when the log stands still, and there is at most one until the recovery is next overdue, or a
-//! scout has seen the log move.
+//! The cause may be an innocent one, and the site's vote may be needed. So a suspension begins only
+//! when a scout sees the log move at a quorum of other sites, and ends when the log stands still.
+//! There is at most one until the recovery is next overdue, or a scout has seen the log move for long.
 
 use super::{
     Machine,
@@ -16,6 +16,17 @@ use std::time::Duration;
 
 /// A suspended replica waits for a candidate to load for one part in so many of a refresh period.
 const LOADING_RATIO: u32 = 4;
+
+/// Whether the cluster can do without this site. No replica has a say in that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Vote {
+    /// No scout watches, or it sees no new seals.
+    Unknown,
+    /// A quorum of other sites show new seals.
+    Spare,
+    /// The log moves, and fewer other sites than that take part.
+    Needed,
+}
 
 impl Machine {
     /// Whether the active replica is kept down for its successor's sake.
@@ -28,7 +39,8 @@ impl Machine {
         self.recovery?.suspension.filter(|left| !left.is_zero())
     }
 
-    pub(super) fn is_starved(&self) -> bool {
+    /// Whether the active replica may be why its candidates get nowhere.
+    pub fn is_starved(&self) -> bool {
         let keep_failing = self.recovery.is_some_and(|it| it.failures >= SUSPICIOUS_FAILURES);
         match self.candidate.filter(|new| new.replica.is_loaded()) {
             Some(new) => new.lacks_room,
@@ -37,8 +49,31 @@ impl Machine {
     }
 
     pub(super) fn on_no_room(&mut self) {
-        self.candidate.iter_mut().for_each(|new| new.lacks_room = true);
-        if self.is_starved() {
+        self.candidate
+            .iter_mut()
+            .for_each(|new| (new.lacks_room, new.has_lacked_room) = (true, true));
+        self.suspend_if_starved();
+    }
+
+    /// What it has last heard from a scout.
+    pub fn vote(&self) -> Vote {
+        self.vote
+    }
+
+    pub(super) fn on_vote(&mut self, vote: Vote) {
+        if std::mem::replace(&mut self.vote, vote) != vote {
+            self.suspend_if_starved();
+        }
+    }
+
+    /// Rule: the warden takes no vote from a cluster that saves updates and has none to spare. A hostile
+    /// replica gains nothing by that, since a quorum of other sites is correct beside it.
+    pub(super) fn is_vote_needed(&self) -> bool {
+        self.vote == Vote::Needed && self.active.is_loaded()
+    }
+
+    pub(super) fn suspend_if_starved(&mut self) {
+        if self.is_starved() && self.vote == Vote::Spare {
             self.suspend_active_once();
         }
     }

@@ -5,7 +5,8 @@ use super::{Action::*, Report::*, *};
 const POLICY: Policy =
     Policy { restart: true, stop_first: false, refresh: Some(Duration::from_secs(60)) };
 
-/// A machine whose processes end as soon as they are told to, and whose scouts see nothing.
+/// A machine whose processes end as soon as they are told to, and whose scouts see only that its
+/// vote is spare.
 struct Site(Machine);
 
 impl Site {
@@ -13,6 +14,7 @@ impl Site {
         let folders = BTreeSet::from_iter(folders.iter().copied());
         let folders = Folders::new(folders.clone(), folders, Some(marked));
         let mut site = Self(Machine::new(policy, folders));
+        site.on(Event::Vote(Vote::Spare));
         let actions = site.on(Event::Start);
         (site, actions)
     }
@@ -440,6 +442,62 @@ fn on_a_disk_that_stays_full_the_replica_is_restarted_each_period_while_its_cand
 }
 
 #[test]
+fn a_candidate_whose_room_is_taken_again_keeps_the_sockets_and_the_queries_in_them() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Turn);
+    assert_eq!(site.hear(2, &[Loaded, NoRoom]), [Serve(2), Retire(1)]);
+    for _ in 0..2 {
+        let restart = [site.on(Event::Exited(2, Exit::Failed)), site.wait_s(1)].concat();
+        assert_eq!(restart, [Start { number: 2, is_new: true, is_cold: false, serve: true }]);
+    }
+    site.hear(2, &[Loaded, NoRoom]);
+    assert_eq!(site.wait_s(5), [start(1, false), Alone(1)]);
+    assert_eq!(site.hear(1, &[Loaded])[..2], [Serve(1), Retire(2)]);
+}
+
+#[test]
+fn no_replica_is_suspended_until_a_scout_has_seen_that_its_vote_is_spare() {
+    let has_no_room = |site: &mut Site| _ = site.hear(2, &[Loaded, NoRoom]);
+    let keep_failing = |site: &mut Site| {
+        for number in [2, 4, 6] {
+            site.wait_s(1);
+            site.on(Event::Exited(number, Exit::Failed));
+        }
+    };
+    for candidates in [has_no_room, keep_failing] {
+        let mut site = Site::serving(POLICY);
+        site.on(Event::Vote(Vote::Unknown));
+        site.on(Event::Turn);
+        candidates(&mut site);
+        assert!(!site.0.is_suspended() && site.0.serving() == Some(1));
+        assert!(site.on(Event::Vote(Vote::Spare)).contains(&Retire(1)) && site.0.is_suspended());
+    }
+}
+
+#[test]
+fn a_replica_whose_vote_is_needed_runs_on_however_long_its_recovery_takes() {
+    for reports in [&[Loaded, NoRoom][..], &[Loaded, Ready], &[Fetching]] {
+        let mut site = Site::serving(POLICY);
+        site.on(Event::Vote(Vote::Needed));
+        site.on(Event::Turn);
+        assert!(![site.hear(2, reports), site.wait_s(1000)].concat().contains(&Retire(1)));
+        site.on(Event::Vote(Vote::Unknown));
+        assert!(site.wait_s(480).contains(&Retire(1)), "it may be withholding that vote");
+    }
+}
+
+/// Until the first new seal, a quorum that has just returned looks like a vote that is withheld.
+#[test]
+#[should_panic(expected = "the fifth voter is restarted")]
+fn known_bug_49_a_replica_is_restarted_just_as_its_quorum_returns() {
+    let mut site = Site::ticketed();
+    site.on(Event::Vote(Vote::Unknown));
+    assert_eq!(site.wait_s(19), []);
+    // Four other sites are back now, and the scout will see a seal in 2 s.
+    assert!(!site.wait_s(2).contains(&Retire(1)), "the fifth voter is restarted");
+}
+
+#[test]
 fn a_warm_candidate_that_never_loads_is_followed_by_a_cold_one() {
     let mut site = Site::serving(POLICY);
     site.on(Event::Turn);
@@ -500,6 +558,44 @@ fn only_so_many_candidates_are_parked_for_being_overdue_and_none_without_room() 
         site.hear(number, &[Loaded, Ready]);
         assert_eq!(site.0.stage(), Some(Stage::Ticketed(number)));
     }
+}
+
+#[test]
+#[should_panic(expected = "the third hostile candidate stays")]
+fn known_bug_41_three_hostile_candidates_with_tickets_hold_a_recovery_up() {
+    let mut site = Site::ticketed();
+    for number in [4, 6, 6, 6, 6] {
+        site.wait_s(480);
+        site.on(LOG_MOVES);
+        site.wait_s(1);
+        site.hear(number, &[Loaded, Ready]);
+    }
+    assert_ne!(site.0.stage(), Some(Stage::Ticketed(6)), "the third hostile candidate stays");
+}
+
+/// Both processes keep from the warden that they have loaded the zone.
+#[test]
+#[should_panic(expected = "it has run for more than a period")]
+fn known_bug_41_a_process_that_never_loads_is_restarted_only_after_eight_periods() {
+    let mut site = Site::ticketed();
+    site.wait_s(60 + 120 + 240);
+    assert!(site.wait_s(61).contains(&Retire(1)), "it has run for more than a period");
+}
+
+/// A scout that hears too few sites never says that the log moves.
+#[test]
+#[should_panic(expected = "it is never kept down")]
+fn known_bug_41_a_replica_that_blinds_the_scout_keeps_its_candidate_out() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Vote(Vote::Unknown));
+    site.on(Event::Turn);
+    let mut is_suspended = |_| {
+        site.hear(1, &[Loaded]);
+        site.hear(2, &[Loaded, NoRoom]);
+        site.wait_s(1);
+        site.0.is_suspended()
+    };
+    assert!((0..10_000).any(&mut is_suspended), "it is never kept down");
 }
 
 #[test]

@@ -73,3 +73,20 @@ fn others_at_the_address_cannot_make_the_seal_wait_and_leave_no_debt() {
         assert!(source.ask(Request::Hold, 4 * LIMIT).await.is_ok());
     });
 }
+
+#[test]
+#[should_panic(expected = "it can neither catch up nor recover")]
+fn known_bug_53_a_site_that_calls_from_another_address_than_its_cards_is_turned_away() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, mut source) = serve(&ctx).await;
+        assert!(source.newest(LIMIT).await.is_ok());
+        let elsewhere =
+            |card: &mut septet_ledger::SiteCard| card.host = [192, 0, 2, card.id].into();
+        let head = &server.shared.head;
+        head.update(|it| {
+            Arc::make_mut(&mut it.affairs.roster).sites.iter_mut().for_each(elsewhere)
+        });
+        let mut source = Source::new(ctx.child("again"), server.shared.clone(), server.shared.site);
+        assert!(source.newest(LIMIT).await.is_ok(), "it can neither catch up nor recover");
+    });
+}

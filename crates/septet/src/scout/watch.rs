@@ -1,0 +1,113 @@
+//! `septet replica --scout --watch`: tells a warden whether the cluster can do without its replica,
+//! and when the other sites seal nothing.
+
+use anyhow::Result;
+use septet_ledger::{Cluster, handover::Report};
+use std::{
+    collections::VecDeque,
+    net::SocketAddr,
+    sync::Mutex,
+    thread,
+    time::{Duration, Instant},
+};
+
+/// Updates must be saved again within twice this time. A log that moves is sealed every 2 s even
+/// without updates, and hostile leaders can delay that by less than 2 s.
+const STANDSTILL: Duration = Duration::from_secs(5);
+const INTERVAL: Duration = Duration::from_millis(500);
+
+/// Reports until the warden is gone. Each port has a thread of its own, since a site that is down
+/// answers late or never.
+pub(super) fn report(
+    cluster: &Cluster,
+    sites: &[[SocketAddr; 2]],
+    sealed_height: impl Fn(&SocketAddr) -> Option<u64> + Sync,
+) -> Result<()> {
+    let (began, seen) = (Instant::now(), Mutex::new(Seen::new(sites.len())));
+    let seen = || seen.lock().expect("a panic ends the process");
+    thread::scope(|scope| {
+        for (index, port) in sites.as_flattened().iter().enumerate() {
+            let sealed_height = &sealed_height;
+            scope.spawn(move || {
+                loop {
+                    let height = sealed_height(port);
+                    seen().note(began.elapsed(), index, height);
+                    thread::sleep(INTERVAL);
+                }
+            });
+        }
+        loop {
+            let finding = seen().finding(began.elapsed(), cluster.faults(), cluster.quorum());
+            if finding.is_some_and(|finding| super::report(&finding).is_err()) {
+                std::process::exit(0);
+            }
+            thread::sleep(INTERVAL / 2);
+        }
+    })
+}
+
+/// The heights of the seals that the other sites show, at two ports each.
+struct Seen {
+    /// What each port has shown at the last call.
+    heights: Vec<Option<u64>>,
+    has_answered: Vec<bool>,
+    /// A seal is new only above this. A port's first seal may be of any age.
+    old_height: u64,
+    /// When the highest seal has risen within [`STANDSTILL`], and to what.
+    rises: VecDeque<(Duration, u64)>,
+}
+
+impl Seen {
+    fn new(sites: usize) -> Self {
+        let (heights, has_answered) = (vec![None; 2 * sites], vec![false; 2 * sites]);
+        Self { heights, has_answered, old_height: 0, rises: [(Duration::ZERO, 0)].into() }
+    }
+
+    fn note(&mut self, now: Duration, port: usize, height: Option<u64>) {
+        self.heights[port] = height;
+        let Some(height) = height else { return };
+        if height > self.rises.back().map_or(self.old_height, |(_, newest)| *newest) {
+            self.rises.push_back((now, height));
+        }
+        if !std::mem::replace(&mut self.has_answered[port], true) {
+            self.old_height = height.max(self.old_height);
+        }
+    }
+
+    fn finding(&mut self, now: Duration, faults: usize, quorum: usize) -> Option<Report> {
+        while let Some(&(_, height)) = self.rises.front().filter(|it| it.0 + STANDSTILL <= now) {
+            self.old_height = height.max(self.old_height);
+            self.rises.pop_front();
+        }
+        let is_new = |height: &Option<u64>| *height > Some(self.old_height);
+        match self.heights.chunks(2).filter(|ports| ports.iter().any(is_new)).count() {
+            _ if self.rises.is_empty() => Some(Report::LogStands),
+            moving if moving >= quorum => Some(Report::VoteIsSpare),
+            moving => (moving > faults).then_some(Report::VoteIsNeeded),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vote_is_spare_only_while_five_other_sites_show_new_seals() {
+        let mut seen = Seen::new(6);
+        let mut finding = |at_s, heights: [u64; 6]| {
+            let now = Duration::from_secs(at_s);
+            for (port, height) in (0..12).map(|port| (port, heights[port / 2])) {
+                seen.note(now, port, (height > 0).then_some(height));
+            }
+            seen.finding(now, 2, 5)
+        };
+        assert_eq!(finding(0, [3, 9, 9, 9, 9, 9]), None);
+        assert_eq!(finding(1, [8, 9, 9, 9, 9, 9]), None, "old seals show no move");
+        assert_eq!(finding(2, [9, 10, 10, 10, 10, 10]), Some(Report::VoteIsSpare));
+        assert_eq!(finding(3, [9, 0, 11, 11, 11, 11]), Some(Report::VoteIsNeeded));
+        assert_eq!(finding(7, [9, 0, 11, 11, 11, 11]), Some(Report::VoteIsNeeded));
+        assert_eq!(finding(8, [11; 6]), Some(Report::LogStands));
+        assert_eq!(finding(9, [12; 6]), Some(Report::VoteIsSpare));
+    }
+}

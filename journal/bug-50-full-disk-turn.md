@@ -1,0 +1,18 @@
+# Bug 50: a site whose turn came on a full disk lost queries
+
+**How it showed.** The queries of about 10 ms got no reply, and those during one load of the zone got SERVFAIL.
+
+**Cause.** The candidate that stood in ended as soon as the reserve gave it room, without answering what it had read. If something took that room again, its next process failed too, and the warden gave it up. The queries that waited in its
+sockets were then dropped, since no socket serves two incarnations. All this could happen in an outage, when the site may have been among the last that served.
+
+**Fix.** A process that stands in stops its server in good order. A candidate that has lacked room, and fails during the suspension before it has loaded, is started again on its own sockets and stands in once more.
+By the rule of [bug 49](bug-49-fifth-vote.md), no suspension begins unless five other sites serve.
+
+The SERVFAIL stays. A site that cannot vote has no lease, so it must refuse while the others save updates, and resolvers ask those.
+
+**Tests.** warden: `a_candidate_whose_room_is_taken_again_keeps_the_sockets_and_the_queries_in_them` fails without the fix. septet: `a_site_whose_turn_comes_on_a_full_disk_replies_to_every_query` plays the scene with a reserve, which no test had.
+It also passed before the server was stopped in good order, so no test fails for that part.
+
+**Reproducers.** `full-disk-turn.py` finds no query without a reply, and still counts the SERVFAILs, 183 of 12,000.
+
+**Cost.** A suspension can last for up to ten starts of such a candidate.
