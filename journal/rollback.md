@@ -81,5 +81,5 @@ order. A guard passes on no marked answer below that version, whether or not eno
 - A snapshot that, when it is restored, is younger than the limit.
 - Machines that are restored with their clocks, if those are set right only after the cluster has passed the client's height.
 - A client that has only seen versions from before the snapshot, or from after the restore.
-- A guard that has never seen the cluster can be handed a higher seal of the lost history before three sites have answered.
+- A guard with `--serve-stale` that has never seen the cluster can be handed a higher seal of the lost history before three sites have answered.
   It then follows that seal's roster until the cluster has grown past it, or the guard is restarted.

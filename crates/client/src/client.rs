@@ -25,7 +25,7 @@ use tokio::{
 /// A replica that cannot order an update says SERVFAIL sooner than this.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(15);
 
-/// Sending stops this long before the signature expires, or a quarter of its lifetime if that is
+/// Sending stops this long before the signature expires, or a quarter of the time left if that is
 /// less: room for clocks that differ. Once it has expired, no replica can tell its outcome.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(20);
 
@@ -60,11 +60,6 @@ impl Client {
     /// with this one the seals and signatures that either has verified.
     pub fn sibling(&self, cluster: &Cluster) -> Self {
         Self { trust: self.trust.clone(), ..Self::new(cluster) }
-    }
-
-    /// Shares what is known of the roster.
-    pub(crate) fn trusting(self, trust: Arc<Trust>) -> Self {
-        Self { trust: Some(trust), ..self }
     }
 
     /// Sends the update to all replicas until f+1 sign the same final answer. Gives up at
@@ -144,7 +139,7 @@ impl Client {
 
 fn last_safe_moment(update: &SignedUpdate) -> Instant {
     let left = update.expiry().duration_since(SystemTime::now()).unwrap_or_default();
-    Instant::now() + left.saturating_sub(EXPIRY_MARGIN.min(update.lifetime / 4))
+    Instant::now() + left.saturating_sub(EXPIRY_MARGIN.min(left / 4))
 }
 
 /// Gives `place` when the site there may be sent the update again. One that was `busy` is sent few

@@ -30,6 +30,7 @@
 mod client;
 mod cluster;
 mod export;
+mod floor;
 pub mod guard;
 mod http;
 mod key;

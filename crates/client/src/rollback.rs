@@ -6,9 +6,13 @@
 //!
 //! A restored cluster that has sealed nothing yet shows no fork, only old seals. So the file also
 //! holds the highest version that n - f sites have shown. At least f + 1 honest sites have stored
-//! that one, so no lag, lie or loss of power can make n - f sites show less.
+//! that one, so no lag, lie or loss of power can make n - f sites that are asked afterwards show
+//! less as their newest.
+//!
+//! Sites count together only if their seals have one roster. An attacker who moves has the old keys
+//! of many sites, but not of one key period.
 
-use crate::{Cluster, FileError, RECENT, trust::age};
+use crate::{Cluster, FileError, RECENT, floor::Floor, trust::age};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{SealedPauses, Site};
 use septet_zone::{Claim, ZoneKey};
@@ -32,12 +36,16 @@ pub struct RollbackDetector {
     state: RwLock<State>,
     /// The file, and what it is known to hold.
     file: Option<(PathBuf, Mutex<Memory>)>,
+    /// It belongs to the remembered history, and is given up with that.
+    pub(crate) floor: Floor,
 }
 
 #[derive(Default)]
 struct State {
     memory: Memory,
     shown: BTreeMap<Site, SealedPauses>,
+    /// The newest seals of the sites that lack the version at `stored_height`.
+    behind: BTreeMap<Site, SealedPauses>,
     rollback: Option<Rollback>,
 }
 
@@ -85,7 +93,7 @@ impl RollbackDetector {
     pub fn in_memory(cluster: &Cluster) -> Self {
         let threshold = cluster.threshold();
         let quorum = cluster.replicas.len() + 1 - threshold;
-        Self { threshold, quorum, state: RwLock::default(), file: None }
+        Self { threshold, quorum, state: RwLock::default(), file: None, floor: Floor::default() }
     }
 
     /// Reads this cluster's file in `folder`. If that fails, the error is returned beside a
@@ -98,20 +106,48 @@ impl RollbackDetector {
             Err(error) => (Memory::default(), Some(FileError::new(&path, error))),
         };
         let state = RwLock::new(State { memory: memory.clone(), ..State::default() });
-        (Self { state, file: Some((path, memory.into())), ..Self::in_memory(cluster) }, error)
+        let (floor, file) =
+            (Floor::open(path.with_extension("floor")), Some((path, memory.into())));
+        (Self { state, file, floor, ..Self::in_memory(cluster) }, error)
     }
 
-    /// Takes a verified seal that `site` has shown. False if it is of another history.
-    pub fn observe(&self, site: Site, sealed: SealedPauses) -> bool {
+    /// Takes the newest seal of `site`, which has been verified.
+    pub fn observe(&self, site: Site, sealed: SealedPauses) {
+        self.observe_reply(site, &sealed, Some(self.stored_height()));
+    }
+
+    /// Takes a verified seal that `site` has shown. If that is its newest, `asked_at_height` is what
+    /// [`Self::stored_height`] was before it was asked: a reply may have been overtaken since.
+    pub(crate) fn observe_reply(
+        &self,
+        site: Site,
+        sealed: &SealedPauses,
+        asked_at_height: Option<u64>,
+    ) {
+        let is_behind = |Memory { stored_height, .. }: &Memory| {
+            asked_at_height == Some(*stored_height)
+                && sealed.height() < *stored_height
+                && age(&sealed.seal, SystemTime::now()) > RECENT
+        };
         let state = self.read();
-        let agrees = state.memory.agrees_with(&sealed);
-        if state.shown.get(&site).is_none_or(|last| last.seal != sealed.seal) {
-            drop(state);
-            let mut state = self.write();
-            state.shown.insert(site, sealed);
+        let is_news = state.shown.get(&site).is_none_or(|last| last.seal != sealed.seal)
+            || (is_behind(&state.memory) && !state.behind.contains_key(&site));
+        drop(state);
+        if is_news {
+            let state = &mut *self.write();
+            if is_behind(&state.memory) {
+                state.behind.insert(site, sealed.clone());
+            } else if sealed.height() >= state.memory.stored_height {
+                state.behind.remove(&site);
+            }
+            state.shown.insert(site, sealed.clone());
             state.reconsider(self.threshold, self.quorum);
         }
-        agrees
+    }
+
+    /// Whether `sealed` is of the remembered history. None until f + 1 sites have shown one.
+    pub(crate) fn is_remembered(&self, sealed: &SealedPauses) -> Option<bool> {
+        self.read().memory.newest.as_ref().map(|newest| newest.agrees_with(sealed))
     }
 
     /// The highest version that a quorum of sites has shown, in this run or an earlier one.
@@ -132,6 +168,8 @@ impl RollbackDetector {
         let is_named = newest.as_ref().is_some_and(|newest| newest.height() == lost_height);
         let Some(rival) = rival.take_if(|_| is_named) else { return false };
         (*newest, *stored_height) = (Some(rival), 0);
+        state.behind.clear();
+        self.floor.forget();
         state.reconsider(self.threshold, self.quorum);
         true
     }
@@ -145,7 +183,7 @@ impl RollbackDetector {
             memory.write(path).map_err(|error| FileError::new(path, error))?;
             *saved = memory;
         }
-        Ok(())
+        self.floor.flush()
     }
 
     fn read(&self) -> RwLockReadGuard<'_, State> {
@@ -159,19 +197,19 @@ impl RollbackDetector {
 
 impl State {
     fn reconsider(&mut self, threshold: usize, quorum: usize) {
-        let Self { memory, shown, rollback } = self;
+        let Self { memory, shown, behind, rollback } = self;
         if memory.newest.is_none() {
             memory.newest = highest_confirmed(&shown.iter().collect(), threshold);
         }
         let Some(newest) = memory.newest.clone() else { return };
         let (same, other): (BTreeMap<_, _>, BTreeMap<_, _>) =
             shown.iter().partition(|(_, sealed)| newest.agrees_with(sealed));
-        // A recent seal that is low is only a reply that another has overtaken.
-        let (mut behind, now) = (same.clone(), SystemTime::now());
-        behind.retain(|_, it| it.height() < memory.stored_height && age(&it.seal, now) > RECENT);
-        let lacking = [(other, threshold), (behind, quorum)].into_iter();
-        let finding = (lacking.filter(|(sites, needed)| sites.len() >= *needed))
-            .find_map(|(sites, _)| Some((highest_confirmed(&sites, threshold)?, sites)));
+        let lacking = [(other, threshold), (behind.iter().collect(), quorum)];
+        let finding = lacking.into_iter().find_map(|(sites, needed)| {
+            let has_enough = |it: &&SealedPauses| with_roster_of(it, &sites).count() >= needed;
+            sites.values().copied().find(has_enough)?;
+            Some((highest_confirmed(&sites, threshold)?, sites))
+        });
         *rollback = None;
         if let Some((rival, sites)) = finding {
             let claim @ Claim { height: lost_height, serial: lost_serial, .. } = newest.seal.claim;
@@ -190,8 +228,10 @@ impl State {
         if let Some(&next) = ranked.first().filter(|next| next.height() > newest.height()) {
             (memory.newest, memory.rival) = (Some(next.clone()), None);
         }
-        if let Some(stored) = ranked.get(quorum - 1) {
-            memory.stored_height = memory.stored_height.max(stored.height());
+        if let Some(stored) = ranked.get(quorum - 1).filter(|it| it.height() > memory.stored_height)
+        {
+            memory.stored_height = stored.height();
+            behind.clear();
         }
     }
 }
@@ -202,16 +242,19 @@ fn highest_confirmed(
     threshold: usize,
 ) -> Option<SealedPauses> {
     let is_confirmed = |sealed: &&SealedPauses| {
-        shown.values().filter(|other| other.agrees_with(sealed)).count() >= threshold
+        with_roster_of(sealed, shown).filter(|other| other.agrees_with(sealed)).count() >= threshold
     };
     shown.values().copied().filter(is_confirmed).max_by_key(|sealed| sealed.height()).cloned()
 }
 
-impl Memory {
-    fn agrees_with(&self, sealed: &SealedPauses) -> bool {
-        self.newest.as_ref().is_none_or(|newest| newest.agrees_with(sealed))
-    }
+fn with_roster_of<'a>(
+    sealed: &SealedPauses,
+    shown: &BTreeMap<&Site, &'a SealedPauses>,
+) -> impl Iterator<Item = &'a SealedPauses> {
+    shown.values().copied().filter(|other| other.seal.claim.roster == sealed.seal.claim.roster)
+}
 
+impl Memory {
     fn read(path: &Path) -> io::Result<Self> {
         let bytes = match fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),

@@ -14,7 +14,7 @@ use septet_zone::{Name, Seal, ZoneKey};
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex, PoisonError},
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 /// The age up to which a seal vouches for its roster. An idle zone is sealed every 2 s, and the
@@ -23,8 +23,6 @@ pub const RECENT: Duration = Duration::from_secs(30);
 
 /// While the roster stays the same, one seal is checked in this time.
 const RENEWAL_MS: u64 = 1_000;
-/// A seal that is this much later than the last may follow it at once, and yet make it look old.
-const LEAP_MS: u64 = 20_000;
 
 /// So many good signatures are remembered. Each stands for all outcomes of one version at one site.
 const MAX_VERIFIED: usize = 32;
@@ -32,10 +30,6 @@ const MAX_VERIFIED: usize = 32;
 /// A roster whose seal has been verified.
 pub(crate) struct Vouched {
     pub sealed: SealedRoster,
-    /// When the log's date was last seen to leap forward, as after a stop or a step of the clocks.
-    pub leapt_at: Option<Instant>,
-    /// When it took the place of a roster with other keys.
-    pub rekeyed_at: Option<Instant>,
     keys: Vec<VerifyingKey>,
     /// What was signed, which names its site, and the signature. The newest come first.
     verified: Mutex<VecDeque<([u8; 32], [u8; 64])>>,
@@ -46,7 +40,7 @@ impl Vouched {
         sealed.verify(origin, key).then_some(())?;
         let keys = sealed.voting_keys.iter().map(|key| VerifyingKey::from_bytes(key).ok());
         let (keys, verified) = (keys.collect::<Option<_>>()?, Mutex::default());
-        Some(Self { keys, sealed, leapt_at: None, rekeyed_at: None, verified })
+        Some(Self { keys, sealed, verified })
     }
 
     /// Whether `signature` is that of `site` on `finding`.
@@ -122,14 +116,7 @@ impl Trust {
         if !self.wants(&sealed.seal) {
             return;
         }
-        let Some(mut new) = Vouched::new(sealed.clone(), &self.origin, &self.key) else { return };
-        new.leapt_at = self.newest().and_then(|held| {
-            let has_leapt = sealed.seal.claim.time_ms > held.sealed.seal.claim.time_ms + LEAP_MS;
-            has_leapt.then(Instant::now).or(held.leapt_at)
-        });
-        new.rekeyed_at = self.newest().and_then(|held| {
-            (held.sealed.voting_keys != sealed.voting_keys).then(Instant::now).or(held.rekeyed_at)
-        });
+        let Some(new) = Vouched::new(sealed.clone(), &self.origin, &self.key) else { return };
         let (new, height) = (Arc::new(new), sealed.seal.claim.height);
         self.newest.rcu(|held| {
             let newer = held.clone().filter(|held| held.sealed.seal.claim.height >= height);

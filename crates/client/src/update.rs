@@ -18,6 +18,9 @@ use std::{
 /// outcome stays unknown.
 pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(120);
 
+/// The fudge that RFC 8945 section 10 recommends for a TSIG.
+const TSIG_LIFETIME: Duration = Duration::from_secs(300);
+
 /// A signature is valid from this long before it was made, in case our clock runs ahead.
 const BACKDATING: Duration = Duration::from_secs(60);
 
@@ -106,7 +109,7 @@ impl Update {
         let message_id = next_message_id();
         let message = self.encode(message_id, rand::random());
         let bytes = append_sig0(message, key, now, lifetime);
-        SignedUpdate { sent: bytes.clone(), bytes, message_id, expiry: now + lifetime, lifetime }
+        SignedUpdate { sent: bytes.clone(), bytes, message_id, expiry: now + lifetime }
     }
 
     /// Counts and lengths that overflow make a message far above the size limit, never sent.
@@ -148,21 +151,19 @@ pub struct SignedUpdate {
     /// That of `sent`.
     pub(crate) message_id: u16,
     expiry: SystemTime,
-    pub(crate) lifetime: Duration,
 }
 
 impl SignedUpdate {
     /// Takes an update that was signed earlier, or by another program such as `nsupdate`. It need
     /// not ask for signed acknowledgments itself. Its signature is left to the replicas.
     pub fn from_bytes(bytes: Bytes, zone: &Name) -> Result<Self, Refusal> {
-        let Validity { inception, expiration } = Request::parse(bytes.clone(), zone)?.validity();
+        let Validity { expiration, .. } = Request::parse(bytes.clone(), zone)?.validity();
         let message_id = next_message_id();
         Ok(Self {
             sent: acknowledgment::enclose(&bytes, message_id).into(),
             bytes,
             message_id,
             expiry: UNIX_EPOCH + Duration::from_secs(expiration.into()),
-            lifetime: Duration::from_secs(expiration.saturating_sub(inception).into()),
         })
     }
 
@@ -176,6 +177,18 @@ impl SignedUpdate {
     ) -> Result<Self, Refusal> {
         let message = [&next_message_id().to_be_bytes(), &message[2..]].concat();
         Self::from_bytes(append_sig0(message, key, now, DEFAULT_LIFETIME), zone)
+    }
+
+    /// As [`Self::adopt`], for a message that bears its own time. The same arguments always give the
+    /// same update, since Ed25519 is deterministic (RFC 8032 section 8.2).
+    pub(crate) fn adopt_dated(
+        message: &[u8],
+        zone: &Name,
+        key: &RegistrarKey,
+        signed_at_s: u64,
+    ) -> Result<Self, Refusal> {
+        let signed_at = UNIX_EPOCH + Duration::from_secs(signed_at_s);
+        Self::from_bytes(append_sig0(message.to_vec(), key, signed_at, TSIG_LIFETIME), zone)
     }
 
     /// The DNS message.

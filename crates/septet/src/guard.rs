@@ -7,11 +7,15 @@ use septet_client::{
     Cluster, RECENT, RegistrarKey,
     guard::{self, Config, Guard, TsigKey},
 };
-use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, thread};
-use tokio::{
-    net::TcpListener,
-    signal::unix::{SignalKind, signal},
+use septet_server::Entrance;
+use std::{
+    net::{SocketAddr, TcpListener},
+    num::NonZeroUsize,
+    path::PathBuf,
+    sync::Arc,
+    thread,
 };
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Each holds a connection at every site, so more must be asked for.
 const DEFAULT_MAX_WORKERS: usize = 4;
@@ -37,9 +41,12 @@ pub struct Options {
     /// What it takes for an answer to go out unmarked
     #[arg(long, value_enum, default_value_t = Mode::Fresh)]
     mode: Mode,
-    /// The oldest seal that `nearest` passes on unmarked
+    /// For how long a hostile site can hide an update in `nearest` mode
     #[arg(long, value_name = "TIME", default_value = "5s")]
     max_age: humantime::Duration,
+    /// Pass on marked data though too few sites know of an outage. It may lack saved updates
+    #[arg(long)]
+    serve_stale: bool,
     /// A registrar's K*.private file, to sign the updates of any client on loopback
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -77,6 +84,7 @@ pub fn run(options: Options) -> Result<()> {
             Mode::Fresh => guard::Mode::Fresh,
             Mode::Nearest => guard::Mode::Nearest(*options.max_age),
         },
+        serve_stale: options.serve_stale,
         workers: options.workers.map_or(cores.min(DEFAULT_MAX_WORKERS), NonZeroUsize::get),
         key: options.key.map(RegistrarKey::load).transpose()?,
         tsig_key: options.tsig_key.map(TsigKey::load).transpose()?,
@@ -91,12 +99,12 @@ async fn serve(config: Config, metrics: Option<SocketAddr>) -> Result<()> {
     let (origin, sites) = (config.cluster.origin.clone(), config.cluster.replicas.len());
     let guard = Arc::new(Guard::start(config)?);
     if let Some(address) = metrics {
-        let listener = TcpListener::bind(address).await;
+        let listener = TcpListener::bind(address).and_then(Entrance::of_listener);
         let listener = listener.with_context(|| format!("cannot serve metrics on {address}"))?;
         let guard = guard.clone();
         let page = async move || ([(CONTENT_TYPE, Guard::METRICS_TYPE)], guard.metrics());
         let routes = Router::new().route("/metrics", get(page));
-        tokio::spawn(axum::serve(listener, routes).into_future());
+        tokio::spawn(septet_replica::process::serve_http(listener, routes, |_| false));
     }
     guard.ready().await;
     let (origin, address, in_reach) =

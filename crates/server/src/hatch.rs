@@ -147,7 +147,8 @@ enum Source {
 }
 
 impl Entrance {
-    pub(crate) fn of_listener(listener: net::TcpListener) -> io::Result<Entrance> {
+    /// For a socket of the process's own.
+    pub fn of_listener(listener: net::TcpListener) -> io::Result<Entrance> {
         listener.set_nonblocking(true)?;
         Ok(Entrance(Source::Listener(TcpListener::from_std(listener)?)))
     }

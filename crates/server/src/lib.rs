@@ -47,7 +47,7 @@ use crate::intake::Intake;
 pub use crate::intake::{
     BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Updates, Verdict,
 };
-pub use crate::listener::{Capacity, Listener, Slot};
+pub use crate::listener::{Capacity, Listener, Slot, source_of};
 pub use crate::respond::{Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};

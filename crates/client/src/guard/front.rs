@@ -1,21 +1,26 @@
 //! The guard's own UDP and TCP service. Each message gets a task, and their number is bounded.
+//! A [`Listener`] shares the TCP port among its clients, as it does at a replica.
 
-use super::worker::{Worker, failure};
+use super::{
+    Sender,
+    worker::{Worker, failure},
+};
 use domain::base::iana::OptRcode;
 use futures::{StreamExt, stream};
+use septet_server::{Capacity, Entrance, Limits, Listener, Slot};
 use septet_zone::answer::{Query, TCP_REPLY_BYTES, Transport};
 use std::{io, net, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
-    net::{TcpListener, TcpStream, UdpSocket},
+    net::{TcpStream, UdpSocket},
     sync::Semaphore,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 /// For each worker. A datagram takes one place, and one more for each KiB.
 const UDP_PLACES: usize = 8_192;
-/// For each worker. Further clients wait in the kernel's queue.
-const MAX_CONNECTIONS: usize = 128;
+/// For each worker: messages over TCP besides the one that each connection may always have.
+const SPARE_TCP_PLACES: usize = 1_024;
 /// Messages of one connection that are worked on at once.
 const MAX_PIPELINED: usize = 32;
 /// For a whole message to come in, or to go out (RFC 7766 section 6.2.3).
@@ -23,15 +28,26 @@ const TCP_IDLE: Duration = Duration::from_secs(10);
 /// After the system has run out of something.
 const PAUSE: Duration = Duration::from_millis(100);
 
+/// For one of so many `workers`. Together they take as many connections as a replica.
+pub(super) fn capacity(workers: usize) -> Capacity {
+    let Limits { tcp_connections, tcp_connections_per_source, .. } = Limits::default();
+    Capacity {
+        connections: tcp_connections.div_ceil(workers),
+        connections_per_source: tcp_connections_per_source,
+        running_tasks: 2,
+    }
+}
+
 /// Call it inside the worker's runtime.
 pub(super) fn serve(
     worker: Arc<Worker>,
     udp: net::UdpSocket,
     tcp: net::TcpListener,
+    capacity: Capacity,
 ) -> io::Result<impl Future<Output = ()>> {
     udp.set_nonblocking(true)?;
-    tcp.set_nonblocking(true)?;
-    let (udp, tcp) = (UdpSocket::from_std(udp)?, TcpListener::from_std(tcp)?);
+    let udp = UdpSocket::from_std(udp)?;
+    let tcp = Listener::new(vec![Entrance::of_listener(tcp)?], capacity);
     Ok(async move {
         worker.connect();
         tokio::spawn(accept(worker.clone(), tcp));
@@ -54,7 +70,8 @@ async fn receive(worker: Arc<Worker>, socket: Arc<UdpSocket>) {
         };
         let (worker, socket, message) = (worker.clone(), socket.clone(), buffer[..length].to_vec());
         tokio::spawn(async move {
-            if let Some(reply) = worker.respond(&message, from, Transport::Udp).await {
+            let sender = Sender { address: from, transport: Transport::Udp };
+            if let Some(reply) = worker.respond(&message, sender).await {
                 let _ = socket.send_to(&reply, from).await;
             }
             drop(place);
@@ -62,37 +79,47 @@ async fn receive(worker: Arc<Worker>, socket: Arc<UdpSocket>) {
     }
 }
 
-async fn accept(worker: Arc<Worker>, listener: TcpListener) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let Ok((stream, from)) = listener.accept().await else {
-            sleep(PAUSE).await;
-            continue;
-        };
-        let worker = worker.clone();
-        tokio::spawn(async move {
-            // A connection's errors are its client's business.
-            let _ = converse(&worker, stream, from).await;
-            drop(place);
+async fn accept(worker: Arc<Worker>, mut listener: Listener) {
+    let spare = Arc::new(Semaphore::new(SPARE_TCP_PLACES));
+    loop {
+        let (stream, address) = listener.accept().await;
+        let (worker, spare) = (worker.clone(), spare.clone());
+        listener.spawn(address.ip(), false, |slot| async move {
+            let from = Sender { address, transport: Transport::Tcp };
+            let _clients_business = converse(&worker, stream, from, &slot, &spare).await;
         });
     }
 }
 
 /// Replies go out in any order (RFC 7766 section 6.2.1.1), also after the input has ended.
-async fn converse(worker: &Worker, stream: TcpStream, from: net::SocketAddr) -> io::Result<()> {
+async fn converse(
+    worker: &Worker,
+    stream: TcpStream,
+    from: Sender,
+    slot: &Slot,
+    spare: &Arc<Semaphore>,
+) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let (reader, mut writer) = stream.into_split();
-    let messages = stream::unfold(BufReader::new(reader), |mut reader| async {
+    let ((reader, mut writer), own) = (stream.into_split(), &Arc::new(Semaphore::new(1)));
+    let messages = stream::unfold(BufReader::new(reader), move |mut reader| async move {
         let read = async {
             let mut message = vec![0; reader.read_u16().await?.into()];
             reader.read_exact(&mut message).await.map(|_| message)
         };
-        Some((timeout(TCP_IDLE, read).await.ok()?.ok()?, reader))
+        let message = timeout(TCP_IDLE, read).await.ok()?.ok()?;
+        slot.set_activity(Instant::now(), false);
+        let place = tokio::select! {
+            biased;
+            place = own.clone().acquire_owned() => place,
+            place = spare.clone().acquire_owned() => place,
+        };
+        Some(((message, place), reader))
     });
-    let respond =
-        |message: Vec<u8>| async move { worker.respond(&message, from, Transport::Tcp).await };
-    let mut replies = std::pin::pin!(messages.map(respond).buffer_unordered(MAX_PIPELINED));
-    while let Some(reply) = replies.next().await {
+    let respond = |(message, place): (Vec<u8>, _)| async move {
+        (worker.respond(&message, from).await, place)
+    };
+    let mut replies = messages.map(respond).buffer_unordered(MAX_PIPELINED).boxed();
+    while let Some((reply, _place)) = replies.next().await {
         if let Some(reply) = reply {
             let frame = [&(reply.len() as u16).to_be_bytes(), &reply[..]].concat();
             timeout(TCP_IDLE, writer.write_all(&frame)).await??;

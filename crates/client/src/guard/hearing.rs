@@ -1,34 +1,54 @@
 //! Checks one reply by itself, and tells a lie from lag.
+//!
+//! Rule: anyone can be at a site's address, and old seals are public. So a reply counts for or
+//! against a site only if its connection has proved that site's key.
 
 use super::{Core, Excuse, Lie, line::Heard};
-use crate::{
-    RECENT,
-    trust::{Vouched, age},
-};
-use septet_ledger::{Pauses, SealedPauses, update::acknowledgment::SealedRoster};
+use crate::trust::age;
+use septet_ledger::{Pauses, SealedPauses, Site, update::acknowledgment::SealedRoster};
 use septet_zone::{
-    Seal,
     answer::Query,
-    proof::{Body, Evidence, Proof, ProofError, Proven, Wants, Witness},
+    proof::{Body, Evidence, Proof, ProofError, Proven, ProvenLeaf, VotingKey, Wants, Witness},
 };
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 /// What is of use in a reply.
 #[derive(Default)]
 pub(super) struct Testimony {
-    /// The site's word that this is fresh.
+    /// The site's word that this is fresh, or else that there is an outage and this is the newest.
     pub word: Option<Witness>,
     /// Sealed data, fresh or not, at or above the height asked for.
     pub proof: Option<Proven>,
+    pub is_marked: bool,
+    /// The proof's seal is too old, by this machine's clock, for an unmarked answer.
+    pub is_old: bool,
+}
+
+impl Testimony {
+    pub fn is_fresh(&self) -> bool {
+        self.word.is_some() && !self.is_marked && !self.is_old
+    }
 }
 
 impl Core {
     /// None if there was no reply, or it is to be discarded.
     pub(super) fn hear(&self, heard: &Heard, query: &Query) -> Option<Testimony> {
         self.weigh(heard, heard.reply.as_ref()?, query).unwrap_or_else(|lie| {
-            self.sites.blame(heard.site, lie);
+            self.blame(heard.site, &heard.voting_key, lie);
             None
         })
+    }
+
+    /// Counts a lie that came under `voting_key` from the address of `site`.
+    pub(super) fn blame(&self, site: Site, voting_key: &VotingKey, lie: Lie) {
+        match self.is_in_force(site, voting_key) {
+            true => self.sites.blame(site, lie),
+            false => self.sites.excuse(site, Excuse::Handover),
+        }
+    }
+
+    fn is_in_force(&self, site: Site, voting_key: &VotingKey) -> bool {
+        self.trust.newest().is_some_and(|roster| roster.names(site, voting_key))
     }
 
     fn weigh(&self, heard: &Heard, reply: &[u8], query: &Query) -> Result<Option<Testimony>, Lie> {
@@ -36,42 +56,41 @@ impl Core {
             self.sites.excuse(heard.site, excuse);
             Ok(testimony)
         };
-        let Evidence { marked, body } = match Evidence::parse(reply) {
+        let Evidence { marked, in_outage, body } = match Evidence::parse(reply) {
             Err(ProofError::Declined { .. }) => return excused(Excuse::Declined, None),
             evidence => evidence.map_err(|_| Lie::Malformed)?,
         };
         let (word, proof) = match (body, heard.ask.wants) {
             (Body::Digest(witness), Wants::Digest) => (witness, None),
             (Body::ProofAndPauses(proof, entry), Wants::ProofAndPauses) => {
-                let metadata_root = proof.books_root;
                 let proven = self.verify(*proof, query)?;
-                let pauses = Pauses::proven_by(&entry, &metadata_root).ok_or(Lie::BadProof)?;
-                let sealed = SealedPauses { seal: proven.seal().clone(), pauses };
-                if !self.rollbacks.observe(heard.site, sealed) {
+                if !self.follow_history(heard, &proven, &entry, marked)? {
                     return excused(Excuse::OtherHistory, None);
                 }
-                self.learn_roster(&proven)?;
                 let height = proven.seal().claim.height;
                 (Witness { height, digest: proven.digest() }, Some(proven))
             }
             _ => return Err(Lie::Malformed),
         };
         // The line finds out why a key is not in force, and closes.
-        let roster = self.trust.newest();
-        let Some(roster) = roster.filter(|roster| roster.names(heard.site, &heard.voting_key))
-        else {
+        if !self.is_in_force(heard.site, &heard.voting_key) {
             return Ok(None);
-        };
-        let (is_low, seal) = (word.height < heard.ask.min_height, proof.as_ref().map(Proven::seal));
-        if !marked && (is_low || seal.is_some_and(|seal| is_replayed(seal, &roster))) {
+        }
+        // An old seal alone is no lie: a site that cannot store or publish may keep its lease.
+        let is_low = word.height < heard.ask.min_height;
+        if !marked && is_low {
             return Err(Lie::OldSeal);
         }
-        if marked || seal.is_some_and(|seal| age(seal, SystemTime::now()) > self.max_age()) {
-            let proof = proof.filter(|_| !is_low && word.height >= self.rollbacks.stored_height());
-            return excused(Excuse::Stale, Some(Testimony { word: None, proof }));
+        if !marked {
+            self.sites.set_height(heard.site, word.height);
         }
-        self.sites.set_height(heard.site, word.height);
-        Ok(Some(Testimony { word: Some(word), proof }))
+        let is_old =
+            proof.as_ref().is_some_and(|it| age(it.seal(), SystemTime::now()) > self.max_age());
+        let is_overtaken = (marked || is_old) && word.height < self.rollbacks.stored_height();
+        let (word, proof) =
+            ((!marked || in_outage).then_some(word), proof.filter(|_| !is_low && !is_overtaken));
+        let testimony = Some(Testimony { word, proof, is_marked: marked, is_old });
+        if marked || is_old { excused(Excuse::Stale, testimony) } else { Ok(testimony) }
     }
 
     fn verify(&self, proof: Proof, query: &Query) -> Result<Proven, Lie> {
@@ -82,21 +101,33 @@ impl Core {
         })
     }
 
-    /// A sealed roster is news from whomever it comes.
-    fn learn_roster(&self, proven: &Proven) -> Result<(), Lie> {
-        let voting_keys = proven.roster().ok_or(Lie::BadProof)?;
-        if self.trust.wants(proven.seal()) {
-            let seal = proven.seal().clone();
-            self.trust.offer(&SealedRoster { seal, voting_keys: voting_keys.to_vec() });
+    /// Shows the proof's seal to the detector of rollbacks, and learns its roster. False if it is of
+    /// another history than the remembered one.
+    fn follow_history(
+        &self,
+        heard: &Heard,
+        proven: &Proven,
+        pauses: &ProvenLeaf,
+        is_marked: bool,
+    ) -> Result<bool, Lie> {
+        let pauses = proven.books_root().and_then(|root| Pauses::proven_by(pauses, root));
+        let (pauses, voting_keys) = pauses.zip(proven.roster()).ok_or(Lie::BadProof)?;
+        let sealed = SealedPauses { seal: proven.seal().clone(), pauses };
+        // After a rollback the sites have older keys, so this goes by the seal's own roster.
+        if voting_keys.get(usize::from(heard.site) - 1) == Some(&heard.voting_key) {
+            // Only a marked proof is of the newest version that its site has.
+            self.rollbacks.observe_reply(
+                heard.site,
+                &sealed,
+                is_marked.then_some(heard.stored_height),
+            );
         }
-        Ok(())
+        // A sealed roster is news from whomever it comes, once f+1 sites have shown its history.
+        let is_remembered = self.rollbacks.is_remembered(&sealed);
+        if is_remembered.unwrap_or(self.serve_stale) && self.trust.wants(&sealed.seal) {
+            self.trust
+                .offer(&SealedRoster { seal: sealed.seal, voting_keys: voting_keys.to_vec() });
+        }
+        Ok(is_remembered != Some(false))
     }
-}
-
-/// Seals are compared with each other, so a cluster that has stopped, or a wrong clock here,
-/// accuses nobody. Nor does a leap of the log's date, after which every earlier seal looks old.
-fn is_replayed(seal: &Seal, newest: &Vouched) -> bool {
-    let behind_ms = newest.sealed.seal.claim.time_ms.saturating_sub(seal.claim.time_ms);
-    Duration::from_millis(behind_ms) > RECENT
-        && newest.leapt_at.is_none_or(|at| at.elapsed() > RECENT)
 }

@@ -4,13 +4,16 @@
 //! of version *h* goes out unmarked when both of these hold:
 //!
 //! - **It is not too old.** f+1 sites have read, for this query, the same leaves or a version no
-//!   later than *h*. If the answer is the serial, only versions count.
-//! - **It is not too new.** f+1 sites have read the same leaves, or have exposed *h*. If the answer
-//!   shows a serial at all, only versions count. Else a liar with a seal that no honest site has
+//!   later than *h*. If the answer shows a serial, only versions count.
+//! - **It is not too new.** f+1 sites have read the same leaves, or have exposed *h*. Here too only
+//!   versions count for a serial. Else a liar with a seal that no honest site has
 //!   exposed yet could raise the guard's floor above all of them.
 //!
 //! Nothing needs two sites to be at the same version, so a name that changes in every version is
 //! answered too. In `nearest` mode the same holds with one site in place of f+1.
+//!
+//! A marked answer must be borne out by f+1 sites too, in either mode. For that, the word of a site
+//! that knows of an outage counts as well. Any other marked reply is only a source of proofs.
 
 use super::{Lie, hearing::Testimony, sites::Sites};
 use crate::trust::Vouched;
@@ -19,23 +22,32 @@ use septet_zone::{
     answer::Shows,
     proof::{Ask, Proven, VotingKey, Wants, Witness},
 };
+use tokio::time::Instant;
 
 /// Questions to one site for one query.
 const MAX_ASKS: u8 = 4;
 
-/// A site that was connected when the query came.
+/// One connection to a site.
 #[derive(Default)]
 struct Source {
     site: Site,
+    connected_at: Option<Instant>,
     voting_key: VotingKey,
     asks: u8,
     owes: Option<Wants>,
     was_asked_for_proof: bool,
     /// It was marked, or worse: it is no help towards an unmarked answer.
     is_out: bool,
-    /// Its first unmarked word, and its last.
-    words: Option<[Witness; 2]>,
+    /// Those that were unmarked.
+    fresh: Words,
+    /// Those, and the ones that told of an outage.
+    any: Words,
+    tells_of_outage: bool,
 }
+
+/// A site's first word, and its last.
+#[derive(Clone, Copy, Default)]
+struct Words(Option<[Witness; 2]>);
 
 impl Source {
     fn is_free(&self) -> bool {
@@ -48,19 +60,25 @@ impl Source {
         self.was_asked_for_proof |= wants != Wants::Digest;
         Some((self.site, Ask { wants, min_height }))
     }
+}
+
+impl Words {
+    fn add(&mut self, word: Witness) {
+        self.0 = Some([self.0.map_or(word, |[first, _]| first), word]);
+    }
 
     fn has_same_leaves(&self, proof: &Proven) -> bool {
-        self.words.iter().flatten().any(|word| word.digest == proof.digest())
+        proof.shows() == Shows::Leaves
+            && self.0.iter().flatten().any(|word| word.digest == proof.digest())
     }
 
     fn finds_new_enough(&self, proof: &Proven) -> bool {
-        self.words.is_some_and(|[first, _]| first.height <= height(proof))
-            || (proof.shows() != Shows::Version && self.has_same_leaves(proof))
+        self.0.is_some_and(|[first, _]| first.height <= height(proof))
+            || self.has_same_leaves(proof)
     }
 
     fn finds_exposed(&self, proof: &Proven) -> bool {
-        self.words.is_some_and(|[_, last]| last.height >= height(proof))
-            || (proof.shows() == Shows::Leaves && self.has_same_leaves(proof))
+        self.0.is_some_and(|[_, last]| last.height >= height(proof)) || self.has_same_leaves(proof)
     }
 }
 
@@ -76,10 +94,13 @@ pub(super) struct Inquiry<'a> {
     sites: &'a Sites,
     /// The best first.
     sources: Vec<Source>,
-    /// With whether it came unmarked.
+    /// With whether it came unmarked, under a recent seal.
     proofs: Vec<(Proven, bool)>,
     floor: u64,
+    /// The words that an unmarked answer takes.
     needed: usize,
+    /// f+1.
+    threshold: usize,
     /// How many sources should be in play. Hedging raises it.
     width: usize,
     /// How many more sources to ask for a proof, though one is in hand or on its way.
@@ -90,14 +111,27 @@ impl<'a> Inquiry<'a> {
     /// Sites seldom agree on the serial under load, so for that all are asked for their proofs.
     pub fn new(
         sites: &'a Sites,
-        in_reach: impl Iterator<Item = Site>,
-        needed: usize,
+        (needed, threshold): (usize, usize),
         floor: u64,
         asks_for_serial: bool,
     ) -> Self {
-        let sources = in_reach.map(|site| Source { site, ..Source::default() }).collect();
         let extra_proofs = if asks_for_serial { needed } else { 0 };
-        Self { sites, sources, proofs: Vec::new(), floor, needed, width: needed, extra_proofs }
+        let (sources, proofs) = Default::default();
+        Self { sites, sources, proofs, floor, needed, threshold, width: needed, extra_proofs }
+    }
+
+    pub fn needed(&self) -> usize {
+        self.needed
+    }
+
+    /// Takes a site that is in reach. One that has a new connection starts afresh.
+    pub fn admit(&mut self, site: Site, connected_at: Instant) {
+        let new = Source { site, connected_at: Some(connected_at), ..Source::default() };
+        match self.sources.iter_mut().find(|source| source.site == site) {
+            None => self.sources.push(new),
+            Some(old) if old.connected_at == new.connected_at || old.owes.is_some() => {}
+            Some(old) => *old = new,
+        }
     }
 
     /// The next question to send now, if any.
@@ -121,7 +155,17 @@ impl<'a> Inquiry<'a> {
         {
             return source.ask(Wants::Digest, 0);
         }
-        self.follow_up()
+        self.follow_up().or_else(|| self.ask_for_own_version())
+    }
+
+    /// In an outage the sites may stay at different versions, so each one's proof may be needed.
+    fn ask_for_own_version(&mut self) -> Option<(Site, Ask)> {
+        let is_in_hand = |word: Witness| self.proofs.iter().any(|(p, _)| height(p) == word.height);
+        let source = self.sources.iter_mut().find(|source| {
+            let is_unproven = source.any.0.is_some_and(|[_, last]| !is_in_hand(last));
+            source.tells_of_outage && is_unproven && source.is_free() && !source.was_asked_for_proof
+        });
+        source?.ask(Wants::ProofAndPauses, self.floor)
     }
 
     /// Asks again those who have spoken, and do not yet bear out the newest proof.
@@ -129,10 +173,11 @@ impl<'a> Inquiry<'a> {
         let unmarked = self.proofs.iter().filter(|(_, unmarked)| *unmarked);
         let proof = unmarked.map(|(proof, _)| proof).max_by_key(|proof| height(proof))?;
         self.sources.iter_mut().filter(|s| s.is_free() && !s.is_out).find_map(|source| {
-            let [first, _] = source.words?;
-            if !source.finds_new_enough(proof) {
+            let [first, _] = source.fresh.0?;
+            if !source.fresh.finds_new_enough(proof) {
                 source.ask(Wants::ProofAndPauses, first.height.max(self.floor))
-            } else if !source.finds_exposed(proof) && self.sites.height(source.site) < height(proof)
+            } else if !source.fresh.finds_exposed(proof)
+                && self.sites.height(source.site) < height(proof)
             {
                 source.ask(Wants::Digest, height(proof))
             } else {
@@ -152,14 +197,20 @@ impl<'a> Inquiry<'a> {
         let Some(source) = self.sources.iter_mut().find(|s| s.site == site) else { return };
         source.owes = None;
         source.was_asked_for_proof |= testimony.is_none();
-        let Testimony { word, proof } = testimony.unwrap_or_default();
-        self.proofs.extend(proof.map(|proof| (proof, word.is_some())));
-        match word {
-            None => source.is_out = true,
-            Some(word) => {
-                let earlier = source.words.filter(|_| source.voting_key == voting_key);
-                source.words = Some([earlier.map_or(word, |[first, _]| first), word]);
+        let testimony = testimony.unwrap_or_default();
+        let (is_fresh, Testimony { word, proof, is_marked, .. }) =
+            (testimony.is_fresh(), testimony);
+        self.proofs.extend(proof.map(|proof| (proof, is_fresh)));
+        source.is_out |= word.is_none() || is_marked;
+        if let Some(word) = word {
+            if source.voting_key != voting_key {
+                (source.fresh, source.any, source.tells_of_outage) = Default::default();
                 source.voting_key = voting_key;
+            }
+            source.any.add(word);
+            match is_marked {
+                true => source.tells_of_outage = true,
+                false => source.fresh.add(word),
             }
         }
         self.catch_false_digests();
@@ -170,38 +221,84 @@ impl<'a> Inquiry<'a> {
             self.proofs.iter().any(|(p, _)| height(p) == word.height && p.digest() != word.digest)
         };
         for source in &mut self.sources {
-            if source.words.iter().flatten().any(is_refuted) {
-                (source.words, source.is_out, source.was_asked_for_proof) = (None, true, true);
+            if source.fresh.0.iter().flatten().any(is_refuted) {
+                (source.fresh, source.any, source.tells_of_outage) = Default::default();
+                (source.is_out, source.was_asked_for_proof) = (true, true);
                 self.sites.blame(source.site, Lie::FalseDigest);
             }
         }
     }
 
-    /// The unmarked answer, once there is one. Only words under keys of `roster` count.
+    /// The unmarked answer, once there is one.
     pub fn fresh(&mut self, roster: &Vouched) -> Option<Finding> {
-        let speakers = || self.sources.iter().filter(|s| roster.names(s.site, &s.voting_key));
         let is_borne_out = |proof: &Proven| {
-            let has_exposed = |&site: &Site| {
-                self.sites.height(site) >= height(proof)
-                    || speakers().any(|source| source.site == site && source.finds_exposed(proof))
-            };
-            speakers().filter(|source| source.finds_new_enough(proof)).count() >= self.needed
-                && self.sites.numbers().filter(has_exposed).count() >= self.needed
+            self.count_new_enough(proof, roster, |source| source.fresh) >= self.needed
+                && self.count_exposed(proof, roster, |source| source.fresh) >= self.needed
         };
-        let index = self.proofs.iter().position(|(p, unmarked)| *unmarked && is_borne_out(p))?;
+        let index = self.proofs.iter().position(|(p, is_fresh)| *is_fresh && is_borne_out(p))?;
+        Some(self.finding(index, false))
+    }
+
+    /// The marked answer, once f+1 sites tell of an outage and a proof is borne out.
+    pub fn in_outage(&mut self, roster: &Vouched) -> Option<Finding> {
+        if self.speakers(roster).filter(|source| source.tells_of_outage).count() < self.threshold {
+            return None;
+        }
+        let index = self.proofs.iter().position(|(proof, _)| {
+            self.count_new_enough(proof, roster, |source| source.any) >= self.threshold
+                && self.count_exposed(proof, roster, |source| source.any) >= self.threshold
+        })?;
+        Some(self.finding(index, true))
+    }
+
+    /// The marked answer when no more is to be heard: the lowest version that f+1 sites find new
+    /// enough. A higher one may be known only to liars. With `serve_stale`, else the newest in hand.
+    pub fn fall_back(&mut self, roster: &Vouched, serve_stale: bool) -> Option<Finding> {
+        let (all, height_at) = (0..self.proofs.len(), |&at: &usize| height(&self.proofs[at].0));
+        let is_new_enough = |&at: &usize| {
+            self.count_new_enough(&self.proofs[at].0, roster, |source| source.any) >= self.threshold
+        };
+        let lowest = all.clone().filter(is_new_enough).min_by_key(height_at);
+        let index = lowest.or(all.max_by_key(height_at).filter(|_| serve_stale))?;
+        Some(self.finding(index, true))
+    }
+
+    /// Only words under keys of `roster` count.
+    fn speakers(&self, roster: &Vouched) -> impl Iterator<Item = &Source> {
+        self.sources.iter().filter(|source| roster.names(source.site, &source.voting_key))
+    }
+
+    fn count_new_enough(
+        &self,
+        proof: &Proven,
+        roster: &Vouched,
+        of: fn(&Source) -> Words,
+    ) -> usize {
+        self.speakers(roster).filter(|source| of(source).finds_new_enough(proof)).count()
+    }
+
+    fn count_exposed(&self, proof: &Proven, roster: &Vouched, of: fn(&Source) -> Words) -> usize {
+        let has_exposed = |&site: &Site| {
+            self.sites.height(site) >= height(proof)
+                || self.speakers(roster).any(|it| it.site == site && of(it).finds_exposed(proof))
+        };
+        self.sites.numbers().filter(has_exposed).count()
+    }
+
+    fn finding(&mut self, index: usize, marked: bool) -> Finding {
         let (proof, _) = self.proofs.swap_remove(index);
         // An answer with no serial is just as much that of the witnesses' earlier version.
         let height = match proof.shows() {
-            Shows::Leaves if self.needed > 1 => self.exposed_by_enough(height(&proof)),
+            Shows::Leaves if marked || self.needed > 1 => self.exposed_by_enough(height(&proof)),
             _ => height(&proof),
         };
-        Some(Finding { proof, marked: false, height })
+        Finding { proof, marked, height }
     }
 
-    /// The highest version up to `limit` that enough sites claim to have exposed.
+    /// The highest version up to `limit` that f+1 sites claim to have exposed.
     fn exposed_by_enough(&self, limit: u64) -> u64 {
         let heights = || self.sites.numbers().map(|site| self.sites.height(site).min(limit));
-        let is_reached = |height: &u64| heights().filter(|h| h >= height).count() >= self.needed;
+        let is_reached = |height: &u64| heights().filter(|h| h >= height).count() >= self.threshold;
         heights().filter(is_reached).max().unwrap_or(0)
     }
 
@@ -218,12 +315,6 @@ impl<'a> Inquiry<'a> {
     pub fn is_hopeless(&self, is_in_reach: impl Fn(Site) -> bool) -> bool {
         let left = self.sources.iter().filter(|source| !source.is_out && is_in_reach(source.site));
         !self.proofs.is_empty() && left.count() < self.needed
-    }
-
-    /// The newest sealed data in hand.
-    pub fn fall_back(self) -> Option<Finding> {
-        let proof = self.proofs.into_iter().map(|(proof, _)| proof).max_by_key(height)?;
-        Some(Finding { height: height(&proof), proof, marked: true })
     }
 }
 

@@ -4,12 +4,12 @@
 //! against the roster of the moment. A site ends the connection with each key period, and is then
 //! dialled again at once.
 
-use super::{Core, Excuse, Lie};
+use super::{Core, Excuse, Lie, Mode, hearing::Testimony};
 use crate::{link::Backoff, trust::Vouched};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use domain::base::{MessageBuilder, Rtype};
 use septet_ledger::Site;
-use septet_server::tls;
+use septet_server::{tls, uptime};
 use septet_zone::{
     answer::Query,
     proof::{Ask, VotingKey, Wants},
@@ -33,6 +33,7 @@ const MAX_IN_FLIGHT: usize = 8_192;
 const READ_BYTES: usize = 64 << 10;
 /// A probe keeps the connection open, the roster recent and the round trip known.
 const PROBE_GAP: Duration = Duration::from_millis(500);
+const PROBE: Ask = Ask { wants: Wants::ProofAndPauses, min_height: 0 };
 /// A site that has owed replies and sent none for this long is asked last, and not waited for.
 const SILENCE: Duration = Duration::from_secs(1);
 /// For a handshake or a probe.
@@ -48,6 +49,8 @@ pub(super) struct Heard {
     pub site: Site,
     pub voting_key: VotingKey,
     pub ask: Ask,
+    /// The version that n - f sites were known to have stored when the question was asked.
+    pub stored_height: u64,
     /// None if the connection ended first.
     pub reply: Option<Bytes>,
 }
@@ -62,14 +65,16 @@ pub(super) struct Rank {
     is_shunned: bool,
     is_stale: bool,
     pub round_trip: Duration,
+    /// Tells the line's connections apart.
+    pub connected_at: Instant,
 }
 
 pub(super) struct Line {
     pub site: Site,
     state: Mutex<State>,
     has_unsent: Notify,
-    /// When the site last ended a connection, and under which key.
-    closed: Mutex<Option<(Instant, VotingKey)>>,
+    /// The key under which the site last ended a connection.
+    closed: Mutex<Option<VotingKey>>,
     /// The first probe has been answered, or the first connection has failed.
     pub tried: watch::Sender<bool>,
 }
@@ -78,10 +83,11 @@ pub(super) struct Line {
 struct State {
     /// Some while connected.
     voting_key: Option<VotingKey>,
+    connected_at: Option<Instant>,
     /// A probe has found that key in the roster.
     was_in_force: bool,
     unsent: Vec<u8>,
-    owed: HashMap<u16, (Instant, Ask, Ear)>,
+    owed: HashMap<u16, Owed>,
     next_id: u16,
     /// The first question since the last reply.
     silent_since: Option<Instant>,
@@ -89,6 +95,17 @@ struct State {
     round_trip: Option<Duration>,
     /// The last probe brought no unmarked answer.
     is_stale: bool,
+    /// The last unmarked proof of the SOA: the [`uptime`] when it was asked for, and its height.
+    vouched: Option<(Duration, u64)>,
+}
+
+/// A question that has had no reply.
+struct Owed {
+    sent: Instant,
+    /// Whether the time that it takes counts for the site's rank.
+    is_timed: bool,
+    heard: Heard,
+    ear: Ear,
 }
 
 impl State {
@@ -113,7 +130,9 @@ impl Line {
     pub fn rank(&self, core: &Core, roster: &Vouched, now: Instant) -> Option<Rank> {
         let state = self.state();
         let silence = state.silent_since.map_or(Duration::ZERO, |since| now - since);
+        let connected_at = state.connected_at?;
         roster.names(self.site, &state.voting_key?).then(|| Rank {
+            connected_at,
             is_silent: silence >= SILENCE,
             is_shunned: core.sites.is_shunned(self.site),
             is_stale: state.is_stale,
@@ -127,29 +146,36 @@ impl Line {
     }
 
     /// Unless this is false, `ear` will get exactly one [`Heard`].
-    pub fn ask(&self, ask: Ask, query: &Query, ear: &Ear, now: Instant) -> bool {
+    pub fn ask(&self, core: &Core, ask: Ask, query: &Query, ear: &Ear) -> bool {
+        self.put(core, ask, query, ear, true)
+    }
+
+    fn put(&self, core: &Core, ask: Ask, query: &Query, ear: &Ear, is_timed: bool) -> bool {
+        let (stored_height, sent) = (core.rollbacks.stored_height(), Instant::now());
         let state = &mut *self.state();
-        if state.voting_key.is_none() || state.owed.len() >= MAX_IN_FLIGHT {
+        let Some(voting_key) = state.voting_key.filter(|_| state.owed.len() < MAX_IN_FLIGHT) else {
             return false;
-        }
+        };
         while state.owed.contains_key(&state.next_id) {
             state.next_id = state.next_id.wrapping_add(1);
         }
         let message = ask.query(state.next_id, query);
-        state.owed.insert(state.next_id, (now, ask, ear.clone()));
+        let heard = Heard { site: self.site, voting_key, ask, stored_height, reply: None };
+        state.owed.insert(state.next_id, Owed { sent, is_timed, heard, ear: ear.clone() });
         state.next_id = state.next_id.wrapping_add(1);
-        state.silent_since.get_or_insert(now);
+        state.silent_since = state.silent_since.or(is_timed.then_some(sent));
         state.unsent.put_u16(message.len() as u16);
         state.unsent.put_slice(&message);
         self.has_unsent.notify_one();
         true
     }
 
-    pub async fn run(&self, core: &Core) {
+    /// Tells `probed` of each probe that finds the site's key in force.
+    pub async fn run(&self, core: &Core, probed: &Notify) {
         let mut backoff = Backoff::default();
         loop {
             let began = Instant::now();
-            let Err(error) = self.serve(core).await;
+            let Err(error) = self.serve(core, probed).await;
             tracing::debug!(site = self.site, %error, "no connection to the replica");
             let may_have_new_key = self.note_closing(core, &error);
             self.hang_up();
@@ -173,37 +199,36 @@ impl Line {
         let is_closed = matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe);
         let Some(key) = key.filter(|_| is_closed) else { return false };
         let mut closed = self.closed.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_first = closed.is_none_or(|(_, last)| last != key);
-        if is_first {
-            *closed = Some((Instant::now(), key));
-        }
-        is_first
+        closed.replace(key) != Some(key)
     }
 
-    /// When the site last ended a connection in a way that suggests a new key.
-    pub fn closed_at(&self) -> Option<Instant> {
-        self.closed.lock().unwrap_or_else(PoisonError::into_inner).map(|(at, _)| at)
+    /// A version that, the site says, has all updates that were saved by `since`, an [`uptime`].
+    pub fn vouched_height(&self, roster: &Vouched, since: Duration) -> Option<u64> {
+        let state = self.state();
+        let (asked_at, height) = state.vouched?;
+        (asked_at >= since && roster.names(self.site, &state.voting_key?)).then_some(height)
     }
 
     fn hang_up(&self) {
-        let State { voting_key, owed, .. } = std::mem::take(&mut *self.state());
-        for (_, ask, ear) in owed.into_values() {
-            let voting_key = voting_key.unwrap_or_default();
-            let _ = ear.send(Heard { site: self.site, voting_key, ask, reply: None });
+        let State { owed, .. } = std::mem::take(&mut *self.state());
+        for Owed { heard, ear, .. } in owed.into_values() {
+            let _ = ear.send(heard);
         }
     }
 
-    async fn serve(&self, core: &Core) -> io::Result<Infallible> {
+    async fn serve(&self, core: &Core, probed: &Notify) -> io::Result<Infallible> {
         let address = core.sites.address(self.site);
         let connect = async { tls::connect(TcpStream::connect(address).await?).await };
         let (stream, voting_key) = timeout(PATIENCE, connect).await??;
-        self.state().voting_key = Some(voting_key);
+        let (key, connected_at) = (Some(voting_key), Some(Instant::now()));
+        *self.state() = State { voting_key: key, connected_at, ..State::default() };
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             biased;
             ended = self.send(writer) => ended,
             ended = self.receive(reader, core, voting_key) => ended,
-            ended = self.probe(core) => ended,
+            ended = self.probe(core, probed) => ended,
+            ended = self.follow_serial(core), if core.mode != Mode::Fresh => ended,
         }
     }
 
@@ -236,39 +261,65 @@ impl Line {
                 // A reply to what is still unsent would let `unsent` grow without bound.
                 let owed = id.and_then(|id| state.owed.remove(&id));
                 let is_read = state.unsent.len() <= MAX_IN_FLIGHT * 512;
-                let Some((sent, ask, ear)) = owed.filter(|_| is_read) else {
-                    core.sites.blame(self.site, Lie::Malformed);
+                let Some(Owed { sent, is_timed, heard, ear }) = owed.filter(|_| is_read) else {
+                    core.blame(self.site, &voting_key, Lie::Malformed);
                     return Err(io::Error::other("a reply to no question"));
                 };
                 (state.silent_since, state.heard_at) = (None, Some(now));
-                state.note_round_trip(now - sent);
+                if is_timed {
+                    state.note_round_trip(now - sent);
+                }
                 // Nobody listens if other sites have already settled the answer.
-                let _ = ear.send(Heard { site: self.site, voting_key, ask, reply: Some(reply) });
+                let _ = ear.send(Heard { reply: Some(reply), ..heard });
             }
         }
     }
 
     /// Asks for the apex DNSKEY, which never changes and so never waits.
-    async fn probe(&self, core: &Core) -> io::Result<Infallible> {
-        let mut message = MessageBuilder::new_vec().question();
-        message.push((&core.trust.origin, Rtype::DNSKEY)).expect("a vector has room");
-        let query = Query::parse(message.as_slice()).expect("it is a query");
-        let ask = Ask { wants: Wants::ProofAndPauses, min_height: 0 };
+    async fn probe(&self, core: &Core, probed: &Notify) -> io::Result<Infallible> {
+        let message = about_apex(core, Rtype::DNSKEY);
+        let query = Query::parse(&message).expect("it is a query");
         let (ear, mut replies) = mpsc::unbounded_channel();
+        let (challenger, mut challenged) = mpsc::unbounded_channel();
         loop {
-            if self.ask(ask, &query, &ear, Instant::now()) {
+            while let Ok(heard) = challenged.try_recv() {
+                core.hear(&heard, &query);
+            }
+            if self.ask(core, PROBE, &query, &ear) {
                 let heard = tokio::select! {
                     biased;
                     heard = timeout(PATIENCE, replies.recv()) => heard?.expect("we hold a sender"),
                     () = self.death() => return Err(io::Error::other("it has fallen silent")),
                 };
-                let word = core.hear(&heard, &query).and_then(|testimony| testimony.word);
-                self.state().is_stale = word.is_none();
+                let testimony = core.hear(&heard, &query).unwrap_or_default();
+                self.state().is_stale = !testimony.is_fresh();
+                if let Some(challenge) = challenge(core, &testimony) {
+                    self.put(core, challenge, &query, &challenger, false);
+                }
                 self.check_key(core, &heard.voting_key)?;
+                probed.notify_waiters();
                 self.tried.send_replace(true);
             }
-            if self.state().owed.values().any(|(sent, ..)| sent.elapsed() > OVERDUE) {
+            if self.state().owed.values().any(|owed| owed.sent.elapsed() > OVERDUE) {
                 return Err(io::Error::other("a reply is overdue"));
+            }
+            sleep(PROBE_GAP).await;
+        }
+    }
+
+    /// Asks for the SOA, which waits for every saved update. It tells a guard in `nearest` mode
+    /// which versions are too old, whatever their dates say.
+    async fn follow_serial(&self, core: &Core) -> io::Result<Infallible> {
+        let message = about_apex(core, Rtype::SOA);
+        let query = Query::parse(&message).expect("it is a query");
+        let (ear, mut replies) = mpsc::unbounded_channel();
+        loop {
+            let asked_at = uptime();
+            if self.put(core, PROBE, &query, &ear, false) {
+                let testimony = core.hear(&replies.recv().await.expect("we hold a sender"), &query);
+                if let Some(word) = testimony.filter(|it| !it.is_marked).and_then(|it| it.word) {
+                    self.state().vouched = Some((asked_at, word.height));
+                }
             }
             sleep(PROBE_GAP).await;
         }
@@ -292,11 +343,26 @@ impl Line {
         }
         // An honest site that is cut off keeps an old key for as long as that lasts.
         match roster.sealed.voting_keys.contains(voting_key) {
-            true => core.sites.blame(self.site, Lie::Impersonation),
+            true => core.sites.excuse(self.site, Excuse::WrongSite),
             false => core.sites.excuse(self.site, Excuse::Handover),
         }
         Err(io::Error::other("its key is not the one that the roster has for it"))
     }
+}
+
+/// Asks a site whose unmarked seal is old for a version that exists. One that only lags will wait,
+/// or mark its reply. One that replays may give itself away.
+fn challenge(core: &Core, testimony: &Testimony) -> Option<Ask> {
+    let min_height =
+        testimony.word.filter(|_| testimony.is_old && !testimony.is_marked)?.height + 1;
+    let exists = core.trust.newest()?.sealed.seal.claim.height >= min_height;
+    exists.then_some(Ask { wants: Wants::Digest, min_height })
+}
+
+fn about_apex(core: &Core, rtype: Rtype) -> Vec<u8> {
+    let mut message = MessageBuilder::new_vec().question();
+    message.push((&core.trust.origin, rtype)).expect("a vector has room");
+    message.finish()
 }
 
 /// Each message follows two bytes with its length (RFC 1035 section 4.2.2).

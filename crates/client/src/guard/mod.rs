@@ -4,12 +4,14 @@
 //! when it has heard enough. `hearing` checks each reply, and `sites` keeps the score. `gateway`
 //! passes updates on. `docs/guard.md` states what all this guarantees.
 
+mod errands;
 mod front;
 mod gateway;
 mod hearing;
 mod inquiry;
 mod line;
 mod metrics;
+mod relay;
 mod sites;
 mod tsig;
 mod worker;
@@ -21,12 +23,12 @@ use crate::{Cluster, RECENT, RegistrarKey, Rollback, RollbackDetector, trust::Tr
 use gateway::Gateway;
 use septet_ledger::Site;
 use septet_server::Sockets;
-use septet_zone::proof::Verifier;
+use septet_zone::{answer::Transport, proof::Verifier};
 use sites::Sites;
 use std::{
     io,
     net::SocketAddr,
-    sync::{Arc, atomic::AtomicU64, mpsc},
+    sync::{Arc, mpsc},
     thread,
     time::Duration,
 };
@@ -41,7 +43,8 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 pub enum Mode {
     /// The word of f+1 sites. The answer then includes every saved update.
     Fresh,
-    /// The word of one site, and a seal no older than this, or than [`RECENT`].
+    /// The word of one site, for a version that f+1 sites have found new enough within this time.
+    /// Its seal must be no older than that, or than [`RECENT`].
     Nearest(Duration),
 }
 
@@ -53,6 +56,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// See [`Mode`].
     pub mode: Mode,
+    /// Whether to pass on marked data though f+1 sites do not know of an outage.
+    pub serve_stale: bool,
     /// Threads. Each has a connection of its own to every site.
     pub workers: usize,
     /// Signs the updates of local clients.
@@ -63,15 +68,20 @@ pub struct Config {
     pub rollbacks: RollbackDetector,
 }
 
+/// Where a message came from.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Sender {
+    address: SocketAddr,
+    transport: Transport,
+}
+
 /// What the workers share.
 struct Core {
     mode: Mode,
-    trust: Arc<Trust>,
+    serve_stale: bool,
+    trust: Trust,
     verifier: Verifier,
     sites: Sites,
-    /// The highest version passed on. A query that arrives afterwards gets none below it.
-    /// It starts at the remembered version that a quorum had stored.
-    floor: AtomicU64,
     gateway: Gateway,
     tsig_key: Option<TsigKey>,
     rollbacks: RollbackDetector,
@@ -127,29 +137,30 @@ impl Drop for Guard {
 impl Guard {
     /// Queries run on threads of their own, and updates on the caller's tokio runtime.
     pub fn start(config: Config) -> io::Result<Self> {
-        let Config { cluster, listen, mode, workers, key, tsig_key, rollbacks } = config;
+        let Config { cluster, listen, mode, serve_stale, workers, key, tsig_key, rollbacks } =
+            config;
         let no_key = |error| io::Error::other(format!("the cluster file's dnskey: {error}"));
-        let trust =
-            Arc::new(Trust::new(cluster.origin.clone(), cluster.zone_key().map_err(no_key)?));
+        let trust = Trust::new(cluster.origin.clone(), cluster.zone_key().map_err(no_key)?);
+        rollbacks.floor.raise(rollbacks.stored_height());
         let core = Arc::new(Core {
             mode,
+            serve_stale,
             verifier: Verifier::new(trust.origin.clone(), trust.key),
             sites: Sites::new(&cluster),
-            floor: AtomicU64::new(rollbacks.stored_height()),
-            gateway: Gateway::new(&cluster, &trust, key, tsig_key.is_some()),
+            gateway: Gateway::new(&cluster, key, tsig_key.is_some()),
             tsig_key,
             trust,
             rollbacks,
         });
         let Sockets { udp, tcp, .. } = Sockets::bind(&[listen], workers)?;
         let (address, stop) = (tcp[0].local_addr()?, watch::Sender::new(()));
-        let mut workers = Vec::new();
+        let (capacity, mut workers) = (front::capacity(udp.len()), Vec::new());
         for socket in udp {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let worker = Arc::new(Worker::new(core.clone()));
             let serving = {
                 let _inside = runtime.enter();
-                front::serve(worker.clone(), socket, tcp[0].try_clone()?)?
+                front::serve(worker.clone(), socket, tcp[0].try_clone()?, capacity)?
             };
             runtime.spawn(serving);
             let mut stopped = stop.subscribe();

@@ -22,12 +22,10 @@ pub enum Lie {
     BadSeal,
     /// Leaves or a roster that the seal does not cover, or too few leaves.
     BadProof,
-    /// An unmarked version below the height asked for, or far older than another site's.
+    /// An unmarked version below the height asked for.
     OldSeal,
     /// A digest that a proof of the same version refutes.
     FalseDigest,
-    /// The key of another site.
-    Impersonation,
 }
 
 /// What an honest replica may do, too.
@@ -43,28 +41,30 @@ pub enum Excuse {
     Handover,
     /// Its seal is of another history than the one that the guard remembers.
     OtherHistory,
+    /// Another site answered at its address: a mistake in the cluster file, or someone on the path.
+    WrongSite,
 }
 
 impl Lie {
     /// Every one, with its name in logs and metrics.
-    pub(super) const ALL: [(Self, &str); 6] = [
+    pub(super) const ALL: [(Self, &str); 5] = [
         (Self::Malformed, "malformed"),
         (Self::BadSeal, "bad_seal"),
         (Self::BadProof, "bad_proof"),
         (Self::OldSeal, "old_seal"),
         (Self::FalseDigest, "false_digest"),
-        (Self::Impersonation, "impersonation"),
     ];
 }
 
 impl Excuse {
     /// Every one, with its name in metrics.
-    pub(super) const ALL: [(Self, &str); 5] = [
+    pub(super) const ALL: [(Self, &str); 6] = [
         (Self::Declined, "declined"),
         (Self::Stale, "stale"),
         (Self::Slow, "slow"),
         (Self::Handover, "handover"),
         (Self::OtherHistory, "other_history"),
+        (Self::WrongSite, "wrong_site"),
     ];
 }
 

@@ -11,11 +11,7 @@ use domain::{
     tsig::{Key, ServerTransaction},
 };
 use septet_zone::answer::{Query, TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES};
-use std::{
-    path::Path,
-    sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
-};
+use std::{path::Path, sync::Arc};
 use zeroize::Zeroizing;
 
 /// A secret that a guard shares with its local clients.
@@ -26,8 +22,6 @@ pub(super) struct Authentic {
     /// As it was before the TSIG was added.
     pub message: Vec<u8>,
     pub signed_at_s: u64,
-    /// A replay passes for genuine until then.
-    pub valid_until: SystemTime,
     transaction: ServerTransaction<Arc<Key>>,
 }
 
@@ -54,13 +48,12 @@ impl TsigKey {
 
     /// Nothing if `bytes` has no TSIG. The error is the reply to a bad one.
     pub(super) fn check(&self, bytes: &[u8]) -> Result<Option<Box<Authentic>>, Vec<u8>> {
-        let Some((start, signed_at_s, fudge_s)) = find_tsig(bytes) else { return Ok(None) };
+        let Some((start, signed_at_s)) = find_tsig(bytes) else { return Ok(None) };
         let mut message = Message::from_octets(bytes.to_vec()).expect("it has a header");
         match ServerTransaction::request(&self.0, &mut message, Time48::now()) {
             Ok(transaction) => Ok(transaction.map(|transaction| {
-                let valid_until = UNIX_EPOCH + Duration::from_secs(signed_at_s + fudge_s + 1);
                 let message = message.as_slice()[..start].to_vec();
-                Box::new(Authentic { message, signed_at_s, valid_until, transaction })
+                Box::new(Authentic { message, signed_at_s, transaction })
             })),
             Err(error) => {
                 let reply = error.build_message(&message, MessageBuilder::new_vec());
@@ -70,15 +63,15 @@ impl TsigKey {
     }
 }
 
-/// Where the TSIG starts, when it was signed, and its fudge.
-fn find_tsig(bytes: &[u8]) -> Option<(usize, u64, u64)> {
+/// Where the TSIG starts, and when it was signed.
+fn find_tsig(bytes: &[u8]) -> Option<(usize, u64)> {
     let message = Message::from_octets(bytes).ok()?;
     let mut additional = message.additional().ok()?;
     loop {
         let (start, record) = (additional.pos(), additional.next()?.ok()?);
         if record.rtype() == Rtype::TSIG {
             let record = record.into_record::<Tsig<_, ParsedName<_>>>().ok()??;
-            return Some((start, record.data().time_signed().into(), record.data().fudge().into()));
+            return Some((start, record.data().time_signed().into()));
         }
     }
 }

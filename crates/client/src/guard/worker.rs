@@ -1,19 +1,19 @@
 //! One thread's work: from a client's message to the reply.
 
 use super::{
-    Core, Excuse, Mode,
+    Core, Excuse, Mode, Sender,
     inquiry::{Finding, Inquiry},
     line::{Line, Rank},
 };
-use domain::base::iana::{ExtendedErrorCode, OptRcode, Rtype};
+use crate::trust::Vouched;
+use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
 use septet_ledger::Site;
-use septet_server::TRANSFER_PROHIBITED;
+use septet_server::{TRANSFER_PROHIBITED, uptime};
 use septet_zone::{
     answer::{Kind, Query, Reply, TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES},
     seal::SEAL_LABEL,
 };
 use std::{
-    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -21,20 +21,16 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::mpsc,
-    time::{Instant, sleep, timeout_at},
+    sync::{Notify, mpsc},
+    time::{Instant, sleep_until},
 };
 
-/// After this a query gets what there is, marked. Hostile sites cannot hold up an honest one's
-/// answer for so long, and a resolver is still listening.
+/// After this a query gets a marked answer or SERVFAIL. Hostile sites cannot hold up an honest
+/// one's answer for so long, and a resolver is still listening.
 const DEADLINE: Duration = Duration::from_millis(1_500);
 /// More sites are asked after twice the usual round trip and this much.
 const HEDGE_SLACK: Duration = Duration::from_millis(5);
 const MAX_HEDGE_GAP: Duration = Duration::from_millis(250);
-/// The time that connections under new keys may take: three round trips, to sites far away.
-const REKEYING: Duration = Duration::from_secs(1);
-const MIN_REKEYING_PAUSE: Duration = Duration::from_millis(2);
-const MAX_REKEYING_PAUSE: Duration = Duration::from_millis(25);
 
 /// How a query was answered.
 #[derive(Clone, Copy)]
@@ -54,20 +50,22 @@ pub(super) struct Worker {
     core: Arc<Core>,
     /// Those of sites 1 to n.
     lines: Vec<Line>,
+    /// A site may have come into reach.
+    probed: Notify,
     answers: [AtomicU64; Answered::ALL.len()],
 }
 
 impl Worker {
     pub fn new(core: Arc<Core>) -> Self {
         let lines = core.sites.numbers().map(Line::new).collect();
-        Self { core, lines, answers: Default::default() }
+        Self { core, lines, probed: Notify::new(), answers: Default::default() }
     }
 
     /// Starts the tasks that keep its connections.
     pub fn connect(self: &Arc<Self>) {
         for site in self.core.sites.numbers() {
             let worker = self.clone();
-            tokio::spawn(async move { worker.line(site).run(&worker.core).await });
+            tokio::spawn(async move { worker.line(site).run(&worker.core, &worker.probed).await });
         }
     }
 
@@ -92,12 +90,8 @@ impl Worker {
     }
 
     /// None if the right reply is silence.
-    pub async fn respond(
-        &self,
-        message: &[u8],
-        from: SocketAddr,
-        transport: Transport,
-    ) -> Option<Vec<u8>> {
+    pub async fn respond(&self, message: &[u8], from: Sender) -> Option<Vec<u8>> {
+        let transport = from.transport;
         let query = &Query::parse(message)?;
         let signed = match self.core.tsig_key.as_ref().map(|key| key.check(message)) {
             Some(Err(refusal)) => return Some(refusal),
@@ -115,6 +109,10 @@ impl Worker {
                 let reason = (ExtendedErrorCode::PROHIBITED, TRANSFER_PROHIBITED);
                 failure(query, OptRcode::REFUSED, Some(reason))
             }
+            // Its proof would have no leaf, and so would prove nothing.
+            Kind::Question if !self.is_about_zone(query) => {
+                failure(query, OptRcode::REFUSED, Some((ExtendedErrorCode::NOT_AUTHORITATIVE, "")))
+            }
             Kind::Question => self.answer(query, transport, self.inquire(query).await),
             Kind::Error(rcode) => failure(query, rcode, None),
             Kind::Update => {
@@ -130,9 +128,12 @@ impl Worker {
         }
     }
 
+    fn is_about_zone(&self, query: &Query) -> bool {
+        matches!(query.qclass(), Class::IN | Class::ANY)
+            && septet_zone::answer::is_within(query.name(), self.core.trust.origin.as_slice())
+    }
+
     fn answer(&self, query: &Query, transport: Transport, finding: Option<Finding>) -> Vec<u8> {
-        // Without EDNS there is no way to mark an answer.
-        let finding = finding.filter(|finding| !finding.marked || query.edns().is_some());
         let kind = match finding {
             Some(Finding { marked: false, .. }) => Answered::Unmarked,
             Some(_) => Answered::Marked,
@@ -140,11 +141,13 @@ impl Worker {
         };
         self.answers[kind as usize].fetch_add(1, Ordering::Relaxed);
         let Some(Finding { proof, marked, height }) = finding else {
-            let reason = (ExtendedErrorCode::NO_REACHABLE_AUTHORITY, "too few sites in reach");
+            let reason = (ExtendedErrorCode::NO_REACHABLE_AUTHORITY, "too few sites vouch for it");
             return failure(query, OptRcode::SERVFAIL, Some(reason));
         };
-        if self.core.floor.load(Ordering::SeqCst) < height {
-            self.core.floor.fetch_max(height, Ordering::SeqCst);
+        self.core.rollbacks.floor.raise(height);
+        if marked {
+            // The thread that saves the seals reports a failure.
+            let _ = self.core.rollbacks.floor.flush();
         }
         let room = if transport == Transport::Udp { UDP_REPLY_BYTES } else { TCP_REPLY_BYTES };
         let mut buffer = vec![0; room];
@@ -161,91 +164,93 @@ impl Worker {
         buffer
     }
 
-    /// Also says how long to wait before hedging.
-    fn open_inquiry(&self, query: &Query, now: Instant) -> Option<(Inquiry<'_>, Duration)> {
-        let (core, roster) = (&*self.core, self.core.trust.newest()?);
-        let rank = |line: &Line| Some((line.rank(core, &roster, now)?, line.site));
-        let mut ranks: Vec<(Rank, Site)> = self.lines.iter().filter_map(rank).collect();
-        ranks.sort_unstable();
-        let needed = if core.mode == Mode::Fresh { roster.threshold() } else { 1 };
-        let first = ranks.iter().take(needed).filter(|(rank, _)| !rank.is_silent);
-        let slowest = first.map(|(rank, _)| rank.round_trip).max().unwrap_or_default();
+    fn open_inquiry(&self, query: &Query, roster: &Vouched) -> Inquiry<'_> {
+        let (core, threshold) = (&*self.core, roster.threshold());
         let asks_for_serial = query.wants_version()
             || query.name().starts_with(SEAL_LABEL)
             || (query.qtype() == Rtype::SOA && query.name() == core.trust.origin.as_slice());
-        let (sites, floor) = (ranks.into_iter().map(|r| r.1), core.floor.load(Ordering::SeqCst));
-        let inquiry = Inquiry::new(&core.sites, sites, needed, floor, asks_for_serial);
-        Some((inquiry, (2 * slowest + HEDGE_SLACK).min(DEADLINE / 2)))
+        let (needed, floor) = self.new_enough(roster).map_or((threshold, 0), |height| (1, height));
+        let floor = floor.max(core.rollbacks.floor.height());
+        Inquiry::new(&core.sites, (needed, threshold), floor, asks_for_serial)
     }
 
-    /// While the sites change their keys, a query that gets no fresh answer is asked again.
+    /// In `nearest` mode, a height that has all but the updates of the last `max_age`, since f+1
+    /// sites have vouched for it or a lower one. Without that, a query is treated as in `fresh` mode.
+    fn new_enough(&self, roster: &Vouched) -> Option<u64> {
+        let Mode::Nearest(_) = self.core.mode else { return None };
+        let since = uptime().saturating_sub(self.core.max_age());
+        let heights = self.lines.iter().filter_map(|line| line.vouched_height(roster, since));
+        let mut heights: Vec<_> = heights.collect();
+        heights.sort_unstable();
+        heights.get(roster.threshold() - 1).copied()
+    }
+
+    /// Tells `inquiry` of the sites in reach, the best first. Says how long to wait before hedging.
+    fn admit_sites(&self, inquiry: &mut Inquiry, roster: &Vouched) -> Duration {
+        let now = Instant::now();
+        let rank = |line: &Line| Some((line.rank(&self.core, roster, now)?, line.site));
+        let mut ranks: Vec<(Rank, Site)> = self.lines.iter().filter_map(rank).collect();
+        ranks.sort_unstable();
+        ranks.iter().for_each(|(rank, site)| inquiry.admit(*site, rank.connected_at));
+        let first = ranks.iter().take(inquiry.needed()).filter(|(rank, _)| !rank.is_silent);
+        let slowest = first.map(|(rank, _)| rank.round_trip).max().unwrap_or_default();
+        (2 * slowest + HEDGE_SLACK).min(DEADLINE / 2)
+    }
+
+    /// The sites end all connections with each key period. So a query that lacks an answer waits
+    /// until its deadline, and is put to each site again that comes back meanwhile.
     async fn inquire(&self, query: &Query<'_>) -> Option<Finding> {
-        let (deadline, mut pause) = (Instant::now() + DEADLINE, MIN_REKEYING_PAUSE);
-        loop {
-            let finding = self.inquire_once(query, deadline).await;
-            let is_fresh = finding.as_ref().is_some_and(|finding| !finding.marked);
-            if is_fresh || !self.is_rekeying() || Instant::now() + 2 * pause >= deadline {
-                return finding;
-            }
-            sleep(pause).await;
-            pause = (pause * 3 / 2).min(MAX_REKEYING_PAUSE);
-        }
-    }
-
-    /// Whether a key period has just ended: the roster has new keys, or f+1 sites have hung up.
-    fn is_rekeying(&self) -> bool {
-        let is_recent = |at: Instant| at.elapsed() < REKEYING;
-        let closed = self.lines.iter().filter(|line| line.closed_at().is_some_and(is_recent));
-        self.core.trust.newest().is_some_and(|roster| {
-            roster.rekeyed_at.map(Instant::from).is_some_and(is_recent)
-                || closed.count() >= roster.threshold()
-        })
-    }
-
-    async fn inquire_once(&self, query: &Query<'_>, deadline: Instant) -> Option<Finding> {
-        let began = Instant::now();
-        let (mut inquiry, mut hedge_gap) = self.open_inquiry(query, began)?;
+        let (core, began, roster) = (&*self.core, Instant::now(), self.core.trust.newest()?);
+        let mut inquiry = self.open_inquiry(query, &roster);
+        let mut hedge_gap = self.admit_sites(&mut inquiry, &roster);
         let (ear, mut replies) = mpsc::unbounded_channel();
         let (mut hedge_at, mut laggards) = (began + hedge_gap, None::<Vec<Site>>);
+        let (deadline, mut is_hedged) = (began + DEADLINE, false);
         loop {
+            let roster = core.trust.newest()?;
+            if let Some(finding) = inquiry.fresh(&roster) {
+                laggards.into_iter().flatten().for_each(|site| self.demote(site));
+                return Some(finding);
+            } else if let Some(finding) = inquiry.in_outage(&roster) {
+                return Some(finding);
+            }
             while let Some((site, ask)) = inquiry.next_ask() {
-                if !self.line(site).ask(ask, query, &ear, Instant::now()) {
+                if !self.line(site).ask(core, ask, query, &ear) {
                     inquiry.hear(site, Default::default(), None);
                 }
             }
-            if inquiry.awaited().next().is_none() {
-                if !inquiry.has_unasked() {
-                    return self.last_look(inquiry);
-                }
+            let is_idle = inquiry.awaited().next().is_none();
+            if is_idle && inquiry.has_unasked() {
                 // A site has taken back a claim, or its key has left the roster.
                 inquiry.hedge();
                 continue;
             }
-            match timeout_at(hedge_at.min(deadline), replies.recv()).await {
-                Ok(heard) => {
-                    let heard = heard.expect("we hold a sender");
-                    inquiry.hear(heard.site, heard.voting_key, self.core.hear(&heard, query));
-                    laggards.iter_mut().for_each(|sites| sites.retain(|&site| site != heard.site));
-                    if let Some(finding) = inquiry.fresh(&*self.core.trust.newest()?) {
-                        laggards.into_iter().flatten().for_each(|site| self.demote(site));
-                        return Some(finding);
-                    }
-                }
-                Err(_) if Instant::now() >= deadline => return self.last_look(inquiry),
-                Err(_) if inquiry.is_hopeless(|s| self.reaches(s)) => return inquiry.fall_back(),
-                Err(_) => {
-                    laggards.get_or_insert_with(|| inquiry.awaited().collect());
-                    inquiry.hedge();
-                    hedge_gap = (2 * hedge_gap).min(MAX_HEDGE_GAP);
-                    hedge_at = Instant::now() + hedge_gap;
+            let is_late = is_hedged && Instant::now() >= deadline;
+            let is_hopeless =
+                || core.serve_stale && is_hedged && inquiry.is_hopeless(|it| self.reaches(it));
+            if is_idle || is_late || is_hopeless() {
+                let finding = inquiry.fall_back(&roster, core.serve_stale);
+                if finding.is_some() || is_late {
+                    return finding;
                 }
             }
+            tokio::select! {
+                biased;
+                Some(heard) = replies.recv() => {
+                    inquiry.hear(heard.site, heard.voting_key, core.hear(&heard, query));
+                    laggards.iter_mut().for_each(|sites| sites.retain(|&site| site != heard.site));
+                    continue;
+                }
+                () = sleep_until(hedge_at.min(deadline)) => {
+                    laggards.get_or_insert_with(|| inquiry.awaited().collect());
+                    inquiry.hedge();
+                    (is_hedged, hedge_gap) = (true, (2 * hedge_gap).min(MAX_HEDGE_GAP));
+                    hedge_at = Instant::now() + hedge_gap;
+                }
+                () = self.probed.notified(), if is_idle || is_hedged => {}
+            }
+            self.admit_sites(&mut inquiry, &*core.trust.newest()?);
         }
-    }
-
-    /// Replies to other queries may since have shown that a version is exposed.
-    fn last_look(&self, mut inquiry: Inquiry) -> Option<Finding> {
-        inquiry.fresh(&*self.core.trust.newest()?).or_else(|| inquiry.fall_back())
     }
 
     fn demote(&self, site: Site) {

@@ -162,11 +162,13 @@ async fn no_number_of_sites_that_say_servfail_makes_the_client_give_up() {
 }
 
 #[tokio::test]
-async fn an_update_near_its_expiry_is_not_sent() {
+async fn an_update_is_sent_until_it_has_expired_and_no_longer() {
     let client = Client::new(&cluster(answering([SAVED; 4]).await));
     let key = RegistrarKey::generate(name("r1."));
     let signed_at = SystemTime::now() - DEFAULT_LIFETIME + Duration::from_secs(10);
     let update = Update::new(&origin()).sign(&key, signed_at, DEFAULT_LIFETIME);
+    assert!(matches!(spawn_submit(&client, &update).await.unwrap(), Outcome::Saved { .. }));
+    let update = Update::new(&origin()).sign(&key, signed_at, DEFAULT_LIFETIME / 2);
     let outcome = spawn_submit(&client, &update).await.unwrap();
     assert_eq!(outcome, Outcome::Unknown { until: update.expiry(), reason: None });
 }

@@ -143,8 +143,9 @@ fn unbound_validates_behind_it_and_it_outlives_the_quorum() {
         assert_eq!((security, reply.records(Rtype::DS).count()), (Security::Secure, records));
     }
 
+    let lenient = Guard::start(&cluster, &["--serve-stale"]).unwrap();
     let is_marked = |marked| {
-        let reply = guard.ask("ink.quill.", Rtype::DS).unwrap();
+        let reply = if marked { &lenient } else { &guard }.ask("ink.quill.", Rtype::DS).unwrap();
         reply.marked == marked && reply.records(Rtype::DS).count() == 1
     };
     cluster.pause(1);
@@ -152,6 +153,7 @@ fn unbound_validates_behind_it_and_it_outlives_the_quorum() {
     cluster.kill(2);
     cluster.kill(3);
     wait_until("answers are marked", || is_marked(true));
+    assert_eq!(guard.ask("ink.quill.", Rtype::DS).unwrap().rcode, Rcode::SERVFAIL);
     let unknown = nsupdate(&guard, None, "zone quill.\nupdate add late.quill. 300 NS ns.example.");
     assert!(unknown.text.contains("SERVFAIL"), "{}", unknown.text);
     cluster.resume(1);

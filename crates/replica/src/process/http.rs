@@ -121,7 +121,16 @@ async fn listen(
     routes: Router,
     is_listed: impl Fn(IpAddr) -> bool,
 ) -> io::Result<()> {
-    let mut listener = Listener::new(vec![Entrance::of_hatch(hatch)?], CAPACITY);
+    serve_http(Entrance::of_hatch(hatch)?, routes, is_listed).await
+}
+
+/// Serves `routes`, and shares a bounded number of connections among the clients.
+pub async fn serve_http(
+    entrance: Entrance,
+    routes: Router,
+    is_listed: impl Fn(IpAddr) -> bool,
+) -> io::Result<()> {
+    let mut listener = Listener::new(vec![entrance], CAPACITY);
     loop {
         let (stream, from) = listener.accept().await;
         let address = from.ip().to_canonical();

@@ -5,6 +5,7 @@ mod confinement;
 mod crowding;
 mod deploy;
 mod formats;
+mod guard;
 mod guide;
 mod harness;
 mod liars;

@@ -175,7 +175,8 @@ impl Slot {
     }
 }
 
-fn source_of(address: IpAddr) -> IpAddr {
+/// The source that `address` belongs to.
+pub fn source_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() >> 72 << 72).into(),
         v4 => v4,

@@ -61,7 +61,7 @@ fn tls_proves_the_identity_key_each_time_and_carries_proofs_that_wait() {
 
         server.exposed.publish(between(2, 2));
         let evidence = Evidence::parse(&receive(&mut stream).await).unwrap();
-        let Evidence { marked: false, body: Body::Proof(proof) } = evidence else { panic!() };
+        let Evidence { marked: false, body: Body::Proof(proof), .. } = evidence else { panic!() };
         let zone = &version(2).snapshot;
         let verifier = Verifier::new(zone.origin().clone(), *zone.key());
         let proven = proof.verify(&verifier, &Query::parse(&moving(1)).unwrap()).unwrap();

@@ -20,6 +20,40 @@ pub trait Leaves {
     /// The answer also depends on the [NSEC3 record](crate::Fact::Nsec3) of a leaf that it has read.
     #[inline]
     fn note_nsec3(&self, _hash: &Key) {}
+
+    /// The length of the ending of `name` below which the walk to it starts. Unless that is the
+    /// origin, the next name down must have a leaf.
+    #[inline]
+    fn walk_start(&self, _name: &[u8], origin_bytes: usize) -> usize {
+        origin_bytes
+    }
+
+    /// Whether to look up the optional addresses of the host at this index of an RRset.
+    #[inline]
+    fn has_room_for_host(&self, _index: usize) -> bool {
+        true
+    }
+}
+
+/// A [`Leaves::walk_start`] for proofs. No name below a cut or a missing name has a leaf, so the
+/// deepest leaf on the way to `name` stands for all above it, and `leaves` may lack those.
+pub(crate) fn above_deepest_leaf(leaves: &impl Leaves, name: &[u8], origin_bytes: usize) -> usize {
+    let (mut start_bytes, mut reached_bytes) = (origin_bytes, origin_bytes);
+    while reached_bytes < name.len() {
+        let next_closer = one_label_longer(name, reached_bytes);
+        let hash = nsec3::hash(next_closer);
+        if let Some((key, value)) = leaves.at_or_covering(&hash) {
+            if *key != hash {
+                break;
+            }
+            start_bytes = reached_bytes;
+            if Leaf::new(value).is_delegation() {
+                break;
+            }
+        }
+        reached_bytes = next_closer.len();
+    }
+    start_bytes
 }
 
 /// A leaf and its hash, which together make an NSEC3 record.
@@ -68,7 +102,7 @@ impl<'a, L: Leaves> Lookup<'a, L> {
     #[inline]
     pub fn find(&self, name: &[u8]) -> Option<Found<'a>> {
         let mut above = None;
-        let mut reached_bytes = self.origin.len();
+        let mut reached_bytes = self.leaves.walk_start(name, self.origin.len());
         while reached_bytes < name.len() {
             let next_closer = one_label_longer(name, reached_bytes);
             let hash = nsec3::hash(next_closer);

@@ -25,7 +25,7 @@ type Version = [u8; 6];
 const MAX_ERROR_TEXT_BYTES: usize = 224;
 
 /// How the query came, which decides how large its reply may be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Transport {
     /// Up to [`UDP_REPLY_BYTES`], or what the query allows.
     Udp,

@@ -191,7 +191,7 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
             let wanted = self.lookup.contains(host)
                 && !except_cut.is_some_and(|cut| is_within(host, cut))
                 && !hosts().take(i).any(|earlier| earlier == host);
-            if wanted && self.reply.fits() {
+            if wanted && self.reply.fits() && self.lookup.leaves.has_room_for_host(i) {
                 let found = self.lookup.find(host)?;
                 self.put_address(&found, host, Rtype::A);
                 self.put_address(&found, host, Rtype::AAAA);

@@ -160,7 +160,7 @@ pub(super) fn name_at(bytes: &[u8]) -> Option<&[u8]> {
 
 /// Whether `name` is at or below `ancestor`. Both are in wire form and in the same case.
 #[inline]
-pub(super) fn is_within(name: &[u8], ancestor: &[u8]) -> bool {
+pub fn is_within(name: &[u8], ancestor: &[u8]) -> bool {
     let mut at = 0;
     while at + ancestor.len() < name.len() {
         at += 1 + usize::from(name[at]);

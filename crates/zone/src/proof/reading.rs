@@ -1,12 +1,21 @@
 //! The leaves that one answer reads.
+//!
+//! Rule: a proof fits in a message, whatever registrars do. So it leaves out the names that a walk
+//! only passes, and the optional addresses of hosts once it is large. Both ends compute that alike.
 
 use std::cell::{Cell, RefCell};
 
 use super::{Proof, ProvenLeaf, VotingKey};
-use crate::answer::{Answerer, Leaves, Query, Reply, Shows};
+use crate::answer::{Answerer, Leaves, Query, Reply, Shows, above_deepest_leaf};
 use crate::draft::records_in;
 use crate::trie::{Hash, Key};
 use crate::{Fact, Leaf, Snapshot};
+
+/// No further host is looked up once the leaves and their paths take this much. The last one may
+/// add a delegation of 20 kB and its parent.
+const ROOM_FOR_HOSTS_BYTES: usize = 32 << 10;
+/// What a path is taken to cost: twice its length in a zone of 16 million names.
+const PATH_BYTES: usize = 1_536;
 
 /// The leaves behind the answer to one query, as it would be given over TCP. An answer that has
 /// less room reads no others.
@@ -16,13 +25,15 @@ pub struct Reading<'a> {
     /// In order, and each once.
     facts: Vec<Fact>,
     shows: Shows,
+    /// The hosts of an RRset before this index have their addresses looked up.
+    pub(super) hosts: usize,
 }
 
 impl<'a> Reading<'a> {
     /// Answers `query` and notes what that reads. None if `leaves` lacks something.
     pub fn of(answerer: &Answerer, leaves: &'a impl Leaves, query: &Query) -> Option<Reading<'a>> {
         let (read, facts, lacked) = Default::default();
-        let recorder = Recorder { leaves, read, facts, lacked };
+        let recorder = Recorder { leaves, read, facts, lacked, hosts: Cell::new(usize::MAX) };
         let mut reply = Reply::unwritten(query);
         answerer.answer(&recorder, &mut reply);
         let shows = reply.shows();
@@ -32,7 +43,8 @@ impl<'a> Reading<'a> {
         let mut facts = recorder.facts.into_inner();
         facts.sort_unstable();
         facts.dedup();
-        (!recorder.lacked.get()).then_some(Reading { leaves, facts, shows })
+        let hosts = recorder.hosts.get();
+        (!recorder.lacked.get()).then_some(Reading { leaves, facts, shows, hosts })
     }
 
     /// What the answer says of the zone.
@@ -86,6 +98,7 @@ struct Recorder<'a, L> {
     read: RefCell<Vec<(&'a Key, &'a [u8])>>,
     facts: RefCell<Vec<Fact>>,
     lacked: Cell<bool>,
+    hosts: Cell<usize>,
 }
 
 impl<L: Leaves> Leaves for Recorder<'_, L> {
@@ -101,5 +114,20 @@ impl<L: Leaves> Leaves for Recorder<'_, L> {
 
     fn note_nsec3(&self, hash: &Key) {
         self.facts.borrow_mut().push(Fact::Nsec3(*hash));
+    }
+
+    fn walk_start(&self, name: &[u8], origin_bytes: usize) -> usize {
+        above_deepest_leaf(self.leaves, name, origin_bytes)
+    }
+
+    fn has_room_for_host(&self, index: usize) -> bool {
+        let read = &mut *self.read.borrow_mut();
+        read.sort_unstable_by_key(|(key, _)| *key);
+        read.dedup_by_key(|(key, _)| *key);
+        let bytes: usize = read.iter().map(|(_, value)| value.len() + PATH_BYTES).sum();
+        if bytes > ROOM_FOR_HOSTS_BYTES {
+            self.hosts.set(self.hosts.get().min(index));
+        }
+        index < self.hosts.get()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use super::{Proof, ProofError, ProvenLeaf, Reading, VotingKey, roster_digest};
-use crate::answer::{Answerer, Leaves, Query, Reply, Shows};
+use crate::answer::{Answerer, Leaves, Query, Reply, Shows, above_deepest_leaf};
 use crate::trie::{Hash, Key};
 use crate::{Leaf, Name, Seal, ZoneKey, seal};
 
@@ -70,10 +70,10 @@ impl Proof {
         {
             return Err(ProofError::BadPath);
         }
-        let leaves = Checked(leaves);
+        let (books_root, leaves) = ((!leaves.is_empty()).then_some(books_root), Checked(leaves));
         let reading = Reading::of(&sealed.answerer, &leaves, query).ok_or(ProofError::Omission)?;
-        let (digest, shows) = (reading.digest(), reading.shows());
-        Ok(Proven { sealed, roster, leaves, digest, shows })
+        let (digest, shows, hosts) = (reading.digest(), reading.shows(), reading.hosts);
+        Ok(Proven { sealed, roster, books_root, leaves, hosts, digest, shows })
     }
 }
 
@@ -81,7 +81,10 @@ impl Proof {
 pub struct Proven {
     sealed: Arc<Sealed>,
     roster: Vec<VotingKey>,
+    books_root: Option<Hash>,
     leaves: Checked,
+    /// See [`Reading::hosts`].
+    hosts: usize,
     digest: Hash,
     shows: Shows,
 }
@@ -95,6 +98,11 @@ impl Proven {
     /// The version's voting keys by site, if the proof had them.
     pub fn roster(&self) -> Option<&[VotingKey]> {
         (!self.roster.is_empty()).then_some(&self.roster)
+    }
+
+    /// The root of the version's books. None if the proof had no leaf: only a path ties it to the seal.
+    pub fn books_root(&self) -> Option<&Hash> {
+        self.books_root.as_ref()
     }
 
     /// What a [`Witness`](super::Witness) of the same leaves says.
@@ -116,6 +124,14 @@ impl Proven {
 impl Leaves for Proven {
     fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
         self.leaves.at_or_covering(hash)
+    }
+
+    fn walk_start(&self, name: &[u8], origin_bytes: usize) -> usize {
+        above_deepest_leaf(&self.leaves, name, origin_bytes)
+    }
+
+    fn has_room_for_host(&self, index: usize) -> bool {
+        index < self.hosts
     }
 }
 

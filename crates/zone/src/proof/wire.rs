@@ -69,6 +69,8 @@ impl Ask {
 pub struct Evidence {
     /// The replica does not vouch that it is fresh (Extended DNS Error 3).
     pub marked: bool,
+    /// The mark's text is `outage`: the replica would give this answer to any client.
+    pub in_outage: bool,
     /// The option's data.
     pub body: Body,
 }
@@ -137,12 +139,12 @@ impl Evidence {
         }
         let options = || reply.edns().into_iter().flat_map(|edns| edns.options());
         let stale = ExtendedErrorCode::STALE_ANSWER.to_int().to_be_bytes();
-        let marked = options().any(|(code, data)| {
-            code == OptionCode::EXTENDED_ERROR.to_int() && data.starts_with(&stale)
-        });
+        let mut errors = options().filter(|(code, _)| *code == OptionCode::EXTENDED_ERROR.to_int());
+        let mark = errors.find_map(|(_, data)| data.strip_prefix(&stale));
+        let (marked, in_outage) = (mark.is_some(), mark == Some(b"outage"));
         let data = options().find(|(code, _)| *code == OPTION_CODE);
         let body = data.and_then(|(_, data)| borsh::from_slice(data).ok());
-        Ok(Evidence { marked, body: body.ok_or(ProofError::Malformed)? })
+        Ok(Evidence { marked, in_outage, body: body.ok_or(ProofError::Malformed)? })
     }
 }
 

@@ -1,21 +1,24 @@
 //! The guard against replicas that lag, stall and lie.
 
+mod outage;
 mod rollback;
 mod stage;
+mod strangers;
+mod updates;
 
 use crate::{
     black_hole::BlackHole,
-    name, origin,
+    origin,
     signing::{now_ms, zone_key},
     submit::sign,
 };
-use domain::base::{MessageBuilder, Rtype, iana::Rcode};
+use domain::base::{Rtype, iana::Rcode};
 use septet_client::guard::{Excuse, Guard, Lie, Mode};
-use septet_server::{Response, Served, View, Wait};
+use septet_server::{Fences, Response, Served, Unsealed, View, Wait};
 use septet_zone::{
     Seal, Snapshot,
     answer::{Query, Reply, Transport},
-    proof::{Body, Evidence, Witness},
+    proof::{Body, Evidence, Wants, Witness},
 };
 use stage::{Seen::*, *};
 use std::time::Duration;
@@ -26,12 +29,21 @@ const NEAREST: Mode = Mode::Nearest(Duration::from_secs(20));
 fn assert_nobody_accused(guard: &Guard) {
     let metrics = guard.metrics();
     let lies = metrics.lines().filter(|line| line.starts_with("septet_guard_lies_total"));
-    assert_eq!(lies.filter(|line| line.ends_with(" 0")).count(), 7 * 6, "{metrics}");
+    assert_eq!(lies.filter(|line| line.ends_with(" 0")).count(), 7 * 5, "{metrics}");
 }
 
 /// Answers unmarked from `version`, whatever height is asked for, and then edits the evidence.
 fn rewriting(
     version: Served,
+    edit: fn(&mut Body),
+) -> impl Fn(&Query, &[u8]) -> Option<Vec<u8>> + Send {
+    answering(version, None, edit)
+}
+
+/// As [`rewriting`], and marked with the text of `mark` if there is one.
+fn answering(
+    version: Served,
+    mark: Option<&'static str>,
     edit: fn(&mut Body),
 ) -> impl Fn(&Query, &[u8]) -> Option<Vec<u8>> + Send {
     let view = View::settled(version);
@@ -44,6 +56,7 @@ fn rewriting(
         let mut body = Evidence::parse(&buffer[..length]).ok()?.body;
         edit(&mut body);
         let (body, mut reply) = (body.encode(), Reply::new(query, Transport::Tcp, &mut buffer));
+        mark.into_iter().for_each(|text| reply.set_extended_error(3, text));
         reply.set_evidence(&body);
         let length = reply.finish();
         Some(buffer[..length].to_vec())
@@ -81,7 +94,7 @@ async fn each_lie_is_discarded_and_counted_against_its_site() {
     let case = async |(shown, edit, lie)| {
         let stage = Stage::new(&[1, 2, 3]);
         stage.play(1, rewriting(shown, edit));
-        let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+        let guard = stage.lenient_guard(Mode::Fresh, &[1, 2, 3]).await;
         until("the lie is counted", async || guard.lies(1, lie) > 0).await;
         // With only two honest sites, the liar's word must not make the third.
         assert!(matches!(serial(&guard).await, Marked(10)), "{lie:?}");
@@ -93,7 +106,7 @@ async fn each_lie_is_discarded_and_counted_against_its_site() {
 #[tokio::test]
 async fn a_false_digest_is_refuted() {
     let stage = Stage::new(&[1, 2, 3]);
-    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    let guard = stage.lenient_guard(Mode::Fresh, &[1, 2, 3]).await;
     // Being caught at this puts the site last, so that it is asked for a digest.
     stage.play(3, |_, message| Some(message[..12].to_vec()));
     until("the garbage is counted", async || guard.lies(3, Lie::Malformed) > 0).await;
@@ -205,10 +218,11 @@ async fn a_seal_from_the_future_is_not_recent_and_its_leap_accuses_nobody() {
 
 #[tokio::test]
 async fn nearest_bounds_the_age_of_the_seal() {
-    let stage = Stage::new(&[1]);
-    let guard = stage.guard(NEAREST, &[1]).await;
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(NEAREST, &[1, 2, 3]).await;
     assert_eq!(ink(&guard).await, Fresh(10));
-    stage.show(1, leased(version_with(11, 11, &FIRST, |claim| claim.time_ms = now_ms() - 21_000)));
+    let old = leased(version_with(11, 11, &FIRST, |claim| claim.time_ms = now_ms() - 21_000));
+    (1..=3).for_each(|site| stage.show(site, old.clone()));
     assert_eq!(ink(&guard).await, Marked(11));
     assert_nobody_accused(&guard);
 }
@@ -256,16 +270,16 @@ async fn one_site_cannot_answer_at_three_addresses() {
     let mut stage = Stage::new(&[1, 2, 3]);
     stage.run(2, (1, 1));
     stage.run(3, (1, 1));
-    let guard = stage.guard(Mode::Fresh, &[1]).await;
+    let guard = stage.lenient_guard(Mode::Fresh, &[1]).await;
     until("both are found out", async || {
-        [2, 3].map(|s| guard.lies(s, Lie::Impersonation) > 0) == [true; 2]
+        [2, 3].map(|s| guard.excuses(s, Excuse::WrongSite) > 0) == [true; 2]
     })
     .await;
     assert_eq!(ink(&guard).await, Marked(10));
 
-    let mut without_edns = MessageBuilder::new_vec().question();
-    without_edns.push((name("ink.quill."), Rtype::NS)).unwrap();
-    assert_eq!(exchange(&guard, without_edns.as_slice()).await.header().rcode(), Rcode::SERVFAIL);
+    let strict = start_guard(stage.ports().collect(), Mode::Fresh, in_memory(&stage));
+    strict.ready().await;
+    assert_eq!(ink(&strict).await, Failed);
 }
 
 #[tokio::test]
@@ -365,4 +379,155 @@ async fn connections_that_die_without_a_word_are_made_again() {
     until("it answers again", async || ink(&guard).await == Fresh(10)).await;
     println!("it answered again after {:?}", began.elapsed());
     assert_nobody_accused(&guard);
+}
+
+#[tokio::test]
+async fn a_site_whose_seal_is_old_is_no_liar() {
+    let stage = Stage::new(&ALL);
+    let guard = stage.guard(Mode::Fresh, &ALL).await;
+    // Its disk hangs, or it cannot publish, while it keeps its lease.
+    stage.show(1, leased(version_with(3, 10, &FIRST, |claim| claim.time_ms -= 60_000)));
+    let heard = || guard.excuses(1, Excuse::Stale) + guard.lies(1, Lie::OldSeal);
+    until("its seal has been compared with newer ones", async || heard() > 2).await;
+    assert_nobody_accused(&guard);
+}
+
+#[tokio::test]
+async fn what_a_stranger_says_at_a_sites_address_is_not_held_against_the_site() {
+    let mut stage = Stage::new(&[1, 2, 3]);
+    let (forged, genuine) = (version(10, 666), version(10, 10).snapshot.seal().clone());
+    stage.play(4, rewriting(resealed(forged, genuine), |_| {}));
+    stage.play(5, |_, _| Some(vec![0xff; 12]));
+    (4..=5).for_each(|site| stage.run(site, (site, 99)));
+    // Someone on the path leads the guard's connection for site 6 to site 1.
+    stage.show(6, leased(version(10, 10)));
+    stage.run(6, (1, 1));
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    until("all three have been heard", async || {
+        let metrics = guard.metrics();
+        let counts = || metrics.lines().filter(|line| !line.ends_with(" 0"));
+        (4..=6).all(|site| counts().any(|line| line.contains(&format!("site=\"{site}\",kind"))))
+    })
+    .await;
+    assert_nobody_accused(&guard);
+}
+
+#[tokio::test]
+async fn nearest_keeps_to_its_max_age_though_a_seal_is_dated_ahead() {
+    const MAX_AGE: Duration = Duration::from_secs(1);
+    for is_cut_off in [false, true] {
+        let mut stage = Stage::new(&[1, 2, 3, 4]);
+        let ahead = version_with(10, 10, &FIRST, |claim| claim.time_ms += 25_000);
+        stage.play(1, rewriting(ahead, |_| {}));
+        // The others answer only the guard's own questions, so the liar's answers come first.
+        for site in 2..=4 {
+            stage.play(site, |query, _| (query.qtype() == Rtype::NS).then(Vec::new));
+        }
+        let guard = stage.guard(Mode::Nearest(MAX_AGE), &[1, 2, 3, 4]).await;
+        until("the nearest site's answer is passed on", async || {
+            (2..=4).for_each(|site| stage.show(site, leased(version(10, 10))));
+            ink(&guard).await == Fresh(10)
+        })
+        .await;
+        for site in 2..=4 {
+            match is_cut_off {
+                true => stage.stop(site),
+                false => stage.show(site, leased(version(11, 11))),
+            }
+        }
+        tokio::time::sleep(MAX_AGE).await;
+        assert_eq!(ink(&guard).await, Failed, "cut off: {is_cut_off}");
+    }
+}
+
+#[tokio::test]
+async fn a_query_is_asked_again_under_new_keys_while_two_sites_are_silent() {
+    for mode in [Mode::Fresh, NEAREST] {
+        let stage = Stage::new(&ALL);
+        let guard = stage.guard(mode, &ALL).await;
+        let (asked, mut all_asked) = tokio::sync::mpsc::unbounded_channel();
+        for site in ALL {
+            let asked = asked.clone();
+            stage.play(site, move |query, _| {
+                (query.qtype() == Rtype::NS).then(|| asked.send(site).map(|()| Vec::new()).ok())?
+            });
+        }
+        let handover = async {
+            for _ in ALL {
+                all_asked.recv().await;
+            }
+            for site in 1..=5 {
+                stage.play(site, |_, _| None);
+                stage.show(site, leased(version_with(11, 11, &[2, 2, 2, 2, 2, 1, 1], |_| {})));
+                stage.rekey(site, 2);
+            }
+        };
+        assert_eq!(tokio::join!(ink(&guard), handover).0, Fresh(11), "{mode:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_serial_in_a_denial_includes_every_saved_update() {
+    let stage = Stage::new(&[1, 2, 3]);
+    for site in [1, 2] {
+        stage.play(site, rewriting(version(9, 10), |_| {}));
+    }
+    // The honest site has only its word to give, and that names the same leaves.
+    let wants_proof = |query: &Query| query.ask().unwrap().wants != Wants::Digest;
+    // A site that marks its probes ranks last, and so is asked for a digest.
+    let marked = answering(version(10, 10), Some(""), |_| {});
+    stage.play(3, move |query, message| {
+        let servfail = [&message[..2], &[0x80, 2, 0, 0, 0, 0, 0, 0, 0, 0]].concat();
+        match query.qtype() {
+            Rtype::DNSKEY => marked(query, message),
+            _ => wants_proof(query).then_some(servfail),
+        }
+    });
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    let has_heard = || guard.excuses(3, Excuse::Stale) > 1;
+    until("all three have been probed", async || has_heard()).await;
+    assert_eq!(ask(&guard, "none.quill.", Rtype::NS).await, Failed);
+}
+
+#[tokio::test]
+async fn names_whose_answers_read_many_or_large_leaves_are_proven() {
+    let (deep, mut records) = (format!("{}quill.", "a.".repeat(123)), String::new());
+    records += &format!("{deep} 60 IN NS ns7.\n");
+    for number in 0..13 {
+        let cut = format!("host{number}.quill.");
+        records += &format!("shop.quill. 60 IN NS ns.{cut}\n");
+        for host in (0..13).map(|n| format!("{0}.{0}.{0}.{n:046}.{cut}", "a".repeat(63))) {
+            records += &format!("{cut} 60 IN NS {host}\n");
+            records.extend((1..=4).map(|n| format!("{host} 60 IN AAAA 2001:db8::{n}\n")));
+        }
+    }
+    records.extend((0..1_000).map(|number| format!("n{number}.quill. 60 IN NS ns.example.\n")));
+    let version = version_of(&records, &Default::default(), 10, &FIRST, |_| {});
+    let (stage, view) = (Stage::new(&[1, 2, 3]), leased(version));
+    (1..=3).for_each(|site| stage.show(site, view.clone()));
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    let (mut stream, mut seen) = (connect(&guard, 1).await, Vec::new());
+    for owner in ["shop.quill.", &deep, &deep[2..], &format!("b.{}", &deep[2..])] {
+        let reply = exchange_on(&mut stream, &question(owner, Rtype::NS)).await;
+        seen.push((reply.header().rcode(), reply.header_counts().nscount()));
+    }
+    let [found, denied] = [Rcode::NOERROR, Rcode::NXDOMAIN];
+    assert_eq!(seen, [(found, 13), (found, 1), (found, 1), (denied, 1)]);
+    assert_nobody_accused(&guard);
+}
+
+/// A site answers from a version before it is sealed, and a guard needs the seal.
+#[tokio::test]
+#[should_panic(expected = "the guard waits where a site does not")]
+async fn known_bug_57_a_guard_waits_for_a_seal_where_a_site_does_not() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    let unsealed = Some(Unsealed { served: version(11, 11).into(), fences: Fences::default() });
+    let view =
+        View { unsealed, fenced: 11, fences: Fences::everything(), ..leased(version(10, 10)) };
+    let (query, now) = (question("ink.quill.", Rtype::NS), Duration::ZERO);
+    let at_site = view.respond(&query, Transport::Udp, &mut Wait::new(now), now, &mut [0; 512]);
+    assert!(matches!(at_site, Response::Reply(_)));
+    (1..=3).for_each(|site| stage.show(site, view.clone()));
+    assert_eq!(ink(&guard).await, Fresh(11), "the guard waits where a site does not");
 }

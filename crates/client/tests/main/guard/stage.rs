@@ -2,7 +2,8 @@
 
 use crate::{
     cluster, name, origin,
-    signing::{identity, now_ms, seal, zone_key},
+    signing::{framed, identity, now_ms, seal, zone_key},
+    submit::receive,
 };
 use bytes::Bytes;
 use domain::{
@@ -32,7 +33,8 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    net::UdpSocket,
+    io::AsyncWriteExt,
+    net::{TcpSocket, TcpStream, UdpSocket},
     time::{sleep, timeout},
 };
 
@@ -56,9 +58,20 @@ pub fn version_after(
     roster: &[u8],
     edit: impl Fn(&mut Claim),
 ) -> Served {
+    version_of(&format!("ink.quill. 60 IN NS ns{ink}.\n"), pauses, height, roster, edit)
+}
+
+/// As [`version_after`], with these records below the apex.
+pub fn version_of(
+    records: &str,
+    pauses: &Pauses,
+    height: u64,
+    roster: &[u8],
+    edit: impl Fn(&mut Claim),
+) -> Served {
     let text = format!(
         "quill. 60 IN SOA ns.example. op.example. {height} 1 1 1 1\nquill. 60 IN NS ns.example.\n\
-         ink.quill. 60 IN NS ns{ink}.\n"
+         {records}"
     );
     let signer = LocalSigner::new(Validity { inception: 0, expiration: u32::MAX });
     let trie = signer.sign_zone(&origin(), &text);
@@ -152,6 +165,14 @@ impl Stage {
         Self::guard_of(self.ports().collect(), mode, in_reach).await
     }
 
+    /// As [`Self::guard`], with `--serve-stale`. Its marked answers show what data it has accepted.
+    pub async fn lenient_guard(&self, mode: Mode, in_reach: &[u8]) -> Guard {
+        let config = Config { serve_stale: true, ..config(self.ports().collect(), mode) };
+        let guard = Guard::start(config).unwrap();
+        until("the sites are in reach", async || guard.in_reach() == in_reach).await;
+        guard
+    }
+
     pub fn ports(&self) -> impl Iterator<Item = u16> {
         self.sites.iter().map(|site| site.0.tcp[0].local_addr().unwrap().port())
     }
@@ -165,9 +186,17 @@ impl Stage {
 }
 
 pub fn start_guard(ports: Vec<u16>, mode: Mode, rollbacks: RollbackDetector) -> Guard {
+    Guard::start(Config { rollbacks, ..config(ports, mode) }).unwrap()
+}
+
+pub fn in_memory(stage: &Stage) -> RollbackDetector {
+    RollbackDetector::in_memory(&cluster(stage.ports()))
+}
+
+pub fn config(ports: Vec<u16>, mode: Mode) -> Config {
     let (cluster, listen) = (cluster(ports), ([127, 0, 0, 1], 0).into());
-    let config = Config { cluster, listen, mode, workers: 1, key: None, tsig_key: None, rollbacks };
-    Guard::start(config).unwrap()
+    let (key, tsig_key, rollbacks) = (None, None, RollbackDetector::in_memory(&cluster));
+    Config { cluster, listen, mode, serve_stale: false, workers: 1, key, tsig_key, rollbacks }
 }
 
 pub async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
@@ -192,6 +221,24 @@ pub async fn exchange(guard: &Guard, message: &[u8]) -> Message<Vec<u8>> {
     socket.send_to(message, guard.address()).await.unwrap();
     let length = timeout(PATIENCE, socket.recv(&mut reply)).await.unwrap().unwrap();
     Message::from_octets(reply[..length].to_vec()).unwrap()
+}
+
+/// A TCP connection from an address of loopback that ends in `host`.
+pub async fn connect(guard: &Guard, host: u8) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+    socket.connect(guard.address()).await.unwrap()
+}
+
+pub async fn exchange_on(stream: &mut TcpStream, message: &[u8]) -> Message<Bytes> {
+    stream.write_all(&framed(message)).await.unwrap();
+    Message::from_octets(timeout(PATIENCE, receive(stream)).await.unwrap().unwrap()).unwrap()
+}
+
+pub fn question(owner: &str, rtype: Rtype) -> Vec<u8> {
+    let mut query = MessageBuilder::new_vec().question();
+    query.push((name(owner), rtype)).unwrap();
+    query.finish()
 }
 
 pub async fn ask(guard: &Guard, owner: &str, rtype: Rtype) -> Seen {

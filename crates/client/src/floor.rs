@@ -1,0 +1,125 @@
+//! The highest version that a guard has passed on, kept so that a restart does not lower it.
+//!
+//! Rule: the file is written before the answer goes out, which outlasts any end of the process.
+//! It is flushed once a second, and before a marked answer.
+
+use crate::FileError;
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
+
+#[derive(Default)]
+pub(crate) struct Floor {
+    height: AtomicU64,
+    /// None if it is kept only in memory.
+    path: Option<PathBuf>,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// It stays open, so that a lack of descriptors cannot keep it from being written.
+    file: Option<File>,
+    /// What the file lacks, after a failure. Nothing is tried again before the next flush.
+    unwritten: Option<Change>,
+    is_unflushed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Change {
+    Rise,
+    Reset,
+}
+
+impl Floor {
+    /// A file that is missing or damaged counts as zero.
+    pub fn open(path: PathBuf) -> Self {
+        let height = File::open(&path).map_or(0, |file| read(&file)).into();
+        Self { height, path: Some(path), progress: Mutex::default() }
+    }
+
+    pub fn height(&self) -> u64 {
+        self.height.load(SeqCst)
+    }
+
+    /// A full disk does not stop the answers. [`Self::flush`] reports it.
+    pub fn raise(&self, height: u64) {
+        if height > self.height() {
+            let progress = &mut *self.progress();
+            if progress.unwritten.is_none() {
+                let _reported_later = self.write(progress, height, Change::Rise);
+            }
+            self.height.fetch_max(height, SeqCst);
+        }
+    }
+
+    /// For a history that has been given up.
+    pub fn forget(&self) {
+        let progress = &mut *self.progress();
+        self.height.store(0, SeqCst);
+        // `septet status` must not make a file that the guard's user cannot write.
+        if self.path.as_ref().is_some_and(|path| path.exists()) {
+            let _reported_later = self.write(progress, 0, Change::Reset);
+        }
+    }
+
+    pub fn flush(&self) -> Result<(), FileError> {
+        let Some(path) = &self.path else { return Ok(()) };
+        self.flush_file().map_err(|error| FileError::new(path, error))
+    }
+
+    /// No answer waits for the lock while the disk is busy.
+    fn flush_file(&self) -> io::Result<()> {
+        let mut progress = self.progress();
+        if let Some(change) = progress.unwritten {
+            self.write(&mut progress, self.height(), change)?;
+        }
+        let Some(file) = progress.file.as_ref().filter(|_| progress.is_unflushed) else {
+            return Ok(());
+        };
+        let (file, height) = (file.try_clone()?, self.height());
+        drop(progress);
+        file.sync_data()?;
+        let progress = &mut *self.progress();
+        progress.is_unflushed &= height != self.height();
+        Ok(())
+    }
+
+    fn write(&self, progress: &mut Progress, height: u64, change: Change) -> io::Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
+        progress.unwritten = Some(change);
+        let file = match &progress.file {
+            Some(file) => file,
+            None => progress.file.insert(create(path)?),
+        };
+        // Several guards may share the file.
+        let height = if change == Change::Rise { height.max(read(file)) } else { height };
+        file.write_all_at([height, !height].map(u64::to_be_bytes).as_flattened(), 0)?;
+        (progress.unwritten, progress.is_unflushed) = (None, true);
+        Ok(())
+    }
+
+    fn progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn create(path: &Path) -> io::Result<File> {
+    fs::create_dir_all(path.parent().unwrap_or(path))?;
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+/// The file holds the height and its complement.
+fn read(file: &File) -> u64 {
+    let mut words = [[0; 8]; 2];
+    let is_read = file.read_exact_at(words.as_flattened_mut(), 0).is_ok();
+    let [height, complement] = words.map(u64::from_be_bytes);
+    if is_read && height == !complement { height } else { 0 }
+}

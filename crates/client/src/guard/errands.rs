@@ -1,0 +1,167 @@
+//! Which messages of local clients are new updates, and which repeat an earlier one. No I/O.
+//!
+//! Rule: a message with a TSIG always makes the same signed update, whose dates follow from the
+//! TSIG's. The cluster applies that once, so no replay depends on this memory or this clock.
+//!
+//! Without a TSIG each signing makes a new update, and only the sender's address and message ID
+//! tell a retransmission. Rule: a repeated message gets the first one's outcome only if no later
+//! update has named one of its names. Otherwise it may be meant to take effect again, and neither
+//! signing it nor repeating the outcome is safe.
+
+use super::{Sender, gateway::Verdict, tsig::Authentic};
+use crate::{RegistrarKey, SignedUpdate};
+use domain::base::{Message, iana::Rcode};
+use septet_zone::{Name, answer::Transport};
+use std::{
+    collections::HashMap,
+    hash::BuildHasher,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+use tokio::sync::OnceCell;
+
+const MAX_REMEMBERED_BYTES: usize = 128 << 20;
+/// What a remembered update is taken to cost besides two copies of its bytes, and its names.
+const OVERHEAD_BYTES: usize = 512;
+const NAME_BYTES: usize = 64;
+const SWEEP_GAP: Duration = Duration::from_secs(1);
+const AMBIGUOUS: &str = "outcome unknown: this repeats an earlier message, whose names another \
+                         update has named since. Send a new update under another message ID";
+
+/// A local client's message, and what became of it.
+pub(super) struct Errand {
+    pub update: SignedUpdate,
+    pub settled: OnceCell<Verdict>,
+    hash: [u8; 32],
+    /// Hashes of the names of its prerequisites and changes.
+    names: Vec<u64>,
+    stamp: Stamp,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Stamp {
+    number: u64,
+    /// That of the TSIG. Messages of different seconds cannot be taken for each other.
+    signed_at_s: Option<u64>,
+    kept_until: Instant,
+}
+
+/// What a retransmission has in common with its original.
+#[derive(PartialEq, Eq, Hash)]
+enum Recall {
+    Tsig([u8; 32]),
+    Id(Sender, [u8; 2]),
+}
+
+#[derive(Default)]
+pub(super) struct Errands {
+    by_recall: HashMap<Recall, Arc<Errand>>,
+    /// The last errand for each hash, whoever sent it.
+    by_hash: HashMap<[u8; 32], Arc<Errand>>,
+    /// The last errand that had each name.
+    by_name: HashMap<u64, Stamp>,
+    count: u64,
+    bytes: usize,
+    swept: Option<Instant>,
+}
+
+impl Errands {
+    /// The errand that `message` repeats, or else a new one. It comes without its TSIG.
+    pub fn find_or_sign(
+        &mut self,
+        message: &[u8],
+        tsig: Option<&Authentic>,
+        from: Sender,
+        (origin, key): (&Name, &RegistrarKey),
+    ) -> Result<Arc<Errand>, Verdict> {
+        self.sweep();
+        let signed_at_s = tsig.map(|tsig| tsig.signed_at_s);
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&signed_at_s.unwrap_or(0).to_be_bytes()).update(message);
+        let hash = hasher.finalize().into();
+        let recall = tsig.map_or(Recall::id(from, message), |_| Recall::Tsig(hash));
+        // From another port, the same bytes are a second try as long as the first has no outcome.
+        // After that they are more likely a new update whose 16-bit ID happens to be the same.
+        let known = self.by_recall.get(&recall).filter(|errand| errand.hash == hash);
+        let open = self.by_hash.get(&hash).filter(|errand| !errand.settled.initialized());
+        let errand = match known.or(open) {
+            Some(errand) if self.is_overtaken(errand) => {
+                return Err((Rcode::SERVFAIL, Some(AMBIGUOUS.into())));
+            }
+            Some(errand) if known.is_some() => return Ok(errand.clone()),
+            _ if self.bytes > MAX_REMEMBERED_BYTES => return Err(super::gateway::busy()),
+            Some(errand) => errand.clone(),
+            None => {
+                let update = match signed_at_s {
+                    Some(at_s) => SignedUpdate::adopt_dated(message, origin, key, at_s),
+                    None => SignedUpdate::adopt(message, origin, key, SystemTime::now()),
+                };
+                let update = update.map_err(|it| (it.rcode(), Some(it.to_string())))?;
+                self.remember(update, hash, signed_at_s)
+            }
+        };
+        self.bytes += errand.bytes();
+        self.by_recall.insert(recall, errand.clone());
+        Ok(errand)
+    }
+
+    /// Nobody retransmits on a TCP connection that has brought the verdict. The same ID and bytes
+    /// are then a new update (RFC 7766 section 6.2.1).
+    pub fn note_told(&mut self, message: &[u8], from: Sender, errand: &Arc<Errand>) {
+        let recall = Recall::id(from, message);
+        let is_last = self.by_recall.get(&recall).is_some_and(|last| Arc::ptr_eq(last, errand));
+        if from.transport == Transport::Tcp && is_last {
+            self.by_recall.remove(&recall);
+        }
+    }
+
+    fn remember(
+        &mut self,
+        update: SignedUpdate,
+        hash: [u8; 32],
+        signed_at_s: Option<u64>,
+    ) -> Arc<Errand> {
+        let left = update.expiry().duration_since(SystemTime::now()).unwrap_or_default();
+        self.count += 1;
+        let stamp = Stamp { number: self.count, signed_at_s, kept_until: Instant::now() + left };
+        let message = Message::from_octets(&update.bytes()[..]).expect("it has been parsed");
+        let records = [message.prerequisite(), message.update()].into_iter().flatten().flatten();
+        let names = records.flatten().map(|record| self.by_name.hasher().hash_one(record.owner()));
+        let mut names: Vec<_> = names.collect();
+        names.dedup();
+        self.by_name.extend(names.iter().map(|&name| (name, stamp)));
+        let errand = Arc::new(Errand { update, settled: OnceCell::new(), hash, names, stamp });
+        self.by_hash.insert(hash, errand.clone());
+        errand
+    }
+
+    fn is_overtaken(&self, Errand { names, stamp, .. }: &Errand) -> bool {
+        let mut last = names.iter().filter_map(|name| self.by_name.get(name));
+        last.any(|last| last.number > stamp.number && last.signed_at_s == stamp.signed_at_s)
+    }
+
+    fn sweep(&mut self) {
+        let now = Instant::now();
+        if self.swept.is_none_or(|swept| now > swept + SWEEP_GAP) {
+            self.swept = Some(now);
+            self.by_recall.retain(|_, errand| errand.stamp.kept_until >= now);
+            self.by_hash.retain(|_, it| it.stamp.kept_until >= now && !it.settled.initialized());
+            self.by_name.retain(|_, stamp| stamp.kept_until >= now);
+            let errands = self.by_recall.values().chain(self.by_hash.values());
+            self.bytes = errands.map(|errand| errand.bytes()).sum::<usize>()
+                + self.by_name.len() * NAME_BYTES;
+        }
+    }
+}
+
+impl Recall {
+    fn id(from: Sender, message: &[u8]) -> Self {
+        Self::Id(from, [message[0], message[1]])
+    }
+}
+
+impl Errand {
+    fn bytes(&self) -> usize {
+        2 * self.update.bytes().len() + size_of_val(&self.names[..]) + OVERHEAD_BYTES
+    }
+}

@@ -1,0 +1,184 @@
+//! Passes on updates that bear a SIG(0), which the guard cannot check.
+//!
+//! A replica rests after each forgery on a connection, so forgeries must not queue up in front of
+//! genuine updates. A source whose update has proved genuine gets connections of its own, on which
+//! it can hold up only itself. All other sources take turns, with one update each.
+
+use super::{
+    Sender,
+    gateway::{Lane, Verdict, busy},
+};
+use crate::{Client, Cluster, SignedUpdate};
+use domain::base::iana::Rcode;
+use septet_ledger::update::Request;
+use septet_zone::answer::Transport;
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{Duration, UNIX_EPOCH},
+};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout_at},
+};
+
+/// Each has a connection to every site while it sends updates.
+const MAX_FAMILIAR: usize = 16;
+/// A familiar source that has sent nothing for this long gives its place to another.
+const IDLE: Duration = Duration::from_secs(10);
+/// Updates of unknown sources that are under way in one queue. A forgery among them costs the
+/// others 50 ms.
+const TURNS: usize = 4;
+/// For one source's waiting updates, each counted as its length and 1 KiB.
+const SOURCE_KIB: usize = 256;
+/// For all that wait in one queue. Once half is taken, only a source with nothing waiting gets in.
+const QUEUE_KIB: usize = 2_048;
+/// The sites take a signature whose inception is up to 10 s ahead of their clocks.
+const CLOCK_SLACK: Duration = Duration::from_secs(5);
+
+/// An IPv4 address or an IPv6 /56. Anyone can forge it over UDP, so the transports are kept apart.
+type Source = (IpAddr, Transport);
+
+pub(super) struct Relay {
+    cluster: Cluster,
+    /// It has no connections, and shares what it knows of the roster with all lanes.
+    client: Client,
+    /// With when each was last used.
+    familiar: Mutex<HashMap<Source, (Arc<Lane>, Instant)>>,
+    over_udp: Queue,
+    over_tcp: Queue,
+    /// A forgery that is dated ahead gets no verdict, and so keeps its turn for long.
+    dated_ahead: Queue,
+}
+
+/// A fair queue: each source has a line, and the heads of the lines go in the order of arrival.
+struct Queue {
+    lane: Lane,
+    turns: Semaphore,
+    lines: Mutex<Lines>,
+}
+
+#[derive(Default)]
+struct Lines {
+    by_source: HashMap<Source, (Arc<Semaphore>, usize)>,
+    kib: usize,
+}
+
+/// One update's place in a line. Dropping it leaves the line.
+struct Place<'a> {
+    queue: &'a Queue,
+    source: Source,
+    kib: usize,
+    head: Arc<Semaphore>,
+}
+
+impl Relay {
+    pub fn new(cluster: &Cluster, client: Client) -> Self {
+        let [over_udp, over_tcp, dated_ahead] = [(); 3].map(|()| Queue {
+            lane: Lane::new(client.sibling(cluster)),
+            turns: Semaphore::new(TURNS),
+            lines: Mutex::default(),
+        });
+        let (cluster, familiar) = (cluster.clone(), Mutex::default());
+        Self { cluster, client, familiar, over_udp, over_tcp, dated_ahead }
+    }
+
+    pub async fn submit(&self, update: &SignedUpdate, from: Sender, deadline: Instant) -> Verdict {
+        let source = (septet_server::source_of(from.address.ip()), from.transport);
+        let verdict = match self.lane_of(source) {
+            Some(lane) => lane.submit(update, deadline).await,
+            None => self.submit_in_turn(update, source, deadline).await,
+        };
+        self.note(source, verdict.0);
+        verdict
+    }
+
+    async fn submit_in_turn(
+        &self,
+        update: &SignedUpdate,
+        source: Source,
+        deadline: Instant,
+    ) -> Verdict {
+        let queue = match source.1 {
+            _ if self.is_dated_ahead(update) => &self.dated_ahead,
+            Transport::Udp => &self.over_udp,
+            Transport::Tcp => &self.over_tcp,
+        };
+        let Some(place) = queue.enter(source, 1 + update.bytes().len() / 1024) else {
+            return busy();
+        };
+        let Ok(head) = timeout_at(deadline, place.head.acquire()).await else { return busy() };
+        if let Some(lane) = self.lane_of(source) {
+            drop(head);
+            return lane.submit(update, deadline).await;
+        }
+        let Ok(_turn) = timeout_at(deadline, queue.turns.acquire()).await else { return busy() };
+        let verdict = queue.lane.submit(update, deadline).await;
+        // The next in its line must find the source familiar.
+        self.note(source, verdict.0);
+        verdict
+    }
+
+    fn is_dated_ahead(&self, update: &SignedUpdate) -> bool {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default() + CLOCK_SLACK;
+        Request::parse(update.bytes().clone(), &self.cluster.origin)
+            .is_ok_and(|request| u64::from(request.validity().inception) > now.as_secs())
+    }
+
+    fn lane_of(&self, source: Source) -> Option<Arc<Lane>> {
+        lock(&self.familiar).get_mut(&source).map(|(lane, used_at)| {
+            *used_at = Instant::now();
+            lane.clone()
+        })
+    }
+
+    fn note(&self, source: Source, rcode: Rcode) {
+        const GENUINE: [Rcode; 5] =
+            [Rcode::NOERROR, Rcode::NXDOMAIN, Rcode::YXDOMAIN, Rcode::NXRRSET, Rcode::YXRRSET];
+        let familiar = &mut *lock(&self.familiar);
+        if rcode == Rcode::NOTAUTH {
+            familiar.remove(&source);
+        } else if GENUINE.contains(&rcode) && !familiar.contains_key(&source) {
+            if familiar.len() >= MAX_FAMILIAR {
+                familiar.retain(|_, (_, used_at)| used_at.elapsed() < IDLE);
+            }
+            if familiar.len() < MAX_FAMILIAR {
+                let lane = Lane::new(self.client.sibling(&self.cluster));
+                familiar.insert(source, (lane.into(), Instant::now()));
+            }
+        }
+    }
+}
+
+impl Queue {
+    fn enter(&self, source: Source, kib: usize) -> Option<Place<'_>> {
+        let lines = &mut *lock(&self.lines);
+        let has_room = match lines.by_source.get(&source) {
+            Some((_, own)) => own + kib <= SOURCE_KIB && lines.kib + kib <= QUEUE_KIB / 2,
+            None => lines.kib + kib <= QUEUE_KIB,
+        };
+        has_room.then(|| {
+            let line = lines.by_source.entry(source).or_insert((Semaphore::new(1).into(), 0));
+            line.1 += kib;
+            lines.kib += kib;
+            Place { queue: self, source, kib, head: line.0.clone() }
+        })
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let lines = &mut *lock(&self.queue.lines);
+        lines.kib -= self.kib;
+        let (_, own) = lines.by_source.get_mut(&self.source).expect("it is in that line");
+        *own -= self.kib;
+        if *own == 0 {
+            lines.by_source.remove(&self.source);
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,165 @@
+//! Which messages of local clients become updates, and how many.
+
+use super::{ALL, stage::*};
+use crate::{
+    name, origin,
+    signing::{Answer, SAVED, Voice},
+    submit::sign,
+};
+use bytes::Bytes;
+use domain::{
+    base::{
+        Message, MessageBuilder, Rtype,
+        iana::{Class, Opcode, Rcode},
+    },
+    rdata::{Ns, tsig::Time48},
+    tsig::{Algorithm, ClientTransaction, Key},
+};
+use septet_client::{
+    RegistrarKey,
+    guard::{Config, Guard, Mode, TsigKey},
+};
+use septet_ledger::update::acknowledgment;
+use std::{
+    collections::HashSet,
+    path::Path,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+use tokio::net::UdpSocket;
+
+/// Has all sites sign what `judge` says of each update. Gives the number of different ones so far.
+pub fn decide(stage: &Stage, judge: fn(&Bytes) -> Answer) -> impl Fn() -> usize + use<> {
+    let seen = Arc::new(Mutex::new(HashSet::new()));
+    for site in ALL {
+        let seen = seen.clone();
+        stage.play(site, move |_, message| {
+            let is_update = message[2] == 0x28;
+            let update = acknowledgment::asked_for(&Bytes::copy_from_slice(message));
+            let update = update.filter(|_| is_update)?;
+            seen.lock().unwrap().insert(update.clone());
+            Some(Voice::new(site, &FIRST, 1).reply(message, judge(&update)).split_off(2))
+        });
+    }
+    move || seen.lock().unwrap().len()
+}
+
+/// An unsigned update that adds (with class IN) or deletes (with NONE) a name server.
+fn update(id: u16, owner: &str, class: Class) -> MessageWithoutTsig {
+    let mut message = MessageBuilder::new_vec().question();
+    message.header_mut().set_id(id);
+    message.header_mut().set_opcode(Opcode::UPDATE);
+    message.push((origin(), Rtype::SOA)).unwrap();
+    let mut message = message.authority();
+    message.push((name(owner), class, 0, Ns::new(name("ns.example.")))).unwrap();
+    message.additional()
+}
+
+type MessageWithoutTsig = domain::base::message_builder::AdditionalBuilder<Vec<u8>>;
+
+fn keyed_guard(stage: &Stage, key: &Path, tsig_key: Option<TsigKey>) -> Guard {
+    let key = Some(RegistrarKey::load(key).unwrap());
+    Guard::start(Config { key, tsig_key, ..config(stage.ports().collect(), Mode::Fresh) }).unwrap()
+}
+
+async fn send(socket: &UdpSocket, guard: &Guard, message: &[u8]) -> Rcode {
+    let mut reply = [0; 1232];
+    socket.send_to(message, guard.address()).await.unwrap();
+    socket.recv(&mut reply).await.unwrap();
+    Message::from_octets(&reply[..]).unwrap().header().rcode()
+}
+
+#[tokio::test]
+async fn a_copy_of_a_tsig_message_is_the_same_update_at_a_guard_that_has_forgotten_it() {
+    let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
+    let updates = decide(&stage, |_| SAVED);
+    let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
+    let tsig_file = folder.path().join("tsig");
+    let text = format!("key local {{ algorithm hmac-sha256; secret {}; }};", "A".repeat(44));
+    std::fs::write(&tsig_file, text).unwrap();
+    let tsig = Key::new(Algorithm::Sha256, &[0; 33], "local".parse().unwrap(), None, None).unwrap();
+    let signed_at_s = u64::from(Time48::now());
+    let signed = |late_s| {
+        let mut message = update(7, "ink.quill.", Class::IN);
+        let time = Time48::from_u64(signed_at_s + late_s);
+        ClientTransaction::request(&tsig, &mut message, time).unwrap();
+        message.finish()
+    };
+    // The TSIG does not cover the ID in the header.
+    let under_another_id = [&[9, 9], &signed(0)[2..]].concat();
+    for (message, count) in [(signed(0), 1), (signed(0), 1), (under_another_id, 1), (signed(1), 2)]
+    {
+        let guard = keyed_guard(&stage, &key, TsigKey::load(&tsig_file).ok());
+        let rcode = exchange(&guard, &message).await.header().rcode();
+        assert_eq!((rcode, updates()), (Rcode::NOERROR, count));
+    }
+}
+
+#[tokio::test]
+async fn a_message_id_that_is_used_again_makes_a_new_update() {
+    let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
+    let updates = decide(&stage, |_| SAVED);
+    let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
+    let guard = keyed_guard(&stage, &key, None);
+    let mut stream = connect(&guard, 1).await;
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    for (id, class) in [(7, Class::IN), (8, Class::NONE), (7, Class::IN), (7, Class::IN)] {
+        let (message, before) = (update(id, "ink.quill.", class).finish(), updates());
+        let rcode = exchange_on(&mut stream, &message).await.header().rcode();
+        assert_eq!((rcode, updates()), (Rcode::NOERROR, before + 1));
+    }
+    for class in [Class::IN, Class::NONE, Class::IN] {
+        let (message, before) = (update(7, "pen.quill.", class).finish(), updates());
+        assert_eq!(
+            (send(&socket, &guard, &message).await, updates()),
+            (Rcode::NOERROR, before + 1)
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_datagram_that_may_be_a_retransmission_or_not_is_neither_signed_nor_acknowledged() {
+    let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
+    let updates = decide(&stage, |_| SAVED);
+    let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
+    let guard = keyed_guard(&stage, &key, None);
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    for (id, owner, class, expected) in [
+        (7, "ink.quill.", Class::IN, (Rcode::NOERROR, 1)),
+        (8, "pen.quill.", Class::IN, (Rcode::NOERROR, 2)),
+        (7, "ink.quill.", Class::IN, (Rcode::NOERROR, 2)),
+        (9, "INK.quill.", Class::NONE, (Rcode::NOERROR, 3)),
+        (7, "ink.quill.", Class::IN, (Rcode::SERVFAIL, 3)),
+    ] {
+        let rcode = send(&socket, &guard, &update(id, owner, class).finish()).await;
+        assert_eq!((rcode, updates()), expected);
+    }
+}
+
+#[tokio::test]
+async fn an_update_that_is_signed_for_a_few_seconds_is_relayed() {
+    let stage = Stage::new(&ALL);
+    let _updates = decide(&stage, |_| SAVED);
+    let guard = stage.guard(Mode::Fresh, &ALL).await;
+    let reply = exchange(&guard, sign(Duration::from_secs(9)).bytes()).await;
+    assert_eq!(reply.header().rcode(), Rcode::NOERROR);
+}
+
+/// A site that has kept a history which was given up has higher seals than the cluster.
+#[tokio::test]
+async fn a_seal_in_an_acknowledgment_does_not_decide_whose_answers_count() {
+    let stage = Stage::new(&ALL);
+    let guard = stage.guard(Mode::Fresh, &ALL).await;
+    stage.play(1, |_, message| {
+        let voice = Voice::new(1, &[2; 7], 1_000);
+        (message[2] == 0x28).then(|| voice.reply(message, SAVED).split_off(2))
+    });
+    // The others sign nothing, so the guard is sure to read that one.
+    let update = septet_client::Update::new(&origin()).sign(
+        &RegistrarKey::generate(name("r1.")),
+        std::time::SystemTime::now(),
+        Duration::from_secs(30),
+    );
+    assert_eq!(exchange(&guard, update.bytes()).await.header().rcode(), Rcode::SERVFAIL);
+    assert_eq!(ink(&guard).await, Seen::Fresh(10));
+}
