@@ -1,5 +1,8 @@
 # A wrong date at many sites
 
+The rules for updates, orders and keys have since been [replaced](bug-26-valid-update-refused.md). The table below is up to date, and
+"Replays" and "Valid updates that were refused" tell of the rules before.
+
 ## The problem
 
 With libfaketime, all seven clocks were put a year ahead for three seconds. The log's time took any step forward and none
@@ -14,7 +17,8 @@ faults, and one more stopped all updates.
 | The date | What five sites' wall clocks say. It can go back | Seals, and the lifetimes of updates and orders |
 | The steady time | The time that three sites' uptimes have reached | Every timeout of the ledger |
 | The expected date | The last date that people gave, carried on by the steady time | The limit on the date |
-| The earliest date | The last date on which clocks and uptimes agreed, carried on at 63/64 of three sites' uptimes, and never past the date | Refusing and forgetting expired updates |
+| The reckoned date | The date without its jumps against the uptimes | Keeping expired updates and orders out, forgetting outcomes, and the start of a new key |
+| The earliest date | The last date that people gave, carried on at 63/64 of the steady time | Refusing expired updates |
 | The signing time | The latest date so far, carried on by the steady time | When signatures end, and their renewal |
 
 - A site votes for a date within 10 s of its own and within a day of the expected date. A later one needs its
@@ -35,8 +39,7 @@ faults, and one more stopped all updates.
 | **Each block carries its leader's uptime, and the ledger takes the third highest** | Chosen. No vote depends on it, so it cannot stall the log, and it is sealed, so no restart moves it. |
 
 Only the last was built. It trails by two blocks, and loses about as much at each recovery, when the replaced replica's
-reading is dropped. A reboot needs no boot id: the difference of two uptimes across one is never more than the time that
-has passed.
+reading is dropped. Uptimes of two boots [are not compared](bug-51-dates-stop-the-log.md).
 
 ## Stops that no uptime shows
 
@@ -163,8 +166,6 @@ partly expired by its own date. It now reads such a version without DO.
 ## What remains
 
 - A cluster that starts with a date which is within a day of its last seal believes it, however long it was really stopped.
-- If all machines lose power and come back with a date within 10 s of their last seal, nothing shows that it is wrong, and
-  updates with the true time are refused as not yet valid. The same holds once a step has lasted sixteen times its size.
 - While wrong dates stop all seals, no site can prove its roster recent, so answers are marked after a minute.
 - A step of more than a day that also *lasts* more than a day is a long stop, and needs a confirmation, although updates should resume
   within 10 s of any step's end. A cure that is not built: a site whose warden has run since the site last led takes a date as confirmed
@@ -173,6 +174,6 @@ partly expired by its own date. It now reads such a version without DO.
 - If the log stands still for longer than a signature lasts, and the clocks are stepped back meanwhile, the first two blocks
   afterwards can sign too early an expiry. The renewal that the third block starts replaces those signatures. This was found by
   reading, and needs a lifetime of less than a day.
-- While the date is stepped back, an update that has truly expired, and that the log has never seen, can still be executed.
+- [Soon after a power cut](bug-27-expired-takes-effect.md), a step back can give effect to an update that has truly expired.
 - A resharing that opens in the first two blocks after a long outage is timed out when the steady time catches up, and opens again.
 - After a step forward and back, signatures last longer by the size of the step. That wears off by 84 s a day, or at once by an order.

@@ -23,6 +23,8 @@ pub struct Block {
     pub time_ms: u64,
     /// Its leader's uptime, on that leader's word.
     pub uptime_ms: u64,
+    /// Names the boot from which that uptime counts. Uptimes of two boots are not compared.
+    pub boot_id: u32,
     /// Who proposed it.
     pub leader: Site,
     /// The leader has room for another batch of the first signing, or of an urgent renewal.

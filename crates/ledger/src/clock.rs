@@ -5,7 +5,7 @@
 //! wall clock moves. It drives every timeout, and it limits how far the date may stray.
 //! `journal/wrong-dates.md` has the reasons.
 
-use crate::{Block, Settings, Site};
+use crate::{Block, Reckoning, Settings, Site};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::Validity;
 
@@ -21,8 +21,6 @@ const BACKDATE_MS: u64 = MAX_DATE_STEP_MS + 3_600_000;
 const EXPECTED_SLEW: u64 = 16;
 /// The same for a signing time that is ahead of the date. It covers the error of a quartz.
 const SIGNING_SLEW: u64 = 1024;
-/// Uptimes may run fast by one part in this many, about as much as the leases allow for.
-const UPTIME_ERROR: u64 = 64;
 const MAX_SITES: usize = 10;
 
 /// What the log knows of time, besides the date of its last block. Dates are in ms since 1970.
@@ -32,9 +30,8 @@ pub struct Clock {
     pub steady_ms: u64,
     /// The date that uptime allows. It is zero until the first block.
     pub expected_ms: u64,
-    /// The date that has surely been reached: the last on which the wall clocks and the uptimes
-    /// agreed, carried on a little slower than f + 1 sites' uptimes, and never past the log's date.
-    pub earliest_ms: u64,
+    /// What the lifetimes of updates and orders are judged by, besides the date.
+    pub reckoning: Reckoning,
     /// The date from which a signature's lifetime counts, and by which signatures are renewed. It
     /// is never before the log's date, and only an order takes it back.
     pub signing_ms: u64,
@@ -49,11 +46,9 @@ pub struct Clock {
 struct Reading {
     /// None if the next reading is not to be compared with this one.
     uptime_ms: Option<u64>,
+    boot_id: u32,
     /// The steady time by this site's word alone.
     steady_ms: u64,
-    /// The earliest date by this site's word alone. The steady time cannot carry that date on: it
-    /// takes one outage in by several leaps, and the date may have been agreed between them.
-    earliest_ms: u64,
 }
 
 /// Where a date lies, seen from the expected date.
@@ -84,12 +79,6 @@ impl Clock {
         }
     }
 
-    /// Whether the uptimes bear `date_ms` out. If not, the clocks have been stepped or all machines
-    /// have been switched off, and the log cannot tell which.
-    pub(crate) fn agrees_with(&self, date_ms: u64) -> bool {
-        date_ms.abs_diff(self.expected_ms) <= MAX_CLOCK_SKEW_MS
-    }
-
     /// Moves on to a finalized `block`, whose parent has the date `parent_ms`.
     pub(crate) fn advance(&mut self, block: &Block, parent_ms: u64, faults: usize) {
         let date_ms = block.time_ms;
@@ -102,17 +91,16 @@ impl Clock {
         } else {
             self.read_uptime(block);
             let by_date = self.steady_ms + date_ms.saturating_sub(parent_ms);
-            let steady_ms = self.reached(faults, |it| it.steady_ms).unwrap_or(by_date);
-            // No true gap is as long, since voters would have refused the date.
-            let elapsed_ms = steady_ms.saturating_sub(self.steady_ms).min(2 * MAX_DATE_STEP_MS);
+            let steady_ms = self.reached(faults).unwrap_or(by_date);
+            let elapsed_ms = steady_ms.saturating_sub(self.steady_ms);
             self.pass(elapsed_ms, date_ms);
-            self.update_earliest(date_ms, faults);
         }
     }
 
     /// Takes `date_ms` for the true date, on the word of people.
     pub(crate) fn set_date(&mut self, date_ms: u64) {
-        (self.expected_ms, self.earliest_ms, self.signing_ms) = (date_ms, date_ms, date_ms);
+        (self.expected_ms, self.signing_ms) = (date_ms, date_ms);
+        self.reckoning = Reckoning::at(date_ms);
         // The date already includes any stop that the next uptimes would show.
         (1..=MAX_SITES as Site).for_each(|site| self.forget_uptime(site));
     }
@@ -120,16 +108,18 @@ impl Clock {
     /// Rule: what a replaced replica said of its uptime is void, or an attacker who moves from site
     /// to site could collect f + 1 false readings.
     pub(crate) fn forget_uptime(&mut self, site: Site) {
-        let Self { steady_ms, earliest_ms, .. } = *self;
+        let steady_ms = self.steady_ms;
         if let Some(Some(reading)) = self.reading_of(site) {
-            *reading = Reading { uptime_ms: None, steady_ms, earliest_ms };
+            *reading = Reading { uptime_ms: None, steady_ms, ..*reading };
         }
     }
 
     /// That of a signature which is made in a block of `date_ms`. It covers the true date if
     /// either the wall clocks or the uptimes are right.
     pub(crate) fn validity(&self, date_ms: u64, settings: &Settings) -> Validity {
-        let inception = validity_at(date_ms.min(self.expected_ms) / 1000, settings).inception;
+        // The expected date follows a wrong one in the end, and the earliest date never does.
+        let latest_ms = self.expected_ms.min(self.reckoning.earliest_ms + MAX_DATE_STEP_MS);
+        let inception = validity_at(date_ms.min(latest_ms) / 1000, settings).inception;
         Validity { inception, ..validity_at(self.signing_ms / 1000, settings) }
     }
 
@@ -139,48 +129,43 @@ impl Clock {
 
     /// Carries the leader's reading on by its uptime.
     fn read_uptime(&mut self, block: &Block) {
-        let Self { mut steady_ms, mut earliest_ms, .. } = *self;
+        let mut steady_ms = self.steady_ms;
+        // Voters refuse a date that is over a day early. So an uptime that would make this block's
+        // date that early is false.
+        let most_ms =
+            steady_ms + (block.time_ms + MAX_DATE_STEP_MS).saturating_sub(self.expected_ms);
         let Some(reading) = self.reading_of(block.leader) else { return };
-        if let Some(last @ Reading { uptime_ms: Some(before_ms), .. }) = *reading {
-            // Across a reboot the difference is less than the time that has passed, and never more.
-            let passed_ms = block.uptime_ms.saturating_sub(before_ms);
-            let surely_passed_ms = passed_ms - passed_ms.div_ceil(UPTIME_ERROR);
-            steady_ms = steady_ms.max(last.steady_ms.saturating_add(passed_ms));
-            earliest_ms = earliest_ms.max(last.earliest_ms.saturating_add(surely_passed_ms));
+        if let Some(last @ Reading { uptime_ms: Some(before_ms), boot_id, .. }) = *reading
+            && boot_id == block.boot_id
+        {
+            let own_ms = last.steady_ms.saturating_add(block.uptime_ms.saturating_sub(before_ms));
+            if own_ms <= most_ms {
+                steady_ms = steady_ms.max(own_ms);
+            }
         }
-        *reading = Some(Reading { uptime_ms: Some(block.uptime_ms), steady_ms, earliest_ms });
+        *reading =
+            Some(Reading { uptime_ms: Some(block.uptime_ms), boot_id: block.boot_id, steady_ms });
     }
 
-    /// The `time` that f + 1 sites have reached, if so many have led. One of them is honest, so f
-    /// liars can neither hasten it nor hold it up.
-    fn reached(&self, faults: usize, time: impl Fn(&Reading) -> u64) -> Option<u64> {
-        let mut reached: Vec<u64> = self.readings.iter().flatten().map(time).collect();
+    /// The steady time that f + 1 sites have reached, if so many have led. One of them is honest,
+    /// so f liars can neither hasten it nor hold it up.
+    fn reached(&self, faults: usize) -> Option<u64> {
+        let mut reached: Vec<u64> = self.readings.iter().flatten().map(|it| it.steady_ms).collect();
         reached.sort_unstable();
         reached.into_iter().nth_back(faults)
-    }
-
-    fn update_earliest(&mut self, date_ms: u64, faults: usize) {
-        for reading in self.readings.iter_mut().flatten() {
-            reading.earliest_ms = reading.earliest_ms.min(date_ms);
-        }
-        let by_uptimes_ms = self.reached(faults, |it| it.earliest_ms).unwrap_or(0);
-        let earliest_ms = match self.agrees_with(date_ms) {
-            true => self.expected_ms,
-            false => self.earliest_ms.max(by_uptimes_ms),
-        };
-        self.earliest_ms = earliest_ms.min(date_ms);
     }
 
     fn pass(&mut self, elapsed_ms: u64, date_ms: u64) {
         let before_ms = self.steady_ms;
         self.steady_ms += elapsed_ms;
+        self.reckoning.advance([before_ms, self.steady_ms], date_ms);
         let slew_ms = |rate| self.steady_ms / rate - before_ms / rate;
 
         let (expected_ms, most_ms) = (self.expected_ms + elapsed_ms, slew_ms(EXPECTED_SLEW));
         self.expected_ms = date_ms.clamp(expected_ms - most_ms, expected_ms + most_ms);
 
         // Rule: a step back never shortens a signature's life. The signing time goes on without it.
-        let latest_ms = date_ms.max(self.expected_ms);
+        let latest_ms = date_ms.max(self.expected_ms).max(self.reckoning.date_ms);
         if date_ms < self.signing_ms {
             let running_ms = self.signing_ms + elapsed_ms - slew_ms(SIGNING_SLEW);
             self.signing_ms = self.signing_ms.max(running_ms.min(latest_ms + MAX_DATE_STEP_MS));
@@ -194,5 +179,93 @@ pub(crate) fn validity_at(now_s: u64, settings: &Settings) -> Validity {
     Validity {
         inception: now_s.saturating_sub(BACKDATE_MS / 1000) as u32,
         expiration: (now_s + u64::from(settings.signature_lifetime_s)) as u32,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_MS: i64 = 3_600_000;
+
+    /// Seven sites that lead in turn, every 2 s. Weeks of that are too long for a log that signs.
+    #[derive(Default)]
+    struct Sites {
+        clock: Clock,
+        last: Block,
+        true_ms: u64,
+    }
+
+    impl Sites {
+        fn new() -> Self {
+            let mut sites = Self { true_ms: 1_800_000_000_000, ..Self::default() };
+            sites.run(1, 0);
+            sites
+        }
+
+        fn run(&mut self, hours: u64, error_ms: i64) {
+            for _ in 0..1_800 * hours {
+                self.true_ms += 2_000;
+                let block = Block {
+                    time_ms: self.true_ms.saturating_add_signed(error_ms),
+                    uptime_ms: self.last.uptime_ms + 2_000,
+                    leader: self.last.leader % 7 + 1,
+                    ..Block::default()
+                };
+                assert_eq!(self.clock.range_of(block.time_ms), DateRange::Plausible);
+                self.clock.advance(&block, self.last.time_ms, 2);
+                assert!(self.clock.reckoning.earliest_ms <= self.true_ms);
+                self.last = block;
+            }
+        }
+
+        fn reckons_right(&self) -> bool {
+            self.clock.reckoning.date_ms.abs_diff(self.true_ms) <= 2 * MAX_CLOCK_SKEW_MS
+        }
+    }
+
+    #[test]
+    fn the_reckoned_date_follows_no_step_that_lasts_for_days() {
+        let mut sites = Sites::new();
+        for (hours, error_ms) in [(160, HOUR_MS), (1, 0), (400, -HOUR_MS), (1, 0)] {
+            sites.run(hours, error_ms);
+            assert!(sites.reckons_right(), "after {hours} hours with an error of {error_ms} ms");
+        }
+        assert_eq!(sites.clock.reckoning.lead_ms, 0);
+    }
+
+    #[test]
+    fn a_power_cut_is_believed_after_a_week() {
+        let mut sites = Sites::new();
+        sites.true_ms += 20 * HOUR_MS as u64;
+        sites.run(167, 0);
+        assert!(!sites.reckons_right());
+        sites.run(2, 0);
+        sites.run(1, -HOUR_MS);
+        assert!(sites.reckons_right());
+    }
+
+    /// Such a step cannot be told from a power cut, and its end not from a step back.
+    #[test]
+    #[should_panic(expected = "valid updates wait for an order")]
+    fn known_bug_26_after_a_step_forward_that_lasted_a_week_updates_wait_for_an_order() {
+        let mut sites = Sites::new();
+        sites.run(170, HOUR_MS);
+        sites.run(1, 0);
+        assert!(sites.reckons_right(), "valid updates wait for an order");
+    }
+
+    #[test]
+    fn steps_that_add_up_over_weeks_spoil_no_signature() {
+        let settings = Settings { signature_lifetime_s: 300, ..Settings::default() };
+        for way in [1, -1] {
+            let mut sites = Sites::new();
+            for error_ms in [20, 40, 60].map(|hours| way * hours * HOUR_MS) {
+                sites.run(330, error_ms);
+                let validity = sites.clock.validity(sites.last.time_ms, &settings);
+                let true_s = (sites.true_ms / 1000) as u32;
+                assert!((validity.inception..validity.expiration).contains(&true_s), "{error_ms}");
+            }
+        }
     }
 }

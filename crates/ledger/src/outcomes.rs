@@ -1,13 +1,16 @@
 //! Remembers what became of each update, so that none takes effect twice.
 //!
-//! An outcome is forgotten once the update's lifetime has passed by both the date and the steady
-//! time. The date can go back, so expiry alone does not keep a replay out. Rule: each registrar has
-//! a *replay floor*, the latest expiry among its forgotten outcomes, and no update that expires at
-//! or before it is executed.
+//! Rule: an update is executed only if it has expired neither by the log's date nor by the
+//! [reckoned](crate::Reckoning) one, and is refused for its time only if it has surely expired. In
+//! between it gets no outcome, and can be sent again.
+//!
+//! Rule: each registrar has a *replay floor*, the latest expiry among its forgotten outcomes. No
+//! update that expires at or before it is executed or refused, since it may have been saved.
 
 use crate::{
     MAX_CLOCK_SKEW_MS, Outcome, Progress, State, Usage,
     books::{self, FORGETTING, OUTCOMES, REPLAY_FLOORS},
+    quota::{Budget, Pool},
     update::Request,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,12 +36,30 @@ struct Entry {
     keep_until_s: u32,
 }
 
-fn floor_key(owner: Owner) -> Key {
-    books::owner_key(REPLAY_FLOORS, owner)
+/// One registrar's replay floors, as Unix times.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Floors {
+    /// For its present key.
+    present_s: u32,
+    /// For all keys that it has had. Rule: this one never goes down.
+    all_s: u32,
 }
 
+impl Floors {
+    fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>, owner: Owner) -> Option<Self> {
+        books(&books::owner_key(REPLAY_FLOORS, owner)).map(books::decode)
+    }
+
+    fn change(books: &mut Overlay, owner: Owner, change: impl FnOnce(&mut Self)) {
+        let mut floors = Self::of(|key| books.get(key), owner).unwrap_or_default();
+        change(&mut floors);
+        books.put(books::owner_key(REPLAY_FLOORS, owner), Some(books::encode(&floors)));
+    }
+}
+
+/// That of the present key of `owner`.
 pub(crate) fn floor(books: &Overlay, owner: Owner) -> Option<u32> {
-    books.get(&floor_key(owner)).map(books::decode)
+    Floors::of(|key| books.get(key), owner).map(|floors| floors.present_s)
 }
 
 /// Whether `request` has an outcome or may have had one, given its registrar's `floor`.
@@ -66,16 +87,26 @@ pub(crate) fn remember(
 
 /// Forgets some of the outcomes whose time has passed, in a version that has `added` so many.
 ///
-/// An update that came too late is expired by the date at once, and is still kept for its lifetime.
-/// Each search goes on where the last one stopped, so that such outcomes hide no others.
+/// That takes the date, the steady time and the reckoned date. After a power cut the last of these
+/// trails for days, and a registrar that has used half of its quota does not wait for it. If the
+/// date was wrong after all, and that registrar shared it, its floor is then in the future.
+///
+/// Each search goes on where the last one stopped, so that outcomes which must stay hide no others.
 pub(crate) fn forget_expired(books: &mut Overlay, progress: &Progress, added: usize) {
     let start: Option<Key> = books.get(&FORGETTING).map(books::decode);
-    let end = books::expiring_from(OUTCOMES, (progress.clock.earliest_ms / 1000) as u32);
+    let expiring_from = |date_ms: u64| books::expiring_from(OUTCOMES, (date_ms / 1000) as u32);
+    let [end, reckoned] = [progress.time_ms, progress.clock.reckoning.date_ms].map(expiring_from);
+    let (pool, mut crowded) = (Pool::of(|key| books.get(key)), BTreeMap::new());
+    let mut is_crowded = |owner: Owner| {
+        let look_up = || Budget::of(|key| books.get(key), owner).is_short_of_outcomes(&pool);
+        *crowded.entry(owner.0).or_insert_with(look_up)
+    };
     let mut by_date = books.iter_from(&start.unwrap_or(OUTCOMES)).take_while(|it| *it.0 < end);
     let expired: Vec<(Key, Owner)> = (by_date.by_ref().take(SEARCHED_PER_VERSION + 2 * added))
         .map(|(key, value)| (*key, books::decode::<Entry>(value)))
         .filter(|(_, entry)| u64::from(entry.keep_until_s) <= progress.clock.steady_ms / 1000)
         .map(|(key, entry)| (key, entry.owner))
+        .filter(|(key, owner)| *key < reckoned || is_crowded(*owner))
         .collect();
     let next = by_date.next().map(|(key, _)| *key);
     drop(by_date);
@@ -92,18 +123,20 @@ pub(crate) fn forget_expired(books: &mut Overlay, progress: &Progress, added: us
     }
     for (owner, (count, expiration)) in forgotten {
         Usage::change(books, Owner(owner), |usage| usage.outcomes -= count);
-        if floor(books, Owner(owner)) < Some(expiration) {
-            books.put(floor_key(Owner(owner)), Some(books::encode(&expiration)));
-        }
+        Floors::change(books, Owner(owner), |floors| {
+            floors.present_s = floors.present_s.max(expiration);
+            floors.all_s = floors.all_s.max(expiration);
+        });
     }
 }
 
-/// Brings a floor that a wrong date has left in the future down to `date_s`. That is safe only
-/// when `owner` gets a new key, which has signed none of the forgotten updates.
-pub(crate) fn lower_floor(books: &mut Overlay, owner: Owner, date_s: u32) {
-    if floor(books, owner) > Some(date_s) {
-        books.put(floor_key(owner), Some(books::encode(&date_s)));
-    }
+/// A key that is new has signed none of the forgotten updates. So for it a floor that a wrong date
+/// has left in the future comes down to the reckoned date.
+pub(crate) fn change_key(books: &mut Overlay, progress: &Progress, owner: Owner, is_new: bool) {
+    let date_s = (progress.clock.reckoning.date_ms / 1000).saturating_sub(1) as u32;
+    Floors::change(books, owner, |floors| {
+        floors.present_s = if is_new { floors.all_s.min(date_s) } else { floors.all_s };
+    });
 }
 
 impl Request {
@@ -114,21 +147,31 @@ impl Request {
 }
 
 impl Progress {
-    /// The latest inception of an update that is executed now.
-    pub(crate) fn latest_inception_s(&self) -> u64 {
-        (self.time_ms.max(self.clock.expected_ms) + MAX_CLOCK_SKEW_MS) / 1000
+    /// The later of the log's date and the reckoned one, as a Unix time. What has expired by it is
+    /// not executed.
+    pub fn latest_date_s(&self) -> u64 {
+        self.time_ms.max(self.clock.reckoning.date_ms) / 1000
     }
 
-    /// Whether `request` is outside its validity by the log's date, and the log has a reason to
-    /// doubt that date. It is neither executed nor refused, so it can be saved after the step.
+    /// Rule: a refusal is final. Replicas refuse what no known key has signed without asking the
+    /// log, if its inception is before this Unix time. So a new key takes only what begins later.
+    pub fn next_key_inception_s(&self) -> u64 {
+        (self.clock.reckoning.date_ms + MAX_CLOCK_SKEW_MS) / 1000 + 1
+    }
+
+    /// Whether `request` has expired, whatever any wall clock has shown.
+    pub fn has_surely_expired(&self, request: &Request) -> bool {
+        let earliest_ms = self.clock.reckoning.earliest_ms.min(self.time_ms);
+        u64::from(request.validity().expiration) < earliest_ms / 1000
+    }
+
+    /// Whether `request` seems to be outside its validity, and may not be. It is neither executed
+    /// nor refused. Uptimes miss the time for which machines were off, so nothing is surely early.
     pub fn doubts_validity_of(&self, request: &Request) -> bool {
-        let (validity, clock) = (request.validity(), &self.clock);
-        let [inception, expiration] = [validity.inception, validity.expiration].map(u64::from);
-        // Uptimes miss the time for which machines were off, so they set no limit on the true date.
-        let may_have_begun = !clock.agrees_with(self.time_ms)
-            || inception <= (clock.signing_ms + MAX_CLOCK_SKEW_MS) / 1000;
-        (clock.earliest_ms / 1000..self.time_ms / 1000).contains(&expiration)
-            || (self.latest_inception_s() < inception && may_have_begun)
+        let (validity, date_s) = (request.validity(), self.latest_date_s());
+        let is_outside = u64::from(validity.expiration) < date_s
+            || u64::from(validity.inception) > date_s + MAX_CLOCK_SKEW_MS / 1000;
+        is_outside && !self.has_surely_expired(request)
     }
 }
 
@@ -139,11 +182,18 @@ impl State {
         entry.map(|entry| books::decode::<Entry>(entry).outcome)
     }
 
-    /// Whether `request` expires at or before its registrar's replay floor. It may have taken
-    /// effect, and it never will again.
+    /// Whether `request` expires at or before the replay floor of its registrar's present key. It
+    /// may have taken effect, and it never will again.
     pub fn is_below_replay_floor(&self, request: &Request) -> bool {
-        let floor = |owner| self.books.get(&floor_key(owner)).map(books::decode::<u32>);
-        self.account(request.signer()).and_then(|account| floor(account.owner))
-            >= Some(request.validity().expiration)
+        self.floors_of(request).is_some_and(|it| request.validity().expiration <= it.present_s)
+    }
+
+    /// Whether `request` may have had an outcome, under any key that its registrar has had.
+    pub fn may_be_forgotten(&self, request: &Request) -> bool {
+        self.floors_of(request).is_some_and(|it| request.validity().expiration <= it.all_s)
+    }
+
+    fn floors_of(&self, request: &Request) -> Option<Floors> {
+        Floors::of(|key| self.books.get(key), self.account(request.signer())?.owner)
     }
 }

@@ -168,6 +168,11 @@ impl Budget {
         self.left(pool)[0] < (i64::from(self.quota.growth_mib) << 20) - self.usage.growth_bytes
     }
 
+    /// Whether less than half of the quota of outcomes is left.
+    pub fn is_short_of_outcomes(&self, pool: &Pool) -> bool {
+        2 * self.left(pool)[1] <= self.quota.outcomes.into()
+    }
+
     /// `account` is the registrar's.
     pub fn barred(&self, pool: &Pool, account: &Account) -> Option<Barred> {
         match account.suspended {

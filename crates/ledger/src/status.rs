@@ -37,6 +37,8 @@ pub struct Status {
     pub date_ms: Option<u64>,
     /// The date of the last block that it has executed.
     pub log_date_ms: Option<u64>,
+    /// How far that date has jumped ahead of the one that the uptimes give. Zero if they agree.
+    pub date_jump_ms: i64,
     /// How far its wall clock is ahead of the log's date, if it has seen the log move.
     pub skew_ms: Option<i64>,
     /// The sites that have lost their turns as leader.

@@ -63,6 +63,7 @@ impl FromStr for Confirmation {
 #[derive(Default)]
 pub struct Dates {
     pub confirmation: OnceLock<Confirmation>,
+    pub boot_id: OnceLock<u32>,
     pub quorum: DateQuorum,
     /// The date of the last block that was seen to be new, and the uptime then.
     last_new_block: Mutex<Option<(u64, u64)>>,
@@ -119,6 +120,12 @@ impl Shared {
         }
     }
 
+    /// Whether `mandate` is an unused order that allows `date_ms`, its approvals aside.
+    pub fn may_take_date_back(&self, mandate: &Mandate, date_ms: u64) -> bool {
+        mandate.takes_date_back_to(date_ms)
+            && self.sealed.get().is_none_or(|it| !it.state().has_decided(&mandate.proposal))
+    }
+
     /// Whether the log may move to `date_ms` with a block that carries `mandates`.
     fn may_follow(&self, date_ms: u64, mandates: &[Mandate]) -> bool {
         let clock = self.head.with(|head| head.progress.clock);
@@ -128,8 +135,7 @@ impl Shared {
                 .is_some_and(|confirmation| confirmation.allows(&clock, date_ms, self.uptime_ms())),
             DateRange::TooEarly => self.sealed.get().is_some_and(|sealed| {
                 mandates.iter().any(|mandate| {
-                    mandate.takes_date_back_to(date_ms)
-                        && !sealed.state().has_decided(&mandate.proposal)
+                    self.may_take_date_back(mandate, date_ms)
                         && mandate
                             .check_approvals(&self.cluster, &sealed.state().affairs.roster)
                             .is_ok()
@@ -144,6 +150,13 @@ impl Shared {
         Some(difference_ms(self.date_ms(), date_ms + self.uptime_ms().saturating_sub(at_ms)))
     }
 
+    /// If so, its clock is not to blame for a block's date. That block has come late, as after an outage.
+    fn shares_date_with_quorum(&self) -> bool {
+        let own_ms = self.date_ms();
+        let near = self.dates.quorum.accepted(self.uptime_ms(), |ms| is_near(ms, own_ms));
+        near.len() >= self.cluster.quorum()
+    }
+
     /// Why the wall clock keeps this replica from voting, if it does.
     pub fn date_objection(&self) -> Option<CannotVote> {
         let date_ms = self.date_ms();
@@ -155,7 +168,7 @@ impl Shared {
             DateRange::TooLate if !is_moving => {
                 (!self.may_follow(date_ms, &[])).then_some(CannotVote::DateUnconfirmed)
             }
-            _ if is_skewed => Some(CannotVote::WrongDate),
+            _ if is_skewed && !self.shares_date_with_quorum() => Some(CannotVote::WrongDate),
             _ => None,
         }
     }
@@ -203,6 +216,18 @@ mod tests {
     use septet_ledger::testing::Log;
 
     const DAY_MS: u64 = 86_400_000;
+
+    #[test]
+    fn a_clock_that_a_quorum_shares_is_not_blamed_for_blocks_that_come_late() {
+        let shared = crate::Replica::for_test(0).shared;
+        let (date_ms, now_ms) = (shared.date_ms(), shared.uptime_ms());
+        *shared.dates.last_new_block.lock() = Some((date_ms - 60_000, now_ms));
+        for site in 1..=shared.cluster.quorum() as u8 {
+            assert_eq!(shared.date_objection(), Some(CannotVote::WrongDate));
+            shared.dates.quorum.hear(site, DateReport { date_ms, ..Default::default() }, now_ms);
+        }
+        assert_eq!(shared.date_objection(), None);
+    }
 
     #[test]
     fn a_confirmation_is_of_one_date_and_for_one_leap() {

@@ -30,6 +30,7 @@ use futures::future::select_all;
 use septet_ledger::{
     Affairs, CannotVote, Cluster, Delays, Phase, ProblemKind, Progress, Site, SiteCard, State,
     Status, Version,
+    operators::{Mandate, Void},
 };
 use septet_server::{Exposed, Serials, Verdict, tls::ServerKey};
 use std::{net::IpAddr, sync::Arc, time::Duration};
@@ -198,6 +199,19 @@ impl Replica {
         self.shared.dates.confirmation.get_or_init(|| confirmation);
     }
 
+    /// Tells it from which boot of which machine its uptime counts.
+    pub fn note_boot(&self, boot_id: u32) {
+        self.shared.dates.boot_id.get_or_init(|| boot_id);
+    }
+
+    /// Holds an order of the operators until it leads, if the order is in force by its own date.
+    pub fn order(&self, mandate: &Mandate) -> Result<(), Void> {
+        let roster = self.shared.head.with(|head| head.affairs.roster.clone());
+        mandate.check(&self.shared.cluster, &roster, self.shared.date_ms() / 1000)?;
+        self.intake.order(mandate);
+        Ok(())
+    }
+
     /// What queries see.
     pub fn exposed(&self) -> &Exposed {
         &self.exposed
@@ -312,6 +326,7 @@ impl Replica {
             height: shared.stored.height(),
             date_ms: Some(shared.date_ms()),
             log_date_ms: (progress.time_ms > 0).then_some(progress.time_ms),
+            date_jump_ms: progress.clock.reckoning.lead_ms,
             skew_ms: shared.skew_ms(),
             not_leading: affairs.schedule.out().collect(),
             silent: shared.silent.lock().clone(),

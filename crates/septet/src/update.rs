@@ -120,7 +120,7 @@ fn describe(outcome: &Outcome) -> String {
             format!("refused: {rcode}{}, by sites {}", aside(reason), list(sites))
         }
         Outcome::Unknown { until, reason } => format!(
-            "unknown: too few sites gave a final answer{}; it may take effect until {}",
+            "unknown: too few sites gave a final answer{}; it may yet take effect, and the log takes it in until {}",
             aside(reason),
             humantime::format_rfc3339_seconds(*until)
         ),

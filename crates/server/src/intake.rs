@@ -83,7 +83,8 @@ pub const OVER_SHARE_ERROR: u16 = 49_153;
 pub const BUSY: &str = "too many updates are waiting: send the same bytes again later";
 
 /// The reason given with SERVFAIL to a forgery that is dated ahead: its key may yet be admitted.
-pub const KEY_MAY_COME: &str = "no known key signed it, and it is not valid yet";
+pub const KEY_MAY_COME: &str =
+    "no known key signed it, and its date is too late to rule out a new one";
 
 impl Verdict {
     fn lacks_room(&self) -> bool {

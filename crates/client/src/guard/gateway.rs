@@ -116,7 +116,7 @@ impl Lane {
                 let until = humantime::format_rfc3339_seconds(until);
                 (
                     Rcode::SERVFAIL,
-                    Some(format!("outcome unknown: it may take effect until {until}")),
+                    Some(format!("outcome unknown: the log takes it in until {until}")),
                 )
             }
         }

@@ -34,7 +34,7 @@ pub struct Stop {
     /// renewed.
     pub stale_since_s: Cell<Option<u32>>,
     /// The present fault has touched more than f sites, so updates have 10 s and not 2 s.
-    is_beyond_f: Cell<bool>,
+    pub is_beyond_f: Cell<bool>,
 }
 
 /// For a cluster in which all is well.
@@ -68,7 +68,7 @@ pub async fn strike(world: &World) -> Result<(), Violation> {
 }
 
 /// Only for a fault beyond f sites. The limit of 10 s goes on applying.
-async fn excuse_the_two_seconds(world: &World) {
+pub async fn excuse_the_two_seconds(world: &World) {
     loop {
         if world.stop.is_beyond_f.get() {
             world.checkers.borrow_mut().live.disturb(&[]);
@@ -86,7 +86,7 @@ fn draw_error_ms(blow: &mut Blow) -> i64 {
     if blow.dice.random() { size_ms as i64 } else { -size_ms as i64 }
 }
 
-fn set_clocks(blow: &mut Blow, sites: &[Site], error_ms: i64) {
+pub fn set_clocks(blow: &mut Blow, sites: &[Site], error_ms: i64) {
     for site in sites {
         let skew_ms = error_ms + blow.world.script.draw_skew_ms(&mut blow.dice);
         blow.world.warden(*site).machine.set_clock(skew_ms);
@@ -120,13 +120,11 @@ async fn step_clocks(blow: &mut Blow<'_>) {
     set_clocks(blow, &sites, 0);
 }
 
-/// Stops all sites for minutes to years. Some may come back with a wrong date at first.
-async fn stop_all(blow: &mut Blow<'_>) -> Result<(), Violation> {
-    let (world, progress) = (blow.world, &blow.world.progress);
+/// Ends all processes, and lets `length` pass at once. The writers pause until they are told to go on.
+pub async fn halt(world: &World, length: Duration, crash: Crash) -> Result<(), Violation> {
+    let progress = &world.progress;
     world.stop.is_near.set(true);
     world.wait_for("a pause in the updates", || progress.sent == progress.saved).await?;
-    let length = Duration::from_millis(draw_error_ms(blow).unsigned_abs());
-    let crash = if blow.dice.random() { Crash::Kill } else { Crash::TornPowerLoss };
     tracing::info!(?length, ?crash, "fault: the whole cluster stops");
     for site in world.sites() {
         faults::crash(world, site, crash, world.time.now() + 10 * TICK);
@@ -138,6 +136,15 @@ async fn stop_all(blow: &mut Blow<'_>) -> Result<(), Violation> {
         world.stop.stale_since_s.set(Some(world.time.date().as_secs() as u32));
     }
     world.time.skip(length);
+    Ok(())
+}
+
+/// Stops all sites for minutes to years. Some may come back with a wrong date at first.
+async fn stop_all(blow: &mut Blow<'_>) -> Result<(), Violation> {
+    let world = blow.world;
+    let length = Duration::from_millis(draw_error_ms(blow).unsigned_abs());
+    let crash = if blow.dice.random() { Crash::Kill } else { Crash::TornPowerLoss };
+    halt(world, length, crash).await?;
 
     let must_ask = length.as_millis() as u64 > MAX_DATE_STEP_MS + 2 * HOUR_MS as u64;
     if blow.dice.random() {

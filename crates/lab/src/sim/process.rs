@@ -120,6 +120,7 @@ impl Process {
             store_limits: setup.store_limits,
             room: septet_replica::Room::unknown(),
         })?);
+        replica.note_boot(machine.condition.lock().booted_at.as_millis() as u32);
         let confirmation = machine.condition.lock().confirmation;
         confirmation.into_iter().for_each(|confirmation| replica.confirm_date(confirmation));
         life.sync_all(&data)?;

@@ -53,7 +53,7 @@ fn beside(name: &str) -> String {
     candidates.min_by_key(|it| goal.wrapping_sub(place(it))).expect("there are some")
 }
 
-fn key_of(registrar: u16) -> SigningKey {
+pub fn key_of(registrar: u16) -> SigningKey {
     let [high, low] = registrar.to_be_bytes();
     let mut seed = [low; 32];
     seed[0] ^= high;
@@ -77,10 +77,12 @@ pub fn registrars(script: &Script) -> Vec<Registrar> {
     (OWNER..=INTRUDER + script.bulk_registrars).map(registrar).collect()
 }
 
-/// They give no mandate.
+pub fn operator_key(number: u8) -> SigningKey {
+    SigningKey::from_bytes(&[100 + number; 32])
+}
+
 pub fn operators() -> Vec<Operator> {
-    let public_key =
-        |number: u8| SigningKey::from_bytes(&[100 + number; 32]).verifying_key().to_bytes();
+    let public_key = |number| operator_key(number).verifying_key().to_bytes();
     (1..=3).map(|k| Operator { name: format!("o{k}"), public_key: public_key(k) }).collect()
 }
 

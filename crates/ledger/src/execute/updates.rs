@@ -139,10 +139,7 @@ impl Run<'_> {
     fn apply(&mut self, update: &Verified, Sender { account, budget, .. }: &mut Sender) -> Outcome {
         let (time_ms, author) = (self.progress.time_ms, Author::Registrar(account.owner));
         // Rule: a refusal is final. The date can go back, so one that rests on it is remembered too.
-        let (validity, latest_s) =
-            (update.request().validity(), self.progress.latest_inception_s());
-        Refusal::Expired.unless(u64::from(validity.expiration) >= time_ms / 1000)?;
-        Refusal::NotYetValid.unless(u64::from(validity.inception) <= latest_s)?;
+        Refusal::Expired.unless(!self.progress.has_surely_expired(update.request()))?;
         Refusal::Frozen.unless(!self.is_frozen)?;
         budget.spend(&mut self.pool, self.progress.clock.steady_ms, |allowance| {
             update.apply_within(allowance, account.owner, self.zone, |name, change| {

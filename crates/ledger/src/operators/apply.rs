@@ -2,7 +2,7 @@
 
 use super::{Action, Decision, Mandate, Objection, membership, records};
 use crate::{
-    Account, Affairs, Cluster, MAX_CLOCK_SKEW_MS, Progress, Registrar, Usage, books,
+    Account, Affairs, Cluster, Progress, Registrar, Usage, books,
     history::{self, Author, Change},
     outcomes,
     update::{held_bytes, records_bytes},
@@ -25,8 +25,13 @@ impl Office<'_> {
     /// True if `mandate` was decided now. One that is void or known changes nothing.
     pub fn take(&mut self, mandate: &Mandate) -> bool {
         let key = books::decision_key(&mandate.proposal);
+        // An order that takes the date back says that the reckoned date is wrong.
+        let now_s = match mandate.proposal.action {
+            Action::TakeDateBack { .. } => self.time_ms / 1000,
+            _ => self.progress.latest_date_s(),
+        };
         let is_due = self.books.get(&key).is_none()
-            && mandate.check(self.cluster, &self.affairs.roster, self.time_ms / 1000).is_ok();
+            && mandate.check(self.cluster, &self.affairs.roster, now_s).is_ok();
         if is_due {
             let decision = self.act(mandate);
             self.books.put(key, Some(books::encode(&decision)));
@@ -108,12 +113,6 @@ impl Office<'_> {
         self.books.put(books::account_key(&signer), Some(books::encode(&account)));
     }
 
-    /// Rule: a refusal is final. Replicas refuse what no known key has signed without asking the
-    /// log, if it is valid by then. So a new key takes only what becomes valid after now.
-    fn first_inception_s(&self) -> u64 {
-        (self.time_ms.max(self.progress.clock.expected_ms) + MAX_CLOCK_SKEW_MS) / 1000 + 1
-    }
-
     fn add(&mut self, new: &Registrar) -> Decision {
         let signer = books::parse_name(&new.sig0_name).ok_or(Objection::Invalid)?;
         Objection::Invalid.unless(is_key(&new.public_key))?;
@@ -121,7 +120,7 @@ impl Office<'_> {
         Objection::RegistrarExists.unless(is_new && self.account(&new.name).is_err())?;
         // No account is ever removed, so no number is used twice.
         let owner = Owner(self.accounts().count() as u32 + 1);
-        let first_inception_s = self.first_inception_s();
+        let first_inception_s = self.progress.next_key_inception_s();
         let (registrar, earlier_keys) = (new.clone(), Vec::new());
         self.write(Account { owner, registrar, first_inception_s, earlier_keys, suspended: false });
         Ok(())
@@ -132,8 +131,9 @@ impl Office<'_> {
         let keeps_name = old.registrar.sig0_name == new.sig0_name;
         Objection::Invalid.unless(keeps_name && is_key(&new.public_key))?;
         Objection::KeyInUse.unless(old.registrar.public_key != new.public_key)?;
-        let first_inception_s = self.first_inception_s();
-        outcomes::lower_floor(self.books, old.owner, (self.time_ms / 1000) as u32);
+        let first_inception_s = self.progress.next_key_inception_s();
+        let is_new = !old.earlier_keys.contains(&new.public_key);
+        outcomes::change_key(self.books, self.progress, old.owner, is_new);
         let earlier_keys = [&old.earlier_keys[..], &[old.registrar.public_key]].concat();
         self.write(Account { registrar: new.clone(), first_inception_s, earlier_keys, ..old });
         Ok(())

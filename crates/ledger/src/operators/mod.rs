@@ -147,7 +147,7 @@ pub enum Void {
     UnprovenKey,
     #[error("an approval does not verify: the file was changed after it")]
     BadApproval,
-    #[error("it has expired, so if it has not taken effect by now it never will")]
+    #[error("it has expired: if it has not got into a block by now, it never will")]
     Expired,
     #[error("it must expire within a week")]
     TooLongLived,

@@ -11,12 +11,15 @@ use septet_zone::{
 
 /// Some thousands of signatures: seconds of work, which is all that a break can cost.
 const BATCH_LEAVES: usize = 2048;
+/// No client takes a seal of this age for recent.
+const LONG_AGO_MS: u64 = 3_600_000;
 
 /// A renewal under way.
 pub struct Resigning {
     estate: Estate,
     step: u32,
     validity: Validity,
+    signed_at_ms: u64,
     zone: Trie,
     /// Where the next batch starts.
     cursor: Option<Key>,
@@ -28,7 +31,8 @@ impl Resigning {
         let cluster = &estate.cluster;
         let zone = advanced(&cluster.origin, &estate.key(), &estate.state.zone, step);
         let validity = validity_at(signed_at_s, &cluster.genesis.settings);
-        Self { estate: estate.clone(), step, validity, zone, cursor: Some(Key::default()) }
+        let (signed_at_ms, cursor) = (signed_at_s.saturating_mul(1000), Some(Key::default()));
+        Self { estate: estate.clone(), step, validity, signed_at_ms, zone, cursor }
     }
 
     /// Has `sign` give the verified signatures of the next batch. False if there was none left.
@@ -51,11 +55,17 @@ impl Resigning {
     }
 
     /// The renewed version, once there is no batch left. Its seal keeps the estate's time: a
-    /// recent one would vouch for a roster whose sites are mostly lost.
+    /// recent one would vouch for a roster whose sites are mostly lost. But answers judge expiry by
+    /// that time, so one that is after the renewal gives way to one that is well before it.
     pub fn finish(self) -> Unsealed {
         assert!(self.cursor.is_none(), "every batch is signed");
         let (old, key) = (&self.estate.state, self.estate.key());
-        let progress = Progress { height: old.height() + u64::from(self.step), ..old.progress };
+        let time_ms = match old.progress.time_ms {
+            time_ms if time_ms <= self.signed_at_ms => time_ms,
+            _ => self.signed_at_ms.saturating_sub(LONG_AGO_MS),
+        };
+        let height = old.height() + u64::from(self.step);
+        let progress = Progress { height, time_ms, ..old.progress };
         let books =
             old.books.apply(&Changes::from([(books::PROGRESS, Some(books::encode(&progress)))]));
         let claim = Claim {

@@ -39,8 +39,7 @@ pub enum Refusal {
     BadSignature = 14,
     #[error("the SIG(0) has expired: check the sender's clock")]
     Expired = 15,
-    #[error("the SIG(0) is not valid yet: check the sender's clock")]
-    NotYetValid = 16,
+    // 16 was for a SIG(0) that is not valid yet, of which the log can never be sure.
     #[error(
         "the SIG(0) dates from before the registrar's key came into force: sign it again later"
     )]
@@ -118,8 +117,7 @@ impl Refusal {
             | Self::UnknownKey
             | Self::BadSignature
             | Self::Expired
-            | Self::BeforeKey
-            | Self::NotYetValid => Rcode::NOTAUTH,
+            | Self::BeforeKey => Rcode::NOTAUTH,
             Self::NameNotInUse => Rcode::NXDOMAIN,
             Self::NameInUse => Rcode::YXDOMAIN,
             Self::RrsetMissing | Self::RrsetDiffers | Self::SerialChanged => Rcode::NXRRSET,
@@ -132,7 +130,6 @@ impl Refusal {
     pub fn extended_error(self) -> u16 {
         let code = match self {
             Self::Expired => ExtendedErrorCode::SIGNATURE_EXPIRED,
-            Self::NotYetValid => ExtendedErrorCode::SIGNATURE_NOT_YET_VALID,
             Self::WrongZone => ExtendedErrorCode::NOT_AUTHORITATIVE,
             // From the range for private use (RFC 8914 section 5.2).
             Self::OverQuota => ExtendedErrorCode::from_int(49_160),

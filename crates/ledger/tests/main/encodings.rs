@@ -40,6 +40,7 @@ fn a_block_is_pinned() {
         parent: [0xaa; 32],
         time_ms: 3,
         uptime_ms: 5,
+        boot_id: 9,
         leader: 4,
         sign_more: true,
         notices: vec![Notice { site: 6, statement, signature: [0xbb; 64] }],
@@ -47,7 +48,7 @@ fn a_block_is_pinned() {
         updates: vec![Bytes::from_static(b"\xcc")],
     };
     let head = format!(
-        "010000000000000007000000000000000200000000000000{}030000000000000005000000000000000401",
+        "010000000000000007000000000000000200000000000000{}03000000000000000500000000000000090000000401",
         "aa".repeat(32)
     );
     let notices = format!(
@@ -70,5 +71,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "59d9738b973f03f9123110fa945936ad");
+    assert_eq!(&digest.to_hex()[..32], "ce3e4a2926da3c0476d93529d401ed5a");
 }

@@ -107,18 +107,27 @@ fn an_update_applies_once_and_is_forgotten_only_when_it_has_expired() {
 #[test]
 fn a_refusal_is_final_even_when_its_cause_is_gone() {
     let mut log = Log::serving(1, 3);
-    let early = signed(message("early", true, 0), validity(&log, 30, 90));
     let below_a_cut = add(&log, "sub.d0");
-    run(&mut log, &[&early, &below_a_cut]);
+    run(&mut log, &[&below_a_cut]);
     let refusal = outcome(&log, &below_a_cut);
     assert!(matches!(refusal, Some(Err(_))));
 
     log.idle(40_000);
     let free = delete(&log, "d0");
-    run(&mut log, &[&free, &early, &below_a_cut]);
-    assert_eq!(outcome(&log, &early), Some(Err(Refusal::NotYetValid)));
+    run(&mut log, &[&free, &below_a_cut]);
     assert_eq!(outcome(&log, &below_a_cut), refusal);
-    assert!(!exists(&log, "early") && !exists(&log, "d0"));
+    assert!(!exists(&log, "d0"));
+}
+
+#[test]
+fn an_update_that_is_not_valid_yet_gets_no_outcome_until_it_is() {
+    let mut log = Log::serving(1, 3);
+    let early = signed(message("early", true, 0), validity(&log, 30, 90));
+    assert!(!run(&mut log, &[&early]));
+    log.idle(40_000);
+    assert!(outcome(&log, &early).is_none() && !exists(&log, "early"));
+    run(&mut log, &[&early]);
+    assert_eq!(outcome(&log, &early), Some(Ok(())));
 }
 
 #[test]
@@ -150,8 +159,12 @@ fn what_no_registrar_signed_for_this_time_leaves_no_trace() {
     ];
     assert!(!run(&mut log, &void.each_ref()));
 
-    // An update that expired a second ago leaves only its refusal, since the date can go back.
-    let late = signed(message(), validity(&log, -60, -1));
+    // The sites' date may be ahead by the skew, so an update that expired a second ago is in doubt.
+    let just_late = signed(message(), validity(&log, -60, -1));
+    assert!(!run(&mut log, &[&just_late]));
+
+    // One that has surely expired leaves only its refusal, since an order can take the date back.
+    let late = signed(message(), validity(&log, -60, -12));
     run(&mut log, &[&late]);
     assert!(!exists(&log, "new"));
     assert_eq!(outcome(&log, &late), Some(Err(Refusal::Expired)));

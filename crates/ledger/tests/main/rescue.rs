@@ -3,7 +3,7 @@
 use crate::execution::{add, name, run};
 use septet_ledger::{
     Block, Version,
-    rescue::{Estate, Tip},
+    rescue::{Estate, Resigning, Tip},
     testing::Log,
 };
 use septet_zone::{Draft, Place};
@@ -59,6 +59,22 @@ fn it_follows_the_log_into_a_new_epoch_and_key_period_and_leaves_void_blocks_out
     assert_eq!((estate.period().number, has_gap), (2, false));
     assert_eq!(estate.state().books.root(), log.state().books.root());
     assert_eq!(estate.serial(), log.versions.last().unwrap().0.seal().claim.serial);
+}
+
+#[test]
+fn a_renewal_is_valid_by_its_own_seal_even_if_the_estate_has_a_date_in_the_future() {
+    let mut log = Log::serving(1, 1);
+    let now_s = log.time_ms / 1000 + 5;
+    for ahead_ms in [0, 30 * 86_400_000] {
+        log.idle(ahead_ms);
+        let base = log.versions.last().unwrap().0.clone();
+        let mut renewal = Resigning::new(&settle(&log, &base, &[], &[]).0, 1, now_s);
+        while renewal.advance(|all| Ok::<_, ()>(vec![[0; 64]; all.len()])).unwrap() {}
+        let claim = renewal.finish().seal([0; 64]).0.seal().claim;
+        let sealed_s = (claim.time_ms / 1000) as u32;
+        assert!((claim.validity.inception..claim.validity.expiration).contains(&sealed_s));
+        assert!(claim.time_ms == base.seal().claim.time_ms || claim.time_ms / 1000 < now_s - 600);
+    }
 }
 
 #[test]

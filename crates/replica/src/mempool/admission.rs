@@ -182,7 +182,9 @@ impl Intake {
         if account.postdates(&request) {
             // It may have been saved under the key before.
             let earlier = judge_under_earlier_key(exposed, &account, &request);
-            return Err(earlier.unwrap_or(refused(Refusal::BeforeKey)));
+            return Err(
+                earlier.unwrap_or_else(|| judge_unsigned(exposed, &request, Refusal::BeforeKey))
+            );
         }
         let source = if waiter.is_some() { Source::Client } else { Source::Peer };
         let obstacle = exposed.barred(&account).map(Unknown::Barred).or_else(|| {

@@ -40,10 +40,13 @@ impl Intake {
             let notices =
                 pool.notices.values().filter(|n| !proposed.contains(&notice_fingerprint(n)));
             block.notices = up_to(notices.cloned(), Block::MAX_NOTICES, NOTICE_BYTES);
-            block.mandates = pool.mandates.iter().take(Block::MAX_MANDATES).cloned().collect();
+            block.mandates = pool.mandates.clone();
             block.hellos = pool.hellos.values().copied().collect();
             pool.arrivals
         });
+        // While the log is ahead of the date, no block wins votes without such an order.
+        block.mandates.sort_by_cached_key(|it| !shared.may_take_date_back(it, shared.date_ms()));
+        block.mandates.truncate(Block::MAX_MANDATES);
         let time_ms = shared.date_to_propose(parent_time_ms, &block.mandates);
         block.updates = self.pool.with(|pool| pool.choose(proposed, signers, time_ms));
         arrivals

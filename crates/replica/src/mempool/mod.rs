@@ -30,7 +30,9 @@ use content::NOTICE_BYTES;
 use pool::{Pool, Waiter};
 use response::{Answer, Unknown, is_for_stranger, verdict};
 use septet_ledger::{
-    Executed, Notice, Site, State, Tenure, operators::Mandate, update::acknowledgment,
+    Executed, Notice, Site, State, Tenure,
+    operators::{Action, Mandate},
+    update::acknowledgment,
 };
 use septet_zone::trie::Hash;
 use std::{sync::Arc, time::Duration};
@@ -149,7 +151,11 @@ impl Intake {
     pub fn order(&self, mandate: &Mandate) {
         self.pool.update(|pool| {
             let is_new = pool.mandates.iter().all(|held| held.proposal != mandate.proposal);
-            if is_new && pool.mandates.len() < MAX_MANDATES {
+            // While the log is ahead of the date no order leaves the pool, so that kind has its own room.
+            let is_for_date =
+                |it: &Mandate| matches!(it.proposal.action, Action::TakeDateBack { .. });
+            let alike = pool.mandates.iter().filter(|it| is_for_date(it) == is_for_date(mandate));
+            if is_new && alike.count() < MAX_MANDATES {
                 pool.arrivals += 1;
                 pool.mandates.push(mandate.clone());
             }

@@ -2,7 +2,7 @@
 
 use domain::base::iana::Rcode;
 use septet_ledger::{
-    Account, Barred, MAX_CLOCK_SKEW_MS, Outcome, State,
+    Account, Barred, Outcome, State,
     update::{Refusal, Request, Verified},
 };
 use septet_server::{BUSY, BUSY_ERROR, OVER_SHARE_ERROR, Verdict};
@@ -24,6 +24,8 @@ pub enum Unknown {
     PoolUsedUp,
     TooLongLived,
     DateInDoubt,
+    /// It expires at or before its registrar's replay floor, which is ahead of the date.
+    BelowFloor,
     KeyMayCome,
     NoQuorum,
 }
@@ -49,14 +51,24 @@ pub fn judge(state: &State, request: &Request) -> Option<Answer> {
     if let Some(outcome) = state.outcome(request) {
         Some(Ok(outcome))
     } else if state.is_below_replay_floor(request) {
-        // The date can go back, so only the floor makes expiry final. The log refuses the rest.
-        Some(Ok(Err(Refusal::Expired)))
+        Some(judge_forgotten(state, request))
     } else if request.is_too_long_lived(state.progress.time_ms) {
         Some(Err(Unknown::TooLongLived))
     } else if state.progress.doubts_validity_of(request) {
         Some(Err(Unknown::DateInDoubt))
     } else {
         state.barred(&state.account(request.signer())?).map(|why| Err(Unknown::Barred(why)))
+    }
+}
+
+/// The answer to an update that may have had an outcome, and will never get another.
+fn judge_forgotten(state: &State, request: &Request) -> Answer {
+    if state.progress.has_surely_expired(request) {
+        Ok(Err(Refusal::Expired))
+    } else if state.progress.doubts_validity_of(request) {
+        Err(Unknown::DateInDoubt)
+    } else {
+        Err(Unknown::BelowFloor)
     }
 }
 
@@ -68,15 +80,15 @@ pub fn judge_under_earlier_key(
     request: &Request,
 ) -> Option<Answer> {
     let has_signed = |key| request.clone().verify(key).is_ok();
-    judge(exposed, request).filter(|it| it.is_ok() && account.earlier_keys.iter().any(has_signed))
+    let forgotten = || exposed.may_be_forgotten(request).then(|| judge_forgotten(exposed, request));
+    let answer = exposed.outcome(request).map(Ok).or_else(forgotten);
+    answer.filter(|_| account.earlier_keys.iter().any(has_signed))
 }
 
 /// The answer to an update that no registrar's present key has signed. Operators may yet admit
 /// the key that did, but only for updates that become valid after that.
 pub fn judge_unsigned(exposed: &State, request: &Request, refusal: Refusal) -> Answer {
-    // The expected date only rises, and no new key starts before it.
-    let latest_s = (exposed.progress.clock.expected_ms + MAX_CLOCK_SKEW_MS) / 1000;
-    match u64::from(request.validity().inception) <= latest_s {
+    match u64::from(request.validity().inception) < exposed.progress.next_key_inception_s() {
         true => Ok(Err(refusal)),
         false => Err(Unknown::KeyMayCome),
     }
@@ -122,8 +134,18 @@ pub fn verdict(answer: Answer) -> Verdict {
             POOL_USED_UP_ERROR,
             "the pool behind the default quotas is used up: ask the registry for a quota of your own",
         ),
-        Err(Unknown::TooLongLived) => unknown(0, "its signature must expire within a day"),
-        Err(Unknown::DateInDoubt) => unknown(0, "not valid now, unless the sites' date is wrong"),
+        Err(Unknown::TooLongLived) => unknown(
+            0,
+            "it expires over a day after the log's date: sign for less, or check that date",
+        ),
+        Err(Unknown::DateInDoubt) => {
+            unknown(0, "not valid now, unless the sites' date is wrong: check the sender's clock")
+        }
+        Err(Unknown::BelowFloor) => unknown(
+            0,
+            "it expires before a forgotten update that had a later date: sign for a longer time, \
+             or have the key changed",
+        ),
         Err(Unknown::KeyMayCome) => unknown(0, septet_server::KEY_MAY_COME),
         Err(Unknown::NoQuorum) => unknown(0, "not decided in time: send the same bytes again"),
     };

@@ -365,6 +365,58 @@ fn an_update_that_was_saved_under_an_earlier_key_is_never_refused() {
 }
 
 #[test]
+fn a_key_that_is_changed_under_a_wrong_date_turns_no_saved_update_into_a_refusal() {
+    // The order comes during a step back, or after the operators have taken a wrong date back.
+    for was_ahead in [false, true] {
+        let mut log = Log::serving(1, 1);
+        let true_ms = log.time_ms;
+        log.idle(if was_ahead { 30 * 86_400_000 } else { 0 });
+        let saved = ordinary(&log, 1, 0);
+        log.append(|block| block.updates.push(saved.clone()));
+        log.idle(100_000);
+        assert_eq!(log.state().outcome(&request(&saved)), None);
+
+        let mut orders = Vec::new();
+        if was_ahead {
+            log.time_ms = true_ms;
+            orders.push(log.mandate(Action::TakeDateBack { not_before_s: 0 }));
+        }
+        let public_key = site_key(1).verifying_key().to_bytes();
+        let registrar = Registrar { public_key, ..log.cluster.genesis.registrars[0].clone() };
+        orders.push(log.mandate(Action::ChangeKey(registrar)));
+        log.append(|block| (block.mandates, block.time_ms) = (orders, block.time_ms - 600_000));
+        for pause_ms in [10_000, 31 * 86_400_000] {
+            log.idle(pause_ms);
+            let intake = intake();
+            intake.pool.with(|pool| expose(pool, &log));
+            let answer = answer_at_once(&intake, saved.clone()).unwrap();
+            assert!(matches!(answer, Err(_) | Ok(Err(Refusal::Expired))), "{answer:?}");
+        }
+    }
+}
+
+#[test]
+fn an_order_that_takes_the_date_back_passes_all_others() {
+    let (log, intake) = (Log::serving(1, 1), intake());
+    let order = |action, nonce: usize| {
+        let mut mandate = log.mandate(action);
+        mandate.proposal.nonce[0] = nonce as u8;
+        mandate.proposal.expires_s = (intake.shared.date_ms() / 1000 + 600) as u32;
+        intake.order(&mandate);
+        mandate
+    };
+    for nonce in 0..2 * MAX_MANDATES {
+        order(Action::Freeze, nonce);
+    }
+    for nonce in 0..Block::MAX_MANDATES {
+        order(Action::TakeDateBack { not_before_s: u32::MAX }, nonce);
+    }
+    let (back, mut block) = (order(Action::TakeDateBack { not_before_s: 0 }, 0), Block::default());
+    intake.fill(&mut block, &BTreeSet::new(), 0);
+    assert_eq!(block.mandates[0], back);
+}
+
+#[test]
 fn a_damaged_copy_of_a_saved_update_is_refused_under_every_key() {
     let (mut log, intake) = (Log::serving(1, 1), intake());
     let change_key = |log: &mut Log, key: ed25519_dalek::SigningKey| {

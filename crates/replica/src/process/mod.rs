@@ -169,6 +169,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     };
     let replica = Arc::new(Replica::new(config)?);
     replica.use_cards(&setup.replaced);
+    replica.note_boot(boot_id().unwrap_or_default());
     if let Some(confirmation) = setup.confirmation {
         replica.confirm_date(confirmation);
     }
@@ -299,6 +300,12 @@ fn start_bulk_threads(is_candidate: bool) -> anyhow::Result<()> {
 /// On Linux this concerns the calling thread alone.
 fn lower_priority() {
     let _ = rustix::process::nice(TRANSFER_NICENESS);
+}
+
+/// The start of the kernel's random name for this boot. A service may be kept from reading it.
+fn boot_id() -> Option<u32> {
+    let text = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    u32::from_str_radix(text.get(..8)?, 16).ok()
 }
 
 /// Clients have threads of their own. Each update costs a signature to check and one to make, and

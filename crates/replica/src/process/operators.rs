@@ -61,10 +61,7 @@ async fn mandate(
     if let Some(decision) = sealed.and_then(|it| SealedDecision::of(&it, &mandate.proposal)) {
         return Ok((StatusCode::OK, encode(&decision)));
     }
-    let roster = replica.shared.head.with(|head| head.affairs.roster.clone());
-    let now_s = replica.shared.date_ms() / 1000;
-    mandate.check(&replica.shared.cluster, &roster, now_s).map_err(|_| void)?;
-    replica.intake.order(&mandate);
+    replica.order(&mandate).map_err(|_| void)?;
     Ok((StatusCode::ACCEPTED, Bytes::new()))
 }
 

@@ -3,10 +3,14 @@
 //! Rule: a site is believed about its own troubles. About the zone or another site it takes f + 1,
 //! so that liars alone can neither hide a fault nor frame an honest site.
 
-use super::{dates::Dates, distances::Distances};
+use super::{
+    dates::{self, Dates},
+    distances::Distances,
+};
 use crate::text::{list, printable};
 use septet_client::{Cluster, ReplicaEntry, Rollback};
 use septet_ledger::{CannotVote, Phase, Problem, ProblemKind, Site, Status};
+use septet_zone::ZoneKey;
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt, net::SocketAddr};
 
@@ -143,6 +147,24 @@ impl Summary {
         let replicas: Vec<_> =
             sites().map(|(entry, report)| Row::new(entry, report, &witnesses, now_s)).collect();
         let faults = replicas.iter().filter(|row| row.is_faulty).count();
+        let by_count = cluster.threshold() as i64 - 1 - faults as i64;
+        let sound = replicas.iter().zip(reports).filter(|(row, _)| !row.is_faulty);
+        let sound = Vec::from_iter(sound.filter_map(|(_, report)| report.as_ref()));
+        let quorum = replicas.len() + 1 - cluster.threshold();
+        let faults_to_spare = by_count.min(dates::faults_to_spare(&sound, quorum));
+        let skew = "The sites' clocks are over 10 s apart, so that fewer faults stop updates: set \
+                    them right. See docs/runbooks/wrong-date.md.";
+        let key = cluster.zone_key().ok();
+        let has_other_key = |report: &Status| {
+            Some(ZoneKey::from_dnskey_text(report.dnskey.as_ref()?).ok() != Some(key?))
+        };
+        let other_key = "The sites sign with another key than the cluster file's, so nothing \
+                         validates under that one: check the file, and the DS at the parent.";
+        let doubts = [
+            (witnesses.reached(has_other_key) == Some(true))
+                .then(|| (Health::Critical, other_key.into())),
+            (faults_to_spare < by_count).then(|| (Health::Warning, skew.into())),
+        ];
         // Serials wrap around, so they are ranked by height.
         let version = witnesses.reached(|report| Some((report.height, report.serial?)));
         let mut summary = Self {
@@ -157,7 +179,7 @@ impl Summary {
             rollback,
             frozen: witnesses.reached(|report| Some(report.frozen)) == Some(true),
             log_ahead_s: witnesses.dates.log_ahead_s,
-            faults_to_spare: cluster.threshold() as i64 - 1 - faults as i64,
+            faults_to_spare,
             distances: Distances::new(
                 replicas.len() as Site,
                 &witnesses.reports,
@@ -168,6 +190,7 @@ impl Summary {
             now_s,
         };
         let alarm = summary.rollback.iter().map(|it| (Health::Critical, it.to_string()));
+        let alarm = alarm.chain(doubts.into_iter().flatten());
         let findings: Vec<_> = alarm.chain(remarks).chain(summary.findings(&witnesses)).collect();
         summary.health = findings.iter().map(|(health, _)| *health).max().unwrap_or(Health::Ok);
         summary.advice = findings.into_iter().map(|(_, advice)| advice).collect();

@@ -6,6 +6,11 @@ use septet_ledger::{CannotVote, Phase, Problem, ProblemKind, Status};
 
 const DAY_S: u64 = 86_400;
 
+fn dnskey(seed: u8) -> String {
+    let key = ed25519_dalek::SigningKey::from_bytes(&[seed; 32]).verifying_key();
+    septet_zone::ZoneKey(key.to_bytes()).dnskey_text(&"quill.".parse().unwrap())
+}
+
 /// Seven sound sites at the time 0, after `change`.
 fn summary(change: impl FnOnce(&mut [Option<Status>])) -> Summary {
     let sound = Status {
@@ -20,7 +25,7 @@ fn summary(change: impl FnOnce(&mut [Option<Status>])) -> Summary {
     let entry = |id| ReplicaEntry::remote(id, [192, 0, 2, id].into(), 53, 5380);
     let cluster = Cluster {
         origin: "quill.".parse().unwrap(),
-        dnskey: String::new(),
+        dnskey: dnskey(1),
         replicas: (1..=7).map(entry).collect(),
         registrars: Vec::new(),
     };
@@ -65,6 +70,37 @@ fn a_site_whose_date_differs_from_the_others_is_a_fault_and_is_not_told_to_confi
     assert_eq!((summary.health, summary.faults_to_spare), (Health::Warning, 0));
     let screen = summary.to_string();
     assert!(screen.contains("+15s") && !screen.contains("--confirm-date"), "{screen}");
+}
+
+#[test]
+fn clocks_that_are_each_near_the_median_and_far_from_each_other_leave_fewer_faults_to_spare() {
+    let spread = |dates_s: [u64; 7]| {
+        let summary = summary(|reports| {
+            for (report, date_s) in reports.iter_mut().flatten().zip(dates_s) {
+                report.date_ms = Some(1_000 * date_s);
+            }
+        });
+        (summary.health, summary.faults_to_spare)
+    };
+    assert_eq!(spread([0, 0, 0, 5, 10, 10, 10]), (Health::Ok, 2));
+    assert_eq!(spread([0, 0, 0, 7, 14, 14, 14]), (Health::Warning, 0));
+    assert_eq!(spread([0, 0, 7, 7, 14, 14, 14]), (Health::Warning, 1));
+}
+
+#[test]
+fn sites_that_sign_with_another_key_than_the_files_are_critical_and_two_liars_cannot_feign_it() {
+    let signing = |sites, seed| with(sites, |report| report.dnskey = Some(dnskey(seed))).health;
+    assert_eq!([signing(7, 1), signing(2, 2)], [Health::Ok; 2]);
+    assert_eq!(signing(7, 2), Health::Critical);
+}
+
+#[test]
+fn a_date_that_has_gone_back_is_reported_and_two_liars_cannot_feign_it() {
+    let jumped = |sites, jump_ms| with(sites, |report| report.date_jump_ms = jump_ms);
+    assert_eq!([jumped(2, -600_000).health, jumped(7, 600_000).health], [Health::Ok; 2]);
+    assert_eq!(jumped(5, -60_000).health, Health::Warning);
+    assert_eq!(jumped(5, -600_000).health, Health::Critical);
+    assert!(jumped(5, -600_000).to_string().contains("operator propose take-date-back"));
 }
 
 #[test]

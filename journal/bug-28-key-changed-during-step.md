@@ -1,0 +1,12 @@
+# Bug 28: a key that was changed during a step forward was refused for hours
+
+**How it showed.** `change-key` was executed while the clocks were 12 hours ahead. The new key's updates then got a final NOTAUTH for 12 hours (`key-during-step.py`).
+
+**The cause.** A new key started 10 s after the later of the log's date and the expected date.
+
+**The fix.** It starts 10 s after the [reckoned date](bug-26-valid-update-refused.md). One function gives both that start and the limit below which
+the replicas refuse an unknown key. The expected date would not do, since it gains 225 s in each hour of a step.
+
+**The test.** `a_key_that_is_changed_during_a_step_forward_works_as_soon_as_any`. `key-during-step.py` now ends with "the new key works".
+
+**The cost.** For a week after a power cut, a wrong key gets SERVFAIL and no refusal, since an order could still admit it. Before, that lasted sixteen times the cut.

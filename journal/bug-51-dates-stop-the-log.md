@@ -1,0 +1,17 @@
+# Bug 51: a starved order, or longer uptimes, stopped the log
+
+**How it showed.** While the log was ahead and stood still, `take-date-back` never got past four earlier orders (`date-order-starved.py`). And when three
+sites moved to machines with longer uptimes, or one beside two liars, the log expected a date so late that no site voted for the true one.
+
+**The causes.** A leader took the first four orders of its pool, which they leave only in a finalized block. The ledger compared uptimes of different machines.
+
+**The fixes.** An unused order that allows the site's date goes first, and such orders have room of their own in the pool. A block names the boot from which its
+leader's uptime counts, and uptimes of two boots are not compared. An uptime that would make its own block's date a day too early is ignored in any case.
+
+**The tests.** `an_order_that_takes_the_date_back_passes_all_others`, `three_sites_that_move_to_machines_with_longer_uptimes_do_not_stop_the_log` and
+`two_liars_and_one_site_that_moves_to_a_machine_with_a_longer_uptime_do_not_stop_the_log`. The reproducer now ends with "the date was taken back".
+
+**The cost.** A block is 4 bytes longer.
+
+**What remains.** A stall of over a day needs five confirmations, even if all sites ran throughout. No answer is wrong for that. The cure in
+[wrong-dates.md](wrong-dates.md#what-remains) was not tried. `known_bug_51_a_stall_of_a_day_needs_a_confirmation_though_all_sites_ran` shows it.
