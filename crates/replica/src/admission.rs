@@ -5,6 +5,7 @@
 
 use crate::{
     Runtime,
+    link_pair::Aliases,
     links::{Directory, public_key},
     shared::{Identity, Shared},
 };
@@ -52,6 +53,7 @@ pub async fn follow_rosters(
     shared: &Shared,
     mut oracle: lookup::Oracle<PublicKey>,
     names: &Directory,
+    aliases: &Aliases,
 ) {
     let mut admitted = Admitted::default();
     for generation in 0.. {
@@ -60,14 +62,18 @@ pub async fn follow_rosters(
         if admitted.follow(named(shared), shared.timing.farewell, ctx.current()) {
             let named = admitted.peers.iter().map(|(id, (site, _))| (*id, (*site, public_key(id))));
             *names.write() = named.collect();
+            let others = admitted.peers.keys().filter(|id| **id != shared.identity);
+            aliases.assign(others.map(public_key));
             // Only one end of a link dials. A dialer refuses calls from the peer that it dials,
             // so on a slow network two would refuse each other for ever.
             let [dialed, awaited] = [true, false].map(|dials| {
                 let peers =
                     admitted.peers.iter().filter(|(id, _)| (**id > shared.identity) == dials);
-                Map::from_iter_dedup(
-                    peers.map(|(id, (_, at))| (public_key(id), Address::from(*at))),
-                )
+                Map::from_iter_dedup(peers.flat_map(|(id, (_, at))| {
+                    let peer = public_key(id);
+                    let connections = aliases.of(&peer).into_iter().chain([peer]);
+                    connections.map(|key| (key, Address::from(*at)))
+                }))
             });
             oracle.track(generation, AddressableTrackedPeers::new(dialed, awaited));
         }

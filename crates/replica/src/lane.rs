@@ -6,6 +6,7 @@
 
 use crate::{
     Runtime,
+    link_pair::Aliases,
     links::{Directory, Peer},
     shared::{Identity, Shared},
 };
@@ -51,13 +52,15 @@ pub enum Lane {
     Signing,
     /// [`crate::leases::Message`].
     Leases,
+    /// Empty messages, which show that a link's [bulk connection](crate::link_pair) is alive.
+    Heartbeats,
 }
 
 impl Lane {
     /// In the order of their numbers.
-    pub const ALL: [Self; 7] = {
+    pub const ALL: [Self; 8] = {
         use Lane::*;
-        [Votes, Certificates, Repairs, Blocks, Gossip, Signing, Leases]
+        [Votes, Certificates, Repairs, Blocks, Gossip, Signing, Leases, Heartbeats]
     };
 
     /// No honest replica sends a longer message.
@@ -68,7 +71,13 @@ impl Lane {
             Self::Blocks => Block::MAX_BYTES + 1024,
             Self::Gossip => Block::MAX_BYTES / 4 + 1024,
             Self::Signing => 64 << 10,
+            Self::Heartbeats => 0,
         }
+    }
+
+    /// Whether it goes on a link's [bulk connection](crate::link_pair).
+    pub const fn is_bulk(self) -> bool {
+        matches!(self, Self::Blocks | Self::Gossip | Self::Signing | Self::Heartbeats)
     }
 }
 
@@ -125,9 +134,27 @@ pub struct Ends {
     pub lane: Lane,
     pub shared: Arc<Shared>,
     pub directory: Directory,
+    pub aliases: Arc<Aliases>,
 }
 
 impl Ends {
+    /// The connections on which this lane reaches those peers.
+    pub fn connections(&self, to: Recipients<PublicKey>) -> Recipients<PublicKey> {
+        let peers = match to {
+            Recipients::One(peer) => vec![peer],
+            Recipients::Some(peers) => peers,
+            Recipients::All => {
+                let directory = self.directory.read();
+                let others = directory.iter().filter(|(id, _)| **id != self.shared.identity);
+                others.map(|(_, (_, key))| key.clone()).collect()
+            }
+        };
+        Recipients::Some(match self.lane.is_bulk() {
+            true => peers.iter().filter_map(|peer| self.aliases.of(peer)).collect(),
+            false => peers,
+        })
+    }
+
     pub fn peer(&self, key: &PublicKey) -> Option<Peer> {
         let identity = Identity::try_from(&key[..]).expect("an Ed25519 key has 32 bytes");
         let site = self.directory.read().get(&identity)?.0;
@@ -150,7 +177,7 @@ impl<E: Runtime> LimitedSender for Sending<E> {
     type Checked<'a> = Checked<'a, <lookup::Sender<PublicKey, E> as LimitedSender>::Checked<'a>>;
 
     fn check(&mut self, to: Recipients<PublicKey>) -> Result<Self::Checked<'_>, SystemTime> {
-        Ok(Checked(self.0.check(to)?, &self.1))
+        Ok(Checked(self.0.check(self.1.connections(to))?, &self.1))
     }
 }
 
@@ -160,17 +187,18 @@ impl<C: CheckedSender<PublicKey = PublicKey>> CheckedSender for Checked<'_, C> {
     type PublicKey = PublicKey;
 
     fn recipients(&self) -> Vec<PublicKey> {
-        self.0.recipients()
+        self.0.recipients().iter().map(|key| self.1.aliases.peer(key)).collect()
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
-        let Self(checked, ends) = self;
+        let ends = self.1;
         if !ends.shared.conduct.diverts() {
-            return checked.send(message, priority);
+            // Gossip can wait: a block or a version may hold up queries, and gossip only an update.
+            return self.0.send(message, priority && ends.lane != Lane::Gossip);
         }
         let mut message: IoBufs = message.into();
         let message: Bytes = message.copy_to_bytes(message.remaining());
-        for to in checked.recipients().iter().filter_map(|key| ends.peer(key)) {
+        for to in self.recipients().iter().filter_map(|key| ends.peer(key)) {
             ends.shared.conduct.divert(ends.lane, to, message.clone());
         }
         Unreliable::new(Feedback::Ok)
@@ -219,6 +247,7 @@ impl Receiver for Receiving {
     async fn recv(&mut self) -> Result<Message<PublicKey>, Self::Error> {
         loop {
             let (key, message) = self.receiver.recv().await?;
+            let key = self.ends.aliases.peer(&key);
             let Some(Peer { site, identity }) = self.ends.peer(&key) else { continue };
             if message.len() > self.ends.lane.max_bytes() {
                 self.ends.shared.blame(site, "an oversized message");
@@ -231,7 +260,9 @@ impl Receiver for Receiving {
             } else {
                 self.ends.shared.suspect(site, "a flood");
             }
-            self.oracle.block(key);
+            for connection in self.ends.aliases.of(&key).into_iter().chain([key]) {
+                self.oracle.block(connection);
+            }
         }
     }
 

@@ -33,6 +33,7 @@ mod forks;
 mod inbox;
 mod inside;
 mod lane;
+mod link_pair;
 mod links;
 mod mempool;
 mod meter;

@@ -8,6 +8,7 @@ use crate::{
     encode,
     inbox::Inbox,
     lane::{Ends, Lane, Receiving, Sending},
+    link_pair::{Aliases, Paired},
     metered::Metered,
     shared::{Identity, Shared},
     watchdog::Watchdog,
@@ -70,7 +71,7 @@ pub fn public_key(identity: &Identity) -> PublicKey {
 
 /// Starts the links. The task ends only if they fail.
 pub fn start<E: Runtime>(
-    ctx: E,
+    mut ctx: E,
     shared: &Arc<Shared>,
     key: PrivateKey,
     listen: SocketAddr,
@@ -86,7 +87,9 @@ pub fn start<E: Runtime>(
         Watchdog::new(handshake, ctx.child("watchdog"), shared.clone(), directory.clone());
     let handshake =
         Metered::new(handshake, ctx.child("metered"), shared.clone(), directory.clone());
-    let max_peers = shared.cluster.genesis.sites.len() * MAX_INCARNATIONS_PER_SITE + 1;
+    let aliases = Aliases::new(&mut ctx);
+    let handshake = Paired(handshake, aliases.clone());
+    let max_peers = 2 * shared.cluster.genesis.sites.len() * MAX_INCARNATIONS_PER_SITE + 1;
     let handshake_limit = Duration::from_secs(2) + shared.timing.retry;
     // What one address can keep open, with its burst of a second: for each hostile site, and once
     // more for strangers and honest sites. So hostile sites cannot take all places.
@@ -94,7 +97,7 @@ pub fn start<E: Runtime>(
     let handshakes = (shared.cluster.faults() as u32 + 1) * of_one_address;
     let config = lookup::Config {
         // A restarted peer may be the fifth vote, so it must be found again at once.
-        dial_frequency: Duration::from_millis(10),
+        dial_frequency: Duration::from_millis(5),
         dial_timeout: handshake_limit,
         handshake_timeout: handshake_limit,
         max_concurrent_handshakes: NZU32!(handshakes),
@@ -125,11 +128,13 @@ pub fn start<E: Runtime>(
     let mut channel = |lane, per_second, burst| {
         let quota = Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst));
         let (sender, receiver) = network.register(lane as u64, quota);
-        senders.insert(lane, sender.clone());
-        let ends = Ends { lane, shared: shared.clone(), directory: directory.clone() };
+        let (directory, aliases) = (directory.clone(), aliases.clone());
+        let ends = Ends { lane, shared: shared.clone(), directory, aliases };
+        senders.insert(lane, (sender.clone(), ends.clone()));
         let receiving = Receiving::new(ctx.child("lane"), receiver, ends.clone(), oracle.clone());
         (Sending(sender, ends), receiving)
     };
+    let heartbeats = typed(channel(Lane::Heartbeats, 20_000, 32));
     let links = Links {
         consensus: [
             channel(Lane::Votes, 5000, 128),
@@ -142,18 +147,29 @@ pub fn start<E: Runtime>(
         signing: typed(channel(Lane::Signing, 20_000, 256)),
         leases: typed(channel(Lane::Leases, 20_000, 256)),
         bypass: Box::new(move |lane, to, bytes| {
-            senders[&lane].clone().send(Recipients::One(public_key(&to.identity)), bytes, true);
+            let (sender, ends) = &senders[&lane];
+            let to = ends.connections(Recipients::One(public_key(&to.identity)));
+            sender.clone().send(to, bytes, true);
         }),
     };
     let (network, shared) = (network.start(), shared.clone());
     let task = ctx.child("rosters").spawn(move |ctx| async move {
         select! {
             _ = network => {},
-            _ = follow_rosters(ctx, &shared, oracle, &directory) => {},
+            _ = beat(ctx.child("heartbeats"), heartbeats.0, shared.timing.renewal) => {},
+            _ = follow_rosters(ctx, &shared, oracle, &directory, &aliases) => {},
         }
         None.with_context(|| format!("the peer links on {listen} failed: is the port free?"))
     });
     (links, task)
+}
+
+/// Does for the [`Watchdog`] of a bulk connection what leases do for the other. Nobody reads them.
+async fn beat(clock: impl Runtime, outbox: Outbox<()>, period: Duration) {
+    loop {
+        outbox.broadcast(&());
+        clock.sleep(period).await;
+    }
 }
 
 fn typed<E: Runtime, M: BorshDeserialize + 'static>(

@@ -1,8 +1,9 @@
 //! Closes a link that has gone silent, so that it is dialled again.
 //!
-//! Every peer sends a lease message at each renewal, so a live link is never silent for long. TCP
-//! can stall for seconds, in one direction too, and beside two hostile sites no honest link can be
-//! spared. Silence is measured on the bytes, since a large block may take long on a thin link.
+//! At each renewal every peer sends a lease message on one connection and a heartbeat on the
+//! other, so a live one is never silent for long. TCP can stall for seconds, in one direction too,
+//! and beside two hostile sites no honest link can be spared. Silence is measured on the bytes,
+//! since a large block may take long on a thin link.
 //!
 //! A link's patience doubles each time that it has run out, for the peer may be short of processor
 //! time, or farther away than the settings say.

@@ -202,6 +202,9 @@ pub struct Figures {
     pub lowest_wait_limit_ms: Option<u64>,
     /// How many of the answers were marked, or SERVFAIL.
     pub marked: u64,
+    /// The same among the queries for a delegation that no update changes.
+    #[serde(default)]
+    pub untouched_marked: u64,
     /// How often an honest proposal passed over the view of an honest leader with no fault.
     pub lost_views: u64,
     /// Recoveries that put a new replica in force.
@@ -249,6 +252,7 @@ impl Meter {
         figures.query_max_ms = figures.query_max_ms.max(ms);
         match question {
             Question::Untouched => {
+                figures.untouched_marked += u64::from(is_marked);
                 figures.untouched_query_max_ms = figures.untouched_query_max_ms.max(ms);
                 figures.untouched_waited_permille = self.untouched.note(ms);
             }

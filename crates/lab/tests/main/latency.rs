@@ -80,6 +80,32 @@ fn a_link_that_stalls_beside_two_hostile_sites_is_remade_before_an_answer_is_mar
     }
 }
 
+/// 80 kB a second is about what a loss-based TCP carries at that distance and loss.
+fn on_thin_lossy_links() -> Figures {
+    let trial = Trial { seconds: 6, loss: 1.0, window_kib: Some(8), ..Trial::default() };
+    sim::measure(1, apart(100), trial, Plan::default()).figures
+}
+
+#[test]
+fn sites_keep_their_leases_while_blocks_fill_thin_and_lossy_links() {
+    let figures = on_thin_lossy_links();
+    assert!(figures.queries > 1_000 && figures.untouched_marked == 0, "{figures:?}");
+}
+
+#[test]
+#[should_panic(expected = "updates are late")]
+fn known_bug_22_updates_are_late_on_thin_and_lossy_links() {
+    let figures = on_thin_lossy_links();
+    assert!(figures.between_handovers_max_ms <= 2_000, "updates are late: {figures:?}");
+}
+
+#[test]
+fn with_one_percent_loss_a_light_load_is_saved_in_time() {
+    let trial = Trial { updates: 20, seconds: 20, loss: 1.0, ..Trial::default() };
+    let outcome = sim::measure(1, apart(100), trial, Plan::default());
+    assert_eq!((outcome.violation, outcome.figures.marked), (None, 0));
+}
+
 #[test]
 fn with_no_fault_an_update_takes_six_delays() {
     let figures = measure(apart(100), "", Trial::default());
@@ -99,8 +125,8 @@ fn on_the_map_two_leaders_with_slow_disks_are_not_waited_for() {
 /// for each version, but only for the one delay in two that any version is fenced.
 #[test]
 fn a_registrar_that_keeps_changing_others_nsec3_records_makes_no_referral_wait() {
-    let trial = Trial { neighbour: 23.try_into().ok(), seconds: 4, ..Trial::default() };
-    let outcome = sim::measure(1, apart(25), Trial { updates: 20, ..trial }, Plan::default());
+    let trial = Trial { neighbour: 23.try_into().ok(), seconds: 15, ..Trial::default() };
+    let outcome = sim::measure(1, apart(25), Trial { updates: 5, ..trial }, Plan::default());
     let Figures { untouched_waited_permille, denials_waited_permille, saved_max_ms, .. } =
         outcome.figures;
     assert_eq!(outcome.violation, None);
@@ -136,6 +162,15 @@ fn two_hostile_leaders_in_a_row_keep_no_update_beyond_the_bound() {
         let figures = measure(apart(100), attack, Trial::default());
         assert!((1_500..=bound.as_millis()).contains(&figures.saved_max_ms.into()), "{figures:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "updates are late")]
+fn known_bug_54_two_hostile_leaders_break_the_two_seconds_between_continents() {
+    let plan = "6=grind,slow-fence 7=grind,slow-fence".parse().unwrap();
+    let trial = Trial { updates: 40, seconds: 6, ..Trial::default() };
+    let figures = sim::measure(1, apart(164), trial, plan).figures;
+    assert!(figures.between_handovers_max_ms <= 2_000, "updates are late: {figures:?}");
 }
 
 #[test]

@@ -334,7 +334,9 @@ impl<E: Runtime> Reporter for Voter<E> {
         match activity {
             Activity::Notarize(vote) => {
                 votes.lock().note(vote.view().get(), vote.signer(), vote.proposal.payload.0);
+                timer.note_vote(vote.signer(), vote.view().get(), false);
             }
+            Activity::Nullify(vote) => timer.note_vote(vote.signer(), vote.view().get(), true),
             Activity::Finalization(finalization) => {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);

@@ -12,7 +12,7 @@ use commonware_consensus::{
 };
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::{ordered::Set, sync::Mutex};
-use septet_ledger::{Affairs, Schedule, SiteCard};
+use septet_ledger::{Affairs, Schedule, Site, SiteCard};
 use std::sync::Arc;
 
 /// The leaders of one epoch.
@@ -55,6 +55,11 @@ impl Leaders {
     /// All who vote in this epoch.
     pub fn members(&self) -> &[(Peer, Participant)] {
         &self.members
+    }
+
+    /// The site that has this place among Simplex's participants.
+    pub fn site_at(&self, place: Participant) -> Option<Site> {
+        self.members.iter().find(|member| member.1 == place).map(|member| member.0.site)
     }
 
     fn member(&self, view: u64) -> (Peer, Participant) {

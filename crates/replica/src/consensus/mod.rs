@@ -7,6 +7,7 @@
 //! learn of that block.
 
 mod application;
+mod attendance;
 mod backoff;
 mod blocks;
 mod laggards;

@@ -6,6 +6,7 @@
 //!
 //! A site that is too far behind to execute blocks is absent too, although it is heard. While it
 //! fetches a version it votes only to give views up. So it returns again when it has caught up.
+//! So is one that casts no vote for a lap of views, as when its disk hangs, until it votes again.
 //!
 //! **Rule:** each site's return counts a few times from one finalization to the next. So hostile
 //! sites can put those two off only so often, and cannot use up an honest site's turns.
@@ -33,10 +34,15 @@ impl Returns {
         let mut was_behind = std::mem::replace(&mut self.behind, behind);
         was_behind.retain(|site| !self.behind.contains(site));
         for site in was_silent.into_iter().chain(was_behind).filter(|it| !silent.contains(it)) {
-            if self.counted.iter().filter(|earlier| earlier.0 == site).count() < MAX_RETURNS {
-                self.counted.push((site, now));
-                self.is_news = true;
-            }
+            self.count(site, now);
+        }
+    }
+
+    /// `site` has returned.
+    pub(super) fn count(&mut self, site: Site, now: Duration) {
+        if self.counted.iter().filter(|earlier| earlier.0 == site).count() < MAX_RETURNS {
+            self.counted.push((site, now));
+            self.is_news = true;
         }
     }
 

@@ -1,6 +1,6 @@
 //! Decides when this replica gives a view up, and votes to nullify it.
 //!
-//! A replica may do that at any time, so nothing here bears on safety. There are six rules, and
+//! A replica may do that at any time, so nothing here bears on safety. There are seven rules, and
 //! docs/latency.md shows what follows from them.
 //!
 //! 1. A view gets the time that an honest leader can need, by the table of delays.
@@ -10,16 +10,22 @@
 //! 4. When f + 1 leaders overrun their time, one of them is honest, and the [`Backoff`] adds more.
 //! 5. No view is given up while [no quorum agrees on the date](crate::date_quorum).
 //! 6. After many views without a finalization, the [`Throttle`] makes some of them last long.
+//! 7. While f other sites are silent or behind, the leader is honest, and so is given more time.
 //!
-//! The [return](super::returns) of a site takes back what the fourth and the sixth have added.
+//! The [return](super::returns) of a site takes back what the fourth and the sixth have added. And
+//! nothing is added to a view that f + 1 sites have given up, since it cannot be finalized.
 
-use super::{backoff::Backoff, laggards::Laggards, leaders::Leaders, throttle::Throttle};
+use super::{
+    attendance::Attendance, backoff::Backoff, laggards::Laggards, leaders::Leaders,
+    throttle::Throttle,
+};
 use crate::{
     Peer,
     shared::{Identity, Shared},
     timing::MAX_EXTRA_SILENCE,
     watched::Watched,
 };
+use commonware_consensus::types::Participant;
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 use std::{
@@ -46,6 +52,7 @@ pub struct ViewTimer {
     /// The latest view whose block is known to be notarized and to have updates.
     busy_view: Watched<u64>,
     throttle: Mutex<Throttle>,
+    attendance: Mutex<Attendance>,
     pub laggards: Arc<Mutex<Laggards>>,
     /// The first view in which this run's engine has waited.
     first_view: OnceLock<u64>,
@@ -77,6 +84,7 @@ impl ViewTimer {
             current: Mutex::new((1, None)),
             busy_view: Watched::new(0),
             throttle: Mutex::default(),
+            attendance: Mutex::default(),
             laggards: Arc::default(),
             first_view: OnceLock::new(),
         }
@@ -110,6 +118,17 @@ impl ViewTimer {
         throttle.finalized(view);
         if throttle.keeps_up() {
             self.shared.returns.lock().renew();
+        }
+    }
+
+    /// `voter` has voted in `view`, for its block or to give it up.
+    pub fn note_vote(&self, voter: Participant, view: u64, nullifies: bool) {
+        // A site that is catching up votes in views that are long over.
+        let is_recent = view.saturating_add(1) >= self.current.lock().0;
+        let Some(site) = self.leaders.site_at(voter).filter(|_| is_recent) else { return };
+        let missed = self.attendance.lock().note(site, view, nullifies);
+        if missed >= self.leaders.members().len() as u64 {
+            self.shared.returns.lock().count(site, self.shared.meter.now());
         }
     }
 
@@ -173,7 +192,7 @@ impl ViewTimer {
                 clock.sleep(timing.retry).await;
             }
             loop {
-                let extra = timer.extra().min(timed.extra);
+                let extra = timer.patience(&timed);
                 let longest_silence =
                     timing.longest_silence(*me, site) + extra.min(MAX_EXTRA_SILENCE);
                 let left = (due + extra).saturating_sub(meter.now());
@@ -192,6 +211,25 @@ impl ViewTimer {
         async move {
             timeout.await;
             shared.dates.quorum.is_lacking.until(|is_lacking| !*is_lacking).await;
+        }
+    }
+
+    /// What is now added to the time that the table of delays gives this view.
+    fn patience(&self, timed: &Timed) -> Duration {
+        let Shared { timing, budgets, cluster, site: me, .. } = &*self.shared;
+        let extra = self.extra().min(timed.extra);
+        if self.attendance.lock().given_up(timed.view) > cluster.faults() {
+            return Duration::ZERO;
+        }
+        let is_away = |Peer { site, identity }: &Peer| {
+            let allowance = timing.longest_silence(*me, *site);
+            site != me
+                && (budgets.silence(identity) > allowance || self.is_behind(identity, allowance))
+        };
+        let away = self.leaders.members().iter().filter(|(peer, _)| is_away(peer)).count();
+        match away >= cluster.faults() && !is_away(&timed.leader) {
+            true => extra.max(timing.retry),
+            false => extra,
         }
     }
 
@@ -287,6 +325,27 @@ mod tests {
         assert_eq!(wait_ms(2, Awaited::Proposal, silence_site_2), 0);
         assert_eq!(wait_ms(2, Awaited::Votes, silence_site_2), 160);
         assert_eq!(wait_ms(3, Awaited::Proposal, silence_site_2), 135);
+    }
+
+    #[test]
+    fn beside_two_silent_sites_a_leader_is_given_more_time() {
+        let silence_sites_2_and_6 = |timer: &ViewTimer| {
+            for view in [1, 3, 4, 5] {
+                timer.shared.budgets.charge(timer.leaders.of(view), 1, Duration::from_secs(1));
+            }
+        };
+        assert_eq!(wait_ms(3, Awaited::Votes, silence_sites_2_and_6), 160 + 125);
+        assert_eq!(wait_ms(2, Awaited::Votes, silence_sites_2_and_6), 160);
+    }
+
+    #[test]
+    #[should_panic(expected = "the view lasts")]
+    fn known_bug_43_a_leader_can_use_up_a_long_timeout_whose_cause_has_gone() {
+        let were_slow = |timer: &ViewTimer| {
+            (1..=7).for_each(|site| timer.backoff.lock().record(site, Duration::from_secs(6)));
+        };
+        let ms = wait_ms(3, Awaited::Proposal, were_slow);
+        assert!(ms <= 2_000, "the view lasts {ms} ms");
     }
 
     #[test]

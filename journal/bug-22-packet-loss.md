@@ -1,0 +1,47 @@
+# Bug 22: packet loss between continents cost the sites their leases
+
+**Partly fixed.** The sites keep their leases and go on answering. Under load on such links, updates are still late.
+
+## How it showed
+
+With 1% packet loss on the map of `deploy/world.csv`, updates took 2.5 s with BBR and [43 s with CUBIC](congestion-control.md). With CUBIC all
+sites also lost their leases, and up to 82% of a site's queries had no answer within 2 s. In the simulator,
+`septet-lab sim --seed 1 --measure --delay-ms 100 --loss 1 --updates 20 --seconds 20` failed with 2,444 ms.
+
+## The cause
+
+Each link was one TCP connection. A loss-based TCP carries about 100 kB a second on such a path, which is less than the blocks, updates and signature
+shares of 300 updates a second. Lease messages and votes waited behind those. Every lost packet of a block also held them up for a round trip or two.
+
+## The fix
+
+Each link now has two connections to the same port (`link_pair.rs`). Votes, certificates and leases have one to themselves. The other carries
+blocks, gossip and signing, and a heartbeat every 50 ms, so that the watchdog can tell when it has stalled.
+
+On that connection, gossip now goes last. It had filled the link, so that no block and no signature got through.
+
+Priorities alone would not have done: a block of 2 MB is one message, and what the kernel has taken cannot be overtaken.
+
+## The tests
+
+Both are in `crates/lab/tests/main/latency.rs`. Their scenes, played with `septet-lab sim` of `91a8ce8`, fail their assertions.
+
+| | Before | After |
+|---|--:|--:|
+| `sites_keep_their_leases_while_blocks_fill_thin_and_lossy_links`: answers marked or refused | 2,028 of 2,416 | 88 of 2,350, none for a name that no update changes |
+| Updates that were saved in that scene, of 1,800 | 6 | All, the slowest in 5.8 s |
+| `with_one_percent_loss_a_light_load_is_saved_in_time`, the first reproducer: the slowest update | 2,444 ms | 1,720 ms |
+
+The first gives each connection 80 kB a second, as the simulator has no congestion control. CUBIC itself was not run again, since the kernel at hand
+refuses it in a network namespace.
+
+## What is still open
+
+When a connection carries less than the load needs, updates are late for as long as that lasts:
+`known_bug_22_updates_are_late_on_thin_and_lossy_links`. A query that waits for one of them can then run out of time and be refused. No order of sending can mend that. It would take fewer bytes for each update, or more
+connections for each link, and neither was tried. BBR does not slow down for such losses, so [deploy.md](../docs/deploy.md) advises it.
+
+## The cost
+
+The link protocol has changed: a caller sends one byte before the handshake, so old and new replicas make no link. A replica has twice as many connections
+to its peers, and sends each 20 more messages a second. No port has changed.
