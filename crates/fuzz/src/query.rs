@@ -95,6 +95,7 @@ pub fn query(input: &[u8]) -> bool {
     if matches!(query.qtype(), Rtype::AXFR | Rtype::IXFR) || query.has_tsig() {
         assert!(!has_data || is(FROM_LOOPBACK) || query.has_tsig(), "a stranger's transfer");
     } else if is(WITHOUT_LEASE) && (has_data || reply.header().rcode() == Rcode::NXDOMAIN) {
+        assert!(query.ask().is_some(), "a stock client is answered without a lease");
         let error = reply.opt().unwrap().opt().extended_error().unwrap().code();
         assert_eq!(error.to_int(), 3, "not marked as stale");
     }

@@ -17,6 +17,9 @@ pub struct Status {
     pub serial: Option<u32>,
     /// Whether it can answer unmarked without asking its peers.
     pub has_lease: bool,
+    /// Whether it gives marked answers: it knows of an outage, or has been told to serve anyway.
+    #[serde(default)]
+    pub is_in_outage: bool,
     /// Why it cannot vote, if it cannot.
     pub cannot_vote: Option<CannotVote>,
     /// What it or its warden has found wrong at its site.
@@ -114,7 +117,7 @@ pub enum Phase {
     CatchingUp,
     /// Answering queries and taking updates.
     Serving,
-    /// Out of reach of a quorum: its answers are marked, and updates wait.
+    /// Out of reach of a quorum: it refuses queries unless it is in an outage, and updates wait.
     CutOff,
 }
 

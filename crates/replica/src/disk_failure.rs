@@ -3,7 +3,8 @@
 //! A failed write or flush is never tried again, since nobody knows what it has left on the disk.
 //! All stages stop, as in a crash, and only a restart lets the replica vote again. But a restart
 //! cannot succeed until the disk works, and each one leaves queries unanswered while the zone
-//! loads. So the process stays, answers marked, and ends only when a probe of the disk passes.
+//! loads. So the process stays, and ends only when a probe of the disk passes. It has no lease, so
+//! it answers only in an [outage](crate::outage), in which it also pledges.
 //!
 //! Meanwhile it serves transfers. If the files of all sites were deleted, that is how their
 //! successors get the zone back onto a disk.
@@ -13,7 +14,7 @@ use commonware_macros::select;
 use commonware_runtime::Handle;
 use septet_ledger::{CannotVote, ProblemKind};
 use septet_server::View;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Even an idle zone is sealed more than once in this time.
@@ -23,10 +24,24 @@ const HUNG_FLUSH: Duration = Duration::from_secs(3);
 impl Replica {
     /// Returns once the disk takes writes: at once, if `failure` had another cause. It never
     /// returns while the replica is in force and its files are gone.
-    pub(crate) async fn wait_for_disk(&self, ctx: &impl Runtime, failure: &anyhow::Error) {
+    pub(crate) async fn wait_for_disk(
+        self: &Arc<Self>,
+        ctx: &impl Runtime,
+        failure: &anyhow::Error,
+    ) {
         let (shared, mut transfers) = (&self.shared, None);
+        let replica = self.clone();
+        ctx.child("views").spawn(move |ctx| async move {
+            loop {
+                replica.publish_without_lease();
+                select! {
+                    _ = replica.shared.outage.news() => {},
+                    _ = ctx.sleep(PROBE_INTERVAL) => {},
+                }
+            }
+        });
         loop {
-            self.answer_marked();
+            self.publish_without_lease();
             let has_lost_files = shared.stored.get().is_some() && store::is_gone(ctx).await;
             let has_no_room_to_start =
                 shared.stored.get().is_none() && failure.is::<store::NoRoom>();
@@ -37,7 +52,9 @@ impl Replica {
             } else if has_lost_files || failure.is::<Unfit>() || has_no_room_to_start {
                 return;
             } else if self.probe(ctx).await.is_err() {
-                let text = format!("{failure:#}; it answers marked until the disk takes writes");
+                let text = format!(
+                    "{failure:#}; it refuses queries, except in an outage, until the disk takes writes"
+                );
                 (CannotVote::DiskFailing, ProblemKind::DiskFull, text)
             } else {
                 return;
@@ -67,18 +84,22 @@ impl Replica {
     }
 
     /// The stage that publishes views has been aborted, but may have been publishing just then.
-    /// So this is done again before each probe.
-    fn answer_marked(&self) {
+    /// So this is done again and again.
+    fn publish_without_lease(&self) {
         let shared = &self.shared;
-        let stored = shared.stored.get().filter(|_| !self.policy.refuse_stale);
-        let view = View {
-            fallback: stored.and_then(|version| served(&shared.cluster, &version)),
+        let mut view = View {
+            fallback: shared.stored.get().and_then(|version| served(&shared.cluster, &version)),
             lease_until: Duration::ZERO,
             cut_off: true,
+            awaits_grants: false,
             is_catching_up: false,
             newest_seal_s: shared.expiry_time_s(),
+            wait_limit: shared.timing.query_wait,
             ..View::clone(&self.exposed().view())
         };
+        shared.outage.set_vouching(false);
+        shared.outage.show(&mut view);
+        view.awaits_pledges &= view.fallback.is_some();
         self.exposed().publish(shared.conduct.publish(view));
     }
 

@@ -13,7 +13,8 @@
 //!
 //! Beside them, `reshare` plays this replica's part in making and refreshing the key, and
 //! `transfer` fetches what it has missed. `fitness` finds out a disk that has gone back, and
-//! `succession` brings a new incarnation into the roster.
+//! `succession` brings a new incarnation into the roster. [`outage`] decides what may be served
+//! without a lease.
 //!
 //! All of this takes time, randomness, network and disk from a [`Runtime`]. [`process`] puts it on
 //! a real one, behind real DNS sockets.
@@ -39,6 +40,7 @@ mod mempool;
 mod meter;
 mod metered;
 mod notary;
+pub mod outage;
 mod pass_through;
 mod problems;
 pub mod process;

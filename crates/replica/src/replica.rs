@@ -33,7 +33,11 @@ use septet_ledger::{
     operators::{Mandate, Void},
 };
 use septet_server::{Exposed, Serials, Verdict, tls::ServerKey};
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    net::IpAddr,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 use tokio::sync::mpsc;
 
 const MAX_REGISTRAR_CONNECTIONS: usize = 3_000;
@@ -89,6 +93,8 @@ pub struct Replica {
     store_limits: StoreLimits,
     room: Room,
     pub(crate) server: Arc<server::Server>,
+    /// Once they are loaded, with the height that earlier runs are known to have stored.
+    pub(crate) blocks: OnceLock<(Arc<Blocks>, u64)>,
     sources: Vec<Arc<dyn DataFolder>>,
     is_new: bool,
 }
@@ -140,6 +146,7 @@ impl Replica {
             journaled_view: Default::default(),
             has_voted: Watched::default(),
             released: Watched::default(),
+            outage: Default::default(),
             allowance: Default::default(),
             fetched: Default::default(),
             silent: Default::default(),
@@ -176,6 +183,7 @@ impl Replica {
             store_limits,
             room,
             server,
+            blocks: OnceLock::new(),
             sources,
             is_new,
         })
@@ -267,8 +275,8 @@ impl Replica {
         self.freshness.alone();
     }
 
-    /// Gives its leases back, so that nobody waits for them to run out. All that it answers
-    /// afterwards is marked.
+    /// Gives its leases back, so that nobody waits for them to run out. It vouches for
+    /// nothing afterwards.
     pub async fn surrender(&self) {
         let disk_fault = &self.shared.disk_fault;
         commonware_macros::select! {
@@ -315,6 +323,7 @@ impl Replica {
             incarnation: shared.incarnation,
             state,
             has_lease,
+            is_in_outage: view.outage.is_some(),
             cannot_vote: shared.cannot_vote(),
             problems: shared.problems.list().into_iter().chain(shared.replaced()).collect(),
             serial: view
@@ -355,9 +364,14 @@ impl Replica {
     }
 
     /// Runs until something fails that a replica must not survive, such as a write. If the disk
-    /// takes no writes then, it goes on answering, marked, and returns only when the disk does.
+    /// takes no writes then, it stays for the sake of an outage, and returns only when the disk does.
     pub async fn run<E: Runtime>(self: Arc<Self>, ctx: E) -> anyhow::Error {
         let (ctx, replica) = (Clocked::steady(ctx, self.uptime.clone()), self.clone());
+        // It outlasts the stages, which a failing disk ends.
+        let watcher = self.clone();
+        ctx.child("outage")
+            .dedicated()
+            .spawn(move |ctx| async move { watcher.watch_for_outage(ctx).await });
         // When this task ends, the runtime aborts all that were started under it.
         let stages = ctx
             .child("stages")
@@ -443,6 +457,8 @@ impl Replica {
             shared.problems.raise(ProblemKind::DamagedFile, format!("{name} is damaged"));
         }
         let (blocks, gossip) = (Arc::new(blocks), Arc::new(links.gossip.0));
+        let stored_before = keyring.mark().or_unfit()?.height;
+        self.blocks.get_or_init(|| (blocks.clone(), stored_before));
         let inside = crate::Inside {
             shared: shared.clone(),
             keyring: keyring.clone(),
@@ -489,7 +505,6 @@ impl Replica {
             intake: intake.clone(),
             gossip: gossip.clone(),
             exposed: exposed.clone(),
-            policy: self.policy,
             uptime: uptime.clone(),
             is_first_run: self.is_new,
         };

@@ -59,6 +59,8 @@ pub struct Shared {
     pub has_voted: Watched<bool>,
     /// The height of the newest version that it knows a quorum to have released.
     pub released: Watched<u64>,
+    /// What it pledges and serves while it has no lease.
+    pub outage: crate::outage::Standing,
     /// What its transfers may use.
     pub allowance: crate::sync::Allowance,
     /// How far a transfer has come, while one runs.

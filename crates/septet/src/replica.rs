@@ -81,7 +81,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         listen: config.peer_listen,
         peer_ports,
         export_to: config.export_to,
-        policy: Policy { refuse_stale: config.refuse_stale },
+        policy: Policy { serve_stale: config.serve_stale },
         dns,
         dns_settings: config.dns,
         http,

@@ -48,14 +48,14 @@ pub use crate::intake::{
     BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Updates, Verdict,
 };
 pub use crate::listener::{Capacity, Listener, Slot, source_of};
-pub use crate::respond::{Response, Wait};
+pub use crate::respond::{OUTAGE, Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};
 pub use crate::settings::Settings;
 pub use crate::sockets::{Sockets, listen_even_if_absent, make_room_for_files};
 pub use crate::stop::{Grace, Server};
 use crate::stop::{Phase, UntilClosing};
-pub use crate::view::{Served, Unsealed, View, thread_time, uptime};
+pub use crate::view::{Outage, Served, Unsealed, View, thread_time, uptime};
 
 /// Bounds on what strangers can make the server hold.
 #[derive(Clone, Copy, Debug)]
@@ -68,7 +68,7 @@ pub struct Limits {
     /// reply to wait for (RFC 7766 §6.2.3).
     pub tcp_idle: Duration,
     /// Memory for waiting queries, each counted as its length and 256 bytes. One that does not fit
-    /// gets the fallback. UDP and TCP have this much each, and a quarter more for queries that ask
+    /// is refused. UDP and TCP have this much each, and a quarter more for queries that ask
     /// for a height above the fenced one. Each connection also has a small reserve of its own.
     pub waiting_query_bytes: usize,
 }

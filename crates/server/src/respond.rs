@@ -11,6 +11,9 @@
 //! Ordinary answers may come from a version that is not yet sealed. Proofs, the SOA and the seal
 //! itself wait for the seal.
 //!
+//! A query that cannot be answered so gets SERVFAIL, and its resolver asks another site. The one
+//! exception is an [`Outage`].
+//!
 //! A query that would only be sent to TCP is sent there at once, or it would wait twice.
 
 use std::cell::Cell;
@@ -23,10 +26,22 @@ use septet_zone::proof::{Body, Reading, Wants, Witness};
 use septet_zone::trie::Key;
 use septet_zone::{Fact, Snapshot};
 
-use crate::{Fences, Served, Verdict, View};
+use crate::{Fences, Outage, Served, Verdict, View};
 
 /// Enough for any reply to an update.
 const VERDICT_BYTES: usize = 1232;
+/// The text of the mark on an answer that is given in an outage. Other marks have none.
+pub const OUTAGE: &str = "outage";
+const UNVOUCHED: &str = "this site cannot tell whether its data is current";
+const IN_DOUBT: &str = "a change to this answer may have been saved before the outage";
+
+/// What a reply says of its own freshness.
+#[derive(Clone, Copy, PartialEq)]
+enum Mark {
+    None,
+    Stale,
+    Outage { is_serial_sure: bool },
+}
 
 /// What becomes of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,7 +119,9 @@ impl View {
             }
             Kind::Question => match self.fresh(out, wait) {
                 Some(length) => Response::Reply(length),
-                None if self.gives_up(wait, now) => Response::Reply(self.marked(out)),
+                None if self.gives_up(wait, now) => {
+                    Response::Reply(self.unvouched(out, wait.arrived))
+                }
                 None if is_new && self.overflows(out) => Response::Reply(out.truncated()),
                 None => Response::Wait,
             },
@@ -122,9 +139,15 @@ impl View {
     }
 
     /// The length of the reply to a query that gave [`Response::Wait`] and cannot wait.
-    pub fn fall_back(&self, message: &[u8], transport: Transport, buffer: &mut [u8]) -> usize {
+    pub fn fall_back(
+        &self,
+        message: &[u8],
+        transport: Transport,
+        now: Duration,
+        buffer: &mut [u8],
+    ) -> usize {
         let query = &Query::parse(message).expect("it was parsed when it came");
-        self.marked(&mut Out::new(query, transport, buffer))
+        self.unvouched(&mut Out::new(query, transport, buffer), now)
     }
 
     /// Whether the answer may be too long for UDP. That tells nothing of the zone.
@@ -136,13 +159,19 @@ impl View {
         let wants_proof = out.query.ask().is_some_and(|ask| ask.wants != Wants::Digest);
         wants_proof
             || self.exposed.as_deref().is_some_and(|exposed| {
-                out.answer(exposed, None, false);
+                out.answer(exposed, None, Mark::None);
                 Header::for_message_slice(out.buffer).tc()
             })
     }
 
     fn gives_up(&self, wait: &Wait, now: Duration) -> bool {
-        self.cut_off || now.saturating_sub(wait.arrived) + wait.spent >= self.wait_limit
+        let has_hope = || self.awaits_pledges || (self.awaits_grants && wait.lacks_lease());
+        (self.cut_off && (self.outage_at(wait.arrived).is_some() || !has_hope()))
+            || now.saturating_sub(wait.arrived) + wait.spent >= self.wait_limit
+    }
+
+    fn outage_at(&self, arrived: Duration) -> Option<&Outage> {
+        self.outage.as_ref().filter(|outage| arrived <= outage.until)
     }
 
     /// The newest version that can answer a query, and what is fenced above it.
@@ -168,7 +197,7 @@ impl View {
         let least_height = before.need.unwrap_or(wait.min_height);
         let (served, fences) = self.source(wait).filter(|it| it.0.height() >= least_height)?;
         let fences = (before.need.is_none() && served.height() < self.fenced).then_some(fences);
-        let answer = out.answer(served, fences, false);
+        let answer = out.answer(served, fences, Mark::None);
         let tells_version = match answer.shows {
             Shows::Leaves => false,
             // Its SOA shows the serial.
@@ -187,16 +216,26 @@ impl View {
         self.fresh(out, wait)
     }
 
-    /// Without EDNS there is no way to mark an answer.
+    /// Rule: no stock resolver reads the mark, so it is never all that stands between a client and
+    /// an answer that lacks a saved update.
     #[cold]
-    pub(crate) fn marked(&self, out: &mut Out) -> usize {
+    pub(crate) fn unvouched(&self, out: &mut Out, arrived: Duration) -> usize {
         out.newest_seal_s = self.newest_seal_s;
-        let may_mark = out.query.edns().is_some_and(|edns| {
-            !self.is_catching_up || !(edns.dnssec_ok || out.query.ask().is_some())
-        });
+        let outage = self.outage_at(arrived);
+        if let Some(&Outage { ref version, ref doubts, is_serial_sure, .. }) = outage {
+            let answer = out.answer(version, Some(doubts), Mark::Outage { is_serial_sure });
+            if !answer.read_fenced && (is_serial_sure || answer.shows != Shows::Version) {
+                return answer.length;
+            }
+        }
         match &self.fallback {
-            Some(fallback) if may_mark => out.answer(fallback, None, true).length,
-            _ => out.fail(OptRcode::SERVFAIL, Some((ExtendedErrorCode::NOT_READY, ""))),
+            Some(fallback) if out.query.ask().is_some() && !self.is_catching_up => {
+                out.answer(fallback, None, Mark::Stale).length
+            }
+            _ => {
+                let reason = if outage.is_some() { IN_DOUBT } else { UNVOUCHED };
+                out.fail(OptRcode::SERVFAIL, Some((ExtendedErrorCode::NOT_READY, reason)))
+            }
         }
     }
 }
@@ -235,14 +274,14 @@ impl<'a> Out<'a> {
 
     /// Writes a reply that says only to ask again over TCP.
     pub fn truncated(&mut self) -> usize {
-        let mut reply = self.reply(false);
+        let mut reply = self.reply(Mark::None);
         reply.truncate();
         reply.finish()
     }
 
     /// Writes a reply that was made elsewhere, if the client takes that much.
     pub fn copy(&mut self, reply: &[u8]) -> usize {
-        if reply.len() > self.reply(false).limit_bytes() {
+        if reply.len() > self.reply(Mark::None).limit_bytes() {
             return self.truncated();
         }
         self.buffer[..reply.len()].copy_from_slice(reply);
@@ -250,12 +289,12 @@ impl<'a> Out<'a> {
     }
 
     #[inline]
-    fn answer(&mut self, from: &Served, fences: Option<&Fences>, marked: bool) -> Answer {
+    fn answer(&mut self, from: &Served, fences: Option<&Fences>, mark: Mark) -> Answer {
         if let Some(ask) = self.query.ask() {
-            return self.evidence(from, ask.wants, fences, marked);
+            return self.evidence(from, ask.wants, fences, mark);
         }
         let leaves = Watched { snapshot: &from.snapshot, fences, read_fenced: Cell::new(false) };
-        let mut reply = self.reply(marked);
+        let mut reply = self.reply(mark);
         from.snapshot.answerer().answer(&leaves, &mut reply);
         let (shows, read_fenced) = (reply.shows(), leaves.read_fenced.get());
         Answer { length: reply.finish(), read_fenced, shows }
@@ -267,7 +306,7 @@ impl<'a> Out<'a> {
         from: &Served,
         wants: Wants,
         fences: Option<&Fences>,
-        marked: bool,
+        mark: Mark,
     ) -> Answer {
         let snapshot = &from.snapshot;
         let reading = Reading::of(snapshot.answerer(), snapshot, self.query);
@@ -277,7 +316,7 @@ impl<'a> Out<'a> {
         };
         let length = match encode(&reading, from, wants) {
             Some(evidence) => {
-                let mut reply = self.reply(marked);
+                let mut reply = self.reply(mark);
                 reply.set_evidence(&evidence);
                 reply.finish()
             }
@@ -292,19 +331,23 @@ impl<'a> Out<'a> {
     }
 
     #[inline]
-    fn reply(&mut self, marked: bool) -> Reply<'_> {
+    fn reply(&mut self, mark: Mark) -> Reply<'_> {
         let mut reply = Reply::new(self.query, self.transport, self.buffer);
         reply.set_options(self.options);
         reply.set_newest_seal_time(self.newest_seal_s);
-        if marked {
-            reply.set_extended_error(ExtendedErrorCode::STALE_ANSWER.to_int(), "");
+        if mark != Mark::None {
+            let text = if mark == Mark::Stale { "" } else { OUTAGE };
+            reply.set_extended_error(ExtendedErrorCode::STALE_ANSWER.to_int(), text);
+        }
+        if mark == (Mark::Outage { is_serial_sure: false }) {
+            reply.omit_negative_soa();
         }
         reply
     }
 
     pub fn fail(&mut self, rcode: OptRcode, reason: Option<(ExtendedErrorCode, &str)>) -> usize {
         self.extended_rcode = Some(rcode).filter(|rcode| rcode.is_ext());
-        let mut reply = self.reply(false);
+        let mut reply = self.reply(Mark::None);
         if let Some((code, text)) = reason {
             reply.set_extended_error(code.to_int(), text);
         }

@@ -32,7 +32,7 @@ pub enum Phase {
     Serving,
     /// Nothing new is read. What waits goes on waiting.
     Draining,
-    /// Waiting queries get the fallback, and waiting updates SERVFAIL.
+    /// Waiting queries and updates get SERVFAIL.
     Closing,
     /// The connections that are left are cut.
     Closed,

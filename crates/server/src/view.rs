@@ -55,6 +55,27 @@ pub struct Unsealed {
     pub fences: Fences,
 }
 
+/// What may be served, marked, although no lease vouches for it.
+#[derive(Clone)]
+pub struct Outage {
+    /// It covers the queries that arrived at or before this time.
+    pub until: Duration,
+    /// The source of the answers.
+    pub version: Arc<Served>,
+    /// What a saved update may have changed since. An answer that reads any of it is refused.
+    pub doubts: Fences,
+    /// No client has seen a higher serial, or will see a lower one. Otherwise an answer that shows
+    /// the version is refused, and a denial goes without its SOA.
+    pub is_serial_sure: bool,
+}
+
+impl Outage {
+    /// Serves all of `version`, for good.
+    pub fn lasting(version: Arc<Served>) -> Outage {
+        Outage { until: Duration::MAX, version, doubts: Fences::default(), is_serial_sure: true }
+    }
+}
+
 /// All that decides a query's fate. It is published whole, and its times are on [`uptime`].
 /// The default answers SERVFAIL at once.
 #[derive(Clone, Default)]
@@ -63,10 +84,13 @@ pub struct View {
     pub exposed: Option<Arc<Served>>,
     /// A newer one, from which ordinary answers come two delays sooner.
     pub unsealed: Option<Unsealed>,
-    /// The source of marked answers. Without one they are SERVFAIL.
+    /// Without this, a query that cannot be answered fresh gets SERVFAIL.
+    pub outage: Option<Outage>,
+    /// An outage may soon be known, or known to last, so a query that none covers may still wait.
+    pub awaits_pledges: bool,
+    /// The source of marked proofs, which a guard can compare with those of other sites.
     pub fallback: Option<Arc<Served>>,
-    /// The replica is fetching a newer version than `fallback`. Queries with the DO bit, as those
-    /// of resolvers have it, then get SERVFAIL in place of a marked answer, and go to another site.
+    /// The replica is fetching a newer version than `fallback`, and gives no proof from that.
     pub is_catching_up: bool,
     /// The [time](septet_zone::Claim::time_s) of the newest seal that the replica has seen. No
     /// signature is sent that has expired by then.
@@ -77,9 +101,11 @@ pub struct View {
     pub fenced: u64,
     /// The lease covers queries that arrived at or before this time, which may be in the past.
     pub lease_until: Duration,
-    /// Out of reach of a quorum, or stalled. No query waits: one that would gets the fallback.
+    /// Out of reach of a quorum, or stalled. No query waits for a lease or a version.
     pub cut_off: bool,
-    /// A query that has waited this long gets the fallback.
+    /// It is only stalled, and grants still come. A query that no lease covers may wait for those.
+    pub awaits_grants: bool,
+    /// No query waits longer.
     pub wait_limit: Duration,
     /// The part of that which a connection's first query is taken to have spent on its way: on a
     /// truncated reply, a handshake, and in the warden's hands.

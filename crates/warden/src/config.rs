@@ -37,9 +37,9 @@ pub struct Config {
     /// Who may export the zone, besides loopback and the other sites.
     #[serde(default)]
     pub export_to: Vec<IpAddr>,
-    /// Answer SERVFAIL where the answer would be marked as perhaps out of date.
+    /// Serve marked answers also with too few sites in reach to know of an outage.
     #[serde(default)]
-    pub refuse_stale: bool,
+    pub serve_stale: bool,
     /// The most that a replica sends and receives in transfers of the zone, in megabytes a second.
     pub transfer_mb_per_s: Option<NonZeroU32>,
     /// The most memory that one replica may take, in megabytes. Unless set, three quarters of the

@@ -3,10 +3,12 @@
 //! A query waits for an update that is on its way only if that changes a fact in its answer. So a new
 //! name does not hold up its neighbour's referral, unless that shows the neighbour's NSEC3 record.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::trie::Key;
 
 /// One thing that an answer can say of the zone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Fact {
     /// The records of the name with this hash, or that there is no such name. Their signatures and
     /// the SOA's serial are no part of it.

@@ -239,7 +239,7 @@ impl Injector<'_> {
             match self.rng.random_range(0..4) {
                 0 => fs::remove_file(file),
                 1 => fs::write(file, ""),
-                2 => fs::write(file, good.replace("refuse_stale", "refuse_stail")),
+                2 => fs::write(file, good.replace("serve_stale", "serve_stail")),
                 _ => fs::write(file, format!("{good}\nworkers = = 2\n")),
             }?;
         }

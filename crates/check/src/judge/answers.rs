@@ -33,7 +33,7 @@ pub enum Fact {
 pub struct Content {
     pub fact: Fact,
     pub marked: bool,
-    /// Of any SOA or seal in it. That of a negative answer may trail.
+    /// Of any SOA or seal in it.
     pub signed_serial: Option<u32>,
     pub zone_version: Option<u32>,
     pub nsec3s: Vec<Nsec3>,
@@ -49,9 +49,14 @@ pub struct Answer<'a> {
 }
 
 impl Answer<'_> {
-    /// Whether it is promised to hold every saved update.
+    /// Whether it is promised to be linearizable.
     pub fn is_fresh(&self) -> bool {
         self.honest && !self.content.marked
+    }
+
+    /// Whether it is promised to hold every saved update. A replica's mark excuses nothing.
+    pub fn holds_all_saved(&self) -> bool {
+        self.is_fresh() || (self.honest && matches!(self.server, Server::Replica(_)))
     }
 
     /// The serial of the version that it claims to come from.

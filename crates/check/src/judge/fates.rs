@@ -156,7 +156,7 @@ fn check_denials(answer: &Answer, by_hash: &BTreeMap<Hash, &Fate>, report: &mut 
             format!("{answer}, with an NSEC3 that denies {}", lacking.expect("there is one"))
         });
     };
-    if answer.is_fresh() {
+    if answer.holds_all_saved() {
         expect_none(Check::Fresh, denied().find(|fate| fate.saved_us < answer.round.sent_us));
     }
     if let Some(serial) = answer.serial() {

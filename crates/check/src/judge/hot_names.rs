@@ -107,13 +107,13 @@ impl<'a> HotName<'a> {
         if let Some(serial) = answer.serial() {
             step.current_at = step.current_at.max(serial);
         }
-        if answer.is_fresh() {
+        if answer.holds_all_saved() {
             let fresh = answer.round.sent_us <= step.overwritten_us();
             report.expect(Check::Fresh, fresh, || {
                 let lacking = step.overwritten_by.expect("it was overwritten");
                 format!("{answer}, and so lacks {lacking}, which follows {}", step.fate)
             });
-            if fresh {
+            if fresh && answer.is_fresh() {
                 step.current_us = step.current_us.max(answer.round.sent_us);
             }
         }
@@ -166,7 +166,7 @@ impl<'a> HotName<'a> {
     }
 
     fn check_absence(&self, answer: &Answer, report: &mut Report) {
-        if answer.is_fresh() {
+        if answer.holds_all_saved() {
             let fresh = self.may_be_free(answer.round.sent_us, answer.received_us);
             let how = || format!("{answer}, but a saved write follows every deletion until then");
             report.expect(Check::Fresh, fresh, how);

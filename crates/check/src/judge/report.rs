@@ -39,7 +39,7 @@ const CHECKS: [(Check, &str); 22] = [
     (Check::Prerequisites, "P1 prerequisites and ownership held"),
     (Check::Refusals, "P1 each refusal had the ground that it gave"),
     (Check::SealTimes, "P1 seals' times rise, and are not far ahead"),
-    (Check::Fresh, "P2 unmarked answers hold every saved update"),
+    (Check::Fresh, "P2 answers hold every saved update"),
     (Check::Survives, "P2 saved updates are there at the end"),
     (Check::Final, "P2 a verdict is final"),
     (Check::MatchingSerials, "P3 matching serials never fall"),

@@ -121,7 +121,7 @@ fn check_prefixes(fates: &Fates, report: &mut Report) {
 /// A fresh answer's serial is above every serial known to lack a saved update.
 fn check_freshness(fates: &Fates, answers: &[Answer], report: &mut Report) {
     let saved = Highest::of(fates.values().map(|it| (it.saved_us, (it.absent_at, it.update.id))));
-    for answer in answers.iter().filter(|answer| answer.is_fresh()) {
+    for answer in answers.iter().filter(|answer| answer.holds_all_saved()) {
         let lacking = saved.before(answer.round.sent_us);
         if let (Some(serial), Some((_, (absent_at, id)))) = (answer.serial(), lacking) {
             report.expect(Check::Fresh, serial > absent_at, || {

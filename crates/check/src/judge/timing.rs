@@ -7,7 +7,8 @@ use super::chain::Chain;
 use super::fates::Fates;
 use super::windows::Windows;
 use super::{Check, NEVER, Report, seconds};
-use crate::history::{Attempt, History, Micros, Round, SECOND, Server, Update};
+use crate::dns::SERVFAIL;
+use crate::history::{Attempt, History, Micros, Question, Round, SECOND, Server, Update};
 
 const OUTCOME_WITHIN: Micros = 2 * SECOND;
 /// The documents say "bounded". This is as long as Septet's own client waits for a reply.
@@ -136,6 +137,24 @@ struct Service<'a> {
 }
 
 impl Service<'_> {
+    /// When the server refused, if it had the right to. That too must come in time.
+    fn excused_refusal_us(&self, round: &Round, still: bool) -> Option<Micros> {
+        let refusals = round
+            .replies
+            .iter()
+            .filter(|it| it.message.get(3).is_some_and(|byte| byte & 15 == SERVFAIL));
+        let &(_, received_us) = refusals.flat_map(|it| &it.from).find(|it| it.0 == self.server)?;
+        let shows_version = round.zone_version
+            || matches!(round.question, Question::Soa | Question::Seal | Question::Proof);
+        let may_refuse = self.windows.may_refuse(
+            self.server,
+            !still || shows_version,
+            round.sent_us,
+            received_us,
+        );
+        may_refuse.then_some(received_us)
+    }
+
     /// A gap is the wait for one answer, or a run of questions that all got none. An answer about
     /// a changing name may wait as long as the update does, unless updates have stopped.
     /// A replica promises more than that, which is counted apart.
@@ -146,6 +165,7 @@ impl Service<'_> {
         let mut unanswered_since = None;
         for &round in rounds.iter().filter(|round| round.question.is_for(server)) {
             let received_us = self.received.get(&std::ptr::from_ref(round)).copied();
+            let received_us = received_us.or_else(|| self.excused_refusal_us(round, still));
             let (from_us, to_us) = match received_us {
                 Some(received_us) => (round.sent_us, received_us),
                 None => (unanswered_since.unwrap_or(round.sent_us), round.sent_us),

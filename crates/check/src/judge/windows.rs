@@ -123,6 +123,30 @@ impl<'a> Windows<'a> {
         !self.terms.hostile.contains(&site) && !self.all.iter().any(silences)
     }
 
+    /// Whether this replica may answer SERVFAIL at some time in this stretch: if it cannot know of
+    /// an outage, or if there may be one and the answer `may_be_in_doubt`.
+    pub fn may_refuse(
+        &self,
+        server: Server,
+        may_be_in_doubt: bool,
+        from_us: Micros,
+        to_us: Micros,
+    ) -> bool {
+        let Server::Replica(site) = server else { return false };
+        let parts = |fault: &Fault, other: &u8| match fault.effect {
+            Effect::CutOff => fault.sites.contains(&site) != fault.sites.contains(other),
+            Effect::Down | Effect::Impaired => fault.sites.contains(other),
+            // Such a site follows no versions, and so may be behind.
+            Effect::DiskFailing => fault.sites.contains(&site),
+            Effect::WrongDate | Effect::None => false,
+        };
+        let honest = self.sites.iter().filter(|it| !self.terms.hostile.contains(it));
+        let in_reach =
+            honest.filter(|it| !self.touching(from_us, to_us).any(|fault| parts(fault, it)));
+        in_reach.count() <= tolerated(self.sites.len())
+            || (may_be_in_doubt && !self.is_live(from_us, to_us))
+    }
+
     pub fn require_evidence(&self, fates: &Fates, answers: &[Answer], report: &mut Report) {
         for &Window { fault, from_us, to_us, ref replaced_us } in &self.all {
             let during = |time: Micros| (from_us..=to_us).contains(&time);
@@ -142,12 +166,13 @@ impl<'a> Windows<'a> {
                 report.note(format!("    site {site} had another replica from {}", seconds(at_us)));
             }
 
-            let anyone_up =
-                self.sites.iter().any(|&it| self.is_up(Server::Replica(it), from_us, to_us));
+            let anyone_must_answer = self.sites.iter().map(|&it| Server::Replica(it)).any(|it| {
+                self.is_up(it, from_us, to_us) && !self.may_refuse(it, false, from_us, to_us)
+            });
             let tested = if self.is_live(from_us, to_us) {
                 saved > 0 && fresh > 0
             } else {
-                in_flight > 0 && (fresh + marked > 0 || !anyone_up)
+                in_flight > 0 && (fresh + marked > 0 || !anyone_must_answer)
             };
             report.expect(Check::Evidence, tested, || format!("no evidence during {title}"));
             for &site in fault.sites.iter().filter(|site| !self.terms.hostile.contains(site)) {

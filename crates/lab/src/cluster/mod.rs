@@ -289,8 +289,18 @@ impl Cluster {
         dns::ask(self.dns_address(site), name, rtype, Duration::from_secs(1))
     }
 
-    /// Asks one site until it replies.
+    /// Asks one site until it replies. For a few seconds it also asks again after SERVFAIL, as a
+    /// resolver would: on busy cores a sound site can be without its lease for a moment.
     pub fn query(&self, site: Site, name: &str, rtype: Rtype) -> Reply {
+        let answer = || {
+            Some(self.first_reply(site, name, rtype))
+                .filter(|it| it.rcode != crate::Rcode::SERVFAIL)
+        };
+        poll(Duration::from_secs(5), answer).unwrap_or_else(|| self.first_reply(site, name, rtype))
+    }
+
+    /// Asks one site until it replies, if only with a refusal.
+    pub fn first_reply(&self, site: Site, name: &str, rtype: Rtype) -> Reply {
         let reply = poll(PATIENCE, || self.ask(site, name, rtype).ok());
         reply.map_or_else(|| self.ask(site, name, rtype), Ok).unwrap_or_else(|e| panic!("{e:#}"))
     }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use clap::ValueEnum;
 use septet_ledger::Block;
 use septet_replica::Inside;
-use septet_server::{Served, View};
+use septet_server::{Outage, Served, View};
 use septet_warden::machine::{Event, Exit, Report};
 use septet_zone::Snapshot;
 use std::{
@@ -51,6 +51,14 @@ pub enum Bug {
     HiddenUpdates,
     /// The mempool has one queue for all. A search's registrar signs with the honest one's key
     SharedQueue,
+    /// A site that is cut off serves what it has, marked, with no pledge
+    MarksWhenCutOff,
+    /// In an outage a site also serves what a block that may be final has changed
+    NoDoubts,
+    /// In an outage a site also shows a serial that may have been passed
+    SureSerial,
+    /// A site refuses in an outage too
+    DarkOutage,
 }
 
 impl Bug {
@@ -139,6 +147,19 @@ impl Bug {
             (Self::UncheckedChunk, Some(exposed)) => {
                 View { exposed: Some(with_spoiled_leaf(exposed)), ..view }
             }
+            (Self::MarksWhenCutOff, _)
+                if view.cut_off && view.outage.is_none() && !view.awaits_pledges =>
+            {
+                View { outage: view.fallback.clone().map(Outage::lasting), ..view }
+            }
+            (Self::NoDoubts, _) => {
+                let outage = view.outage.map(|it| Outage { doubts: Default::default(), ..it });
+                View { outage, ..view }
+            }
+            (Self::SureSerial, _) => {
+                View { outage: view.outage.map(|it| Outage { is_serial_sure: true, ..it }), ..view }
+            }
+            (Self::DarkOutage, _) => View { outage: None, ..view },
             _ => view,
         }
     }

@@ -51,8 +51,8 @@ pub struct Tap {
 #[derive(Default)]
 struct Seen {
     sights: Vec<Sight>,
-    /// Of the exposed version and the fallback.
-    heights: [u64; 2],
+    /// Of the exposed version, the fallback, and the version of an outage.
+    heights: [u64; 3],
     unsealed_height: u64,
     /// The notices that it has sent since [`Tap::wiretap`].
     notices: Option<Vec<Notice>>,
@@ -166,7 +166,8 @@ impl Conduct for Tap {
             *unsealed_height = it.served.height();
             sights.push(Sight::ServesUnsealed(it.served.clone()));
         }
-        let versions = [(&view.exposed, true), (&view.fallback, false)];
+        let of_outage = view.outage.as_ref().map(|outage| outage.version.clone());
+        let versions = [(&view.exposed, true), (&view.fallback, false), (&of_outage, false)];
         for ((served, is_exposed), height) in versions.into_iter().zip(heights) {
             if let Some(served) = served.as_ref().filter(|served| served.height() != *height) {
                 *height = served.height();

@@ -106,6 +106,22 @@ fn with_one_percent_loss_a_light_load_is_saved_in_time() {
     assert_eq!((outcome.violation, outcome.figures.marked), (None, 0));
 }
 
+/// Between the two farthest sites, a new link takes longer than a query may wait.
+#[test]
+#[should_panic(expected = "queries were refused")]
+fn known_bug_58_the_longest_link_that_stalls_beside_two_hostile_sites_is_remade_too_late() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let trial = Trial {
+        stall: vec!["6-7@2".parse().unwrap()],
+        updates: 40,
+        seconds: 6,
+        ..Trial::default()
+    };
+    let outcome = sim::measure(1, map, trial, "4=withhold 5=withhold".parse().unwrap());
+    assert_eq!((outcome.violation, outcome.figures.unsaved), (None, 0));
+    assert!(outcome.figures.marked == 0, "{} queries were refused", outcome.figures.marked);
+}
+
 #[test]
 fn with_no_fault_an_update_takes_six_delays() {
     let figures = measure(apart(100), "", Trial::default());

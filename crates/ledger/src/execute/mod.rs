@@ -127,6 +127,11 @@ impl Rehearsal {
         self.ledger.rebase(signed);
     }
 
+    /// The facts that it would change, and the serial afterwards, if it would make a version.
+    pub fn changes(&self) -> Option<(&[septet_zone::Fact], u32)> {
+        self.executed.as_ref().map(|next| (next.zone.touched(), next.claim.serial))
+    }
+
     /// Whether it was made of this block.
     pub fn is_of(&self, finalized: &Finalized) -> bool {
         self.ledger.progress.digest == finalized.digest

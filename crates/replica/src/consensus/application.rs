@@ -235,7 +235,7 @@ impl<E: Runtime> Inner<E> {
         if sealed.is_none_or(|version| version.state().progress.digest != digest) {
             self.wait_for_signers(round).await;
             let held = self.blocks.obtain(&self.ctx, digest, Duration::ZERO).await;
-            self.blocks.keep(&held);
+            self.blocks.certify(&held);
             if !held.block.updates.is_empty() {
                 self.timer.note_updates(round.view().get());
             }

@@ -20,7 +20,7 @@ use commonware_runtime::Clock;
 use septet_ledger::{Block, Finalized, Site};
 use septet_zone::trie::Hash;
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, OnceLock},
     time::{Duration, UNIX_EPOCH},
 };
@@ -84,6 +84,8 @@ struct Shelf {
     /// Blocks that this replica has proposed or accepted, and whether each is on disk.
     kept: BTreeMap<Hash, (Arc<Held>, bool)>,
     unwritten: Vec<Arc<Held>>,
+    /// Those that this incarnation may have voted to finalize, in this run or an earlier one.
+    certified: BTreeSet<Hash>,
     offered: BTreeMap<Site, VecDeque<Arc<Held>>>,
     /// For each epoch, the latest view known to be finalized, and its block.
     finalized: BTreeMap<u64, (u64, Hash)>,
@@ -138,6 +140,7 @@ impl Blocks {
         let read = |record: bytes::Bytes| {
             let held = Held::new(borsh::from_slice(&record).ok()?);
             shelf.kept.insert(held.digest, (held.clone(), true));
+            shelf.certified.insert(held.digest);
             Some(held.block.height)
         };
         let journal = Journal::open(ctx, "blocks", SEGMENT_BYTES, read).await?;
@@ -188,6 +191,21 @@ impl Blocks {
                 (held.clone(), false)
             });
         });
+    }
+
+    /// Keeps a block that this replica is about to vote to finalize.
+    pub fn certify(&self, held: &Arc<Held>) {
+        self.keep(held);
+        self.shelf.with(|shelf| shelf.certified.insert(held.digest));
+    }
+
+    /// The blocks above `height` that its vote may have made final.
+    pub fn certified_above(&self, height: u64) -> Vec<Hash> {
+        self.shelf.with(|shelf| {
+            let is_above =
+                |digest: &Hash| shelf.kept(digest).is_some_and(|it| it.block.height > height);
+            shelf.certified.iter().copied().filter(is_above).collect()
+        })
     }
 
     /// Waits until a kept block is on disk, or a stored version has made it needless.
@@ -284,6 +302,7 @@ impl Blocks {
                     shelf.kept.entry(held.digest).and_modify(|kept| kept.1 = true);
                 }
                 shelf.kept.retain(|_, kept| kept.0.block.height > needless);
+                shelf.certified.retain(|digest| shelf.kept.contains_key(digest));
                 shelf.finalized.retain(|of_epoch, _| *of_epoch >= epoch);
             });
             journal.forget(needless).await?;

@@ -110,9 +110,10 @@ pub async fn serve_status(
     listed: Networks,
     status: impl Fn() -> Status + Clone + Send + Sync + 'static,
 ) -> io::Result<()> {
+    let health = status.clone();
     let routes = Router::new()
         .route("/status", get(async move || status_reply(status())))
-        .route("/healthz", get(NOT_SERVING));
+        .route("/healthz", get(async move || health_reply(&health())));
     listen(hatch, routes, |address| listed.contains(address)).await
 }
 
@@ -207,8 +208,14 @@ async fn metrics(State(port): State<Arc<Port>>) -> impl IntoResponse {
 }
 
 async fn health(State(port): State<Arc<Port>>) -> (StatusCode, &'static str) {
-    match port.replica.status().state {
+    health_reply(&port.replica.status())
+}
+
+/// Rule: a site that gives answers in an outage must stay in the anycast route.
+fn health_reply(status: &Status) -> (StatusCode, &'static str) {
+    match status.state {
         Phase::Serving => (StatusCode::OK, "serving\n"),
+        _ if status.is_in_outage => (StatusCode::OK, "serving in an outage\n"),
         _ => NOT_SERVING,
     }
 }

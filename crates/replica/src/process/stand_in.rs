@@ -1,15 +1,18 @@
 //! What a process does if the disk has no room for it or takes no writes, or if a volume is missing.
 //!
 //! Somebody must answer meanwhile. So it loads the zone from whatever data folders the site has, and
-//! answers marked when it is told to. It writes nothing and has no keys. It ends as soon as the disk
+//! takes the queries when it is told to. It has no lease, so it refuses them unless its peers pledge
+//! an [outage](crate::outage). It writes nothing and has no keys. It ends as soon as the disk
 //! is fit again. A missing volume may have taken the zone with it, and may stay away for long, so it
 //! then keeps a [`Mirror`] of its peers' versions.
 
 use super::{Setup, UPDATE_GRACE, client_threads, http, warden};
 use crate::{
+    Policy, Timing,
+    outage::{Conclusion, Inquiry, Witness},
     served::served,
     store::{self, DataFolder, FolderOnDisk, Room},
-    sync::Mirror,
+    sync::{self, Mirror, Reply, Request},
 };
 use anyhow::{Context as _, Result, bail};
 use commonware_macros::select;
@@ -17,13 +20,14 @@ use commonware_runtime::{Storage, tokio as runtime};
 use commonware_utils::sync::Mutex;
 use rustix::{fs::OFlags, io::Errno};
 use septet_ledger::{
-    CannotVote, Cluster, Phase, Status, Version,
+    CannotVote, Cluster, Phase, Site, Status, Version,
     handover::{Order, Report},
 };
-use septet_server::{Exposed, Grace, NoUpdates, Options, View};
+use septet_server::{Exposed, Grace, NoUpdates, Options, View, uptime};
 use std::{
     fs::File,
     io::Write as _,
+    net::TcpStream,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -131,28 +135,85 @@ pub fn until_ended(setup: Setup) -> Result<()> {
 /// What a process that stands in shows to clients and operators.
 struct Shown {
     cluster: Arc<Cluster>,
-    refuse_stale: bool,
+    timing: Timing,
+    policy: Policy,
     exposed: Exposed,
     status: Mutex<Status>,
+    /// Its version, and what its peers say.
+    known: Mutex<(Option<Arc<Version>>, Inquiry)>,
 }
 
 impl Shown {
-    fn new(cluster: Arc<Cluster>, refuse_stale: bool, status: Status) -> Self {
-        let exposed = Exposed::default();
+    fn new(cluster: Arc<Cluster>, policy: Policy, status: Status) -> Self {
+        let (exposed, timing) = (Exposed::default(), Timing::new(&cluster.genesis.settings));
         exposed.publish(View { cut_off: true, ..View::default() });
         let signature_lifetime_s = cluster.genesis.settings.signature_lifetime_s;
         let status = Mutex::new(Status { state: Phase::CutOff, signature_lifetime_s, ..status });
-        Self { cluster, refuse_stale, exposed, status }
+        let known = Mutex::new((None, Inquiry::new(cluster.clone(), policy, uptime())));
+        Self { cluster, timing, policy, exposed, status, known }
     }
 
-    fn show(&self, version: &Version) {
-        let (claim, state) = (version.seal().claim, version.state());
+    /// Publishes what follows from all that it knows.
+    fn conclude(&self) {
+        let (Some(version), inquiry) = &mut *self.known.lock() else { return };
+        let Conclusion { outage, awaits_pledges } =
+            inquiry.conclude(version, version.state().progress.epoch, None, uptime());
+        self.status.lock().is_in_outage = outage.is_some();
         self.exposed.publish(View {
-            fallback: served(&self.cluster, version).filter(|_| !self.refuse_stale),
-            newest_seal_s: Some(claim.time_s()),
+            outage,
+            awaits_pledges,
+            fallback: served(&self.cluster, version),
+            newest_seal_s: Some(version.seal().claim.time_s()),
             cut_off: true,
+            wait_limit: self.timing.query_wait,
             ..View::default()
         });
+    }
+
+    /// Keeps asking `site` for pledges. Never ends.
+    fn inquire(&self, site: Site) {
+        let (mut witness, mut connection) = (Witness::default(), None);
+        loop {
+            let version = self.known.lock().0.clone();
+            let Some(card) = version.as_ref().and_then(|it| it.state().affairs.roster.card(site))
+            else {
+                std::thread::sleep(PROBE_INTERVAL);
+                continue;
+            };
+            let (question, asked_at) =
+                (witness.question(card.member.identity, rand::random()), uptime());
+            let address = card.transfer_address(card.member.incarnation);
+            let dial = || TcpStream::connect_timeout(&address, self.timing.silence).ok();
+            let answer = connection.take().or_else(dial).and_then(|mut stream| {
+                stream.set_nodelay(true).ok()?;
+                let reply =
+                    sync::ask_blocking(&mut stream, &self.cluster, Request::Pledge(question));
+                let Ok(Reply::Pledge(answer)) = reply else { return None };
+                connection = Some(stream);
+                Some(answer)
+            });
+            let word = witness.hear(&question, answer, asked_at + self.timing.longest_lease());
+            let pause = word.pause(&self.timing);
+            if let (newest, inquiry) = &mut *self.known.lock()
+                && epoch_of(newest) == epoch_of(&version)
+            {
+                inquiry.hear(site, word, uptime());
+            }
+            self.conclude();
+            std::thread::sleep((asked_at + pause).saturating_sub(uptime()));
+        }
+    }
+
+    fn show(&self, version: Arc<Version>) {
+        let mut known = self.known.lock();
+        let before = known.0.replace(version.clone());
+        // Rule: a replaced incarnation's pledge does not bind its successor.
+        if epoch_of(&before) != epoch_of(&known.0) {
+            known.1 = Inquiry::new(self.cluster.clone(), self.policy, uptime());
+        }
+        drop(known);
+        self.conclude();
+        let (claim, state) = (version.seal().claim, version.state());
         let mut status = self.status.lock();
         (status.serial, status.height) = (Some(claim.serial), claim.height);
         status.key_period = state.affairs.period.as_ref().map_or(0, |period| period.number);
@@ -161,13 +222,17 @@ impl Shown {
     }
 }
 
+fn epoch_of(version: &Option<Arc<Version>>) -> Option<u64> {
+    version.as_ref().map(|version| version.state().progress.epoch)
+}
+
 /// Shows each version that `mirror` gets, from a thread of its own.
 fn follow(mut mirror: Mirror, shown: Arc<Shown>, mut is_loaded: bool) -> Result<()> {
     let work = move || {
         loop {
             let started = Instant::now();
             if let Some(version) = mirror.newer_version() {
-                shown.show(&version);
+                shown.show(Arc::new(version));
                 if !std::mem::replace(&mut is_loaded, true) {
                     warden::report(Report::Loaded);
                 }
@@ -185,8 +250,14 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
     let reason = if stands_in { CannotVote::FoldersAway } else { CannotVote::DiskFailing };
     let status = Status { id: site, incarnation, cannot_vote: Some(reason), ..Status::default() };
     let cluster = Arc::new(setup.cluster);
-    let shown = Arc::new(Shown::new(cluster.clone(), setup.policy.refuse_stale, status));
-    version.iter().for_each(|version| shown.show(version));
+    let shown = Arc::new(Shown::new(cluster.clone(), setup.policy, status));
+    version.iter().for_each(|version| shown.show(version.clone()));
+    for card in &cluster.genesis.sites {
+        let (shown, site) = (shown.clone(), card.id);
+        std::thread::Builder::new()
+            .spawn(move || shown.inquire(site))
+            .context("cannot start a thread")?;
+    }
     if stands_in {
         let mut peers = if replaced.is_empty() { cluster.genesis.sites.clone() } else { replaced };
         peers.retain(|card| card.id != site);

@@ -47,8 +47,8 @@ const MAX_BURST: usize = 64;
 /// What an operator chooses about answers that are, or might be, out of date.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Policy {
-    /// Answer SERVFAIL where the answer would be marked.
-    pub refuse_stale: bool,
+    /// Serve marked answers also with too few sites in reach to know of an [outage](crate::outage).
+    pub serve_stale: bool,
 }
 
 /// A monotonic clock that goes on while the machine sleeps. The server must read the same one.
@@ -140,7 +140,6 @@ pub struct Exposer {
     pub intake: Arc<Intake>,
     pub gossip: Arc<Outbox<Gossip>>,
     pub exposed: Exposed,
-    pub policy: Policy,
     pub uptime: Uptime,
     /// This run began before its incarnation had a ticket.
     pub is_first_run: bool,
@@ -200,6 +199,7 @@ impl Exposer {
                 self.intake.hello(shared.site, hello);
                 self.gossip.broadcast(&Gossip::Hello(hello));
             }
+            leases.limit_releases(shared.outage.admit(leases.fenced().records, now));
             leases.settle(now);
             self.publish(&mut leases, &mut unexposed, &mut view, now);
             let released = leases.agreed().records.min(leases.agreed().nsec3);
@@ -223,6 +223,7 @@ impl Exposer {
             select! {
                 _ = self.freshness.0.until(|news| news.unread) => {},
                 _ = shared.stored.after(unexposed.stored_height) => {},
+                _ = shared.outage.news() => {},
                 (peer, message) = inbox.recv() => self.receive(&mut leases, peer, message),
                 _ = ctx.sleep((wake_at - now).max(MIN_SLEEP)) => {},
             }
@@ -365,7 +366,8 @@ impl Exposer {
         let is_stalled =
             unexposed.stall.observe(view.fenced, unexposed.exposed_height, (self.uptime)());
         let was_cut_off = self.exposed.view().cut_off && self.exposed.view().exposed.is_some();
-        view.cut_off = leases.is_cut_off() || is_stalled || is_roster_old || newest.is_none();
+        view.awaits_grants = !(leases.is_cut_off() || is_roster_old || newest.is_none());
+        view.cut_off = is_stalled || !view.awaits_grants;
         if was_cut_off != (view.cut_off && view.exposed.is_some()) {
             let (has_lease, is_in_force) = (!leases.is_cut_off(), shared.is_in_force());
             match was_cut_off {
@@ -383,7 +385,10 @@ impl Exposer {
         };
         view.is_catching_up =
             shared.fetched.lock().is_some() || !(shared.caught_up.get() || view.cut_off);
-        view.fallback = newest.filter(|_| !self.policy.refuse_stale);
+        shared.outage.set_vouching(!view.cut_off && !leases.has_lapsed());
+        let has_moved = shared.outage.show(view) || has_moved;
+        view.awaits_pledges &= newest.is_some();
+        view.fallback = newest;
         view.newest_seal_s = shared.expiry_time_s();
         if has_moved || gist(view) != published || self.exposed.view().fenced != view.fenced {
             self.exposed.publish(shared.conduct.publish(view.clone()));
@@ -451,6 +456,8 @@ fn gist(view: &View) -> impl PartialEq + use<> {
         view.wait_limit,
         view.cut_off,
         view.is_catching_up,
+        view.awaits_grants,
+        view.awaits_pledges,
         view.newest_seal_s,
         fallback,
     )

@@ -118,7 +118,7 @@ impl<E: Runtime> Source<E> {
     }
 
     /// Asks for something small, of whichever of the site's incarnations has it.
-    pub(super) async fn ask_either_port(
+    pub async fn ask_either_port(
         &mut self,
         request: impl Fn() -> Request,
         limit: Duration,

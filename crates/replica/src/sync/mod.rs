@@ -22,7 +22,7 @@ mod work;
 pub use allowance::Allowance;
 pub use client::Source;
 pub use history::History;
-pub use mirror::Mirror;
+pub use mirror::{Mirror, ask as ask_blocking};
 pub use peer_rpc::{exchange_marks, is_reached_by_quorum, present};
 
 use crate::{
@@ -78,6 +78,8 @@ pub enum Request {
     Identify,
     /// Say how large the newest version is.
     Size,
+    /// Say whether you can vouch for your answers, and if not, pledge.
+    Pledge(crate::outage::Question),
 }
 
 /// What it answers.
@@ -102,6 +104,7 @@ pub enum Reply {
     Identity(Identity),
     /// About the bytes of all its chunks.
     Size(Box<septet_ledger::SizeClaim>),
+    Pledge(crate::outage::Answer),
 }
 
 impl Reply {

@@ -525,3 +525,58 @@ fn only_the_run_that_holds_a_grant_meets_the_condition_of_a_release() {
     let reports = [(holder, 1, 9), (peer(2, 2), 2, 9), (holder, 2, 4), (holder, 2, 9)];
     assert_eq!(reports.map(agreed_after), [0, 0, 4, 9].map(Heights::both));
 }
+
+/// Site 1 is frozen for a second, and its clock with it. The others save a version meanwhile. Gives
+/// whether it would answer a query that comes just after it wakes, if grants are `cut` so.
+fn is_stale_after_a_freeze(cut: fn(Grant) -> Grant) -> bool {
+    let timing = Timing::new(&Default::default());
+    let roster: Vec<_> = (1..=7).map(|site| peer(site, 0).identity).collect();
+    let fence =
+        |height| Fence { height, roster: roster.clone(), is_next: true, ..Fence::default() };
+    let mut sites: Vec<_> = (1..=7)
+        .map(|site| (peer(site, 0), Leases::new(peer(site, 0), [site; 16], 5, timing, fence(1))))
+        .collect();
+    for (_, leases) in &mut sites {
+        leases.on_alone(Duration::ZERO);
+        leases.on_start_confirmed();
+        leases.begin_asking();
+    }
+    let run_for_a_second = |sites: &mut [(Peer, Leases)], from: Duration| {
+        for now in (1..=20).map(|renewal| from + renewal * timing.renewal) {
+            for at in 0..sites.len() {
+                let (me, leases) = &mut sites[at];
+                leases.renew(roster.clone(), now);
+                leases.settle(now);
+                let me = *me;
+                for (to, mut message) in leases.take_messages() {
+                    message.grant = message.grant.map(cut);
+                    for (_, other) in
+                        sites.iter_mut().filter(|it| to.is_none_or(|to| to == it.0.identity))
+                    {
+                        other.receive(me, message.clone(), now);
+                    }
+                }
+            }
+        }
+        from + 20 * timing.renewal
+    };
+    let frozen_at = run_for_a_second(&mut sites, Duration::from_secs(100));
+    sites[0].1.settle(frozen_at);
+    assert!(!sites[0].1.has_lapsed());
+    sites[1..].iter_mut().for_each(|(_, leases)| leases.fence(fence(2), frozen_at));
+    run_for_a_second(&mut sites[1..], frozen_at);
+    assert_eq!(sites[1].1.agreed().records, 2);
+    sites[0].1.lease_until() >= frozen_at + Duration::from_micros(1)
+}
+
+#[test]
+#[should_panic(expected = "it answers from the old version")]
+fn known_bug_25_a_machine_that_was_frozen_with_its_clock_still_has_its_lease() {
+    assert!(!is_stale_after_a_freeze(|grant| grant), "it answers from the old version");
+}
+
+/// That is the only cure, and it makes every query wait for a round trip to the fourth nearest site.
+#[test]
+fn grants_that_cover_only_the_queries_before_their_ask_would_outlast_a_freeze() {
+    assert!(!is_stale_after_a_freeze(|grant| Grant { held_us: 0, length_us: 0, ..grant }));
+}

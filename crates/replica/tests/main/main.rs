@@ -3,5 +3,6 @@
 mod freshness;
 mod lease_timing;
 mod moved_site;
+mod outages;
 mod secrets;
 mod vault;

@@ -7,7 +7,7 @@ use anyhow::Result;
 use ed25519_dalek::SigningKey;
 use septet_ledger::Version;
 use septet_replica::remains;
-use septet_server::{Exposed, NoUpdates, Options, View};
+use septet_server::{Exposed, NoUpdates, Options, Outage, View};
 use septet_warden::{Config, Listeners};
 use std::{fs, path::Path, sync::Arc, thread, time::Duration};
 use tracing::{info, warn};
@@ -19,11 +19,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) fn serve(dir: &Path) -> Result<()> {
     let survivor = Survivor::for_serving(dir)?;
     let Survivor { folder, config, .. } = &survivor;
-    if config.refuse_stale {
-        warn!(
-            "refuse_stale in site.toml is ignored: a site that has withdrawn has only marked answers"
-        );
-    }
     let _lock = folder.lock()?;
     let voting_keys = remains::voting_keys(&folder.secrets_dir());
     let bound = config.check_addresses(folder).and_then(|()| Listeners::bind(config));
@@ -82,6 +77,7 @@ fn publish(survivor: &Survivor, exposed: &Exposed, version: Version) -> bool {
     let serial = version.seal().claim.serial;
     info!(serial, "this site has withdrawn, and only answers queries");
     let fallback = septet_replica::served(&survivor.cluster, &version);
-    exposed.publish(View { fallback, cut_off: true, ..View::default() });
+    let outage = fallback.clone().map(Outage::lasting);
+    exposed.publish(View { fallback, outage, cut_off: true, ..View::default() });
     true
 }

@@ -37,10 +37,6 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
     if !folder.has_withdrawn() {
         // A withdrawal cannot be undone, and is of no use without a signed testimony.
         key.test()?;
-        ensure!(
-            !config.refuse_stale,
-            "a site that has withdrawn has only marked answers: take refuse_stale out of site.toml"
-        );
         let _lock = folder.lock()?;
         // An old copy may lie under the mount point, and a testimony is given only once.
         septet_warden::check_volumes(folder)?;

@@ -76,7 +76,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         peer_listen: listen,
         workers: None,
         export_to: Vec::new(),
-        refuse_stale: false,
+        serve_stale: false,
         transfer_mb_per_s: None,
         memory_mb: None,
         stop_first: false,

@@ -79,9 +79,9 @@ pub struct Options {
     /// Leave a replica that dies down, until `septet site start`
     #[arg(long)]
     no_restart: bool,
-    /// Answer SERVFAIL where the answer would be marked as perhaps out of date. Kept in site.toml
+    /// A site that is cut off serves what it has, marked, though it may be stale. Kept in site.toml
     #[arg(long)]
-    refuse_stale: bool,
+    serve_stale: bool,
     #[command(flatten)]
     confirm_date: ConfirmDate,
     /// The cluster's settings
@@ -174,7 +174,7 @@ fn configure(dir: &Dir, genesis: &Genesis, port: u16, options: &Options) -> Resu
             dns_redirected: ports.dns != card.dns_port,
             http_listen: (HOST, ports.http).into(),
             workers: options.workers.or(Some(share)),
-            refuse_stale: options.refuse_stale || before.refuse_stale,
+            serve_stale: options.serve_stale || before.serve_stale,
             ..before
         };
         config.save(&folder)?;

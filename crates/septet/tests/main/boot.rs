@@ -119,7 +119,7 @@ fn an_address_that_is_taken_off_the_machine_silences_no_other() {
     };
 
     machine.shell(&format!("{inside} sh -ec '{}'", addresses("del")));
-    machine.shell("sed -i 's/^refuse_stale = .*/refuse_stale = true/' c/site-1/site.toml");
+    machine.shell("sed -i 's/^serve_stale = .*/serve_stale = true/' c/site-1/site.toml");
     let mut check = machine.spawn_under(&inside, "site check --dir c/site-1");
     assert!(check.wait().success(), "a site that is drained takes no new settings");
     let recovery = machine.spawn("site recover 1 --dir c");

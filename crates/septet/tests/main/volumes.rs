@@ -65,11 +65,22 @@ impl Rig {
         wait_for(words, || self.up.stderr().contains(words).then_some(()));
     }
 
-    fn wait_for_marked_answer(&self) {
-        wait_for("a marked answer", || {
-            let reply = dig("127.0.0.1", self.ports.base + 1, "quill. SOA");
-            (reply.contains("status: NOERROR") && reply.contains("EDE:")).then_some(())
+    /// Site 1 refuses while the others go on. Without site 2 there is an outage, and it answers `question`.
+    fn expect_marked_answer_in_an_outage(&self, question: &str, words: &str) {
+        let ask = || dig("127.0.0.1", self.ports.base + 1, question);
+        wait_for("a refusal", || {
+            ask().contains("cannot tell whether its data is current").then_some(())
         });
+        self.succeed("site stop 2 --dir c");
+        wait_for("a marked answer", || {
+            let reply = ask();
+            (reply.contains(words) && reply.contains("(outage)")).then_some(())
+        });
+        self.succeed("site start 2 --dir c");
+    }
+
+    fn wait_for_marked_answer(&self) {
+        self.expect_marked_answer_in_an_outage("quill. SOA", "status: NOERROR");
     }
 
     /// Without site 2 an update takes site 1's vote, and no candidate could be named meanwhile.
@@ -113,12 +124,9 @@ fn a_site_that_starts_without_its_data_volume_answers_from_its_peers_and_says_wh
         let screen = rig.machine.run("status --cluster c/cluster.json", "").stdout;
         screen.contains("no volume is mounted").then_some(())
     });
-    rig.wait_for_marked_answer();
     let script = "update add away.quill. 60 NS ns.example.\nsend\n";
     assert_eq!(rig.machine.update("c", "r1", "", script).code, Some(0));
-    wait_for("an update that was saved without it", || {
-        dig("127.0.0.1", rig.ports.base + 1, "away.quill. NS").contains("ns.example").then_some(())
-    });
+    rig.expect_marked_answer_in_an_outage("away.quill. NS", "ns.example");
     rig.shell("mount --bind volumes/data c/site-1/data");
     rig.expect_vote_of_first_incarnation();
 }

@@ -92,7 +92,7 @@ impl Front {
         now: Duration,
         buffer: &mut [u8],
     ) -> Option<usize> {
-        match self.around(incoming, now, buffer, |out| Response::Reply(view.marked(out))) {
+        match self.around(incoming, now, buffer, |out| Response::Reply(view.unvouched(out, now))) {
             Response::Reply(length) => Some(length),
             _ => None,
         }

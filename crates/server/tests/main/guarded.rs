@@ -154,6 +154,7 @@ async fn a_server_cannot_show_a_key_whose_secret_it_lacks() {
 #[test]
 fn a_proof_is_no_amplifier() {
     let server = secured(None);
+    server.exposed.publish(between(1, 1));
     let large = asking(Wants::Proof, 0, &query(1, "large.quill.", Rtype::A));
     let reply = Udp::to(server.address).ask(&large);
     assert!(reply.len() < large.len());
@@ -161,7 +162,7 @@ fn a_proof_is_no_amplifier() {
     assert!(Evidence::parse(&Tcp::to(server.address).ask(&large)).is_ok());
 }
 
-/// Ignores id 1, answers id 2 without regard to fences, and leaves the others alone.
+/// Ignores id 1, refuses id 2 without a wait, and leaves the others alone.
 struct Hasty;
 
 impl Edge for Hasty {
@@ -169,7 +170,7 @@ impl Edge for Hasty {
         let mut buffer = [0; 512];
         let length = match message[1] {
             1 => 0,
-            2 => view.fall_back(message, transport, &mut buffer),
+            2 => view.fall_back(message, transport, Default::default(), &mut buffer),
             _ => return None,
         };
         Some(buffer[..length].to_vec())
@@ -181,14 +182,14 @@ fn an_edge_comes_first_on_every_transport() {
     let server = secured(Some(Arc::new(Hasty)));
     for client in [&Udp::to(server.address) as &dyn Client, &Tcp::to(server.address)] {
         client.send(&update(1));
-        assert_eq!(moved(&client.ask(&moving(2))), (2, 1, true));
+        assert_eq!(refused(&client.ask(&moving(2))), 2);
         assert_eq!(id_and_rcode(&client.ask(&still(3))), (3, Rcode::NOERROR));
     }
     run(&server, async {
         let (mut stream, _) = connect(server.address).await.unwrap();
         send(&mut stream, &still(1)).await;
         send(&mut stream, &moving(2)).await;
-        assert_eq!(moved(&receive(&mut stream).await), (2, 1, true));
+        assert_eq!(refused(&receive(&mut stream).await), 2);
     });
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use domain::base::iana::{Rcode, Rtype};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use septet_server::{Fences, Response, Unsealed, View, Wait};
+use septet_server::{Fences, Outage, Response, Unsealed, View, Wait};
 use septet_zone::answer::Transport;
 use septet_zone::proof::Wants;
 use septet_zone::{Fact, Name, nsec3};
@@ -167,24 +167,68 @@ fn a_minimum_height_is_waited_for() {
 }
 
 #[test]
-fn what_cannot_be_vouched_for_is_marked_or_refused() {
+fn what_cannot_be_vouched_for_is_refused_and_only_a_guard_gets_it_marked() {
     let waiting = View { fallback: Some(version(2)), ..between(1, 3) };
     let (mut wait, limit) = (Wait::new(ARRIVED), ARRIVED + waiting.wait_limit);
     assert!(step(&waiting, &moving(1), &mut wait, limit - INSTANT).is_none());
-    assert_eq!(moved(&step(&waiting, &moving(1), &mut wait, limit).unwrap()), (1, 2, true));
+    refused(&step(&waiting, &moving(1), &mut wait, limit).unwrap());
 
     let cut_off = View { cut_off: true, ..without_lease() };
-    assert_eq!(moved(&at_once(&cut_off, &moving(1)).unwrap()), (1, 1, true));
     let fenced_for_good = View { cut_off: true, ..between(1, 2) };
-    assert!(is_marked(&at_once(&fenced_for_good, &moving(1)).unwrap()));
+    let proof = asking(Wants::Proof, 0, &moving(1));
+    for view in [&cut_off, &fenced_for_good] {
+        refused(&at_once(view, &moving(1)).unwrap());
+        let without_edns = at_once(view, &bare(1, "moving.quill.", Rtype::NS)).unwrap();
+        assert_eq!(id_and_rcode(&without_edns).1, Rcode::SERVFAIL);
+        assert_eq!(reason(&whole(view, &proof).unwrap()), Some((3, Vec::new())));
+    }
+    let stalled = View { awaits_grants: true, ..cut_off.clone() };
+    assert!(
+        at_once(&stalled, &still(1)).is_none(),
+        "on a slow network each query waits for grants"
+    );
+    refused(&at_once(&View { awaits_grants: true, ..fenced_for_good }, &moving(1)).unwrap());
+    refused(&at_once(&View { is_catching_up: true, ..cut_off.clone() }, &proof).unwrap());
+    refused(&at_once(&View { fallback: None, ..cut_off }, &proof).unwrap());
+}
+
+#[test]
+fn in_an_outage_all_is_served_that_is_not_in_doubt() {
+    let with = |outage| View { outage: Some(outage), ..in_outage() };
+    let (sure, in_an_outage) = (Outage::lasting(version(1)), Some((3, b"outage".to_vec())));
+    assert_eq!(moved(&at_once(&in_outage(), &moving(1)).unwrap()), (1, 1, true));
+    let without_edns = at_once(&in_outage(), &bare(1, "moving.quill.", Rtype::NS)).unwrap();
+    assert_eq!(moved(&without_edns), (1, 1, false));
     let large = query(1, "large.quill.", Rtype::TXT);
     for query in [asking(Wants::Proof, 0, &large), large] {
-        let truncated = at_once(&cut_off, &query).unwrap();
+        let truncated = at_once(&in_outage(), &query).unwrap();
         assert!(truncated[2] & 2 != 0 && is_marked(&truncated));
     }
-    let rcode = |view: &View, query: Vec<u8>| id_and_rcode(&at_once(view, &query).unwrap()).1;
-    assert_eq!(rcode(&cut_off, bare(1, "still.quill.", Rtype::NS)), Rcode::SERVFAIL);
-    assert_eq!(rcode(&View { fallback: None, ..cut_off }, still(1)), Rcode::SERVFAIL);
+
+    let doubting = with(Outage { doubts: between(1, 2).fences, ..sure.clone() });
+    assert_eq!(reason(&at_once(&doubting, &still(1)).unwrap()), in_an_outage);
+    for query in [moving(1), query(1, "born.quill.", Rtype::NS)] {
+        refused(&at_once(&doubting, &query).unwrap());
+        let digest = asking(Wants::Digest, 0, &query);
+        assert_eq!(reason(&at_once(&doubting, &digest).unwrap()), Some((3, Vec::new())));
+        assert_eq!(reason(&at_once(&in_outage(), &digest).unwrap()), in_an_outage);
+    }
+
+    let unsure = with(Outage { is_serial_sure: false, ..sure.clone() });
+    let (soa, denied) = (query(1, "quill.", Rtype::SOA), query(1, "nothing.quill.", Rtype::A));
+    refused(&at_once(&unsure, &soa).unwrap());
+    assert_eq!(reason(&at_once(&in_outage(), &soa).unwrap()), in_an_outage);
+    for (view, soas) in [(&in_outage(), 1), (&unsure, 0)] {
+        let reply = at_once(view, &denied).unwrap();
+        assert_eq!((id_and_rcode(&reply).1, reply[9]), (Rcode::NXDOMAIN, soas));
+    }
+
+    let ended = with(Outage { until: ARRIVED - INSTANT, ..sure.clone() });
+    refused(&at_once(&ended, &still(1)).unwrap());
+    let mut wait = Wait::new(ARRIVED);
+    assert!(step(&View { awaits_pledges: true, ..ended }, &still(1), &mut wait, ARRIVED).is_none());
+    let renewed = View { awaits_pledges: true, ..with(Outage { until: ARRIVED, ..sure }) };
+    assert!(is_marked(&step(&renewed, &still(1), &mut wait, ARRIVED + INSTANT).unwrap()));
 }
 
 #[test]
@@ -196,7 +240,7 @@ fn no_signature_is_sent_that_has_expired_by_the_newest_seal() {
     };
     let rcode = |view: &View, query: &[u8]| id_and_rcode(&at_once(view, query).unwrap()).1;
     let questions = [still(1), query(1, "quill.", Rtype::SOA), query(1, "none.quill.", Rtype::A)];
-    for view in [between(1, 1), View { cut_off: true, ..without_lease() }] {
+    for view in [between(1, 1), in_outage()] {
         // The zone's signatures hold from 1000 to 2000.
         let at = |time_s| View { newest_seal_s: Some(time_s), ..view.clone() };
         for plain in &questions {
@@ -206,9 +250,6 @@ fn no_signature_is_sent_that_has_expired_by_the_newest_seal() {
             assert_eq!(rcode(&at(2001), plain), usual);
         }
     }
-    let catching_up = View { cut_off: true, is_catching_up: true, ..without_lease() };
-    assert_eq!(rcode(&catching_up, &with_do(still(1))), Rcode::SERVFAIL);
-    assert!(is_marked(&at_once(&catching_up, &still(1)).unwrap()));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use domain::base::Message;
 use domain::base::iana::{Rcode, Rtype};
-use septet_server::{Fences, Served, View};
+use septet_server::{Fences, Outage, Served, View};
 use septet_zone::answer::Query;
 use septet_zone::proof::{Ask, Wants};
 use septet_zone::testing::LocalSigner;
@@ -49,6 +49,11 @@ pub fn without_lease() -> View {
     View { lease_until: Duration::ZERO, ..between(1, 1) }
 }
 
+/// Cut off with the first version, in an outage that leaves nothing in doubt.
+pub fn in_outage() -> View {
+    View { cut_off: true, outage: Some(Outage::lasting(version(1))), ..without_lease() }
+}
+
 pub fn bare(id: u16, name: &str, qtype: Rtype) -> Vec<u8> {
     let name: Name = name.parse().unwrap();
     let header = [&id.to_be_bytes()[..], &[0, 0, 0, 1, 0, 0, 0, 0, 0, 0]].concat();
@@ -72,10 +77,23 @@ pub fn asking(wants: Wants, min_height: u64, query: &[u8]) -> Vec<u8> {
     Ask { wants, min_height }.query(id, &Query::parse(query).unwrap())
 }
 
-pub fn is_marked(reply: &[u8]) -> bool {
+/// The code and the text of its Extended DNS Error.
+pub fn reason(reply: &[u8]) -> Option<(u16, Vec<u8>)> {
     let message = Message::from_octets(reply).unwrap();
-    let error = message.opt().and_then(|opt| opt.opt().extended_error().map(|error| error.code()));
-    error.is_some_and(|code| code.to_int() == 3)
+    let error = message.opt()?.opt().extended_error()?;
+    Some((error.code().to_int(), error.text_slice().unwrap_or_default().to_vec()))
+}
+
+pub fn is_marked(reply: &[u8]) -> bool {
+    reason(reply).is_some_and(|(code, _)| code == 3)
+}
+
+/// The id of a reply that must be SERVFAIL, with "Not Ready" and no record.
+pub fn refused(reply: &[u8]) -> u16 {
+    let (id, rcode) = crate::fixture::id_and_rcode(reply);
+    assert_eq!((rcode, &reply[6..10]), (Rcode::SERVFAIL, &[0; 4][..]));
+    assert!(reason(reply).is_some_and(|(code, text)| code == 14 && !text.is_empty()));
+    id
 }
 
 /// The id of a reply to [`moving`], the height that its glue shows, and whether it is marked.

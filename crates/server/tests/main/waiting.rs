@@ -68,18 +68,22 @@ fn leases_that_have_run_out_on_arrival_answer_every_query_that_came_before() {
 }
 
 #[test]
-fn a_wait_ends_marked_at_the_time_limit_or_when_the_replica_is_cut_off() {
+fn a_wait_ends_in_a_refusal_at_the_time_limit_or_when_the_replica_is_cut_off() {
     let wait_limit = Duration::from_millis(50);
     let (server, clients) = serving(View { wait_limit, ..between(1, 2) }, patient());
     for client in &clients {
         let sent = uptime();
-        assert_eq!(moved(&client.ask(&moving(1))), (1, 1, true));
+        assert_eq!(refused(&client.ask(&moving(1))), 1);
         assert!(uptime() - sent >= wait_limit);
     }
     server.exposed.publish(without_lease());
     clients.iter().for_each(|client| leave_waiting(&**client, &moving(2)));
     server.exposed.publish(View { cut_off: true, ..without_lease() });
-    clients.iter().for_each(|client| assert_eq!(moved(&client.receive()), (2, 1, true)));
+    clients.iter().for_each(|client| assert_eq!(refused(&client.receive()), 2));
+    server.exposed.publish(View { cut_off: true, awaits_pledges: true, ..without_lease() });
+    clients.iter().for_each(|client| leave_waiting(&**client, &moving(3)));
+    server.exposed.publish(in_outage());
+    clients.iter().for_each(|client| assert_eq!(moved(&client.receive()), (3, 1, true)));
 }
 
 #[test]
@@ -88,7 +92,7 @@ fn only_a_connections_first_query_has_spent_time_on_connecting() {
     let (server, _) =
         serving(View { wait_limit: hour, connecting: hour, ..between(1, 2) }, patient());
     let tcp = Tcp::to(server.address);
-    assert_eq!(moved(&tcp.ask(&moving(1))), (1, 1, true));
+    assert_eq!(refused(&tcp.ask(&moving(1))), 1);
     leave_waiting(&tcp, &moving(2));
     server.exposed.publish(between(2, 3));
     assert_eq!(moved(&tcp.receive()), (2, 2, false));
@@ -104,7 +108,7 @@ fn a_full_room_falls_back_and_far_heights_do_not_fill_it() {
         leave_waiting(&**client, &far);
         assert!(is_marked(&client.ask(&far)));
         (0..8).for_each(|id| leave_waiting(&**client, &moving(id)));
-        assert_eq!(moved(&client.ask(&moving(8))), (8, 1, true));
+        assert_eq!(refused(&client.ask(&moving(8))), 8);
         server.exposed.publish(between(2, 3));
         (0..8).for_each(|_| assert!(matches!(moved(&client.receive()), (0..8, 2, false))));
         // Their seats are free again.
@@ -188,7 +192,7 @@ fn what_does_not_finish_before_the_server_stops_still_gets_a_reply() {
     for client in &clients {
         let mut replies = [client.receive(), client.receive()];
         replies.sort();
-        assert_eq!(moved(&replies[0]), (1, 1, true));
+        assert_eq!(refused(&replies[0]), 1);
         assert_eq!(id_and_rcode(&replies[1]), (2, Rcode::SERVFAIL));
     }
     wait_until("the server has stopped", || stopping.is_finished());

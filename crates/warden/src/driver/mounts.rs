@@ -106,7 +106,7 @@ impl Mounts {
     fn set_obstacle(&mut self, error: &anyhow::Error) {
         let text = format!("{error:#}");
         if self.obstacle.replace(text.clone()).as_ref() != Some(&text) {
-            warn!("the site only answers marked for now, since {text}");
+            warn!("the site answers only in an outage for now, since {text}");
         }
     }
 }

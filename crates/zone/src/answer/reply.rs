@@ -68,6 +68,7 @@ pub struct Reply<'a> {
     /// Encoded, and the same whatever the answer.
     options: &'a [u8],
     shows: Shows,
+    pub(super) omits_negative_soa: bool,
     /// The time of the newest seal that the server knows, if it has said.
     pub(super) newest_seal_s: Option<u32>,
 }
@@ -114,6 +115,7 @@ impl<'a> Reply<'a> {
             evidence: None,
             options: &[],
             shows: Shows::Leaves,
+            omits_negative_soa: false,
             newest_seal_s: None,
         }
     }
@@ -165,6 +167,12 @@ impl<'a> Reply<'a> {
     /// The most that the client takes.
     pub fn limit_bytes(&self) -> usize {
         self.limit_bytes
+    }
+
+    /// A denial then has no SOA, and so shows no serial. Resolvers take it, and need not cache it
+    /// (RFC 2308 §2.1 and §2.2, type 3).
+    pub fn omit_negative_soa(&mut self) {
+        self.omits_negative_soa = true;
     }
 
     /// What the answer so far tells.

@@ -227,8 +227,10 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
     /// Returns the TTL that it used.
     fn put_negative_soa(&mut self) -> Option<u32> {
         let (soa, ttl) = self.soa()?;
-        self.reply.show(Shows::Denial);
-        self.put_rrset(Section::Authority, self.lookup.origin, &soa, ttl);
+        if !self.reply.omits_negative_soa {
+            self.reply.show(Shows::Denial);
+            self.put_rrset(Section::Authority, self.lookup.origin, &soa, ttl);
+        }
         Some(ttl)
     }
 

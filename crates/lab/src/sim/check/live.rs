@@ -1,5 +1,5 @@
 //! P5: with 2f + 1 correct replicas in reach of each other, every update is saved within 2 s.
-//! Otherwise signed data is still served.
+//! Otherwise f + 1 of them that are in reach of each other still serve signed data.
 //!
 //! The time runs for each set of 2f + 1 sites on its own, whatever the others do. It begins when
 //! all are correct, their links are well, and each has stored what any replica had stored when
@@ -10,9 +10,10 @@
 
 use crate::sim::{machine::HARMLESS_SKEW_MS, process::Process, workload::WRITERS, world::World};
 use anyhow::{Result, ensure};
-use septet_ledger::{Cluster, Phase, Site};
+use septet_ledger::{CannotVote, Cluster, Phase, Site};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering::Relaxed,
     time::Duration,
 };
 
@@ -20,6 +21,8 @@ const UPDATE_LIMIT: Duration = Duration::from_secs(2);
 const RESUMING_LIMIT: Duration = Duration::from_secs(10);
 /// A replica refuses while it catches up, and its view may trail its status by a moment.
 const REFUSAL_LIMIT: Duration = Duration::from_millis(500);
+/// For the sites in an outage to fetch each other's versions and pledges.
+const DARKNESS_LIMIT: Duration = Duration::from_secs(3);
 
 pub struct Live {
     /// For each writer whose last update is not saved: when it was sent.
@@ -28,7 +31,9 @@ pub struct Live {
     pub defers_lateness: bool,
     pub lateness: Option<String>,
     quorums: Vec<Quorum>,
-    /// Since when a site has refused every query, without catching up.
+    /// Since when a site should have known of an outage.
+    dark_since: BTreeMap<Site, Duration>,
+    /// Since when a site has refused every query, though it is one of 2f + 1 that are ready.
     refusing_since: BTreeMap<Site, Duration>,
     /// Only for the log: the sites that have ever lost their turns.
     benched: BTreeSet<Site>,
@@ -61,12 +66,13 @@ impl Live {
                 sound_since: None,
             })
             .collect();
-        let (waiting_since, refusing_since, benched) = Default::default();
+        let (waiting_since, dark_since, refusing_since, benched) = Default::default();
         Self {
             waiting_since,
             defers_lateness: false,
             lateness: None,
             quorums,
+            dark_since,
             refusing_since,
             benched,
         }
@@ -88,7 +94,11 @@ impl Live {
         is_served: bool,
         now: Duration,
     ) -> Result<()> {
-        if is_served || !has_its_zone(process) {
+        let is_in_quorum = self.quorums.iter().any(|Quorum { members, standing, .. }| {
+            members.contains(&site)
+                && matches!(standing, Standing::ReadySince(at) if *at + UPDATE_LIMIT <= now)
+        });
+        if is_served || !is_in_quorum || !has_its_zone(process) {
             self.refusing_since.remove(&site);
             return Ok(());
         }
@@ -110,6 +120,51 @@ impl Live {
         }
     }
 
+    /// Unless more than f sites can vouch, each of f + 1 sound ones in reach of each other that
+    /// cannot is in an outage.
+    fn expect_light(&mut self, world: &World, sound: &[Site], ill: &[(Site, Site)]) -> Result<()> {
+        let (faults, now) = (world.setup.cluster.faults(), world.time.now());
+        let view = |site| world.warden(site).replica().map(|it| it.replica.exposed().view());
+        let vouching = world.sites().filter(|site| view(*site).is_some_and(|it| !it.cut_off));
+        let is_witness = |site: &Site| {
+            let Some(process) = world.warden(*site).replica().cloned() else { return false };
+            let view = process.replica.exposed().view();
+            view.cut_off
+                && view.fallback.is_some()
+                && !view.is_catching_up
+                && !process.tap.withholds_versions.load(Relaxed)
+                && !process.incarnation.is_tampered.get()
+                && !matches!(
+                    process.replica.status().cannot_vote,
+                    Some(
+                        CannotVote::NotInRoster
+                            | CannotVote::DiskFailing
+                            | CannotVote::LostVersions
+                    )
+                )
+        };
+        let witnesses: Vec<Site> = match vouching.count() > faults {
+            true => Vec::new(),
+            false => sound.iter().copied().filter(is_witness).collect(),
+        };
+        let is_dark = |site: &&Site| {
+            let is_near = |other: &&Site| {
+                !ill.contains(&(**site, **other)) && !ill.contains(&(**other, **site))
+            };
+            witnesses.iter().filter(is_near).count() > faults
+                && view(**site).is_some_and(|view| view.outage.is_none())
+        };
+        let since = |site: &Site| (*site, self.dark_since.get(site).copied().unwrap_or(now));
+        self.dark_since = witnesses.iter().filter(is_dark).map(since).collect();
+        for (site, since) in &self.dark_since {
+            ensure!(
+                now - *since <= DARKNESS_LIMIT,
+                "site {site} has refused since {since:.3?}, in an outage with {witnesses:?}"
+            );
+        }
+        Ok(())
+    }
+
     pub fn look_over(&mut self, world: &World) -> Result<()> {
         let now = world.time.now();
         let stored = |site| world.warden(site).replica()?.replica.stored();
@@ -129,9 +184,10 @@ impl Live {
             |(from, to): &(Site, Site)| !world.network.link(*from, *to, |l| l.is_well(now));
         let links = world.sites().flat_map(|from| world.sites().map(move |to| (from, to)));
         let ill: Vec<_> = links.filter(is_ill).collect();
-        let oldest = self.waiting_since.iter().flatten().min();
+        let oldest = self.waiting_since.iter().flatten().min().copied();
 
         let sound: Vec<Site> = world.sites().filter(|site| is_sound(*site, world)).collect();
+        self.expect_light(world, &sound, &ill)?;
 
         for Quorum { members, standing, sound_since } in &mut self.quorums {
             let lowest = members.iter().map(|site| correct.get(site).copied()).min().flatten();
@@ -143,7 +199,7 @@ impl Live {
                 (same, _) => same,
             };
             if let (Standing::ReadySince(ready), Some(sent)) = (*standing, oldest) {
-                let since = ready.max(*sent);
+                let since = ready.max(sent);
                 if now - since > UPDATE_LIMIT {
                     let problem =
                         format!("an update has waited since {since:.3?} for sites {members:?}");
@@ -155,7 +211,7 @@ impl Live {
             *sound_since = sound_since.or(Some(now)).filter(|_| is_sound);
             if let (Some(sound), Some(sent)) = (*sound_since, oldest) {
                 ensure!(
-                    now - sound.max(*sent) <= RESUMING_LIMIT,
+                    now - sound.max(sent) <= RESUMING_LIMIT,
                     "an update of {sent:.3?} waits, though {members:?} are sound since {sound:.3?}"
                 );
             }

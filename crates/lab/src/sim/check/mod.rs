@@ -150,15 +150,17 @@ impl Checkers {
             return Promise::Genuine.at(site, genuine::refused(process, world));
         }
         let counts = Promise::Genuine.at(site, self.genuine.answer(question, &reply, world))?;
-        if reply.marked {
-            tracing::debug!("an answer is marked");
-            return Ok(());
-        }
-        tracing::debug!("an answer is unmarked");
+        // No stock resolver reads the mark, so it excuses nothing.
         Promise::Saved.at(site, saved::denies_none(&reply, known.acknowledged))?;
         if let Some(writer) = question.writer() {
-            let due = known.counts[writer];
-            Promise::Saved.at(site, self.saved.answered(site, writer, counts, due))?;
+            Promise::Saved.at(site, saved::includes(&counts, writer, known.counts[writer]))?;
+            if !reply.marked {
+                self.saved.answered(site, writer, *counts.start());
+            }
+        }
+        match reply.marked {
+            true => tracing::debug!("an answer is marked"),
+            false => tracing::debug!("an answer is unmarked"),
         }
         let Some(serial) = reply.serial() else { return Ok(()) };
         Promise::Rising.at(site, self.rising.answered(serial, known.serial))

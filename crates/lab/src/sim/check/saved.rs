@@ -1,4 +1,4 @@
-//! P2: a saved update survives any crash, and every unmarked answer includes it.
+//! P2: a saved update survives any crash, and every answer includes it, marked or not.
 //!
 //! This asks for more, as the design does: one honest acknowledgment or answer is enough to bind
 //! all honest replicas. The NSEC3 records in an answer for another name are bound by acknowledgments.
@@ -47,23 +47,21 @@ impl Saved {
         Ok(is_news)
     }
 
-    /// `due` were known when the query was sent.
-    pub fn answered(
-        &mut self,
-        site: Site,
-        writer: usize,
-        included: RangeInclusive<Count>,
-        due: Count,
-    ) -> Result<()> {
-        ensure!(*included.end() >= due, "an unmarked answer lacks update {due} of writer {writer}");
+    /// An unmarked answer has shown so many updates.
+    pub fn answered(&mut self, site: Site, writer: usize, shown: Count) {
         for most in [&mut self.counts, self.served.entry(site).or_default()] {
-            most[writer] = most[writer].max(*included.start());
+            most[writer] = most[writer].max(shown);
         }
-        Ok(())
     }
 }
 
-/// No NSEC3 record in an unmarked answer covers a name that was `acknowledged` when it was asked for.
+/// `due` were known when the query was sent.
+pub fn includes(included: &RangeInclusive<Count>, writer: usize, due: Count) -> Result<()> {
+    ensure!(*included.end() >= due, "an answer lacks update {due} of writer {writer}");
+    Ok(())
+}
+
+/// No NSEC3 record in an answer covers a name that was `acknowledged` when it was asked for.
 pub fn denies_none(reply: &Reply, acknowledged: [Count; WRITERS]) -> Result<()> {
     if reply.records(Rtype::NSEC3).next().is_none() {
         return Ok(());
@@ -71,7 +69,7 @@ pub fn denies_none(reply: &Reply, acknowledged: [Count; WRITERS]) -> Result<()> 
     for (writer, most) in acknowledged.into_iter().enumerate() {
         for name in (1..=most).map(|count| added_by(writer, count)) {
             let is_denied = denies(reply, ORIGIN, nsec3_hash(&name));
-            ensure!(!is_denied, "an NSEC3 record in an unmarked answer denies {name}");
+            ensure!(!is_denied, "an NSEC3 record in an answer denies {name}");
         }
     }
     Ok(())

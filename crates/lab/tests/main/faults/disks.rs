@@ -4,15 +4,14 @@ use super::*;
 use septet_ledger::{CannotVote, ProblemKind};
 use std::process::Command;
 
-/// The replica says why it does not vote, and answers marked while the others go on.
-fn expect_marked_answers(cluster: &Cluster, load: &Load, site: Site) {
+/// The replica says why it does not vote, and refuses queries while the others go on.
+fn expect_refusals(cluster: &Cluster, load: &Load, site: Site) {
     let is_failing = || status(cluster, site).cannot_vote == Some(CannotVote::DiskFailing);
     wait_until("the replica finds its disk failing", is_failing);
     let (process, problems) = (cluster.replica(site), status(cluster, site).problems);
     assert!(problems.iter().any(|problem| problem.kind == ProblemKind::DiskFull), "{problems:?}");
     load.wait_for_rounds(2);
-    let reply = cluster.query(site, "quill.", Rtype::SOA);
-    assert!(reply.marked && reply.records(Rtype::SOA).count() == 1);
+    assert!(refuses(cluster, site) && status(cluster, site).serial.is_some());
     assert!(is_failing() && process.is_some() && cluster.replica(site) == process);
 }
 
@@ -48,7 +47,8 @@ fn forbid_writes(warden: &str) {
 }
 
 #[test]
-fn a_replica_that_cannot_store_a_newer_version_from_another_folder_answers_from_its_own() {
+fn a_replica_that_cannot_store_a_newer_version_from_another_folder_keeps_its_own_and_denies_nothing()
+ {
     let cluster = small_cluster().sites(4).start();
     let (warden, data) = (warden_of(&cluster, 4), cluster.site_dir(4).join("data"));
     cluster.stop(4);
@@ -72,8 +72,7 @@ fn a_replica_that_cannot_store_a_newer_version_from_another_folder_answers_from_
     assert!(cluster.site_command("start", 4).output().unwrap().status.success());
     let is_failing = || status(&cluster, 4).cannot_vote == Some(CannotVote::DiskFailing);
     wait_until("the replica finds its disk failing", is_failing);
-    let reply = cluster.query(4, "quill.", Rtype::SOA);
-    assert!(reply.marked && reply.records(Rtype::SOA).count() == 1);
+    assert!(refuses(&cluster, 4) && status(&cluster, 4).serial.is_some());
 }
 
 /// New processes inherit the warden's limit, so only the candidates' writes fail.
@@ -99,7 +98,7 @@ fn a_failed_write_stops_that_replica_with_a_clear_error() {
         wait_until_serving(&cluster, 4);
         load.wait_for_rounds(1);
         limit_file_size(&cluster, 4, limit_bytes);
-        expect_marked_answers(&cluster, &load, 4);
+        expect_refusals(&cluster, &load, 4);
         limit_file_size(&cluster, 4, "unlimited");
         expect_clear_stop(&cluster, &load, 4, stops);
         cluster.start(4);
@@ -144,15 +143,15 @@ fn a_full_disk_stops_that_replica_until_there_is_room() {
     match &disk {
         Some(disk) => {
             fs::write(disk.filler(), vec![1; 32 << 20]).unwrap_err();
-            expect_marked_answers(&cluster, &load, 4);
+            expect_refusals(&cluster, &load, 4);
             cluster.stop(4);
             cluster.start(4);
-            expect_marked_answers(&cluster, &load, 4);
+            expect_refusals(&cluster, &load, 4);
             fs::remove_file(disk.filler()).unwrap();
         }
         None => {
             limit_file_size(&cluster, 4, 1);
-            expect_marked_answers(&cluster, &load, 4);
+            expect_refusals(&cluster, &load, 4);
             limit_file_size(&cluster, 4, "unlimited");
         }
     }
@@ -227,12 +226,26 @@ fn a_site_votes_again_by_itself_when_its_disk_is_back() {
         Cluster::builder().zone(&Zone::new(200)).sites(4).args(["--refresh", "off"]).start();
     let load = Load::start(&cluster, Weight::Light);
     limit_file_size(&cluster, 4, 0);
-    expect_marked_answers(&cluster, &load, 4);
+    expect_refusals(&cluster, &load, 4);
     cluster.stop(1);
     limit_file_size(&cluster, 4, "unlimited");
     load.wait_for_rounds(3);
     cluster.start(1);
     load.audit(&cluster);
+}
+
+/// Nothing can be sealed, and once the other sites are gone only the failed ones can pledge.
+#[test]
+fn sites_whose_disks_have_failed_serve_in_an_outage() {
+    let cluster = small_cluster().start();
+    (1..=3).for_each(|site| limit_file_size(&cluster, site, 0));
+    let is_failing = |site| status(&cluster, site).cannot_vote == Some(CannotVote::DiskFailing);
+    wait_until("three disks are failing", || (1..=3).all(is_failing));
+    wait_until("all serve", || cluster.sites().all(|site| serves_marked(&cluster, site)));
+    (4..=7).for_each(|site| cluster.kill(site));
+    thread::sleep(Duration::from_secs(1));
+    wait_until("the three serve", || (1..=3).all(|site| serves_marked(&cluster, site)));
+    assert!((1..=3).all(|site| is_failing(site) && page(&cluster, site, "/healthz").is_some()));
 }
 
 /// A folder in its place gives a lasting read error, as a bad sector does.

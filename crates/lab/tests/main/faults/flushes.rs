@@ -81,8 +81,8 @@ fn a_read_only_disk_is_named_and_not_taken_for_a_bug() {
     assert!(disk.run(r#"mount -o remount,ro "$0""#));
     cluster.site_command("start", 4).output().unwrap();
     wait_until("the replica has said why", || cluster.log(4).contains("only stands in"));
-    let answers = || cluster.ask(4, "quill.", Rtype::SOA).is_ok_and(|reply| reply.marked);
-    wait_until("it answers marked", answers);
+    // Site 1 is down too, so this is an outage.
+    wait_until("it answers marked", || serves_marked(&cluster, 4));
     assert!(disk.run(r#"mount -o remount,rw "$0""#));
     wait_until("the warden has said why", || cluster.log(4).contains("stays down"));
     let log = cluster.log(4);

@@ -56,8 +56,14 @@ fn roll_back(restored: &[Site]) -> Cluster {
 fn expect_forked(cluster: &Cluster, site: Site) {
     let is_forked = || status(cluster, site).cannot_vote == Some(CannotVote::Forked);
     wait_until("it reports the fork", is_forked);
-    wait_until("it answers from its own history", || has(cluster, site, SAVED));
-    assert!(cluster.query(site, SAVED, Rtype::NS).marked && !has(cluster, site, NEWER));
+    let holds = |label: &[u8]| {
+        let zone = page(cluster, site, "/zone");
+        zone.is_some_and(|zone| zone.windows(label.len()).any(|part| part == label))
+    };
+    wait_until("it has its own history", || holds(b"\x05saved"));
+    assert!(!holds(b"\x05newer") && !has(cluster, site, NEWER));
+    // It would deny a name that the others have saved.
+    assert!(refuses(cluster, site));
 }
 
 #[test]

@@ -56,6 +56,29 @@ fn status(cluster: &Cluster, site: Site) -> Status {
     septet_client::status(&alone).remove(0).unwrap_or_default()
 }
 
+/// Whether `site` answers SERVFAIL, for a question that no update changes.
+fn refuses(cluster: &Cluster, site: Site) -> bool {
+    let reply = cluster.ask(site, "quill.", Rtype::DNSKEY);
+    reply.is_ok_and(|reply| reply.rcode == septet_lab::Rcode::SERVFAIL)
+}
+
+/// Whether `site` gives the SOA, marked, as it does in an outage.
+fn serves_marked(cluster: &Cluster, site: Site) -> bool {
+    let reply = cluster.ask(site, "quill.", Rtype::SOA);
+    reply.is_ok_and(|reply| reply.marked && reply.records(Rtype::SOA).count() == 1)
+}
+
+/// The reply to a request for a page on the HTTP port of `site`, if its status is 200.
+fn page(cluster: &Cluster, site: Site, path: &str) -> Option<Vec<u8>> {
+    use std::io::{Read, Write};
+    let replica = cluster.description().replicas.iter().find(|it| it.id == site)?;
+    let mut stream = std::net::TcpStream::connect((replica.host, replica.http_port)).ok()?;
+    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").ok()?;
+    let mut reply = Vec::new();
+    stream.read_to_end(&mut reply).ok()?;
+    (reply.get(9..12) == Some(b"200")).then_some(reply)
+}
+
 fn wait_until_serving(cluster: &Cluster, site: Site) {
     wait_until(&format!("site {site} serves"), || status(cluster, site).state == Phase::Serving);
 }

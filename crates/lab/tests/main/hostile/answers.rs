@@ -95,7 +95,7 @@ fn false_grants_do_not_make_a_cut_off_site_answer_unmarked() {
         cluster.save("r1", &format!("update add {name} 60 NS ns.example."));
         siege.honest().into_iter().for_each(|site| assert_not_stale(cluster, site, &name));
     }
-    assert!(cluster.query(1, "quill.", Rtype::SOA).marked);
+    assert_eq!(cluster.first_reply(1, "quill.", Rtype::SOA).rcode, Rcode::SERVFAIL);
     let export =
         cluster.septet().args(["export", "--cluster"]).arg(cluster.file()).output().unwrap();
     let [zone, warnings] = [&export.stdout, &export.stderr].map(|it| String::from_utf8_lossy(it));

@@ -124,10 +124,10 @@ impl Siege {
     }
 }
 
-/// The delegation `name` is saved. The site may be unsure, but must not deny it unmarked.
+/// The delegation `name` is saved. The site may be unsure, but must not deny it.
 #[track_caller]
 fn assert_not_stale(cluster: &Cluster, site: Site, name: &str) {
-    let reply = cluster.query(site, name, Rtype::NS);
-    let is_unsure = reply.marked || reply.rcode == septet_lab::Rcode::SERVFAIL;
+    let reply = cluster.first_reply(site, name, Rtype::NS);
+    let is_unsure = reply.rcode == septet_lab::Rcode::SERVFAIL;
     assert!(is_unsure || reply.records(Rtype::NS).count() > 0, "site {site}: {reply:?}");
 }

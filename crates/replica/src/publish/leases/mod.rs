@@ -41,7 +41,8 @@ pub use message::{ConditionalRelease, Grant, Message, Run};
 
 use crate::{links::Peer, shared::Identity, timing::Timing};
 use deferred::Deferred;
-use grants::{Given, Received, with_drift};
+pub(crate) use grants::with_drift;
+use grants::{Given, Received};
 use lateness::{Lateness, QuorumFences};
 use partition::PartitionDetector;
 use septet_ledger::Site;
@@ -62,6 +63,8 @@ pub struct Leases {
     /// For each incarnation: the newest fenced version that falls within its time in force.
     in_force_until: BTreeMap<Identity, u64>,
     released: Heights,
+    /// See [`Self::limit_releases`].
+    ceiling: u64,
     /// Released by a quorum.
     agreed: Heights,
     /// What peers were last told: fenced and released.
@@ -110,6 +113,7 @@ impl Leases {
             fence: on_disk,
             deferred: Deferred::default(),
             released: Heights::default(),
+            ceiling: u64::MAX,
             agreed: Heights::default(),
             told: Default::default(),
             is_first_run: false,
@@ -177,6 +181,11 @@ impl Leases {
         if self.is_in_force() {
             self.named_at.get_or_insert(self.fence.height);
         }
+    }
+
+    /// It releases nothing above `ceiling`, which its [pledges](crate::outage::Pledges) allow.
+    pub fn limit_releases(&mut self, ceiling: u64) {
+        self.ceiling = ceiling;
     }
 
     /// Queries are answered from the version at `height`, so that its fences hold none up.
@@ -337,7 +346,7 @@ impl Leases {
 
     fn releasable(&self) -> Heights {
         let in_force_until = self.in_force_until.get(&self.me.identity).copied().unwrap_or(0);
-        self.fenced().lower(Heights::both(in_force_until))
+        self.fenced().lower(Heights::both(in_force_until.min(self.ceiling)))
     }
 
     /// Rule: a quorum counts sites, never incarnations.
@@ -408,6 +417,11 @@ impl Leases {
     /// What a quorum has released.
     pub fn agreed(&self) -> Heights {
         self.agreed
+    }
+
+    /// Whether its lease has run out, and no grants have come since to renew it.
+    pub fn has_lapsed(&self) -> bool {
+        self.partition.has_lapsed()
     }
 
     /// Whether it is of no use for a query to wait for a lease.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 pub struct PartitionDetector {
     max_renewals_in_vain: u32,
+    renewals_per_lease: u32,
     /// Since `lease_until` last grew.
     renewals_in_vain: u32,
     lease_until: Duration,
@@ -27,6 +28,8 @@ impl PartitionDetector {
     pub fn new(timing: &Timing) -> Self {
         Self {
             max_renewals_in_vain: timing.query_wait.div_duration_f64(timing.renewal).ceil() as u32,
+            renewals_per_lease: timing.longest_lease().div_duration_f64(timing.renewal).ceil()
+                as u32,
             renewals_in_vain: 0,
             lease_until: Duration::ZERO,
             state: State::Connected,
@@ -48,6 +51,11 @@ impl PartitionDetector {
             State::Returning(since) if lease_until < since => self.state,
             _ => State::Connected,
         };
+    }
+
+    /// Whether the lease has not grown for its own length.
+    pub fn has_lapsed(&self) -> bool {
+        self.renewals_in_vain > self.renewals_per_lease
     }
 
     pub fn is_cut_off(&self) -> bool {

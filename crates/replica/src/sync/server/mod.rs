@@ -202,6 +202,7 @@ impl Server {
             }
             Request::Mark(mark) => Some(Reply::Mark(self.keep(mark))),
             Request::Size => Some(Reply::Size(self.intake.notary.sign_size()?.into())),
+            Request::Pledge(question) => self.shared.answer(&question).map(Reply::Pledge),
             Request::Identify => Some(Reply::Identity(self.shared.identity)),
             Request::CallBack { incarnation } => select! {
                 identity = self.call_back(ctx, incarnation) => identity.map(Reply::Identity),
@@ -286,7 +287,8 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
         let reply = self.server.reply(ctx, request, &mut self.pinned).await;
         let (reply, conduct) = (reply.unwrap_or(Reply::Lacking), &self.server.shared.conduct);
         let steps = if let Reply::Steps(steps, _) = &reply { &steps[..] } else { &[] };
-        let bytes = steps.iter().map(|step| step.len()).sum::<usize>();
+        let doubts = if let Reply::Pledge(answer) = &reply { answer.size_bytes() } else { 0 };
+        let bytes = doubts + steps.iter().map(|step| step.len()).sum::<usize>();
         if !is_free {
             self.allowance.spend(ctx, bytes.max(BYTES_PER_REQUEST)).await;
         }

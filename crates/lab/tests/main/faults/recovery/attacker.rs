@@ -163,10 +163,10 @@ impl Impostor {
         Self { process, address: sockets.udp[0].local_addr().unwrap() }
     }
 
-    /// An unmarked answer takes grants from a quorum.
-    fn is_marked(&self) -> Option<bool> {
+    /// An unmarked answer takes grants from a quorum. Without those it gives SERVFAIL, or a mark.
+    fn is_unsure(&self) -> Option<bool> {
         let reply = dns::ask(self.address, "quill.", Rtype::DNSKEY, Duration::from_secs(3)).ok()?;
-        reply.authoritative.then_some(reply.marked)
+        Some(reply.marked || !reply.authoritative)
     }
 }
 
@@ -197,17 +197,17 @@ fn a_stolen_identity_counts_with_the_peers_until_it_is_replaced_and_no_longer() 
     let impostor = Impostor::start(&loot, ALL_PORTS);
     // Two sites are left, and a quorum is three.
     cluster.save("r1", "update add before.quill. 3600 NS ns.example.");
-    wait_until("the impostor has a lease", || impostor.is_marked() == Some(false));
+    wait_until("the impostor has a lease", || impostor.is_unsure() == Some(false));
     drop(impostor);
 
     cluster.start(4);
     cluster.recover(1);
     let impostor = Impostor::start(&loot, LINKS_ONLY);
-    wait_until("the impostor has asked for grants in vain", || impostor.is_marked() == Some(true));
+    wait_until("the impostor has asked for grants in vain", || impostor.is_unsure() == Some(true));
     cluster.stop(4);
     cluster.stop(1);
     let outcome = cluster.update("r1", "update add after.quill. 3600 NS ns.example.");
-    assert_eq!((outcome.status.code(), impostor.is_marked()), (Some(2), Some(true)));
+    assert_eq!((outcome.status.code(), impostor.is_unsure()), (Some(2), Some(true)));
     // It is also too far behind to be of use, so only this shows that the peers keep it out.
     for site in [2, 3] {
         wait_until("a peer hears nobody for site 1", || status(&cluster, site).silent.contains(&1));

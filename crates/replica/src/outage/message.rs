@@ -1,0 +1,143 @@
+//! The question for a pledge, and its answer.
+
+use super::{Doubts, Word};
+use crate::{encode, shared::Identity};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
+use septet_zone::trie::Hash;
+use std::{sync::Arc, time::Duration};
+
+/// That is 200,000 facts, far more than the pipeline has room for.
+const MAX_DOUBTS_BYTES: usize = 4 << 20;
+
+/// Asks one incarnation for a pledge.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Question {
+    /// Its identity.
+    pub to: Identity,
+    /// Rule: a pledge counts from when it was asked for, so an old one must not pass for it.
+    nonce: [u8; 16],
+    /// The digest of the doubts that the asker has from it, which need not be sent again.
+    known: Option<Hash>,
+}
+
+/// What it says.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    /// It has a lease, and its versions are published. Whoever forges this can only cause refusals,
+    /// as by dropping the answer.
+    Vouches,
+    /// It neither vouches nor pledges.
+    Abstains,
+    /// Its signature over the nonce and the digest of its doubts, and those unless they are known.
+    Pledges([u8; 64], Option<Bytes>),
+}
+
+impl Answer {
+    /// What of it has no fixed size.
+    pub fn size_bytes(&self) -> usize {
+        if let Self::Pledges(_, Some(doubts)) = self { doubts.len() } else { 0 }
+    }
+}
+
+/// Doubts as they are sent. Clones share them.
+#[derive(Clone)]
+pub(super) struct Encoded(Hash, Bytes);
+
+impl Encoded {
+    pub fn of(doubts: &Doubts) -> Self {
+        let bytes = encode(doubts);
+        Self(blake3::hash(&bytes).into(), bytes)
+    }
+
+    pub fn pledge(&self, question: &Question, key: &SigningKey) -> Answer {
+        let signature = key.sign(&signed(question, &self.0)).to_bytes();
+        Answer::Pledges(signature, (question.known != Some(self.0)).then(|| self.1.clone()))
+    }
+}
+
+fn signed(question: &Question, digest: &Hash) -> [u8; 32] {
+    blake3::derive_key("septet 1 pledge", &encode(&(question.nonce, digest)))
+}
+
+/// The asker's side of its exchanges with one site.
+#[derive(Default)]
+pub struct Witness {
+    known: Option<(Hash, Arc<Doubts>)>,
+}
+
+impl Witness {
+    /// `nonce` is drawn afresh.
+    pub fn question(&self, to: Identity, nonce: [u8; 16]) -> Question {
+        Question { to, nonce, known: self.known.as_ref().map(|known| known.0) }
+    }
+
+    /// Checks an answer. A pledge lasts `until` a lease after the question was sent.
+    pub fn hear(&mut self, question: &Question, answer: Option<Answer>, until: Duration) -> Word {
+        match answer {
+            Some(Answer::Vouches) => Word::Vouches,
+            Some(Answer::Pledges(signature, doubts)) => self
+                .check(question, signature, doubts)
+                .map_or(Word::Nothing, |doubts| Word::Pledges(until, doubts)),
+            Some(Answer::Abstains) => Word::Abstains,
+            None => Word::Nothing,
+        }
+    }
+
+    fn check(
+        &mut self,
+        question: &Question,
+        signature: [u8; 64],
+        doubts: Option<Bytes>,
+    ) -> Option<Arc<Doubts>> {
+        if let Some(bytes) = doubts.filter(|bytes| bytes.len() <= MAX_DOUBTS_BYTES) {
+            self.known = Some((
+                blake3::hash(&bytes).into(),
+                borsh::from_slice::<Doubts>(&bytes).ok()?.into(),
+            ));
+        }
+        let ((digest, doubts), key) =
+            (self.known.as_ref()?, VerifyingKey::from_bytes(&question.to).ok()?);
+        key.verify_strict(&signed(question, digest), &Signature::from(signature)).ok()?;
+        Some(doubts.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::Position, *};
+
+    #[test]
+    fn a_pledge_counts_only_from_its_giver_for_its_question_and_with_its_own_doubts() {
+        let doubts = |height| {
+            Encoded::of(&Doubts {
+                position: Position { height, serial: 1, epoch: 0 },
+                changes: Vec::new(),
+            })
+        };
+        let [giver, stranger] = [1, 2].map(|seed| SigningKey::from_bytes(&[seed; 32]));
+        let (mut witness, to) = (Witness::default(), giver.verifying_key().to_bytes());
+        let mut counts = |nonce, answer: &dyn Fn(&Question) -> Answer| {
+            let question = witness.question(to, [nonce; 16]);
+            matches!(
+                witness.hear(&question, Some(answer(&question)), Duration::MAX),
+                Word::Pledges(..)
+            )
+        };
+        assert!(counts(1, &|question| doubts(5).pledge(question, &giver)));
+        assert!(counts(2, &|question| {
+            let answer = doubts(5).pledge(question, &giver);
+            assert_eq!(answer.size_bytes(), 0);
+            answer
+        }));
+        assert!(!counts(3, &|question| doubts(5).pledge(question, &stranger)));
+        assert!(!counts(4, &|it| doubts(5).pledge(&Question { nonce: [2; 16], ..*it }, &giver)));
+        for put_in_place in [None, Some(doubts(7).1)] {
+            assert!(!counts(5, &|question| match doubts(6).pledge(question, &giver) {
+                Answer::Pledges(signature, _) => Answer::Pledges(signature, put_in_place.clone()),
+                other => other,
+            }));
+        }
+    }
+}

@@ -1,0 +1,439 @@
+//! The rule for an outage against a hostile world, with the real leases beside it.
+//!
+//! Each version changes one name, and its height is its serial. The property: whatever a site would
+//! serve in an outage holds every version that any honest site has acknowledged. Each mutant undoes
+//! one clause of the rule from outside, and must break the property.
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Dice, seq::SliceRandom};
+use septet_replica::{
+    Peer, Timing,
+    leases::{Fence, Grant, Heights, Leases, Message},
+    outage::{Change, Doubts, Finding, Pledges, Position, Tally, Word},
+};
+use septet_zone::Fact;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const SITES: usize = 7;
+const QUORUM: usize = 5;
+const NAMES: u8 = 20;
+const STEP: Duration = Duration::from_millis(10);
+const STEPS: u32 = 800;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Scene {
+    /// All are honest, and any number are cut off or restarted.
+    Crashes,
+    /// Two sites pledge at once that nothing has changed. The honest ones are in reach, and one lags.
+    Liars,
+    /// Both. The liars can then feign an outage, but no site denies what it had acknowledged itself.
+    Beyond,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Mutant {
+    TwoPledges,
+    NoHold,
+    OnlyExecutedBlocks,
+    PledgeFromReceipt,
+    NoWaitAfterStart,
+    NewerVersionCounts,
+    SerialIsAlwaysSure,
+    NoContradiction,
+    NoPatience,
+    NoOwnDoubts,
+}
+
+enum Event {
+    Lease(Box<Message>),
+    /// Each names the asker's run, and when it asked.
+    Question(u64, Duration),
+    Answer(u64, Duration, Word),
+}
+
+struct Replica {
+    run: u64,
+    leases: Leases,
+    pledges: Pledges,
+    tally: Option<Tally>,
+    offer: Option<(u64, Arc<Doubts>)>,
+    /// Until when it serves which version, what it refuses, and whether it shows the serial.
+    outage: Option<(Duration, u64, Vec<Fact>, bool)>,
+    /// What it had acknowledged when it worked that out.
+    acknowledged_before: u64,
+    executed: u64,
+    start_block: u64,
+    /// These outlast a restart.
+    sealed: u64,
+    on_disk: u64,
+    acknowledged: u64,
+}
+
+struct World {
+    dice: Dice,
+    scene: Scene,
+    mutant: Option<Mutant>,
+    timing: Timing,
+    now: Duration,
+    /// With the sender and the recipient.
+    events: BTreeMap<(Duration, u64), (usize, usize, Event)>,
+    count: u64,
+    touched: Vec<u8>,
+    /// The honest ones.
+    replicas: Vec<Replica>,
+    /// Sites hear those on their own side.
+    sides: [u8; SITES],
+    /// One site that executes nothing until then.
+    lagging: (usize, Duration),
+    answers: u64,
+    refusals: u64,
+    stale_answers: u64,
+}
+
+fn peer(index: usize) -> Peer {
+    Peer { site: index as u8 + 1, identity: [index as u8 + 1; 32] }
+}
+
+fn fence(height: u64) -> Fence {
+    let roster = (0..SITES).map(|index| peer(index).identity).collect();
+    Fence { height, roster, is_next: true, ..Fence::default() }
+}
+
+fn at(height: u64) -> Position {
+    Position { height, serial: height as u32, epoch: 0 }
+}
+
+impl World {
+    fn play(seed: u64, scene: Scene, mutant: Option<Mutant>) -> Self {
+        let mut world = Self {
+            dice: Dice::seed_from_u64(seed),
+            scene,
+            mutant,
+            timing: Timing::new(&Default::default()),
+            now: Duration::from_secs(100),
+            events: BTreeMap::new(),
+            count: 0,
+            touched: vec![NAMES],
+            replicas: Vec::new(),
+            sides: [0; SITES],
+            lagging: Default::default(),
+            answers: 0,
+            refusals: 0,
+            stale_answers: 0,
+        };
+        let honest = if scene == Scene::Crashes { SITES } else { QUORUM };
+        world.replicas = (0..honest).map(|who| world.start(who, 0)).collect();
+        for step in 0..STEPS {
+            let end = world.now + STEP;
+            world.disturb();
+            world.order();
+            for who in (0..honest).filter(|who| (step + *who as u32).is_multiple_of(5)) {
+                world.renew(who);
+            }
+            while let Some(next) = world.events.first_entry().filter(|next| next.key().0 < end) {
+                let ((at, _), (from, to, event)) = next.remove_entry();
+                world.now = at;
+                world.receive(from, to, event);
+            }
+            world.now = end;
+            (0..honest).for_each(|who| world.judge(who));
+        }
+        world
+    }
+
+    fn is(&self, mutant: Mutant) -> bool {
+        self.mutant == Some(mutant)
+    }
+
+    fn start(&mut self, who: usize, sealed: u64) -> Replica {
+        self.count += 1;
+        let run = u128::from(self.count).to_le_bytes();
+        let mut leases = Leases::new(peer(who), run, QUORUM, self.timing, fence(sealed));
+        leases.begin_asking();
+        leases.on_alone(if self.is(Mutant::NoWaitAfterStart) { Duration::ZERO } else { self.now });
+        Replica {
+            run: self.count,
+            leases,
+            pledges: Pledges::default(),
+            tally: None,
+            offer: None,
+            outage: None,
+            acknowledged_before: 0,
+            executed: sealed,
+            start_block: self.touched.len() as u64,
+            sealed,
+            on_disk: sealed,
+            acknowledged: 0,
+        }
+    }
+
+    fn restart(&mut self, who: usize) {
+        let Replica { sealed, on_disk, acknowledged, .. } = self.replicas[who];
+        self.replicas[who] = Replica { on_disk, acknowledged, ..self.start(who, sealed) };
+    }
+
+    fn disturb(&mut self) {
+        let honest = self.replicas.len();
+        if self.lagging.1 < self.now && self.dice.random_bool(0.02) {
+            self.lagging = (self.dice.random_range(0..honest), self.now + self.timing.silence);
+        }
+        if self.scene != Scene::Liars && self.dice.random_bool(0.02) {
+            let layouts =
+                [[0; SITES], [0, 0, 0, 0, 0, 1, 1], [0, 0, 0, 0, 0, 1, 2], [0, 0, 0, 0, 1, 1, 1]];
+            self.sides = layouts[self.dice.random_range(0..layouts.len())];
+            self.sides.shuffle(&mut self.dice);
+            let share = [0.0, 0.0, 0.5, 1.0][self.dice.random_range(0..4)];
+            for who in 0..honest {
+                if self.dice.random_bool(share) {
+                    self.restart(who);
+                }
+            }
+        }
+    }
+
+    /// The honest sites in reach of `who`, itself among them.
+    fn beside(&self, who: usize) -> Vec<usize> {
+        (0..self.replicas.len()).filter(|it| self.sides[*it] == self.sides[who]).collect()
+    }
+
+    /// Finalizes, executes and seals. The liars help every side.
+    fn order(&mut self) {
+        let (honest, last) = (self.replicas.len(), self.touched.len() as u64 - 1);
+        let (needed, leader) = (QUORUM - (SITES - honest), self.dice.random_range(0..honest));
+        let mut voters = self.beside(leader);
+        voters.retain(|who| self.lagging.0 != *who || self.lagging.1 < self.now);
+        voters.shuffle(&mut self.dice);
+        if voters.len() >= needed && self.dice.random_bool(0.2) {
+            self.touched.push(self.dice.random_range(0..NAMES));
+            voters[..needed].iter().for_each(|who| self.replicas[*who].on_disk = last + 1);
+        }
+        for who in 0..honest {
+            let beside = self.beside(who);
+            let mut executed = Vec::from_iter(beside.iter().map(|it| self.replicas[*it].executed));
+            executed.sort_unstable();
+            let can_seal = executed.iter().copied().nth_back(needed - 1).unwrap_or(0);
+            let can_fetch = beside.iter().map(|it| self.replicas[*it].sealed).max().unwrap();
+            let is_final = if beside.len() >= needed { last } else { 0 };
+            if self.lagging.0 == who && self.now <= self.lagging.1 {
+                continue;
+            }
+            let replica = &mut self.replicas[who];
+            if self.dice.random_bool(0.05) {
+                replica.sealed = replica.sealed.max(can_seal).max(can_fetch);
+            }
+            let known = if self.dice.random() { is_final } else { 0 };
+            replica.executed = replica.executed.max(replica.sealed).max(known);
+            replica.on_disk = replica.on_disk.max(replica.executed);
+            replica.leases.fence(fence(replica.executed), self.now);
+            self.settle(who);
+        }
+    }
+
+    fn send(&mut self, from: usize, to: usize, event: Event) {
+        let is_slow = self.scene != Scene::Liars && self.dice.random_bool(0.02);
+        let delay = if is_slow { self.timing.query_wait } else { STEP };
+        let at = self.now + self.dice.random_range(Duration::ZERO..delay);
+        if self.sides[from] == self.sides[to] && to < self.replicas.len() && from != to {
+            self.count += 1;
+            self.events.insert((at, self.count), (from, to, event));
+        }
+    }
+
+    fn renew(&mut self, who: usize) {
+        let (now, honest, replica) = (self.now, self.replicas.len(), &mut self.replicas[who]);
+        let run = replica.run;
+        replica.leases.renew((0..honest).map(|it| peer(it).identity), now);
+        for liar in honest..SITES {
+            let to = u128::from(run).to_le_bytes();
+            let grant = Some(Grant { to, asked_at_us: u64::MAX, ..Grant::default() });
+            let (fenced, released) = (Heights::MAX, Heights::MAX);
+            let lie = Message { fenced, released, grant, ..Message::default() };
+            replica.leases.receive(peer(liar), lie, now);
+        }
+        self.settle(who);
+        if !self.replicas[who].leases.has_lapsed() {
+            return;
+        }
+        let begun_at = if self.is(Mutant::NoPatience) { Duration::ZERO } else { now };
+        let tally =
+            self.replicas[who].tally.get_or_insert(Tally::new(self.timing, SITES, begun_at));
+        for liar in honest..SITES {
+            let doubts = Doubts { position: at(0), changes: Vec::new() };
+            tally.hear(
+                peer(liar).site,
+                Word::Pledges(now + self.timing.longest_lease(), doubts.into()),
+                now,
+            );
+        }
+        (0..honest).for_each(|to| self.send(who, to, Event::Question(run, now)));
+        self.deliberate(who);
+    }
+
+    fn settle(&mut self, who: usize) {
+        let (holds, now) = (!self.is(Mutant::NoHold), self.now);
+        let replica = &mut self.replicas[who];
+        if replica.executed >= replica.start_block {
+            replica.leases.on_start_confirmed();
+        }
+        let ceiling = replica.pledges.admit(replica.executed, now);
+        replica.leases.limit_releases(if holds { ceiling } else { u64::MAX });
+        replica.leases.settle(now);
+        replica.acknowledged = replica.acknowledged.max(replica.leases.agreed().records);
+        if !replica.leases.has_lapsed() {
+            (replica.tally, replica.offer, replica.outage) = (None, None, None);
+        }
+        for (to, message) in replica.leases.take_messages() {
+            for other in (0..SITES).filter(|it| to.is_none_or(|to| to == peer(*it).identity)) {
+                self.send(who, other, Event::Lease(message.clone().into()));
+            }
+        }
+    }
+
+    fn pledge(&mut self, who: usize, asked_at: Duration) -> Word {
+        let length = self.timing.longest_lease();
+        let Replica { offer, pledges, leases, .. } = &mut self.replicas[who];
+        match offer {
+            Some((height, doubts)) if pledges.give(*height, length, self.now) => {
+                Word::Pledges(asked_at + length, doubts.clone())
+            }
+            _ if leases.has_lapsed() || self.mutant == Some(Mutant::NoContradiction) => {
+                Word::Abstains
+            }
+            _ => Word::Vouches,
+        }
+    }
+
+    fn receive(&mut self, from: usize, to: usize, event: Event) {
+        match event {
+            Event::Lease(message) => {
+                self.replicas[to].leases.receive(peer(from), *message, self.now);
+                self.settle(to);
+            }
+            Event::Question(run, asked_at) => {
+                let word = self.pledge(to, asked_at);
+                self.send(to, from, Event::Answer(run, asked_at, word));
+            }
+            Event::Answer(run, asked_at, mut word) => {
+                if let Word::Pledges(until, doubts) = &mut word {
+                    if self.is(Mutant::PledgeFromReceipt) {
+                        *until += self.now - asked_at;
+                    }
+                    if self.is(Mutant::NewerVersionCounts) {
+                        Arc::make_mut(doubts).position = at(self.replicas[to].sealed);
+                    }
+                }
+                let replica = &mut self.replicas[to];
+                if let Some(tally) = replica.tally.as_mut().filter(|_| replica.run == run) {
+                    tally.hear(peer(from).site, word, self.now);
+                }
+            }
+        }
+    }
+
+    fn deliberate(&mut self, who: usize) {
+        let Replica { sealed, executed, on_disk, .. } = self.replicas[who];
+        let top = if self.is(Mutant::OnlyExecutedBlocks) { executed } else { on_disk };
+        let change = |height: u64| Change {
+            height,
+            serial: height as u32,
+            facts: vec![Fact::Records([self.touched[height as usize]; 20])],
+        };
+        let own = Arc::new(Doubts {
+            position: at(sealed),
+            changes: (sealed + 1..=top).map(change).collect(),
+        });
+        let (now, mutant, replica) = (self.now, self.mutant, &mut self.replicas[who]);
+        replica.acknowledged_before = replica.acknowledged;
+        let lags = replica.tally.as_ref().unwrap().do_others_vouch(now);
+        replica.offer = (!lags).then(|| (executed, own.clone()));
+        let (word, replica) = (self.pledge(who, now), &mut self.replicas[who]);
+        let tally = replica.tally.as_mut().unwrap();
+        if mutant == Some(Mutant::TwoPledges) {
+            tally.hear(0, word.clone(), now);
+        }
+        tally.hear(peer(who).site, word, now);
+        let Finding::Outage(until, pledged) = tally.find(at(sealed), now) else {
+            return replica.outage = None;
+        };
+        let own = Some(&own).filter(|_| mutant != Some(Mutant::NoOwnDoubts));
+        let (facts, is_sure) = tally.weigh(at(sealed), &pledged, own);
+        replica.outage =
+            Some((until, sealed, facts, is_sure || mutant == Some(Mutant::SerialIsAlwaysSure)));
+    }
+
+    fn judge(&mut self, who: usize) {
+        let replica = &self.replicas[who];
+        let Some((until, version, doubts, shows_serial)) = &replica.outage else { return };
+        let due = match self.scene {
+            Scene::Beyond => replica.acknowledged_before,
+            _ => self.replicas.iter().map(|it| it.acknowledged).max().unwrap(),
+        };
+        if self.now <= *until {
+            let is_served =
+                |height: u64| !doubts.contains(&Fact::Records([self.touched[height as usize]; 20]));
+            let is_stale = (version + 1..=due).any(|height| *shows_serial || is_served(height));
+            self.answers += 1;
+            self.refusals += u64::from(due > *version);
+            self.stale_answers += u64::from(is_stale);
+        }
+    }
+}
+
+#[test]
+fn no_answer_in_an_outage_is_stale() {
+    for (scene, least_answers) in
+        [(Scene::Crashes, 10_000), (Scene::Liars, 0), (Scene::Beyond, 1_000)]
+    {
+        let (mut answers, mut refusals) = (0, 0);
+        for seed in 0..100 {
+            let world = World::play(seed, scene, None);
+            assert_eq!(world.stale_answers, 0, "{scene:?}, seed {seed}");
+            (answers, refusals) = (answers + world.answers, refusals + world.refusals);
+        }
+        println!(
+            "{scene:?}: {answers} looks in an outage, {refusals} with a saved update in doubt"
+        );
+        assert!(answers >= least_answers && refusals >= least_answers / 10, "{scene:?}");
+    }
+}
+
+#[test]
+fn every_clause_of_the_rule_for_outages_is_needed() {
+    use {Mutant::*, Scene::*};
+    #[rustfmt::skip]
+    let mutants = [
+        (TwoPledges, Crashes), (NoHold, Crashes),
+        (OnlyExecutedBlocks, Crashes), (PledgeFromReceipt, Crashes), (NoWaitAfterStart, Crashes),
+        (NewerVersionCounts, Crashes), (SerialIsAlwaysSure, Crashes), (NoContradiction, Liars),
+        (NoPatience, Liars), (NoOwnDoubts, Beyond),
+    ];
+    let catches = |(mutant, scene)| {
+        (mutant, (0..1_000).find(|seed| World::play(*seed, scene, Some(mutant)).stale_answers > 0))
+    };
+    let caught = mutants.map(catches);
+    println!("caught at these seeds: {caught:?}");
+    assert!(caught.iter().all(|(_, seed)| seed.is_some()), "{caught:?}");
+}
+
+/// Its giver's site, or another's, may have a successor that releases what it likes.
+#[test]
+fn a_pledge_does_not_count_under_a_roster_that_its_giver_knows_to_be_replaced() {
+    let (timing, now) = (Timing::new(&Default::default()), Duration::from_secs(100));
+    let is_outage = |epoch| {
+        let mut tally = Tally::new(timing, SITES, Duration::ZERO);
+        for (site, epoch) in [(1, 4), (2, 5), (3, epoch)] {
+            let doubts = Doubts { position: Position { epoch, ..at(9) }, changes: Vec::new() };
+            tally.hear(site, Word::Pledges(now, doubts.into()), now);
+        }
+        matches!(tally.find(Position { epoch: 5, ..at(9) }, now), Finding::Outage(..))
+    };
+    assert_eq!([5, 6].map(is_outage), [true, false]);
+}
+
+/// A replica works its doubts out on another thread than the one that releases.
+#[test]
+fn no_pledge_is_given_below_what_may_have_been_released_and_none_is_passed() {
+    let (mut pledges, [start, lease]) = (Pledges::default(), [100, 1].map(Duration::from_secs));
+    assert_eq!(pledges.admit(7, start), 7);
+    assert!(!pledges.give(6, lease, start) && pledges.give(8, lease, start));
+    assert_eq!([start + lease, start + 2 * lease].map(|now| pledges.admit(9, now)), [8, 9]);
+}
