@@ -63,7 +63,7 @@ pub struct Shared {
     pub outage: crate::outage::Standing,
     /// What its transfers may use.
     pub allowance: crate::sync::Allowance,
-    /// How far a transfer has come, while one runs.
+    /// How far a transfer has come, while it has no version or f + 1 sites offer a newer one.
     pub fetched: Mutex<Option<f64>>,
     /// The sites that it does not hear.
     pub silent: Mutex<Vec<Site>>,

@@ -6,9 +6,10 @@
 //! Each connection has a [`Window`] of requests under way, so that a long link is kept full.
 //!
 //! Rule: one correct peer that holds a newer version is enough, whatever the others do. An attempt
-//! has no time limit while more than f sources serve it, since one of them is correct. With fewer
-//! it has one, and the next attempts take each peer's version in turn, with a limit that doubles
-//! in each round. All that has been fetched is kept from one attempt to the next.
+//! has no time limit while more than f sources serve it, since one of them is correct. With fewer,
+//! the sites take turns: the one that has had the fewest comes first, also in the middle of another's
+//! turn, and each turn of a site may take twice as long as its last. All that has been fetched is
+//! kept from one attempt to the next.
 
 use super::{
     Reply, Request,
@@ -27,7 +28,7 @@ use septet_zone::{
 };
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -44,6 +45,10 @@ const SLOW_RATIO: u64 = 8;
 const CHECKPOINT_BYTES_PER_S: u64 = 20 << 20;
 /// The time limit of an attempt with few sources doubles at most so often.
 const MAX_DOUBLINGS: u32 = 6;
+/// How often such an attempt looks for other sources.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+/// In place of a site: the turn of the highest version that f + 1 sites have reached.
+const COMMON: Site = 0;
 
 type Offer<E> = (Source<E>, Summary);
 
@@ -90,29 +95,47 @@ async fn survey_until<E: Runtime>(
     }
 }
 
+/// Orders attempts: how many turns the site has had, and its number.
+type Turn = (u32, Site);
+
 /// What one attempt to fetch a version passes on to the next.
 #[derive(Default)]
 pub struct Fetcher {
-    /// The site whose version was tried last, or zero. Nothing while all goes well.
-    last_tried: Option<Site>,
-    /// How often every peer has had its turn.
-    rounds: u32,
+    /// How many attempts each site's offers have had. Empty while all goes well.
+    turns: BTreeMap<Site, u32>,
 }
 
 impl Fetcher {
-    /// Chooses among the `newer` versions, which come newest first.
-    fn choose<E: Runtime>(&mut self, newer: &[Offer<E>], faults: usize) -> Option<Summary> {
+    /// Chooses among the `offers` above `height`, which come newest first.
+    fn choose<'a, E: Runtime>(
+        &self,
+        offers: &'a [Offer<E>],
+        height: u64,
+        faults: usize,
+    ) -> Option<(Turn, &'a Summary)> {
         // Liars can choose neither a version that only they hold, nor an old one while 2f + 1 answer.
-        if let (None, Some((_, summary))) = (self.last_tried, newer.get(faults)) {
-            self.last_tried = Some(0);
-            return Some(summary.clone());
+        let common = offers.get(faults).map(|(_, summary)| (COMMON, summary));
+        let each = offers.iter().map(|(source, summary)| (source.site, summary));
+        (common.into_iter().chain(each))
+            .filter(|(_, summary)| summary.seal.claim.height > height)
+            .map(|(site, summary)| ((self.turns.get(&site).copied().unwrap_or(0), site), summary))
+            .min_by_key(|(turn, _)| *turn)
+    }
+
+    /// Returns once f or fewer sources serve `job`, and an offer comes before its `turn`.
+    async fn earlier_turn<E: Runtime>(&self, ctx: &E, job: &Job, turn: Turn) {
+        let (shared, faults) = (&job.shared, job.shared.cluster.faults());
+        job.work.until(|work| work.sources.len() <= faults).await;
+        let is_earlier = |offers: &[Offer<E>]| {
+            let height = job.above.max(shared.sealed.height());
+            self.choose(offers, height, faults).is_some_and(|(other, _)| other < turn)
+        };
+        loop {
+            ctx.sleep(SURVEY_INTERVAL).await;
+            if is_earlier(&survey_until(ctx, shared, part_limit(shared), is_earlier).await) {
+                return;
+            }
         }
-        let has_had_turn = |site| Some(site) <= self.last_tried;
-        let (next, summary) =
-            newer.iter().min_by_key(|(it, _)| (has_had_turn(it.site), it.site))?;
-        self.rounds += u32::from(has_had_turn(next.site));
-        self.last_tried = Some(next.site);
-        Some(summary.clone())
     }
 
     /// Makes one attempt to turn `tries` into a version above `height`. Now and then during a slow
@@ -129,11 +152,19 @@ impl Fetcher {
         let newer =
             |offers: &[Offer<E>]| offers.partition_point(|it| it.1.seal.claim.height > height);
         // After a failure, quick peers must not keep the only correct holder from being heard.
-        let needed = if self.last_tried.is_some() { faults + 1 } else { 1 };
+        let needed = if self.turns.is_empty() { 1 } else { faults + 1 };
         let enough = |offers: &[Offer<E>]| offers.len() > faults && newer(offers) >= needed;
         // Nothing else can help now, so this waits even for a network far slower than its setting.
         let mut offers = survey_until(ctx, shared, part_limit(shared), enough).await;
-        let summary = self.choose(&offers[..newer(&offers)], faults)?;
+        // A hostile site can make the survey last, and offer what was sealed meanwhile.
+        let above = height.max(shared.sealed.height());
+        let Some((turn @ (earlier_turns, site), summary)) = self.choose(&offers, above, faults)
+        else {
+            self.turns.clear();
+            return None;
+        };
+        let summary = summary.clone();
+        let common_height = offers.get(faults).map_or(0, |(_, it)| it.seal.claim.height);
         let Claim { height, time_ms, .. } = summary.seal.claim;
         // The date can go back, so an earlier date alone does not make a seal older.
         let is_old = |seal: Claim| seal.height < height && seal.time_ms + OLD_SEAL_MS < time_ms;
@@ -147,7 +178,8 @@ impl Fetcher {
 
         let mut work = Work::new(std::mem::take(tries), &summary, faults);
         work.sources.extend(offers.iter().map(|offer| (offer.0.site, 0)));
-        let job = Arc::new(Job { shared: shared.clone(), height, work: Watched::new(work) });
+        let work = Watched::new(work);
+        let job = Arc::new(Job { shared: shared.clone(), above, height, common_height, work });
         let started = ctx.current();
         let spawn = |(source, is_spare)| {
             let job = job.clone();
@@ -161,8 +193,17 @@ impl Fetcher {
         let twins: Vec<_> = twins.collect();
         let firsts = offers.into_iter().map(|(source, _)| (source, false));
         let workers: Vec<_> = firsts.chain(twins).map(spawn).collect();
-        let limit = part_limit(shared) * (2 << self.rounds.min(MAX_DOUBLINGS));
-        job.oversee(ctx, limit, checkpoint).await;
+        let limit = part_limit(shared) * (2 << earlier_turns.min(MAX_DOUBLINGS));
+        let cut_short = async {
+            select! {
+                _ = shared.sealed.after(height - 1) => false,
+                _ = self.earlier_turn(ctx, &job, turn) => true,
+            }
+        };
+        // A turn that gives way is not counted, or a hostile site could take each one away.
+        if !job.oversee(ctx, limit, checkpoint, cut_short).await {
+            self.turns.insert(site, earlier_turns + 1);
+        }
         workers.iter().for_each(|worker| worker.abort());
         job.name_the_slow();
         if job.work.with(|work| work.is_done() && work.sources.len() > faults) {
@@ -183,35 +224,48 @@ impl Fetcher {
 
 struct Job {
     shared: Arc<Shared>,
+    /// The height that the replica had.
+    above: u64,
+    /// That of the version which is fetched.
     height: u64,
+    /// The highest that f + 1 sites have offered.
+    common_height: u64,
     work: Watched<Work>,
 }
 
 impl Job {
     /// Returns when the version is here or no source is left. Sources that may all be hostile
-    /// could drip for ever, so they have only `limit`.
+    /// could drip for ever, so they have only `limit`. Gives what `cut_short` does, if that is first.
     async fn oversee<Kept: Future<Output = ()>>(
         &self,
         ctx: &impl Runtime,
         limit: Duration,
         checkpoint: impl Fn([Trie; 2]) -> Kept,
-    ) {
+        cut_short: impl Future<Output = bool>,
+    ) -> bool {
+        let mut cut_short = std::pin::pin!(cut_short);
         let (mut kept_at, mut deadline) = (ctx.current(), None);
         loop {
             if self.work.with(|work| work.sources.len() <= self.shared.cluster.faults())
                 && ctx.current() > *deadline.get_or_insert(ctx.current() + limit)
             {
-                return;
+                return false;
             }
             let (fraction, tries) = self.work.with(|work| (work.fraction(), work.tries.clone()));
-            *self.shared.fetched.lock() = Some(fraction);
+            // Rule: f sites cannot make a replica that has a version say that it is catching up.
+            let own_height = self.shared.sealed.height();
+            let is_behind = own_height == 0 || own_height < self.common_height;
+            *self.shared.fetched.lock() = is_behind.then_some(fraction);
             let interval = Duration::from_secs(1 + tries[0].size_bytes() / CHECKPOINT_BYTES_PER_S);
             if ctx.current() > kept_at + interval {
                 checkpoint(tries).await;
                 kept_at = ctx.current();
             }
             select! {
-                _ = self.work.until(|work| work.is_done() || work.sources.is_empty()) => return,
+                _ = self.work.until(|work| work.is_done() || work.sources.is_empty()) => {
+                    return false;
+                },
+                outcome = &mut cut_short => return outcome,
                 _ = ctx.sleep(PROGRESS_INTERVAL) => {},
             }
         }

@@ -8,7 +8,7 @@ use commonware_runtime::{
     deterministic::{Context, Runner},
 };
 use septet_ledger::{Site, Version, testing::Log};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// What one transfer port does.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,6 +27,8 @@ enum Play {
     Silent,
     /// It offers the middle version, cuts it into single entries, and sends each just in time.
     Stalling,
+    /// As `Stalling`, but in its first minute it lets every fetch fail at once.
+    Baiting,
     /// It offers the newest version, loses power after a moment, and comes back with the oldest.
     Forgetful,
     /// As `Ahead`, with small chunks, on a long link that carries many replies at once.
@@ -76,8 +78,10 @@ async fn converse(
             request = receive(&mut stream, MAX_REQUEST_BYTES) => request?,
             _ = ctx.sleep(seconds(if play == Play::Impatient { 1 } else { 10 })) => return Ok(()),
         };
-        let stalls = play == Play::Stalling && matches!(request, Request::Part { .. });
+        let stalls = matches!(play, Play::Stalling | Play::Baiting)
+            && matches!(request, Request::Part { .. });
         match play {
+            Play::Baiting if stalls && ctx.current() < UNIX_EPOCH + seconds(60) => return Ok(()),
             Play::Silent => continue,
             Play::Forgetful if matches!(request, Request::Part { .. }) => return Ok(()),
             Play::Distant => ctx.sleep(seconds(1)).await,
@@ -119,12 +123,17 @@ async fn converse_from_afar(
 async fn stage(ctx: &Context, all: &[Arc<Version>; 3], cast: &[(Site, u64, Play)]) -> Arc<Shared> {
     let shared = Shared::for_test_with(3000);
     shared.sealed.set(Some(all[0].clone()));
+    open_ports(ctx, all, cast).await;
+    shared
+}
+
+async fn open_ports(ctx: &Context, all: &[Arc<Version>; 3], cast: &[(Site, u64, Play)]) {
     for &(site, incarnation, play) in cast {
         let card = all[0].state().affairs.roster.card(site).unwrap();
         let mut listener = ctx.bind(card.transfer_address(incarnation)).await.unwrap();
         let version = match play {
             Play::Behind => all[0].clone(),
-            Play::Stalling => all[1].clone(),
+            Play::Stalling | Play::Baiting => all[1].clone(),
             _ => all[2].clone(),
         };
         let (oldest, outage_at) = (all[0].clone(), ctx.current() + Duration::from_millis(200));
@@ -144,7 +153,6 @@ async fn stage(ctx: &Context, all: &[Arc<Version>; 3], cast: &[(Site, u64, Play)
             }
         });
     }
-    shared
 }
 
 /// How many attempts a replica with an empty disk needs to get the newest version.
@@ -248,5 +256,76 @@ fn a_follower_stops_waiting_for_a_version_that_its_peers_have_lost() {
         ctx.child("follow").spawn(|ctx| async move { follower.run(ctx).await });
         shared.caught_up.until(|caught_up| *caught_up).await;
         assert_eq!(shared.sealed.height(), all[0].height());
+    });
+}
+
+/// Fetches until the replica has the newest version. It begins with an empty disk.
+async fn fetch_newest(ctx: &Context, shared: &Arc<Shared>, all: &[Arc<Version>; 3]) {
+    let (mut fetcher, mut tries) = (Fetcher::default(), Default::default());
+    loop {
+        let fetched = fetcher.newer_than(ctx, shared, all[0].height(), &mut tries, |_| async {});
+        if fetched.await.is_some_and(|version| version.height() == all[2].height()) {
+            return;
+        }
+        ctx.sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[test]
+fn a_hostile_source_that_was_the_only_one_gives_way_as_soon_as_correct_ones_are_back() {
+    for (hostile, returning) in [(1, 2..=6), (6, 1..=5), (1, 4..=4)] {
+        let all = versions();
+        Runner::timed(Duration::from_secs(1000)).start(|ctx| async move {
+            let shared = stage(&ctx, &all, &[(hostile, 1, Play::Baiting)]).await;
+            let cut = async {
+                ctx.sleep(Duration::from_secs(70)).await;
+                let cast = Vec::from_iter(returning.map(|site| (site, 1, Play::Ahead)));
+                open_ports(&ctx, &all, &cast).await;
+                ctx.current()
+            };
+            let (ended_at, ()) = futures::join!(cut, fetch_newest(&ctx, &shared, &all));
+            let took = ctx.current().duration_since(ended_at).unwrap();
+            assert!(took < Duration::from_secs(4), "it caught up {took:?} after the cut");
+        });
+    }
+}
+
+#[test]
+fn only_the_offers_of_f_plus_one_sites_make_a_replica_say_that_it_is_catching_up() {
+    for sources in [2, 3] {
+        let all = versions();
+        Runner::timed(Duration::from_secs(60)).start(|ctx| async move {
+            let play = |site| (site, 1, if site <= sources { Play::Stalling } else { Play::Behind });
+            let shared = stage(&ctx, &all, &Vec::from_iter((1..=6).map(play))).await;
+            shared.caught_up.set(true);
+            let (mut fetcher, mut tries) = (Fetcher::default(), Default::default());
+            select! {
+                _ = fetcher.newer_than(&ctx, &shared, all[0].height(), &mut tries, |_| async {}) => {
+                    panic!("the fetch has ended");
+                },
+                _ = ctx.sleep(Duration::from_secs(3)) => {},
+            }
+            let says_so = shared.cannot_vote() == Some(septet_ledger::CannotVote::CatchingUp);
+            assert_eq!(says_so, sources == 3);
+        });
+    }
+}
+
+#[test]
+fn a_fetch_ends_when_the_replica_has_reached_its_version_by_other_means() {
+    let all = versions();
+    Runner::timed(Duration::from_secs(60)).start(|ctx| async move {
+        let play = |site| (site, 1, if site == 1 { Play::Stalling } else { Play::Behind });
+        let shared = stage(&ctx, &all, &Vec::from_iter((1..=6).map(play))).await;
+        let (mut fetcher, mut tries) = (Fetcher::default(), Default::default());
+        let fetch = fetcher.newer_than(&ctx, &shared, all[0].height(), &mut tries, |_| async {});
+        let seal = async {
+            ctx.sleep(Duration::from_secs(1)).await;
+            shared.sealed.set(Some(all[1].clone()));
+            ctx.current()
+        };
+        let (_, sealed_at) = futures::join!(fetch, seal);
+        assert!(ctx.current() < sealed_at + Duration::from_millis(100));
+        assert!(shared.fetched.lock().is_none());
     });
 }
