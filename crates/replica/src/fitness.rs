@@ -7,6 +7,10 @@
 //!
 //! Rule: a replica that has lost stored versions does not vote until it has them again. If all sites
 //! had lost them, say to a backup, their votes would otherwise begin a second history.
+//!
+//! Rule: a replica votes only when a quorum has answered its mark, the other peers have had the time
+//! to, and it lacks no version that one of them has proven and a quorum may have forgotten. So
+//! sites that were restored together do not outvote one that remembers what came after.
 
 use crate::{
     Runtime,
@@ -19,12 +23,15 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
+use commonware_utils::sync::Mutex;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
-use septet_ledger::{CannotVote, ProblemKind, SealedPauses, Site};
-use std::{io, sync::Arc, time::Duration};
+use septet_ledger::{CannotVote, PausesProof, ProblemKind, SealedPauses, Site};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 /// A disk that goes back by less than this, and no more, is not found out.
 pub const MARK_INTERVAL: Duration = Duration::from_millis(500);
+/// A genuine mark has under half of this. A hostile peer's must not fill the disk.
+const MAX_MARK_BYTES: usize = 2 << 10;
 
 /// In the chain of an error after which only a new incarnation can stand for the site.
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +76,8 @@ impl Mark {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct SignedMark {
     pub mark: Mark,
+    /// Tells one run of the signer from another: the date at which it began.
+    run: u64,
     /// The history in which it was made. It says nothing about a disk that holds another.
     history: Option<Box<SealedPauses>>,
     pub identity: Identity,
@@ -76,14 +85,14 @@ pub struct SignedMark {
 }
 
 impl SignedMark {
-    fn new(mark: Mark, shared: &Shared, key: &SigningKey) -> Self {
+    fn new(mark: Mark, run: u64, shared: &Shared, key: &SigningKey) -> Self {
         let history = shared.stored.get().map(|version| SealedPauses::of(&version).into());
-        let signature = key.sign(&Self::message(mark, &history)).to_bytes();
-        Self { mark, history, identity: key.verifying_key().to_bytes(), signature }
+        let signature = key.sign(&Self::message(mark, run, &history)).to_bytes();
+        Self { mark, run, history, identity: key.verifying_key().to_bytes(), signature }
     }
 
-    fn message(mark: Mark, history: &Option<Box<SealedPauses>>) -> [u8; 32] {
-        blake3::derive_key("septet 1 mark", &encode(&(mark, history)))
+    fn message(mark: Mark, run: u64, history: &Option<Box<SealedPauses>>) -> [u8; 32] {
+        blake3::derive_key("septet 1 mark", &encode(&(mark, run, history)))
     }
 
     /// Whether it was made in another history than this replica's.
@@ -93,20 +102,103 @@ impl SignedMark {
 
     pub fn is_genuine(&self) -> bool {
         let (message, signature) =
-            (Self::message(self.mark, &self.history), Signature::from(self.signature));
+            (Self::message(self.mark, self.run, &self.history), Signature::from(self.signature));
         VerifyingKey::from_bytes(&self.identity)
             .is_ok_and(|key| key.verify_strict(&message, &signature).is_ok())
     }
 }
 
-/// What this replica tells its peers, and what they tell it back.
-pub struct Marks {
-    pub own: SignedMark,
-    pub highest_heard: Mark,
-    pub heard_from: std::collections::BTreeSet<Site>,
+/// The highest mark of each peer. They are stored with this replica's own.
+#[derive(Default)]
+pub struct PeersMarks(pub(crate) Mutex<BTreeMap<Site, SignedMark>>);
+
+impl PeersMarks {
+    /// Returns the highest mark of the same signer.
+    fn keep(&self, shared: &Shared, new: SignedMark) -> SignedMark {
+        let site = shared.head.with(|head| head.affairs.roster.site_of(&new.identity));
+        let is_small = borsh::object_length(&new).is_ok_and(|bytes| bytes <= MAX_MARK_BYTES);
+        let Some(site) = site.filter(|_| is_small && new.is_genuine()) else { return new };
+        let mut marks = self.0.lock();
+        let kept = marks.entry(site).or_insert_with(|| new.clone());
+        if kept.identity != new.identity || kept.mark < new.mark || kept.is_forked(shared) {
+            *kept = new;
+        }
+        kept.clone()
+    }
 }
 
-/// Vouches for the disk once, and then keeps the marks up to date. Ends only with an error.
+/// A peer's answer to a mark.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Recollection {
+    /// The highest mark that the asker has left there.
+    pub mark: SignedMark,
+    /// The peer's newest seal.
+    seal: Option<PausesProof>,
+    /// The height of the highest block that the peer has kept.
+    block_height: u64,
+}
+
+impl Recollection {
+    /// Keeps a peer's `mark`, and answers it.
+    pub(crate) fn of(shared: &Shared, mark: SignedMark) -> Self {
+        let seal = shared.sealed.get().and_then(|version| PausesProof::of(&version));
+        let block_height = *shared.highest_block.lock();
+        Self { mark: shared.peers_marks.keep(shared, mark), seal, block_height }
+    }
+}
+
+/// What this replica tells its peers, and what they tell it back.
+pub struct Marks {
+    /// The mark with which it began. A peer gets no other until it has answered, since a later one
+    /// would take the place of what that peer remembers.
+    first: SignedMark,
+    own: SignedMark,
+    /// Among the marks of its earlier runs.
+    highest_heard: Mark,
+    /// The peers that have answered, each with the height of its highest block.
+    block_heights: BTreeMap<Site, u64>,
+    /// Among the first genuine seal of each.
+    highest_seal: u64,
+}
+
+impl Marks {
+    pub fn for_peer(&self, site: Site) -> SignedMark {
+        if self.block_heights.contains_key(&site) { &self.own } else { &self.first }.clone()
+    }
+
+    pub fn hear(&mut self, shared: &Shared, site: Site, answer: Recollection) {
+        let Recollection { mark: theirs, seal, block_height } = answer;
+        let highest = self.highest_heard.and(theirs.mark);
+        let is_earlier_run = theirs.identity == shared.identity && theirs.run != self.own.run;
+        if highest != self.highest_heard
+            && is_earlier_run
+            && theirs.is_genuine()
+            && !theirs.is_forked(shared)
+        {
+            self.highest_heard = highest;
+        }
+        if self.block_heights.insert(site, block_height).is_none()
+            && let Some((proof, own)) = seal.zip(shared.sealed.get())
+            && let Some(sealed) = proof.verify(&shared.cluster.origin, &own.key())
+            && shared.agrees_with(&sealed)
+        {
+            self.highest_seal = self.highest_seal.max(sealed.height());
+        }
+    }
+
+    /// Whether a peer has proven a version that this replica lacks, and that its votes might undo.
+    ///
+    /// A hostile site may withhold a version, and this replica's vote may be needed to seal it again.
+    /// But then f + 1 correct sites have kept its block, unless their disks have gone back.
+    fn lacks_forgotten_version(&self, shared: &Shared) -> bool {
+        let heights = self.block_heights.values().copied().chain([*shared.highest_block.lock()]);
+        let holders = heights.filter(|height| *height >= self.highest_seal).count();
+        shared.sealed.height() < self.highest_seal && holders <= shared.cluster.faults()
+    }
+}
+
+/// Checks the disk, says when the replica may vote, and keeps the marks up to date. Ends only with
+/// an error.
 pub async fn run(
     ctx: impl Runtime,
     shared: Arc<Shared>,
@@ -114,42 +206,101 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let kept = keyring.mark().or_unfit()?;
     check(&ctx, &shared, kept, "its secrets show").await?;
-    let sign = |mark| SignedMark::new(mark, &shared, keyring.identity());
-    let own = sign(kept);
-    let marks = Watched::new(Marks { own, highest_heard: kept, heard_from: Default::default() });
-    let vouch_and_mark = async {
-        select! {
-            _ = marks.until(|marks| marks.heard_from.len() + 1 >= shared.cluster.quorum()) => {},
-            _ = ctx.sleep(shared.timing.exchange) => {},
-        }
-        let heard = marks.with(|marks| marks.highest_heard).and(kept);
-        // The peers forget their marks when they restart, so the evidence is kept first.
-        if heard != kept {
-            keyring.set_mark(heard)?;
-        }
-        check(&ctx, &shared, heard, "a peer shows").await?;
-        marks.update(|marks| marks.own = sign(heard));
-        regain(&shared, heard.height).await;
-        let epoch = shared.head.with(|head| head.progress.epoch);
-        let at_start = (epoch, StoredVotes::read(&ctx, epoch).await?.last_view().unwrap_or(0));
+    let run = shared.date_ms();
+    let own = SignedMark::new(kept, run, &shared, keyring.identity());
+    let (first, block_heights) = (own.clone(), BTreeMap::new());
+    let marks = Marks { first, own, highest_heard: kept, block_heights, highest_seal: 0 };
+    let marks = Watched::new(marks);
+    let fitness = Fitness { ctx: &ctx, shared: &shared, keyring: &keyring, marks: &marks };
+    select! {
+        failure = async { fitness.vouch().await?; fitness.keep_marks().await } => failure,
+        _ = sync::exchange_marks(&ctx, &shared, &marks) => Ok(()),
+    }
+}
+
+struct Fitness<'a, E> {
+    ctx: &'a E,
+    shared: &'a Shared,
+    keyring: &'a Keyring,
+    marks: &'a Watched<Marks>,
+}
+
+impl<E: Runtime> Fitness<'_, E> {
+    async fn vouch(&self) -> anyhow::Result<()> {
+        let Self { ctx, shared, marks, .. } = *self;
+        let answered = |sites: usize| marks.until(move |it| it.block_heights.len() + 1 >= sites);
+        let answered_in_time = |sites| async move {
+            select! {
+                _ = answered(sites) => {},
+                _ = ctx.sleep(shared.timing.exchange) => {},
+            }
+        };
+        answered_in_time(shared.cluster.quorum()).await;
+        self.check_what_was_heard().await?;
         shared.disk_is_sound.set(true);
+
+        answered(shared.cluster.quorum()).await;
+        answered_in_time(shared.cluster.genesis.sites.len()).await;
+        self.check_what_was_heard().await?;
+        while marks.with(|marks| marks.lacks_forgotten_version(shared)) {
+            ctx.sleep(shared.timing.pace).await;
+        }
+        self.check_what_was_heard().await
+    }
+
+    /// Returns when its disk has all that the peers have so far shown it to have had.
+    async fn check_what_was_heard(&self) -> anyhow::Result<()> {
+        let (heard, own) = self.marks.with(|marks| (marks.highest_heard, marks.own.mark));
+        if heard != own {
+            // The evidence must outlast the peer that has shown it.
+            self.keyring.set_mark(heard)?;
+            check(self.ctx, self.shared, heard, "a peer shows").await?;
+            self.publish(heard);
+        }
+        regain(self.shared, heard.height).await;
+        Ok(())
+    }
+
+    fn publish(&self, mark: Mark) {
+        let run = self.marks.with(|marks| marks.own.run);
+        let own = SignedMark::new(mark, run, self.shared, self.keyring.identity());
+        self.marks.update(|marks| marks.own = own);
+    }
+
+    async fn keep_marks(&self) -> anyhow::Result<()> {
+        let Self { ctx, shared, keyring, marks } = *self;
+        let epoch = shared.head.with(|head| head.progress.epoch);
+        let last_view = StoredVotes::read(ctx, epoch).await?.last_view().unwrap_or(0);
+        let (at_start, vouched) = ((epoch, last_view), marks.with(|marks| marks.own.mark));
+        // A peer that answers late can still convict the disk, whatever the journal has gained.
+        let is_loss = |heard: Mark| {
+            (heard.epoch, heard.view) > at_start.max((vouched.epoch, vouched.view))
+                && heard.epoch >= shared.stored_epoch()
+        };
         loop {
-            ctx.sleep(MARK_INTERVAL).await;
+            let heard = marks.with(|marks| marks.highest_heard);
+            if is_loss(heard) {
+                keyring.set_mark(Mark { view: u64::MAX, ..heard })?;
+                return Err(loss(heard, "a peer that has answered late shows").context(Unfit));
+            }
+            if !shared.may_vote.get() {
+                shared.may_vote.set(true);
+            }
+            select! {
+                _ = marks.until(|marks| is_loss(marks.highest_heard)) => continue,
+                _ = ctx.sleep(MARK_INTERVAL) => {},
+            }
             let ((epoch, view), own) =
                 (*shared.journaled_view.lock(), marks.with(|it| it.own.mark));
             let mark = own.and(Mark { epoch, view, height: shared.stored.height() });
             if mark != own {
                 keyring.set_mark(mark)?;
-                marks.update(|marks| marks.own = sign(mark));
+                self.publish(mark);
             }
             if (epoch, view) > at_start {
                 shared.has_voted.set(true);
             }
         }
-    };
-    select! {
-        failure = vouch_and_mark => failure,
-        _ = sync::exchange_marks(&ctx, &shared, &marks) => Ok(()),
     }
 }
 
@@ -166,123 +317,26 @@ async fn regain(shared: &Shared, height: u64) {
 }
 
 async fn check(ctx: &impl Runtime, shared: &Shared, mark: Mark, who: &str) -> anyhow::Result<()> {
-    let stored_epoch = shared.stored.get().map_or(0, |version| version.state().progress.epoch);
     // It never votes in an epoch before that of its stored version.
     let Mark { epoch, view, .. } = mark;
-    if epoch < stored_epoch || (epoch, view) == (0, 0) {
+    if epoch < shared.stored_epoch() || (epoch, view) == (0, 0) {
         return Ok(());
     }
     let votes = StoredVotes::read(ctx, epoch).await?;
     if votes.last_view() >= Some(view) {
         return Ok(());
     }
-    let loss = anyhow::anyhow!(
-        "its disk has gone back: {who} that it got to view {view} of epoch {epoch}, \
+    Err(votes.damage().unwrap_or(loss(mark, who).context(Unfit)))
+}
+
+fn loss(Mark { epoch, view, .. }: Mark, who: &str) -> anyhow::Error {
+    let view = if view == u64::MAX { "a later view".into() } else { format!("view {view}") };
+    anyhow::anyhow!(
+        "its disk has gone back: {who} that it got to {view} of epoch {epoch}, \
          and its vote journal {} ends before that",
         journal_of(epoch)
-    );
-    Err(votes.damage().unwrap_or(loss.context(Unfit)))
+    )
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{process::open_secrets_on, secrets};
-    use commonware_runtime::{
-        Clock, Listener, Network, Runner, Spawner, Supervisor, deterministic,
-    };
-    use septet_ledger::PausesProof;
-
-    type Context = deterministic::Context;
-
-    /// Runs the check as a start does. Gives nothing if it vouches for the disk.
-    async fn start(
-        ctx: &Context,
-        shared: &Arc<Shared>,
-        keyring: &Arc<Keyring>,
-    ) -> Option<anyhow::Error> {
-        select! {
-            ended = run(ctx.child("fitness"), shared.clone(), keyring.clone()) => ended.err(),
-            _ = ctx.sleep(Duration::from_secs(5)) => None,
-        }
-    }
-
-    fn with_replica<F: Future<Output = ()>>(
-        test: impl FnOnce(Context, Arc<Shared>, Arc<Keyring>) -> F,
-    ) {
-        let dir = tempfile::tempdir().unwrap();
-        secrets::create(dir.path(), 1).unwrap();
-        let vault = Arc::new(secrets::Folder::open(dir.path(), 1).unwrap());
-        let keyring = Arc::new(Keyring::open(vault).unwrap());
-        let mut shared = Shared::for_test();
-        Arc::get_mut(&mut shared).unwrap().identity = keyring.identity().verifying_key().to_bytes();
-        deterministic::Runner::default().start(|ctx| test(ctx, shared, keyring));
-    }
-
-    #[test]
-    fn a_peers_evidence_outlasts_that_peer_and_a_restart() {
-        with_replica(|ctx, shared, keyring| async move {
-            assert!(start(&ctx, &shared, &keyring).await.is_none());
-            let address = shared.head.get().affairs.roster.card(1).unwrap().transfer_address(1);
-            let mut listener = ctx.bind(address).await.unwrap();
-            let mark =
-                SignedMark::new(Mark { epoch: 0, view: 9, height: 0 }, &shared, keyring.identity());
-            let peer = ctx.child("peer").spawn(move |_| async move {
-                let (_, mut sink, stream) = listener.accept().await.unwrap();
-                sync::send(&mut sink, &sync::Reply::Mark(mark)).await.unwrap();
-                (sink, stream)
-            });
-            assert!(start(&ctx, &shared, &keyring).await.unwrap().is::<Unfit>());
-            drop(peer.await);
-            assert!(start(&ctx, &shared, &keyring).await.unwrap().is::<Unfit>());
-        });
-    }
-
-    /// Two hostile sites have kept a seal of a lost history, and a third has kept a mark.
-    #[test]
-    fn f_sites_with_seals_or_marks_of_another_history_do_not_stop_it() {
-        with_replica(|ctx, shared, keyring| async move {
-            let [own, lost] = crate::forks::two_histories(0);
-            shared.stored.set(Some(lost.clone()));
-            let mark = Mark { epoch: u64::MAX, view: 9, height: 0 };
-            let mark = SignedMark::new(mark, &shared, keyring.identity());
-            [&shared.sealed, &shared.stored].iter().for_each(|it| it.set(Some(own.clone())));
-            let forked =
-                |version| sync::Reply::Forked([0; 32], PausesProof::of(version).unwrap().into());
-            let replies = [forked(&lost), forked(&lost), forked(&own), sync::Reply::Mark(mark)];
-            for (site, reply) in (1..).zip(replies) {
-                let card = own.state().affairs.roster.card(site).unwrap();
-                let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
-                ctx.child("peer").spawn(move |_| async move {
-                    let (_, mut sink, _stream) = listener.accept().await.unwrap();
-                    sync::send(&mut sink, &reply).await.unwrap();
-                    std::future::pending::<()>().await;
-                });
-            }
-            assert!(start(&ctx, &shared, &keyring).await.is_none());
-            assert!(shared.forked.lock().keys().eq(&[1, 2]));
-            assert!(shared.disk_is_sound.get() && !shared.is_forked());
-        });
-    }
-
-    /// A folder in a file's place gives an error other than "not found", even to root.
-    #[test]
-    fn a_file_that_cannot_be_read_is_no_loss_but_a_missing_one_is() {
-        for name in ["secrets/1/identity", "data/stamp"] {
-            let (dir, shared) = (tempfile::tempdir().unwrap(), Shared::for_test());
-            let [secrets, data, file] = ["secrets", "data", name].map(|it| dir.path().join(it));
-            [&secrets, &data].iter().for_each(|dir| std::fs::create_dir(dir).unwrap());
-            let open = |is_new| {
-                let (files, owner) = (Arc::new(crate::files::OsFiles), (&*shared.cluster, 7, 1));
-                open_secrets_on(files, &mut rand::rng(), &secrets, &data, owner, is_new).err()
-            };
-            assert!(open(true).is_none());
-            std::fs::remove_file(&file).unwrap();
-            let missing = open(false).unwrap();
-            std::fs::create_dir(&file).unwrap();
-            let unreadable = open(false).unwrap();
-            assert!(missing.is::<Unfit>() && !unreadable.is::<Unfit>(), "{unreadable:#}");
-            assert!([missing, unreadable].iter().all(|error| format!("{error:#}").contains(name)));
-        }
-    }
-}
+mod tests;

@@ -49,6 +49,7 @@ impl<E: Runtime> Resharer<E> {
         let shared = self.shared.clone();
         // An old disk would have it act on a resharing that is long over.
         shared.caught_up.until(|caught_up| *caught_up).await;
+        shared.may_vote.until(|may_vote| *may_vote).await;
         loop {
             // The head is never behind the stored version, so it needs no key that was erased.
             let stored = shared.stored.get().map(|version| version.state().affairs.clone());

@@ -45,10 +45,15 @@ pub struct Shared {
     pub has_surveyed: Watched<bool>,
     /// Recent sealed versions, for the secondaries.
     pub serials: Arc<septet_server::Serials>,
-    /// It has what its peers had when it started, and so may vote.
+    /// It has what its peers had when it started.
     pub caught_up: Watched<bool>,
-    /// Its vote journal holds every vote that it is known to have cast.
+    /// Its disk holds all that it is known to have held, as far as its peers have answered in time.
     pub disk_is_sound: Watched<bool>,
+    /// A quorum has borne that out, and no peer has proven a history that its votes might undo.
+    pub may_vote: Watched<bool>,
+    pub peers_marks: Arc<crate::fitness::PeersMarks>,
+    /// The height of the highest block that it has kept.
+    pub highest_block: Mutex<u64>,
     /// Why its disk keeps it from voting, if it does.
     pub disk_fault: Watched<Option<CannotVote>>,
     /// Its data folder was emptied while it ran, so its version is in memory only.
@@ -135,6 +140,10 @@ impl Shared {
         (tenure == Tenure::Absent).then_some(Problem { kind: ProblemKind::Replaced, text })
     }
 
+    pub fn stored_epoch(&self) -> u64 {
+        self.stored.get().map_or(0, |version| version.state().progress.epoch)
+    }
+
     pub fn is_in(&self, roster: &Roster) -> bool {
         roster.site_of(&self.identity).is_some()
     }
@@ -152,7 +161,7 @@ impl Shared {
                 Some(CannotVote::CatchingUp)
             }
             _ if !self.is_in_force() => Some(CannotVote::NotInRoster),
-            _ => self.date_objection(),
+            _ => self.date_objection().or((!self.may_vote.get()).then_some(CannotVote::CatchingUp)),
         }
     }
 

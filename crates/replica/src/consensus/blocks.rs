@@ -144,6 +144,8 @@ impl Blocks {
             Some(held.block.height)
         };
         let journal = Journal::open(ctx, "blocks", SEGMENT_BYTES, read).await?;
+        let heights = shelf.kept.values().map(|(held, _)| held.block.height);
+        *shared.highest_block.lock() = heights.max().unwrap_or(0);
         Ok((Self { shared, outbox, shelf: Watched::new(shelf) }, journal))
     }
 
@@ -294,6 +296,8 @@ impl Blocks {
             let records: Vec<_> =
                 batch.iter().map(|h| (h.block.height, encode(&h.block))).collect();
             journal.append(&records).await?;
+            let before = *self.shared.highest_block.lock();
+            *self.shared.highest_block.lock() = records.iter().fold(before, |a, b| a.max(b.0));
 
             let needless = self.shared.stored.height().saturating_sub(RETAINED_BLOCKS);
             let epoch = self.shared.head.with(|head| head.progress.epoch);

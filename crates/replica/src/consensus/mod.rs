@@ -90,6 +90,7 @@ impl<E: Runtime> Order<E> {
         });
         // Rule: a replica catches up with the peers in reach before it votes.
         self.shared.caught_up.until(|caught_up| *caught_up).await;
+        self.shared.may_vote.until(|may_vote| *may_vote).await;
 
         let Shared { cluster, timing, site, .. } = &*self.shared;
         let backoff = Arc::new(Mutex::new(Backoff::new(cluster.genesis.sites.len())));
@@ -194,7 +195,7 @@ impl<E: Runtime> Order<E> {
     }
 
     fn stored_epoch(&self) -> u64 {
-        self.shared.stored.get().map_or(0, |version| version.state().progress.epoch)
+        self.shared.stored_epoch()
     }
 
     fn engine(

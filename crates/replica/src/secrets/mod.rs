@@ -12,7 +12,7 @@ pub use grant_keys::Tag;
 pub use vault::{Folder, Vault};
 
 use crate::{
-    fitness::{Mark, OrUnfit, Unfit},
+    fitness::{Mark, OrUnfit, PeersMarks, Unfit},
     publish::leases::{Grant, Message},
 };
 use anyhow::Context as _;
@@ -30,7 +30,7 @@ use zeroize::Zeroizing;
 const IDENTITY: &str = "identity";
 /// Followed by the key period.
 const SUMMANDS: &str = "summands-";
-/// No secret, but kept here because it must not go back with the data.
+/// Its own and its peers'. They are no secret, but must not go back with the data.
 const MARK: &str = "mark";
 
 /// Makes a new incarnation's keys under `secrets_dir`, and gives their public halves.
@@ -82,6 +82,8 @@ pub struct Keyring {
     voting: Series<VotingSecret>,
     /// The periods whose summands are in the vault, with the share once it has been loaded.
     periods: Mutex<BTreeMap<u64, Option<Arc<Share>>>>,
+    /// As read at the start. They are written with each mark of its own.
+    pub(crate) peers_marks: Arc<PeersMarks>,
 }
 
 impl Keyring {
@@ -91,7 +93,10 @@ impl Keyring {
         let (one_time, voting) = (Series::read(&*vault)?, Series::read(&*vault)?);
         let periods = numbered(&*vault, SUMMANDS)?.into_iter().map(|period| (period, None));
         let (periods, grant_keys) = (Mutex::new(periods.collect()), GrantKeys::default());
-        Ok(Self { identity, grant_keys, vault, one_time, voting, periods })
+        // An error is reported when its own mark is read.
+        let marks = vault.read(MARK).ok().and_then(|it| borsh::from_slice::<(Mark, _)>(&it).ok());
+        let peers_marks = Arc::new(PeersMarks(Mutex::new(marks.unwrap_or_default().1)));
+        Ok(Self { identity, grant_keys, vault, one_time, voting, periods, peers_marks })
     }
 
     /// The key of its links and notices.
@@ -114,14 +119,16 @@ impl Keyring {
     /// How far its vote journal is known to reach.
     pub(crate) fn mark(&self) -> anyhow::Result<Mark> {
         match self.has_run()? {
-            true => borsh::from_slice(&self.vault.read(MARK)?).context("the mark is malformed"),
+            true => borsh::BorshDeserialize::deserialize(&mut &self.vault.read(MARK)?[..])
+                .context("the mark is malformed"),
             false => Ok(Mark::default()),
         }
     }
 
     /// Takes no lock that signing needs, since it waits for the disk.
     pub(crate) fn set_mark(&self, mark: Mark) -> anyhow::Result<()> {
-        self.vault.write(MARK, &crate::encode(&mark))
+        let marks = crate::encode(&(mark, &*self.peers_marks.0.lock()));
+        self.vault.write(MARK, &marks)
     }
 
     /// The private half of one of its one-time keys.

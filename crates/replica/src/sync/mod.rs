@@ -27,7 +27,7 @@ pub use peer_rpc::{exchange_marks, is_reached_by_quorum, present};
 
 use crate::{
     Runtime, encode,
-    fitness::SignedMark,
+    fitness::{Recollection, SignedMark},
     shared::{Identity, Shared},
 };
 use anyhow::ensure;
@@ -97,7 +97,7 @@ pub enum Reply {
     /// The part is too large for one chunk.
     Outline(Outline),
     Noted,
-    Mark(SignedMark),
+    Mark(Box<Recollection>),
     /// The mark is refused, because the incarnation that answers holds another history.
     Forked(Identity, Box<PausesProof>),
     /// The incarnation that has answered.
@@ -143,7 +143,7 @@ pub(crate) async fn send(
     Ok(sink.send([length.into(), body.into()] as [commonware_runtime::IoBuf; 2]).await?)
 }
 
-async fn receive<T: BorshDeserialize>(
+pub(crate) async fn receive<T: BorshDeserialize>(
     stream: &mut impl Stream,
     max_bytes: usize,
 ) -> anyhow::Result<T> {

@@ -9,44 +9,55 @@ use crate::{
     watched::Watched,
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use septet_ledger::{Notice, Site};
-use std::{sync::Arc, time::Duration};
+use septet_ledger::Notice;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Hands a ticket to the peers, any of which can put it in a block. Never ends.
 pub async fn present(ctx: &impl Runtime, shared: &Arc<Shared>, ticket: &Notice) {
     let request = || Request::Ticket(ticket.clone().into());
-    repeat(ctx, shared, shared.timing.exchange, request, |_, _| {}).await;
+    repeat(ctx, shared, shared.timing.exchange, request).await;
 }
 
 /// Has the peers keep all their steps, which this replica will need once it has read its disk or
 /// fetched a version. Never ends.
 pub async fn hold_steps(ctx: &impl Runtime, shared: &Arc<Shared>) {
-    repeat(ctx, shared, Duration::from_millis(HOLD_MS / 4), || Request::Hold, |_, _| {}).await;
+    repeat(ctx, shared, Duration::from_millis(HOLD_MS / 4), || Request::Hold).await;
 }
 
 /// Leaves this replica's mark with the peers, and notes the ones that they had. The answers also
 /// show which peers hold another history. Never ends.
 pub async fn exchange_marks(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Watched<Marks>) {
-    let hear = |site, reply| {
-        let theirs = match reply {
-            Reply::Mark(theirs) => theirs,
-            Reply::Forked(identity, proof) => {
-                return shared.note_fork(site, shared.is_fork(*proof).then_some(identity));
+    let exchange = |site| async move {
+        let mut source = Source::new(ctx.child("errand"), shared.clone(), site);
+        let request = || Request::Mark(marks.with(|marks| marks.for_peer(site)));
+        loop {
+            // Its vote waits for the answers, so a call that hangs is given up when a link comes up.
+            let links = shared.links_made.with(|made| made.get(&site).copied());
+            let is_back =
+                |made: &BTreeMap<_, _>| !shared.may_vote.get() && made.get(&site).copied() != links;
+            let reply = commonware_macros::select! {
+                reply = source.ask_either_port(request, part_limit(shared)) => reply.ok(),
+                _ = shared.links_made.until(is_back) => {
+                    source = Source::new(ctx.child("errand"), shared.clone(), site);
+                    ctx.sleep(shared.timing.pace).await;
+                    continue;
+                },
+            };
+            match reply {
+                Some(Reply::Mark(answer)) => {
+                    shared.note_fork(site, None);
+                    marks.update(|marks| marks.hear(shared, site, *answer));
+                }
+                Some(Reply::Forked(identity, proof)) => {
+                    shared.note_fork(site, shared.is_fork(*proof).then_some(identity));
+                }
+                _ => {}
             }
-            _ => return,
-        };
-        shared.note_fork(site, None);
-        marks.update(|marks| {
-            marks.heard_from.insert(site);
-            let is_news = theirs.mark > marks.highest_heard.max(marks.own.mark);
-            let is_own = is_news && theirs.identity == shared.identity && theirs.is_genuine();
-            if is_own && !theirs.is_forked(shared) {
-                marks.highest_heard = theirs.mark;
-            }
-        });
+            let is_awaited = !shared.may_vote.get();
+            ctx.sleep(if is_awaited { shared.timing.retry } else { MARK_INTERVAL }).await;
+        }
     };
-    let request = || Request::Mark(marks.with(|marks| marks.own.clone()));
-    repeat(ctx, shared, MARK_INTERVAL, request, hear).await;
+    join_all(shared.peers().map(exchange)).await;
 }
 
 /// Whether so many peers reach this replica, at the address on the pending card, that they are a
@@ -68,15 +79,12 @@ async fn repeat(
     shared: &Arc<Shared>,
     interval: Duration,
     request: impl Fn() -> Request,
-    hear: impl Fn(Site, Reply),
 ) {
-    let (request, hear) = (&request, &hear);
+    let request = &request;
     let tell = |site| async move {
         let mut source = Source::new(ctx.child("errand"), shared.clone(), site);
         loop {
-            if let Ok(reply) = source.ask_either_port(request, part_limit(shared)).await {
-                hear(site, reply);
-            }
+            let _unheard = source.ask_either_port(request, part_limit(shared)).await;
             ctx.sleep(interval).await;
         }
     };

@@ -297,7 +297,7 @@ fn only_the_offers_of_f_plus_one_sites_make_a_replica_say_that_it_is_catching_up
         Runner::timed(Duration::from_secs(60)).start(|ctx| async move {
             let play = |site| (site, 1, if site <= sources { Play::Stalling } else { Play::Behind });
             let shared = stage(&ctx, &all, &Vec::from_iter((1..=6).map(play))).await;
-            shared.caught_up.set(true);
+            [&shared.caught_up, &shared.may_vote].iter().for_each(|it| it.set(true));
             let (mut fetcher, mut tries) = (Fetcher::default(), Default::default());
             select! {
                 _ = fetcher.newer_than(&ctx, &shared, all[0].height(), &mut tries, |_| async {}) => {

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Runtime,
-    fitness::SignedMark,
+    fitness::Recollection,
     mempool::Intake,
     shared::{Identity, Shared},
 };
@@ -18,7 +18,7 @@ use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};
 use commonware_utils::sync::Mutex;
 use futures::StreamExt as _;
-use septet_ledger::{PausesProof, Site, Version};
+use septet_ledger::{PausesProof, Version};
 use std::{
     collections::BTreeMap,
     net::{IpAddr, SocketAddr},
@@ -45,7 +45,6 @@ pub struct Server {
     intake: Arc<Intake>,
     chunk_bytes: usize,
     shares: Mutex<BTreeMap<IpAddr, Share>>,
-    marks: Mutex<BTreeMap<Site, SignedMark>>,
 }
 
 /// What the sites at one address may use.
@@ -71,7 +70,6 @@ impl Server {
             intake,
             chunk_bytes,
             shares: Default::default(),
-            marks: Default::default(),
         }
     }
 
@@ -200,7 +198,7 @@ impl Server {
             Request::Mark(mark) if mark.is_forked(&self.shared) => {
                 Some(Reply::Forked(self.shared.identity, PausesProof::of(&*sealed.get()?)?.into()))
             }
-            Request::Mark(mark) => Some(Reply::Mark(self.keep(mark))),
+            Request::Mark(mark) => Some(Reply::Mark(Recollection::of(&self.shared, mark).into())),
             Request::Size => Some(Reply::Size(self.intake.notary.sign_size()?.into())),
             Request::Pledge(question) => self.shared.answer(&question).map(Reply::Pledge),
             Request::Identify => Some(Reply::Identity(self.shared.identity)),
@@ -232,18 +230,6 @@ impl Server {
         super::send(&mut sink, &(self.shared.cluster.id, Request::Identify)).await.ok()?;
         let reply = super::receive(&mut stream, MAX_REQUEST_BYTES).await.ok()?;
         if let Reply::Identity(identity) = reply { Some(identity) } else { None }
-    }
-
-    /// Returns the highest mark of the same signer.
-    fn keep(&self, new: SignedMark) -> SignedMark {
-        let site = self.shared.head.with(|head| head.affairs.roster.site_of(&new.identity));
-        let Some(site) = site.filter(|_| new.is_genuine()) else { return new };
-        let mut marks = self.marks.lock();
-        let kept = marks.entry(site).or_insert_with(|| new.clone());
-        if kept.identity != new.identity || kept.mark < new.mark || kept.is_forked(&self.shared) {
-            *kept = new;
-        }
-        kept.clone()
     }
 }
 
