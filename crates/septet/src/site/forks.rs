@@ -1,38 +1,47 @@
 //! Keeps a cold recovery from erasing the only copy of a history that the other sites have lost.
 //!
-//! A replica that runs knows whether it is forked. For any other, a child process compares the
-//! site's disk with the peers' seals. It is confined as a replica is, since one wrote what it parses.
+//! Rule: the disk is erased only on proof that it is not needed, and silence proves nothing. A replica
+//! that serves has a quorum in its history. For any other, a child process compares the site's disk
+//! with the peers' seals. It is confined as a replica is, since one wrote what it parses.
 
 use crate::roster;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use septet_client::ReplicaEntry;
 use septet_ledger::{CannotVote, Phase, SealedPauses};
 use septet_warden::{Config, Folder, files::AsOwner, tether};
 use std::{fs, path::Path, process::Stdio};
 
-/// All that the child prints, if it finds a fork.
+/// All that the child prints, if f + 1 peers have all that the disk has.
+const COVERED: &str = "covered";
+/// All that it prints if it finds a fork.
 const FORKED: &str = "forked";
 
-/// A site whose disk cannot be read passes, since a cold recovery is how a broken one is replaced.
-pub(super) fn ensure_not_forked(folder: &Folder) -> Result<()> {
+/// Fails unless the other sites are known to hold all that this one does.
+pub(super) fn ensure_covered(folder: &Folder) -> Result<()> {
     let Config { id, http_listen: http, .. } = Config::load_or_last_good(folder)?;
-    let is_forked =
+    let verdict =
         match septet_client::status_of(&ReplicaEntry::remote(id, http.ip(), 0, http.port())) {
-            Some(status) if status.cannot_vote == Some(CannotVote::Forked) => true,
-            Some(status) if status.state == Phase::Serving => false,
+            Some(status) if status.cannot_vote == Some(CannotVote::Forked) => FORKED.into(),
+            Some(status) if status.state == Phase::Serving => COVERED.into(),
             _ => {
                 let mut child = tether::command(Path::new("/proc/self/exe"));
                 child.args(["site", "compare", "--dir"]).arg(folder.path()).stderr(Stdio::null());
                 let output = child.output().context("cannot compare the site with its peers")?;
-                output.stdout.trim_ascii() == FORKED.as_bytes()
+                String::from_utf8_lossy(output.stdout.trim_ascii()).into_owned()
             }
         };
-    ensure!(
-        !is_forked,
-        "site {id} holds another history than its peers, and may have the only copy of saved \
-         updates: see docs/runbooks/rollback.md. To erase that history, add --erase-fork"
-    );
-    Ok(())
+    match &verdict[..] {
+        COVERED => Ok(()),
+        FORKED => bail!(
+            "site {id} holds another history than its peers, and may have the only copy of saved \
+             updates: see docs/runbooks/rollback.md. To erase that history, add --erase-fork"
+        ),
+        _ => bail!(
+            "site {id} may have the only copy of saved updates: too few of its peers show a version \
+             as new as its own, or its disk cannot be read. Wait for them, or recover without \
+             --cold. To erase its disk all the same, add --erase-fork"
+        ),
+    }
 }
 
 /// The child's part.
@@ -45,13 +54,20 @@ pub(super) fn compare(folder: &Folder) -> Result<()> {
     // No thread has been started yet, so this binds them all. No incarnation has the number 0.
     septet_warden::confine(folder, 0, &sources, &[])?;
     let version = septet_replica::process::newest_version(&cluster, sources)?;
-    let version = version.context("the site holds no version")?;
+    let Some(version) = version else {
+        crate::process::say(COVERED);
+        return Ok(());
+    };
     let dnskey = version.key().dnskey_text(&cluster.origin);
     let sites = septet_client::Cluster { dnskey, ..roster::sites_at(&cluster, &cards) };
     let (own, seals) = (SealedPauses::of(&version), septet_client::seals(&sites));
     let others = seals.iter().filter(|(_, theirs)| !own.agrees_with(theirs)).count();
-    // A hostile site can replay a lost history, but cannot outnumber the honest ones that answer.
-    if others > cluster.faults().min(seals.len() - others) {
+    let covers = |theirs: &SealedPauses| theirs.height() >= own.height() && own.agrees_with(theirs);
+    if seals.iter().filter(|(_, theirs)| covers(theirs)).count() > cluster.faults()
+        && others <= cluster.faults()
+    {
+        crate::process::say(COVERED);
+    } else if others > cluster.faults().min(seals.len() - others) {
         crate::process::say(FORKED);
     }
     Ok(())

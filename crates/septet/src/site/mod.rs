@@ -60,7 +60,7 @@ pub enum Command {
         /// Fetch all state from the other sites, and use nothing on this one's disk
         #[arg(long)]
         cold: bool,
-        /// Go on even if the site holds another history than its peers, and erase that
+        /// Go on even if the site may hold saved updates that its peers lack, and erase those
         #[arg(long, requires = "cold")]
         erase_fork: bool,
     },
@@ -123,7 +123,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Stop(target) => ask(&target, Request::Stop),
         Command::Recover { target, cold, erase_fork } => {
             if cold && !erase_fork {
-                forks::ensure_not_forked(&find(target.id, &target.dir)?)?;
+                forks::ensure_covered(&find(target.id, &target.dir)?)?;
             }
             ask(&target, Request::Recover { cold })
         }

@@ -116,3 +116,65 @@ fn a_site_that_was_not_restored_keeps_its_history_until_a_cold_recovery() {
     cluster.stop(1);
     add(&cluster, "needs-its-vote.quill.");
 }
+
+#[test]
+fn a_cold_recovery_is_refused_while_no_peer_shows_that_it_has_the_sites_history() {
+    let cluster = roll_back(&[1, 2, 3]);
+    (1..=3).for_each(|site| cluster.stop(site));
+    let mut command = cluster.site_command("recover", 4);
+    let mut cold = command.arg("--cold").stderr(Stdio::piped()).spawn().unwrap();
+    let has_begun = || cluster.log(4).contains("recovery: candidate");
+    wait_until("it refuses or begins", || cold.try_wait().unwrap().is_some() || has_begun());
+    (1..=3).for_each(|site| cluster.start(site));
+    let output = cold.wait_with_output().unwrap();
+    assert!(!output.status.success(), "the only copy of {SAVED} was erased");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("too few of its peers"), "{output:?}");
+    cluster.start(4);
+    expect_forked(&cluster, 4);
+}
+
+/// All are stopped, so nobody remembers anything but what is on its disk. Three of four sites are
+/// then restored, and they are a quorum.
+fn restore_a_quorum(recovers: bool) {
+    let cluster = small_cluster().sites(4).start();
+    for site in cluster.sites() {
+        cluster.stop(site);
+        shell(&cluster, site, "cp -a data data.aside; cp -a secrets secrets.aside");
+    }
+    cluster.sites().for_each(|site| cluster.start(site));
+    for site in cluster.sites().filter(|_| recovers) {
+        assert!(cluster.site_command("recover", site).output().unwrap().status.success());
+    }
+    add(&cluster, SAVED);
+    for _ in 0..2 {
+        let height = status(&cluster, 4).height;
+        wait_until("it has stored an idle version", || status(&cluster, 4).height > height + 5);
+    }
+    cluster.sites().for_each(|site| cluster.stop(site));
+    (1..=3).for_each(|site| swap(&cluster, site));
+    cluster.start(4);
+    wait_until("it has loaded", || status(&cluster, 4).height > 0);
+    let logged = Vec::from_iter((1..=3).map(|site| cluster.log(site).len()));
+    thread::scope(|scope| {
+        let cluster = &cluster;
+        (1..=3).for_each(|site| drop(scope.spawn(move || cluster.start(site))));
+    });
+    for (site, logged) in (1..=3).zip(logged) {
+        let log = || cluster.log(site).split_off(logged);
+        let has_voted = || log().contains("voting");
+        let has_stopped = || log().contains("has gone back") || log().contains("recovery: ");
+        let is_out = || status(&cluster, site).cannot_vote == Some(CannotVote::NotInRoster);
+        wait_until("it votes or knows better", || has_voted() || has_stopped() || is_out());
+        assert!(!has_voted(), "site {site} votes in a history that lacks {SAVED}:\n{}", log());
+    }
+}
+
+#[test]
+fn a_restored_quorum_does_not_go_on_while_a_site_in_reach_has_what_it_has_lost() {
+    restore_a_quorum(false);
+}
+
+#[test]
+fn nor_does_one_from_an_earlier_key_period_whose_marks_nobody_keeps() {
+    restore_a_quorum(true);
+}

@@ -144,9 +144,11 @@ fn sites_without_room_for_two_all_recover_cold_at_once() {
     cluster.up_again();
     let load = Load::start(&cluster, Weight::Light);
     // Paused, they offer nothing to a candidate before their own wardens have ended them.
+    // Nor do they show the command that they have the zone, so it must be forced.
     cluster.sites().for_each(|site| cluster.pause(site));
-    let requests =
-        Vec::from_iter(cluster.sites().map(|site| Request::new(&cluster, site, &["--cold"])));
+    let requests = Vec::from_iter(
+        cluster.sites().map(|site| Request::new(&cluster, site, &["--cold", "--erase-fork"])),
+    );
     requests.into_iter().for_each(Request::succeed);
     load.audit(&cluster);
 }
