@@ -45,4 +45,4 @@ for the wrong order. Each replica now hands its warden the same proof when a sit
 - A machine that was down while it was replaced is not told, since its peers no longer take its calls. It serves
   marked answers until someone stops it.
 - A rescue executes blocks that were never sealed. If those complete a replacement, the estate's share for that
-  site is on the new machine. The old one can still testify, but can neither sign nor deal.
+  site is on the new machine. The old one could still testify, but neither sign nor deal, [until that was fixed](bug-05-rescue.md).

@@ -70,6 +70,20 @@ impl Estate {
         }
     }
 
+    /// This estate with the machines and the key period of `base`, from which it was settled.
+    ///
+    /// Blocks that were never sealed may have moved a site to a machine that is lost. Every survivor
+    /// still has its share of `base`, since a share is erased only for a later version that is stored.
+    pub fn with_shares_of(self, base: &Version) -> Self {
+        let (State { zone, books, progress, affairs: last }, sealed) =
+            (self.state, &base.state().affairs);
+        let operators = last.roster.operators.clone();
+        let roster = Arc::new(Roster { operators, ..Roster::clone(&sealed.roster) });
+        let affairs = Affairs { roster, ..sealed.clone() };
+        let books = books.apply(&affairs.changes(Some(&last)));
+        Self { state: State { zone, books, progress, affairs }, ..self }
+    }
+
     /// The estate with these tries, if their id is `id`.
     pub fn with_id(cluster: Arc<Cluster>, [zone, books]: [Trie; 2], id: &Hash) -> Option<Self> {
         (Self::id_of(&cluster.id, [&zone, &books]) == *id).then(|| {

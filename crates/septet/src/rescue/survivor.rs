@@ -38,19 +38,47 @@ struct Used {
     proposal: String,
     /// The sites of the new cluster, if it has dealt to one.
     dealt_to: Vec<SiteCard>,
-    /// The id of the estate that it has signed, in this or an earlier step.
-    signed: Option<String>,
+    /// The last estate that it has signed, in this or an earlier step.
+    signed: Option<Position>,
+    /// The id of an estate that `rescue settle` has found to go on from that one.
+    sequel: Option<String>,
+}
+
+/// Where an estate lies in the log.
+#[derive(Serialize, Deserialize)]
+pub struct Position {
+    id: String,
+    pub height: u64,
+    /// Of its last block.
+    #[serde(with = "hex")]
+    pub digest: [u8; 32],
+    serial: u32,
+}
+
+impl Position {
+    pub fn of(estate: &Estate) -> Self {
+        let (id, state) = (hex::encode(estate.id()), estate.state());
+        Self { id, height: state.height(), digest: state.progress.digest, serial: estate.serial() }
+    }
+
+    /// Whether a later step of this estate has a higher serial and height than any of `earlier`.
+    fn is_beyond(&self, earlier: &Self) -> bool {
+        self.height > earlier.height && self.serial.wrapping_sub(earlier.serial) < 1 << 30
+    }
 }
 
 impl Used {
-    /// Rule: a site signs one estate only. Resolvers may have seen its signatures, so another
-    /// estate could take data back, or give one serial to two versions. A dealing binds no estate:
-    /// the next one gives the whole successor up, with `--abandon`.
+    /// Rule: a site goes from an estate that it has signed only to one that goes on from it, as a
+    /// late survivor's testimony may give. Resolvers may have seen its signatures, so any other could
+    /// take data back, or give one serial to two versions. A dealing binds no estate: the next one
+    /// gives the whole successor up, with `--abandon`.
     fn check_estate(&self, estate: &Estate) -> Result<()> {
+        let id = hex::encode(estate.id());
         match &self.signed {
-            Some(signed) if *signed != hex::encode(estate.id()) => bail!(
-                "this site has already signed another estate, {signed}: \
-                 settle with the same testimonies as then, here and at the other survivors"
+            Some(signed) if signed.id != id && self.sequel != Some(id) => bail!(
+                "this site has already signed another estate, {}: settle with the same \
+                 testimonies as then, and any further ones, here and at the other survivors",
+                signed.id
             ),
             _ => Ok(()),
         }
@@ -166,8 +194,14 @@ impl Survivor {
         Ok((mandate.proposal, estate))
     }
 
-    pub fn set_estate(&self, estate: &Estate) -> Result<()> {
-        self.used()?.check_estate(estate)?;
+    /// `includes` says whether `estate` has all that an earlier one had.
+    pub fn set_estate(&self, estate: &Estate, includes: impl Fn(&Position) -> bool) -> Result<()> {
+        let (mut used, new) = (self.used()?, Position::of(estate));
+        if used.signed.as_ref().is_some_and(|signed| new.is_beyond(signed) && includes(signed)) {
+            used.sequel = Some(new.id);
+            files::write_json(&self.path("used.json"), &used)?;
+        }
+        used.check_estate(estate)?;
         bundle::write(&self.path(ESTATE), ESTATE, &estate.id(), estate.state())
     }
 
@@ -202,9 +236,9 @@ impl Survivor {
     fn used_after(&self, Step { number, proposal, estate, purpose }: &Step) -> Result<Used> {
         let (used, step, proposal) = (self.used()?, *number, hex::encode(proposal.id()));
         used.check_estate(estate)?;
-        let (deals_to, abandon, signed) = match *purpose {
-            Purpose::Renewal => (&[][..], false, Some(hex::encode(estate.id()))),
-            Purpose::Dealing { sites, abandon } => (sites, abandon, used.signed),
+        let (deals_to, abandon, signed, sequel) = match *purpose {
+            Purpose::Renewal => (&[][..], false, Some(Position::of(estate)), None),
+            Purpose::Dealing { sites, abandon } => (sites, abandon, used.signed, used.sequel),
         };
         ensure!(
             !deals_to.is_empty() || used.dealt_to.is_empty(),
@@ -226,6 +260,6 @@ impl Survivor {
                  it does not answer: start that one, or give it up with --abandon"
             );
         }
-        Ok(Used { step, proposal, dealt_to: deals_to.to_vec(), signed })
+        Ok(Used { step, proposal, dealt_to: deals_to.to_vec(), signed, sequel })
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{
     bundle::{self, Rest},
-    survivor::Survivor,
+    survivor::{Position, Survivor},
 };
 use crate::{
     process::{note, say},
@@ -48,18 +48,18 @@ pub fn digest(unsigned: impl Read) -> io::Result<[u8; 32]> {
         .into())
 }
 
-/// Fails unless one of the machines with these `cards` has signed the file.
-fn check_signature<'a>(path: &Path, mut cards: impl Iterator<Item = &'a SiteCard>) -> Result<()> {
+/// The one of these `cards` whose machine has signed the file.
+fn signer<'a>(path: &Path, mut cards: impl Iterator<Item = &'a SiteCard>) -> Result<&'a SiteCard> {
     let (mut file, mut signature) = (File::open(path)?, [0; Signature::BYTE_SIZE]);
     let unsigned_bytes = file.metadata()?.len().saturating_sub(signature.len() as u64);
     let digest = digest((&mut file).take(unsigned_bytes))?;
     file.read_exact(&mut signature)?;
-    let has_signed = |card: &SiteCard| {
+    let has_signed = |card: &&SiteCard| {
         let key = VerifyingKey::from_bytes(&card.site_key);
         key.and_then(|key| key.verify_strict(&digest, &signature.into())).is_ok()
     };
-    ensure!(cards.any(has_signed), "{} is damaged, or not by its site's warden", path.display());
-    Ok(())
+    let card = cards.find(has_signed);
+    card.with_context(|| format!("{} is damaged, or not by its site's warden", path.display()))
 }
 
 /// What some testimonies hold together.
@@ -92,13 +92,29 @@ impl Evidence {
         Estate::settle(self.cluster.clone(), &self.base, &self.blocks, tips)
     }
 
-    /// Whether `estate`, which was settled from this, includes the final state `other`.
-    fn includes(&self, estate: &Estate, other: &Estate) -> bool {
+    /// Whether `estate`, which was settled from this, includes the final state at `other`.
+    fn includes(&self, estate: &Estate, other: &Position) -> bool {
         let parent = |digest: &Hash| self.blocks.get(digest).map(|block| block.parent);
         let mut chain = std::iter::successors(Some(estate.state().progress.digest), parent);
-        other.state().height() <= self.base.height()
-            || chain.any(|digest| digest == other.state().progress.digest)
+        other.height <= self.base.height() || chain.any(|digest| digest == other.digest)
     }
+}
+
+/// Checks the signatures of the `authors`, and gives `estate` in a key period of which each has a share.
+fn with_authors_shares(
+    estate: Estate,
+    base: &Version,
+    authors: &[(Site, &Path)],
+) -> Result<Estate> {
+    let [sealed, last] = [base.state(), estate.state()].map(|it| &it.affairs.roster.sites);
+    let (mut outgoing, mut current) = (BTreeSet::new(), BTreeSet::new());
+    for (site, path) in authors {
+        // Until a replacement is sealed, its site's old machine may speak for it.
+        let card = signer(path, last.iter().chain(sealed).filter(|card| card.id == *site))?;
+        let machines = if last.contains(card) { &mut current } else { &mut outgoing };
+        machines.insert(*site);
+    }
+    Ok(if outgoing.is_subset(&current) { estate } else { estate.with_shares_of(base) })
 }
 
 fn open<'a>(cluster: &Cluster, path: &'a Path) -> Result<(Testimony, Rest, &'a Path)> {
@@ -115,7 +131,7 @@ fn check_own(survivor: &Survivor, evidence: &Evidence, estate: &Estate) -> Resul
     own.blocks.extend(evidence.blocks.clone());
     let (saved, _) = own.settle(|tip| tip.is_final);
     ensure!(
-        evidence.includes(estate, &saved),
+        evidence.includes(estate, &Position::of(&saved)),
         "it holds final blocks up to height {}, with serial {}, which the others lack",
         saved.state().height(),
         saved.serial()
@@ -137,29 +153,24 @@ pub fn settle(survivor: &Survivor, paths: &[PathBuf], drop_own: bool) -> Result<
 
     let evidence = Evidence::new(cluster, heard)?;
     let (base, (estate, has_gap)) = (&evidence.base, evidence.settle(|_| true));
-    for (site, path) in authors {
-        // Until a replacement is sealed, its site's old machine may speak for it.
-        let cards =
-            base.state().affairs.roster.sites.iter().chain(&estate.state().affairs.roster.sites);
-        check_signature(path, cards.filter(|card| card.id == site))?;
-    }
+    let estate = with_authors_shares(estate, base, &authors)?;
     if !sites.contains(&survivor.config.id) {
         match check_own(survivor, &evidence, &estate) {
             Ok(()) => note(
                 "warning: this site's own testimony is left out. It shows no saved update that the \
-                 estate lacks. Even so, add it at every survivor, unless one has signed already",
+                 estate lacks. Even so, add it at every survivor",
             ),
             Err(why) if drop_own => note(format_args!(
                 "warning: this site's own testimony is given up, so saved updates may be lost: {why:#}"
             )),
             Err(why) => bail!(
                 "without this site's own testimony, saved updates may be lost: {why:#}. Add it at \
-                 every survivor, or if one has signed already, give them up with --drop-own"
+                 every survivor, also at those that have signed, or give them up with --drop-own"
             ),
         }
     }
 
-    survivor.set_estate(&estate)?;
+    survivor.set_estate(&estate, |signed| evidence.includes(&estate, signed))?;
     say(format_args!(
         "sites {} hold a seal at height {}, and blocks up to height {}: serial {}, key period {}",
         list(&sites),
@@ -173,4 +184,44 @@ pub fn settle(survivor: &Survivor, paths: &[PathBuf], drop_own: bool) -> Result<
         note("warning: a final block is in no testimony, so saved updates may be lost");
     }
     survivor.share(&estate).map(drop).context("this site can neither sign nor deal")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ed25519_dalek::{Signer, SigningKey};
+    use septet_ledger::{Notice, Statement, operators::Action, testing};
+
+    #[test]
+    fn each_machine_of_a_move_that_was_never_sealed_has_a_share_of_the_estate_that_it_testifies_to()
+    {
+        let (mut log, new_key) = (testing::Log::serving(1, 1), SigningKey::from_bytes(&[71; 32]));
+        let old = log.affairs().roster.sites[0].clone();
+        let site_key = new_key.verifying_key().to_bytes();
+        let new = SiteCard { site_key, host: [10, 0, 0, 1].into(), ..old.clone() };
+        let mandate = log.mandate(Action::ReplaceSite(new));
+        log.append(|block| block.mandates.push(mandate));
+        let member = log.keys.member(1);
+        let ticket = Statement::Ticket(log.candidacy(1, member));
+        log.post([Notice::sign(&log.cluster.id, 1, ticket, &new_key)]);
+        log.idle(5_000);
+        let base = log.versions.last().unwrap().0.clone();
+        log.finish_resharing();
+
+        let blocks = log.blocks.iter().map(|it| (it.block().digest(), it.block().clone().into()));
+        let last = log.blocks.last().unwrap().block();
+        let tip = Tip { view: 1, is_final: true, digest: last.digest() };
+        let tips = |epoch, _: &Roster| Vec::from_iter((epoch == last.epoch).then_some(tip));
+        let (moved, _) = Estate::settle(log.cluster.clone(), &base, &blocks.collect(), tips);
+        for (key, holder) in [(testing::site_key(1), old.member), (new_key, member)] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, key.sign(&digest(&[][..]).unwrap()).to_bytes()).unwrap();
+            let estate = with_authors_shares(moved.clone(), &base, &[(1, file.path())]).unwrap();
+            let tries = [estate.state().zone.clone(), estate.state().books.clone()];
+            let stored = Estate::with_id(log.cluster.clone(), tries, &estate.id()).unwrap();
+            assert_eq!(stored.state().affairs.roster.sites[0].member.identity, holder.identity);
+            assert_eq!(stored.period().resharing.recipients[0].0, holder.one_time_key);
+            assert_eq!(stored.state().height(), last.height);
+        }
+    }
 }

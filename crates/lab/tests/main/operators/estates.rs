@@ -89,6 +89,22 @@ fn a_late_survivor_gives_up_its_saved_updates_only_when_told_to() {
 }
 
 #[test]
+fn survivors_that_have_signed_take_in_a_late_survivors_saved_updates() {
+    let (cluster, shell) = survivors();
+    [1, 2].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([1, 2]))));
+    let renewed = renew(&shell, [1, 2], "first.json");
+    let all = settle([1, 2]) + " testimony-3";
+    [1, 3].iter().for_each(|site| drop(shell.at(*site).succeed(&all)));
+    assert!(renew(&shell, [1, 3], "second.json") > renewed);
+    shell.at(1).fail(&settle([1, 2]), "already signed another estate");
+
+    let _server = shell.at(1).spawn("site run --dir $DIR");
+    let ask = || cluster.ask(1, "last.quill.", Rtype::NS);
+    wait_until("it serves", || ask().is_ok());
+    assert_eq!(ask().unwrap().records(Rtype::NS).count(), 1);
+}
+
+#[test]
 fn a_site_that_has_only_dealt_can_deal_another_estate_by_abandoning_the_first() {
     let ((_cluster, shell), ports) = (survivors(), Ports::reserve().unwrap());
     for site in 1..=4 {
