@@ -17,6 +17,7 @@ impl Behaviour for BadChunks {
     fn transfer(&self, scene: &Scene, reply: Reply) -> Option<Reply> {
         let chunk = match reply {
             Reply::Chunk(chunk) => chunk.to_vec(),
+            Reply::Patch(stale, chunk) => encode(&(stale, chunk)).to_vec(),
             Reply::Outline(outline) => encode(&outline).to_vec(),
             Reply::Steps(steps, _) => return Some(Reply::Steps(forge_steps(scene, steps)?, true)),
             other => return Some(other),

@@ -5,7 +5,7 @@
 //! come is kept: a source that stalls or lies costs only its turn.
 
 use super::{
-    MAX_REPLY_BYTES, Reply, Request,
+    CHUNK_BYTES, MAX_REPLY_BYTES, Reply, Request,
     work::{Order, Work},
 };
 use crate::encode;
@@ -84,6 +84,7 @@ impl Mirror {
             let (table, prefix) = place;
             match ask(&mut stream, &self.cluster, Request::Part { height, table, prefix })? {
                 Reply::Chunk(chunk) => {
+                    ensure!(Subtree::is_within(CHUNK_BYTES, &chunk), "its chunk is too large");
                     let subtree = Subtree::decode(prefix, &chunk)?;
                     ensure!(subtree.hash() == hash, "it has sent a chunk that was not sealed");
                     work.take_chunk(place, SOURCE, subtree, chunk.len());

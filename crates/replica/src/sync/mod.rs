@@ -80,6 +80,18 @@ pub enum Request {
     Size,
     /// Say whether you can vouch for your answers, and if not, pledge.
     Pledge(crate::outage::Question),
+    /// As `Part`, for an asker that has entries with these digests there.
+    Patch { height: u64, table: Table, prefix: Prefix, digests: Vec<u64> },
+}
+
+impl Request {
+    /// The height of the version of which it asks for a part.
+    fn part_of(&self) -> Option<u64> {
+        match self {
+            Self::Part { height, .. } | Self::Patch { height, .. } => Some(*height),
+            _ => None,
+        }
+    }
 }
 
 /// What it answers.
@@ -105,6 +117,8 @@ pub enum Reply {
     /// About the bytes of all its chunks.
     Size(Box<septet_ledger::SizeClaim>),
     Pledge(crate::outage::Answer),
+    /// The positions of the asker's entries that are gone or changed, and a chunk of those it lacks.
+    Patch(Vec<u32>, Bytes),
 }
 
 impl Reply {
@@ -121,6 +135,24 @@ type Envelope = (Hash, Request);
 pub fn outline_if_large(trie: &Trie, prefix: Prefix, chunk_bytes: usize) -> Option<Outline> {
     let is_large = trie.chunk_bytes(prefix) > chunk_bytes;
     is_large.then(|| trie.outline(prefix, chunk_bytes)).filter(|outline| outline.parts().len() > 1)
+}
+
+/// A part of `version`: its outline if it is large, and else a chunk, or a patch for `digests`.
+fn part(
+    version: &Version,
+    (table, prefix): work::Place,
+    digests: Option<&[u64]>,
+    chunk_bytes: usize,
+) -> Reply {
+    let trie = [&version.state().zone, &version.state().books][table as usize];
+    match (outline_if_large(trie, prefix, chunk_bytes), digests) {
+        (Some(outline), _) => Reply::Outline(outline),
+        (None, None) => Reply::Chunk(trie.chunk(prefix).into()),
+        (None, Some(digests)) => {
+            let (stale, chunk) = trie.patch(prefix, digests);
+            Reply::Patch(stale, chunk.into())
+        }
+    }
 }
 
 /// Without this, the steps after a version could be gone by the time that it is read or fetched,

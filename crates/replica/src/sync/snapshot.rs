@@ -2,6 +2,8 @@
 //!
 //! It starts from whatever tries the replica has, and descends only where their hashes differ
 //! from the sealed ones. So an old or damaged disk, or a transfer that broke off, is not wasted.
+//! Of a part that it has in an older form it fetches only the entries that differ, so that it gets
+//! there on any link that is faster than the zone changes, however often its sources are replaced.
 //! A source that lies or fails is dropped, and a slow one's parts are given to others as well.
 //! Each connection has a [`Window`] of requests under way, so that a long link is kept full.
 //!
@@ -12,7 +14,7 @@
 //! kept from one attempt to the next.
 
 use super::{
-    Reply, Request,
+    CHUNK_BYTES, Reply, Request,
     client::Source,
     window::Window,
     work::{Order, Work},
@@ -47,6 +49,11 @@ const CHECKPOINT_BYTES_PER_S: u64 = 20 << 20;
 const MAX_DOUBLINGS: u32 = 6;
 /// How often such an attempt looks for other sources.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+/// A patch is asked for if the replica has so much of a part. Less is not worth it, and more gets an outline.
+const PATCHED_BYTES: std::ops::Range<usize> = 16 << 10..4 * CHUNK_BYTES;
+/// A connection sends no further request while so many digests await their replies. They must fit
+/// into the sockets' buffers, or both ends could wait to write.
+const MAX_DIGESTS: usize = 6_000;
 /// In place of a site: the turn of the highest version that f + 1 sites have reached.
 const COMMON: Site = 0;
 
@@ -309,45 +316,76 @@ impl Job {
         ctx: &impl Runtime,
         source: &mut Source<impl Runtime>,
     ) -> anyhow::Result<()> {
-        let (site, height) = (source.site, self.height);
-        let (mut window, mut asked, mut answered) = (Window::default(), VecDeque::new(), 0);
+        let (site, mut window, mut answered) = (source.site, Window::default(), 0);
+        // Each order is kept with the trie whose digests were sent for it.
+        let (mut orders, mut requests) = (VecDeque::new(), VecDeque::new());
         loop {
-            let fill = |work: &mut Work| {
+            let digests = |request: &Request| match request {
+                Request::Patch { digests, .. } => digests.len(),
+                _ => 0,
+            };
+            let has_room = orders.len() < window.size()
+                && requests.iter().map(digests).sum::<usize>() < MAX_DIGESTS;
+            let next = |work: &mut Work| {
                 // A connection with nothing to do helps with any part. A busy one helps only with
                 // those that it has overtaken, or every source would send all of the last parts.
-                while asked.len() < window.size()
-                    && let Some(order) =
-                        work.next_for(site, if asked.is_empty() { u64::MAX } else { answered })
-                {
-                    asked.push_back(order);
-                }
+                let overtaken_by = if orders.is_empty() { u64::MAX } else { answered };
+                let order = has_room.then(|| work.next_for(site, overtaken_by)).flatten();
+                let order = order.map(|it| (it, work.tries[it.place.0 as usize].clone()));
                 let is_in_use = work.sources.contains_key(&site);
-                (!is_in_use || !asked.is_empty()).then_some(is_in_use)
+                (!is_in_use || order.is_some() || !orders.is_empty()).then_some((is_in_use, order))
             };
-            if !self.work.wait(fill).await {
-                return Ok(());
+            match self.work.wait(next).await {
+                (false, _) => return Ok(()),
+                (true, Some((order, own))) => {
+                    requests.push_back(self.request(order, &own));
+                    orders.push_back((order, own));
+                    continue;
+                }
+                (true, None) => {}
             }
-            let request =
-                |&Order { place: (table, prefix), .. }| Request::Part { height, table, prefix };
-            let (requests, since) = (Vec::from_iter(asked.iter().map(request)), ctx.current());
-            let reply = source.ask_ahead(&requests, part_limit(&self.shared)).await?;
+            let (since, limit) = (ctx.current(), part_limit(&self.shared));
+            let reply = source.ask_ahead(requests.make_contiguous(), limit).await?;
             window.note_reply(since, ctx.current());
-            let order = asked.pop_front().expect("it has waited for an order");
+            let (order, own) = orders.pop_front().expect("it has waited for an order");
+            let sent_bytes = requests.pop_front().map_or(0, |request| 8 * digests(&request));
             answered = order.number;
-            self.shared.allowance.spend(ctx, self.take(site, order, reply)?).await;
+            let bytes = self.take(site, order, &own, reply)?;
+            self.shared.allowance.spend(ctx, sent_bytes + bytes).await;
         }
     }
 
-    /// Checks a part and puts it in place. Returns its length, if it is a chunk.
-    fn take(&self, site: Site, order: Order, reply: Reply) -> anyhow::Result<usize> {
+    fn request(&self, Order { place: (table, prefix), hash, .. }: Order, own: &Trie) -> Request {
+        let is_worth_it = PATCHED_BYTES.contains(&own.chunk_bytes(prefix));
+        let count = if is_worth_it { MAX_DIGESTS } else { 0 };
+        let (height, digests) =
+            (self.height, Vec::from_iter(own.digests(prefix, &hash).take(count)));
+        match digests.len() {
+            0 | MAX_DIGESTS => Request::Part { height, table, prefix },
+            _ => Request::Patch { height, table, prefix, digests },
+        }
+    }
+
+    /// Checks a part and puts it in place. Returns the length of its chunk, if it has one.
+    fn take(&self, site: Site, order: Order, own: &Trie, reply: Reply) -> anyhow::Result<usize> {
         let Order { place: place @ (_, prefix), hash, .. } = order;
+        let put = |subtree: Result<Subtree, _>, chunk: &[u8]| {
+            let subtree = subtree.ok().filter(|subtree| subtree.hash() == hash)?;
+            self.work.update(|work| work.take_chunk(place, site, subtree, chunk.len()));
+            Some(chunk.len())
+        };
         match reply {
+            // Keys that a liar has made to collide take far more memory than their bytes.
+            Reply::Chunk(chunk) | Reply::Patch(_, chunk)
+                if !Subtree::is_within(CHUNK_BYTES, &chunk) => {}
             Reply::Chunk(chunk) => {
-                if let Some(subtree) =
-                    Subtree::decode(prefix, &chunk).ok().filter(|s| s.hash() == hash)
-                {
-                    self.work.update(|work| work.take_chunk(place, site, subtree, chunk.len()));
-                    return Ok(chunk.len());
+                if let Some(bytes) = put(Subtree::decode(prefix, &chunk), &chunk) {
+                    return Ok(bytes);
+                }
+            }
+            Reply::Patch(stale, chunk) if PATCHED_BYTES.contains(&own.chunk_bytes(prefix)) => {
+                if let Some(bytes) = put(own.patched(prefix, &stale, &chunk), &chunk) {
+                    return Ok(bytes);
                 }
             }
             Reply::Outline(outline)

@@ -54,9 +54,10 @@ fn reply(version: &Version, request: Request, chunk_bytes: usize) -> Reply {
         Request::Newest => Reply::newest(version).unwrap(),
         Request::Steps { after, .. } if after >= version.height() => Reply::Steps(vec![], false),
         Request::Part { height, table, prefix } if height == version.height() => {
-            let trie = [&version.state().zone, &version.state().books][table as usize];
-            let outline = outline_if_large(trie, prefix, chunk_bytes);
-            outline.map_or_else(|| Reply::Chunk(trie.chunk(prefix).into()), Reply::Outline)
+            part(version, (table, prefix), None, chunk_bytes)
+        }
+        Request::Patch { height, table, prefix, digests } if height == version.height() => {
+            part(version, (table, prefix), Some(&digests), chunk_bytes)
         }
         Request::Hold => Reply::Noted,
         _ => Reply::Lacking,
@@ -78,12 +79,11 @@ async fn converse(
             request = receive(&mut stream, MAX_REQUEST_BYTES) => request?,
             _ = ctx.sleep(seconds(if play == Play::Impatient { 1 } else { 10 })) => return Ok(()),
         };
-        let stalls = matches!(play, Play::Stalling | Play::Baiting)
-            && matches!(request, Request::Part { .. });
+        let stalls = matches!(play, Play::Stalling | Play::Baiting) && request.part_of().is_some();
         match play {
             Play::Baiting if stalls && ctx.current() < UNIX_EPOCH + seconds(60) => return Ok(()),
             Play::Silent => continue,
-            Play::Forgetful if matches!(request, Request::Part { .. }) => return Ok(()),
+            Play::Forgetful if request.part_of().is_some() => return Ok(()),
             Play::Distant => ctx.sleep(seconds(1)).await,
             _ if stalls => ctx.sleep(seconds(5)).await,
             _ => {}
@@ -327,5 +327,30 @@ fn a_fetch_ends_when_the_replica_has_reached_its_version_by_other_means() {
         let (_, sealed_at) = futures::join!(fetch, seal);
         assert!(ctx.current() < sealed_at + Duration::from_millis(100));
         assert!(shared.fetched.lock().is_none());
+    });
+}
+
+/// So it is after an absence, or when the sources of an attempt have all been replaced.
+#[test]
+fn a_replica_whose_every_chunk_has_changed_fetches_and_stores_only_the_changes() {
+    let all = versions();
+    Runner::timed(Duration::from_secs(60)).start(|ctx| async move {
+        let shared = stage(&ctx, &all, &[(1, 1, Play::Ahead)]).await;
+        let septet_ledger::State { zone, books, .. } = all[2].state().clone();
+        let forms = [None, Some(Bytes::from_static(b"old"))].into_iter().cycle();
+        let mut changes: septet_zone::trie::Changes =
+            zone.iter().step_by(100).map(|(key, _)| *key).zip(forms).collect();
+        changes.insert([7; 20], Some(Bytes::from_static(b"gone")));
+        let old = zone.apply(&changes);
+        let mut tries = [old.clone(), books];
+        let fetched =
+            Fetcher::default().newer_than(&ctx, &shared, 0, &mut tries, |_| async {}).await;
+        assert_eq!(fetched.unwrap().state().zone.root(), zone.root());
+
+        let (bytes, whole) = (*shared.transferred_bytes.lock(), zone.size_bytes());
+        assert!(bytes < whole / 10, "it has fetched {bytes} of {whole} bytes");
+        let is_shared =
+            |(key, value): &(_, &[u8])| old.get(key).map(<[u8]>::as_ptr) == Some(value.as_ptr());
+        assert!(tries[0].iter().filter(is_shared).count() > zone.iter().count() * 3 / 4);
     });
 }

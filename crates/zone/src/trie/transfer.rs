@@ -4,8 +4,11 @@
 //! and so learns the true hash of each part. A part whose hash it already has in some old trie it
 //! takes from there. For an oversized part it asks for another outline, and for any other the
 //! chunk, which it checks by itself, so that each lie is pinned on the source that told it.
+//!
+//! A receiver that has an older form of a part sends a short digest of each entry with its request,
+//! as rsync does, and gets a patch. What it makes of that it checks like a chunk.
 
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -13,7 +16,7 @@ use super::bucket::Entry;
 use super::hash::{self, read_at_most};
 use super::node::{Node, Tree};
 use super::span::Span;
-use super::{Hash, Key, Prefix, Trie};
+use super::{Changes, Hash, Key, Prefix, Trie};
 
 /// A prefix cut into parts, each with its hash.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -102,19 +105,13 @@ pub struct Subtree {
 impl Subtree {
     /// Decodes and hashes a chunk from anywhere. The caller bounds its length: it takes little more
     /// than that in memory, but up to about 70 times as much if a liar made its keys collide.
-    pub fn decode(prefix: Prefix, mut chunk: &[u8]) -> Result<Subtree, ChunkError> {
-        let mut entries: Vec<Entry> = Vec::new();
-        while !chunk.is_empty() {
-            let entry = take_entry(&mut chunk).ok_or(ChunkError::Truncated)?;
-            if entries.last().is_some_and(|last| last.key >= entry.key) {
-                return Err(ChunkError::OutOfOrder);
-            }
-            if !prefix.contains(entry.key) {
-                return Err(ChunkError::OutsidePrefix);
-            }
-            entries.push(entry);
-        }
-        Ok(Subtree { prefix, donor: Trie(Tree::of(Node::build(0, &entries), 0)) })
+    pub fn decode(prefix: Prefix, chunk: &[u8]) -> Result<Subtree, ChunkError> {
+        Ok(Subtree { prefix, donor: Trie(Tree::of(Node::build(0, &entries(prefix, chunk)?), 0)) })
+    }
+
+    /// Whether a source that cuts parts at `chunk_bytes` may have sent `chunk`.
+    pub fn is_within(chunk_bytes: usize, mut chunk: &[u8]) -> bool {
+        chunk.len() <= chunk_bytes || take_entry(&mut chunk).is_some() && chunk.is_empty()
     }
 
     /// Where it belongs.
@@ -126,6 +123,33 @@ impl Subtree {
     pub fn hash(&self) -> Hash {
         self.donor.hash_of(self.prefix)
     }
+}
+
+fn entries(prefix: Prefix, mut chunk: &[u8]) -> Result<Vec<Entry<'_>>, ChunkError> {
+    let mut entries: Vec<Entry> = Vec::new();
+    while !chunk.is_empty() {
+        let entry = take_entry(&mut chunk).ok_or(ChunkError::Truncated)?;
+        if entries.last().is_some_and(|last| last.key >= entry.key) {
+            return Err(ChunkError::OutOfOrder);
+        }
+        if !prefix.contains(entry.key) {
+            return Err(ChunkError::OutsidePrefix);
+        }
+        entries.push(entry);
+    }
+    Ok(entries)
+}
+
+/// It is keyed with the hash of the part that is wanted, so nobody can prepare entries that collide.
+fn digest(wanted: &Hash, (key, value): (&Key, &[u8])) -> u64 {
+    let hash = blake3::Hasher::new_keyed(wanted).update(key).update(value).finalize();
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+fn put_entry(chunk: &mut Vec<u8>, (key, value): (&Key, &[u8])) {
+    chunk.extend(key);
+    chunk.extend((value.len() as u32).to_le_bytes());
+    chunk.extend(value);
 }
 
 fn take_entry<'a>(chunk: &mut &'a [u8]) -> Option<Entry<'a>> {
@@ -181,14 +205,48 @@ impl Trie {
     /// The entries under `prefix` in order, each as its key, the length of its value (4 bytes,
     /// little-endian) and the value.
     pub fn chunk(&self, prefix: Prefix) -> Vec<u8> {
-        let size = self.span(prefix).size();
-        let mut chunk = Vec::with_capacity(size.bytes);
-        for (key, value) in self.iter_from(&prefix.first()).take(size.entries) {
-            chunk.extend(key);
-            chunk.extend((value.len() as u32).to_le_bytes());
-            chunk.extend(value);
-        }
+        let mut chunk = Vec::with_capacity(self.chunk_bytes(prefix));
+        self.entries_under(prefix).for_each(|entry| put_entry(&mut chunk, entry));
         chunk
+    }
+
+    fn entries_under(&self, prefix: Prefix) -> impl Iterator<Item = (&Key, &[u8])> {
+        self.iter_from(&prefix.first()).take(self.span(prefix).size().entries)
+    }
+
+    /// A digest of each entry under `prefix`, with which to ask for the part whose hash is `wanted`.
+    pub fn digests(&self, prefix: Prefix, wanted: &Hash) -> impl Iterator<Item = u64> {
+        self.entries_under(prefix).map(|entry| digest(wanted, entry))
+    }
+
+    /// For a receiver with these `digests`: which of its entries are gone or changed, by position,
+    /// and a chunk of the entries that it lacks.
+    pub fn patch(&self, prefix: Prefix, digests: &[u64]) -> (Vec<u32>, Vec<u8>) {
+        let (hash, mut chunk) = (self.hash_of(prefix), Vec::new());
+        let mut unmatched: HashSet<u64> = digests.iter().copied().collect();
+        for entry in self.entries_under(prefix) {
+            if !unmatched.remove(&digest(&hash, entry)) {
+                put_entry(&mut chunk, entry);
+            }
+        }
+        let stale = (0..).zip(digests).filter(|(_, digest)| unmatched.contains(digest));
+        (stale.map(|(position, _)| position).collect(), chunk)
+    }
+
+    /// Its part under `prefix` after a [patch](Self::patch) from anywhere. The result shares the
+    /// memory of all buckets that have not changed.
+    pub fn patched(
+        &self,
+        prefix: Prefix,
+        stale: &[u32],
+        chunk: &[u8],
+    ) -> Result<Subtree, ChunkError> {
+        let own = (0..).zip(self.entries_under(prefix));
+        let gone = own.filter(|(position, _)| stale.binary_search(position).is_ok());
+        let mut changes: Changes = gone.map(|(_, (key, _))| (*key, None)).collect();
+        let new = entries(prefix, chunk)?.into_iter();
+        changes.extend(new.map(|entry| (*entry.key, Some(entry.value.to_vec().into()))));
+        Ok(self.apply(&changes).subtree(prefix))
     }
 
     /// The entries under `prefix`, to be grafted into another trie with no copying or hashing.

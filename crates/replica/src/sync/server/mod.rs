@@ -4,8 +4,8 @@
 //! overdue recovery depends on that, and calls from the address of the replica that is to go.
 
 use super::{
-    Allowance, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, Table, history::HOLD_MS,
-    places::Places,
+    Allowance, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, history::HOLD_MS,
+    places::Places, work::Place,
 };
 use crate::{
     Runtime,
@@ -207,19 +207,28 @@ impl Server {
                 _ = ctx.sleep(super::snapshot::part_limit(&self.shared)) => None,
             },
             Request::Part { height, table, prefix } => {
-                let state = pinned.as_ref().filter(|version| version.height() == height)?.state();
-                let trie = match table {
-                    Table::Zone => &state.zone,
-                    Table::Books => &state.books,
-                };
-                if let Some(outline) = super::outline_if_large(trie, prefix, self.chunk_bytes) {
-                    return Some(Reply::Outline(outline));
-                }
-                let chunk = trie.chunk(prefix);
-                self.shared.allowance.spend(ctx, chunk.len()).await;
-                Some(Reply::Chunk(chunk.into()))
+                self.part(ctx, pinned, height, (table, prefix), None).await
+            }
+            Request::Patch { height, table, prefix, digests } => {
+                self.part(ctx, pinned, height, (table, prefix), Some(&digests)).await
             }
         }
+    }
+
+    async fn part(
+        &self,
+        ctx: &impl Runtime,
+        pinned: &Option<Arc<Version>>,
+        height: u64,
+        place: Place,
+        digests: Option<&[u64]>,
+    ) -> Option<Reply> {
+        let version = pinned.as_ref().filter(|version| version.height() == height)?;
+        let reply = super::part(version, place, digests, self.chunk_bytes);
+        if let Reply::Chunk(chunk) | Reply::Patch(_, chunk) = &reply {
+            self.shared.allowance.spend(ctx, chunk.len()).await;
+        }
+        Some(reply)
     }
 
     /// Rule: the address is the roster's, so no caller can have this replica dial a stranger.
@@ -254,14 +263,14 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
 
     fn has_pinned_for(&self, request: &Request) -> bool {
         let pinned = self.pinned.as_ref().map(|version| version.height());
-        matches!(request, Request::Part { height, .. } if Some(*height) == pinned)
+        pinned.is_some() && request.part_of() == pinned
     }
 
     /// If `request` is for a part of a version that is at hand, keeps that and the steps after it.
     fn pin_for(&mut self, request: &Request) -> bool {
-        let Request::Part { height, .. } = request else { return false };
+        let Some(height) = request.part_of() else { return false };
         if !self.has_pinned_for(request) {
-            self.pinned = self.server.history.version(*height);
+            self.pinned = self.server.history.version(height);
         }
         self.pinned.as_ref().inspect(|_| self.server.history.hold()).is_some()
     }

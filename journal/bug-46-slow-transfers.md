@@ -1,0 +1,15 @@
+# Bug 46: a slow transfer never ended, and a returning site needed the memory of two zones
+
+**How it showed.** With a transfer that took longer than a refresh period, under steady updates, a site fetched eight times the zone and stored
+nothing (`never-catches-up.py`). A site that returned after two minutes took the memory of two zones, and aborted without it (`returning-site-memory.py`).
+
+**Cause.** An attempt is for one version, and ends when its sources are replaced. The next attempt kept only the chunks of 256 kB that had not
+changed at all, and under load that is none. Each chunk also replaced its whole subtree in memory, while the old version was still held.
+
+**Fix.** For a part of which it has an older form, the replica sends a digest of 8 bytes for each entry, and gets only the entries that differ, as
+with rsync. It applies them to its own trie, so unchanged buckets stay shared, and checks the result against the sealed hash as before. Following the
+steps during a transfer would have been no cure: a step cannot be checked against a trie that is incomplete.
+
+**Test.** `a_replica_whose_every_chunk_has_changed_fetches_and_stores_only_the_changes`, in `replica/src/sync/tests.rs`.
+
+**Cost.** A new request and reply at the transfer port. Both ends hash each such part once more. This was not run with a zone of 6 GB.
