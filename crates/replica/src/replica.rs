@@ -512,7 +512,7 @@ impl Replica {
             is_first_run: self.is_new,
         };
         let on_disk = Fence::fetched(&state);
-        let follower = Follower::new(shared.clone(), from_peers);
+        let follower = Follower::new(shared.clone(), from_peers, &state);
 
         // A task gets its own clones of what is listed. Those that compute get a thread too.
         macro_rules! task {

@@ -25,9 +25,7 @@ use anyhow::Context as _;
 use assembler::Assembler;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use septet_ledger::{
-    Executed, Finalized, Ledger, Period, Roster, State, Step, Unsealed, Unsound, Version,
-};
+use septet_ledger::{Executed, Finalized, Ledger, Period, Roster, State, Step, Unsealed, Version};
 use septet_zone::Fact;
 use speculations::{Speculation, Speculations};
 use std::{collections::VecDeque, sync::Arc};
@@ -39,8 +37,8 @@ const MAX_SIGNATURES: usize = 32_768;
 
 /// What comes from peers.
 pub enum Fetched {
-    /// Steps to check. The answer says whether any was new.
-    Steps(Vec<Step>, oneshot::Sender<Result<bool, Unsound>>),
+    /// Checked steps, each with the version that it leads to. The answer says whether any was new.
+    Steps(Vec<(Step, Arc<Version>)>, oneshot::Sender<bool>),
     /// A whole version, already checked.
     Whole(Arc<Version>),
 }
@@ -117,7 +115,7 @@ impl<E: Runtime> Pipeline<E> {
                     self.execute(&block, &held)?;
                 },
                 fetched = fetched.recv() => match fetched.context("transfer has stopped")? {
-                    Fetched::Steps(steps, verdict) => drop(verdict.send(self.follow(steps).await)),
+                    Fetched::Steps(steps, verdict) => _ = verdict.send(self.follow(steps).await),
                     Fetched::Whole(version) => self.install(version).await,
                 },
                 held = only_if(has_room, shared.notarized.wait(|held| held.take_if(follows))) => {
@@ -271,20 +269,16 @@ impl<E: Runtime> Pipeline<E> {
         self.sealing.push_back((unsealed, None));
     }
 
-    async fn follow(&mut self, mut steps: Vec<Step>) -> Result<bool, Unsound> {
+    async fn follow(&mut self, steps: Vec<(Step, Arc<Version>)>) -> bool {
         let height = self.sealed.height();
-        for step in &mut steps {
-            if step.after == self.sealed.height() && step.seal.claim.height > step.after {
-                // The seal covers only the result, so a source could pad what we store and pass on.
-                step.zone.retain(|key, value| self.sealed.zone.get(key) != value.as_deref());
-                step.books.retain(|key, value| self.sealed.books.get(key) != value.as_deref());
-                let version = self.sealed.follow(&self.stages.shared.cluster, step)?;
+        for (step, version) in steps {
+            if step.after == self.sealed.height() {
                 let before = self.sealed.zone.clone();
                 self.skip_to(version.state(), || Some(septet_zone::touched(&before, &step.zone)));
-                self.pass_on(Arc::new(version), Some(step)).await;
+                self.pass_on(version, Some(&step)).await;
             }
         }
-        Ok(self.sealed.height() > height)
+        self.sealed.height() > height
     }
 
     async fn install(&mut self, version: Arc<Version>) {

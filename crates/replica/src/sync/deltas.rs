@@ -2,21 +2,31 @@
 //!
 //! Every site is asked now and then, and at once when the pipeline is stuck. Whichever site's
 //! answer gets this replica further is asked again, so a source that stalls costs only its turn.
+//!
+//! Rule: the pipeline gets only steps that have been applied and checked here. A genuine seal can
+//! be put on any changes, and what those cost to apply is the source's choice.
 
 use super::{Reply, Request, client::Source, server::WAIT_FOR_STEP, snapshot};
 use crate::{Runtime, execute::Fetched, forks::Forked, shared::Shared, watched::Watched};
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;
 use futures::future::{join_all, join4};
-use septet_ledger::{Site, Step};
+use septet_ledger::{Site, State, Step, Version};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot};
 
 /// A source is asked at least every so many pauses, however well things seem to go.
 const PAUSES_BETWEEN_POLLS: u32 = 8;
-/// Only applying a step shows that it is false, and that holds up the pipeline.
+/// Only applying a step shows that it is false, and that holds up the other sources.
 const REST_AFTER_LIE: Duration = Duration::from_secs(10);
+/// A step with more changes is not tried, and its version is fetched instead. Each false change can
+/// cost 160 hashes and 2 kB.
+const MAX_CHANGES: usize = 1 << 16;
 const STEPS_LIMIT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+#[error("a step has too many changes")]
+struct TooLarge;
 
 pub struct Follower {
     shared: Arc<Shared>,
@@ -24,11 +34,15 @@ pub struct Follower {
     /// The sources that, when last asked, no longer had the steps that this replica needs,
     /// each with the height that it asked from.
     lacking: Watched<BTreeMap<Site, u64>>,
+    /// The state with which the replica began, until it has a sealed one. The lock is held while
+    /// steps are checked and taken, so that those of several sources are applied only once.
+    unsealed: Mutex<Option<State>>,
 }
 
 impl Follower {
-    pub fn new(shared: Arc<Shared>, pipeline: mpsc::Sender<Fetched>) -> Self {
-        Self { shared, pipeline, lacking: Watched::default() }
+    pub fn new(shared: Arc<Shared>, pipeline: mpsc::Sender<Fetched>, state: &State) -> Self {
+        let unsealed = Mutex::new(shared.sealed.get().is_none().then(|| state.clone()));
+        Self { shared, pipeline, lacking: Watched::default(), unsealed }
     }
 
     pub async fn run(&self, ctx: impl Runtime) {
@@ -120,6 +134,10 @@ impl Follower {
                 self.lacking.with(|sites| sites.retain(|of, asked| *of != site || *asked == after));
                 match self.offer(steps).await {
                     Ok(is_further) => return is_further && (more || wait),
+                    Err(lie) if lie.is::<TooLarge>() => {
+                        self.lacking.update(|sites| sites.insert(site, after));
+                        ctx.sleep(REST_AFTER_LIE).await;
+                    }
                     Err(lie) => {
                         // An honest site's steps do not fit either, if it holds another history.
                         if !source.newest(STEPS_LIMIT).await.is_err_and(|it| it.is::<Forked>()) {
@@ -137,18 +155,43 @@ impl Follower {
 
     /// True if the steps got this replica further.
     async fn offer(&self, steps: Vec<Bytes>) -> anyhow::Result<bool> {
-        let steps: Result<Vec<Step>, _> = steps.iter().map(|s| borsh::from_slice(s)).collect();
-        let steps = steps.context("a malformed step")?;
-        let Some(last) = steps.last() else { return Ok(false) };
-        let cluster = &self.shared.cluster;
-        let key = self.shared.head.with(|head| head.affairs.zone_key(cluster));
-        ensure!(key.is_none_or(|key| last.seal.verify(&cluster.origin, &key)), "a forged seal");
-        if last.seal.claim.height <= self.shared.sealed.height() {
+        let mut unsealed = self.unsealed.lock().await;
+        let sealed = self.shared.sealed.get().inspect(|_| *unsealed = None);
+        let Some(state) = sealed.as_deref().map(Version::state).or(unsealed.as_ref()) else {
             return Ok(false);
+        };
+        let mut checked = Vec::new();
+        let outcome = self.check(state, &steps, &mut checked);
+        if checked.is_empty() {
+            return outcome.map(|()| false);
         }
         let (verdict, judged) = oneshot::channel();
-        let _ = self.pipeline.send(Fetched::Steps(steps, verdict)).await;
-        judged.await.unwrap_or(Ok(false)).context("a step that is not the sealed one")
+        let _ = self.pipeline.send(Fetched::Steps(checked, verdict)).await;
+        let is_further = judged.await.unwrap_or(false);
+        outcome.map(|()| is_further)
+    }
+
+    /// Applies those of `steps` that go on from `state`, as far as they are sound.
+    fn check(
+        &self,
+        state: &State,
+        steps: &[Bytes],
+        checked: &mut Vec<(Step, Arc<Version>)>,
+    ) -> anyhow::Result<()> {
+        for step in steps {
+            let state = checked.last().map_or(state, |(_, version)| version.state());
+            let mut step: Step = borsh::from_slice(step).context("a malformed step")?;
+            if step.after != state.height() || step.seal.claim.height <= step.after {
+                continue;
+            }
+            ensure!(step.zone.len() + step.books.len() <= MAX_CHANGES, TooLarge);
+            // The seal covers only the result, so a source could pad what we store and pass on.
+            step.zone.retain(|key, value| state.zone.get(key) != value.as_deref());
+            step.books.retain(|key, value| state.books.get(key) != value.as_deref());
+            let version = state.follow(&self.shared.cluster, &step);
+            checked.push((step, version.context("a step that is not the sealed one")?.into()));
+        }
+        Ok(())
     }
 
     async fn pause(&self, ctx: &impl Runtime) {

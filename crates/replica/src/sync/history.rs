@@ -130,6 +130,15 @@ mod tests {
     use super::*;
     use septet_ledger::testing::Log;
 
+    /// Two updates make such a step, if their new names follow another registrar's large ones.
+    #[test]
+    #[should_panic(expected = "no peer gets this step")]
+    fn known_bug_48_a_step_of_9_mb_is_handed_out() {
+        let history = History::default();
+        history.push_step(1, &vec![0; 9 << 20]);
+        assert!(history.steps_after(1).is_some(), "no peer gets this step");
+    }
+
     #[test]
     fn an_old_version_is_found_for_as_long_as_it_is_pinned() {
         let (mut log, history) = (Log::serving(1, 5), History::default());

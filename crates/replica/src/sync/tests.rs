@@ -236,7 +236,7 @@ fn a_follower_finds_the_only_holder_on_its_sites_other_port() {
         let behind = (1..=6).map(|site| (site, 1, Play::Behind));
         let cast: Vec<_> = behind.chain([(3, 2, Play::Ahead)]).collect();
         let (pipeline, mut fetched) = tokio::sync::mpsc::channel(1);
-        let follower = Follower::new(stage(&ctx, &all, &cast).await, pipeline);
+        let follower = Follower::new(stage(&ctx, &all, &cast).await, pipeline, all[0].state());
         ctx.child("follow").spawn(|ctx| async move { follower.run(ctx).await });
         let Some(Fetched::Whole(version)) = fetched.recv().await else { panic!("no version") };
         assert_eq!(version.height(), all[2].height());
@@ -252,7 +252,7 @@ fn a_follower_stops_waiting_for_a_version_that_its_peers_have_lost() {
         let (shared, (pipeline, _fetched)) =
             (stage(&ctx, &all, &cast).await, tokio::sync::mpsc::channel(1));
         shared.disk_is_sound.set(true);
-        let follower = Follower::new(shared.clone(), pipeline);
+        let follower = Follower::new(shared.clone(), pipeline, all[0].state());
         ctx.child("follow").spawn(|ctx| async move { follower.run(ctx).await });
         shared.caught_up.until(|caught_up| *caught_up).await;
         assert_eq!(shared.sealed.height(), all[0].height());
@@ -353,4 +353,49 @@ fn a_replica_whose_every_chunk_has_changed_fetches_and_stores_only_the_changes()
             |(key, value): &(_, &[u8])| old.get(key).map(<[u8]>::as_ptr) == Some(value.as_ptr());
         assert!(tries[0].iter().filter(is_shared).count() > zone.iter().count() * 3 / 4);
     });
+}
+
+/// What a follower hands to its pipeline, and whether it finds a lie, if site 1 answers with a step
+/// of so many false changes under a genuine seal.
+fn follow_a_false_step(changes: u32) -> (bool, bool) {
+    let all = versions();
+    Runner::timed(Duration::from_secs(60)).start(|ctx| async move {
+        let (shared, (pipeline, mut fetched)) =
+            (stage(&ctx, &all, &[]).await, tokio::sync::mpsc::channel(1));
+        let junk = |number: u32| {
+            let key = [&[0; 16][..], &number.to_be_bytes()].concat();
+            (key.try_into().unwrap(), Some(Bytes::new()))
+        };
+        let (zone, seal) = ((0..changes).map(junk).collect(), all[1].seal().clone());
+        let step = septet_ledger::Step { after: all[0].height(), zone, books: [].into(), seal };
+        let card = all[0].state().affairs.roster.card(1).unwrap();
+        let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
+        let (step, has_lied) = (encode(&step), Arc::new(crate::watched::Watched::new(false)));
+        let is_doubted = has_lied.clone();
+        ctx.child("port").spawn(move |ctx| async move {
+            while let Ok((_, mut sink, mut stream)) = listener.accept().await {
+                let (step, is_doubted) = (step.clone(), is_doubted.clone());
+                ctx.child("connection").spawn(move |_| async move {
+                    let mut has_sent = false;
+                    while let Ok((_, asked)) = receive::<Envelope>(&mut stream, 1 << 10).await {
+                        // A follower that has found a step false asks for the source's history.
+                        is_doubted.update(|it| *it |= has_sent && matches!(asked, Request::Newest));
+                        has_sent = matches!(asked, Request::Steps { .. });
+                        let steps = Reply::Steps(vec![step.clone()], false);
+                        let _ =
+                            send(&mut sink, if has_sent { &steps } else { &Reply::Lacking }).await;
+                    }
+                });
+            }
+        });
+        let follower = Follower::new(shared, pipeline, all[0].state());
+        ctx.child("follow").spawn(|ctx| async move { follower.run(ctx).await });
+        ctx.sleep(Duration::from_secs(3)).await;
+        (fetched.try_recv().is_ok(), has_lied.get())
+    })
+}
+
+#[test]
+fn a_false_step_never_reaches_the_pipeline_and_a_huge_one_is_not_even_tried() {
+    assert_eq!([100, 70_000].map(follow_a_false_step), [(false, true), (false, false)]);
 }

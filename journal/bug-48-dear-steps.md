@@ -1,0 +1,17 @@
+# Bug 48: one false step cost 1.2 GB, and two registrars make steps that no peer serves
+
+**How it showed.** A hostile source sent 660,000 changes with keys that nearly collide. The replica took 1.2 GB, and held up its pipeline for 2 s, before
+it found the step false (`step-bomb.py`). Also, two updates can make a step of 9 MB, which a candidate cannot get, so that its handover is late (`large-steps.py`).
+
+**Cause.** The pipeline applied whatever a source sent, up to 16 MB. Checking the seal first is no cure, since a genuine seal can be put on
+any changes. A false chunk of a transfer could cost as much. As for the large steps, a new name rewrites the whole leaf before it, and a step holds whole leaves.
+
+**Fix.** Steps are applied and checked on the follower's thread, and the pipeline gets only the results. A step of more than 65,536 changes is not
+tried, and its version is fetched instead. A chunk that is larger than any source cuts it is refused before it is decoded.
+
+**Test.** `a_false_step_never_reaches_the_pipeline_and_a_huge_one_is_not_even_tried`, in `replica/src/sync/tests.rs`.
+
+**Still open, and not reached.** A step of over 8 MB is still not served, and the replica fetches the changed entries after a wait of about 1.25 s. No answer
+is wrong. The cure is a step that holds only the changed link of a leaf. `known_bug_48_a_step_of_9_mb_is_handed_out` shows it.
+
+**Cost.** A false step can still cost about a tenth of what it did, once in 10 s for each hostile site, and the other sources wait meanwhile.
