@@ -349,8 +349,9 @@ fn a_replica_whose_every_chunk_has_changed_fetches_and_stores_only_the_changes()
 
         let (bytes, whole) = (*shared.transferred_bytes.lock(), zone.size_bytes());
         assert!(bytes < whole / 10, "it has fetched {bytes} of {whole} bytes");
-        let is_shared =
-            |(key, value): &(_, &[u8])| old.get(key).map(<[u8]>::as_ptr) == Some(value.as_ptr());
+        let is_shared = |(key, value): &(&[u8; 20], &[u8])| {
+            old.get(key).map(<[u8]>::as_ptr) == Some(value.as_ptr())
+        };
         assert!(tries[0].iter().filter(is_shared).count() > zone.iter().count() * 3 / 4);
     });
 }
