@@ -129,8 +129,8 @@ impl Fetcher {
             .min_by_key(|(turn, _)| *turn)
     }
 
-    /// Returns once f or fewer sources serve `job`, and an offer comes before its `turn`.
-    async fn earlier_turn<E: Runtime>(&self, ctx: &E, job: &Job, turn: Turn) {
+    /// Gives the offers, once f or fewer sources serve `job` and one of them comes before its `turn`.
+    async fn earlier_turn<E: Runtime>(&self, ctx: &E, job: &Job, turn: Turn) -> Vec<Offer<E>> {
         let (shared, faults) = (&job.shared, job.shared.cluster.faults());
         job.work.until(|work| work.sources.len() <= faults).await;
         let is_earlier = |offers: &[Offer<E>]| {
@@ -139,8 +139,9 @@ impl Fetcher {
         };
         loop {
             ctx.sleep(SURVEY_INTERVAL).await;
-            if is_earlier(&survey_until(ctx, shared, part_limit(shared), is_earlier).await) {
-                return;
+            let offers = survey_until(ctx, shared, part_limit(shared), is_earlier).await;
+            if is_earlier(&offers) {
+                return offers;
             }
         }
     }
@@ -163,14 +164,34 @@ impl Fetcher {
         let enough = |offers: &[Offer<E>]| offers.len() > faults && newer(offers) >= needed;
         // Nothing else can help now, so this waits even for a network far slower than its setting.
         let mut offers = survey_until(ctx, shared, part_limit(shared), enough).await;
+        loop {
+            match self.take_turn(ctx, shared, height, offers, tries, &checkpoint).await {
+                Ok(version) => return version,
+                Err(others) => offers = others,
+            }
+        }
+    }
+
+    /// Fetches the version whose turn it is. If that gives way to other offers, it fails with those.
+    async fn take_turn<E: Runtime, Kept: Future<Output = ()>>(
+        &mut self,
+        ctx: &E,
+        shared: &Arc<Shared>,
+        height: u64,
+        mut offers: Vec<Offer<E>>,
+        tries: &mut [Trie; 2],
+        checkpoint: impl Fn([Trie; 2]) -> Kept,
+    ) -> Result<Option<Arc<Version>>, Vec<Offer<E>>> {
+        let faults = shared.cluster.faults();
         // A hostile site can make the survey last, and offer what was sealed meanwhile.
         let above = height.max(shared.sealed.height());
         let Some((turn @ (earlier_turns, site), summary)) = self.choose(&offers, above, faults)
         else {
             self.turns.clear();
-            return None;
+            return Ok(None);
         };
         let summary = summary.clone();
+        let offerer = if site == COMMON { offers[faults].0.site } else { site };
         let common_height = offers.get(faults).map_or(0, |(_, it)| it.seal.claim.height);
         let Claim { height, time_ms, .. } = summary.seal.claim;
         // The date can go back, so an earlier date alone does not make a seal older.
@@ -203,13 +224,16 @@ impl Fetcher {
         let limit = part_limit(shared) * (2 << earlier_turns.min(MAX_DOUBLINGS));
         let cut_short = async {
             select! {
-                _ = shared.sealed.after(height - 1) => false,
-                _ = self.earlier_turn(ctx, &job, turn) => true,
+                _ = shared.sealed.after(height - 1) => None,
+                others = self.earlier_turn(ctx, &job, turn) => Some(others),
             }
         };
         // A turn that gives way is not counted, or a hostile site could take each one away.
-        if !job.oversee(ctx, limit, checkpoint, cut_short).await {
-            self.turns.insert(site, earlier_turns + 1);
+        let others = job.oversee(ctx, limit, checkpoint, cut_short).await;
+        if others.is_none() {
+            for site in BTreeSet::from([site, offerer]) {
+                *self.turns.entry(site).or_default() += 1;
+            }
         }
         workers.iter().for_each(|worker| worker.abort());
         job.name_the_slow();
@@ -225,7 +249,10 @@ impl Fetcher {
         let version = version.filter(|version| shared.agrees_with(&SealedPauses::of(version)));
         let elapsed = ctx.current().duration_since(started).unwrap_or_default();
         tracing::info!(bytes, ?elapsed, complete = version.is_some(), "fetching has ended");
-        version.map(Arc::new)
+        match others.filter(|_| version.is_none()) {
+            Some(others) => Err(others),
+            None => Ok(version.map(Arc::new)),
+        }
     }
 }
 
@@ -243,20 +270,20 @@ struct Job {
 impl Job {
     /// Returns when the version is here or no source is left. Sources that may all be hostile
     /// could drip for ever, so they have only `limit`. Gives what `cut_short` does, if that is first.
-    async fn oversee<Kept: Future<Output = ()>>(
+    async fn oversee<T, Kept: Future<Output = ()>>(
         &self,
         ctx: &impl Runtime,
         limit: Duration,
         checkpoint: impl Fn([Trie; 2]) -> Kept,
-        cut_short: impl Future<Output = bool>,
-    ) -> bool {
+        cut_short: impl Future<Output = Option<T>>,
+    ) -> Option<T> {
         let mut cut_short = std::pin::pin!(cut_short);
         let (mut kept_at, mut deadline) = (ctx.current(), None);
         loop {
             if self.work.with(|work| work.sources.len() <= self.shared.cluster.faults())
                 && ctx.current() > *deadline.get_or_insert(ctx.current() + limit)
             {
-                return false;
+                return None;
             }
             let (fraction, tries) = self.work.with(|work| (work.fraction(), work.tries.clone()));
             // Rule: f sites cannot make a replica that has a version say that it is catching up.
@@ -269,9 +296,7 @@ impl Job {
                 kept_at = ctx.current();
             }
             select! {
-                _ = self.work.until(|work| work.is_done() || work.sources.is_empty()) => {
-                    return false;
-                },
+                _ = self.work.until(|work| work.is_done() || work.sources.is_empty()) => return None,
                 outcome = &mut cut_short => return outcome,
                 _ = ctx.sleep(PROGRESS_INTERVAL) => {},
             }

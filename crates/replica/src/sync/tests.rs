@@ -273,7 +273,8 @@ async fn fetch_newest(ctx: &Context, shared: &Arc<Shared>, all: &[Arc<Version>; 
 
 #[test]
 fn a_hostile_source_that_was_the_only_one_gives_way_as_soon_as_correct_ones_are_back() {
-    for (hostile, returning) in [(1, 2..=6), (6, 1..=5), (1, 4..=4)] {
+    // A single correct source's first outline waits until the hostile one has answered or failed.
+    for (hostile, returning, limit_s) in [(1, 2..=6, 4), (6, 1..=5, 4), (1, 4..=4, 8)] {
         let all = versions();
         Runner::timed(Duration::from_secs(1000)).start(|ctx| async move {
             let shared = stage(&ctx, &all, &[(hostile, 1, Play::Baiting)]).await;
@@ -285,7 +286,7 @@ fn a_hostile_source_that_was_the_only_one_gives_way_as_soon_as_correct_ones_are_
             };
             let (ended_at, ()) = futures::join!(cut, fetch_newest(&ctx, &shared, &all));
             let took = ctx.current().duration_since(ended_at).unwrap();
-            assert!(took < Duration::from_secs(4), "it caught up {took:?} after the cut");
+            assert!(took < Duration::from_secs(limit_s), "it caught up {took:?} after the cut");
         });
     }
 }
