@@ -5,6 +5,9 @@ use crate::{Candidacy, Cluster, Member, Problem, Roster, RosterProof, Settings, 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
+/// An incarnation whose data folder has a folder of this name is known to have lost votes.
+pub const LOST_VOTES: &str = "lost-votes";
+
 /// How long after [`Order::Serve`] the warden sends a replica queries, if it has not said that it
 /// is [ready for them](Report::Serving).
 pub const SERVING_LIMIT: Duration = Duration::from_secs(1);

@@ -1,6 +1,7 @@
 //! Finds out whether this replica's disk has lost votes that it cast, or versions that it stored.
 //!
 //! Rule: a replica without its vote journal is a new incarnation, or it might vote twice in a view.
+//! The one exception is for a cluster that has no quorum without it: see [`rejoin`].
 //! An old copy of a journal looks as sound as the real one, so the replica keeps a [`Mark`] of how
 //! far its journal reaches in two other places: with its secrets, and with its peers. It signs the
 //! peers' copies, so one peer is enough to convict the disk, and no peer can frame it.
@@ -11,6 +12,8 @@
 //! Rule: a replica votes only when a quorum has answered its mark, the other peers have had the time
 //! to, and it lacks no version that one of them has proven and a quorum may have forgotten. So
 //! sites that were restored together do not outvote one that remembers what came after.
+
+pub mod rejoin;
 
 use crate::{
     Runtime,
@@ -205,15 +208,25 @@ pub async fn run(
     keyring: Arc<Keyring>,
 ) -> anyhow::Result<()> {
     let kept = keyring.mark().or_unfit()?;
-    check(&ctx, &shared, kept, "its secrets show").await?;
+    let has_lost_votes = rejoin::has_lost_votes(&ctx).await?;
+    if !has_lost_votes {
+        check(&ctx, &shared, kept, "its secrets show").await?;
+    }
     let run = shared.date_ms();
     let own = SignedMark::new(kept, run, &shared, keyring.identity());
     let (first, block_heights) = (own.clone(), BTreeMap::new());
     let marks = Marks { first, own, highest_heard: kept, block_heights, highest_seal: 0 };
     let marks = Watched::new(marks);
     let fitness = Fitness { ctx: &ctx, shared: &shared, keyring: &keyring, marks: &marks };
+    let vouch_and_mark = async {
+        match has_lost_votes {
+            true => rejoin::wait(&ctx, &shared).await?,
+            false => fitness.vouch().await?,
+        }
+        fitness.keep_marks(has_lost_votes).await
+    };
     select! {
-        failure = async { fitness.vouch().await?; fitness.keep_marks().await } => failure,
+        failure = vouch_and_mark => failure,
         _ = sync::exchange_marks(&ctx, &shared, &marks) => Ok(()),
     }
 }
@@ -267,7 +280,7 @@ impl<E: Runtime> Fitness<'_, E> {
         self.marks.update(|marks| marks.own = own);
     }
 
-    async fn keep_marks(&self) -> anyhow::Result<()> {
+    async fn keep_marks(&self, has_rejoined: bool) -> anyhow::Result<()> {
         let Self { ctx, shared, keyring, marks } = *self;
         let epoch = shared.head.with(|head| head.progress.epoch);
         let last_view = StoredVotes::read(ctx, epoch).await?.last_view().unwrap_or(0);
@@ -276,12 +289,13 @@ impl<E: Runtime> Fitness<'_, E> {
         let is_loss = |heard: Mark| {
             (heard.epoch, heard.view) > at_start.max((vouched.epoch, vouched.view))
                 && heard.epoch >= shared.stored_epoch()
+                && !has_rejoined
         };
         loop {
             let heard = marks.with(|marks| marks.highest_heard);
             if is_loss(heard) {
-                keyring.set_mark(Mark { view: u64::MAX, ..heard })?;
-                return Err(loss(heard, "a peer that has answered late shows").context(Unfit));
+                let finding = loss(heard, "a peer that has answered late shows");
+                return Err(rejoin::convict(ctx, finding.context(Unfit)).await);
             }
             if !shared.may_vote.get() {
                 shared.may_vote.set(true);
@@ -326,13 +340,12 @@ async fn check(ctx: &impl Runtime, shared: &Shared, mark: Mark, who: &str) -> an
     if votes.last_view() >= Some(view) {
         return Ok(());
     }
-    Err(votes.damage().unwrap_or(loss(mark, who).context(Unfit)))
+    Err(rejoin::convict(ctx, votes.damage().unwrap_or(loss(mark, who).context(Unfit))).await)
 }
 
 fn loss(Mark { epoch, view, .. }: Mark, who: &str) -> anyhow::Error {
-    let view = if view == u64::MAX { "a later view".into() } else { format!("view {view}") };
     anyhow::anyhow!(
-        "its disk has gone back: {who} that it got to {view} of epoch {epoch}, \
+        "its disk has gone back: {who} that it got to view {view} of epoch {epoch}, \
          and its vote journal {} ends before that",
         journal_of(epoch)
     )

@@ -21,7 +21,7 @@ const STRANGERS_PER_S: u32 = 500;
 
 pub struct Notary {
     shared: Arc<Shared>,
-    keyring: Arc<Keyring>,
+    pub keyring: Arc<Keyring>,
     /// The current second, and the strangers served in it.
     strangers: Mutex<(u64, u32)>,
 }

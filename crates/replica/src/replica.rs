@@ -143,6 +143,7 @@ impl Replica {
             disk_is_sound: Watched::default(),
             may_vote: Watched::default(),
             peers_marks: keyring.peers_marks.clone(),
+            rejoining: Default::default(),
             highest_block: Default::default(),
             disk_fault: Watched::default(),
             has_lost_files: Watched::default(),

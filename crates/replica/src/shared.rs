@@ -51,6 +51,7 @@ pub struct Shared {
     pub disk_is_sound: Watched<bool>,
     /// A quorum has borne that out, and no peer has proven a history that its votes might undo.
     pub may_vote: Watched<bool>,
+    pub rejoining: Mutex<crate::fitness::rejoin::Rejoining>,
     pub peers_marks: Arc<crate::fitness::PeersMarks>,
     /// The height of the highest block that it has kept.
     pub highest_block: Mutex<u64>,

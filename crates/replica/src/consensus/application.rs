@@ -336,7 +336,18 @@ impl<E: Runtime> Reporter for Voter<E> {
                 votes.lock().note(vote.view().get(), vote.signer(), vote.proposal.payload.0);
                 timer.note_vote(vote.signer(), vote.view().get(), false);
             }
-            Activity::Nullify(vote) => timer.note_vote(vote.signer(), vote.view().get(), true),
+            // Its own vote is reported only once it is on disk.
+            Activity::Nullify(vote) => {
+                timer.note_vote(vote.signer(), vote.view().get(), true);
+                let Inner { shared, leaders, .. } = &*self.0;
+                let mut members = leaders.members().iter();
+                if members
+                    .any(|(it, voter)| it.identity == shared.identity && *voter == vote.signer())
+                {
+                    let given_up = &mut shared.rejoining.lock().given_up;
+                    *given_up = Some(turn(vote.round)).max(*given_up);
+                }
+            }
             Activity::Finalization(finalization) => {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);

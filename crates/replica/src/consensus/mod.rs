@@ -187,7 +187,11 @@ impl<E: Runtime> Order<E> {
             return Ok(None);
         };
         match self.keyring.voting_key(&card.member.voting_key) {
-            Ok(key) => Ok(Scheme::signer(&cluster.id, roster, *site, key)),
+            Ok(key) => {
+                let rejoined = self.shared.rejoining.lock().rejoined.filter(|it| it.0 == epoch);
+                let scheme = Scheme::signer(&cluster.id, roster, *site, key);
+                Ok(scheme.map(|scheme| scheme.rejoined_in(rejoined.map(|(_, view)| view))))
+            }
             // The epoch has ended since the caller looked, and its key is erased.
             Err(_) if self.stored_epoch() > epoch => Ok(None),
             Err(error) => Err(error),

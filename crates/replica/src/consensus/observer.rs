@@ -119,6 +119,24 @@ mod tests {
     use std::sync::Arc;
 
     #[test]
+    fn a_replica_that_has_rejoined_only_nullifies_where_it_may_have_voted_before() {
+        use commonware_consensus::simplex::types::{Notarize, Nullify};
+        let (roster, key) = (Log::new(1, 0).affairs().roster.clone(), PrivateKey::from_seed(1));
+        let scheme = Scheme::signer(&[0; 32], &roster, 1, key.into()).unwrap().rejoined_in(Some(9));
+        let votes = |view| {
+            let round = Round::new(Epoch::new(0), View::new(view));
+            let proposal = Proposal::new(round, View::zero(), Digest([1; 32]));
+            [
+                Nullify::sign::<Digest>(&scheme, round).is_some(),
+                Notarize::sign(&scheme, proposal.clone()).is_some(),
+                Finalize::sign(&scheme, proposal).is_some(),
+            ]
+        };
+        let nullifies = [true, false, false];
+        assert_eq!([8, 9, 10, 11].map(votes), [[false; 3], nullifies, nullifies, [true; 3]]);
+    }
+
+    #[test]
     fn only_five_sites_genuine_votes_of_this_epoch_finalize_a_block() {
         let mut roster = Roster::clone(&Log::new(1, 0).affairs().roster);
         let key = |site: Site| Arc::new(PrivateKey::from_seed(site.into()));

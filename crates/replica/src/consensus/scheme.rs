@@ -6,7 +6,10 @@
 //! that is cut off. Voting keys are erased with the shares, so it never has more than f of them.
 
 use crate::links::public_key;
-use commonware_consensus::simplex::{scheme::Namespace, types::Subject};
+use commonware_consensus::{
+    Viewable,
+    simplex::{scheme::Namespace, types::Subject},
+};
 use commonware_cryptography::{
     BatchEntry, BatchVerifier as _, Digest, Signer as _, Verifier as _,
     certificate::{self, AssemblyError, Attestation, Membership, Subject as _, Verification},
@@ -36,6 +39,8 @@ pub struct Scheme {
     voting_keys: Vec<PublicKey>,
     /// Simplex clones and moves its scheme, which must leave no copy of the key behind.
     signer: Option<(Participant, Arc<PrivateKey>)>,
+    /// The view in which it has [rejoined](crate::fitness::rejoin) without its earlier votes.
+    rejoined_view: Option<u64>,
 }
 
 impl Scheme {
@@ -47,7 +52,7 @@ impl Scheme {
         keys.sort();
         let (identities, voting_keys): (Vec<_>, _) = keys.into_iter().unzip();
         let identities = Generic::verifier(cluster, Set::from_iter_dedup(identities));
-        Self { identities, voting_keys, signer: None }
+        Self { identities, voting_keys, signer: None, rejoined_view: None }
     }
 
     /// Also votes for `site` with `key`. Gives nothing if the roster has no such site.
@@ -61,6 +66,11 @@ impl Scheme {
         let identity = public_key(&roster.card(site)?.member.identity);
         let me = scheme.identities.participants.index(&identity)?;
         Some(Self { signer: Some((me, key)), ..scheme })
+    }
+
+    /// Casts no vote that could conflict with those that it lost before it rejoined in `view`.
+    pub fn rejoined_in(self, view: Option<u64>) -> Self {
+        Self { rejoined_view: view, ..self }
     }
 
     /// Whether each signature is its participant's vote for `subject`.
@@ -144,6 +154,10 @@ impl certificate::Scheme for Scheme {
     }
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
+        let abstained_views = if matches!(subject, Subject::Nullify { .. }) { 0 } else { 2 };
+        if self.rejoined_view.is_some_and(|view| subject.view().get() < view + abstained_views) {
+            return None;
+        }
         let ((signer, key), namespace) = (self.signer.as_ref()?, &self.identities.namespace);
         let signature =
             with_clean_stack(|| key.sign(subject.namespace(namespace), &subject.message()));

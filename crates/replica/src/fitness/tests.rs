@@ -19,6 +19,20 @@ async fn start(
     }
 }
 
+/// In its next run it does not vote, and ends as soon as the others are seen to go on without it.
+async fn expect_to_stay_unfit(ctx: &Context, shared: &Arc<Shared>, keyring: &Arc<Keyring>) {
+    shared.may_vote.set(false);
+    shared.caught_up.set(true);
+    let others_go_on = async {
+        ctx.sleep(Duration::from_secs(4)).await;
+        let mut log = Log::serving(1, 0);
+        (0..50).for_each(|_| drop(log.idle(500)));
+        shared.sealed.set(Some(log.versions.pop().unwrap().0.into()));
+    };
+    let (failure, ()) = futures::join!(start(ctx, shared, keyring), others_go_on);
+    assert!(failure.unwrap().is::<Unfit>() && !shared.may_vote.get());
+}
+
 fn with_replica<F: Future<Output = ()>>(
     test: impl FnOnce(Context, Arc<Shared>, Arc<Keyring>) -> F,
 ) {
@@ -46,7 +60,7 @@ fn a_peers_evidence_outlasts_that_peer_and_a_restart() {
         });
         assert!(start(&ctx, &shared, &keyring).await.unwrap().is::<Unfit>());
         drop(peer.await);
-        assert!(start(&ctx, &shared, &keyring).await.unwrap().is::<Unfit>());
+        expect_to_stay_unfit(&ctx, &shared, &keyring).await;
     });
 }
 
@@ -165,7 +179,7 @@ fn the_only_peer_that_remembers_convicts_the_disk_however_late_it_answers() {
             let (failure, ()) = futures::join!(start(&ctx, &shared, &keyring), late);
             assert!(failure.is_some_and(|it| it.is::<Unfit>()));
             assert_eq!(shared.may_vote.get(), has_voted);
-            assert!(start(&ctx, &shared, &keyring).await.is_some_and(|it| it.is::<Unfit>()));
+            expect_to_stay_unfit(&ctx, &shared, &keyring).await;
         });
     }
 }

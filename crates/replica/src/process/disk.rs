@@ -7,7 +7,7 @@ use crate::{
 };
 use anyhow::{Context as _, ensure};
 use rand_core::CryptoRng;
-use septet_ledger::{Cluster, Site};
+use septet_ledger::{Cluster, Site, handover::LOST_VOTES};
 use std::{
     fs,
     io::{self, Write as _},
@@ -91,7 +91,7 @@ pub fn born_s(data: &Path) -> Option<u64> {
     Some(written.duration_since(std::time::UNIX_EPOCH).ok()?.as_secs())
 }
 
-/// Only before its first run may an incarnation's folder lack the stamp.
+/// Only before its first run, or once its votes are known to be lost, may an incarnation's folder lack the stamp.
 fn is_stamped(
     files: &dyn FileSystem,
     data: &Path,
@@ -103,8 +103,20 @@ fn is_stamped(
     let found = match files.read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             let loss = || format!("{name} is missing: the folder has lost the record of its votes");
-            ensure!(!has_run, loss());
-            return files.list(data).map(|_| false).with_context(loss);
+            let names = files.list(data);
+            let is_known =
+                names.as_ref().is_ok_and(|names| names.iter().any(|it| it == LOST_VOTES));
+            if has_run && !is_known {
+                // Its next run, if one is needed, begins with an empty folder, and may rejoin.
+                if names.is_ok() {
+                    let _unnoted = files.create_dir(&data.join(LOST_VOTES));
+                }
+                anyhow::bail!(loss());
+            }
+            if is_known {
+                files.flush_dir(data).with_context(loss)?;
+            }
+            return names.map(|_| false).with_context(loss);
         }
         found => found.with_context(|| format!("cannot read {name}"))?,
     };

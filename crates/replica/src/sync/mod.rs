@@ -23,11 +23,11 @@ pub use allowance::Allowance;
 pub use client::Source;
 pub use history::History;
 pub use mirror::{Mirror, ask as ask_blocking};
-pub use peer_rpc::{exchange_marks, is_reached_by_quorum, present};
+pub use peer_rpc::{ask_standings, exchange_marks, is_reached_by_quorum, present};
 
 use crate::{
     Runtime, encode,
-    fitness::{Recollection, SignedMark},
+    fitness::{Recollection, SignedMark, rejoin},
     shared::{Identity, Shared},
 };
 use anyhow::ensure;
@@ -82,6 +82,8 @@ pub enum Request {
     Pledge(crate::outage::Question),
     /// As `Part`, for an asker that has entries with these digests there.
     Patch { height: u64, table: Table, prefix: Prefix, digests: Vec<u64> },
+    /// Say whether you have lost votes, or which view you have given up.
+    Standing(rejoin::Nonce),
 }
 
 impl Request {
@@ -119,6 +121,7 @@ pub enum Reply {
     Pledge(crate::outage::Answer),
     /// The positions of the asker's entries that are gone or changed, and a chunk of those it lacks.
     Patch(Vec<u32>, Bytes),
+    Standing(rejoin::SignedStanding),
 }
 
 impl Reply {

@@ -4,24 +4,27 @@
 use super::{Reply, Request, client::Source, history::HOLD_MS, snapshot::part_limit};
 use crate::{
     Runtime,
-    fitness::{MARK_INTERVAL, Marks},
+    fitness::{
+        MARK_INTERVAL, Marks,
+        rejoin::{Nonce, SignedStanding},
+    },
     shared::Shared,
     watched::Watched,
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use septet_ledger::Notice;
+use septet_ledger::{Notice, Site};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Hands a ticket to the peers, any of which can put it in a block. Never ends.
 pub async fn present(ctx: &impl Runtime, shared: &Arc<Shared>, ticket: &Notice) {
     let request = || Request::Ticket(ticket.clone().into());
-    repeat(ctx, shared, shared.timing.exchange, request).await;
+    repeat(ctx, shared, shared.timing.exchange, request, |_, _| {}).await;
 }
 
 /// Has the peers keep all their steps, which this replica will need once it has read its disk or
 /// fetched a version. Never ends.
 pub async fn hold_steps(ctx: &impl Runtime, shared: &Arc<Shared>) {
-    repeat(ctx, shared, Duration::from_millis(HOLD_MS / 4), || Request::Hold).await;
+    repeat(ctx, shared, Duration::from_millis(HOLD_MS / 4), || Request::Hold, |_, _| {}).await;
 }
 
 /// Leaves this replica's mark with the peers, and notes the ones that they had. The answers also
@@ -60,6 +63,21 @@ pub async fn exchange_marks(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Wa
     join_all(shared.peers().map(exchange)).await;
 }
 
+/// Keeps asking the peers where they stand. Never ends.
+pub async fn ask_standings(
+    ctx: &impl Runtime,
+    shared: &Arc<Shared>,
+    nonce: Nonce,
+    hear: impl Fn(Site, SignedStanding),
+) {
+    let hear = |site, reply| {
+        if let Reply::Standing(standing) = reply {
+            hear(site, standing);
+        }
+    };
+    repeat(ctx, shared, MARK_INTERVAL, || Request::Standing(nonce), hear).await;
+}
+
 /// Whether so many peers reach this replica, at the address on the pending card, that they are a
 /// quorum with it.
 pub async fn is_reached_by_quorum(ctx: &impl Runtime, shared: &Arc<Shared>) -> bool {
@@ -79,12 +97,15 @@ async fn repeat(
     shared: &Arc<Shared>,
     interval: Duration,
     request: impl Fn() -> Request,
+    hear: impl Fn(Site, Reply),
 ) {
-    let request = &request;
+    let (request, hear) = (&request, &hear);
     let tell = |site| async move {
         let mut source = Source::new(ctx.child("errand"), shared.clone(), site);
         loop {
-            let _unheard = source.ask_either_port(request, part_limit(shared)).await;
+            if let Ok(reply) = source.ask_either_port(request, part_limit(shared)).await {
+                hear(site, reply);
+            }
             ctx.sleep(interval).await;
         }
     };

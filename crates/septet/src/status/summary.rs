@@ -223,8 +223,9 @@ impl Summary {
         let too_many = match self.is_stuck(witnesses.threshold) {
             true => Some(format!(
                 "Sites {} have lost their votes or secrets, and the others are too few to admit \
-                 new incarnations, so waiting will not help. Put those sites' own folders back, \
-                 and no backup: see docs/runbooks/unfit-sites.md.",
+                 new incarnations, so they rejoin only if they still have their keys and all sites \
+                 run. Put those sites' own folders back, and no backup, if that has not happened \
+                 within a minute: see docs/runbooks/unfit-sites.md.",
                 list(&unfit)
             )),
             false => (self.faults_to_spare < 0 && self.rollback.is_none()).then(|| too_many.into()),

@@ -178,3 +178,62 @@ fn a_restored_quorum_does_not_go_on_while_a_site_in_reach_has_what_it_has_lost()
 fn nor_does_one_from_an_earlier_key_period_whose_marks_nobody_keeps() {
     restore_a_quorum(true);
 }
+
+/// Of seven sites, three come back after `harm` to their folders. Says whether they get the
+/// cluster going again, with the name that was saved after their snapshots.
+fn three_sites_rejoin(harm: [&str; 3], patience: Duration) -> bool {
+    let cluster = small_cluster().start();
+    for site in 1..=3 {
+        cluster.stop(site);
+        shell(&cluster, site, "cp -a data data.aside; cp -a secrets secrets.aside");
+        cluster.start(site);
+    }
+    add(&cluster, SAVED);
+    for _ in 0..2 {
+        let height = status(&cluster, 4).height;
+        wait_until("all have stored idle versions", || {
+            cluster.sites().all(|site| status(&cluster, site).height > height + 5)
+        });
+    }
+    (1..=3).for_each(|site| cluster.stop(site));
+    for (site, harm) in (1..).zip(harm) {
+        shell(&cluster, site, harm);
+        cluster.site_command("start", site).output().unwrap();
+    }
+    let began = std::time::Instant::now();
+    while !cluster.update("r1", &format!("update add {NEWER} 3600 NS ns.example.")).status.success()
+    {
+        if began.elapsed() > patience {
+            return false;
+        }
+    }
+    for site in cluster.sites() {
+        wait_until("it has both names", || {
+            has(&cluster, site, SAVED) && has(&cluster, site, NEWER)
+        });
+    }
+    wait_until("all three are replaced", || !status(&cluster, 4).roster[..3].contains(&1));
+    true
+}
+
+#[test]
+fn three_sites_with_old_or_empty_data_rejoin_four_sound_ones() {
+    let old = "rm -r data secrets; mv data.aside data; mv secrets.aside secrets";
+    let harm = [old, "rm -r data; mv data.aside data", "rm -r data/*"];
+    assert!(three_sites_rejoin(harm, septet_lab::cluster::PATIENCE.max(Duration::from_secs(90))));
+}
+
+#[test]
+#[should_panic(expected = "only a rescue helps")]
+fn known_bug_24_three_sites_that_have_lost_their_keys_rejoin_four_sound_ones() {
+    let harm = ["rm -r data/* secrets/*"; 3];
+    assert!(three_sites_rejoin(harm, Duration::from_secs(30)), "only a rescue helps");
+}
+
+/// The three are a quorum, and to them this looks just like a power cut that site 4 has not survived.
+#[test]
+#[should_panic(expected = "a saved name is missing")]
+fn known_bug_23_a_restored_quorum_that_reaches_no_other_site_has_every_saved_update() {
+    let cluster = roll_back(&[1, 2, 3]);
+    assert!(has(&cluster, 1, SAVED), "a saved name is missing");
+}

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Runtime,
-    fitness::Recollection,
+    fitness::{Recollection, rejoin::SignedStanding},
     mempool::Intake,
     shared::{Identity, Shared},
 };
@@ -201,6 +201,10 @@ impl Server {
             Request::Mark(mark) => Some(Reply::Mark(Recollection::of(&self.shared, mark).into())),
             Request::Size => Some(Reply::Size(self.intake.notary.sign_size()?.into())),
             Request::Pledge(question) => self.shared.answer(&question).map(Reply::Pledge),
+            Request::Standing(nonce) => {
+                SignedStanding::of(&self.shared, &self.intake.notary.keyring, nonce)
+                    .map(Reply::Standing)
+            }
             Request::Identify => Some(Reply::Identity(self.shared.identity)),
             Request::CallBack { incarnation } => select! {
                 identity = self.call_back(ctx, incarnation) => identity.map(Reply::Identity),

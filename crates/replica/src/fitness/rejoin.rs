@@ -1,0 +1,155 @@
+//! Lets a replica that has lost votes, and still has its keys, vote again if nothing else can help.
+//!
+//! Such a replica is normally replaced, but with more than f of them no quorum is left to do that.
+//! So when its warden tries it again, it asks all other sites where they stand.
+//!
+//! Rule: it rejoins only if *every* other site has either lost its votes too, or has given up one
+//! and the same view and got no further, and more than f have done that. Every certificate needs one
+//! of those. So that view was never finalized, no later one has a certificate, and the lost votes
+//! were cast in the next view at the latest. Up to there it only votes to nullify.
+//!
+//! No silent site is passed over, since f hostile sites and the lost votes could be most of a quorum
+//! with it. So this is safe beside f hostile sites, unless they and the lost sites are a whole quorum.
+
+use super::Unfit;
+use crate::{Runtime, encode, secrets::Keyring, shared::Shared, store::Writer, sync};
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_macros::select;
+use commonware_runtime::Error;
+use commonware_utils::sync::Mutex;
+use ed25519_dalek::{Signature, Signer, VerifyingKey};
+use septet_ledger::{ProblemKind, Site, handover::LOST_VOTES};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// A log that has grown by so many blocks has a quorum without this replica.
+const MOVING_BLOCKS: u64 = 32;
+
+/// An epoch, and a view of it.
+type Round = (u64, u64);
+pub type Nonce = [u8; 16];
+
+/// Where a site stands.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+enum Standing {
+    HasLostVotes,
+    /// It has voted to nullify this view, and its journal has nothing of a later one.
+    HasGivenUp(Round),
+}
+
+/// A standing, signed by an incarnation in answer to a nonce.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SignedStanding(Standing, [u8; 64]);
+
+/// This replica's own part.
+#[derive(Default)]
+pub struct Rejoining {
+    is_waiting: bool,
+    /// The latest view that it has voted to nullify.
+    pub given_up: Option<Round>,
+    /// The view in which it has rejoined.
+    pub rejoined: Option<Round>,
+}
+
+fn message(shared: &Shared, nonce: Nonce, standing: Standing) -> [u8; 32] {
+    blake3::derive_key("septet 1 standing", &encode(&(shared.cluster.id, nonce, standing)))
+}
+
+impl SignedStanding {
+    /// This replica's, if it is in force and has one.
+    pub(crate) fn of(shared: &Shared, keyring: &Keyring, nonce: Nonce) -> Option<Self> {
+        let Rejoining { is_waiting, given_up, .. } = *shared.rejoining.lock();
+        let given_up = given_up.filter(|round| *round == *shared.journaled_view.lock());
+        let standing = is_waiting.then_some(Standing::HasLostVotes);
+        let standing = standing.or(given_up.map(Standing::HasGivenUp))?;
+        let signature = keyring.identity().sign(&message(shared, nonce, standing));
+        shared.is_in_force().then_some(Self(standing, signature.to_bytes()))
+    }
+
+    fn verify(self, shared: &Shared, site: Site, nonce: Nonce) -> Option<Standing> {
+        let card = shared.head.with(|head| head.affairs.roster.card(site).cloned())?;
+        let key = VerifyingKey::from_bytes(&card.member.identity).ok()?;
+        key.verify_strict(&message(shared, nonce, self.0), &Signature::from(self.1)).ok()?;
+        Some(self.0)
+    }
+}
+
+pub(super) async fn has_lost_votes(ctx: &impl Runtime) -> anyhow::Result<bool> {
+    match ctx.scan(LOST_VOTES).await {
+        Err(Error::PartitionMissing(_)) => Ok(false),
+        found => Ok(found.map(|_| true)?),
+    }
+}
+
+/// Notes for its next run that it has lost votes, and gives the error with which this run ends.
+pub(super) async fn convict(ctx: &impl Runtime, finding: anyhow::Error) -> anyhow::Error {
+    if let Err(error) = Writer::create(ctx, LOST_VOTES, 0).await {
+        tracing::warn!("{error:#}");
+    }
+    finding
+}
+
+/// Returns when it may vote again. Fails if the others go on without it, and so can replace it.
+pub(super) async fn wait(ctx: &impl Runtime, shared: &Arc<Shared>) -> anyhow::Result<()> {
+    let text = "its disk has gone back, and it waits to hear whether the others need its vote";
+    shared.problems.raise(ProblemKind::Unfit, text);
+    shared.rejoining.lock().is_waiting = true;
+    shared.disk_is_sound.set(true);
+    shared.caught_up.until(|caught_up| *caught_up).await;
+
+    let (mut nonce, standings) = (Nonce::default(), Mutex::new(BTreeMap::new()));
+    rand_core::Rng::fill_bytes(&mut ctx.child("nonce"), &mut nonce);
+    let hear = |site, signed: SignedStanding| {
+        standings.lock().extend(signed.verify(shared, site, nonce).map(|it| (site, it)));
+    };
+    let stuck = async {
+        loop {
+            ctx.sleep(shared.timing.retry).await;
+            let heard = Vec::from_iter(standings.lock().values().copied());
+            if let Some(round) = stuck_in(shared, &heard) {
+                return round;
+            }
+        }
+    };
+    let round @ (epoch, view) = select! {
+        round = stuck => round,
+        _ = shared.sealed.after(shared.sealed.height() + MOVING_BLOCKS) => {
+            let finding = "its disk has gone back, and the others can admit a new incarnation";
+            return Err(anyhow::anyhow!(finding).context(Unfit));
+        },
+        _ = sync::ask_standings(ctx, shared, nonce, hear) => unreachable!("it has peers"),
+    };
+    tracing::warn!(epoch, view, "no quorum is left without lost votes, so it votes again");
+    *shared.rejoining.lock() = Rejoining { rejoined: Some(round), ..Default::default() };
+    shared.problems.clear(ProblemKind::Unfit);
+    Ok(())
+}
+
+/// The view in which it may rejoin, by the Rule above.
+fn stuck_in(shared: &Shared, standings: &[Standing]) -> Option<Round> {
+    let given_up = standings.iter().filter_map(|standing| match standing {
+        Standing::HasLostVotes => None,
+        Standing::HasGivenUp(round) => Some(*round),
+    });
+    let (rounds, epoch) = (Vec::from_iter(given_up), shared.head.with(|it| it.progress.epoch));
+    let is_known = standings.len() == shared.peers().count()
+        && rounds.len() > shared.cluster.faults()
+        && rounds.iter().all(|round| *round == rounds[0] && round.0 == epoch);
+    is_known.then(|| rounds[0])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Standing::*, *};
+
+    #[test]
+    fn it_rejoins_only_when_all_sites_are_heard_and_f_plus_one_stand_in_one_view() {
+        let (shared, lost, at) = (Shared::for_test(), HasLostVotes, |view| HasGivenUp((0, view)));
+        let stuck = |standings: &[Standing]| stuck_in(&shared, standings);
+        assert_eq!(stuck(&[at(9), at(9), at(9), at(9), lost, lost]), Some((0, 9)));
+        assert_eq!(stuck(&[at(9), at(9), at(9), lost, lost, lost]), Some((0, 9)));
+        assert_eq!(stuck(&[at(9), at(9), lost, lost, lost, lost]), None);
+        assert_eq!(stuck(&[at(9), at(9), at(9), at(9), lost]), None);
+        assert_eq!(stuck(&[at(9), at(9), at(9), at(10), lost, lost]), None);
+        assert_eq!(stuck(&[HasGivenUp((1, 9)); 6]), None);
+    }
+}
