@@ -70,6 +70,8 @@ pub enum Report {
     Established,
     /// It has read its vote journal, and has added to it.
     Voting,
+    /// More than f peers hold another history than it does. The encoding of a [`crate::ForkProof`].
+    Forked(#[serde(with = "hex")] Vec<u8>),
     /// Its files are gone. It stays, because its memory may hold the only copy of the zone.
     FilesLost,
     /// The disk has no room for it. One that has loaded a version waits for room, and then ends.

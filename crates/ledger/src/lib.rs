@@ -50,7 +50,7 @@ pub use execute::{Decided, Executed, Ledger, Rehearsal};
 pub use genesis::{Genesis, InvalidGenesis, Registrar, Settings, SiteCard};
 pub use notice::{Candidacy, Notice, Statement};
 pub use outcomes::MAX_UPDATE_LIFETIME_S;
-pub use pauses::{Pauses, PausesProof, SealedPauses};
+pub use pauses::{ForkProof, Pauses, PausesProof, SealedPauses};
 pub use period_keys::{KeyQueue, PeriodKeys, UNUSED_PERIOD_KEYS};
 pub use problem::{CannotVote, Problem, ProblemKind};
 pub use quota::{Barred, Quota, Usage};

@@ -136,3 +136,24 @@ impl PausesProof {
         Some(SealedPauses { seal, pauses })
     }
 }
+
+/// Two seals of one cluster that are of different histories, so that a quorum has been rolled back.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct ForkProof {
+    charter: crate::Charter,
+    seals: [PausesProof; 2],
+}
+
+impl ForkProof {
+    /// For a version, and a seal that disagrees with it.
+    pub fn of(own: &Version, theirs: PausesProof) -> Option<Self> {
+        Some(Self { charter: own.summary().charter, seals: [PausesProof::of(own)?, theirs] })
+    }
+
+    /// Whether it is genuine.
+    pub fn verify(self, cluster: &crate::Cluster) -> bool {
+        let Some(key) = self.charter.verify(cluster) else { return false };
+        let [own, theirs] = self.seals.map(|proof| proof.verify(&cluster.origin, &key));
+        own.zip(theirs).is_some_and(|(own, theirs)| !own.agrees_with(&theirs))
+    }
+}

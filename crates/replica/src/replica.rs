@@ -157,6 +157,7 @@ impl Replica {
             returns: Default::default(),
             round_trips: Default::default(),
             forked: Default::default(),
+            forked_seal: Watched::default(),
             budgets: Budgets::new(cluster.faults()),
             links_made: Watched::default(),
             meter: Meter::new(uptime.clone()),

@@ -78,6 +78,8 @@ pub struct Shared {
     pub round_trips: Mutex<crate::round_trips::RoundTrips>,
     /// The sites whose last answer proved another history, and the incarnation that gave it.
     pub forked: Mutex<BTreeMap<Site, Identity>>,
+    /// A seal of theirs, once they are more than f.
+    pub forked_seal: Watched<Option<septet_ledger::PausesProof>>,
     /// What is read from each peer's link.
     pub budgets: Budgets,
     /// By site: how many links have come up. What was sent between two of them is lost.

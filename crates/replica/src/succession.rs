@@ -51,6 +51,11 @@ impl Replica {
             shared.has_lost_files.until(|has_lost| *has_lost).await;
             report(Report::FilesLost);
         };
+        let forked = async {
+            let theirs = shared.forked_seal.wait(|seal| seal.clone()).await;
+            let proof = septet_ledger::ForkProof::of(&*shared.sealed.after(0).await, theirs);
+            proof.iter().for_each(|proof| report(Report::Forked(crate::encode(proof).into())));
+        };
         let progress = async {
             while !shared.caught_up.get() {
                 let fetched = *shared.fetched.lock();
@@ -75,6 +80,7 @@ impl Replica {
             sourceless,
             voting,
             lost,
+            forked,
             progress,
             roster,
             established

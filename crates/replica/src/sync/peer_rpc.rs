@@ -52,7 +52,11 @@ pub async fn exchange_marks(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Wa
                     marks.update(|marks| marks.hear(shared, site, *answer));
                 }
                 Some(Reply::Forked(identity, proof)) => {
-                    shared.note_fork(site, shared.is_fork(*proof).then_some(identity));
+                    let is_fork = shared.is_fork(*proof.clone());
+                    shared.note_fork(site, is_fork.then_some(identity));
+                    if is_fork && shared.is_forked() {
+                        shared.forked_seal.set(Some(*proof));
+                    }
                 }
                 _ => {}
             }

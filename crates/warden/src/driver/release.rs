@@ -235,6 +235,12 @@ impl Releases {
         Standing::proven(&self.cluster, proof, &self.good.card()?.site_key, incarnation)
     }
 
+    /// Whether `proof` shows that this cluster has two histories.
+    pub fn is_fork(&self, proof: &[u8]) -> bool {
+        borsh::from_slice::<septet_ledger::ForkProof>(proof)
+            .is_ok_and(|it| it.verify(&self.cluster))
+    }
+
     /// Whether `proof` is of a sealed roster that has `member` on this machine.
     pub fn is_in_roster(&self, member: &Member, proof: &[u8]) -> bool {
         let proof = borsh::from_slice::<RosterProof>(proof).ok();

@@ -237,3 +237,34 @@ fn known_bug_23_a_restored_quorum_that_reaches_no_other_site_has_every_saved_upd
     let cluster = roll_back(&[1, 2, 3]);
     assert!(has(&cluster, 1, SAVED), "a saved name is missing");
 }
+
+/// The warden suspects the disk of having killed the first candidate, and would begin a cold one.
+#[test]
+fn a_candidate_that_dies_while_it_loads_does_not_cost_the_only_copy_of_a_history() {
+    let cluster = roll_back(&[1, 2, 3]);
+    cluster.start(4);
+    expect_forked(&cluster, 4);
+    let mut warm = cluster.site_command("recover", 4).stderr(Stdio::null()).spawn().unwrap();
+    let (began, mut killed) = (std::time::Instant::now(), None);
+    let candidate = loop {
+        let pid = fs::read_to_string(cluster.site_dir(4).join("candidate.pid")).ok();
+        let log = cluster.log(4);
+        if let Some(line) = log.lines().find(|line| line.contains("cold=true")) {
+            break line.split_once("incarnation=").unwrap().1.split(' ').next().unwrap().to_owned();
+        } else if let Some(pid) = pid.filter(|pid| killed.as_ref() != Some(pid)) {
+            let number = nix::unistd::Pid::from_raw(pid.trim().parse().unwrap());
+            let _ended = nix::sys::signal::kill(number, nix::sys::signal::SIGKILL);
+            killed = Some(pid);
+        }
+        assert!(began.elapsed() < septet_lab::cluster::PATIENCE, "no candidate was to be cold");
+        thread::sleep(Duration::from_millis(1));
+    };
+    let says = |text| {
+        let log = cluster.log(4);
+        log.lines().any(|line| line.starts_with(&format!("[{candidate}]")) && line.contains(text))
+    };
+    wait_until("it has a history", || says("another history") || says("fetching a version"));
+    assert!(says("another history"), "it fetches the other history");
+    expect_forked(&cluster, 4);
+    warm.kill().and_then(|()| warm.wait()).unwrap();
+}
