@@ -135,6 +135,12 @@ fn unfit_sites_get_their_own_folders_back_or_else_the_others_withdraw() {
     drop(first);
     shell.at(1).fail(WITHDRAW, "until its warden is stopped");
     drop(unfit);
+    // A candidate ends a moment after its warden.
+    let cards = cluster.genesis().sites;
+    let ports = || cards[2..].iter().flat_map(|card| [0, 1].map(|it| card.transfer_address(it)));
+    wait_until("their candidates have ended", || {
+        ports().all(|port| std::net::TcpStream::connect(port).is_err())
+    });
     shell.at(1).succeed(WITHDRAW);
     drop(second);
     shell.at(2).succeed(WITHDRAW);
