@@ -11,7 +11,7 @@ The guard cannot check a SIG(0), so it tells senders apart by address alone. For
 A stranger with very many addresses delays the first update of an address that the guard does not yet know.
 
 **Tests.** client: `idle_connections_neither_lock_the_port_nor_displace_another_address` and `forgeries_do_not_hold_up_the_updates_of_another_address`. Both failed before the fix.
-septet: `silent_connections_at_a_guards_metrics_port_take_no_descriptors_from_its_clients`.
+septet: `silent_connections_at_a_guards_metrics_port_take_no_descriptors_from_its_clients`, which fails with the old program.
 
 **Reproducers.** `guard-relay.py` and `guard-forgeries.py` had all 4 and all 30 updates saved in time. `guard-connections.py` had all 33 queries answered, and `guard-metrics.py` all 70 queries and updates.
 

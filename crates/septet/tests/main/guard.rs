@@ -7,7 +7,7 @@ use std::net::TcpStream;
 #[test]
 fn silent_connections_at_a_guards_metrics_port_take_no_descriptors_from_its_clients() {
     let (machine, ports) = (Machine::new(), Ports::claim());
-    let (port, metrics) = (ports.base, ports.base + 1);
+    let (port, metrics) = (ports.base + 98, ports.base + 99);
     let site = |id| json!({ "id": id, "host": "127.0.0.1", "dns_port": ports.base + 1 + id, "http_port": ports.base + 10 + id });
     let dnskey = "quill. 3600 IN DNSKEY 257 3 15 6kpsY+KcUgq+9VB7Ey7F+ZVHdq6+vnuSQh7qaRRG0iw=";
     let replicas = [1, 2, 3, 4].map(site);
