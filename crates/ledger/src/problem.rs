@@ -55,6 +55,8 @@ pub enum ProblemKind {
     TokenUnavailable,
     /// The zone needs most of the memory that a replica may have. When it needs all, updates stop.
     ShortOfMemory,
+    /// The log had an incarnation of the site that its disk does not know, as after a restore.
+    UnknownTicket,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -76,6 +78,7 @@ impl ProblemKind {
         Self::Unreachable,
         Self::TokenUnavailable,
         Self::ShortOfMemory,
+        Self::UnknownTicket,
         Self::Other,
     ];
 }

@@ -12,7 +12,7 @@ use std::{
     io::{self, Write},
     panic,
     process::{self, ExitCode},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread,
     time::{SystemTime, UNIX_EPOCH},
 };
@@ -28,6 +28,12 @@ const LOG_VARIABLE: &str = "SEPTET_LOG";
 const DEFAULT_LOG_FILTER: &str = "warn,septet=info,\
     commonware_consensus=error,commonware_p2p=error,commonware_resolver=error";
 
+/// From sysexits.h. A plain failure would say of a saved update that it was refused.
+const EX_IOERR: u8 = 74;
+
+/// Why a result could not be printed, as on a full disk.
+static LOST_OUTPUT: OnceLock<io::Error> = OnceLock::new();
+
 /// It asks for huge pages, which speed up lookups in a large zone: see `journal/query-speed.md`.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -40,10 +46,13 @@ pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
     umask(umask(Mode::S_IRWXG | Mode::S_IRWXO) - Mode::S_IRWXU);
     // With a handler, a write past `ulimit -f` fails with an error and does not kill silently.
     let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
-    tether::fasten().and_then(|_| command()).unwrap_or_else(|error| {
+    let code = tether::fasten().and_then(|_| command()).unwrap_or_else(|error| {
         note(format_args!("error: {error:#}"));
         ExitCode::FAILURE
-    })
+    });
+    let Some(error) = LOST_OUTPUT.get() else { return code };
+    note(format_args!("error: the command has run, but its output could not be written: {error}"));
+    if code == ExitCode::SUCCESS { EX_IOERR.into() } else { code }
 }
 
 /// A dump would keep a share of the key, or an operator's key, where nothing ever erases it.
@@ -97,7 +106,11 @@ pub(crate) fn now_s() -> u64 {
 
 /// Prints a result. Unlike `println!`, it does not panic when the reader has gone.
 pub(crate) fn say(text: impl Display) {
-    let _ = io::stdout().write_all(format!("{text}\n").as_bytes());
+    if let Err(error) = io::stdout().write_all(format!("{text}\n").as_bytes())
+        && error.kind() != io::ErrorKind::BrokenPipe
+    {
+        LOST_OUTPUT.get_or_init(|| error);
+    }
 }
 
 /// Prints progress or advice, on standard error, in one piece.

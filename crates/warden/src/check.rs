@@ -43,6 +43,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     warnings.extend(token_warnings);
     warnings.extend(folder.strays());
     let card = handout.card().expect("its key is on one");
+    warnings.extend(lacks_host(card.host));
     if config.http_listen.port() != card.http_port {
         warnings.push(format!("operators ask port {}, which is not http_listen", card.http_port));
     }
@@ -77,6 +78,16 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
         warnings.extend(reserve::check(folder, active).err().map(|error| format!("{error:#}")));
     }
     Ok(warnings)
+}
+
+/// Nothing on this machine tells address translation from a folder that was copied to another.
+fn lacks_host(host: std::net::IpAddr) -> Option<String> {
+    (!is_own(host)).then(|| {
+        format!(
+            "this machine lacks {host}, the address on its card, and is cut off unless a gateway \
+             translates that: to move a site, see docs/runbooks/replace-a-site.md"
+        )
+    })
 }
 
 /// The kernel gives such a port to any socket that connects, and does not ask Landlock.
@@ -189,5 +200,11 @@ mod tests {
         for listen in ["['127.0.0.1:54']", "['127.0.0.1:54', '127.0.0.2:53']", "['[::]:53']"] {
             assert!(!is_accepted(listen), "{listen}");
         }
+    }
+
+    #[test]
+    fn a_folder_on_a_machine_without_its_cards_address_does_not_pass_in_silence() {
+        assert!(lacks_host([127, 0, 0, 1].into()).is_none());
+        assert!(lacks_host([192, 0, 2, 77].into()).is_some());
     }
 }

@@ -108,10 +108,14 @@ pub async fn serve(
 pub async fn serve_status(
     hatch: Hatch,
     listed: Networks,
+    cluster: Arc<septet_ledger::Cluster>,
     status: impl Fn() -> Status + Clone + Send + Sync + 'static,
 ) -> io::Result<()> {
     let health = status.clone();
+    let own = status.clone();
+    let metrics = async move || metrics_reply(super::metrics::render_status(cluster, own()));
     let routes = Router::new()
+        .route("/metrics", get(metrics))
         .route("/status", get(async move || status_reply(status())))
         .route("/healthz", get(async move || health_reply(&health())));
     listen(hatch, routes, |address| listed.contains(address)).await
@@ -203,7 +207,10 @@ async fn fence(State(port): State<Arc<Port>>) -> Json<Option<u64>> {
 }
 
 async fn metrics(State(port): State<Arc<Port>>) -> impl IntoResponse {
-    let page = super::metrics::render(port.replica.clone(), port.status());
+    metrics_reply(super::metrics::render(port.replica.clone(), port.status()))
+}
+
+fn metrics_reply(page: String) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, super::metrics::CONTENT_TYPE)], page)
 }
 

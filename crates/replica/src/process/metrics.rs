@@ -7,14 +7,24 @@ use prometheus_client::{
     metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
-use septet_ledger::{CannotVote, Phase, ProblemKind, Site, Status};
+use septet_ledger::{CannotVote, Cluster, Phase, ProblemKind, Site, Status};
 use std::{fmt, sync::Arc};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub fn render(replica: Arc<Replica>, status: Status) -> String {
+    let cluster = replica.shared.cluster.clone();
+    render_from(Scrape { own: Own { cluster, status }, replica })
+}
+
+/// All that a process can say while it only stands in.
+pub fn render_status(cluster: Arc<Cluster>, status: Status) -> String {
+    render_from(Own { cluster, status })
+}
+
+fn render_from(collector: impl Collector) -> String {
     let mut registry = Registry::with_prefix("septet");
-    registry.register_collector(Box::new(Scrape { replica, status }));
+    registry.register_collector(Box::new(collector));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a string takes any input");
     page
@@ -22,10 +32,22 @@ pub fn render(replica: Arc<Replica>, status: Status) -> String {
 
 struct Scrape {
     replica: Arc<Replica>,
-    status: Status,
+    own: Own,
 }
 
 impl fmt::Debug for Scrape {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.own.fmt(f)
+    }
+}
+
+/// What a site says of itself.
+struct Own {
+    cluster: Arc<Cluster>,
+    status: Status,
+}
+
+impl fmt::Debug for Own {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.status.fmt(f)
     }
@@ -34,7 +56,7 @@ impl fmt::Debug for Scrape {
 impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut page = Page(encoder);
-        self.replica(&mut page)?;
+        self.own.replica(&mut page)?;
         self.sites(&mut page)?;
         self.distances(&mut page)?;
         self.updates(&mut page)?;
@@ -42,9 +64,17 @@ impl Collector for Scrape {
     }
 }
 
-impl Scrape {
+impl Collector for Own {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut page = Page(encoder);
+        self.replica(&mut page)?;
+        queries(&mut page)
+    }
+}
+
+impl Own {
     fn replica(&self, page: &mut Page) -> fmt::Result {
-        let (status, cluster) = (&self.status, &self.replica.shared.cluster);
+        let (status, cluster) = (&self.status, &self.cluster);
         let info = vec![
             ("origin", cluster.origin.fmt_with_dot().to_string()),
             ("version", env!("CARGO_PKG_VERSION").into()),
@@ -94,10 +124,12 @@ impl Scrape {
         let help = "1 while this site's warden is bringing in a new incarnation.";
         page.one("recovery_running", help, &gauge(status.recovery.is_some()))
     }
+}
 
+impl Scrape {
     /// Every site has a series from the start, so that its first lie shows as an increase.
     fn sites(&self, page: &mut Page) -> fmt::Result {
-        let (status, group) = (&self.status, self.replica.shared.cluster.group);
+        let (status, group) = (&self.own.status, self.replica.shared.cluster.group);
         let sites = || group.sites().map(|site: Site| (vec![("site", site.to_string())], site));
         let counters = [
             ("lies", "Times that this replica has caught a site lying.", &status.lies),
@@ -122,7 +154,7 @@ impl Scrape {
     }
 
     fn distances(&self, page: &mut Page) -> fmt::Result {
-        let (status, shared) = (&self.status, &self.replica.shared);
+        let (status, shared) = (&self.own.status, &self.replica.shared);
         let settings = &shared.cluster.genesis.settings;
         let seconds = |ms: u64| ConstGauge::new(ms as f64 / 1000.0);
         let row = |site: Site, ms| (vec![("site", site.to_string())], seconds(ms));
@@ -196,5 +228,18 @@ impl Page<'_> {
         let kind = rows.peek().map_or(MetricType::Counter, |(_, metric)| metric.metric_type());
         let mut family = self.0.encode_descriptor(name, help, None, kind)?;
         rows.try_for_each(|(labels, metric)| metric.encode(family.encode_family(&labels)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_that_stands_in_has_metrics_that_say_so() {
+        let cannot_vote = Some(CannotVote::FoldersAway);
+        let status = Status { state: Phase::CutOff, cannot_vote, ..Status::default() };
+        let page = render_status(crate::shared::Shared::for_test().cluster.clone(), status);
+        assert!(page.contains("\nseptet_can_vote 0\n"), "{page}");
     }
 }

@@ -279,8 +279,9 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                 Order::Serve => {
                     let Some((dns, hatch, settings)) = doors.take() else { continue };
                     let (exposed, shown) = (shown.exposed.clone(), shown.clone());
+                    let cluster = shown.cluster.clone();
                     let status = move || shown.status.lock().clone();
-                    tokio::spawn(http::serve_status(hatch, settings.listed(), status));
+                    tokio::spawn(http::serve_status(hatch, settings.listed(), cluster, status));
                     let options = Options { settings, ..Options::default() };
                     let updates = Arc::new(NoUpdates(
                         "this site's disk is full, failing or missing, and it takes no updates",

@@ -134,7 +134,12 @@ impl<E: Runtime> Store<E> {
         let (mut files, damaged): (Vec<_>, Vec<_>) = files.into_iter().partition(|file| {
             file.flaw.is_none_or(|flaw| flaw == Flaw::Torn && !has_lost && !is_base(file))
         });
-        for file in &damaged {
+        // A power cut can also spare a later step of the last write, and leave a hole before it.
+        let has_all_flushed = (1..=found.height()).contains(&stored_before);
+        let has_only_a_hole = |file: &StoredFile| {
+            file.partition == STEPS && file.height > found.height() && has_all_flushed
+        };
+        for file in damaged.iter().filter(|file| !has_only_a_hole(file)) {
             problems.raise(ProblemKind::DamagedFile, format!("{} is damaged", file.name()));
         }
         // Otherwise each crash while writing an image would leave less room for the next attempt.

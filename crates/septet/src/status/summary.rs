@@ -436,8 +436,12 @@ fn advice_on(kind: ProblemKind) -> &'static str {
             "is short of memory for the zone: raise memory_mb, and run `septet site recover` there"
         }
         ProblemKind::ForeignTicket => {
-            "has a ticket that it did not sign: unless it was restored from a backup, its site key \
-             is stolen, so see docs/runbooks/replace-a-site.md"
+            "has a ticket that it did not sign: its site key is stolen, or its replica lies, so see \
+             docs/runbooks/replace-a-site.md"
+        }
+        ProblemKind::UnknownTicket => {
+            "had an incarnation that its disk does not know: if it was restored or reinstalled, \
+             restart its warden. If not, see docs/runbooks/replace-a-site.md"
         }
         ProblemKind::Stalled => "stores no new versions: if others do, check its disk and links",
         ProblemKind::Unfit => {

@@ -3,17 +3,20 @@
 use anyhow::Result;
 use domain::base::{Message, MessageBuilder, Rtype};
 use septet_client::{Cluster, ReplicaEntry};
-use septet_ledger::{ProblemKind, Roster, SealedPauses, Site, Status};
+use septet_ledger::{CannotVote, ProblemKind, Roster, SealedPauses, Site, Status};
 use septet_zone::Name;
 use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 /// A site's DNS port gets so many queries, and this long for each, before it counts as silent.
 const DNS_ATTEMPTS: usize = 3;
 const DNS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A site whose replica has been replaced is asked again for this long, with these pauses.
+const HANDOVER_TIME: Duration = Duration::from_secs(3);
+const HANDOVER_PAUSE: Duration = Duration::from_millis(100);
 
 /// What the sites have shown.
 pub(super) struct Survey {
@@ -56,7 +59,10 @@ impl Survey {
                 scope.spawn(move || (!answers().unwrap_or(false)).then_some(site.id))
             }));
             Self {
-                reports: septet_client::status(cluster),
+                reports: past_handovers(septet_client::status(cluster), |index| {
+                    thread::sleep(HANDOVER_PAUSE);
+                    septet_client::status_of(&cluster.replicas[index])
+                }),
                 seals: seals.join().unwrap_or_default(),
                 without_dns: probes.into_iter().filter_map(|probe| probe.join().ok()?).collect(),
                 roster: roster.join().unwrap_or_default(),
@@ -86,6 +92,36 @@ impl Survey {
     }
 }
 
+/// For a moment of every recovery, a replica that is out of the roster still answers for its site, while
+/// its successor votes. That is a fault only if it lasts, so such a site is asked again. So is, once,
+/// a silent site that no peer misses: a retiring replica closes its connections.
+fn past_handovers(
+    mut reports: Vec<Option<Status>>,
+    ask_again: impl Fn(usize) -> Option<Status> + Sync,
+) -> Vec<Option<Status>> {
+    let is_retiring = |report: &Status| report.cannot_vote == Some(CannotVote::NotInRoster);
+    let missed = Vec::from_iter(reports.iter().flatten().flat_map(|it| it.silent.clone()));
+    let (any_answers, began) = (reports.iter().any(Option::is_some), Instant::now());
+    let settle = |index: usize, report: &mut Option<Status>| {
+        if report.is_none() && any_answers && !missed.contains(&(index as Site + 1)) {
+            // Its date would be held against one that was read before the first attempt.
+            *report = ask_again(index).map(|new| Status { date_ms: None, ..new });
+        }
+        let Some(report) = report else { return };
+        while is_retiring(report) && began.elapsed() < HANDOVER_TIME {
+            if let Some(new) = ask_again(index) {
+                *report = Status { date_ms: report.date_ms, ..new };
+            }
+        }
+    };
+    thread::scope(|scope| {
+        for (index, report) in reports.iter_mut().enumerate() {
+            scope.spawn(move || settle(index, report));
+        }
+    });
+    reports
+}
+
 /// Any reply to a query for the SOA counts, since the site's report says whether it can serve.
 fn answers_queries(site: SocketAddr, origin: &Name) -> Result<bool> {
     let any: IpAddr =
@@ -100,4 +136,22 @@ fn answers_queries(site: SocketAddr, origin: &Name) -> Result<bool> {
         let length = socket.send(&query).and_then(|_| socket.recv(&mut buffer)).unwrap_or(0);
         Message::from_slice(&buffer[..length]).is_ok_and(|reply| reply.header().qr())
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_handover_is_a_fault_only_if_it_lasts() {
+        let sound = Status { silent: vec![5], ..Status::default() };
+        let retiring = Status { cannot_vote: Some(CannotVote::NotInRoster), ..sound.clone() };
+        let first = [Some(&sound), Some(&retiring), Some(&retiring), None, None];
+        let reports = past_handovers(first.map(|it| it.cloned()).into(), |index| {
+            thread::sleep(HANDOVER_PAUSE);
+            Some(if index == 2 { &retiring } else { &sound }.clone())
+        });
+        let can_vote = reports.iter().map(|it| Some(it.as_ref()?.cannot_vote.is_none()));
+        assert!(can_vote.eq([Some(true), Some(true), Some(false), Some(true), None]));
+    }
 }

@@ -25,6 +25,8 @@ fn an_unknown_format_or_a_bad_setting_is_a_clear_error() {
     site.fail(check, "has not joined");
     site.succeed(&join);
     site.succeed(check);
+    let unwritten = format!("{} {check} >/dev/full || echo $?", env!("CARGO_BIN_EXE_septet"));
+    assert_eq!(site.shell(&unwritten), "74\n");
     spoil("site/genesis.json", current, next, "site run --dir site", "is in format 4");
     spoil("site/genesis.json", current, first, "site run --dir site", "is in format 1");
     site.write("cluster.json", &format!("{{{later}}}"));

@@ -13,6 +13,11 @@ pub(super) struct TicketWatch {
     forgotten: u64,
     /// The number in the first foreign ticket. Only a restart of the warden clears it.
     foreign: Option<u64>,
+    /// One of its own incarnations has been in force in this run, so its disk has not gone back.
+    is_current: bool,
+    /// The highest number in a ticket that it did not know before that. It may have signed that one
+    /// itself, on a disk that was since lost or restored.
+    unknown: Option<u64>,
     /// One for which no sealed roster was shown. Rule: a lie does not outlast its incarnation.
     alleged: Option<u64>,
 }
@@ -26,6 +31,8 @@ impl TicketWatch {
             signed: ticketed.map(|(n, note)| (n, note.and_then(|it| it.try_into().ok()))).collect(),
             forgotten: 0,
             foreign: None,
+            is_current: false,
+            unknown: None,
             alleged: None,
         }
     }
@@ -48,21 +55,30 @@ impl TicketWatch {
             // It has lost all its secrets, and so cannot know what it signed before.
             self.forgotten = self.forgotten.max(number);
         } else if number > active.max(self.forgotten) && !is_own && self.foreign.is_none() {
-            *if is_proven { &mut self.foreign } else { &mut self.alleged } = Some(number);
+            match (is_proven, self.is_current) {
+                (true, true) => self.foreign = Some(number),
+                (true, false) => (self.unknown, self.forgotten) = (Some(number), number),
+                (false, _) => self.alleged = Some(number),
+            }
             self.problem().inspect(|problem| error!("{}", problem.text));
         }
     }
 
+    pub fn on_established(&mut self) {
+        self.is_current = true;
+    }
+
     pub fn on_handover(&mut self) {
-        self.alleged = None;
+        (self.alleged, self.is_current) = (None, true);
     }
 
     pub fn problem(&self) -> Option<Problem> {
-        let text = format!(
-            "this warden did not sign the ticket of incarnation {}",
-            self.foreign.or(self.alleged)?
-        );
-        Some(Problem { kind: ProblemKind::ForeignTicket, text })
+        let (kind, relation, number) = match self.foreign.or(self.alleged) {
+            Some(number) => (ProblemKind::ForeignTicket, "did not sign", number),
+            None => (ProblemKind::UnknownTicket, "has no record of", self.unknown?),
+        };
+        let text = format!("this warden {relation} the ticket of incarnation {number}");
+        Some(Problem { kind, text })
     }
 }
 
@@ -84,5 +100,17 @@ mod tests {
         watch.on_logged(&member(8, 3), true, 1);
         watch.on_handover();
         assert!(watch.problem().is_some());
+    }
+
+    #[test]
+    fn a_disk_that_has_gone_back_is_not_called_a_theft_and_hides_no_later_one() {
+        let mut watch = TicketWatch::new([(1, None)].into_iter());
+        let kind = |watch: &TicketWatch| watch.problem().map(|problem| problem.kind);
+        watch.on_logged(&member(2, 1), true, 1);
+        watch.on_established();
+        watch.on_logged(&member(2, 1), true, 1);
+        assert_eq!(kind(&watch), Some(ProblemKind::UnknownTicket));
+        watch.on_logged(&member(4, 2), true, 3);
+        assert_eq!(kind(&watch), Some(ProblemKind::ForeignTicket));
     }
 }

@@ -158,6 +158,27 @@ fn to_store((version, step): &(Version, Step)) -> ToStore {
 }
 
 #[test]
+fn a_hole_in_the_last_write_is_damage_only_if_it_has_cost_a_version_that_was_flushed() {
+    let log = &log();
+    let [first, second] = [0, 1].map(|at| log.versions[at].0.height());
+    for (stored_before, problems) in [(first, 0), (second, 1)] {
+        Runner::default().start(|ctx| async move {
+            store_imported(&ctx, &log.genesis.zone).await.unwrap();
+            let mut store = reopen(&ctx, log).await.0;
+            store.replace(&log.versions[0].0).await.unwrap();
+            store.store(log.versions[1..].iter().map(to_store).collect()).await.unwrap();
+            drop(store);
+            let last = *records::list(&ctx, STEPS).await.unwrap().iter().max().unwrap();
+            let mut bytes = contents(&ctx, STEPS, last).await;
+            bytes[HEADER_BYTES..HEADER_BYTES + 64].fill(0);
+            overwrite(&ctx, STEPS, last, &bytes).await;
+            let (height, reported) = report(&ctx, log, stored_before).await;
+            assert_eq!((height, reported.len()), (first, problems), "{reported:?}");
+        });
+    }
+}
+
+#[test]
 fn every_stored_version_survives_a_power_loss() {
     enum Way {
         Step,
