@@ -368,3 +368,21 @@ impl<E: Runtime> Reporter for Voter<E> {
         Feedback::Ok
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::testing::Log;
+
+    /// With half a core for each replica. The time for a name is from `journal/long-stops.md`.
+    #[test]
+    #[should_panic(expected = "an update waits")]
+    fn known_bug_57_updates_wait_behind_the_batches_of_an_urgent_renewal() {
+        const NAME: Duration = Duration::from_micros(2 * 117);
+        let mut log = Log::serving(1, 4_000);
+        log.idle(1_000 * u64::from(log.cluster.genesis.settings.signature_lifetime_s));
+        log.append(|block| block.sign_more = true);
+        let wait = NAME * (MAX_BATCHES * log.versions.last().unwrap().1.zone.len()) as u32;
+        assert!(wait <= Duration::from_secs(2), "an update waits {wait:?} for signers");
+    }
+}

@@ -297,6 +297,22 @@ fn a_voter_refuses_a_block_beyond_any_limit() {
     assert_eq!(check(&log, vec![long_lived]), Err(Flaw::TooLongLived));
 }
 
+/// Two hostile leaders in a row, with seven registrars' keys, beside replicas of one core.
+#[test]
+#[should_panic(expected = "an update can take")]
+fn known_bug_57_voters_accept_more_work_from_hostile_leaders_than_two_seconds_leave() {
+    let log = Log::serving(1, 1);
+    let all = (1..=7).flat_map(|owner| (0..4).map(move |id| (owner, id)));
+    let mut updates = Vec::from_iter(all.map(|whose| padded(&log, whose, 60, 16_000)));
+    while check(&log, updates.clone()).is_err() {
+        updates.pop();
+    }
+    let cost = |bytes| Request::parse(bytes, &log.cluster.origin).unwrap().cost_us().into();
+    let work = Duration::from_micros(updates.into_iter().map(cost).map(|us: u64| us).sum());
+    let longest = crate::Timing::new(&Default::default()).bound(2) + 2 * work;
+    assert!(longest <= Duration::from_secs(2), "an update can take {longest:?}");
+}
+
 #[test]
 fn a_voter_lets_a_few_forgeries_pass_and_not_hundreds() {
     let mut log = Log::serving(1, 1);
