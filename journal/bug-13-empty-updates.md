@@ -12,7 +12,8 @@ Measuring the work covers forms that nobody has thought of, which a least length
 lock that the voting thread takes.
 
 **Tests.** `blocks_of_empty_updates_cost_their_senders_ration_and_not_the_voting_thread` measures the threads of a real victim.
-The tests in `inbox.rs` check the ration and the order. `crumbs.py` now gives 0.11 s for the slowest of 150 updates, and no marked answer.
+It fails with the ration off and the blocks back on the voting thread. The tests in `inbox.rs` check the ration and the order, and fail with one queue for all.
+`crumbs.py` now gives 0.11 s for the slowest of 150 updates, and no marked answer.
 
 **Cost.** A block changes threads once more on its way to the vote, and a replica has one more thread. No format or protocol has changed.
 

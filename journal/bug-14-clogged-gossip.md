@@ -11,7 +11,7 @@ message at most, besides its own sender's. A report is also dated from when it c
 ordering waits for a date is unchanged, since hostile sites can no longer touch what it is told of honest ones.
 
 **Tests.** `tangled_gossip_costs_its_senders_ration_and_wrong_dates_beside_it_stop_nothing` runs the attack on processes.
-`dear_messages_cost_a_lane_their_senders_ration_and_no_more` checks the honest messages' wait. `clog.py` now gives 0.63 s for the slowest of 225 updates.
+`dear_messages_cost_a_lane_their_senders_ration_and_no_more` checks the honest messages' wait, and fails with one queue for all. `clog.py` now gives 0.63 s for the slowest of 225 updates.
 
 **Cost.** A peer's gossip gets a fifth of a core, and may have 2 MB waiting. Updates that only one site was told of, beyond some thousands a second, can
 therefore wait for that site's own turn to lead. That limit was not measured. No format or protocol has changed.

@@ -11,7 +11,7 @@ sibling was found by reading.
 `suspicions`. If three sites report one, status warns that the site *or someone on the path* has sent it, and counts no fault. The alert
 `SeptetSiteSuspected` is a warning, and `SeptetSiteLying` no longer fires for these. What a replica does about a false source is unchanged.
 
-**Tests.** `signatures_expire_by_the_highest_genuine_seal_that_a_peer_has_shown` now checks that a forged seal makes no liar, and
+**Tests.** `signatures_expire_by_the_highest_genuine_seal_that_a_peer_has_shown` now checks that a forged seal makes no liar, which fails without the fix.
 `bad_chunks_and_steps_are_named_and_spoil_no_recovery` checks the same on processes.
 `false_data_from_three_sites_addresses_is_a_warning_and_makes_none_a_liar_or_a_fault` checks the verdict.
 With `framed.py`, status now gives that warning after 105 false replies, and calls no site a liar.

@@ -38,12 +38,13 @@ fn cost(cluster: &Cluster, enough: Duration) -> Cost {
     Cost { in_all, of_voting_thread }
 }
 
-/// Each of the two has a fifth of a thread. The rest is for reading 48 MB a second.
+/// Each of the two has a fifth of a thread. The voting thread has only to read their 48 MB a second.
 #[track_caller]
 fn assert_is_rationed(attack: &str, deed: &str) {
     let siege = Siege::by(NEIGHBOURS, attack);
     let cost = cost(&siege.has_done(deed, 64).cluster, Duration::from_secs(3));
-    assert!(cost.in_all < 0.8 && cost.of_voting_thread < 0.6 * cost.in_all, "{cost:?}");
+    let elsewhere = cost.in_all - cost.of_voting_thread;
+    assert!(elsewhere < 0.55 && cost.of_voting_thread < 0.6 * cost.in_all, "{cost:?}");
     siege.assert_withstood();
 }
 
