@@ -86,13 +86,17 @@ fn a_stamp_that_was_never_flushed_costs_no_incarnation() {
 
 /// Searches the `wanted` cases of `scenario` for one that breaks `promise` with `words`, and that
 /// keeps every promise without the bug.
-fn expect_found(
+fn expect_found(bug: Bug, scenario: Scenario, wanted: fn(&Case) -> bool, sign: (Promise, &str)) {
+    assert!(is_found(bug, (scenario, 0), wanted, sign), "no case finds {bug:?}");
+}
+
+fn is_found(
     bug: Bug,
-    scenario: Scenario,
+    (scenario, round): (Scenario, u64),
     wanted: fn(&Case) -> bool,
     (promise, words): (Promise, &str),
-) {
-    let (search, mut found) = (Search::new(&[scenario], 0, Some(bug)).unwrap(), None);
+) -> bool {
+    let (search, mut found) = (Search::new(&[scenario], round, Some(bug)).unwrap(), None);
     let mut cases = Vec::from_iter(search.cases().into_iter().filter(wanted));
     // The early steps of a handover come before its ticket.
     cases.sort_by_key(|case| case.step.abs_diff(search.steps(scenario, case.victims).len() / 2));
@@ -103,10 +107,11 @@ fn expect_found(
         }
         found.is_none()
     });
-    let (case, outcome) = found.unwrap_or_else(|| panic!("no case finds {bug:?}"));
+    let Some((case, outcome)) = found else { return false };
     assert_eq!(search.run(case.to_string().parse().unwrap(), None), outcome, "it does not replay");
-    let without = Search::new(&[scenario], 0, None).unwrap().run(case, None);
+    let without = Search::new(&[scenario], round, None).unwrap().run(case, None);
     assert_eq!(without.violation, None, "{case} fails without the bug too");
+    true
 }
 
 /// Power fails before any site has stored an acknowledged update, and then disks are lost as well.
@@ -145,13 +150,15 @@ fn a_zone_that_is_erased_for_an_emptied_candidate_is_found() {
     expect_found(Bug::EmptiedCandidate, Scenario::Handovers, fills_all_disks, loss);
 }
 
+/// Two sites are left ahead of all others only if five are struck at the first steps, and only in
+/// about every second round, as it depends on which site stores first. Any change of timing changes
+/// which rounds those are.
 #[test]
 fn a_fetch_that_stalls_while_few_peers_are_ahead_is_found() {
-    let wanted = |case: &Case| {
-        matches!(case.victims, Victims::Five | Victims::FiveAtOnce)
-            && case.sequel == Sequel::LostDisks
-    };
-    expect_found(Bug::StalledFetch, Scenario::Image, wanted, (Promise::Live, "are sound since"));
+    let wanted = |case: &Case| case.victims == Victims::FiveAtOnce && case.step < 4;
+    let stall = (Promise::Live, "are sound since");
+    let finds = |round| is_found(Bug::StalledFetch, (Scenario::Image, round), wanted, stall);
+    assert!((0..24).any(finds), "no case finds the stalled fetch");
 }
 
 #[test]
