@@ -15,7 +15,8 @@ lock that the voting thread takes.
 It fails with the ration off and the blocks back on the voting thread. The tests in `inbox.rs` check the ration and the order, and fail with one queue for all.
 `crumbs.py` now gives 0.11 s for the slowest of 150 updates, and no marked answer.
 
-**Cost.** A block changes threads once more on its way to the vote, and a replica has one more thread. No format or protocol has changed.
+**Cost.** A block changes threads once more on its way to the vote, and a replica has one more thread. No format or protocol has changed. The simulator's schedules have, and the search for
+the planted bug `stalled-fetch`, which had found it by a chance of timing, now looks in several rounds.
 
 ## What each kind of message can cost
 

@@ -10,7 +10,7 @@ taken for new, so that their dates seemed wrong. A site that has refused a block
 message at most, besides its own sender's. A report is also dated from when it came, and not from when it is taken out. The rule by which
 ordering waits for a date is unchanged, since hostile sites can no longer touch what it is told of honest ones.
 
-**Tests.** `tangled_gossip_costs_its_senders_ration_and_wrong_dates_beside_it_stop_nothing` runs the attack on processes.
+**Tests.** `tangled_gossip_costs_its_senders_ration_and_wrong_dates_beside_it_stop_nothing` runs the attack on processes. It bounds CPU time, so it can fail only where a core is spare: on busy cores it also passed with the ration off.
 `dear_messages_cost_a_lane_their_senders_ration_and_no_more` checks the honest messages' wait, and fails with one queue for all. `clog.py` now gives 0.63 s for the slowest of 225 updates.
 
 **Cost.** A peer's gossip gets a fifth of a core, and may have 2 MB waiting. Updates that only one site was told of, beyond some thousands a second, can
