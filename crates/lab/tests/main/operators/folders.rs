@@ -156,6 +156,19 @@ fn what_a_replica_left_cannot_lead_a_withdrawal_to_other_files() {
     symlink(&outside, &blocks).unwrap();
     let shell = Shell::of(&cluster).at(1);
     shell.fail(WITHDRAW, "has not withdrawn");
+    // The journal's reader would cut off what it takes for a torn record.
+    let (key_file, links) =
+        (cluster.site_dir(1).join("warden/site.key"), cluster.dir().join("links"));
+    let key = fs::read(&key_file).unwrap();
+    fs::create_dir(&links).unwrap();
+    for file in fs::read_dir(&outside).unwrap() {
+        fs::hard_link(&key_file, links.join(file.unwrap().file_name())).unwrap();
+    }
+    assert!(fs::read_dir(&links).unwrap().count() > 0);
+    fs::remove_file(&blocks).unwrap();
+    symlink(&links, &blocks).unwrap();
+    shell.fail(WITHDRAW, "has not withdrawn");
+    assert_eq!(fs::read(key_file).unwrap(), key);
     // The same files do no harm where they belong.
     fs::remove_file(&blocks).unwrap();
     fs::rename(outside, blocks).unwrap();

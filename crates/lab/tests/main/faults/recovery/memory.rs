@@ -11,6 +11,8 @@ use std::{
 
 const PAGE_BYTES: usize = 4096;
 const SITE: Site = 4;
+/// SECURITY.md gives the engine and the batches of the last key period this long to end.
+const ERASURE_DEADLINE: Duration = Duration::from_secs(10);
 
 /// A replica forbids all but root to read its memory.
 pub fn is_readable() -> bool {
@@ -135,6 +137,7 @@ fn what_a_replica_has_erased_is_gone_from_its_memory() {
         secrets.extend(kept.clone());
         kept.contains_key("summands-5") && !kept.contains_key("summands-4")
     });
+    let erased_at = std::time::Instant::now();
     let log = whole_log(&cluster, 3);
     for period in &log {
         let summands = secrets.get(&format!("summands-{}", period.number));
@@ -144,22 +147,20 @@ fn what_a_replica_has_erased_is_gone_from_its_memory() {
         assert!(secrets.contains_key(name), "the test has missed {name}");
     }
 
-    // The engine and the batches of the last period take a moment to end.
+    thread::sleep(ERASURE_DEADLINE.saturating_sub(erased_at.elapsed()));
     let pid = cluster.replica(SITE).unwrap().pid();
-    wait_until("the memory holds the secrets in use, and no other", || {
-        let mut in_use = secrets_in(&folder);
-        secrets.extend(in_use.clone());
-        in_use.retain(|name, _| name.contains("-key-"));
-        let grants_of = |(name, key): (&String, &Vec<[u8; 32]>)| {
-            let name = format!("grants-{}", name.strip_prefix("voting-key-")?);
-            Some((name, holders.iter().map(|holder| grant_key(&key[0], holder)).collect()))
-        };
-        secrets.extend(Vec::from_iter(secrets.iter().filter_map(grants_of)));
-        in_use.extend(Vec::from_iter(in_use.iter().filter_map(grants_of)));
-        let in_use = in_use.into_keys().chain(["share-5".into(), "seeds-5".into()]).collect();
-        let mut found = find(&steal(pid), &secrets, &log);
-        found.remove("summands-5");
-        println!("in use: {in_use:?}, found: {found:?}");
-        found == in_use
-    });
+    let mut in_use = secrets_in(&folder);
+    secrets.extend(in_use.clone());
+    in_use.retain(|name, _| name.contains("-key-"));
+    let grants_of = |(name, key): (&String, &Vec<[u8; 32]>)| {
+        let name = format!("grants-{}", name.strip_prefix("voting-key-")?);
+        Some((name, holders.iter().map(|holder| grant_key(&key[0], holder)).collect()))
+    };
+    secrets.extend(Vec::from_iter(secrets.iter().filter_map(grants_of)));
+    in_use.extend(Vec::from_iter(in_use.iter().filter_map(grants_of)));
+    let in_use: BTreeSet<_> =
+        in_use.into_keys().chain(["share-5".into(), "seeds-5".into()]).collect();
+    let mut found = find(&steal(pid), &secrets, &log);
+    found.remove("summands-5");
+    assert_eq!(found, in_use);
 }
