@@ -17,3 +17,6 @@ now taken if twice as much is free. septet: `a_replica_that_fills_a_disk_of_100_
 **Eight periods for a process that never loads: not reached.** It matters only while no scout sees the log move. `known_bug_41_a_process_that_never_loads_is_restarted_only_after_eight_periods` shows it.
 
 **The test of the filled share** passed with one share in place of three. Its candidate now gets a ticket that it does not present, and takes every byte of its share. It fails with one share.
+
+**Two more tests were mended.** The search of a replica's memory was repeated until it passed. SECURITY.md now gives erasure 10 s, and the test searches once after that. The test of a withdrawal
+has its attack by hard links on the site key again.

@@ -13,6 +13,6 @@ The SERVFAIL stays. A site that cannot vote has no lease, so it must refuse whil
 **Tests.** warden: `a_candidate_whose_room_is_taken_again_keeps_the_sockets_and_the_queries_in_them` fails without the fix. septet: `a_site_whose_turn_comes_on_a_full_disk_replies_to_every_query` plays the scene with a reserve, which no test had.
 It also passed before the server was stopped in good order, so no test fails for that part.
 
-**Reproducers.** `full-disk-turn.py` finds no query without a reply, and still counts the SERVFAILs, 183 of 12,000.
+**Reproducers.** `full-disk-turn.py` finds no query without a reply, and still counts the SERVFAILs, 183 of 12,000. That run was before the last two changes. The one run of the scenario `full-disk-turn` had too few cores to show anything: sites with no fault lost queries too.
 
 **Cost.** A suspension can last for up to ten starts of such a candidate.

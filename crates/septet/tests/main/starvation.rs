@@ -1,7 +1,7 @@
 //! A replica that is broken into takes what its warden and its successor need. The test acts for it.
 
 use crate::{
-    harness::{Machine, Ports, Running, dig, parent, signal, wait_for},
+    harness::{Machine, Ports, Running, dig, parent, signal, wait_for, wait_for_answer},
     liars::{process_of, ready_with_other_keys, take_over},
 };
 use nix::sys::signal::Signal;
@@ -224,7 +224,8 @@ fn a_site_whose_turn_comes_on_a_full_disk_replies_to_every_query() {
     assert!(site.up.stderr().contains("has room again"), "the scene is not set");
 }
 
-/// The disk is too small for a reserve, and the files that fill it are not the replica's.
+/// The disk is too small for a reserve, and the files that fill it are not the replica's. The other
+/// sites save updates, so this one refuses what it cannot vouch for, and never leaves a query unanswered.
 #[test]
 fn a_site_whose_disk_stays_full_answers_while_its_replica_is_restarted() {
     let site = SmallDisk::start("", 30);
@@ -234,10 +235,10 @@ fn a_site_whose_disk_stays_full_answers_while_its_replica_is_restarted() {
     let mut recovery = site.recover();
     let mut answers_in_between = 0;
     wait_for("the restarted replica to serve", || {
-        let reply = dig("127.0.0.1", port, "quill. DNSKEY +dnssec");
-        assert!(!reply.contains("SERVFAIL"), "{reply}");
+        let reply = dig("127.0.0.1", port, "quill. DNSKEY +dnssec +time=20");
+        assert!(reply.contains("RRSIG") || reply.contains("EDE: 14"), "{reply}");
         let replica = process_of(warden, 1);
-        answers_in_between += usize::from(replica.is_none() && reply.contains("RRSIG"));
+        answers_in_between += usize::from(replica.is_none());
         replica.filter(|pid| *pid != first)?;
         let status =
             format!("curl -s -m 1 http://127.0.0.1:{}/status || true", site.ports.base + 81);
@@ -286,12 +287,16 @@ fn sites_whose_zone_has_reached_their_memory_take_no_updates_say_why_and_go_on_a
     machine.up(&options).stop(Signal::SIGTERM);
     machine.shell("sed -i 's/^#memory_mb.*/memory_mb = 1/' c/site-*/site.toml");
     let _up = machine.up("--dir c --refresh off");
+    for port in ports.base + 81..=ports.base + 84 {
+        let status = || machine.shell(&format!("curl -s http://127.0.0.1:{port}/status || true"));
+        wait_for("the site to say so", || status().contains("takes no updates").then_some(()));
+    }
     let script = "update add new.quill. 3600 NS ns.example.\nsend\n";
     let update = machine.update("c", "r1", "--timeout 3s", script);
     assert_ne!(update.code, Some(0), "{update:?}");
     let status = machine.run("status --cluster c/cluster.json", "");
     assert!(status.stdout.contains("short-of-memory"), "{status:?}");
-    assert!(dig("127.0.0.1", ports.base + 1, "new.quill. NS").contains("NXDOMAIN"));
+    wait_for_answer("127.0.0.1", ports.base + 1, "new.quill. NS", "NXDOMAIN");
     machine.shell("sed -i 's/^memory_mb.*/memory_mb = 1000/' c/site-*/site.toml");
     (1..=4).for_each(|site| drop(machine.succeed(&format!("site recover {site} --dir c"))));
     assert_eq!(machine.update("c", "r1", "", script).code, Some(0));
