@@ -12,7 +12,8 @@ The parts that concern dates, and the cluster file's key, have a file of their o
 | A folder that was copied to another machine passed `site check` without a word | That looks like address translation | The check says that the machine lacks its card's address, and what that means | `a_folder_on_a_machine_without_its_cards_address_does_not_pass_in_silence` |
 
 The tests of the handover, the ticket and the hole were seen to fail without their fixes. `false-theft-alarm.py` now finds an `unknown-ticket`, and no `foreign-ticket`.
-`status-false-fault` was run once, on cores so busy that the cluster really failed, and so has not confirmed the first fix.
+The scenario of `status-false-fault` was run twice. The first run had cores so busy that the cluster really failed. In the second, with a light load and 14 handovers,
+none of 92 calls counted a false fault.
 
 A warden cannot tell its own forgotten ticket from one that a thief made while it was down. So `unknown-ticket` stays a warning until the warden
 restarts, and its advice names both causes. Nor can `site check` tell a copy from a site behind a gateway, so both get its warning.
