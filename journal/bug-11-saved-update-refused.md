@@ -10,7 +10,7 @@ has signed is refused below that floor. The present key's floor comes down only 
 [reckoned date](bug-26-valid-update-refused.md), and not at all for a key that the registrar has had before.
 
 **The tests.** `a_key_that_is_changed_under_a_wrong_date_turns_no_saved_update_into_a_refusal` in the mempool, which also changes the key after
-`take-date-back`, and `a_leader_that_backdates_a_change_of_key_by_nine_seconds_leaves_a_trace_of_each_saved_update` in the ledger.
+`take-date-back`, and `a_leader_that_backdates_a_change_of_key_by_nine_seconds_leaves_a_trace_of_each_saved_update` in the ledger. Both failed without the fix.
 `refusal-of-saved-update.py` now ends with "the saved update has no receipt of a refusal".
 
 **The cost.** The floors have another format. An update below a floor gets SERVFAIL unless it has surely expired.

@@ -11,7 +11,7 @@ the log's date, and their lifetimes have passed on the steady time. The replay f
 Doing so for all registrars would be simpler. But a step forward that a registrar shares looks just like a power cut, and would leave its floor in the future.
 
 **The tests.** `after_a_power_cut_outcomes_make_room_before_their_quota_is_full`, and `the_default_quota_of_outcomes_suffices_after_two_hours_without_power`,
-which sends 300 updates a second against the default quota. Both reproducers now have all their updates saved.
+which sends 300 updates a second against the default quota. Both failed without the fix. Both reproducers now have all their updates saved.
 
 **The cost.** For up to a week after a cut, expired outcomes may fill half of a quota. A registrar that uses that much while it shares a step forward
 gets SERVFAIL afterwards, for as long as the step was large, unless it signs for a longer time or gets a new key. The error says so.

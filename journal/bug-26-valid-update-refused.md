@@ -26,16 +26,19 @@ jump decides anything for good. `ledger/src/reckoning.rs` keeps two dates beside
 Whatever else seems to be outside its time gets SERVFAIL, and can be sent again. Uptimes set no upper limit on the date, so the refusal
 "not valid yet" is gone. So are the earliest dates that each site's reading carried.
 
+The date that `take-date-back` gives is the one in the order, and not that of its block, since anyone may submit it during a step
+(`an_order_that_settles_the_date_during_a_step_forward_refuses_no_valid_update`, which failed without that). A confirmation covers ten minutes either way, and a step within those is still believed.
+
 Judging by the expected date was not enough. It gains a sixteenth of a step's length, so after a long step it would hold valid updates up for hours.
 
 ## The tests
 
 In `ledger/tests/main/dates.rs`: `a_step_of_a_few_blocks_at_the_end_of_an_outage_refuses_no_valid_update`,
 `a_step_that_lasts_twenty_times_its_size_refuses_no_valid_update`, `a_step_that_is_too_small_to_be_seen_as_a_jump_refuses_no_valid_update` and
-`clocks_that_come_back_from_a_power_cut_at_the_last_seal_refuse_no_valid_update`. The tests in `clock.rs` run for weeks of the log's time.
+`clocks_that_come_back_from_a_power_cut_at_the_last_seal_refuse_no_valid_update`. All four failed without the fix. The tests in `clock.rs` run for weeks of the log's time.
 
 The simulator's seeds from 26,000,000,000 on draw power cuts of hours, steps that last for hours, and orders and changes of key during a step
-(`lab/src/sim/doubt.rs`). CI runs six as `long_steps_and_power_cuts_change_no_verdict`.
+(`lab/src/sim/doubt.rs`). CI runs six as `long_steps_and_power_cuts_change_no_verdict`. They were not run against the old rules.
 
 `expired-for-good.py` now ends with "no valid update was refused for good".
 
@@ -43,6 +46,7 @@ The simulator's seeds from 26,000,000,000 on draw power cuts of hours, steps tha
 
 - An expired update gets SERVFAIL before it gets NOTAUTH: for 10 s, 22 minutes more for each day since the founding, and the length of any power cut.
   Neither answer says whether it was saved. An update that is not valid yet never gets a refusal.
+- Once the log has stood still for over a minute, a new update gets SERVFAIL at once, and no longer waits for the log.
 - The clock in the books has another format, and refusal number 16 is retired.
 
 ## What remains

@@ -8,7 +8,7 @@ update undid a later one (`void-order-applies.py`).
 **The fix.** Nothing is executed that has expired by the [reckoned date](bug-26-valid-update-refused.md), which no step takes back, however long it lasts.
 Only `take-date-back` is exempt, since it says that the reckoned date is wrong. Status reports a date that has gone back.
 
-**The tests.** `a_step_back_gives_no_effect_to_what_has_expired` and `an_outage_in_which_the_date_stands_still_gives_no_effect_to_what_has_expired`.
+**The tests.** `a_step_back_gives_no_effect_to_what_has_expired` and `an_outage_in_which_the_date_stands_still_gives_no_effect_to_what_has_expired`. Both failed without the fix.
 `void-order-applies.py` now ends with "neither took effect".
 
 **The cost.** A cluster whose date was ahead at its founding, by more than an update's lifetime, needs `take-date-back` once its clocks are set right.
@@ -22,5 +22,5 @@ with clocks that come back an hour ahead and are then set right. In the second c
 An unused order to take the date back is judged by the sites' date alone, so a step back into its lifetime revives it.
 
 **"It may take effect until T" was false,** with right clocks too (`after-until.py`). A block that five sites voted for before T is final, also if an outage keeps
-it from showing until after T. It cannot be dropped then, since the sites that remain do not know whether others have acknowledged it. So that script still sees
-updates appear late. The command, the guard and the documents now say what is true: until T the log takes the update in.
+it from showing until after T. It cannot be dropped then, since the sites that remain do not know whether others have acknowledged it. So that script can still see
+updates appear late, though its one complete run since saw none. The command, the guard and the documents now say what is true: until T the log takes the update in.

@@ -7,6 +7,6 @@
 **The fix.** It starts 10 s after the [reckoned date](bug-26-valid-update-refused.md). One function gives both that start and the limit below which
 the replicas refuse an unknown key. The expected date would not do, since it gains 225 s in each hour of a step.
 
-**The test.** `a_key_that_is_changed_during_a_step_forward_works_as_soon_as_any`. `key-during-step.py` now ends with "the new key works".
+**The test.** `a_key_that_is_changed_during_a_step_forward_works_as_soon_as_any`. It failed without the fix. `key-during-step.py` now ends with "the new key works".
 
 **The cost.** For a week after a power cut, a wrong key gets SERVFAIL and no refusal, since an order could still admit it. Before, that lasted sixteen times the cut.

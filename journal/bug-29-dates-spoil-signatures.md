@@ -9,7 +9,7 @@ date, which follows a wrong one in the end.
 **The fixes.** If the estate's date is after the renewal, the seal is dated an hour before the renewal, which no client takes for recent. A signature starts
 at least an hour before the [earliest date](bug-26-valid-update-refused.md), and ends at least a lifetime after the reckoned one.
 
-**The tests.** `a_renewal_is_valid_by_its_own_seal_even_if_the_estate_has_a_date_in_the_future` and `steps_that_add_up_over_weeks_spoil_no_signature`.
+**The tests.** `a_renewal_is_valid_by_its_own_seal_even_if_the_estate_has_a_date_in_the_future` and `steps_that_add_up_over_weeks_spoil_no_signature`. Both failed without the fixes.
 The reproducer now ends with "the renewed zone is served".
 
 **The cost.** From 64 days after the founding on, inceptions fall further behind the date, by 22 minutes a day. Validators do not mind that.

@@ -7,6 +7,6 @@
 | After an outage a site blamed its sound clock for a second | Blocks that came late were taken for new | A clock that five sites share is not blamed | `a_clock_that_a_quorum_shares_is_not_blamed_for_blocks_that_come_late` |
 | While the date awaited confirmation, a valid update was told that it "must expire within a day" | The text did not say from which date | It names the log's date | None |
 
-Both scripts now find status truthful. The third case was not repeated on real processes.
+The third test failed without its fix. The first two were not run without theirs, but their scripts showed both bugs. Both scripts now find status truthful. The third case was not repeated on real processes.
 
 Status also says when the log's date has jumped against the uptimes, from the new field `date_jump_ms` of each site's report. There is no other cost.

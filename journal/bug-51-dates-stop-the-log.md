@@ -9,7 +9,7 @@ sites moved to machines with longer uptimes, or one beside two liars, the log ex
 leader's uptime counts, and uptimes of two boots are not compared. An uptime that would make its own block's date a day too early is ignored in any case.
 
 **The tests.** `an_order_that_takes_the_date_back_passes_all_others`, `three_sites_that_move_to_machines_with_longer_uptimes_do_not_stop_the_log` and
-`two_liars_and_one_site_that_moves_to_a_machine_with_a_longer_uptime_do_not_stop_the_log`. The reproducer now ends with "the date was taken back".
+`two_liars_and_one_site_that_moves_to_a_machine_with_a_longer_uptime_do_not_stop_the_log`. All three failed without the fixes. The reproducer now ends with "the date was taken back".
 
 **The cost.** A block is 4 bytes longer.
 

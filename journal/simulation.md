@@ -23,8 +23,10 @@ fault, strikes for 4 to 12 s, and then requires every honest site to serve a new
 [a long outage](long-outages.md). Half also have full disks, failed flushes, killed wardens or damaged
 files. [The aimed search](aimed-faults.md) strikes at each step of the disks instead.
 
+The seeds from 26,000,000,000 on play instead [long steps of the clocks, power cuts of hours and orders](bug-26-valid-update-refused.md#the-tests).
+
 Not covered: anything that costs CPU time, since computing takes no simulated time (so no floods);
-the guard; mandates and rescues; twins of one site; and ten sites.
+the guard; most mandates, and rescues; twins of one site; and ten sites.
 
 ## Choices
 

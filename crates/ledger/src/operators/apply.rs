@@ -65,7 +65,7 @@ impl Office<'_> {
             }
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),
-            Action::TakeDateBack { .. } => self.take_date_back(mandate)?,
+            Action::TakeDateBack { not_before_s } => self.take_date_back(mandate, *not_before_s)?,
             Action::ReplaceSite(card) => self.replace_site(card)?,
             Action::CancelReplacement { site } => {
                 membership::cancel_replacement(self.affairs, *site)?
@@ -93,9 +93,12 @@ impl Office<'_> {
         Ok(())
     }
 
-    fn take_date_back(&mut self, mandate: &Mandate) -> Decision {
+    fn take_date_back(&mut self, mandate: &Mandate, not_before_s: u32) -> Decision {
         Objection::Invalid.unless(mandate.takes_date_back_to(self.time_ms))?;
         self.progress.clock.set_date(self.time_ms);
+        // The operators vouch for no later date, and the clocks may be ahead at this moment.
+        let earliest_ms = &mut self.progress.clock.reckoning.earliest_ms;
+        *earliest_ms = (1000 * u64::from(not_before_s)).min(*earliest_ms);
         self.progress.renewal.start_over(&self.cluster.genesis.settings, self.time_ms);
         Ok(())
     }

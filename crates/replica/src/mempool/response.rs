@@ -138,9 +138,10 @@ pub fn verdict(answer: Answer) -> Verdict {
             0,
             "it expires over a day after the log's date: sign for less, or check that date",
         ),
-        Err(Unknown::DateInDoubt) => {
-            unknown(0, "not valid now, unless the sites' date is wrong: check the sender's clock")
-        }
+        Err(Unknown::DateInDoubt) => unknown(
+            0,
+            "not valid by the log's date, which stands still in an outage: else check the clocks",
+        ),
         Err(Unknown::BelowFloor) => unknown(
             0,
             "it expires before a forgotten update that had a later date: sign for a longer time, \
