@@ -13,4 +13,6 @@ version with them. A site always refuses what its own blocks change, also beside
 **Tests.** `sites_that_have_acknowledged_an_update_do_not_deny_it_after_a_crash` plays the scene on real processes. The model's mutants
 `OnlyExecutedBlocks` and `NoOwnDoubts`, and the simulator's planted bug `no-doubts`, take the fix out, and were seen to break the checks.
 
+**The reproducer** now ends with "the sites that acknowledged the update do not deny it".
+
 **Cost.** The names in those blocks get SERVFAIL until five sites are back, since three cannot sign their new records. No format on disk has changed.

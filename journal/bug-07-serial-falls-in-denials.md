@@ -13,6 +13,8 @@ three others had shown the new one.
 **Tests.** `only_what_a_fenced_version_changes_waits` (server) now requires that a denial waits. The simulator's checker of
 P3 now reads the serial of every answer, and not only of those that ask for it.
 
+**The reproducers.** `denial-serial.py` now finds no fall in 10,587 answers, and `serial-falls-without-faults.py` none in 3,652 pairs.
+
 **Cost.** While updates flow, a denial waits for up to one version. That costs updates nothing, and doubles or triples the
 p99 of all queries: from 1.6 to 5 ms on one machine, and from 36 to 82 ms with 25 ms between sites ([leases](leases.md)).
 In the simulator, with a version every 50 ms and 25 ms between sites, 43% of the denials wait. The [deferred fences](deferred-nsec3-fences.md)

@@ -12,4 +12,6 @@ a zone as new as those of the sites that pledge. A site whose disk is known to h
 **Tests.** `unbound_gets_no_stale_answer_from_two_sites_that_are_cut_off_or_come_back`, and every seed of the simulator, which restarts sites on old disks and now
 judges marked answers too. Its planted bug `marks-when-cut-off` and the model's mutant `NewerVersionCounts` put the bug back, and were seen to break the checks.
 
+**The reproducer** now ends with "no saved name was denied". The returning sites refused 700 to 900 of its queries each time.
+
 **Cost.** A site that returns answers SERVFAIL until it has caught up.

@@ -7,7 +7,7 @@ We then went through every command that writes or deletes.
 
 | Command | Now refuses |
 |---|---|
-| `rescue withdraw` | While a quorum runs; unless three sites are named as lost; if one of those answers; if fewer than three would be left; with `refuse_stale`, under which the site would stop answering |
+| `rescue withdraw` | While a quorum runs; unless three sites are named as lost; if one of those answers; if fewer than three would be left |
 | `rescue deal` | Without three administrators; to the old cluster's own cards; just before the signatures expire; while a cluster that it dealt to before is running |
 | `rescue erase` | Unless five sites of a cluster founded on this one's estate show a sealed zone |
 | `site join`, `rescue join`, `site replace` | In a folder that has run, whose genesis file is only missing |

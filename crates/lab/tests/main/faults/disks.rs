@@ -1,6 +1,7 @@
 //! A disk that fails stops its replica's votes and no other's. One that was damaged is not believed.
 
 use super::*;
+use septet_lab::outside::{Security, Unbound};
 use septet_ledger::{CannotVote, ProblemKind};
 use std::process::Command;
 
@@ -242,6 +243,8 @@ fn sites_whose_disks_have_failed_serve_in_an_outage() {
     let is_failing = |site| status(&cluster, site).cannot_vote == Some(CannotVote::DiskFailing);
     wait_until("three disks are failing", || (1..=3).all(is_failing));
     wait_until("all serve", || cluster.sites().all(|site| serves_marked(&cluster, site)));
+    let (security, _) = Unbound::of(&cluster).resolve("nothing.quill.", Rtype::DS);
+    assert_eq!(security, Security::Secure);
     (4..=7).for_each(|site| cluster.kill(site));
     thread::sleep(Duration::from_secs(1));
     wait_until("the three serve", || (1..=3).all(|site| serves_marked(&cluster, site)));
