@@ -31,6 +31,9 @@ others, requires three sound sites in reach to serve within 3 s, and catches fou
 `sure-serial` and `dark-outage`. On real processes: `unbound_gets_no_stale_answer_from_two_sites_that_are_cut_off_or_come_back`,
 `unbound_resolves_from_four_sites_or_three_and_from_two_only_once_they_are_told_to_serve` and `sites_whose_disks_have_failed_serve_in_an_outage`.
 
+The first version of this fix panicked in seed 9000062: a restarted `false-time` site executed its own proposal, whose date overflowed. Blocks that no voter
+could accept are now passed over (`a_proposal_with_a_date_that_no_quorum_accepts_is_not_executed`).
+
 **Cost.**
 
 - One or two sites that hear nobody refuse all queries, even if they are the last. No rule can serve those and keep P2 for sites that are cut off.

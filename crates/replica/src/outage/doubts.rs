@@ -8,10 +8,12 @@ use crate::consensus::{Blocks, Held};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Cluster, Ledger, Rehearsal, Version};
 use septet_zone::{Fact, trie::Hash};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// Ordering stops 256 blocks ahead of the seals. A replica with far more is catching up.
 const MAX_BLOCKS: usize = 512;
+/// From 2001 to 2106, in milliseconds. No quorum votes for another date, and execution relies on that.
+const DATES_MS: Range<u64> = 1_000_000_000_000..u32::MAX as u64 * 1000;
 
 /// All that one site knows of, beyond a sealed version.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -63,7 +65,11 @@ impl Branches {
     pub fn changes(&self, cluster: &Arc<Cluster>, sealed: &Version) -> Vec<Change> {
         let root = Ledger::new(cluster.clone(), sealed.state());
         let (mut parents, mut changes) = (Vec::<Rehearsal>::new(), Vec::new());
-        for held in self.blocks.values() {
+        // A journal also holds the site's own proposals, which no voter has judged.
+        let may_be_final = |held: &&Arc<Held>| {
+            DATES_MS.contains(&held.block.time_ms) && held.block.is_within_limits()
+        };
+        for held in self.blocks.values().filter(may_be_final) {
             let Held { block, digest, .. } = &**held;
             parents.retain(|parent| parent.progress().height + 1 >= block.height);
             let follows =
@@ -81,5 +87,28 @@ impl Branches {
             parents.push(rehearsal);
         }
         changes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::{Block, testing::Log};
+
+    #[test]
+    fn a_proposal_with_a_date_that_no_quorum_accepts_is_not_executed() {
+        let log = Log::serving(1, 0);
+        let sealed = &log.versions.last().unwrap().0;
+        let last = sealed.state().progress;
+        let versions_after = |time_ms| {
+            let (epoch, height, parent) = (last.epoch, last.height + 1, last.digest);
+            let held = Held::new(
+                Block { epoch, height, parent, time_ms, leader: 1, ..Block::default() }.into(),
+            );
+            let branches =
+                Branches { blocks: [((height, held.digest), held)].into(), missing: None };
+            branches.changes(&log.cluster, sealed).len()
+        };
+        assert_eq!([last.time_ms + 60_000, 0, u64::MAX].map(versions_after), [1, 0, 0]);
     }
 }
