@@ -12,6 +12,7 @@ the generic form of RFC 3597, and says so if a refused message is malformed. A r
 
 **The tests.** `a_damaged_copy_of_a_saved_update_is_refused_under_every_key`, `data_that_cannot_be_parsed_hides_no_change` and
 `a_replica_that_cannot_sign_gives_no_verdict_to_a_sender_who_asks_for_a_signature`.
+Each failed without its fix. `two-receipts.py` now says "the refusal was final", `receipt-hides-changes.py` shows both changes, and `unsigned-verdicts` finds none.
 
 **The cost.** The stored format of an account has changed, and grows by 32 bytes with each change of key. A damaged copy of a decided update costs one more check of
 a signature for each earlier key.

@@ -11,8 +11,10 @@ And an update could be turned away because its prerequisite was not true yet, wh
 **The fix.** A connection has one queue. An update that is passed on takes along its registrar's earlier ones that have not been.
 
 **The tests.** `a_connections_updates_keep_their_order_when_its_first_is_saved` and `gossip_lets_no_update_pass_an_earlier_one_of_its_registrar`.
+Each failed without its fix. `own-order.py` now says "all updates kept their order".
 
 **What is left.** Nothing in a signed update says which came before it. So a hostile leader can order its block as it likes, and an update that is answered SERVFAIL and sent
-again comes after those that got in meanwhile. docs/updates.md now says so. Closing that would take a sequence number in each update, which RFC 2136 does not have.
+again comes after those that got in meanwhile. docs/updates.md now says so. Closing that would take a sequence number in each update, which RFC 2136 does not have, and was not tried.
+`known_bug_31_a_hostile_leader_can_reverse_two_updates_that_are_under_way_together` shows it.
 
 **The cost.** A few more updates are passed on between the sites.

@@ -10,9 +10,11 @@ error 49156, which names the pool. The same bytes are saved once there is room.
 
 **The tests.** `an_update_for_which_others_have_left_no_room_is_not_refused_and_is_saved_once_there_is_some` and
 `the_sender_of_an_update_that_is_crowded_out_is_told_why_and_may_send_it_again`.
+Each failed without its fix. There was no reproducer on real processes.
 
 **What is left.** Such a registrar still cannot grow until the operators give it a quota by name. That cannot be helped while the default quotas add up to more than a site's memory:
 400 of them are 200 GB. Without the pool, the same registrars could end all sites at once.
+`known_bug_32_a_registrar_within_its_quota_cannot_grow_once_others_have_used_up_the_pool` shows it.
 
 **The cost.** Execution gives another result for such an update, so this release cannot share a cluster with the last. Each time that the update is sent again, it is ordered
 and tried again, within its registrar's share.

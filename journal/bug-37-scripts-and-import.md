@@ -10,6 +10,7 @@ that [the import had found unfit](zone-file-reader.md). The `domain` library rea
 that lacks its `send`. Scripts read data as the import does. The import refuses a numbered SVCB key that has a name, and a DNSKEY or NSEC3PARAM below the apex.
 
 **The tests.** `a_script_is_refused_rather_than_taken_for_something_else`, and four more entries in the import's test of refusals.
+Both tests failed with the old readers. `scripts.py` now says "no script was misread", and the file of `import-alters.py` is refused with its line.
 
 **What is left.** The import still drops what an earlier signer added, and gives an RRset the lowest of its TTLs. Both are on purpose.
 

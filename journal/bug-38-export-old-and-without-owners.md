@@ -9,6 +9,7 @@ gave every delegation to its first registrar.
 `septet export --owners FILE` writes the owners of the same version, and checks each registrar's name against the seal. In an owners file `@` now stands for the registry itself.
 
 **The tests.** `someone_on_the_path_cannot_pass_an_old_version_off_as_the_newest`, `a_name_may_be_the_registrys_own`, and the export in the test of `septet up`.
+The first failed when the signatures went unchecked, and the second without `@`. There was no reproducer on real processes.
 
 **What is left.** Whoever cuts the client off from the sites can still keep the newest version from it. The export then warns, as it does in an outage, and writes what it has.
 Status and history are still plain HTTP.

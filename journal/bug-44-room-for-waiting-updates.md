@@ -11,5 +11,7 @@ and copies an enclosed update out of its message. Its own overall limit could be
 
 **The tests.** `waiting_updates_keep_no_message_and_take_no_room_from_another_connection`, `a_waiting_update_does_not_keep_the_message_that_enclosed_it` and
 `registrars_that_fill_the_pool_together_leave_room_for_one_with_little_waiting`.
+Each failed with its part of the fix undone: the stub, the copy and the reserve. Beside the attack of `waiting-memory.py` the slowest update now takes 0.27 s, against 0.29 s in its control.
+In `waiting-copies.py` nobody is turned away, and after `pinned-memory.py` the replica holds 201 MB, where it held 109 MB before the attack.
 
 **The cost.** The bound on memory is now the mempool's: 131,072 updates, each with up to eight senders of some hundred bytes. One registrar can have about 22,000 of them.

@@ -9,6 +9,8 @@ The sites take turns of 20 s, which double from round to round. Each is sent a s
 So a handover, or a liar that sends slowly, costs one turn. The export gives up when a whole round brings nothing.
 
 **The tests.** `export_reads_no_chunk_that_is_oversized_or_not_under_the_seal` and `an_export_ends_though_every_download_breaks_off_and_the_zone_keeps_changing`.
+The first failed without the check of the table, and the second when nothing was resumed. In `export-memory.py` the export now takes 82 MB and goes on to an honest site.
+In `slow-export.py` it ends after 24 s. With four new names a second, and a link that needs 30 s for the zone, it ended after ten turns and 37 s.
 
 **What is left.** A changed name is sent again together with its neighbours: two to four up to 8 million names, and more beyond. So the link must be some times faster than the zone changes.
 On one that is not, the export goes on for ever, and logs each turn. It has not been tried with a zone of 6 GB.

@@ -12,6 +12,7 @@ each loser came back to all seven sites, and its returns kept the race going. Th
 **The tests.** `every_loser_of_a_race_is_refused_for_good_even_while_the_signers_are_behind` is for the mempool.
 `in_a_race_beside_paused_sites_each_attempt_and_each_update_has_its_outcome_in_two_seconds` plays the race in the simulator, which has the new options
 `--attempts` and `--pause` for it. `no_number_of_sites_that_say_servfail_makes_the_client_give_up` is for the client.
+All three failed with the shortcuts put back. In the simulator the slowest attempt then had no verdict after 10 s.
 
 **The race on real processes**, with clients that never give up, on eight cores of a machine that was full with other work. Each is one run.
 

@@ -298,3 +298,12 @@ fn of_the_updates_in_a_block_that_require_one_serial_only_the_first_is_saved() {
     run(&mut log, &[&next]);
     assert_eq!(outcome(&log, &next), Some(Ok(())));
 }
+
+#[test]
+#[should_panic(expected = "the deletion has passed the creation")]
+fn known_bug_31_a_hostile_leader_can_reverse_two_updates_that_are_under_way_together() {
+    let mut log = Log::serving(1, 1);
+    let (first, second) = (add(&log, "new"), delete(&log, "new"));
+    run(&mut log, &[&second, &first]);
+    assert!(!exists(&log, "new"), "the deletion has passed the creation");
+}
