@@ -38,7 +38,8 @@ could accept are now passed over (`a_proposal_with_a_date_that_no_quorum_accepts
 
 - One or two sites that hear nobody refuse all queries, even if they are the last. No rule can serve those and keep P2 for sites that are cut off.
 - A site with a failing disk, a process that stands in, and a site that is short of cores refuse where they gave marked answers. If all sites are
-  overloaded, the names that are changing and all denials are refused, and not only late.
+  overloaded, the names that are changing and all denials are refused, and not only late. If they are so short of cores that leases and pledges
+  both come too late, all queries are: the independent check saw that for 2 s at a time on a saturated machine.
 - In an outage the names in doubt are refused, and often the SOA. Resolvers cannot cache the denials, and so ask more.
 - A site without a lease sends each peer up to twenty small requests a second, and executes its unsealed blocks a second time.
 - The transfer protocol has a new request and reply, and the status a field `is_in_outage`. A `site.toml` that names `refuse_stale` is refused.

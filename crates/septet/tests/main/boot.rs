@@ -10,7 +10,9 @@ use std::fs;
 #[test]
 fn no_incarnation_is_begun_under_a_volume_that_is_mounted_late() {
     let (ports, machine) = (Ports::claim(), Machine::new());
-    machine.up(&format!("--dir c --sites 4 --port {}", ports.base)).stop(Signal::SIGTERM);
+    // Site 1 will run alone, and its answers show that it has found the zone.
+    let options = format!("--dir c --sites 4 --serve-stale --port {}", ports.base);
+    machine.up(&options).stop(Signal::SIGTERM);
     let (run, alone) = ("site run --dir c/site-1", "unshare --map-root-user --mount");
     let answers = || wait_for_answer("127.0.0.1", ports.base + 1, "quill. SOA", "status: NOERROR");
     for name in ["data", "secrets"] {
@@ -46,7 +48,9 @@ fn no_incarnation_is_begun_under_a_volume_that_is_mounted_late() {
 fn no_incarnation_is_begun_under_a_volume_that_drops_out_while_the_site_runs() {
     for name in ["data", "secrets"] {
         let (ports, machine) = (Ports::claim(), Machine::new());
-        machine.up(&format!("--dir c --sites 4 --port {}", ports.base)).stop(Signal::SIGTERM);
+        // Site 1 will run alone, and its answers show that it has found the zone.
+        let options = format!("--dir c --sites 4 --serve-stale --port {}", ports.base);
+        machine.up(&options).stop(Signal::SIGTERM);
         let answers =
             || wait_for_answer("127.0.0.1", ports.base + 1, "quill. SOA", "status: NOERROR");
         let mount = format!("mount --bind {name} c/site-1/{name}");

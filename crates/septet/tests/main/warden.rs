@@ -124,7 +124,10 @@ fn a_replica_that_could_not_start_again_is_not_ended_for_a_recovery() {
     let failures = || machine.read("c/site-1/site.log").matches("given up for another").count();
     wait_for("five candidates to fail", || (failures() >= 5).then_some(()));
     assert_eq!(machine.pid_in("c/site-1/replica.pid"), serving);
+    // It has no lease, but still has the zone, and serves that in an outage.
+    machine.succeed("site stop 2 --dir c");
     wait_for_answer("127.0.0.1", ports.base + 1, "quill. SOA", "status: NOERROR");
+    machine.succeed("site start 2 --dir c");
     machine.shell("chmod 700 c/site-1/data");
     assert!(recover.wait().success());
 }
