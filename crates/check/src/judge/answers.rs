@@ -54,9 +54,11 @@ impl Answer<'_> {
         self.honest && !self.content.marked
     }
 
-    /// Whether it is promised to hold every saved update. A replica's mark excuses nothing.
+    /// Whether it is promised to hold every saved update. A replica's mark excuses only a proof, which
+    /// no stock client asks for, and which a guard compares with other sites' words.
     pub fn holds_all_saved(&self) -> bool {
-        self.is_fresh() || (self.honest && matches!(self.server, Server::Replica(_)))
+        let is_replica = self.honest && matches!(self.server, Server::Replica(_));
+        self.is_fresh() || (is_replica && self.round.question != Question::Proof)
     }
 
     /// The serial of the version that it claims to come from.
