@@ -401,3 +401,21 @@ fn follow_a_false_step(changes: u32) -> (bool, bool) {
 fn a_false_step_never_reaches_the_pipeline_and_a_huge_one_is_not_even_tried() {
     assert_eq!([100, 70_000].map(follow_a_false_step), [(false, true), (false, false)]);
 }
+
+/// So it is after an absence in which every signature was renewed.
+#[test]
+#[should_panic(expected = "it holds two zones")]
+fn known_bug_46_a_replica_whose_every_leaf_has_changed_needs_the_memory_of_one_zone() {
+    let (all, old) = (versions(), Log::serving(2, 3000).versions.pop().unwrap().0);
+    Runner::timed(Duration::from_secs(60)).start(|ctx| async move {
+        let shared = stage(&ctx, &all, &[(1, 1, Play::Ahead)]).await;
+        let mut tries = [old.state().zone.clone(), old.state().books.clone()];
+        shared.sealed.set(Some(old.into()));
+        let fetched =
+            Fetcher::default().newer_than(&ctx, &shared, 0, &mut tries, |_| async {}).await;
+        let (new, held) = (fetched.unwrap().state().zone.clone(), shared.sealed.get());
+        let held = held.map(|version| version.state().zone.clone()).unwrap_or_default();
+        let apart = held.iter().filter(|(key, value)| new.get(key) != Some(value)).count();
+        assert!(apart < new.iter().count() / 2, "it holds two zones");
+    });
+}
