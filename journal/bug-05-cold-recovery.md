@@ -9,5 +9,6 @@ recovery was ordered at the fourth. The command accepted it, and when the three 
 same history that is at least as high. That also covers a site that is merely ahead of its restored peers, before they have forked.
 
 **Test.** `a_cold_recovery_is_refused_while_no_peer_shows_that_it_has_the_sites_history`, on real processes, is also the first reproducer.
+On the earlier binaries it failed, with the only copy erased.
 
 **Cost.** In an outage, or with a disk that cannot be read, a cold recovery needs `--erase-fork`.

@@ -12,7 +12,7 @@ A signer now also takes an estate that goes on from the one that it has signed, 
 serial names two versions.
 
 **Tests.** `each_machine_of_a_move_that_was_never_sealed_has_a_share_of_the_estate_that_it_testifies_to` in `septet/src/rescue/testimony.rs`, and
-`survivors_that_have_signed_take_in_a_late_survivors_saved_updates` on real processes. They are also the first reproducers.
+`survivors_that_have_signed_take_in_a_late_survivors_saved_updates` on real processes. They are also the first reproducers, and both failed without the fix.
 
 **What no rescue can do.** Once a survivor has stored the sealed move, it has erased its old share, as it must, and the old machine is no
 survivor. Once a new cluster has saved updates, a late survivor's may conflict with those, and must be sent again. So must they if the signed estate

@@ -12,6 +12,7 @@ one off as an old one. The peers also store the marks, which they used to forget
 
 **Tests.** In `replica/src/fitness/tests.rs`: `a_replica_whose_network_comes_up_late_does_not_vote_from_an_old_disk`,
 `the_only_peer_that_remembers_convicts_the_disk_however_late_it_answers`, `the_marks_of_this_run_convict_nobody` and `a_peers_mark_outlasts_a_restart`.
+All but the third, which guards against false alarms, failed with the fix taken out. In `old-disk-believed.py` the old disk is now found out, and replaced.
 
 **Cost.** While a site is down, a replica that starts votes 200 ms and eight delays later than before. It does not vote at all while it
 reaches fewer than four peers' transfer ports. The mark, its answer and the file `mark` have new formats.

@@ -11,5 +11,6 @@ catching up only while f + 1 sites, of which one is correct, offer a newer one.
 
 **Tests.** `a_fetch_ends_when_the_replica_has_reached_its_version_by_other_means` and
 `only_the_offers_of_f_plus_one_sites_make_a_replica_say_that_it_is_catching_up`, in `replica/src/sync/tests.rs`. Both failed without the fix.
+`all-unhealthy.py` now sets its scene, and all six honest sites stay healthy.
 
 **Cost.** A replica that fetches from one or two sites shows no progress in its status.

@@ -14,7 +14,7 @@ shows its warden two seals that disagree, and the warden then starts no cold can
 
 **Tests.** On real processes, in `lab/tests/main/faults/forks.rs`: `a_restored_quorum_does_not_go_on_while_a_site_in_reach_has_what_it_has_lost`,
 `nor_does_one_from_an_earlier_key_period_whose_marks_nobody_keeps` and `a_candidate_that_dies_while_it_loads_does_not_cost_the_only_copy_of_a_history`.
-In `replica/src/fitness/tests.rs`: `a_seal_whose_block_a_quorum_has_forgotten_keeps_a_replica_from_voting`.
+In `replica/src/fitness/tests.rs`: `a_seal_whose_block_a_quorum_has_forgotten_keeps_a_replica_from_voting`. All four failed without the fix.
 
 **Where nothing can help.** Let five sites be restored, and no other answer them. All that they can see is also what they would see after a power cut
 at the moment of the snapshot, which the other two have not survived. Then they must go on, since two faults may not stop the cluster. So they go on

@@ -14,7 +14,8 @@ It must hear all six. Four sound sites would do if none were hostile, but then o
 could not before. As it is, that takes three old disks and two hostile sites, which are a quorum by themselves.
 
 **Tests.** `three_sites_with_old_or_empty_data_rejoin_four_sound_ones` on real processes, `it_rejoins_only_when_all_sites_are_heard_and_f_plus_one_stand_in_one_view`,
-and `a_replica_that_has_rejoined_only_nullifies_where_it_may_have_voted_before`. The argument has not been put into a model or into the simulator.
+and `a_replica_that_has_rejoined_only_nullifies_where_it_may_have_voted_before`. On the earlier binaries the first was still running when it was stopped after 200 s,
+and the last failed with its rule taken out. In `three-old-disks` every update now gets its outcome. The argument has not been put into a model or into the simulator.
 
 **Still open.** Three sites that have lost the *keys* of the present period cannot sign a vote that anyone accepts. That is so if `secrets/` is gone, or
 a snapshot is from before the last recovery at any site, which with the default period is every 86 s. No update is lost, and a rescue keeps them all.

@@ -10,6 +10,13 @@ changed at all, and under load that is none. Each chunk also replaced its whole 
 with rsync. It applies them to its own trie, so unchanged buckets stay shared, and checks the result against the sealed hash as before. Following the
 steps during a transfer would have been no cure: a step cannot be checked against a trie that is incomplete.
 
-**Test.** `a_replica_whose_every_chunk_has_changed_fetches_and_stores_only_the_changes`, in `replica/src/sync/tests.rs`.
+**Test.** `a_replica_whose_every_chunk_has_changed_fetches_and_stores_only_the_changes`, in `replica/src/sync/tests.rs`, failed without the fix.
+In `never-catches-up.py` the site now catches up with one attempt, of 2 MB. A transfer onto an empty disk that outlasts several periods was not run.
+
+**Still open.** The memory is only partly mended. In `returning-site-memory.py`, where a quarter of a zone of 195 MB changes, the returning replica's peak fell from
+789 to 628 MB, against 350 MB for a plain restart. Under that script's limit on address space, processes still abort until a cold candidate takes over. The
+rest is probably the transfer's threads, and the copies that are made of the difference, of up to 48 MB, when it is stored. And a replica keeps its old version during
+a transfer, so one whose every leaf has changed still holds two zones. Dropping that version first was not tried.
+`known_bug_46_a_replica_whose_every_leaf_has_changed_needs_the_memory_of_one_zone` shows it.
 
 **Cost.** A new request and reply at the transfer port. Both ends hash each such part once more. This was not run with a zone of 6 GB.

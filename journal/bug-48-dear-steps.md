@@ -9,9 +9,11 @@ any changes. A false chunk of a transfer could cost as much. As for the large st
 **Fix.** Steps are applied and checked on the follower's thread, and the pipeline gets only the results. A step of more than 65,536 changes is not
 tried, and its version is fetched instead. A chunk that is larger than any source cuts it is refused before it is decoded.
 
-**Test.** `a_false_step_never_reaches_the_pipeline_and_a_huge_one_is_not_even_tried`, in `replica/src/sync/tests.rs`.
+**Test.** `a_false_step_never_reaches_the_pipeline_and_a_huge_one_is_not_even_tried`, in `replica/src/sync/tests.rs`. It failed with the limit taken out.
+`step-bomb.py` waits for the source to be named as a liar, which a step that is not tried no longer causes, and so finds no scene. After its ten false steps the
+replica's peak was 264 MB, where one had taken it to 1,250 MB.
 
 **Still open, and not reached.** A step of over 8 MB is still not served, and the replica fetches the changed entries after a wait of about 1.25 s. No answer
 is wrong. The cure is a step that holds only the changed link of a leaf. `known_bug_48_a_step_of_9_mb_is_handed_out` shows it.
 
-**Cost.** A false step can still cost about a tenth of what it did, once in 10 s for each hostile site, and the other sources wait meanwhile.
+**Cost.** A false step can still have a tenth as many changes, once in 10 s for each hostile site, and the other sources wait meanwhile.

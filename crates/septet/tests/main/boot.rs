@@ -168,6 +168,11 @@ fn a_candidate_from_before_the_first_seal_does_not_keep_the_only_process_down() 
     site.shell("mkdir site/data/2 site/secrets/2");
     septet_replica::secrets::create(&site.path("site/secrets"), 2).unwrap();
     let _warden = site.spawn("site run --dir site");
+    // It votes only once a quorum has answered. These two can seal nothing without it.
+    let _others = [&sites[1], &sites[2]].map(|other| {
+        other.succeed(&format!("{JOIN} --owners owners.txt"));
+        other.spawn("site run --dir site")
+    });
     let log = || fs::read_to_string(site.path("site/site.log")).unwrap_or_default();
     wait_for("incarnation 1", || log().contains("voting epoch=0").then_some(()));
     assert!(!log().contains("given up"), "{}", log());
