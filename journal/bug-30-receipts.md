@@ -16,3 +16,8 @@ Each failed without its fix. `two-receipts.py` now says "the refusal was final",
 
 **The cost.** The stored format of an account has changed, and grows by 32 bytes with each change of key. A damaged copy of a decided update costs one more check of
 a signature for each earlier key.
+
+**An attempt to break it.** A reviewer who had not written the fix got two receipts for the same bytes again. Whoever has a registrar's past key can sign its new update with that, and keep the key tag, so that
+both have one id. Those bytes were refused until the genuine update was saved, and were then told "saved", since one of the registrar's keys had signed them. A key that was admitted later did the same.
+An outcome now records which of the registrar's keys it is for, and is told to no other's signature. That takes four more bytes for each outcome, and changes the stored format, and so the digest in `a_whole_history_is_pinned`.
+`bytes_that_were_refused_are_never_told_the_outcome_of_another_keys_signature` and `an_update_that_waits_under_an_old_key_is_not_told_the_outcome_of_the_new_keys_signature` failed without it.

@@ -18,3 +18,6 @@ again comes after those that got in meanwhile. docs/updates.md now says so. Clos
 `known_bug_31_a_hostile_leader_can_reverse_two_updates_that_are_under_way_together` shows it.
 
 **The cost.** A few more updates are passed on between the sites.
+
+**An attempt to break it.** A reviewer who had not written the fix found no way for honest sites to change the order. But a hostile site need not lead: it can pass a later update on before the
+earlier one has reached the leader, which cannot know that one is missing. That too would take a sequence number. `known_bug_31_a_hostile_site_need_not_lead_to_reverse_two_updates` shows it.

@@ -18,3 +18,6 @@ Each failed without its fix. There was no reproducer on real processes.
 
 **The cost.** Execution gives another result for such an update, so this release cannot share a cluster with the last. Each time that the update is sent again, it is ordered
 and tried again, within its registrar's share.
+
+**An attempt to break it.** A reviewer who had not written the fix read it for a refusal that rests on the pool, and for two verdicts on one update, and found neither. A hostile leader can propose a crowded-out update again, and its
+registrar is charged for that. The debt in the fair queue is at most 100 ms, and that for large delegations ends when the bucket is empty, since the replay then waits too. The changed test of the pool is stricter than it was.

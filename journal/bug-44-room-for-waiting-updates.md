@@ -15,3 +15,6 @@ Each failed with its part of the fix undone: the stub, the copy and the reserve.
 In `waiting-copies.py` nobody is turned away, and after `pinned-memory.py` the replica holds 201 MB, where it held 109 MB before the attack.
 
 **The cost.** The bound on memory is now the mempool's: 131,072 updates, each with up to eight senders of some hundred bytes. One registrar can have about 22,000 of them.
+
+**An attempt to break it.** A reviewer who had not written the fix read it for memory that no limit counts: padding, copies, enclosed updates, updates over UDP, and those that are decided and not yet published.
+All are within the mempool's bound. Nothing was run. The test that was removed pinned the shared budget, and its successors held the room for others but not that this room has an end. `registrars_that_fill_the_pool_together_...` now does.

@@ -75,8 +75,8 @@ pub struct Account {
     pub registrar: Registrar,
     /// Its key counts only for signatures whose inception is this Unix time or later.
     pub first_inception_s: u64,
-    /// The keys that it has had before, oldest first. They sign nothing new, but only what one of
-    /// its keys has signed is told an outcome.
+    /// The keys that it has had before, oldest first. They sign nothing new, but what one of
+    /// them has signed is still told its outcome.
     pub earlier_keys: Vec<[u8; 32]>,
     /// The operators have suspended it.
     pub suspended: bool,

@@ -8,7 +8,7 @@
 //! update that expires at or before it is executed or refused, since it may have been saved.
 
 use crate::{
-    MAX_CLOCK_SKEW_MS, Outcome, Progress, State, Usage,
+    Account, MAX_CLOCK_SKEW_MS, Outcome, Progress, State, Usage,
     books::{self, FORGETTING, OUTCOMES, REPLAY_FLOORS},
     quota::{Budget, Pool},
     update::Request,
@@ -31,6 +31,8 @@ const SEARCHED_PER_VERSION: usize = 1024;
 struct Entry {
     outcome: Outcome,
     owner: Owner,
+    /// How many keys its registrar had had before the one that signed the update.
+    key_number: u32,
     /// The steady time, in seconds, at which the update's lifetime has passed. So an update that
     /// is refused as expired is remembered for long enough to tell its sender.
     keep_until_s: u32,
@@ -68,11 +70,11 @@ pub(crate) fn is_replay(books: &Overlay, floor: Option<u32>, request: &Request) 
         || books.get(&books::outcome_key(request)).is_some()
 }
 
-/// The caller counts it in the [`Usage`] of `owner`.
+/// The caller counts it in the [`Usage`] of `account`, whose present key has signed `request`.
 pub(crate) fn remember(
     books: &mut Overlay,
     progress: &Progress,
-    (owner, request): (Owner, &Request),
+    (account, request): (&Account, &Request),
     outcome: Outcome,
 ) {
     let (validity, date_s) = (request.validity(), progress.time_ms / 1000);
@@ -81,7 +83,8 @@ pub(crate) fn remember(
     let from_s = if date_s > expiration { inception } else { inception.max(date_s) };
     let left_s = expiration.saturating_sub(from_s).min(MAX_UPDATE_LIFETIME_S);
     let keep_until_s = (progress.clock.steady_ms / 1000 + left_s) as u32;
-    let entry = Entry { outcome, owner, keep_until_s };
+    let key_number = account.earlier_keys.len() as u32;
+    let entry = Entry { outcome, owner: account.owner, key_number, keep_until_s };
     books.put(books::outcome_key(request), Some(books::encode(&entry)));
 }
 
@@ -180,6 +183,14 @@ impl State {
     pub fn outcome(&self, request: &Request) -> Option<Outcome> {
         let entry = self.books.get(&books::outcome_key(request));
         entry.map(|entry| books::decode::<Entry>(entry).outcome)
+    }
+
+    /// The key whose signature the [outcome](Self::outcome) of `request` is for. The same update under
+    /// another of its registrar's keys shares its id, and may have been refused.
+    pub fn key_of_outcome(&self, request: &Request) -> Option<[u8; 32]> {
+        let entry: Entry = books::decode(self.books.get(&books::outcome_key(request))?);
+        let Account { earlier_keys, registrar, .. } = self.account(request.signer())?;
+        Some(*earlier_keys.get(entry.key_number as usize).unwrap_or(&registrar.public_key))
     }
 
     /// Whether `request` expires at or before the replay floor of its registrar's present key. It

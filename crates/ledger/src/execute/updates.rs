@@ -130,7 +130,7 @@ impl Run<'_> {
             self.results.crowded_out.push(decided);
             return None;
         }
-        outcomes::remember(self.books, self.progress, (owner, request), outcome);
+        outcomes::remember(self.books, self.progress, (&sender.account, request), outcome);
         sender.budget.change(&mut self.pool, |usage| usage.outcomes += 1);
         self.results.decided.push(Decided { is_saved: outcome.is_ok(), ..decided });
         Some(())

@@ -71,5 +71,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "fc2b8691cb81df82886c8707199a6dae");
+    assert_eq!(&digest.to_hex()[..32], "0b271dfbb223949a73bf6689972cca31");
 }

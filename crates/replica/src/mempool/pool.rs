@@ -5,7 +5,7 @@ use super::{
     admission::Unchecked,
     fairness::{FairQueue, QUANTUM_US},
     load::Load,
-    response::{Answer, Reply, Unknown, has_lost_key, judge},
+    response::{Answer, Reply, Unknown, has_lost_key, judge_verified},
     window::Window,
 };
 use crate::{
@@ -143,8 +143,7 @@ impl Pool {
         waiter: &mut Option<Waiter>,
         now: Duration,
     ) -> Result<(), Answer> {
-        let request = new.update.request();
-        if let Some(answer) = self.exposed.as_ref().and_then(|exposed| judge(exposed, request)) {
+        if let Some(answer) = self.exposed.as_ref().and_then(|it| judge_verified(it, &new.update)) {
             return Err(answer);
         }
         if self.exposed.as_ref().is_some_and(|exposed| has_lost_key(exposed, &new.update)) {
@@ -220,7 +219,7 @@ impl Pool {
     pub fn settle(&mut self, exposed: &Arc<State>) -> Vec<(Pending, Answer)> {
         let accounts = self.exposed.as_ref().map(|before| before.accounts_digest());
         let accounts_differ = accounts != Some(exposed.accounts_digest());
-        let answer = |pending: &Pending| match judge(exposed, pending.update.request()) {
+        let answer = |pending: &Pending| match judge_verified(exposed, &pending.update) {
             // It may have taken effect in a version that this replica skipped.
             Some(Ok(Err(Refusal::Expired)))
                 if exposed.outcome(pending.update.request()).is_none() =>

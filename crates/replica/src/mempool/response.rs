@@ -61,6 +61,14 @@ pub fn judge(state: &State, request: &Request) -> Option<Answer> {
     }
 }
 
+/// As [`judge`]. Rule: an outcome is told only to bytes that the key which it is for has signed.
+pub fn judge_verified(state: &State, update: &Verified) -> Option<Answer> {
+    match state.key_of_outcome(update.request()) {
+        Some(key) if key != *update.public_key() => Some(Err(Unknown::NoQuorum)),
+        _ => judge(state, update.request()),
+    }
+}
+
 /// The answer to an update that may have had an outcome, and will never get another.
 fn judge_forgotten(state: &State, request: &Request) -> Answer {
     if state.progress.has_surely_expired(request) {
@@ -80,9 +88,11 @@ pub fn judge_under_earlier_key(
     request: &Request,
 ) -> Option<Answer> {
     let has_signed = |key| request.clone().verify(key).is_ok();
-    let forgotten = || exposed.may_be_forgotten(request).then(|| judge_forgotten(exposed, request));
-    let answer = exposed.outcome(request).map(Ok).or_else(forgotten);
-    answer.filter(|_| account.earlier_keys.iter().any(has_signed))
+    match exposed.key_of_outcome(request) {
+        Some(key) if has_signed(&key) => exposed.outcome(request).map(Ok),
+        _ => (exposed.may_be_forgotten(request) && account.earlier_keys.iter().any(has_signed))
+            .then(|| judge_forgotten(exposed, request)),
+    }
 }
 
 /// The answer to an update that no registrar's present key has signed. Operators may yet admit

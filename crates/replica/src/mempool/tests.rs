@@ -170,6 +170,8 @@ fn registrars_that_fill_the_pool_together_leave_room_for_one_with_little_waiting
     };
     let is_full = (1..5_000).any(|number| add(number, number % 100) == Err(Err(Unknown::Busy)));
     assert!(is_full && add(0, 100).is_ok());
+    // That room has an end too, however many registrars share it.
+    assert!((5_000..10_000).any(|number| add(number, number) == Err(Err(Unknown::Busy))));
 }
 
 #[test]
@@ -432,16 +434,83 @@ fn an_order_that_takes_the_date_back_passes_all_others() {
     assert_eq!(block.mandates[0], back);
 }
 
+fn key_order(log: &Log, key: &ed25519_dalek::SigningKey) -> Mandate {
+    let public_key = key.verifying_key().to_bytes();
+    let registrar = Registrar { public_key, ..log.cluster.genesis.registrars[0].clone() };
+    log.mandate(Action::ChangeKey(registrar))
+}
+
+/// Gives registrar 1 this key, and waits until it counts.
+fn change_key(log: &mut Log, key: ed25519_dalek::SigningKey) {
+    let order = key_order(log, &key);
+    log.append(|block| block.mandates.push(order));
+    log.idle(12_000);
+}
+
+/// The same update with the signature of `key`. Its key tag stays, and so its id does.
+fn signed_again(update: &Bytes, key: &ed25519_dalek::SigningKey) -> Bytes {
+    // The record's header has 11 bytes, and its data 18, the name `r1.` and the signature.
+    let (body, record) = update.split_at(update.len() - (11 + 18 + 4 + 64));
+    let mut covered = [&record[11..33], body].concat();
+    covered[22 + 11] -= 1;
+    let signature = ed25519_dalek::Signer::sign(key, &covered).to_bytes();
+    let again = Bytes::from([body, &record[..33], &signature].concat());
+    assert!(request(&again).verify(key.verifying_key().as_bytes()).is_ok());
+    assert_eq!(request(&again).id(), request(update).id());
+    again
+}
+
+#[test]
+fn bytes_that_were_refused_are_never_told_the_outcome_of_another_keys_signature() {
+    let answer = |log: &Log, update: &Bytes| {
+        let intake = intake();
+        intake.pool.with(|pool| expose(pool, log));
+        answer_at_once(&intake, update.clone())
+    };
+    let mut log = Log::serving(1, 1);
+    change_key(&mut log, site_key(1));
+    let by_past_key = ordinary(&log, 1, 0);
+    let [genuine, by_next_key] = [1, 2].map(|key| signed_again(&by_past_key, &site_key(key)));
+    let is_refused = |log: &Log, update| matches!(answer(log, update), Some(Ok(Err(_))));
+    for next_key in [site_key(2), site_key(3), registrar_key(), site_key(4)] {
+        assert!(is_refused(&log, &by_past_key) && is_refused(&log, &by_next_key));
+        log.append(|block| block.updates.push(genuine.clone()));
+        assert_eq!(answer(&log, &genuine), Some(Ok(Ok(()))));
+        change_key(&mut log, next_key);
+    }
+}
+
+#[test]
+fn an_update_that_waits_under_an_old_key_is_not_told_the_outcome_of_the_new_keys_signature() {
+    let (mut log, mut pool) = (Log::serving(1, 1), Pool::default());
+    // Two keys count for one inception only if a leader dates its block ahead.
+    (2..=3).for_each(|leader| drop(log.append(|block| block.leader = leader)));
+    log.time_ms += 15_000;
+    let by_past_key = wait(&mut pool, 1, ordinary(&log, 1, 0));
+    log.time_ms -= 15_000;
+    let order = key_order(&log, &site_key(1));
+    log.append(|block| block.mandates.push(order));
+    let genuine = signed_again(&by_past_key, &site_key(1));
+    log.append(|it| (it.time_ms, it.updates) = (it.time_ms + 9_000, vec![genuine.clone()]));
+    assert_eq!(log.state().outcome(&request(&genuine)), Some(Ok(())));
+    assert_eq!(expose(&mut pool, &log), [Err(Unknown::NoQuorum)]);
+}
+
+#[test]
+#[should_panic(expected = "the later update has passed the earlier")]
+fn known_bug_31_a_hostile_site_need_not_lead_to_reverse_two_updates() {
+    let (log, intake) = (Log::serving(1, 1), intake());
+    intake.pool.with(|pool| expose(pool, &log));
+    let updates = [0, 1].map(|id| ordinary(&log, 1, id));
+    intake.admit_gossip(&updates[1..]);
+    let _replies = updates.clone().map(|update| intake.submit(update, 0));
+    assert_eq!(queued(&intake).len(), 2);
+    assert!(queued(&intake) == updates, "the later update has passed the earlier");
+}
+
 #[test]
 fn a_damaged_copy_of_a_saved_update_is_refused_under_every_key() {
     let (mut log, intake) = (Log::serving(1, 1), intake());
-    let change_key = |log: &mut Log, key: ed25519_dalek::SigningKey| {
-        let public_key = key.verifying_key().to_bytes();
-        let registrar = Registrar { public_key, ..log.cluster.genesis.registrars[0].clone() };
-        let order = log.mandate(Action::ChangeKey(registrar));
-        log.append(|block| block.mandates.push(order));
-        log.idle(12_000);
-    };
     change_key(&mut log, site_key(1));
     change_key(&mut log, registrar_key());
     let saved = ordinary(&log, 1, 0);
