@@ -56,3 +56,8 @@ Checking signatures [by the batch](update-batches.md) let a connection take seve
 losers, who are now told SERVFAIL, did not count as refused either. Beside 10,000 attempts a second on 16 cores, 88% of the ordinary updates were then not saved at all.
 A connection in a rush now always waits for its turn, and a lost race counts as a refusal. On 8 cores of a busy machine, beside 6,500 attempts a second, the p99 of
 ordinary updates fell from 6.5 s to 0.5 s, and beside 9,000 it was 0.4 s. Each is one run of 8 s. No test would have caught this: only the benchmark did.
+
+## A rest that nobody gained from
+
+Racers also rested while the threads had nothing to do. A rest now ends as soon as one of 16 seats is free: see [bug 56](bug-56-race-losers-had-no-verdict.md).
+The figures above are from before that.

@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use domain::base::iana::Rcode;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use septet_zone::answer::Query;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::listener::{end_turn, end_turn_if_long};
 use crate::lobby::Lobby;
@@ -202,13 +202,19 @@ impl<To> Clerk<To> {
     /// For a clerk of one sender, which rests after a forgery and in a rush. It tells `slot` of
     /// the sender's genuine updates.
     pub fn of_connection(self, rush: &Rush, slot: Arc<Slot>) -> Self {
-        Self { standing: Some(rush.standing()), slot: Some(slot), ..self }
+        Self { slot: Some(slot), ..self.in_rush(rush) }
+    }
+
+    /// The part of that which needs no listener.
+    pub(crate) fn in_rush(self, rush: &Rush) -> Self {
+        Self { standing: Some(rush.standing()), ..self }
     }
 
     /// Passes each reply to `deliver` as soon as its verdict is in.
     pub async fn run(mut self, mut deliver: impl FnMut(To, Vec<u8>)) {
-        let (mut verdicts, mut rest_until) = (FuturesUnordered::new(), None);
+        let (mut verdicts, mut rest) = (FuturesUnordered::new(), None);
         loop {
+            let is_resting = Option::is_some(&rest);
             tokio::select! {
                 biased;
                 Some((waiting, (verdict, was_first), is_taken)) = verdicts.next() => {
@@ -219,13 +225,12 @@ impl<To> Clerk<To> {
                     self.is_proven = stays_proven || (was_first && self.slot.is_some());
                     if was_first {
                         self.note(from, &verdict);
-                        rest_until = rest_until.filter(|_| verdict.rcode != Rcode::NOERROR);
+                        rest = rest.filter(|_| verdict.rcode != Rcode::NOERROR);
                     }
                     deliver(to, respond::to_update(&message, &verdict));
                 }
-                () = async { sleep_until(rest_until.unwrap_or_else(Instant::now)).await },
-                    if rest_until.is_some() => rest_until = None,
-                Some(()) = self.bell.recv(), if rest_until.is_none() => {
+                Some(()) = OptionFuture::from(rest.as_mut()) => rest = None,
+                Some(()) = self.bell.recv(), if !is_resting => {
                     let waiting = self.unchecked.with(Lobby::call).expect("it has rung");
                     self.unchecked.shrunk.notify_one();
                     let (verdict, submission) = self.submit(&waiting.message);
@@ -233,7 +238,7 @@ impl<To> Clerk<To> {
                     self.slot.iter().filter(|_| is_taken).for_each(|it| it.update_taken());
                     let waiting = waiting.into_stub();
                     verdicts.push(async move { (waiting, verdict.await, is_taken) });
-                    rest_until = self.give_way(submission == Submission::Forged).await;
+                    rest = self.give_way(submission == Submission::Forged).await;
                 }
                 else => return,
             }
@@ -264,8 +269,8 @@ impl<To> Clerk<To> {
         self.standing.iter_mut().for_each(|standing| standing.note(verdict.rcode));
     }
 
-    /// After a signature check, since queries share this thread. Says how long to rest besides.
-    async fn give_way(&self, was_forged: bool) -> Option<Instant> {
+    /// After a signature check, since queries share this thread. Gives the rest that is due besides.
+    async fn give_way(&self, was_forged: bool) -> Option<BoxFuture<'static, ()>> {
         let since = Instant::now();
         // A connection in a rush must wait for a turn, to learn how far behind the threads are.
         if self.is_proven && !self.standing.as_ref().is_some_and(Standing::is_in_rush) {
@@ -273,9 +278,11 @@ impl<To> Clerk<To> {
         } else {
             end_turn().await
         }
-        let (standing, now) = (self.standing.as_ref()?, Instant::now());
-        let rest = if was_forged { REST_AFTER_FORGERY } else { standing.rest(now - since) };
-        (!rest.is_zero()).then(|| now + rest)
+        let standing = self.standing.as_ref()?;
+        match was_forged {
+            true => Some(sleep(REST_AFTER_FORGERY).boxed()),
+            false => standing.pause(since.elapsed()),
+        }
     }
 }
 
