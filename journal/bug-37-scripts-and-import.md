@@ -15,3 +15,8 @@ Both tests failed with the old readers. `scripts.py` now says "no script was mis
 **What is left.** The import still drops what an earlier signer added, and gives an RRset the lowest of its TTLs. Both are on purpose.
 
 **The cost.** Some scripts and zone files that were taken are now refused, such as `prereq nxrrset NAME NS DATA`, whose data was ignored.
+
+**An attempt to break it.** A reviewer who had not written the fix read the script's parser for words that it skips, and found none that change an update. Of 64 odd spellings of records, 37 are refused and 23 are read as BIND reads them.
+BIND refuses the other four. Three of those are stored as what they say, such as `port=+5`. So is `alpn=h2,,h3`, but BIND would not load that record: only the operators can write one.
+The fuzz crate's tests pass.
+The line that moved in the comparison with `nsupdate` is now asserted as an error, which is stricter.

@@ -15,3 +15,6 @@ The first failed when the signatures went unchecked, and the second without `@`.
 Status and history are still plain HTTP.
 
 **The cost.** `/fence` has become `/fence/NONCE`, and its reply is signed. The reply to `/zone` ends with the accounts and their Merkle paths.
+
+**An attempt to break it.** A reviewer who had not written the fix read it for an old version that passes as fresh, and found none: the third lowest of the signed fences is at or above an honest one, and a fence
+cannot pass for a receipt. No name that a registrar can choose breaks the owners file, since all but plain characters are escaped. The changed test has all of its old cases.

@@ -13,6 +13,10 @@ The first failed without the check of the table, and the second when nothing was
 In `slow-export.py` it ends after 24 s. With four new names a second, and a link that needs 30 s for the zone, it ended after ten turns and 37 s.
 
 **What is left.** A changed name is sent again together with its neighbours: two to four up to 8 million names, and more beyond. So the link must be some times faster than the zone changes.
-On one that is not, the export goes on for ever, and logs each turn. It has not been tried with a zone of 6 GB.
+On one that is not, the export logs each turn, and fails after 100 rounds, which can take days. It has not been tried with a zone of 6 GB.
 
 **The cost.** Chunks are checked on one thread. Each turn after the first sends up to 16 MB to a site, as the body or the query of `/zone`.
+
+**An attempt to break it.** A reviewer who had not written the fix found no way to a torn zone, since the root is compared at the end, nor to unbounded memory: by reading, the longest table takes about 400 MB.
+But while no honest site served the zone, a liar could keep the export going for ever by sending the same genuine chunk in each turn. The export now fails after 100 rounds.
+`a_liar_that_sends_one_genuine_chunk_again_and_again_does_not_keep_the_export_going` failed without that. One hostile site could also still end every export, in another way: [bug 77](bug-77-places-for-exports.md).

@@ -27,6 +27,9 @@ use std::{
 /// The turns double from round to round, so that on a slow link each is still worth its start.
 const FIRST_TURN: Duration = Duration::from_secs(20);
 const LONGEST_TURN: Duration = Duration::from_secs(640);
+/// A liar can send the same genuine chunks again and again, and a link can be too slow for the zone's
+/// changes. With five honest sites these rounds have room for over three days of downloading.
+const MAX_ROUNDS: u32 = 100;
 /// While the zone stands still, a summary of this size says all that matters. It fits into a URL.
 const BRIEF_SUMMARY_BYTES: usize = 1 << 10;
 const MAX_FENCE_BYTES: u64 = 8 << 10;
@@ -146,7 +149,7 @@ struct Fetcher<'a> {
 }
 
 impl Fetcher<'_> {
-    /// Goes on for as long as a round brings anything, or longer turns might.
+    /// Goes on for as long as a round brings anything, or longer turns might, up to [`MAX_ROUNDS`].
     fn newest(mut self, cluster: &Cluster, saved_height: u64) -> Result<Fetched, ExportError> {
         let heights = status(cluster).into_iter().map(|status| status.map(|status| status.height));
         let mut sources: Vec<_> = heights.zip(&cluster.replicas).collect();
@@ -156,8 +159,10 @@ impl Fetcher<'_> {
         // that f+1 sites claim has been reached by an honest one, so what is older is a last resort.
         let stored = sources.get(cluster.threshold() - 1).and_then(|(height, _)| *height);
         let (mut floor, mut turn) = (stored.unwrap_or(0).max(saved_height), FIRST_TURN);
-        loop {
-            let (mut failures, mut last_resort) = (Vec::new(), None);
+        let mut failures = Vec::new();
+        for _ in 0..MAX_ROUNDS {
+            failures.clear();
+            let mut last_resort = None;
             let (received_bytes, mut needs_time) = (self.download.received_bytes(), false);
             for (_, replica) in &sources {
                 let began = Instant::now();
@@ -175,10 +180,13 @@ impl Fetcher<'_> {
             }
             if self.download.received_bytes() > received_bytes || needs_time {
                 turn = LONGEST_TURN.min(2 * turn);
+            } else if let Some(height) = last_resort {
+                floor = height;
             } else {
-                floor = last_resort.ok_or(ExportError::NoSource(failures))?;
+                break;
             }
         }
+        Err(ExportError::NoSource(failures))
     }
 
     /// All that is kept of the reply will have been checked, so only its time is limited.

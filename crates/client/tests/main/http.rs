@@ -210,6 +210,24 @@ fn an_export_ends_though_every_download_breaks_off_and_the_zone_keeps_changing()
     assert!(text == expected);
 }
 
+#[test]
+fn a_liar_that_sends_one_genuine_chunk_again_and_again_does_not_keep_the_export_going() {
+    let host = format!("{0}.{0}.{0}.net.", "x".repeat(60));
+    let names = (0..2_000).map(|n| format!("d{n}.quill. 60 NS {host}\n"));
+    let apex = "quill. 60 SOA ns.net. me.net. 1 2 3 4 5\nquill. 60 NS ns.net.\n".to_owned();
+    let zone = signer().sign_zone(&origin(), &String::from_iter([apex].into_iter().chain(names)));
+    let mut reply = image((signer().seal(&origin(), &zone, 9), zone));
+    reply.truncate(270_000);
+    let turns = Arc::new(AtomicU64::new(0));
+    let counted = turns.clone();
+    let again = move |_| match counted.fetch_add(1, Relaxed) {
+        ..200 => reply.clone(),
+        _ => Vec::new(),
+    };
+    assert!(exported([serve(9, |_| "null".into(), again), DEAD, DEAD, DEAD]).is_err());
+    assert!(turns.load(Relaxed) < 200, "it went on for as long as the liar did");
+}
+
 /// Keys that collide make a chunk take 70 times its length in memory. These replies end where the
 /// chunk would begin, so a client that went on to read it would find it cut short.
 #[test]

@@ -22,14 +22,10 @@ use std::{
     io::{self, BufWriter, Write},
     net::{IpAddr, SocketAddr},
     pin::pin,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
-use tokio::{
-    net::TcpStream,
-    sync::{Semaphore, mpsc},
-    time::Instant,
-};
+use tokio::{net::TcpStream, sync::mpsc, time::Instant};
 use tower_layer::Layer as _;
 
 /// One task at a time leaves the other threads to DNS.
@@ -37,7 +33,7 @@ const CAPACITY: Capacity =
     Capacity { connections: 1_200, connections_per_source: 128, running_tasks: 1 };
 /// For a request's head, and for replies that wait to be sent.
 const BUFFER_BYTES: usize = 32 << 10;
-/// Each export pins a version.
+/// Each export pins a version. These are more than there can be hostile sites.
 const MAX_EXPORTS: usize = 4;
 const EXPORT_BUFFER_BYTES: usize = 1 << 20;
 /// An export whose reader takes nothing for this long is cut off.
@@ -61,7 +57,25 @@ struct Port {
     circumstances: Arc<Circumstances>,
     replica: Arc<Replica>,
     export_to: Vec<IpAddr>,
-    exports: Arc<Semaphore>,
+    exports: Exports,
+}
+
+/// The addresses that are being sent the zone.
+#[derive(Default)]
+struct Exports(Mutex<Vec<Weak<IpAddr>>>);
+
+impl Exports {
+    /// A place, for as long as it is kept. A reader can keep one for ever, so a site has only one, and
+    /// hostile sites cannot take all. This site's operator has no such limit.
+    fn begin(&self, from: IpAddr, export_to: &[IpAddr]) -> Option<Arc<IpAddr>> {
+        let (mut running, from) = (self.0.lock(), from.to_canonical());
+        running.retain(|it| it.strong_count() > 0);
+        let has_one = running.iter().filter_map(Weak::upgrade).any(|it| *it == from);
+        let may_ask = !has_one || from.is_loopback() || export_to.contains(&from);
+        let place = (may_ask && running.len() < MAX_EXPORTS).then(|| Arc::new(from))?;
+        running.push(Arc::downgrade(&place));
+        Some(place)
+    }
 }
 
 impl Port {
@@ -84,7 +98,7 @@ pub async fn serve(
 ) -> io::Result<()> {
     let operators = super::operators::routes(replica.clone(), export_to.clone());
     let page = super::page::routes(replica.clone());
-    let exports = Arc::new(Semaphore::new(MAX_EXPORTS));
+    let exports = Exports::default();
     let port = Arc::new(Port { circumstances, replica, export_to, exports });
     let routes = Router::new()
         .route("/status", get(status))
@@ -237,7 +251,7 @@ async fn zone(
     if !is_trusted(&port.replica, &port.export_to, from) {
         return NOT_FOR_STRANGERS.into_response();
     }
-    let Ok(turn) = port.exports.clone().try_acquire_owned() else {
+    let Some(turn) = port.exports.begin(from.ip(), &port.export_to) else {
         return (StatusCode::SERVICE_UNAVAILABLE, "too many exports\n").into_response();
     };
     let Some(request) = read_summary(request).await else {
@@ -294,5 +308,20 @@ impl Write for Pipe {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hostile_sites_cannot_take_all_places_for_exports() {
+        let (exports, address) = (Exports::default(), |last| IpAddr::from([192, 0, 2, last]));
+        let begin = |last| exports.begin(address(last), &[address(9)]);
+        let hostile = Vec::from_iter([1, 2, 3].repeat(MAX_EXPORTS).into_iter().filter_map(begin));
+        assert!(begin(4).is_some() && begin(9).is_some());
+        drop(hostile);
+        assert_eq!(Vec::from_iter([9; 10].into_iter().filter_map(begin)).len(), MAX_EXPORTS);
     }
 }
