@@ -20,3 +20,8 @@ smaller changes have no test of their own.
 **Reproducer.** `dead-pipe.py` still gives the candidate a dead run's id, and now ends with "the thief's keys did not come into force".
 
 **Cost.** None.
+
+## An attempt to break it
+
+An independent reviewer followed each report from the pipe to the ticket, by reading: a run that ends while its ticket is being signed, a report that waits in the queue
+while its run is replaced, and a replica that speaks as either scout. All held. A ticket leaves only if the present run has asked for those very keys.

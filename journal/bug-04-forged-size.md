@@ -18,3 +18,7 @@ candidate and suspends a replica for a bounded time, erases nothing that has a t
 
 **Cost.** The reply to a request for the size has a new format, of a few kilobytes, and costs its sender a signature. Only the incarnation in force gives one.
 A look that falls into a handover may find no three signers of one roster, and the next comes 5 s later.
+
+## An attempt to break it
+
+An independent reviewer read the check against one site's claim under several ports, claims from several rosters or another cluster, and replays. All held.

@@ -17,3 +17,8 @@ A cluster that is restored as a whole from snapshots can still use a number twic
 with `EraseSecrets(2)`. ledger: `a_site_does_not_move_back_to_an_old_site_key_...`.
 
 **Cost.** The books have one more entry for each replaced machine. A site key in a token serves for one tenure.
+
+## An attempt to break it
+
+An independent reviewer looked, by reading, for another way to bring a site key into force twice: under another site's number, by cancelling an order, by a second order
+while one is pending, and by a refounding, whose rosters belong to another cluster. None works. A roster that lacks the machine erases nothing.

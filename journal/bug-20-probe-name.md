@@ -12,3 +12,7 @@ a replica on a read-only disk ended once a second, and its site was silent.
 **Reproducers.** `probe-name-clash.py` finds no file to aim its kill at, and an update is saved 1 s after the disks have room again. `probe-folder-silences.py` sees no restart, and the site answers.
 
 **Cost.** On a file system without `O_TMPFILE`, a replica that cannot open its folders for errors of I/O ends instead of standing in. `site check` names such a file system.
+
+## An attempt to break it
+
+An independent reviewer read the probes and the loop that waits for the disk, and found nothing.

@@ -14,4 +14,9 @@ The cost is two more flushes in each recovery. On a file system without extended
 **A lock on a network token: not reached.** A replica can call any TCP port. Landlock could limit that to the peers' ports, but those change while it runs, when a site moves. A token that asks for a client certificate is safe.
 `known_bug_42_a_replica_can_call_a_token_on_the_network` shows it.
 
-**The key to a share that was dealt to a cancelled machine that is down: cannot be fixed.** A machine that is down erases nothing, so no test can show more than that. The share is of a resharing that never came into force.
+**The key to a share that was dealt to a cancelled machine that is down: cannot be fixed.** A machine that is down erases nothing, and the dealings are on the log. The share is of a resharing that never came into force.
+`known_bug_42_a_cancelled_machine_that_is_down_can_open_what_was_dealt_to_it` shows it.
+
+## An attempt to break it
+
+An independent reviewer looked, by reading, for a way to set or shed the attributes from inside the sandbox. It has no call that sets one, and a replica cannot make its own folder anew.

@@ -16,3 +16,11 @@ It also passed before the server was stopped in good order, so no test fails for
 **Reproducers.** `full-disk-turn.py` finds no query without a reply, and still counts the SERVFAILs, 183 of 12,000. That run was before the last two changes. The one run of the scenario `full-disk-turn` had too few cores to show anything: sites with no fault lost queries too.
 
 **Cost.** A suspension can last for up to ten starts of such a candidate.
+
+## An attempt to break it
+
+An independent reviewer read the restart of the candidate. One that fails on purpose stretches a suspension only while the log moves, and no longer than until the recovery is overdue.
+The test of a disk that stays full now allows the refusal that the rules for serving ask for, and fails on a query without a reply, so it is as strict.
+
+The scenario `full-disk-turn` was run twice more, on three busy cores. At 10 updates a second it lost none of 130,005 queries. At its full load the cluster itself was overloaded, and the sites
+lost 446 of 133,291. The examples that were printed are all at the two full sites, so that run needs repeating on idle cores.

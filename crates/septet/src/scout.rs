@@ -33,8 +33,9 @@ pub(crate) fn run(keeps_watch: bool) -> Result<()> {
     Ok(io::copy(&mut io::stdin(), &mut io::sink()).map(drop)?)
 }
 
-/// Returns when every look for [`HANDOVER_TIMEOUT`] has found a newer seal at a quorum of other
-/// sites. With fewer, this site's vote may be the one that keeps the log moving.
+/// Returns when every look for [`HANDOVER_TIMEOUT`] has found a newer seal at f + 1 sites.
+///
+/// Rule: it waits for no quorum, or two sites could keep a thief in place by their silence.
 fn scout(keeps_watch: bool) -> Result<()> {
     let handout = Handout::receive(io::stdin().lock())?;
     septet_warden::limit_scouts_resources(&handout.config)?;
@@ -60,7 +61,7 @@ fn scout(keeps_watch: bool) -> Result<()> {
         if let Some(bytes) = look.state_bytes {
             report(&Report::StateBytes(bytes))?;
         }
-        let has_moved = look.has_moved(cluster.quorum(), newest);
+        let has_moved = look.has_moved(cluster.faults(), newest);
         newest = newest.max(look.height(cluster.faults()));
         moving_since = has_moved.then(|| moving_since.unwrap_or_else(Instant::now));
         if moving_since.is_some_and(|since| since.elapsed() >= HANDOVER_TIMEOUT) {
@@ -103,9 +104,9 @@ impl Look {
         self.heights.get(faults).copied()
     }
 
-    /// Whether a `quorum` of other sites are beyond `newest`, which is from the looks before.
-    fn has_moved(&self, quorum: usize, newest: Option<u64>) -> bool {
-        newest.is_some() && self.heights.get(quorum - 1).copied() > newest
+    /// Whether f + 1 sites are beyond `newest`, which is from the looks before.
+    fn has_moved(&self, faults: usize, newest: Option<u64>) -> bool {
+        newest.is_some() && self.height(faults) > newest
     }
 
     /// It shows neither a move beyond `newest`, nor f + 1 correct sites that have not moved.
@@ -230,12 +231,13 @@ mod tests {
     }
 
     #[test]
-    fn a_log_that_moves_at_only_four_other_sites_needs_this_one() {
+    fn three_sites_show_that_the_log_moves_and_two_do_not() {
         let has_moved = |heights: &[u64]| {
             Look { heights: heights.into(), state_bytes: None, is_founded: true }
-                .has_moved(5, Some(5))
+                .has_moved(2, Some(5))
         };
-        assert!(has_moved(&[9; 5]) && !has_moved(&[9; 4]) && !has_moved(&[9, 9, 9, 9, 5, 5]));
+        assert!(has_moved(&[9; 3]) && has_moved(&[9, 9, 9, 9, 5, 5]));
+        assert!(!has_moved(&[9; 2]) && !has_moved(&[9, 9, 5, 5, 5, 5]));
     }
 
     #[test]

@@ -62,4 +62,16 @@ mod tests {
         let warnings = check([&card].into_iter());
         assert!(warnings.len() == 1 && warnings[0].contains(&address.to_string()), "{warnings:?}");
     }
+
+    /// A firewall that rejects a connection sends the same reset as a port without a listener.
+    #[test]
+    #[should_panic(expected = "the closed port is not named")]
+    fn known_bug_53_a_port_that_a_firewall_refuses_passes_the_check() {
+        // The incarnation's link port answers, and its transfer port, which is the next, refuses.
+        let listener = TcpListener::bind("127.0.8.2:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let card = septet_ledger::testing::Log::new(1, 0).cluster.genesis.sites[0].clone();
+        let card = SiteCard { host: address.ip(), peer_port: address.port(), ..card };
+        assert!(!check([&card].into_iter()).is_empty(), "the closed port is not named");
+    }
 }

@@ -293,3 +293,21 @@ fn only_the_sealed_roster_of_this_cluster_is_believed() {
     let forged: RosterProof = borsh::from_slice(&bytes).unwrap();
     assert!(forged.verify(&log.cluster).is_none() && !by_key_of(&forged, &log));
 }
+
+/// The machine is down, so it does not see the cancellation and keeps its one-time key.
+#[test]
+#[should_panic(expected = "its key still opens the dealings")]
+fn known_bug_42_a_cancelled_machine_that_is_down_can_open_what_was_dealt_to_it() {
+    let mut log = Log::serving(1, 1);
+    replace(&mut log, 3).unwrap();
+    let member = log.keys.member(2);
+    log.post([new_ticket(&log, 3, member)]);
+    log.idle(5_000);
+    let dealings = [2, 4, 7].map(|site| log.dealing(site));
+    log.post(dealings);
+    let open = log.affairs().open.clone().unwrap();
+    order(&mut log, Action::CancelReplacement { site: 3 }).unwrap();
+    let dealt = Vec::from_iter(open.dealings.iter().map(|(site, it)| (*site, (*it.0).clone())));
+    let opened = open.resharing.receive(&dealt, 3, &log.keys.one_time[&member.one_time_key]);
+    assert!(opened.is_err(), "its key still opens the dealings");
+}

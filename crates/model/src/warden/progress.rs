@@ -49,13 +49,13 @@ impl Driver<'_> {
         let steps: Vec<_> = of_processes.chain(of_log.into_iter().map(Progress::Log)).collect();
         let vote = match site.log.peers {
             Peers::Five => Vote::Spare,
-            Peers::Four if site.votes(site.log.sealed) && site.exposure.is_none() => Vote::Needed,
+            Peers::Four if site.votes(site.log.sealed) => Vote::Needed,
             _ => Vote::Unknown,
         };
         match vote {
             _ if !steps.is_empty() => steps,
             _ if vote != site.machine.vote() => vec![Progress::Watch(vote)],
-            Vote::Spare if site.has_scout => vec![Progress::Scout],
+            Vote::Spare | Vote::Needed if site.has_scout => vec![Progress::Scout],
             _ => steps,
         }
     }

@@ -276,21 +276,41 @@ fn neither_a_file_nor_a_folder_named_probe_misleads_a_replica_about_its_disk() {
     wait_for("it to stand in on a read-only disk", is_failing);
 }
 
-#[test]
-fn sites_whose_zone_has_reached_their_memory_take_no_updates_say_why_and_go_on_answering() {
-    let (ports, machine) = (Ports::claim(), Machine::new());
+/// Starts four sites, of which the first `short` have too little memory for their zone.
+fn up_short_of_memory(machine: &Machine, ports: &Ports, short: u16) -> Running {
     let mut zone = "quill. 60 SOA ns.example. a.example. 1 1 1 1 1\n".to_owned();
     zone += "quill. 60 NS ns.example.\n";
     zone.extend((0..4000).map(|k| format!("d{k}.quill. 60 NS ns.example.\n")));
     machine.write("zone", &zone);
     let options = format!("--dir c --sites 4 --zone zone --refresh off --port {}", ports.base);
     machine.up(&options).stop(Signal::SIGTERM);
-    machine.shell("sed -i 's/^#memory_mb.*/memory_mb = 1/' c/site-*/site.toml");
-    let _up = machine.up("--dir c --refresh off");
-    for port in ports.base + 81..=ports.base + 84 {
+    machine.shell(&format!("sed -i 's/^#memory_mb.*/memory_mb = 1/' c/site-[1-{short}]/site.toml"));
+    let up = machine.up("--dir c --refresh off");
+    for port in ports.base + 81..=ports.base + 80 + short {
         let status = || machine.shell(&format!("curl -s http://127.0.0.1:{port}/status || true"));
         wait_for("the site to say so", || status().contains("takes no updates").then_some(()));
     }
+    up
+}
+
+/// Site 4 takes updates, as a hostile site would.
+#[test]
+#[should_panic(expected = "the zone has grown")]
+fn known_bug_52_one_site_can_grow_the_zone_beyond_the_memory_of_the_others() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let _up = up_short_of_memory(&machine, &ports, 3);
+    let script = "update add new.quill. 3600 NS ns.example.\nsend\n";
+    let has_grown = |_| {
+        machine.update("c", "r1", "--timeout 3s", script);
+        dig("127.0.0.1", ports.base + 1, "new.quill. NS").contains("NOERROR")
+    };
+    assert!(!(0..20).any(has_grown), "the zone has grown");
+}
+
+#[test]
+fn sites_whose_zone_has_reached_their_memory_take_no_updates_say_why_and_go_on_answering() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let _up = up_short_of_memory(&machine, &ports, 4);
     let script = "update add new.quill. 3600 NS ns.example.\nsend\n";
     let update = machine.update("c", "r1", "--timeout 3s", script);
     assert_ne!(update.code, Some(0), "{update:?}");

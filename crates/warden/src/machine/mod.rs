@@ -71,8 +71,7 @@ pub enum Event {
     /// Whether no process could start now, for a cause that no replica can bring about: a failing
     /// disk, or a folder that the warden cannot use. No running process is restarted meanwhile.
     CannotStart(bool),
-    /// The scout that [`Action::Scout`] began has seen the log move at a quorum of other sites,
-    /// for as long as a handover may take.
+    /// The scout that [`Action::Scout`] began has seen the log move for as long as a handover may take.
     LogMoves {
         /// The disk has room for one more copy of the zone, if the reserve is counted.
         has_room: bool,

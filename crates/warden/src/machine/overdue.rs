@@ -42,7 +42,7 @@ impl Machine {
     }
 
     /// Rule: an overdue process is restarted from the checked binary, whatever it does or reports.
-    /// Only a scout can spare it that, while the cluster needs its vote.
+    /// A vote that seems needed does not spare it, since two silent sites can make it seem so.
     pub(super) fn on_overdue(&mut self) {
         self.end_suspension();
         let Some(mut recovery) = self.recovery else { return };
@@ -73,7 +73,7 @@ impl Machine {
             }
         }
         self.suspend_if_starved();
-        if !self.is_suspended() && !self.is_vote_needed() {
+        if !self.is_suspended() {
             self.restart_active();
         }
     }

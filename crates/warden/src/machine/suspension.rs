@@ -5,8 +5,9 @@
 //! candidates keep failing or find no room, the active replica stays down until one has taken over.
 //!
 //! The cause may be an innocent one, and the site's vote may be needed. So a suspension begins only
-//! when a scout sees the log move at a quorum of other sites, and ends when the log stands still.
-//! There is at most one until the recovery is next overdue, or a scout has seen the log move for long.
+//! when a scout sees the log move at a quorum of other sites, or at f + 1 if the recovery is overdue.
+//! It ends when the log stands still. There is at most one until the recovery is next overdue, or a
+//! scout has seen the log move for long.
 
 use super::{
     Machine,
@@ -66,8 +67,8 @@ impl Machine {
         }
     }
 
-    /// Rule: the warden takes no vote from a cluster that saves updates and has none to spare. A hostile
-    /// replica gains nothing by that, since a quorum of other sites is correct beside it.
+    /// Rule: until a recovery is overdue, the warden takes no vote from a cluster that saves updates
+    /// and has none to spare.
     pub(super) fn is_vote_needed(&self) -> bool {
         self.vote == Vote::Needed && self.active.is_loaded()
     }

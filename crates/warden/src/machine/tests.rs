@@ -475,15 +475,53 @@ fn no_replica_is_suspended_until_a_scout_has_seen_that_its_vote_is_spare() {
 }
 
 #[test]
-fn a_replica_whose_vote_is_needed_runs_on_however_long_its_recovery_takes() {
+fn a_replica_whose_vote_is_needed_runs_on_until_its_recovery_is_overdue() {
     for reports in [&[Loaded, NoRoom][..], &[Loaded, Ready], &[Fetching]] {
         let mut site = Site::serving(POLICY);
         site.on(Event::Vote(Vote::Needed));
         site.on(Event::Turn);
-        assert!(![site.hear(2, reports), site.wait_s(1000)].concat().contains(&Retire(1)));
-        site.on(Event::Vote(Vote::Unknown));
-        assert!(site.wait_s(480).contains(&Retire(1)), "it may be withholding that vote");
+        assert!(![site.hear(2, reports), site.wait_s(59)].concat().contains(&Retire(1)));
     }
+}
+
+/// Two sites that vote, and keep silent towards the scout, look like two that are down.
+#[test]
+fn sites_that_keep_silent_towards_the_scout_keep_no_replica_in_place() {
+    for reports in [&[Loaded, NoRoom][..], &[Loaded, Ready], &[Fetching]] {
+        let mut site = Site::serving(POLICY);
+        site.on(Event::Vote(Vote::Needed));
+        site.on(Event::Turn);
+        site.hear(2, reports);
+        assert!(site.wait_s(60).contains(&Retire(1)), "it is restarted when overdue");
+        site.hear(1, &[Loaded]);
+        assert!(site.on(LOG_MOVES).contains(&Retire(1)) && site.0.is_suspended());
+    }
+}
+
+/// Only the replica's absence shows whether the two sites that the scout does not hear are down.
+#[test]
+#[should_panic(expected = "the fifth voter is restarted")]
+fn known_bug_49_an_overdue_recovery_takes_a_vote_that_is_needed() {
+    let mut site = Site::ticketed();
+    site.on(Event::Vote(Vote::Needed));
+    assert!(!site.wait_s(60).contains(&Retire(1)), "the fifth voter is restarted");
+}
+
+/// Incarnation 2 is in force, but the mark names 1, whose folders have come back. That is so at all
+/// sites, so no peer has a version to give to a cold candidate.
+#[test]
+#[should_panic(expected = "no process reads the newest version")]
+fn known_bug_53_a_cold_recovery_of_all_sites_with_old_marks_never_settles() {
+    let (mut site, _) = Site::with(POLICY, &[1, 2], 1);
+    site.on(Event::Vote(Vote::Unknown));
+    site.on(Event::Recover { cold: true });
+    let mut second = |_| {
+        let Some(Stage::CatchingUp(candidate)) = site.0.stage() else { return site.wait_s(1) };
+        [site.hear(1, &[Loaded, Active]), site.hear(candidate, &[NoSource]), site.wait_s(1)]
+            .concat()
+    };
+    let reads_it = |action| matches!(action, Start { number: 2.., is_cold: false, .. });
+    assert!((0..10_000).flat_map(&mut second).any(reads_it), "no process reads the newest version");
 }
 
 /// Until the first new seal, a quorum that has just returned looks like a vote that is withheld.
