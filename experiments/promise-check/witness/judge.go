@@ -73,6 +73,12 @@ func (s *story) place(value int, got int64) (newest, oldest int64, ok bool) {
 	return newest, 0, true
 }
 
+// isSettled is true if no update can change the answer: it is the DNSKEY or an imported name's referral, with no serial and no NSEC3 record.
+func isSettled(a *Answer) bool {
+	number, err := strconv.Atoi(strings.TrimSuffix(strings.TrimPrefix(a.Name, "d"), "."+origin))
+	return !a.Dated && (a.Type == tDNSKEY || err == nil && (number%2 == 1 || a.NoEDNS || a.NoDO))
+}
+
 func judge(arguments []string) {
 	flags := flag.NewFlagSet("judge", flag.ExitOnError)
 	dir, hostileList := flags.String("dir", ".", "the folder with history.jsonl and faults.jsonl"), flags.String("hostile", "", "hostile sites, as 6,7")
@@ -424,6 +430,8 @@ func judge(arguments []string) {
 					if up > 0 || isServed {
 						expect("chosen: a guard serves while no three sites are in reach of each other", a.Sent, a.Rcode == 0 || a.Rcode == 3, tell)
 					}
+				} else if count > 2 && !isSettled(a) {
+					expect("chosen: in an outage, what a block on its way may change is served ("+kind+")", a.Sent, a.Rcode == 0 || a.Rcode == 3, tell)
 				} else if a.Server <= 7 && count > 2 {
 					when := map[bool]string{true: "in an outage", false: "within 2 s of a change in an outage"}[steady(a.Sent, end)]
 					expect("rule 4: three sites in reach of each other serve, "+when+map[bool]string{true: ", without EDNS"}[a.NoEDNS], a.Sent, a.Rcode == 0 || a.Rcode == 3, tell)

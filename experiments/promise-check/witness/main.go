@@ -59,6 +59,7 @@ type Answer struct {
 	NoEDNS  bool `json:",omitempty"`
 	NoDO    bool `json:",omitempty"`
 	TCP     bool `json:",omitempty"`
+	Dated   bool `json:",omitempty"` // it asks for ZONEVERSION
 	Sent    int64
 	Got     int64    `json:",omitempty"` // 0 if nothing came in 3 s
 	Rcode   int      `json:",omitempty"`

@@ -456,7 +456,7 @@ func question(name string, typ int) {
 		if r.server == secondary && round%10 != 0 {
 			continue
 		}
-		q := &asked{Answer: &Answer{Round: round, Server: r.server, Name: name, Type: typ, NoEDNS: extra == 0, NoDO: style >= 18 && style < 22, Value: unsaid}}
+		q := &asked{Answer: &Answer{Round: round, Server: r.server, Name: name, Type: typ, NoEDNS: extra == 0, Dated: style < 12, NoDO: style >= 18 && style < 22, Value: unsaid}}
 		r.Lock()
 		r.next = (r.next + 1) & 0xffff
 		id := r.next
