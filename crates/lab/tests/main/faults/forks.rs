@@ -230,6 +230,37 @@ fn known_bug_24_three_sites_that_have_lost_their_keys_rejoin_four_sound_ones() {
     assert!(three_sites_rejoin(harm, Duration::from_secs(30)), "only a rescue helps");
 }
 
+/// Their candidates have the zone at once, but cannot pledge, and one site is too few for an outage.
+/// The wardens run the old replicas again only 20 s after the tickets.
+#[test]
+#[should_panic(expected = "no site serves the zone")]
+fn known_bug_71_a_restored_quorum_beside_a_sound_site_leaves_the_zone_dark() {
+    let cluster = small_cluster().sites(4).start();
+    for site in 1..=3 {
+        cluster.stop(site);
+        shell(&cluster, site, "cp -a data data.aside; cp -a secrets secrets.aside");
+        cluster.start(site);
+    }
+    for _ in 0..2 {
+        let height = status(&cluster, 4).height;
+        wait_until("all have stored idle versions", || {
+            cluster.sites().all(|site| status(&cluster, site).height > height + 5)
+        });
+    }
+    (1..=3).for_each(|site| cluster.stop(site));
+    (1..=3).for_each(|site| swap(&cluster, site));
+    thread::scope(|scope| {
+        for mut start in (1..=3).map(|site| cluster.site_command("start", site)) {
+            scope.spawn(move || start.output().unwrap());
+        }
+    });
+    wait_until("their candidates have caught up", || {
+        (1..=3).all(|site| cluster.log(site).contains("ticket signed"))
+    });
+    thread::sleep(Duration::from_secs(2));
+    assert!(!cluster.sites().all(|site| refuses(&cluster, site)), "no site serves the zone");
+}
+
 /// The three are a quorum, and to them this looks just like a power cut that site 4 has not survived.
 #[test]
 #[should_panic(expected = "a saved name is missing")]

@@ -1,0 +1,12 @@
+# Bug 70: with too few cores, a backlog is not worked off, and most queries are refused meanwhile
+
+**Open. Its cause is not known, and no fix was tried.** It breaks B11, B12, B16 and D38 of [the list of promises](../docs/promise-list.md).
+
+**How it showed.** In the scenario `many` of [the promise check](promise-check.md), seven sites and their clients had about five busy cores in all, for 300 updates a second and a recovery of each site every 20 s.
+After an outage, 1,000 updates and several handovers were waiting. The cluster then saved about 40 updates a second, in blocks that took several seconds, for over 70 s with no fault left. Leases came and went, and
+in many seconds half or all of the queries got SERVFAIL, also those for the DNSKEY (seeds 9410054 and 9410056). No answer was wrong, and nothing was lost. With 40 updates a second the slowest took 0.93 s (seed 9410057).
+
+**What is known.** Commit 91a8ce8 was as slow in the scenario `split` on those cores, but gave marked answers meanwhile. The refusals came with the fix of
+[bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md): a starved site holds neither a lease nor three pledges for long. The check's own link emulator was short of cores too in those runs.
+
+**Test.** There is none that is deterministic, since computing takes no time in the simulator. [Bug 58](bug-58-refusals-beside-two-hostile-sites.md) has a test of the refusals that follow a lost lease.
