@@ -11,3 +11,7 @@
 **Reproducer.** `guard-mapped-source.py` ends with "the guard signed nothing".
 
 **Cost.** None.
+
+## An attempt to break it
+
+An independent reviewer read how the address reaches the check over UDP and TCP, and looked for another way to the key without a TSIG. There was none.

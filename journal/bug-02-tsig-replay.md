@@ -14,3 +14,8 @@ Ed25519 is deterministic, so every copy becomes the same update, at any guard an
 
 **Cost.** The clock of a client with TSIG must be less than a minute ahead of the cluster's, where five were allowed. Its update can take effect for five minutes after the time in the TSIG,
 and not for two after it came, and its outcome is remembered as long.
+
+## An attempt to break it
+
+An independent reviewer looked, by reading, for a way to change the signed bytes under one TSIG: the ID in the header, a second TSIG, the case of the key's name, and a time far ahead.
+None makes a second update. The argument needs the same `--key`, as docs/guard.md says: give a guard a new TSIG key when you give it a new registrar's key.

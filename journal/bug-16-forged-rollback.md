@@ -18,3 +18,11 @@ that site's key in the seal's own roster. We went through all else that the guar
 **Reproducer.** `forged-pauses.py` can no longer set its scene, and exits with 2: the guard refuses all 600 questions itself, so the hostile site is never asked. It reports no rollback.
 
 **Cost.** A rollback is reported only once enough sites show it under one roster. `septet status` reads its seals over plain HTTP, so someone on its path can still make it report one, for as long as the attack lasts.
+
+## An attempt to break it
+
+An independent reviewer looked for other questions whose proof has no leaf, and for a choice of leaves by which a liar could give an honest digest the look of a false one. There were none.
+Two hostile sites could still feign a rollback in an outage, which is [bug 63](bug-63-unstored-version-counted-as-stored.md).
+The tests that now run the guard with `--serve-stale` are as strict as before: a marked answer still shows that the liar's word was not counted.
+
+The part about `septet status` is open, and was not tried. It needs seals that a site signs with a nonce. `known_bug_16_someone_on_the_path_makes_status_report_a_rollback` shows it.

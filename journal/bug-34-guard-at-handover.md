@@ -20,3 +20,8 @@ Resolvers ignore the mark, so a guard no longer passes on marked data at the wor
 That answer is also given without EDNS. All else gets SERVFAIL, unless the guard has `--serve-stale`, which is for one or two survivors. The serial in a denial must be as new as that in an SOA answer,
 which can cost a denial another round trip under load. The tests are in `guard/outage.rs`, where three of four failed before the change, and `the_serial_in_a_denial_includes_every_saved_update`,
 which fails when equal leaves count for a denial.
+
+## An attempt to break it
+
+An independent reviewer read the loop of a query for a way to spin or to outlast its deadline, and found none. `guard-servfail` was not run again.
+The marked answers were tried on real sites, which showed [bug 62](bug-62-guard-shows-a-doubted-serial.md).

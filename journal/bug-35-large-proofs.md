@@ -14,3 +14,10 @@ The bound rests on the limits for updates. An imported delegation that is severa
 **Reproducer.** `proof-too-large.py` ends with "the guard answered for both".
 
 **Cost.** The leaves of a proof, and so its digest, differ from before for names more than one label deep, so guards and sites must be of one version. A guard's referral can lack optional addresses that a site's has.
+
+## An attempt to break it
+
+An independent reviewer looked, by reading, for a set of genuine leaves that hides a cut or changes the digest, now that a walk starts at the deepest leaf. There is none: a walk from higher up needs the deeper leaf too.
+
+The part about imports is open, and was not tried. The last host that a proof takes in can have an imported delegation of 60 kB, where an update can make one of 20 kB.
+`known_bug_35_huge_imported_delegations_cannot_be_proven` shows it.

@@ -15,3 +15,8 @@ The last two failed before the fix, and the first fails when an old seal is made
 **Reproducers.** `honest-site-accused.py` ends with "the guard accused nobody". `unreleased-versions.py` ends with "the guard accused no honest site, and reported no rollback", and the guard names the site that replays.
 
 **Cost.** A site that replays an old version is named only when it answers below the height asked for. One label of the metrics has changed.
+
+## An attempt to break it
+
+An independent reviewer went through each lie, and found no reply of an honest site that counts as one. But a marked proof is no longer always of a version that its site has stored,
+so a false rollback could still be reported: see [bug 63](bug-63-unstored-version-counted-as-stored.md).

@@ -16,3 +16,11 @@ septet: `silent_connections_at_a_guards_metrics_port_take_no_descriptors_from_it
 **Reproducers.** `guard-relay.py` and `guard-forgeries.py` had all 4 and all 30 updates saved in time. `guard-connections.py` had all 33 queries answered, and `guard-metrics.py` all 70 queries and updates.
 
 **Cost.** An address has one update relayed at a time until one has proved genuine. A guard keeps up to 19 connections to each site for relaying, where it kept one.
+
+## An attempt to break it
+
+An independent reviewer replayed one genuine update from 16 addresses. They took all the connections of their own, so a registrar had only one update relayed at a time. Over UDP those addresses can be invented,
+so UDP now gets eight of the 16 at most. `replays_from_invented_addresses_leave_room_for_a_registrar_on_tcp` fails without that.
+
+Two parts are open: `known_bug_45_replays_from_16_true_addresses_take_a_guards_connections` and `known_bug_45_forgeries_hold_up_the_updates_of_their_own_address`.
+Both need a guard that can check a SIG(0), and so proofs of the registrars' keys. That was not tried.

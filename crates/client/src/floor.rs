@@ -1,7 +1,7 @@
 //! The highest version that a guard has passed on, kept so that a restart does not lower it.
 //!
 //! Rule: the file is written before the answer goes out, which outlasts any end of the process.
-//! It is flushed once a second, and before a marked answer.
+//! It is flushed once a second, and before an answer whose serial nothing else keeps from falling.
 
 use crate::FileError;
 use std::{
@@ -18,6 +18,7 @@ use std::{
 #[derive(Default)]
 pub(crate) struct Floor {
     height: AtomicU64,
+    flushed: AtomicU64,
     /// None if it is kept only in memory.
     path: Option<PathBuf>,
     progress: Mutex<Progress>,
@@ -42,11 +43,16 @@ impl Floor {
     /// A file that is missing or damaged counts as zero.
     pub fn open(path: PathBuf) -> Self {
         let height = File::open(&path).map_or(0, |file| read(&file)).into();
-        Self { height, path: Some(path), progress: Mutex::default() }
+        Self { height, path: Some(path), ..Self::default() }
     }
 
     pub fn height(&self) -> u64 {
         self.height.load(SeqCst)
+    }
+
+    /// The height up to which there is nothing left to flush.
+    pub fn flushed(&self) -> u64 {
+        self.flushed.load(SeqCst)
     }
 
     /// A full disk does not stop the answers. [`Self::flush`] reports it.
@@ -64,6 +70,7 @@ impl Floor {
     pub fn forget(&self) {
         let progress = &mut *self.progress();
         self.height.store(0, SeqCst);
+        self.flushed.store(0, SeqCst);
         // `septet status` must not make a file that the guard's user cannot write.
         if self.path.as_ref().is_some_and(|path| path.exists()) {
             let _reported_later = self.write(progress, 0, Change::Reset);
@@ -71,8 +78,12 @@ impl Floor {
     }
 
     pub fn flush(&self) -> Result<(), FileError> {
-        let Some(path) = &self.path else { return Ok(()) };
-        self.flush_file().map_err(|error| FileError::new(path, error))
+        let height = self.height();
+        if let Some(path) = &self.path {
+            self.flush_file().map_err(|error| FileError::new(path, error))?;
+        }
+        self.flushed.fetch_max(height, SeqCst);
+        Ok(())
     }
 
     /// No answer waits for the lock while the disk is busy.
@@ -112,8 +123,11 @@ impl Floor {
 }
 
 fn create(path: &Path) -> io::Result<File> {
-    fs::create_dir_all(path.parent().unwrap_or(path))?;
-    File::options().read(true).write(true).create(true).truncate(false).open(path)
+    let folder = path.parent().unwrap_or(path);
+    fs::create_dir_all(folder)?;
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    File::open(folder)?.sync_all()?;
+    Ok(file)
 }
 
 /// The file holds the height and its complement.

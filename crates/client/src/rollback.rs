@@ -5,7 +5,7 @@
 //! alarm, or a hostile site could replay a lost history for ever after operators have given it up.
 //!
 //! A restored cluster that has sealed nothing yet shows no fork, only old seals. So the file also
-//! holds the highest version that n - f sites have shown. At least f + 1 honest sites have stored
+//! holds the highest version that n - f sites have shown as stored. At least f + 1 honest sites have stored
 //! that one, so no lag, lie or loss of power can make n - f sites that are asked afterwards show
 //! less as their newest.
 //!
@@ -18,7 +18,7 @@ use septet_ledger::{SealedPauses, Site};
 use septet_zone::{Claim, ZoneKey};
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt, fs,
     io::{self, Write},
     path::{Path, PathBuf},
@@ -44,6 +44,8 @@ pub struct RollbackDetector {
 struct State {
     memory: Memory,
     shown: BTreeMap<Site, SealedPauses>,
+    /// The sites that may not have stored what they have shown.
+    unstored: BTreeSet<Site>,
     /// The newest seals of the sites that lack the version at `stored_height`.
     behind: BTreeMap<Site, SealedPauses>,
     rollback: Option<Rollback>,
@@ -113,7 +115,7 @@ impl RollbackDetector {
 
     /// Takes the newest seal of `site`, which has been verified.
     pub fn observe(&self, site: Site, sealed: SealedPauses) {
-        self.observe_reply(site, &sealed, Some(self.stored_height()));
+        self.observe_reply(site, &sealed, Some(self.stored_height()), true);
     }
 
     /// Takes a verified seal that `site` has shown. If that is its newest, `asked_at_height` is what
@@ -123,6 +125,7 @@ impl RollbackDetector {
         site: Site,
         sealed: &SealedPauses,
         asked_at_height: Option<u64>,
+        is_stored: bool,
     ) {
         let is_behind = |Memory { stored_height, .. }: &Memory| {
             asked_at_height == Some(*stored_height)
@@ -131,6 +134,7 @@ impl RollbackDetector {
         };
         let state = self.read();
         let is_news = state.shown.get(&site).is_none_or(|last| last.seal != sealed.seal)
+            || state.unstored.contains(&site) == is_stored
             || (is_behind(&state.memory) && !state.behind.contains_key(&site));
         drop(state);
         if is_news {
@@ -141,6 +145,10 @@ impl RollbackDetector {
                 state.behind.remove(&site);
             }
             state.shown.insert(site, sealed.clone());
+            match is_stored {
+                true => state.unstored.remove(&site),
+                false => state.unstored.insert(site),
+            };
             state.reconsider(self.threshold, self.quorum);
         }
     }
@@ -153,6 +161,11 @@ impl RollbackDetector {
     /// The highest version that a quorum of sites has shown, in this run or an earlier one.
     pub fn stored_height(&self) -> u64 {
         self.read().memory.stored_height
+    }
+
+    /// A name for other files of this cluster's, once its extension is changed.
+    pub(crate) fn path(&self) -> Option<&Path> {
+        self.file.as_ref().map(|(path, _)| path.as_path())
     }
 
     /// Present for as long as the sites show it.
@@ -197,7 +210,7 @@ impl RollbackDetector {
 
 impl State {
     fn reconsider(&mut self, threshold: usize, quorum: usize) {
-        let Self { memory, shown, behind, rollback } = self;
+        let Self { memory, shown, unstored, behind, rollback } = self;
         if memory.newest.is_none() {
             memory.newest = highest_confirmed(&shown.iter().collect(), threshold);
         }
@@ -223,12 +236,14 @@ impl State {
             }
             return;
         }
-        let mut ranked: Vec<_> = same.into_values().collect();
-        ranked.sort_by_key(|sealed| Reverse(sealed.height()));
-        if let Some(&next) = ranked.first().filter(|next| next.height() > newest.height()) {
+        let mut ranked: Vec<_> = same.into_iter().collect();
+        ranked.sort_by_key(|(_, sealed)| Reverse(sealed.height()));
+        if let Some(&(_, next)) = ranked.first().filter(|it| it.1.height() > newest.height()) {
             (memory.newest, memory.rival) = (Some(next.clone()), None);
         }
-        if let Some(stored) = ranked.get(quorum - 1).filter(|it| it.height() > memory.stored_height)
+        ranked.retain(|(site, _)| !unstored.contains(site));
+        if let Some((_, stored)) = ranked.get(quorum - 1)
+            && stored.height() > memory.stored_height
         {
             memory.stored_height = stored.height();
             behind.clear();

@@ -22,7 +22,7 @@ use std::time::Duration;
 use domain::base::Header;
 use domain::base::iana::{ExtendedErrorCode, OptRcode};
 use septet_zone::answer::{Kind, Leaves, Query, Reply, Shows, TCP_REPLY_BYTES, Transport};
-use septet_zone::proof::{Body, Reading, Wants, Witness};
+use septet_zone::proof::{Body, OUTAGE_WITHOUT_SERIAL, Reading, Wants, Witness};
 use septet_zone::trie::Key;
 use septet_zone::{Fact, Snapshot};
 
@@ -30,7 +30,7 @@ use crate::{Fences, Outage, Served, Verdict, View};
 
 /// Enough for any reply to an update.
 const VERDICT_BYTES: usize = 1232;
-/// The text of the mark on an answer that is given in an outage. Other marks have none.
+/// The text of the mark on an answer that is given in an outage. See also [`OUTAGE_WITHOUT_SERIAL`].
 pub const OUTAGE: &str = "outage";
 const UNVOUCHED: &str = "this site cannot tell whether its data is current";
 const IN_DOUBT: &str = "a change to this answer may have been saved before the outage";
@@ -336,7 +336,13 @@ impl<'a> Out<'a> {
         reply.set_options(self.options);
         reply.set_newest_seal_time(self.newest_seal_s);
         if mark != Mark::None {
-            let text = if mark == Mark::Stale { "" } else { OUTAGE };
+            let text = match mark {
+                Mark::Outage { is_serial_sure: false } if self.query.ask().is_some() => {
+                    OUTAGE_WITHOUT_SERIAL
+                }
+                Mark::Outage { .. } => OUTAGE,
+                _ => "",
+            };
             reply.set_extended_error(ExtendedErrorCode::STALE_ANSWER.to_int(), text);
         }
         if mark == (Mark::Outage { is_serial_sure: false }) {

@@ -1,14 +1,14 @@
-//! Which messages of local clients are new updates, and which repeat an earlier one. No I/O.
+//! Which messages of local clients are new updates, and which repeat an earlier one.
 //!
 //! Rule: a message with a TSIG always makes the same signed update, whose dates follow from the
 //! TSIG's. The cluster applies that once, so no replay depends on this memory or this clock.
 //!
-//! Without a TSIG each signing makes a new update, and only the sender's address and message ID
-//! tell a retransmission. Rule: a repeated message gets the first one's outcome only if no later
-//! update has named one of its names. Otherwise it may be meant to take effect again, and neither
-//! signing it nor repeating the outcome is safe.
+//! Without a TSIG each signing makes a new update, and nothing tells a retransmission from the wish
+//! to make the same change again. Rule: a repeated message shares the first one's outcome only while
+//! that is open, and no later update has named one of its names. It is signed again only if the same
+//! port has shown that it is done with the first. Otherwise neither is safe, and it gets SERVFAIL.
 
-use super::{Sender, gateway::Verdict, tsig::Authentic};
+use super::{Sender, gateway::Verdict, signed::Signed, tsig::Authentic};
 use crate::{RegistrarKey, SignedUpdate};
 use domain::base::{Message, iana::Rcode};
 use septet_zone::{Name, answer::Transport};
@@ -25,14 +25,15 @@ const MAX_REMEMBERED_BYTES: usize = 128 << 20;
 const OVERHEAD_BYTES: usize = 512;
 const NAME_BYTES: usize = 64;
 const SWEEP_GAP: Duration = Duration::from_secs(1);
-const AMBIGUOUS: &str = "outcome unknown: this repeats an earlier message, whose names another \
-                         update has named since. Send a new update under another message ID";
+const AMBIGUOUS: &str = "outcome unknown: this repeats an earlier message, which may have taken \
+                         effect. Send a new update under another message ID";
 
 /// A local client's message, and what became of it.
 pub(super) struct Errand {
     pub update: SignedUpdate,
     pub settled: OnceCell<Verdict>,
     hash: [u8; 32],
+    from: Sender,
     /// Hashes of the names of its prerequisites and changes.
     names: Vec<u64>,
     stamp: Stamp,
@@ -56,16 +57,21 @@ enum Recall {
 #[derive(Default)]
 pub(super) struct Errands {
     by_recall: HashMap<Recall, Arc<Errand>>,
-    /// The last errand for each hash, whoever sent it.
+    /// The last errand without a TSIG for each hash, whoever sent it.
     by_hash: HashMap<[u8; 32], Arc<Errand>>,
     /// The last errand that had each name.
     by_name: HashMap<u64, Stamp>,
+    signed: Signed,
     count: u64,
     bytes: usize,
     swept: Option<Instant>,
 }
 
 impl Errands {
+    pub fn new(signed: Signed) -> Self {
+        Self { signed, ..Self::default() }
+    }
+
     /// The errand that `message` repeats, or else a new one. It comes without its TSIG.
     pub fn find_or_sign(
         &mut self,
@@ -80,14 +86,16 @@ impl Errands {
         hasher.update(&signed_at_s.unwrap_or(0).to_be_bytes()).update(message);
         let hash = hasher.finalize().into();
         let recall = tsig.map_or(Recall::id(from, message), |_| Recall::Tsig(hash));
-        // From another port, the same bytes are a second try as long as the first has no outcome.
-        // After that they are more likely a new update whose 16-bit ID happens to be the same.
         let known = self.by_recall.get(&recall).filter(|errand| errand.hash == hash);
-        let open = self.by_hash.get(&hash).filter(|errand| !errand.settled.initialized());
-        let errand = match known.or(open) {
-            Some(errand) if self.is_overtaken(errand) => {
-                return Err((Rcode::SERVFAIL, Some(AMBIGUOUS.into())));
-            }
+        // Many clients make their second try from another port.
+        let is_done_with = |errand: &Errand| errand.from == from && errand.settled.initialized();
+        let earlier = known.or(self.by_hash.get(&hash).filter(|errand| !is_done_with(errand)));
+        let is_ambiguous = match earlier {
+            Some(it) => self.is_overtaken(it) || (tsig.is_none() && it.settled.initialized()),
+            None => self.signed.is_inherited(&hash),
+        };
+        let errand = match earlier {
+            _ if is_ambiguous => return Err((Rcode::SERVFAIL, Some(AMBIGUOUS.into()))),
             Some(errand) if known.is_some() => return Ok(errand.clone()),
             _ if self.bytes > MAX_REMEMBERED_BYTES => return Err(super::gateway::busy()),
             Some(errand) => errand.clone(),
@@ -97,7 +105,11 @@ impl Errands {
                     None => SignedUpdate::adopt(message, origin, key, SystemTime::now()),
                 };
                 let update = update.map_err(|it| (it.rcode(), Some(it.to_string())))?;
-                self.remember(update, hash, signed_at_s)
+                if tsig.is_none() {
+                    let unnoted = |error| format!("the guard cannot write to its state: {error}");
+                    self.signed.note(&hash).map_err(|it| (Rcode::SERVFAIL, Some(unnoted(it))))?;
+                }
+                self.remember(update, hash, from, signed_at_s)
             }
         };
         self.bytes += errand.bytes();
@@ -119,6 +131,7 @@ impl Errands {
         &mut self,
         update: SignedUpdate,
         hash: [u8; 32],
+        from: Sender,
         signed_at_s: Option<u64>,
     ) -> Arc<Errand> {
         let left = update.expiry().duration_since(SystemTime::now()).unwrap_or_default();
@@ -130,8 +143,11 @@ impl Errands {
         let mut names: Vec<_> = names.collect();
         names.dedup();
         self.by_name.extend(names.iter().map(|&name| (name, stamp)));
-        let errand = Arc::new(Errand { update, settled: OnceCell::new(), hash, names, stamp });
-        self.by_hash.insert(hash, errand.clone());
+        let errand =
+            Arc::new(Errand { update, settled: OnceCell::new(), hash, from, names, stamp });
+        if signed_at_s.is_none() {
+            self.by_hash.insert(hash, errand.clone());
+        }
         errand
     }
 
@@ -145,10 +161,10 @@ impl Errands {
         if self.swept.is_none_or(|swept| now > swept + SWEEP_GAP) {
             self.swept = Some(now);
             self.by_recall.retain(|_, errand| errand.stamp.kept_until >= now);
-            self.by_hash.retain(|_, it| it.stamp.kept_until >= now && !it.settled.initialized());
+            self.by_hash.retain(|_, errand| errand.stamp.kept_until >= now);
             self.by_name.retain(|_, stamp| stamp.kept_until >= now);
             let errands = self.by_recall.values().chain(self.by_hash.values());
-            self.bytes = errands.map(|errand| errand.bytes()).sum::<usize>()
+            self.bytes = errands.map(|it| it.bytes() / Arc::strong_count(it)).sum::<usize>()
                 + self.by_name.len() * NAME_BYTES;
         }
     }

@@ -8,6 +8,7 @@ use super::{
     Sender,
     errands::{Errand, Errands},
     relay::Relay,
+    signed::Signed,
     tsig::Authentic,
 };
 use crate::{Client, Cluster, Outcome, RegistrarKey, SignedUpdate};
@@ -46,10 +47,15 @@ pub(super) struct Lane {
 impl Gateway {
     /// What its clients learn of the roster stays with them. An acknowledgment does not show which
     /// history its seal is of, so it must not decide whose answers count.
-    pub fn new(cluster: &Cluster, key: Option<RegistrarKey>, requires_tsig: bool) -> Self {
+    pub fn new(
+        cluster: &Cluster,
+        key: Option<RegistrarKey>,
+        requires_tsig: bool,
+        signed: Signed,
+    ) -> Self {
         let client = Client::new(cluster);
         let (own, relayed) = (Lane::new(client.sibling(cluster)), Relay::new(cluster, client));
-        let (origin, errands) = (cluster.origin.clone(), Mutex::default());
+        let (origin, errands) = (cluster.origin.clone(), Errands::new(signed).into());
         Self { own, relayed, origin, key, requires_tsig, errands }
     }
 
@@ -143,7 +149,7 @@ mod tests {
         let (dnskey, replicas, registrars) = Default::default();
         let cluster = Cluster { origin, dnskey, replicas, registrars };
         let key = RegistrarKey::generate("r1.".parse().unwrap());
-        let gateway = Gateway::new(&cluster, Some(key), false);
+        let gateway = Gateway::new(&cluster, Some(key), false, Signed::default());
         let update = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01";
         for (address, is_local) in [
             ("127.0.0.1:1", true),

@@ -20,6 +20,8 @@ pub(super) struct Testimony {
     /// Sealed data, fresh or not, at or above the height asked for.
     pub proof: Option<Proven>,
     pub is_marked: bool,
+    /// The word does not cover the serial.
+    pub doubts_serial: bool,
     /// The proof's seal is too old, by this machine's clock, for an unmarked answer.
     pub is_old: bool,
 }
@@ -56,7 +58,7 @@ impl Core {
             self.sites.excuse(heard.site, excuse);
             Ok(testimony)
         };
-        let Evidence { marked, in_outage, body } = match Evidence::parse(reply) {
+        let Evidence { marked, in_outage, doubts_serial, body } = match Evidence::parse(reply) {
             Err(ProofError::Declined { .. }) => return excused(Excuse::Declined, None),
             evidence => evidence.map_err(|_| Lie::Malformed)?,
         };
@@ -64,7 +66,7 @@ impl Core {
             (Body::Digest(witness), Wants::Digest) => (witness, None),
             (Body::ProofAndPauses(proof, entry), Wants::ProofAndPauses) => {
                 let proven = self.verify(*proof, query)?;
-                if !self.follow_history(heard, &proven, &entry, marked)? {
+                if !self.follow_history(heard, &proven, &entry, marked, in_outage)? {
                     return excused(Excuse::OtherHistory, None);
                 }
                 let height = proven.seal().claim.height;
@@ -89,7 +91,7 @@ impl Core {
         let is_overtaken = (marked || is_old) && word.height < self.rollbacks.stored_height();
         let (word, proof) =
             ((!marked || in_outage).then_some(word), proof.filter(|_| !is_low && !is_overtaken));
-        let testimony = Some(Testimony { word, proof, is_marked: marked, is_old });
+        let testimony = Some(Testimony { word, proof, is_marked: marked, doubts_serial, is_old });
         if marked || is_old { excused(Excuse::Stale, testimony) } else { Ok(testimony) }
     }
 
@@ -109,18 +111,17 @@ impl Core {
         proven: &Proven,
         pauses: &ProvenLeaf,
         is_marked: bool,
+        in_outage: bool,
     ) -> Result<bool, Lie> {
         let pauses = proven.books_root().and_then(|root| Pauses::proven_by(pauses, root));
         let (pauses, voting_keys) = pauses.zip(proven.roster()).ok_or(Lie::BadProof)?;
         let sealed = SealedPauses { seal: proven.seal().clone(), pauses };
         // After a rollback the sites have older keys, so this goes by the seal's own roster.
         if voting_keys.get(usize::from(heard.site) - 1) == Some(&heard.voting_key) {
-            // Only a marked proof is of the newest version that its site has.
-            self.rollbacks.observe_reply(
-                heard.site,
-                &sealed,
-                is_marked.then_some(heard.stored_height),
-            );
+            // Only a marked proof is of the newest version that its site has. In an outage a site
+            // also serves one that it could not store.
+            let asked_at_height = is_marked.then_some(heard.stored_height);
+            self.rollbacks.observe_reply(heard.site, &sealed, asked_at_height, !in_outage);
         }
         // A sealed roster is news from whomever it comes, once f+1 sites have shown its history.
         let is_remembered = self.rollbacks.is_remembered(&sealed);

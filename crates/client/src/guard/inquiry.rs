@@ -14,6 +14,7 @@
 //!
 //! A marked answer must be borne out by f+1 sites too, in either mode. For that, the word of a site
 //! that knows of an outage counts as well. Any other marked reply is only a source of proofs.
+//! If the words do not bear out the serial in a denial, that goes without its SOA, as at a site.
 
 use super::{Lie, hearing::Testimony, sites::Sites};
 use crate::trust::Vouched;
@@ -42,6 +43,8 @@ struct Source {
     fresh: Words,
     /// Those, and the ones that told of an outage.
     any: Words,
+    /// Those of `any` that cover the serial.
+    sure: Words,
     tells_of_outage: bool,
 }
 
@@ -52,6 +55,10 @@ struct Words(Option<[Witness; 2]>);
 impl Source {
     fn is_free(&self) -> bool {
         self.owes.is_none() && self.asks < MAX_ASKS
+    }
+
+    fn forget_words(&mut self) {
+        (self.fresh, self.any, self.sure, self.tells_of_outage) = Default::default();
     }
 
     fn ask(&mut self, wants: Wants, min_height: u64) -> Option<(Site, Ask)> {
@@ -86,6 +93,8 @@ impl Words {
 pub(super) struct Finding {
     pub proof: Proven,
     pub marked: bool,
+    /// It is a denial whose serial is in doubt.
+    pub omits_soa: bool,
     /// The version that the answer counts as.
     pub height: u64,
 }
@@ -198,16 +207,19 @@ impl<'a> Inquiry<'a> {
         source.owes = None;
         source.was_asked_for_proof |= testimony.is_none();
         let testimony = testimony.unwrap_or_default();
-        let (is_fresh, Testimony { word, proof, is_marked, .. }) =
+        let (is_fresh, Testimony { word, proof, is_marked, doubts_serial, .. }) =
             (testimony.is_fresh(), testimony);
         self.proofs.extend(proof.map(|proof| (proof, is_fresh)));
         source.is_out |= word.is_none() || is_marked;
         if let Some(word) = word {
             if source.voting_key != voting_key {
-                (source.fresh, source.any, source.tells_of_outage) = Default::default();
+                source.forget_words();
                 source.voting_key = voting_key;
             }
             source.any.add(word);
+            if !doubts_serial {
+                source.sure.add(word);
+            }
             match is_marked {
                 true => source.tells_of_outage = true,
                 false => source.fresh.add(word),
@@ -222,7 +234,7 @@ impl<'a> Inquiry<'a> {
         };
         for source in &mut self.sources {
             if source.fresh.0.iter().flatten().any(is_refuted) {
-                (source.fresh, source.any, source.tells_of_outage) = Default::default();
+                source.forget_words();
                 (source.is_out, source.was_asked_for_proof) = (true, true);
                 self.sites.blame(source.site, Lie::FalseDigest);
             }
@@ -236,7 +248,7 @@ impl<'a> Inquiry<'a> {
                 && self.count_exposed(proof, roster, |source| source.fresh) >= self.needed
         };
         let index = self.proofs.iter().position(|(p, is_fresh)| *is_fresh && is_borne_out(p))?;
-        Some(self.finding(index, false))
+        Some(self.finding(index, false, roster))
     }
 
     /// The marked answer, once f+1 sites tell of an outage and a proof is borne out.
@@ -248,7 +260,7 @@ impl<'a> Inquiry<'a> {
             self.count_new_enough(proof, roster, |source| source.any) >= self.threshold
                 && self.count_exposed(proof, roster, |source| source.any) >= self.threshold
         })?;
-        Some(self.finding(index, true))
+        Some(self.finding(index, true, roster))
     }
 
     /// The marked answer when no more is to be heard: the lowest version that f+1 sites find new
@@ -260,7 +272,7 @@ impl<'a> Inquiry<'a> {
         };
         let lowest = all.clone().filter(is_new_enough).min_by_key(height_at);
         let index = lowest.or(all.max_by_key(height_at).filter(|_| serve_stale))?;
-        Some(self.finding(index, true))
+        Some(self.finding(index, true, roster))
     }
 
     /// Only words under keys of `roster` count.
@@ -285,14 +297,28 @@ impl<'a> Inquiry<'a> {
         self.sites.numbers().filter(has_exposed).count()
     }
 
-    fn finding(&mut self, index: usize, marked: bool) -> Finding {
+    fn finding(&mut self, index: usize, marked: bool, roster: &Vouched) -> Finding {
         let (proof, _) = self.proofs.swap_remove(index);
+        let is_borne_out = |of| self.count_new_enough(&proof, roster, of) >= self.threshold;
+        let omits_soa = marked
+            && proof.shows() == Shows::Denial
+            && is_borne_out(|source| source.any)
+            && !is_borne_out(|source| source.sure);
         // An answer with no serial is just as much that of the witnesses' earlier version.
         let height = match proof.shows() {
             Shows::Leaves if marked || self.needed > 1 => self.exposed_by_enough(height(&proof)),
+            _ if omits_soa => self.exposed_by_enough(height(&proof)),
+            _ if marked => self.first_with_serial_of(&proof),
             _ => height(&proof),
         };
-        Finding { proof, marked, height }
+        Finding { proof, marked, omits_soa, height }
+    }
+
+    /// The lowest version in hand that has this serial. Only liars may have a later one.
+    fn first_with_serial_of(&self, proof: &Proven) -> u64 {
+        let claims = self.proofs.iter().map(|(other, _)| &other.seal().claim);
+        let alike = claims.filter(|claim| claim.serial == proof.seal().claim.serial);
+        alike.map(|claim| claim.height).fold(height(proof), u64::min)
     }
 
     /// The highest version up to `limit` that f+1 sites claim to have exposed.

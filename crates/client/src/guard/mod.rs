@@ -12,6 +12,7 @@ mod inquiry;
 mod line;
 mod metrics;
 mod relay;
+mod signed;
 mod sites;
 mod tsig;
 mod worker;
@@ -24,6 +25,7 @@ use gateway::Gateway;
 use septet_ledger::Site;
 use septet_server::Sockets;
 use septet_zone::{answer::Transport, proof::Verifier};
+use signed::Signed;
 use sites::Sites;
 use std::{
     io,
@@ -147,7 +149,12 @@ impl Guard {
             serve_stale,
             verifier: Verifier::new(trust.origin.clone(), trust.key),
             sites: Sites::new(&cluster),
-            gateway: Gateway::new(&cluster, key, tsig_key.is_some()),
+            gateway: Gateway::new(
+                &cluster,
+                key,
+                tsig_key.is_some(),
+                Signed::open(rollbacks.path()),
+            ),
             tsig_key,
             trust,
             rollbacks,
@@ -195,6 +202,11 @@ impl Guard {
     /// Present while the sites lack the history that this guard remembers.
     pub fn rollback(&self) -> Option<Rollback> {
         self.core.rollbacks.rollback()
+    }
+
+    /// It shows no serial below that of the version at this height, even after a loss of power.
+    pub fn flushed_floor(&self) -> u64 {
+        self.core.rollbacks.floor.flushed()
     }
 
     /// How often `site` has been caught at `lie`.

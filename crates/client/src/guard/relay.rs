@@ -25,6 +25,8 @@ use tokio::{
 
 /// Each has a connection to every site while it sends updates.
 const MAX_FAMILIAR: usize = 16;
+/// Anyone can replay a genuine update from invented addresses, which must leave room for TCP.
+const MAX_FAMILIAR_OVER_UDP: usize = 8;
 /// A familiar source that has sent nothing for this long gives its place to another.
 const IDLE: Duration = Duration::from_secs(10);
 /// Updates of unknown sources that are under way in one queue. A forgery among them costs the
@@ -140,10 +142,15 @@ impl Relay {
         if rcode == Rcode::NOTAUTH {
             familiar.remove(&source);
         } else if GENUINE.contains(&rcode) && !familiar.contains_key(&source) {
-            if familiar.len() >= MAX_FAMILIAR {
+            let has_room = |familiar: &HashMap<Source, _>| {
+                let over_udp = familiar.keys().filter(|it| it.1 == Transport::Udp).count();
+                familiar.len() < MAX_FAMILIAR
+                    && (source.1 == Transport::Tcp || over_udp < MAX_FAMILIAR_OVER_UDP)
+            };
+            if !has_room(familiar) {
                 familiar.retain(|_, (_, used_at)| used_at.elapsed() < IDLE);
             }
-            if familiar.len() < MAX_FAMILIAR {
+            if has_room(familiar) {
                 let lane = Lane::new(self.client.sibling(&self.cluster));
                 familiar.insert(source, (lane.into(), Instant::now()));
             }

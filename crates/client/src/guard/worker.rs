@@ -10,7 +10,7 @@ use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
 use septet_ledger::Site;
 use septet_server::{TRANSFER_PROHIBITED, uptime};
 use septet_zone::{
-    answer::{Kind, Query, Reply, TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES},
+    answer::{Kind, Query, Reply, Shows, TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES},
     seal::SEAL_LABEL,
 };
 use std::{
@@ -21,7 +21,8 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::{Notify, mpsc},
+    sync::{Mutex, Notify, mpsc},
+    task::spawn_blocking,
     time::{Instant, sleep_until},
 };
 
@@ -52,13 +53,16 @@ pub(super) struct Worker {
     lines: Vec<Line>,
     /// A site may have come into reach.
     probed: Notify,
+    /// Held while the floor is flushed, so that many answers wait for one flush.
+    flushing: Mutex<()>,
     answers: [AtomicU64; Answered::ALL.len()],
 }
 
 impl Worker {
     pub fn new(core: Arc<Core>) -> Self {
         let lines = core.sites.numbers().map(Line::new).collect();
-        Self { core, lines, probed: Notify::new(), answers: Default::default() }
+        let (probed, flushing, answers) = Default::default();
+        Self { core, lines, probed, flushing, answers }
     }
 
     /// Starts the tasks that keep its connections.
@@ -113,7 +117,13 @@ impl Worker {
             Kind::Question if !self.is_about_zone(query) => {
                 failure(query, OptRcode::REFUSED, Some((ExtendedErrorCode::NOT_AUTHORITATIVE, "")))
             }
-            Kind::Question => self.answer(query, transport, self.inquire(query).await),
+            Kind::Question => {
+                let finding = self.inquire(query).await;
+                if let Some(finding) = &finding {
+                    self.raise_floor(finding).await;
+                }
+                self.answer(query, transport, finding)
+            }
             Kind::Error(rcode) => failure(query, rcode, None),
             Kind::Update => {
                 let (rcode, reason) =
@@ -133,6 +143,25 @@ impl Worker {
             && septet_zone::answer::is_within(query.name(), self.core.trust.origin.as_slice())
     }
 
+    /// Rule: a serial is on disk before it goes out, unless an honest site has exposed it and every
+    /// later answer needs the word of f+1. Then the sites keep it from falling.
+    async fn raise_floor(&self, finding: &Finding) {
+        let core = &self.core;
+        core.rollbacks.floor.raise(finding.height);
+        let trusts_one_site = core.mode != Mode::Fresh || core.serve_stale;
+        let is_needed =
+            finding.marked || (trusts_one_site && finding.proof.shows() != Shows::Leaves);
+        let is_due = || is_needed && core.rollbacks.floor.flushed() < finding.height;
+        if is_due() {
+            let _turn = self.flushing.lock().await;
+            if is_due() {
+                let core = core.clone();
+                // The thread that saves the seals reports a failure.
+                let _ = spawn_blocking(move || core.rollbacks.floor.flush()).await;
+            }
+        }
+    }
+
     fn answer(&self, query: &Query, transport: Transport, finding: Option<Finding>) -> Vec<u8> {
         let kind = match finding {
             Some(Finding { marked: false, .. }) => Answered::Unmarked,
@@ -140,20 +169,18 @@ impl Worker {
             None => Answered::Failed,
         };
         self.answers[kind as usize].fetch_add(1, Ordering::Relaxed);
-        let Some(Finding { proof, marked, height }) = finding else {
+        let Some(Finding { proof, marked, omits_soa, .. }) = finding else {
             let reason = (ExtendedErrorCode::NO_REACHABLE_AUTHORITY, "too few sites vouch for it");
             return failure(query, OptRcode::SERVFAIL, Some(reason));
         };
-        self.core.rollbacks.floor.raise(height);
-        if marked {
-            // The thread that saves the seals reports a failure.
-            let _ = self.core.rollbacks.floor.flush();
-        }
         let room = if transport == Transport::Udp { UDP_REPLY_BYTES } else { TCP_REPLY_BYTES };
         let mut buffer = vec![0; room];
         let mut reply = Reply::new(query, transport, &mut buffer);
         if marked {
             reply.set_extended_error(ExtendedErrorCode::STALE_ANSWER.to_int(), "");
+        }
+        if omits_soa {
+            reply.omit_negative_soa();
         }
         let newest = self.core.trust.newest().map(|roster| roster.sealed.seal.claim);
         let newer = newest.filter(|claim| claim.height > proof.seal().claim.height);

@@ -119,15 +119,17 @@ fn a_retransmission_is_not_a_second_update() {
     dns::push_name(&mut update, "ns.example.");
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-    let is_acknowledged = || {
+    let send = || {
         let mut reply = [0; 512];
         socket.send_to(&update, guard.address()).and_then(|_| socket.recv(&mut reply)).unwrap();
-        reply[..4] == [0x12, 0x34, 0xa8, 0]
+        assert_eq!(reply[..3], [0x12, 0x34, 0xa8]);
+        Rcode::masked_from_int(reply[3])
     };
-    wait_until("the update is saved", is_acknowledged);
+    wait_until("the update is saved", || send() == Rcode::NOERROR);
     assert!(is_delegated(&guard, "once.quill."));
     cluster.save("r1", "update delete once.quill. NS");
-    assert!(is_acknowledged());
+    // Its sender may mean it to take effect again, and NOERROR would then be false.
+    assert_eq!(send(), Rcode::SERVFAIL);
     assert!(!is_delegated(&guard, "once.quill."));
 }
 

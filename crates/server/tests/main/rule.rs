@@ -223,6 +223,9 @@ fn in_an_outage_all_is_served_that_is_not_in_doubt() {
         assert_eq!((id_and_rcode(&reply).1, reply[9]), (Rcode::NXDOMAIN, soas));
     }
 
+    let evidence = at_once(&unsure, &asking(Wants::Digest, 0, &denied)).unwrap();
+    assert_eq!(reason(&evidence), Some((3, b"outage without serial".to_vec())));
+
     let ended = with(Outage { until: ARRIVED - INSTANT, ..sure.clone() });
     refused(&at_once(&ended, &still(1)).unwrap());
     let mut wait = Wait::new(ARRIVED);

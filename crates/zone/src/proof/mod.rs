@@ -15,7 +15,9 @@ mod wire;
 
 pub use self::reading::Reading;
 pub use self::verify::{Proven, Verifier};
-pub use self::wire::{Ask, Body, Evidence, OPTION_CODE, Proof, ProvenLeaf, Wants, Witness};
+pub use self::wire::{
+    Ask, Body, Evidence, OPTION_CODE, OUTAGE_WITHOUT_SERIAL, Proof, ProvenLeaf, Wants, Witness,
+};
 use crate::trie::Hash;
 
 /// An Ed25519 public key, by which a replica is known.

@@ -13,6 +13,9 @@ use crate::trie::{Hash, Key, Path, Trie, read_at_most};
 /// From the range for local use (RFC 6891 §9).
 pub const OPTION_CODE: u16 = 65_207;
 
+/// The text of the mark on evidence in an outage, if the replica would not show its serial.
+pub const OUTAGE_WITHOUT_SERIAL: &str = "outage without serial";
+
 /// More than fit in a message.
 const MAX_LEAVES: usize = 512;
 /// Sites are numbered by a byte.
@@ -69,8 +72,10 @@ impl Ask {
 pub struct Evidence {
     /// The replica does not vouch that it is fresh (Extended DNS Error 3).
     pub marked: bool,
-    /// The mark's text is `outage`: the replica would give this answer to any client.
+    /// The mark tells of an outage: the replica would give this answer to any client.
     pub in_outage: bool,
+    /// It would leave the SOA out of a denial, since a higher serial may have been saved.
+    pub doubts_serial: bool,
     /// The option's data.
     pub body: Body,
 }
@@ -141,10 +146,11 @@ impl Evidence {
         let stale = ExtendedErrorCode::STALE_ANSWER.to_int().to_be_bytes();
         let mut errors = options().filter(|(code, _)| *code == OptionCode::EXTENDED_ERROR.to_int());
         let mark = errors.find_map(|(_, data)| data.strip_prefix(&stale));
-        let (marked, in_outage) = (mark.is_some(), mark == Some(b"outage"));
+        let doubts_serial = mark == Some(OUTAGE_WITHOUT_SERIAL.as_bytes());
+        let (marked, in_outage) = (mark.is_some(), doubts_serial || mark == Some(b"outage"));
         let data = options().find(|(code, _)| *code == OPTION_CODE);
         let body = data.and_then(|(_, data)| borsh::from_slice(data).ok());
-        Ok(Evidence { marked, in_outage, body: body.ok_or(ProofError::Malformed)? })
+        Ok(Evidence { marked, in_outage, doubts_serial, body: body.ok_or(ProofError::Malformed)? })
     }
 }
 

@@ -531,3 +531,24 @@ async fn known_bug_57_a_guard_waits_for_a_seal_where_a_site_does_not() {
     (1..=3).for_each(|site| stage.show(site, view.clone()));
     assert_eq!(ink(&guard).await, Fresh(11), "the guard waits where a site does not");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the guard fails where a site answers")]
+async fn known_bug_35_huge_imported_delegations_cannot_be_proven() {
+    let mut records = String::new();
+    for (cut, count) in [("ink.quill.", 500), ("host.quill.", 780)] {
+        records += &format!("{cut} 60 IN NS ns.host.quill.\n");
+        records.extend((0..count).map(|tag| format!("{cut} 60 IN DS {tag} 15 4 {:096}\n", 0)));
+    }
+    records += "ns.host.quill. 60 IN A 192.0.2.1\n";
+    let view = leased(version_of(&records, &Default::default(), 10, &FIRST, |_| {}));
+    let (query, now) = (question("ink.quill.", Rtype::NS), Duration::ZERO);
+    let mut at_site = [0; 512];
+    view.respond(&query, Transport::Udp, &mut Wait::new(now), now, &mut at_site);
+    assert_eq!((at_site[3], at_site[9]), (0, 1));
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    (1..=3).for_each(|site| stage.show(site, view.clone()));
+    let rcode = exchange(&guard, &query).await.header().rcode();
+    assert_eq!(rcode, Rcode::NOERROR, "the guard fails where a site answers");
+}

@@ -6,9 +6,17 @@ use super::{
 };
 use domain::base::{Rtype, iana::Rcode};
 use septet_client::guard::Mode;
+use septet_server::{Outage, Served, View};
 
 /// The text with which a site marks a reply when it knows of an outage.
 pub const OUTAGE: Option<&str> = Some("outage");
+
+/// A site that knows of an outage, and has `version` as its newest.
+pub fn in_outage(version: Served, is_serial_sure: bool) -> View {
+    let outage = Outage { is_serial_sure, ..Outage::lasting(version.into()) };
+    let fallback = Some(outage.version.clone());
+    View { outage: Some(outage), fallback, cut_off: true, ..View::default() }
+}
 
 #[tokio::test]
 async fn marked_data_is_not_passed_on_at_the_word_of_two_sites() {
@@ -62,4 +70,44 @@ async fn two_sites_that_cry_outage_get_no_answer_marked() {
     for _ in 0..10 {
         assert_eq!((ink(&guard).await, serial(&guard).await), (Fresh(10), Fresh(10)));
     }
+}
+
+#[tokio::test]
+async fn a_denial_has_its_soa_only_if_three_sites_are_sure_of_the_serial() {
+    for (sure, soas) in [(0, 0), (2, 0), (3, 1)] {
+        let stage = Stage::new(&[1, 2, 3]);
+        (1..=3).for_each(|site| stage.show(site, in_outage(version(10, 10), site <= sure)));
+        let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+        for (owner, rcode) in [("none.quill.", Rcode::NXDOMAIN), ("quill.", Rcode::NOERROR)] {
+            let reply = exchange(&guard, &question(owner, Rtype::MX)).await;
+            assert_eq!((reply.header().rcode(), reply.header_counts().nscount()), (rcode, soas));
+        }
+        assert_eq!(ink(&guard).await, Marked(10));
+    }
+}
+
+/// Two sites show a version that no other has, while only one honest site is in reach.
+async fn answer_after_an_early_seal(early_serial: u32) -> Seen {
+    let mut stage = Stage::new(&[1, 2, 3]);
+    let early = in_outage(version_with(11, 10, &FIRST, |claim| claim.serial = early_serial), true);
+    (1..=2).for_each(|site| stage.show(site, early.clone()));
+    (3..=5).for_each(|site| stage.show(site, in_outage(version(10, 10), true)));
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    assert!(matches!(serial(&guard).await, Marked(_)));
+    (1..=2).for_each(|site| stage.stop(site));
+    (4..=5).for_each(|site| stage.run(site, (site, 1)));
+    until("three honest sites are in reach", async || guard.in_reach() == [3, 4, 5]).await;
+    ink(&guard).await
+}
+
+#[tokio::test]
+async fn an_early_seal_with_the_same_serial_does_not_end_the_answers_in_an_outage() {
+    assert_eq!(answer_after_an_early_seal(10).await, Marked(10));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the guard refuses what three sites serve")]
+async fn known_bug_64_an_early_serial_ends_a_guards_answers_for_the_outage() {
+    let seen = answer_after_an_early_seal(11).await;
+    assert_eq!(seen, Marked(10), "the guard refuses what three sites serve");
 }

@@ -2,8 +2,8 @@
 
 use super::{ALL, stage::*};
 use crate::{
-    name, origin,
-    signing::{Answer, SAVED, Voice},
+    cluster, name, origin,
+    signing::{Answer, SAVED, Voice, zone_key},
     submit::sign,
 };
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use domain::{
     tsig::{Algorithm, ClientTransaction, Key},
 };
 use septet_client::{
-    RegistrarKey,
+    RegistrarKey, RollbackDetector,
     guard::{Config, Guard, Mode, TsigKey},
 };
 use septet_ledger::update::acknowledgment;
@@ -127,12 +127,63 @@ async fn a_datagram_that_may_be_a_retransmission_or_not_is_neither_signed_nor_ac
     for (id, owner, class, expected) in [
         (7, "ink.quill.", Class::IN, (Rcode::NOERROR, 1)),
         (8, "pen.quill.", Class::IN, (Rcode::NOERROR, 2)),
-        (7, "ink.quill.", Class::IN, (Rcode::NOERROR, 2)),
+        // The name may have been changed in another way.
+        (7, "ink.quill.", Class::IN, (Rcode::SERVFAIL, 2)),
         (9, "INK.quill.", Class::NONE, (Rcode::NOERROR, 3)),
         (7, "ink.quill.", Class::IN, (Rcode::SERVFAIL, 3)),
     ] {
         let rcode = send(&socket, &guard, &update(id, owner, class).finish()).await;
         assert_eq!((rcode, updates()), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_second_try_from_another_port_is_not_a_second_update() {
+    let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
+    let updates = decide(&stage, |_| SAVED);
+    let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
+    let (guard, message) = (keyed_guard(&stage, &key, None), update(7, "ink.quill.", Class::IN));
+    for (host, expected) in [(1, Rcode::NOERROR), (2, Rcode::SERVFAIL)] {
+        let reply = exchange_on(&mut connect(&guard, host).await, message.as_slice()).await;
+        assert_eq!((reply.header().rcode(), updates()), (expected, 1));
+    }
+}
+
+#[tokio::test]
+async fn a_retransmission_to_a_guard_that_has_restarted_is_not_a_second_update() {
+    let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
+    let updates = decide(&stage, |_| SAVED);
+    let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    for (id, expected) in
+        [(7, (Rcode::NOERROR, 1)), (7, (Rcode::SERVFAIL, 1)), (8, (Rcode::NOERROR, 2))]
+    {
+        let (rollbacks, _) =
+            RollbackDetector::open(folder.path(), &cluster(stage.ports()), &zone_key());
+        let (key, config) =
+            (RegistrarKey::load(&key).ok(), config(stage.ports().collect(), Mode::Fresh));
+        let guard = Guard::start(Config { key, rollbacks, ..config }).unwrap();
+        let rcode = send(&socket, &guard, update(id, "ink.quill.", Class::IN).as_slice()).await;
+        assert_eq!((rcode, updates()), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_retransmission_shares_an_outcome_that_is_still_open() {
+    let (mut stage, folder) = (Stage::new(&[1]), tempfile::tempdir().unwrap());
+    let updates = decide(&stage, |_| SAVED);
+    let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
+    let (guard, message) = (keyed_guard(&stage, &key, None), update(7, "ink.quill.", Class::IN));
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    for message in [message.as_slice(), message.as_slice()] {
+        socket.send_to(message, guard.address()).await.unwrap();
+    }
+    // The guard reads its datagrams in order.
+    assert_eq!(send(&socket, &guard, &question("elsewhere.", Rtype::NS)).await, Rcode::REFUSED);
+    (2..=3).for_each(|site| stage.run(site, (site, 1)));
+    for mut reply in [[0; 512]; 2] {
+        socket.recv(&mut reply).await.unwrap();
+        assert_eq!((reply[3], updates()), (0, 1));
     }
 }
 
