@@ -14,3 +14,7 @@ has signed is refused below that floor. The present key's floor comes down only 
 `refusal-of-saved-update.py` now ends with "the saved update has no receipt of a refusal".
 
 **The cost.** The floors have another format. An update below a floor gets SERVFAIL unless it has surely expired.
+
+## An attempt to break it
+
+An independent reviewer read the floors against keys that are changed and changed back, steps both ways, and `take-date-back`, and found no second verdict and no second execution. No new test was written.

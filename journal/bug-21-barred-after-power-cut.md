@@ -15,3 +15,8 @@ which sends 300 updates a second against the default quota. Both failed without 
 
 **The cost.** For up to a week after a cut, expired outcomes may fill half of a quota. A registrar that uses that much while it shares a step forward
 gets SERVFAIL afterwards, for as long as the step was large, unless it signs for a longer time or gets a new key. The error says so.
+
+## An attempt to break it
+
+An independent reviewer confirmed the cost above in `known_bug_21_a_registrar_past_half_its_quota_that_shares_a_step_is_shut_out_afterwards`. Its outcomes must either be kept, which bars it after
+a power cut, or be forgotten, which raises its floor. No way was found to have a forgotten update executed again.

@@ -27,7 +27,7 @@ Whatever else seems to be outside its time gets SERVFAIL, and can be sent again.
 "not valid yet" is gone. So are the earliest dates that each site's reading carried.
 
 The date that `take-date-back` gives is the one in the order, and not that of its block, since anyone may submit it during a step
-(`an_order_that_settles_the_date_during_a_step_forward_refuses_no_valid_update`, which failed without that). A confirmation covers ten minutes either way, and a step within those is still believed.
+(`an_order_that_settles_the_date_during_a_step_forward_refuses_no_valid_update`, which failed without that). A confirmation covers ten minutes either way, so the earliest date starts ten minutes before its block.
 
 Judging by the expected date was not enough. It gains a sixteenth of a step's length, so after a long step it would hold valid updates up for hours.
 
@@ -44,16 +44,32 @@ The simulator's seeds from 26,000,000,000 on draw power cuts of hours, steps tha
 
 ## The cost
 
-- An expired update gets SERVFAIL before it gets NOTAUTH: for 10 s, 22 minutes more for each day since the founding, and the length of any power cut.
+- An expired update gets SERVFAIL before it gets NOTAUTH: for 10 s, 22 minutes more for each day since the founding, the length of any power cut, and ten minutes after a confirmation.
   Neither answer says whether it was saved. An update that is not valid yet never gets a refusal.
 - Once the log has stood still for over a minute, a new update gets SERVFAIL at once, and no longer waits for the log.
 - The clock in the books has another format, and refusal number 16 is retired.
 
 ## What remains
 
-No update is refused, but some must wait. If the reckoned date is ahead of the true one, updates that expire before it get SERVFAIL until the
+A cluster that is founded under a date that is ahead refuses valid updates as expired, for as long as its clocks stay ahead, and in any later step forward until `take-date-back` is ordered. It sees just what a cluster
+with right clocks sees of updates that have expired, so the only cure is never to say "expired". `known_bug_26_a_cluster_that_is_founded_under_a_date_ahead_refuses_valid_updates` shows it.
+The same holds if five administrators confirm a date that is ahead.
+
+Otherwise no update is refused, but some must wait. If the reckoned date is ahead of the true one, updates that expire before it get SERVFAIL until the
 operators order `take-date-back`, as status tells them to. That takes a step forward that lasts a week, a founding or confirmation under a date that is
 ahead, or clocks that creep ahead with no jump. A step of under 30 s wears off by itself, in 64 times its size.
 
 This cannot be closed together with bug 27. The end of such a step looks just like a step back from the true date, and in that one the same updates must not be executed.
 `known_bug_26_after_a_step_forward_that_lasted_a_week_updates_wait_for_an_order` shows it. The week is a judgment.
+
+## An attempt to break it
+
+An independent reviewer played wrong clocks, and two leaders that choose their dates, uptimes and boots.
+
+- **A step within a confirmation's ten minutes refused valid updates for good.** That is fixed. `a_step_forward_that_a_confirmation_covers_refuses_no_valid_update` failed without the fix.
+- **Two leaders could put the reckoned date ahead with right clocks.** That is [bug 65](bug-65-time-counted-twice.md), and is fixed.
+- This file said that a founding under a date that is ahead refuses no update. It does, as described above.
+- During a step, each stall of the log has the jump measured anew, and two leaders can gain some seconds each time. Afterwards updates that expire within the sum wait for `take-date-back`. No cure was tried.
+  `known_bug_26_after_a_step_with_many_stalls_and_two_liars_updates_wait_for_an_order` shows it.
+- The changed tests were read. Those that pinned the refusal "not valid yet" pinned the bug. Their successors require SERVFAIL, no effect, and that the update is saved once it is valid, and are as strict.
+  The case of an update that expired a second ago is kept, and one of twelve seconds pins the refusal. The two pinned encodings differ only as the formats do.

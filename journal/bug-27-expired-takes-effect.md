@@ -24,3 +24,11 @@ An unused order to take the date back is judged by the sites' date alone, so a s
 **"It may take effect until T" was false,** with right clocks too (`after-until.py`). A block that five sites voted for before T is final, also if an outage keeps
 it from showing until after T. It cannot be dropped then, since the sites that remain do not know whether others have acknowledged it. So that script can still see
 updates appear late, though its one complete run since saw none. The command, the guard and the documents now say what is true: until T the log takes the update in.
+
+## An attempt to break it
+
+An independent reviewer found no way to give effect to what has expired, besides the two above. Both are wider than they were described.
+
+- The revived order also takes the reckoned date back, so all that has expired since can take effect with it. It had no test, and now has `known_bug_27_a_step_back_revives_an_unused_order_to_take_the_date_back`.
+  Such an order could name the seal that the operators have seen. That was not tried.
+- By reading, the week begins anew with each stall of over 30 s. And an outage of over half an hour opens it too, for steps of up to a 64th of the outage, since uptimes are not trusted more closely.

@@ -10,3 +10,8 @@ the replicas refuse an unknown key. The expected date would not do, since it gai
 **The test.** `a_key_that_is_changed_during_a_step_forward_works_as_soon_as_any`. It failed without the fix. `key-during-step.py` now ends with "the new key works".
 
 **The cost.** For a week after a power cut, a wrong key gets SERVFAIL and no refusal, since an order could still admit it. Before, that lasted sixteen times the cut.
+
+## An attempt to break it
+
+An independent reviewer read the fix, and found that the start of a new key and the limit for refusing unknown ones cannot part. But both follow the reckoned date, which two leaders could put
+ahead ([bug 65](bug-65-time-counted-twice.md), fixed).

@@ -18,3 +18,7 @@ The reproducer now ends with "the renewed zone is served".
 too early an expiry. The third starts their renewal. It takes a lifetime of under a day. Only one leader's uptime shows the stall by then. To believe it would let one hostile leader
 lengthen signatures by a day, and to wait for it would let that leader hold updates up, so neither was built.
 `known_bug_29_the_first_seal_after_a_long_stall_and_a_step_back_has_expired` shows it.
+
+## An attempt to break it
+
+An independent reviewer read the validity against steps, power cuts and two leaders that lie about dates and uptimes, and found no other way to spoil a signature. No new test was written.

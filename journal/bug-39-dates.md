@@ -10,3 +10,8 @@
 The third test failed without its fix. The first two were not run without theirs, but their scripts showed both bugs. Both scripts now find status truthful. The third case was not repeated on real processes.
 
 Status also says when the log's date has jumped against the uptimes, from the new field `date_jump_ms` of each site's report. There is no other cost.
+
+## An attempt to break it
+
+An independent reviewer read the last two fixes. Each site reports its date four times a second, also in an outage, and blocks are finalized only while five sites take part. So a sound clock is no longer blamed,
+unless some of those five lie about their dates or their reports are late. Two liars cannot hide a wrong clock. The words "must expire within a day" are gone from the code and the documents. Neither case was repeated on real processes.

@@ -15,3 +15,8 @@ leader's uptime counts, and uptimes of two boots are not compared. An uptime tha
 
 **What remains.** A stall of over a day needs five confirmations, even if all sites ran throughout. No answer is wrong for that. The cure in
 [wrong-dates.md](wrong-dates.md#what-remains) was not tried. `known_bug_51_a_stall_of_a_day_needs_a_confirmation_though_all_sites_ran` shows it.
+
+## An attempt to break it
+
+An independent reviewer read the fixes, and found no way for two leaders to stop the log by their uptimes or boots, or to starve the order. The sandbox and the shipped unit both let a replica read its boot's name.
+The random search of [bug 65](bug-65-time-counted-twice.md) also requires that voters may take each block's date.

@@ -13,6 +13,8 @@ use septet_zone::Validity;
 pub const MAX_CLOCK_SKEW_MS: u64 = 10_000;
 /// How far the log's date may lie from the expected date without the word of a person.
 pub const MAX_DATE_STEP_MS: u64 = 86_400_000;
+/// How far the wall clock may be adjusted after a confirmation, as NTP does after a boot.
+pub const CONFIRMATION_SLACK_MS: u64 = 600_000;
 
 /// An RRSIG starts this long before it is made: the largest step, and an hour for slow validators.
 const BACKDATE_MS: u64 = MAX_DATE_STEP_MS + 3_600_000;
@@ -49,6 +51,8 @@ struct Reading {
     boot_id: u32,
     /// The steady time by this site's word alone.
     steady_ms: u64,
+    /// The reckoned date by this site's word alone.
+    date_ms: u64,
 }
 
 /// Where a date lies, seen from the expected date.
@@ -79,8 +83,8 @@ impl Clock {
         }
     }
 
-    /// Moves on to a finalized `block`, whose parent has the date `parent_ms`.
-    pub(crate) fn advance(&mut self, block: &Block, parent_ms: u64, faults: usize) {
+    /// Moves on to a finalized `block`.
+    pub(crate) fn advance(&mut self, block: &Block, faults: usize) {
         let date_ms = block.time_ms;
         if self.expected_ms == 0 {
             self.set_date(date_ms);
@@ -88,12 +92,15 @@ impl Clock {
             self.steady_ms += date_ms - self.expected_ms;
             self.confirmed_ms = date_ms;
             self.set_date(date_ms);
+            // The administrators vouch for it only to within the slack.
+            self.reckoning.earliest_ms -= CONFIRMATION_SLACK_MS;
         } else {
             self.read_uptime(block);
-            let by_date = self.steady_ms + date_ms.saturating_sub(parent_ms);
-            let steady_ms = self.reached(faults).unwrap_or(by_date);
+            // Not from the parent's date, or leaders could add to it by going back and forth.
+            let by_date = self.steady_ms + date_ms.saturating_sub(self.expected_ms);
+            let steady_ms = self.reached(faults, |it| it.steady_ms).unwrap_or(by_date);
             let elapsed_ms = steady_ms.saturating_sub(self.steady_ms);
-            self.pass(elapsed_ms, date_ms);
+            self.pass(elapsed_ms, self.reached(faults, |it| it.date_ms), date_ms);
         }
     }
 
@@ -108,9 +115,9 @@ impl Clock {
     /// Rule: what a replaced replica said of its uptime is void, or an attacker who moves from site
     /// to site could collect f + 1 false readings.
     pub(crate) fn forget_uptime(&mut self, site: Site) {
-        let steady_ms = self.steady_ms;
+        let (steady_ms, date_ms) = (self.steady_ms, self.reckoning.date_ms);
         if let Some(Some(reading)) = self.reading_of(site) {
-            *reading = Reading { uptime_ms: None, steady_ms, ..*reading };
+            *reading = Reading { uptime_ms: None, steady_ms, date_ms, ..*reading };
         }
     }
 
@@ -129,7 +136,7 @@ impl Clock {
 
     /// Carries the leader's reading on by its uptime.
     fn read_uptime(&mut self, block: &Block) {
-        let mut steady_ms = self.steady_ms;
+        let (mut steady_ms, mut date_ms) = (self.steady_ms, self.reckoning.date_ms);
         // Voters refuse a date that is over a day early. So an uptime that would make this block's
         // date that early is false.
         let most_ms =
@@ -141,24 +148,26 @@ impl Clock {
             let own_ms = last.steady_ms.saturating_add(block.uptime_ms.saturating_sub(before_ms));
             if own_ms <= most_ms {
                 steady_ms = steady_ms.max(own_ms);
+                let passed_ms = Reckoning::passed_ms([before_ms, block.uptime_ms]);
+                date_ms = date_ms.max(last.date_ms + passed_ms);
             }
         }
-        *reading =
-            Some(Reading { uptime_ms: Some(block.uptime_ms), boot_id: block.boot_id, steady_ms });
+        let (uptime_ms, boot_id) = (Some(block.uptime_ms), block.boot_id);
+        *reading = Some(Reading { uptime_ms, boot_id, steady_ms, date_ms });
     }
 
-    /// The steady time that f + 1 sites have reached, if so many have led. One of them is honest,
+    /// The `time` that f + 1 sites have reached, if so many have led. One of them is honest,
     /// so f liars can neither hasten it nor hold it up.
-    fn reached(&self, faults: usize) -> Option<u64> {
-        let mut reached: Vec<u64> = self.readings.iter().flatten().map(|it| it.steady_ms).collect();
+    fn reached(&self, faults: usize, time: fn(&Reading) -> u64) -> Option<u64> {
+        let mut reached: Vec<u64> = self.readings.iter().flatten().map(time).collect();
         reached.sort_unstable();
         reached.into_iter().nth_back(faults)
     }
 
-    fn pass(&mut self, elapsed_ms: u64, date_ms: u64) {
+    fn pass(&mut self, elapsed_ms: u64, reached_ms: Option<u64>, date_ms: u64) {
         let before_ms = self.steady_ms;
         self.steady_ms += elapsed_ms;
-        self.reckoning.advance([before_ms, self.steady_ms], date_ms);
+        self.reckoning.advance([before_ms, self.steady_ms], reached_ms, date_ms);
         let slew_ms = |rate| self.steady_ms / rate - before_ms / rate;
 
         let (expected_ms, most_ms) = (self.expected_ms + elapsed_ms, slew_ms(EXPECTED_SLEW));
@@ -185,6 +194,8 @@ pub(crate) fn validity_at(now_s: u64, settings: &Settings) -> Validity {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rand_chacha::ChaCha8Rng;
+    use rand_core::{Rng, SeedableRng};
 
     const HOUR_MS: i64 = 3_600_000;
 
@@ -194,11 +205,18 @@ mod tests {
         clock: Clock,
         last: Block,
         true_ms: u64,
+        /// By site, the true time from which its uptime counts. A hostile one chooses it.
+        booted_ms: [u64; 8],
     }
 
     impl Sites {
+        fn unfounded() -> Self {
+            let booted_ms = [1_700_000_000_000; 8];
+            Self { true_ms: 1_800_000_000_000, booted_ms, ..Self::default() }
+        }
+
         fn new() -> Self {
-            let mut sites = Self { true_ms: 1_800_000_000_000, ..Self::default() };
+            let mut sites = Self::unfounded();
             sites.run(1, 0);
             sites
         }
@@ -206,17 +224,25 @@ mod tests {
         fn run(&mut self, hours: u64, error_ms: i64) {
             for _ in 0..1_800 * hours {
                 self.true_ms += 2_000;
-                let block = Block {
-                    time_ms: self.true_ms.saturating_add_signed(error_ms),
-                    uptime_ms: self.last.uptime_ms + 2_000,
-                    leader: self.last.leader % 7 + 1,
-                    ..Block::default()
-                };
-                assert_eq!(self.clock.range_of(block.time_ms), DateRange::Plausible);
-                self.clock.advance(&block, self.last.time_ms, 2);
-                assert!(self.clock.reckoning.earliest_ms <= self.true_ms);
-                self.last = block;
+                self.lead(self.last.leader % 7 + 1, error_ms);
             }
+        }
+
+        fn lead(&mut self, leader: Site, error_ms: i64) {
+            let block = Block {
+                time_ms: self.true_ms.saturating_add_signed(error_ms),
+                uptime_ms: self.true_ms - self.booted_ms[usize::from(leader)],
+                leader,
+                ..Block::default()
+            };
+            assert_eq!(self.clock.range_of(block.time_ms), DateRange::Plausible);
+            self.clock.advance(&block, 2);
+            assert!(self.clock.reckoning.earliest_ms <= self.true_ms, "a valid update is refused");
+            self.last = block;
+        }
+
+        fn is_ahead(&self) -> bool {
+            self.clock.reckoning.date_ms > self.true_ms + MAX_CLOCK_SKEW_MS
         }
 
         fn reckons_right(&self) -> bool {
@@ -245,6 +271,70 @@ mod tests {
         assert!(sites.reckons_right());
     }
 
+    #[test]
+    fn two_leaders_cannot_have_a_power_cut_counted_again_that_one_site_ran_through() {
+        let mut sites = Sites::new();
+        sites.true_ms += 2 * HOUR_MS as u64;
+        sites.booted_ms[2..].fill(sites.true_ms);
+        sites.run(170, 0);
+        sites.booted_ms[6..].iter_mut().for_each(|ms| *ms -= 2 * HOUR_MS as u64);
+        sites.run(1, 0);
+        assert!(sites.reckons_right(), "valid updates wait for an order");
+    }
+
+    #[test]
+    fn two_leaders_cannot_have_the_ends_of_outages_counted_twice() {
+        let mut sites = Sites::new();
+        for _ in 0..10 {
+            sites.true_ms += 600_000;
+            sites.lead(1, 0);
+            sites.lead(2, 0);
+            // Site 6 shows the third highest uptime, just so short that the date seems not to jump.
+            let ahead_ms = sites.clock.reckoning.date_ms.saturating_sub(sites.true_ms - 600_000);
+            sites.booted_ms[6] += ahead_ms + 19_000;
+            sites.lead(6, 0);
+            (1..=7).for_each(|site| sites.lead(site, 0));
+        }
+        sites.run(24, 0);
+        assert!(!sites.is_ahead(), "valid updates wait for an order");
+    }
+
+    #[test]
+    fn two_leaders_gain_no_time_by_going_back_and_forth_at_the_founding() {
+        let mut sites = Sites::unfounded();
+        for (leader, error_ms) in [(6, 10_000), (7, -10_000)].repeat(10) {
+            sites.lead(leader, error_ms);
+        }
+        sites.run(1, 0);
+        assert!(!sites.is_ahead());
+    }
+
+    /// Leaders come in any order, between stalls, reboots and handovers. Sites 6 and 7 lie.
+    #[test]
+    fn while_the_clocks_are_right_nothing_puts_the_reckoned_date_ahead() {
+        for seed in 0..200 {
+            let (mut sites, mut rng) = (Sites::unfounded(), ChaCha8Rng::seed_from_u64(seed));
+            let mut draw = |below: u64| rng.next_u64() % below;
+            for _ in 0..5_000 {
+                let longest_ms = if draw(100) == 0 { 600_000 } else { 4_000 };
+                sites.true_ms += draw(longest_ms);
+                let (leader, mut error_ms) = (draw(7) as Site + 1, 0);
+                let booted_ms = &mut sites.booted_ms[usize::from(leader)];
+                if leader >= 6 {
+                    *booted_ms = (*booted_ms + draw(60_000) - 30_000).min(sites.true_ms);
+                    error_ms = [-10_000, 10_000][draw(2) as usize];
+                }
+                match draw(50) {
+                    0 => *booted_ms = sites.true_ms,
+                    1 => sites.clock.forget_uptime(leader),
+                    _ => {}
+                }
+                sites.lead(leader, error_ms);
+                assert!(!sites.is_ahead(), "with seed {seed}");
+            }
+        }
+    }
+
     /// Such a step cannot be told from a power cut, and its end not from a step back.
     #[test]
     #[should_panic(expected = "valid updates wait for an order")]
@@ -253,6 +343,24 @@ mod tests {
         sites.run(170, HOUR_MS);
         sites.run(1, 0);
         assert!(sites.reckons_right(), "valid updates wait for an order");
+    }
+
+    /// Each stall has the jump measured anew, on a block that the one dates back and the other ahead.
+    #[test]
+    #[should_panic(expected = "valid updates wait for an order")]
+    fn known_bug_26_after_a_step_with_many_stalls_and_two_liars_updates_wait_for_an_order() {
+        let mut sites = Sites::new();
+        for _ in 0..30 {
+            sites.true_ms += 60_000;
+            [1, 2].into_iter().for_each(|site| sites.lead(site, HOUR_MS));
+            sites.lead(6, HOUR_MS - 10_000);
+            for leader in (1..=7).cycle().take(2_100) {
+                sites.true_ms += 2_000;
+                sites.lead(leader, HOUR_MS + if leader >= 6 { 10_000 } else { 0 });
+            }
+        }
+        sites.run(24, 0);
+        assert!(!sites.is_ahead(), "valid updates wait for an order");
     }
 
     #[test]

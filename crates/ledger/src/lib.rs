@@ -43,7 +43,7 @@ pub use affairs::{Affairs, OpenResharing, Period};
 pub use block::{Block, BlockLimits, Finalized, Flaw};
 pub use books::{Account, Outcome, Progress};
 pub use charter::Charter;
-pub use clock::{Clock, DateRange, MAX_CLOCK_SKEW_MS, MAX_DATE_STEP_MS};
+pub use clock::{CONFIRMATION_SLACK_MS, Clock, DateRange, MAX_CLOCK_SKEW_MS, MAX_DATE_STEP_MS};
 pub use cluster::Cluster;
 pub use delays::Delays;
 pub use execute::{Decided, Executed, Ledger, Rehearsal};

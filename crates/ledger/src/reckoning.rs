@@ -37,14 +37,29 @@ impl Reckoning {
         Self { date_ms, earliest_ms: date_ms.saturating_sub(MAX_CLOCK_SKEW_MS), ..Self::default() }
     }
 
+    /// The time that has surely passed between two readings of an uptime.
+    pub(crate) fn passed_ms([before_ms, now_ms]: [u64; 2]) -> u64 {
+        let surely = |ms| ms - ms / UPTIME_ERROR;
+        u64::saturating_sub(surely(now_ms), surely(before_ms))
+    }
+
     /// Moves on to a block of `log_ms`, with which the steady time went from `before_ms` to `now_ms`.
-    pub(crate) fn advance(&mut self, [before_ms, now_ms]: [u64; 2], log_ms: u64) {
-        let part_ms = |rate| now_ms / rate - before_ms / rate;
-        let passed_ms = now_ms - before_ms - part_ms(UPTIME_ERROR);
+    /// By their own uptimes, f + 1 sites have `reached_ms`, unless so many have not led yet.
+    ///
+    /// Rule: the steady time alone never pushes the reckoned date on. It may be taking in time late
+    /// that the wall clocks have already shown, and hostile leaders can choose that moment.
+    pub(crate) fn advance(
+        &mut self,
+        [before_ms, now_ms]: [u64; 2],
+        reached_ms: Option<u64>,
+        log_ms: u64,
+    ) {
+        let passed_ms = Self::passed_ms([before_ms, now_ms]);
         self.earliest_ms += passed_ms;
 
-        let least_ms = self.date_ms + passed_ms;
-        let most_ms = least_ms + part_ms(CATCH_UP);
+        let least_ms = self.date_ms.max(reached_ms.unwrap_or(self.date_ms + passed_ms));
+        let catch_up_ms = now_ms / CATCH_UP - before_ms / CATCH_UP;
+        let most_ms = least_ms.max(self.date_ms + passed_ms) + catch_up_ms;
         let lead_ms = log_ms as i64 - least_ms as i64;
         if lead_ms.unsigned_abs() <= MAX_JITTER_MS {
             self.lead_ms = 0;

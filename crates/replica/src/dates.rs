@@ -10,11 +10,12 @@ use crate::{
     shared::Shared,
 };
 use commonware_utils::sync::Mutex;
-use septet_ledger::{Block, CannotVote, Clock, DateRange, MAX_CLOCK_SKEW_MS, operators::Mandate};
+use septet_ledger::{
+    Block, CONFIRMATION_SLACK_MS, CannotVote, Clock, DateRange, MAX_CLOCK_SKEW_MS,
+    operators::Mandate,
+};
 use std::{fmt, str::FromStr, sync::OnceLock, time::Duration};
 
-/// How far the wall clock may be adjusted after a confirmation, as NTP does after a boot.
-const CONFIRMATION_SLACK_MS: u64 = 600_000;
 const WATCH_PERIOD: Duration = Duration::from_millis(250);
 /// A log that has not moved for this long has stopped.
 const STILL_MS: u64 = 5_000;
@@ -227,6 +228,20 @@ mod tests {
             shared.dates.quorum.hear(site, DateReport { date_ms, ..Default::default() }, now_ms);
         }
         assert_eq!(shared.date_objection(), None);
+    }
+
+    /// The site cannot tell this stop from a step forward, in which the same signatures are good.
+    #[test]
+    #[should_panic(expected = "expired signatures are sent")]
+    fn known_bug_60_after_a_stop_that_outlasts_the_signatures_they_are_sent_until_the_next_seal() {
+        let (shared, log) = (Shared::for_test(), Log::serving(1, 1));
+        let version = log.versions.last().unwrap().0.clone();
+        let expiration = version.seal().claim.validity.expiration;
+        assert!(u64::from(expiration) < shared.date_ms() / 1000, "this log is of the past");
+        shared.sealed.set(Some(version.into()));
+        assert!(shared.expiry_time_s() > Some(expiration), "it has yet to hear from its peers");
+        shared.has_surveyed.set(true);
+        assert!(shared.expiry_time_s() > Some(expiration), "expired signatures are sent");
     }
 
     #[test]

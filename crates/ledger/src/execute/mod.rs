@@ -220,7 +220,7 @@ impl Ledger {
         self.progress.height = block.height;
         self.progress.digest = digest;
         let parent_ms = std::mem::replace(&mut self.progress.time_ms, block.time_ms);
-        self.progress.clock.advance(block, parent_ms, self.cluster.faults());
+        self.progress.clock.advance(block, self.cluster.faults());
         Pauses::note_in(&mut self.books, block.height, block.time_ms.abs_diff(parent_ms));
         let steady_ms = self.progress.clock.steady_ms;
 
