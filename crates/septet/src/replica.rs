@@ -2,6 +2,7 @@
 
 use crate::process;
 use anyhow::{Context, Result};
+use septet_ledger::handover::Report;
 use septet_replica::{
     Conduct, Policy,
     process::{PeerPorts, Setup},
@@ -55,7 +56,9 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let (folder, handout) = (Folder::new(options.dir), Handout::receive(io::stdin().lock())?);
     let ports = handout.peer_ports(options.incarnation);
-    let peer_ports = PeerPorts::bind(handout.config.peer_listen, &ports)?;
+    // A predecessor may still hold the ports. Without a report, the warden would blame this executable.
+    let peer_ports = PeerPorts::bind(handout.config.peer_listen, &ports)
+        .inspect_err(|_| drop(crate::scout::report(&Report::Started)))?;
     let (cluster, Handout { config, replaced, .. }) = (handout.cluster()?, handout);
     let memory_bytes = septet_warden::memory_bytes(&config)?;
     // Rule: no thread has been started yet, so this binds them all.

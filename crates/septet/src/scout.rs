@@ -121,7 +121,7 @@ fn wait_until_alone() -> Result<()> {
     Ok(())
 }
 
-fn report(report: &Report) -> Result<()> {
+pub(crate) fn report(report: &Report) -> Result<()> {
     Ok(writeln!(io::stdout(), "{}", serde_json::to_string(report)?)?)
 }
 

@@ -185,22 +185,43 @@ fn a_dns_address_at_which_no_client_asks_is_refused_and_a_broken_redirection_is_
     ]);
 }
 
-/// `false` stands for an old release that worked under the last warden, and cannot read this one's settings.
-#[test]
-fn a_warden_that_is_upgraded_before_its_pin_still_runs_a_replica() {
-    let (ports, machine) = (Ports::claim(), Machine::new());
+/// Leaves a stopped cluster, whose site 1 has last worked with the executable at `path`. Returns
+/// the options for `up`.
+fn last_worked_with(machine: &Machine, ports: &Ports, path: &str) -> String {
     let options = format!("--dir c --sites 4 --port {} --refresh off", ports.base);
     let mut up = machine.up(&options);
     let has_worked = || machine.path("c/site-1/warden/last-good-settings").exists();
     wait_for("settings that have worked", || has_worked().then_some(()));
     up.stop(Signal::SIGTERM);
-    machine.shell(
-        r#"cd c/site-1; sum() { sha256sum | cut -d' ' -f1; }; pin=$(sum < /bin/false)
-        sed -i "1i binary = { path = '/bin/false', sha256 = '$pin' }" site.toml
-        sed "1d; s|\"binary\":null|\"binary\":{\"path\":\"/bin/false\",\"sha256\":\"$pin\"}|" \
+    let script = r#"cd c/site-1; sum() { sha256sum | cut -d' ' -f1; }; pin=$(sum < "$path")
+        sed -i "1i binary = { path = '$path', sha256 = '$pin' }" site.toml
+        sed "1d; s|\"binary\":null|\"binary\":{\"path\":\"$path\",\"sha256\":\"$pin\"}|" \
             warden/last-good-settings > line
-        { sum < line; cat line; } > warden/last-good-settings"#,
-    );
+        { sum < line; cat line; } > warden/last-good-settings"#;
+    machine.shell(&format!("path='{path}'; {script}"));
+    options
+}
+
+/// The replica of a warden that was killed holds its ports until the kernel has ended it.
+#[test]
+fn a_peer_port_that_is_still_taken_does_not_set_the_pinned_executable_aside() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    last_worked_with(&machine, &ports, env!("CARGO_BIN_EXE_septet"));
+    let take = || std::net::TcpListener::bind(("127.0.0.1", ports.base + 22)).ok();
+    let _taken = wait_for("the link port of its first incarnation", take);
+    let _warden = machine.spawn("site run --dir c/site-1");
+    let log = wait_for("the replica to fail", || {
+        let log = machine.read("c/site-1/site.log");
+        log.contains("saying \"cannot listen").then_some(log)
+    });
+    assert!(!log.contains("does not start under this warden"), "{log}");
+}
+
+/// `false` stands for an old release that worked under the last warden, and cannot read this one's settings.
+#[test]
+fn a_warden_that_is_upgraded_before_its_pin_still_runs_a_replica() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let options = last_worked_with(&machine, &ports, "/bin/false");
     let _up = machine.spawn(&format!("up {options}"));
     wait_until_serving(ports.base + 1);
     wait_for("status to give the reason", || {
