@@ -108,3 +108,83 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.
 - [review-changes](review-changes.md): the later changes, and each test that changed with them.
 - [review-of-tests](review-of-tests.md): each test that changed with short leases and fair shares, and five that had become weaker. Later, the attackers that a new defence had blunted.
+- [promise-check](promise-check.md): every promise, checked again on real processes after the fixes below.
+
+## Bugs
+
+One file for each: how it showed, its cause, the fix, its tests and its cost. The README lists [what is still open](../README.md#known-issues).
+
+- [Bug 1](bug-01-mapped-source.md): one forged datagram had a guard sign any update.
+- [Bug 2](bug-02-tsig-replay.md): a copy of a TSIG update was applied again.
+- [Bug 3](bug-03-dead-pipe.md): the pipe of a dead replica spoke for a clean candidate.
+- [Bug 4](bug-04-forged-size.md): three forged replies made a recovery never overdue.
+- [Bug 5, first part](bug-05-cold-recovery.md): `site recover --cold` could erase the only copy of a history.
+- [Bug 5, second part](bug-05-old-roster.md): a restarted warden could erase by an old roster.
+- [Bug 5, third part](bug-05-rescue.md): a rescue could lack a share, or saved updates.
+- [Bug 6](bug-06-acknowledged-then-denied.md): after a crash, the sites that had acknowledged an update denied it.
+- [Bug 7](bug-07-serial-falls-in-denials.md): the serial fell for a client that matched three sites, with no fault.
+- [Bug 8](bug-08-answers-from-an-old-disk.md): a site that came back answered from its old disk.
+- [Bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md): a site that was cut off gave stale answers that validated.
+- [Bug 10](bug-10-old-disk-believed.md): a restored site voted from its old journal if its network came up late.
+- [Bug 11](bug-11-saved-update-refused.md): a saved update got a valid receipt that said "refused".
+- [Bug 12](bug-12-repeated-message.md): a guard acknowledged an update that it never passed on.
+- [Bug 13](bug-13-empty-updates.md): one hostile site stopped all updates with blocks of empty updates.
+- [Bug 14](bug-14-clogged-gossip.md): two hostile sites stopped ordering through the queue of gossip and one wrong date.
+- [Bug 15](bug-15-knocking.md): a hostile site stopped updates by connecting to one site's peer ports.
+- [Bug 16](bug-16-forged-rollback.md): one hostile site, or the path, put a guard out of service.
+- [Bug 17](bug-17-unhealthy-by-one-site.md): one hostile site made every honest one fail `/healthz`.
+- [Bug 18](bug-18-held-back-by-one-site.md): one hostile site kept a returning site from catching up.
+- [Bug 19](bug-19-reserve.md): the warden filled its own replica's disk.
+- [Bug 20](bug-20-probe-name.md): a leftover named `probe` misled a replica about its disk.
+- [Bug 21](bug-21-barred-after-power-cut.md): after a power cut everywhere, honest registrars were barred.
+- [Bug 22](bug-22-packet-loss.md): packet loss between continents cost the sites their leases.
+- [Bug 23](bug-23-restored-quorum.md): five restored sites went on without saved updates.
+- [Bug 24](bug-24-three-old-disks.md): three old or empty disks ended the cluster, short of a rescue.
+- [Bug 25](bug-25-frozen-with-its-clock.md): a machine that is frozen with its clock wakes with its lease (open).
+- [Bug 26](bug-26-valid-update-refused.md): a valid update was refused for good as expired.
+- [Bug 27](bug-27-expired-takes-effect.md): an expired update or order took effect after a step back.
+- [Bug 28](bug-28-key-changed-during-step.md): a key that was changed during a step forward was refused for hours.
+- [Bug 29](bug-29-dates-spoil-signatures.md): wrong dates could still spoil signatures.
+- [Bug 30](bug-30-receipts.md): two receipts for the same bytes, hidden changes, and verdicts with no signature.
+- [Bug 31](bug-31-own-order.md): updates on one connection passed each other.
+- [Bug 32](bug-32-pool-of-quotas.md): a registrar was refused for good because others had used up the pool of quotas.
+- [Bug 33](bug-33-guard-goes-back.md): a `nearest` guard hid an update for 14 s, and a restarted guard went back.
+- [Bug 34](bug-34-guard-at-handover.md): a guard failed queries at a handover, and never sent an update that was signed for 9 s.
+- [Bug 35](bug-35-large-proofs.md): no guard could answer for a name whose proof was large.
+- [Bug 36, in part](bug-36-framed-sites.md): status called honest sites liars at a stranger's wish.
+- [Bug 36, the guard's part](bug-36-guard-accusations.md): honest sites were called liars, and a false rollback was reported.
+- [Bug 37](bug-37-scripts-and-import.md): a script or a zone file was taken for something that it did not say.
+- [Bug 38](bug-38-export-old-and-without-owners.md): the export could be handed an old version, and had no owners.
+- [Bug 39](bug-39-dates.md): untruths about dates and keys.
+- [Bug 39, in part](bug-39-small-untruths.md): status, alarms and exit statuses that said something untrue.
+- [Bug 40](bug-40-forged-referrals-and-replays.md): a hostile site forges NS and glue, and replays old records, for a stock resolver.
+- [Bug 41](bug-41-thief-holds-on.md): a thief holds up its own replacement.
+- [Bug 42](bug-42-thief-leftovers.md): what a thief leaves outlasts it.
+- [Bug 43](bug-43-long-timeouts.md): long timeouts and pauses outlasted their cause.
+- [Bug 44](bug-44-room-for-waiting-updates.md): one registrar took all room for waiting updates, and pinned 1.6 GB.
+- [Bug 45](bug-45-strangers-at-a-guard.md): a stranger stopped a guard's updates, locked its TCP port, or took its descriptors.
+- [Bug 46](bug-46-slow-transfers.md): a slow transfer never ended, and a returning site needed the memory of two zones.
+- [Bug 47](bug-47-export-memory-and-slow-links.md): one hostile site ended the export, and a slow export always failed.
+- [Bug 48](bug-48-dear-steps.md): one false step cost 1.2 GB, and two registrars make steps that no peer serves.
+- [Bug 49](bug-49-fifth-vote.md): the warden took the fifth vote away.
+- [Bug 50](bug-50-full-disk-turn.md): a site whose turn came on a full disk lost queries.
+- [Bug 51](bug-51-dates-stop-the-log.md): a starved order, or longer uptimes, stopped the log.
+- [Bug 52](bug-52-memory.md): a zone that outgrew `memory_mb` ended all sites at once.
+- [Bug 53](bug-53-addresses.md): a wrong address, a firewall, a cold recovery of all, or a longer route.
+- [Bug 54](bug-54-two-faults-far-apart.md): between continents, two faults took updates to 2.9 s.
+- [Bug 55](bug-55-forged-certificates.md): forged certificates added up to 1 s to every handover.
+- [Bug 56](bug-56-race-losers-had-no-verdict.md): the losers of a race for a name had no verdict, and updates were late.
+- [Bug 57, in part](bug-57-costly-blocks.md): a hostile leader, or an urgent renewal, takes updates beyond 2 s.
+- [Bug 57, the guard's part](bug-57-guard-waits-for-the-seal.md): a registrar makes others wait at a guard.
+- [Bug 58](bug-58-refusals-beside-two-hostile-sites.md): honest sites refuse or hold answers beside two hostile ones, or at a handover (open).
+- [Bug 59](bug-59-undiagnosed.md): failures that nobody has diagnosed.
+- [Bug 60](bug-60-expired-signatures-after-a-stop.md): expired signatures are sent after a stop that outlasts them.
+- [Bug 62](bug-62-guard-shows-a-doubted-serial.md): in an outage a guard showed a serial that the sites withheld.
+- [Bug 63](bug-63-unstored-version-counted-as-stored.md): an outage could make a guard report a false rollback.
+- [Bug 64, in part](bug-64-early-seal-raises-a-guards-floor.md): an early seal ends a guard's answers for the rest of an outage.
+- [Bug 65](bug-65-time-counted-twice.md): two hostile leaders could put the reckoned date ahead while all clocks were right.
+- [Bug 69](bug-69-silent-sites.md): two silent sites kept a thief in place.
+- [Bug 70](bug-70-dark-under-overload.md): with too few cores, a backlog is not worked off, and most queries are refused meanwhile.
+- [Bug 71](bug-71-dark-after-a-restored-quorum.md): after five sites are restored, the whole zone is dark for 20 s.
+- [Bug 72](bug-72-pin-set-aside.md): a taken port set the pinned executable aside.
+- [Bug 77](bug-77-places-for-exports.md): one hostile site could stop all exports.
