@@ -28,8 +28,8 @@ ration. No answer was marked in any. The rows without figures are by reading.
 |---|---|---|---|---|
 | Any | 28 MB a second to decrypt | votes | The link's budget | 0.04 on that thread |
 | `Block`, `Ancestors` | 131,072 empty updates | blocks | The ration | 0.36, 0.04 |
-| The same | An order with 400,000 strings | blocks | The ration. A site's offers are kept up to 16 MB as sent, which is over 100 MB decoded | 0.25, 0.03, and 340 MB |
-| A leader's own block | The same order, or 512 kB of tangled updates | votes | It is judged, written and forwarded once in that leader's turn. Parsing stops at the block's limit of cost, and 17 signatures are checked at most | Every site alike. The slowest update took 1.0 s |
+| The same | An order with 400,000 strings | blocks | The ration. It is dropped once it is decoded: see below | 0.25, 0.03 |
+| A leader's own block | 2 MB of hellos, or 512 kB of tangled updates | votes | It is judged, written and forwarded once in that leader's turn. Parsing stops at the block's limit of cost, and 17 signatures are checked at most | Every site alike. The slowest update took 1.0 s, with that order while it was still accepted |
 | `Want` | 2 MB of blocks for 34 bytes | blocks | 8 MB a second for each site, and the ration | 0.02, 0.02 with small blocks |
 | Gossip: `Updates` | 16,000 labels in each kilobyte | gossip | The ration | 0.37, 0.04 |
 | Gossip: `Notice` | A signature, or a ticket's seal | gossip | The ration | 0.01, 0.01 with acknowledgments |
@@ -46,3 +46,14 @@ ration. No answer was marked in any. The rows without figures are by reading.
 | Transfer reply | A false step | pipeline | That is bug 48 | |
 
 What a hostile leader's *accepted* updates cost the signers is [bug 57](bug-57-costly-blocks.md).
+
+## An attempt to break it
+
+An independent reviewer read the queue and the rations, and compared two flooders in the simulator before and after the fix. The slowest update took 467 ms, against 493 ms.
+
+- **A gap, now closed.** An order may have 16 kB, but one in a block could have 2 MB. Decoded it takes several times as much, and two sites that only offered such blocks added 340 MB to a victim.
+  As leaders they also had honest sites store and forward them. A block with such an order is no longer held. `no_block_is_held_whose_mandate_is_larger_than_a_valid_one` fails without that.
+  The memory was not measured again.
+- **Not played.** A message that is being served is not interrupted, and a peer that has been quiet goes first. So an honest block can wait for a few dear hostile ones, which comes out of a view's 60 ms of slack.
+- **The search for `stalled-fetch`** is not a retry: every round is deterministic, and the case that it finds must replay, and pass without the planted bug. The old test needed one find among all cases of round 0 with five victims and
+  lost disks, and the new one needs one among at most 96. Of rounds 0 to 2, two found it, each in under 30 s of CPU time. If no round does, the test takes about ten minutes of CPU time to fail.

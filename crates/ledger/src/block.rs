@@ -68,6 +68,7 @@ impl Block {
     pub fn is_within_limits(&self) -> bool {
         self.updates.len() <= Self::MAX_UPDATES
             && self.mandates.len() <= Self::MAX_MANDATES
+            && self.mandates.iter().all(Mandate::is_within_limits)
             && self.notices.len() <= Self::MAX_NOTICES
             && borsh::object_length(self).is_ok_and(|bytes| bytes <= Self::MAX_BYTES)
     }

@@ -160,3 +160,15 @@ fn the_registry_changes_only_its_own_records_and_keeps_the_zone_whole() {
     let told: Vec<_> = history.events.iter().map(|event| &event.what).collect();
     assert_eq!(told, ["moved to the registry", "deleted"]);
 }
+
+/// Each string takes five bytes on a link, and over 30 in memory.
+#[test]
+fn no_block_is_held_whose_mandate_is_larger_than_a_valid_one() {
+    let log = Log::new(1, 0);
+    let is_held = |strings| {
+        let (name, rtype, data) = ("quill.".into(), "TXT".into(), vec!["a".into(); strings]);
+        let mandates = vec![log.mandate(Action::SetRecords { name, rtype, ttl: 60, data })];
+        septet_ledger::Block { mandates, ..Default::default() }.is_within_limits()
+    };
+    assert_eq!([3_000, 4_000, 400_000].map(is_held), [true, false, false]);
+}
