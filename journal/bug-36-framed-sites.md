@@ -18,3 +18,7 @@ With `framed.py`, status now gives that warning after 105 false replies, and cal
 
 **Cost.** A hostile site that lies only at its transfer port is no longer counted as a fault. To tell it from its path, transfers would
 have to be signed. `/status` and `/metrics` each have one more field.
+
+**An attempt to break it.** An independent reviewer found no way to have an honest site called a liar, but one to have it suspected and shunned: [bug 73](bug-73-backlog-on-two-connections.md).
+The fix also left `a_flood_in_every_lane_and_at_every_transfer_port_is_borne` failing in most runs. It waited for the flooders to be called liars, which a flood no longer does, and their oversized messages seldom
+get through while they are shunned. It now waits for them to be liars or suspects, which together are what it counted before. Its limits and its flood are unchanged.

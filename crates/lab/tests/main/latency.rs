@@ -142,7 +142,7 @@ fn on_the_map_two_leaders_with_slow_disks_are_not_waited_for() {
 #[test]
 fn a_registrar_that_keeps_changing_others_nsec3_records_makes_no_referral_wait() {
     let trial = Trial { neighbour: 23.try_into().ok(), seconds: 15, ..Trial::default() };
-    let outcome = sim::measure(1, apart(25), Trial { updates: 5, ..trial }, Plan::default());
+    let outcome = sim::measure(1, apart(25), Trial { updates: 20, ..trial }, Plan::default());
     let Figures { untouched_waited_permille, denials_waited_permille, saved_max_ms, .. } =
         outcome.figures;
     assert_eq!(outcome.violation, None);

@@ -26,8 +26,13 @@ fn a_flood_in_every_lane_and_at_every_transfer_port_is_borne() {
     let siege = Siege::by(NEIGHBOURS, "flood");
     siege.has_done("flooded every lane", 128).has_done("drained a transfer port", 1);
     siege.load.wait_for_rounds(5);
-    // It ends each round of its flood with messages that are too long.
-    siege.both_are_named();
+    // A flood may be the path's doing, so it only makes a suspect. Each round ends with messages
+    // that are too long, which make a liar, but a site that is shunned does not get them through.
+    wait_until("both are named or suspected", || {
+        let statuses = siege.statuses(&siege.honest()).into_iter();
+        let caught = statuses.flat_map(|it| it.lies.into_keys().chain(it.suspicions.into_keys()));
+        BTreeSet::from_iter(caught).is_superset(&siege.gang.into())
+    });
     assert_memory_is_bounded(&siege.cluster, &siege.honest());
     siege.assert_withstood();
 }
