@@ -17,3 +17,5 @@ reached only 34,000 connections a second.
 
 **What remains.** Such a flood still keeps those threads busy. If it is faster than they accept, the kernel's backlog overflows and drops some new connections of
 other sites, which try again every 250 ms. Links that are up are not touched. Only a firewall acts before the backlog, and docs/deploy.md has a rule for it.
+
+**An attempt to break it.** An independent reviewer read the gate and the transfer server, and found no way onto the voting thread. No new flood was run.

@@ -45,3 +45,12 @@ connections for each link, and neither was tried. BBR does not slow down for suc
 
 The link protocol has changed: a caller sends one byte before the handshake, so old and new replicas make no link. A replica has twice as many connections
 to its peers, and sends each 20 more messages a second. No port has changed.
+
+## An attempt to break it
+
+An independent reviewer looked at all that still took a link for one connection, and found two bugs, both now fixed. Simplex cut off only one of the two ([bug 61](bug-61-flooders.md)), and so did the budget
+([bug 73](bug-73-backlog-on-two-connections.md)). The shared budget and the watchdog's shared patience held, by reading. Nothing queues the heartbeats, so a peer cannot park memory in their lane.
+The open part is worse under attack: on the thin links of its test, two leaders that `withhold` or `misdate` kept updates waiting for over 10 s, where the simulator stops.
+
+The test of the NSEC3 neighbour failed after this fix, and was itself wrong. In its 4 s it passed or failed by chance: seeds 1 to 5 give 0, 0, 11, 0 and 13 thousandths at `91a8ce8`, and 0, 13, 0, 23 and 0
+after the fix, for a limit of 10. Its first successor ran for 15 s, but at a quarter of the load. It now runs for 15 s at the former 20 updates a second, with the same limits.

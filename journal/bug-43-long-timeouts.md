@@ -38,3 +38,8 @@ the hostile sites also stop voting to give views up, so that only the first rule
 ## The cost
 
 None was measured. No format or message has changed.
+
+## An attempt to break it
+
+An independent reviewer tried the two rules by reading, and both held. Simplex reports only votes of the next few views, from their own signers, so no vote far ahead can hide another site's absence.
+Two hostile sites that give every view up lack the third, and a view that an honest site gives up beside them could not have been finalized without them. It still counts as overrun, so timeouts still grow.

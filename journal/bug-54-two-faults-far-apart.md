@@ -33,3 +33,7 @@ It would take a protocol without leaders. `known_bug_54_two_hostile_leaders_brea
 ## The cost
 
 With three sites down, a view lasts three delays and 50 ms longer, which can delay the first update after the outage by as much.
+
+## An attempt to break it
+
+An independent reviewer looked, by reading, for a hostile leader that gets the longer time. It needs two *other* sites to be away, so one of them must be honest, which is a third fault.

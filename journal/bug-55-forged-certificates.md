@@ -13,3 +13,6 @@ votes without an engine, verified forgeries without end on its voting thread. It
 
 **Cost.** A replica that enters an epoch more than about 16 views after the others has lost their votes in between. It was not needed for those views, and goes on
 from the next certificate. No format or protocol has changed.
+
+**An attempt to break it.** An independent reviewer found that the bound on forgeries of the *current* epoch, the cut of the link, no longer held once links had two connections. That is [bug 61](bug-61-flooders.md).
+The limit for later epochs is kept for each peer, and so holds on both.

@@ -105,6 +105,12 @@ impl Budgets {
         verdict
     }
 
+    /// Whether a link of `peer` has been closed, and not shunned, after `time`.
+    pub fn was_closed_after(&self, peer: &Identity, time: Duration) -> bool {
+        let closed = self.books.lock().accounts.get(peer).and_then(|account| account.closed);
+        closed.is_some_and(|(at, shunned_for)| at > time && shunned_for.is_zero())
+    }
+
     /// For how long `peer` had been silent when 2f sites were last heard. So a pause or a
     /// partition of this replica's own makes nobody silent.
     pub fn silence(&self, peer: &Identity) -> Duration {

@@ -6,7 +6,7 @@
 
 use crate::{
     Runtime,
-    link_pair::Aliases,
+    link_pair::{Aliases, LinkBlocker},
     links::{Directory, Peer},
     shared::{Identity, Shared},
 };
@@ -209,7 +209,7 @@ impl<C: CheckedSender<PublicKey = PublicKey>> CheckedSender for Checked<'_, C> {
 pub struct Receiving {
     receiver: lookup::Receiver<PublicKey>,
     pub ends: Ends,
-    oracle: lookup::Oracle<PublicKey>,
+    blocker: LinkBlocker,
     now: Box<dyn Fn() -> SystemTime + Send + Sync>,
     bytes: Ration,
     early: Early,
@@ -220,13 +220,13 @@ impl Receiving {
         clock: impl Clock,
         receiver: lookup::Receiver<PublicKey>,
         ends: Ends,
-        oracle: lookup::Oracle<PublicKey>,
+        blocker: LinkBlocker,
     ) -> Self {
         let now = Box::new(move || clock.current());
         Self {
             receiver,
             ends,
-            oracle,
+            blocker,
             now,
             bytes: Ration::new(MAX_BYTES_PER_S),
             early: Early::default(),
@@ -260,9 +260,7 @@ impl Receiver for Receiving {
             } else {
                 self.ends.shared.suspect(site, "a flood");
             }
-            for connection in self.ends.aliases.of(&key).into_iter().chain([key]) {
-                self.oracle.block(connection);
-            }
+            self.blocker.block(key);
         }
     }
 

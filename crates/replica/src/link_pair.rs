@@ -8,11 +8,13 @@
 //! connection for each key, so it knows a peer's bulk connection under an alias. An alias never
 //! leaves this replica, and is derived from a secret, so nobody can take it for an identity.
 
+use commonware_actor::Feedback;
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{
     Signer as _,
     ed25519::{PrivateKey, PublicKey},
 };
+use commonware_p2p::{BlockedSubscription, Blocker, authenticated::lookup};
 use commonware_runtime::{self as runtime, Clock, Sink, Stream};
 use commonware_stream::Upgrader;
 use commonware_utils::sync::RwLock;
@@ -54,6 +56,25 @@ impl Aliases {
     pub fn peer(&self, key: &PublicKey) -> PublicKey {
         let known = self.known.read();
         known.iter().find(|(_, alias)| *alias == key).map_or(key, |(peer, _)| peer).clone()
+    }
+}
+
+/// Cuts a peer off for a while. A peer can send any lane on either connection, so both must go.
+#[derive(Clone)]
+pub struct LinkBlocker(pub lookup::Oracle<PublicKey>, pub Arc<Aliases>);
+
+impl Blocker for LinkBlocker {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, peer: PublicKey) -> Feedback {
+        if let Some(bulk) = self.1.of(&peer) {
+            self.0.block(bulk);
+        }
+        self.0.block(peer)
+    }
+
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        self.0.blocked()
     }
 }
 

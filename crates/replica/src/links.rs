@@ -8,7 +8,7 @@ use crate::{
     encode,
     inbox::Inbox,
     lane::{Ends, Lane, Receiving, Sending},
-    link_pair::{Aliases, Paired},
+    link_pair::{Aliases, LinkBlocker, Paired},
     metered::Metered,
     shared::{Identity, Shared},
     watchdog::Watchdog,
@@ -45,7 +45,7 @@ pub type Channel<M> = (Outbox<M>, Inbox<M>);
 pub struct Links<E: Runtime> {
     /// Simplex's votes, certificates and repairs.
     pub consensus: [RawChannel<E>; 3],
-    pub blocker: lookup::Oracle<PublicKey>,
+    pub blocker: LinkBlocker,
     pub blocks: Channel<crate::consensus::BlockMessage>,
     pub gossip: Channel<crate::mempool::Gossip>,
     pub signing: Channel<crate::sign::Message>,
@@ -121,6 +121,7 @@ pub fn start<E: Runtime>(
         )
     };
     let (mut network, oracle) = lookup::Network::new(ctx.child("p2p"), config);
+    let blocker = LinkBlocker(oracle.clone(), aliases.clone());
     let mut senders = BTreeMap::new();
     // A lane over its rate holds up its whole link. The rates are so far above honest traffic
     // that what piled up during a pause or a partition is read in a small part of that time.
@@ -131,7 +132,7 @@ pub fn start<E: Runtime>(
         let (directory, aliases) = (directory.clone(), aliases.clone());
         let ends = Ends { lane, shared: shared.clone(), directory, aliases };
         senders.insert(lane, (sender.clone(), ends.clone()));
-        let receiving = Receiving::new(ctx.child("lane"), receiver, ends.clone(), oracle.clone());
+        let receiving = Receiving::new(ctx.child("lane"), receiver, ends.clone(), blocker.clone());
         (Sending(sender, ends), receiving)
     };
     let heartbeats = typed(channel(Lane::Heartbeats, 20_000, 32));
@@ -141,7 +142,7 @@ pub fn start<E: Runtime>(
             channel(Lane::Certificates, 5000, 128),
             channel(Lane::Repairs, 500, 64),
         ],
-        blocker: oracle.clone(),
+        blocker: blocker.clone(),
         blocks: typed(channel(Lane::Blocks, 2000, 32)),
         gossip: typed(channel(Lane::Gossip, 4000, 32)),
         signing: typed(channel(Lane::Signing, 20_000, 256)),
@@ -201,5 +202,57 @@ impl<M: BorshSerialize> Outbox<M> {
         if let Some(key) = known {
             (self.send)(Recipients::One(key), encode(message));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{mempool::Gossip, meter::Meter};
+    use commonware_p2p::Blocker as _;
+    use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
+    use septet_ledger::testing::Log;
+
+    type Context = deterministic::Context;
+
+    /// The links of one site, and its identity.
+    fn links_of(ctx: &Context, site: Site) -> (Links<Context>, Identity) {
+        let (log, mut shared) = (Log::new(1, 0), Shared::for_test());
+        let card = &log.cluster.genesis.sites[usize::from(site) - 1];
+        let (clock, began) = (ctx.child("meter"), ctx.current());
+        let own = Arc::get_mut(&mut shared).unwrap();
+        own.meter = Meter::new(Arc::new(move || clock.current().duration_since(began).unwrap()));
+        (own.site, own.identity) = (site, card.member.identity);
+        let seed = Bytes::copy_from_slice(log.keys.identities[&own.identity].as_bytes());
+        let ctx = ctx.child("links").with_attribute("site", site);
+        let key = PrivateKey::decode(seed).unwrap();
+        (start(ctx, &shared, key, card.link_address(1)).0, card.member.identity)
+    }
+
+    #[test]
+    fn a_peer_that_simplex_cuts_off_is_not_heard_on_its_bulk_connection_either() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let ((mut victim, _), (flooder, identity)) = (links_of(&ctx, 1), links_of(&ctx, 2));
+            ctx.child("flood").spawn(move |ctx| async move {
+                loop {
+                    flooder.gossip.0.broadcast(&Gossip::Hello([0; 16]));
+                    ctx.sleep(Duration::from_millis(50)).await;
+                }
+            });
+            let mut heard_in = async |seconds| {
+                let (until, mut heard) = (ctx.current() + Duration::from_secs(seconds), 0);
+                loop {
+                    select! {
+                        _ = ctx.sleep_until(until) => return heard,
+                        _ = victim.gossip.1.recv() => heard += 1,
+                    }
+                }
+            };
+            assert!(heard_in(2).await > 0);
+            victim.blocker.block(public_key(&identity));
+            let _on_their_way = heard_in(1).await;
+            assert_eq!(heard_in(8).await, 0, "it is still heard");
+            assert!(heard_in(4).await > 0, "its link stays dead");
+        });
     }
 }

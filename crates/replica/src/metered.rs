@@ -27,6 +27,8 @@ pub struct Reader<R> {
     inner: R,
     meter: Arc<Meter>,
     peer: Identity,
+    /// On the uptime.
+    made_at: Duration,
     verdict: Verdict,
     has_spoken: bool,
 }
@@ -49,7 +51,8 @@ impl<U> Metered<U> {
 impl<R> Reader<R> {
     fn new(inner: R, meter: Arc<Meter>, peer: &PublicKey) -> Self {
         let peer = Identity::try_from(&peer[..]).expect("an Ed25519 key has 32 bytes");
-        Self { inner, meter, peer, verdict: Verdict::Read, has_spoken: false }
+        let made_at = meter.shared.meter.now();
+        Self { inner, meter, peer, made_at, verdict: Verdict::Read, has_spoken: false }
     }
 }
 
@@ -66,6 +69,10 @@ impl<R: Receiver> Receiver for Reader<R> {
                 sleep(length).await;
                 return Err(Error::OverBudget);
             }
+        }
+        // Both connections go. What has piled up on the other would pass for a relapse.
+        if shared.budgets.was_closed_after(&self.peer, self.made_at) {
+            return Err(Error::OverBudget);
         }
         let message = self.inner.recv().await.map_err(Error::Link)?;
         // The link of one that has left the directory is being closed.
@@ -131,5 +138,47 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Metered<U> {
             self.0.listen(ctx, namespace, max_bytes, bouncer, stream, sink).await?;
         let reader = Reader::new(receiver, self.1, &peer);
         Ok((peer, sender, reader))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::links::public_key;
+    use commonware_runtime::{Runner, Supervisor, deterministic};
+
+    /// A connection on which so many messages have piled up.
+    struct Backlog(u32);
+
+    impl Receiver for Backlog {
+        type Error = commonware_runtime::Error;
+
+        async fn recv(&mut self) -> Result<IoBufs, Self::Error> {
+            self.0 = self.0.checked_sub(1).ok_or(commonware_runtime::Error::Closed)?;
+            Ok(vec![0; 100].into())
+        }
+    }
+
+    #[test]
+    fn a_backlog_on_both_connections_costs_one_link_and_no_suspicion_and_a_second_one_does() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let (mut shared, clock, began) =
+                (Shared::for_test(), ctx.child("uptime"), ctx.current());
+            let uptime = Arc::new(move || clock.current().duration_since(began).unwrap());
+            Arc::get_mut(&mut shared).unwrap().meter = crate::meter::Meter::new(uptime);
+            let (identity, directory) =
+                (shared.cluster.genesis.sites[1].member.identity, Directory::default());
+            directory.write().insert(identity, (2, public_key(&identity)));
+            let Metered((), meter) = Metered::new((), ctx, shared.clone(), directory);
+            let read = async || {
+                let mut reader =
+                    Reader::new(Backlog(25_000), meter.clone(), &public_key(&identity));
+                while reader.recv().await.is_ok() {}
+            };
+            futures::join!(read(), read());
+            assert!(shared.suspicions.lock().is_empty(), "an honest site is shunned");
+            futures::join!(read(), read());
+            assert!(shared.suspicions.lock().contains_key(&2), "a flood is borne");
+        });
     }
 }

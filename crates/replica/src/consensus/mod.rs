@@ -30,6 +30,7 @@ pub use vote_journal::{StoredVotes, journal_of};
 
 use crate::{
     Runtime,
+    link_pair::LinkBlocker,
     links::RawChannel,
     mempool::Intake,
     secrets::Keyring,
@@ -44,10 +45,7 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{certificate::Scheme as _, ed25519::PublicKey, sha256::Digest};
 use commonware_macros::select;
-use commonware_p2p::{
-    authenticated::lookup,
-    utils::mux::{MuxHandle, Muxer, SubReceiver, SubSender},
-};
+use commonware_p2p::utils::mux::{MuxHandle, Muxer, SubReceiver, SubSender};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::sync::Mutex;
@@ -74,7 +72,7 @@ pub struct Order<E: Runtime> {
     pub keyring: Arc<Keyring>,
     pub blocks: Arc<Blocks>,
     pub intake: Arc<Intake>,
-    pub blocker: lookup::Oracle<PublicKey>,
+    pub blocker: LinkBlocker,
     /// Of the store. A file of votes grows by no more than that either.
     pub segment_bytes: u64,
 }
