@@ -1,7 +1,9 @@
 //! Asks a site for the SOA, as any client would, to learn whether it serves the zone.
+//!
+//! A marked answer does not count: sites give those in an outage, as while a date awaits confirmation.
 
 use anyhow::Result;
-use domain::base::{Message, MessageBuilder, Rtype};
+use domain::base::{Message, MessageBuilder, Rtype, opt::ExtendedError};
 use septet_zone::Name;
 use std::{
     net::{SocketAddr, UdpSocket},
@@ -23,6 +25,8 @@ impl Probe {
         socket.set_read_timeout(Some(TIMEOUT))?;
         let mut query = MessageBuilder::new_vec().question();
         query.push((origin, Rtype::SOA))?;
+        let mut query = query.additional();
+        query.opt(|_| Ok(()))?;
         Ok(Self { socket, query: query.finish() })
     }
 
@@ -30,8 +34,9 @@ impl Probe {
         let _ = self.socket.send(&self.query);
         let mut buffer = [0; 512];
         while let Ok(length) = self.socket.recv(&mut buffer) {
-            let reply = Message::from_slice(&buffer[..length]);
-            if reply.is_ok_and(|reply| reply.header().aa() && reply.no_error()) {
+            let Ok(reply) = Message::from_octets(&buffer[..length]) else { continue };
+            let mark = reply.opt().and_then(|it| it.opt().first::<ExtendedError<&[u8]>>());
+            if reply.header().aa() && reply.no_error() && mark.is_none() {
                 return true;
             }
         }
