@@ -33,6 +33,8 @@ pub struct Live {
     quorums: Vec<Quorum>,
     /// Since when a site should have known of an outage.
     dark_since: BTreeMap<Site, Duration>,
+    /// Those of them that have lacked a version meanwhile.
+    were_behind: BTreeSet<Site>,
     /// Since when a site has refused every query, though it is one of 2f + 1 that are ready.
     refusing_since: BTreeMap<Site, Duration>,
     /// Only for the log: the sites that have ever lost their turns.
@@ -73,6 +75,7 @@ impl Live {
             lateness: None,
             quorums,
             dark_since,
+            were_behind: BTreeSet::new(),
             refusing_since,
             benched,
         }
@@ -156,9 +159,18 @@ impl Live {
         };
         let since = |site: &Site| (*site, self.dark_since.get(site).copied().unwrap_or(now));
         self.dark_since = witnesses.iter().filter(is_dark).map(since).collect();
+        let height = |site: &Site| Some(world.warden(*site).replica()?.replica.stored()?.height());
+        let mut heights = Vec::from_iter(witnesses.iter().map(height));
+        heights.sort_unstable();
+        let common_height = heights.into_iter().nth_back(faults).flatten();
+        self.were_behind.retain(|site| self.dark_since.contains_key(site));
         for (site, since) in &self.dark_since {
+            // A site that is behind f + 1 others must catch up before it answers. It has as long
+            // for that as for its vote.
+            self.were_behind.extend((height(site) < common_height).then_some(*site));
+            let was_behind = self.were_behind.contains(site);
             ensure!(
-                now - *since <= DARKNESS_LIMIT,
+                now - *since <= if was_behind { RESUMING_LIMIT } else { DARKNESS_LIMIT },
                 "site {site} has refused since {since:.3?}, in an outage with {witnesses:?}"
             );
         }

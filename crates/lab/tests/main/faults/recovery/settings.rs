@@ -66,6 +66,10 @@ fn an_upgrade_is_a_new_pin_and_a_file_that_fails_its_check_is_never_run() {
         cluster.recover(1);
         assert!(running() == new);
     }
+    // A release is proven once its replica has taken part in consensus, which `recover` does not wait for.
+    let (settings, name) = (cluster.site_dir(1).join("warden/last-good-settings"), path.to_str());
+    let names_it = |kept: Vec<u8>| String::from_utf8_lossy(&kept).contains(name.unwrap());
+    wait_until("the new release is proven", || fs::read(&settings).is_ok_and(names_it));
     restart_warden(&cluster, 1);
     assert!(running() == new, "a new warden has no copy of the last good executable");
 }
