@@ -22,5 +22,8 @@ It also passed before the server was stopped in good order, so no test fails for
 An independent reviewer read the restart of the candidate. One that fails on purpose stretches a suspension only while the log moves, and no longer than until the recovery is overdue.
 The test of a disk that stays full now allows the refusal that the rules for serving ask for, and fails on a query without a reply, so it is as strict.
 
-The scenario `full-disk-turn` was run twice more, on three busy cores. At 10 updates a second it lost none of 130,005 queries. At its full load the cluster itself was overloaded, and the sites
-lost 446 of 133,291. The examples that were printed are all at the two full sites, so that run needs repeating on idle cores.
+The scenario `full-disk-turn` then showed a sibling that the fix had missed. A replica that ended because its disk had room again dropped the queries that it had read and that were waiting.
+It now stops its server in good order too, which delays its restart by about 0.3 s at most. On three busy cores, at 40 updates a second, the sites lost 379 of 258,529 queries before that, and 4 of 279,984 after.
+The two of those that were printed came over TCP to a full site, and were not diagnosed. Each figure is one run, and the scenario's full load is too much for three cores.
+
+septet: `a_replica_that_ends_when_its_disk_has_room_again_replies_to_every_query` plays that scene. It also passes without the change, since none of its queries happens to be waiting, so only the scenario shows the difference.

@@ -55,6 +55,8 @@ const MAX_BULK_THREADS: usize = 8;
 const TRANSFER_NICENESS: i32 = 10;
 /// How long a retiring replica goes on with updates. Their senders have other sites.
 const UPDATE_GRACE: Duration = Duration::from_millis(80);
+/// No warden ends a replica that has failed, so it bounds the stopping of its server itself.
+const MAX_STOPPING_TIME: Duration = Duration::from_secs(2);
 /// For its last message to leave the process.
 const SENDING_TIME: Duration = Duration::from_millis(10);
 
@@ -209,10 +211,19 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
                 warden::report(Report::NoRoom);
             }
         });
-        select! {
-            failure = failure => Err(failure?.context(format!("in {}", folder.display()))),
-            ended = obey(&ctx, clients, &replica, doors, about) => ended,
+        let mut server = None;
+        let failure = select! {
+            failure = failure => failure?,
+            ended = obey(&ctx, clients, &replica, doors, about, &mut server) => return ended,
+        };
+        // The queries that it has read get replies. The others wait in the sockets for its next process.
+        if let Some(server) = server {
+            select! {
+                _ = server.stop(Grace { updates: UPDATE_GRACE, queries: UPDATE_GRACE }) => {},
+                _ = ctx.sleep(MAX_STOPPING_TIME) => {},
+            }
         }
+        Err(failure.context(format!("in {}", folder.display())))
     })
 }
 
@@ -231,9 +242,10 @@ async fn obey(
     replica: &Arc<Replica>,
     doors: Doors,
     about: Arc<http::Circumstances>,
+    server: &mut Option<septet_server::Server>,
 ) -> anyhow::Result<()> {
     let (mut orders, mut doors) = (warden::orders(), Some(doors));
-    let (mut server, mut web) = (None, JoinSet::<std::io::Result<()>>::new());
+    let mut web = JoinSet::<std::io::Result<()>>::new();
     loop {
         let order = select! {
             order = orders.recv() => order,
@@ -253,7 +265,7 @@ async fn obey(
                 };
                 let (listed, _inside) = (settings.listed(), clients.enter());
                 let updates = memory::WithinMemory::start(replica.clone(), memory_bytes);
-                server = Some(septet_server::serve_with(
+                *server = Some(septet_server::serve_with(
                     Options { settings, ..replica.server_options() },
                     dns,
                     replica.exposed().clone(),
@@ -267,7 +279,7 @@ async fn obey(
             Some(Order::Alone) => replica.alone(),
             Some(Order::Retire) => {
                 drop(web);
-                if let Some(server) = server {
+                if let Some(server) = server.take() {
                     let queries = replica.shared.timing.query_wait;
                     server.stop(Grace { updates: UPDATE_GRACE, queries }).await;
                 }

@@ -199,13 +199,10 @@ fn a_replica_that_fills_a_disk_of_100_mb_is_replaced_all_the_same() {
     assert!(site.recover().wait().success());
 }
 
-/// Room appears from the reserve, so the candidate that stands in ends and starts again. Each client
-/// sends its next query when it has the last reply, so no queue overflows however busy the machine is.
-#[test]
-fn a_site_whose_turn_comes_on_a_full_disk_replies_to_every_query() {
+/// Fails if a query to site 1 gets no reply during `scene`. Each client sends its next query when it
+/// has the last reply, so no queue overflows however busy the machine is.
+fn assert_replies_to_every_query(site: &SmallDisk, scene: impl FnOnce() + Send) {
     const QUERY: &[u8] = b"\0\0\0\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x02\0\x01";
-    let site = SmallDisk::start("data", 160);
-    site.hoard("data/filler");
     let is_over = AtomicBool::new(false);
     let ask = || {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -217,11 +214,38 @@ fn a_site_whose_turn_comes_on_a_full_disk_replies_to_every_query() {
     };
     thread::scope(|scope| {
         (0..4).for_each(|_| drop(scope.spawn(ask)));
-        let recovery = scope.spawn(|| site.recover().wait()).join();
+        let played = scope.spawn(scene).join();
         is_over.store(true, Relaxed);
-        assert!(recovery.unwrap().success());
+        played.unwrap();
     });
+}
+
+/// Room appears from the reserve, so the candidate that stands in ends and starts again.
+#[test]
+fn a_site_whose_turn_comes_on_a_full_disk_replies_to_every_query() {
+    let site = SmallDisk::start("data", 160);
+    site.hoard("data/filler");
+    assert_replies_to_every_query(&site, || assert!(site.recover().wait().success()));
     assert!(site.up.stderr().contains("has room again"), "the scene is not set");
+}
+
+#[test]
+fn a_replica_that_ends_when_its_disk_has_room_again_replies_to_every_query() {
+    let site = SmallDisk::start("data", 30);
+    let status = format!("curl -s -m 1 http://127.0.0.1:{}/status || true", site.ports.base + 81);
+    let shows = |word| site.machine.shell(&status).contains(word).then_some(());
+    assert_replies_to_every_query(&site, || {
+        for _ in 0..4 {
+            wait_for("it to serve", || shows("serving"));
+            let replica = site.replica();
+            wait_for("it to find the disk full", || {
+                site.hoard("data/filler");
+                shows("disk-failing")
+            });
+            fs::remove_file(site.path("data/filler")).unwrap();
+            wait_for("it to end", || parent(replica).is_none().then_some(()));
+        }
+    });
 }
 
 /// The disk is too small for a reserve, and the files that fill it are not the replica's. The other
