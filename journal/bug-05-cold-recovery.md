@@ -12,3 +12,8 @@ same history that is at least as high. That also covers a site that is merely ah
 On the earlier binaries it failed, with the only copy erased.
 
 **Cost.** In an outage, or with a disk that cannot be read, a cold recovery needs `--erase-fork`.
+
+## An attempt to break it
+
+An independent reviewer read the fix, and found no way in which two hostile sites could make the three seals that it asks for. `sites_without_room_for_two_all_recover_cold_at_once` now passes `--erase-fork`,
+since its sites are paused, and is otherwise as strict as before.

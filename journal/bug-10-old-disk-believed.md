@@ -16,3 +16,11 @@ All but the third, which guards against false alarms, failed with the fix taken 
 
 **Cost.** While a site is down, a replica that starts votes 200 ms and eight delays later than before. It does not vote at all while it
 reaches fewer than four peers' transfer ports. The mark, its answer and the file `mark` have new formats.
+
+## An attempt to break it
+
+An independent reviewer read the fix for ways in which two hostile sites could convict a sound disk, or keep it from voting, and found none in the marks. A mark is on disk before a peer sees it, and four correct peers' answers are enough.
+[Two gaps](bug-23-restored-quorum.md#an-attempt-to-break-it) beside it are mended. A mark that convicts late is now stored with the secrets, like an early one.
+
+Two tests were changed. `a_peers_evidence_outlasts_that_peer_and_a_restart` still requires that the next run casts no vote and ends unfit. `a_candidate_from_before_the_first_seal_does_not_keep_the_only_process_down`
+gets two peers that cannot seal alone, and asserts the same. Both are as strict as before.

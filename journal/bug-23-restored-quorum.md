@@ -23,9 +23,22 @@ seven, is such a case. A site that comes later keeps its history, and reports `f
 
 **Short of that line, and not reached.**
 
-- A site that is still loading its zone does not answer, and so is not in reach.
-- Marks are up to a second old. Five disks that go back by less than that, within one key period, fetch the newest version of a site in reach, but are not convicted. Nor
-  are machines that are restored with their memory, since no replica starts. Showing a peer the latest certificate that it has signed would close the first gap.
+- A site that is still loading its zone does not answer, and so is not in reach: `known_bug_23_a_restored_quorum_waits_for_a_sound_site_that_is_still_loading`.
+  It could answer marks before it loads, since they are stored with its secrets.
+- Marks are up to a second old. Five disks that go back by less than that, within one key period, fetch the newest version of a site in reach, but are not convicted:
+  `known_bug_23_a_restore_of_under_a_second_is_found_out`. Showing a peer the latest certificate that it has signed would close the gap. So might casting no vote up to the view of the fetched version.
+- A machine that is restored with its memory votes until its next exchange of marks, for up to half a second: `known_bug_23_a_replica_that_is_restored_with_its_memory_casts_no_vote`.
 - The warden knows of a fork only once a replica has shown it since the warden's start.
 
 **Cost.** As for bug 10, and a new report to the warden. Five restored sites beside one or two sound ones now stop until the operators choose a history.
+
+## An attempt to break it
+
+An independent reviewer tried to stop a sound cluster with a withheld seal, and to hide a restore. Two things did not hold, and are mended. Each test failed without its fix.
+
+- A replica that had once reached a site's candidate went on asking that one, which has neither the site's marks nor its blocks. After a power cut, a hostile site's withheld seal
+  then kept it from voting for as long as the candidate ran. Until it votes, it now tries the site's usual port first every time: `a_candidate_that_is_up_sooner_does_not_go_on_speaking_for_its_site`.
+- A replica ignored all marks of its own run, so a machine that was restored with its memory was never found out. One that is beyond its own now convicts it:
+  `a_replica_that_is_restored_with_its_memory_is_convicted_by_its_next_exchange`.
+
+The changed test `unfit_sites_get_their_own_folders_back_or_else_the_others_withdraw` only waits for its scene, and asserts what it did before.

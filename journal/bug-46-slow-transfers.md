@@ -20,3 +20,8 @@ a transfer, so one whose every leaf has changed still holds two zones. Dropping 
 `known_bug_46_a_replica_whose_every_leaf_has_changed_needs_the_memory_of_one_zone` shows it.
 
 **Cost.** A new request and reply at the transfer port. Both ends hash each such part once more. This was not run with a zone of 6 GB.
+
+## An attempt to break it
+
+An independent reviewer read the patch's code for a hostile source and a hostile asker, ran nothing, and found no fault. What a patch gives is checked against the sealed hash, positions that are false or out of order only
+spoil that hash, and the chunk is bounded like any other. An asker can have a source hash one chunk for each request, on a thread of low priority, within its address's ration of requests.

@@ -156,7 +156,7 @@ pub struct Marks {
     /// would take the place of what that peer remembers.
     first: SignedMark,
     own: SignedMark,
-    /// Among the marks of its earlier runs.
+    /// Among the marks that it does not remember having made.
     highest_heard: Mark,
     /// The peers that have answered, each with the height of its highest block.
     block_heights: BTreeMap<Site, u64>,
@@ -172,9 +172,11 @@ impl Marks {
     pub fn hear(&mut self, shared: &Shared, site: Site, answer: Recollection) {
         let Recollection { mark: theirs, seal, block_height } = answer;
         let highest = self.highest_heard.and(theirs.mark);
-        let is_earlier_run = theirs.identity == shared.identity && theirs.run != self.own.run;
+        // One of this run that it has not made yet shows that its memory was restored too.
+        let is_forgotten = theirs.run != self.own.run || theirs.mark > self.own.mark;
         if highest != self.highest_heard
-            && is_earlier_run
+            && theirs.identity == shared.identity
+            && is_forgotten
             && theirs.is_genuine()
             && !theirs.is_forked(shared)
         {
@@ -220,7 +222,7 @@ pub async fn run(
     let fitness = Fitness { ctx: &ctx, shared: &shared, keyring: &keyring, marks: &marks };
     let vouch_and_mark = async {
         match has_lost_votes {
-            true => rejoin::wait(&ctx, &shared).await?,
+            true => rejoin::wait(&ctx, &shared, &marks).await?,
             false => fitness.vouch().await?,
         }
         fitness.keep_marks(has_lost_votes).await
@@ -284,7 +286,12 @@ impl<E: Runtime> Fitness<'_, E> {
         let Self { ctx, shared, keyring, marks } = *self;
         let epoch = shared.head.with(|head| head.progress.epoch);
         let last_view = StoredVotes::read(ctx, epoch).await?.last_view().unwrap_or(0);
-        let (at_start, vouched) = ((epoch, last_view), marks.with(|marks| marks.own.mark));
+        let (mut at_start, vouched) = ((epoch, last_view), marks.with(|marks| marks.own.mark));
+        // An earlier run may have voted in an epoch that this one has yet to reach.
+        if let Some(view) = StoredVotes::read(ctx, epoch + 1).await?.last_view() {
+            at_start = (epoch + 1, view);
+            *shared.journaled_view.lock() = at_start;
+        }
         // A peer that answers late can still convict the disk, whatever the journal has gained.
         let is_loss = |heard: Mark| {
             (heard.epoch, heard.view) > at_start.max((vouched.epoch, vouched.view))
@@ -294,6 +301,7 @@ impl<E: Runtime> Fitness<'_, E> {
         loop {
             let heard = marks.with(|marks| marks.highest_heard);
             if is_loss(heard) {
+                keyring.set_mark(heard.and(marks.with(|marks| marks.own.mark)))?;
                 let finding = loss(heard, "a peer that has answered late shows");
                 return Err(rejoin::convict(ctx, finding.context(Unfit)).await);
             }

@@ -188,6 +188,11 @@ pub struct Outbox<M> {
 }
 
 impl<M: BorshSerialize> Outbox<M> {
+    #[cfg(test)]
+    pub fn without_links() -> Self {
+        Self { send: Arc::new(|_, _| {}), directory: Default::default(), message: PhantomData }
+    }
+
     pub fn broadcast(&self, message: &M) {
         (self.send)(Recipients::All, encode(message));
     }

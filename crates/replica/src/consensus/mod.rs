@@ -186,9 +186,9 @@ impl<E: Runtime> Order<E> {
         };
         match self.keyring.voting_key(&card.member.voting_key) {
             Ok(key) => {
-                let rejoined = self.shared.rejoining.lock().rejoined.filter(|it| it.0 == epoch);
+                let rejoined = self.shared.rejoining.lock().view_in(epoch);
                 let scheme = Scheme::signer(&cluster.id, roster, *site, key);
-                Ok(scheme.map(|scheme| scheme.rejoined_in(rejoined.map(|(_, view)| view))))
+                Ok(scheme.map(|scheme| scheme.rejoined_in(rejoined)))
             }
             // The epoch has ended since the caller looked, and its key is erased.
             Err(_) if self.stored_epoch() > epoch => Ok(None),

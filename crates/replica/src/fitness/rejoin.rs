@@ -6,13 +6,17 @@
 //! Rule: it rejoins only if *every* other site has either lost its votes too, or has given up one
 //! and the same view and got no further, and more than f have done that. Every certificate needs one
 //! of those. So that view was never finalized, no later one has a certificate, and the lost votes
-//! were cast in the next view at the latest. Up to there it only votes to nullify.
+//! were cast in the next view at the latest, or in the first view of the next epoch, since it may have
+//! been the only one to see this epoch end. In those views it only votes to nullify.
 //!
 //! No silent site is passed over, since f hostile sites and the lost votes could be most of a quorum
 //! with it. So this is safe beside f hostile sites, unless they and the lost sites are a whole quorum.
+//! Such a quorum may have gone on alone, so it never rejoins if one of its own marks says that it has.
 
-use super::Unfit;
-use crate::{Runtime, encode, secrets::Keyring, shared::Shared, store::Writer, sync};
+use super::{Mark, Marks, Unfit};
+use crate::{
+    Runtime, encode, secrets::Keyring, shared::Shared, store::Writer, sync, watched::Watched,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
 use commonware_runtime::Error;
@@ -44,10 +48,20 @@ pub struct SignedStanding(Standing, [u8; 64]);
 #[derive(Default)]
 pub struct Rejoining {
     is_waiting: bool,
+    /// Its disk has gone back, and it does not yet hold the newest seal of every peer.
+    pub may_lack_saved_updates: bool,
     /// The latest view that it has voted to nullify.
     pub given_up: Option<Round>,
     /// The view in which it has rejoined.
-    pub rejoined: Option<Round>,
+    rejoined: Option<Round>,
+}
+
+impl Rejoining {
+    /// The view of `epoch` in which, and in the one after which, it may have cast votes that are lost.
+    pub fn view_in(&self, epoch: u64) -> Option<u64> {
+        let (rejoined_epoch, view) = self.rejoined?;
+        (epoch <= rejoined_epoch + 1).then_some(if epoch == rejoined_epoch { view } else { 0 })
+    }
 }
 
 fn message(shared: &Shared, nonce: Nonce, standing: Standing) -> [u8; 32] {
@@ -89,10 +103,15 @@ pub(super) async fn convict(ctx: &impl Runtime, finding: anyhow::Error) -> anyho
 }
 
 /// Returns when it may vote again. Fails if the others go on without it, and so can replace it.
-pub(super) async fn wait(ctx: &impl Runtime, shared: &Arc<Shared>) -> anyhow::Result<()> {
+pub(super) async fn wait(
+    ctx: &impl Runtime,
+    shared: &Arc<Shared>,
+    marks: &Watched<Marks>,
+) -> anyhow::Result<()> {
     let text = "its disk has gone back, and it waits to hear whether the others need its vote";
     shared.problems.raise(ProblemKind::Unfit, text);
-    shared.rejoining.lock().is_waiting = true;
+    *shared.rejoining.lock() =
+        Rejoining { is_waiting: true, may_lack_saved_updates: true, ..Default::default() };
     shared.disk_is_sound.set(true);
     shared.caught_up.until(|caught_up| *caught_up).await;
 
@@ -104,8 +123,15 @@ pub(super) async fn wait(ctx: &impl Runtime, shared: &Arc<Shared>) -> anyhow::Re
     let stuck = async {
         loop {
             ctx.sleep(shared.timing.retry).await;
+            let is_heard = marks.with(|it| it.block_heights.len() == shared.peers().count());
+            if is_heard && marks.with(|it| it.highest_seal) <= shared.sealed.height() {
+                shared.rejoining.lock().may_lack_saved_updates = false;
+            }
             let heard = Vec::from_iter(standings.lock().values().copied());
-            if let Some(round) = stuck_in(shared, &heard) {
+            if let Some(round) = stuck_in(shared, &heard)
+                && is_heard
+                && fits(marks.with(|it| it.highest_heard), round)
+            {
                 return round;
             }
         }
@@ -119,7 +145,8 @@ pub(super) async fn wait(ctx: &impl Runtime, shared: &Arc<Shared>) -> anyhow::Re
         _ = sync::ask_standings(ctx, shared, nonce, hear) => unreachable!("it has peers"),
     };
     tracing::warn!(epoch, view, "no quorum is left without lost votes, so it votes again");
-    *shared.rejoining.lock() = Rejoining { rejoined: Some(round), ..Default::default() };
+    let own = &mut *shared.rejoining.lock();
+    (own.is_waiting, own.rejoined) = (false, Some(round));
     shared.problems.clear(ProblemKind::Unfit);
     Ok(())
 }
@@ -135,6 +162,12 @@ fn stuck_in(shared: &Shared, standings: &[Standing]) -> Option<Round> {
         && rounds.len() > shared.cluster.faults()
         && rounds.iter().all(|round| *round == rounds[0] && round.0 == epoch);
     is_known.then(|| rounds[0])
+}
+
+/// Whether `mark` is from no later than where the Rule puts its lost votes.
+fn fits(mark: Mark, (epoch, view): Round) -> bool {
+    (mark.epoch, mark.view) <= (epoch, view.saturating_add(1))
+        || mark.epoch == epoch + 1 && mark.view <= 1
 }
 
 #[cfg(test)]

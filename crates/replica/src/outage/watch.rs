@@ -233,10 +233,11 @@ impl Replica {
     }
 
     /// Rule: a disk that is known to have gone back may have lost the very block that matters.
-    fn may_pledge(&self, head: &Head) -> bool {
+    pub(crate) fn may_pledge(&self, head: &Head) -> bool {
         let shared = &self.shared;
         let has_gone_back =
             self.blocks.get().is_none_or(|(_, stored)| shared.sealed.height() < *stored)
+                || shared.rejoining.lock().may_lack_saved_updates
                 || (shared.disk_fault.get() == Some(CannotVote::LostVersions)
                     && !shared.has_lost_files.get());
         shared.is_in(&head.affairs.roster) && !has_gone_back && !shared.is_forked()

@@ -61,6 +61,10 @@ pub async fn exchange_marks(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Wa
                 _ => {}
             }
             let is_awaited = !shared.may_vote.get();
+            // A candidate that was up sooner has neither the marks nor the blocks of its site.
+            if is_awaited && source.is_on_other_port() {
+                source = Source::new(ctx.child("errand"), shared.clone(), site);
+            }
             ctx.sleep(if is_awaited { shared.timing.retry } else { MARK_INTERVAL }).await;
         }
     };
