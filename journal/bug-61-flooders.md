@@ -23,6 +23,7 @@ There is now one way to cut a peer off, `LinkBlocker`, and it cuts both connecti
 `a_peer_that_simplex_cuts_off_is_not_heard_on_its_bulk_connection_either` in `links.rs` makes a real link between two sites. It fails without the fix.
 
 The scenario's own figures are not confirmed by that. It could be run again only on cores that were too busy, where two flooders make updates late with and without the fix, and at `91a8ce8` too.
+In the least disturbed comparison, one run each of 40 s with the same two flooders, the slowest update took 3.3 s with the fix, 5.0 s without it, and 3.2 s at `91a8ce8`.
 At 25 ms between sites, 40 updates a second take 1.9 cores with no attacker at all, against 1.7 at `91a8ce8`. The rations of bugs 13 to 15 were suspected first. In the simulator they make no difference
 to this attack, and they cannot hide a flood from the budget, which counts before them.
 
