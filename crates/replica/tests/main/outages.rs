@@ -414,6 +414,19 @@ fn every_clause_of_the_rule_for_outages_is_needed() {
     assert!(caught.iter().all(|(_, seed)| seed.is_some()), "{caught:?}");
 }
 
+#[test]
+#[should_panic(expected = "it refuses")]
+fn known_bug_66_a_site_that_has_missed_an_unsealed_handover_is_dark_in_an_outage() {
+    let (timing, now) = (Timing::new(&Default::default()), Duration::from_secs(100));
+    let mut tally = Tally::new(timing, SITES, Duration::ZERO);
+    for site in 1..=3 {
+        let doubts = Doubts { position: Position { epoch: 1, ..at(9) }, changes: Vec::new() };
+        tally.hear(site, Word::Pledges(now, doubts.into()), now);
+    }
+    let is_outage = matches!(tally.find(at(9), now), Finding::Outage(..));
+    assert!(is_outage, "it refuses, though three sites with the same zone have pledged");
+}
+
 /// Its giver's site, or another's, may have a successor that releases what it likes.
 #[test]
 fn a_pledge_does_not_count_under_a_roster_that_its_giver_knows_to_be_replaced() {
