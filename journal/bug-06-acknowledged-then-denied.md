@@ -16,3 +16,7 @@ version with them. A site always refuses what its own blocks change, also beside
 **The reproducer** now ends with "the sites that acknowledged the update do not deny it".
 
 **Cost.** The names in those blocks get SERVFAIL until five sites are back, since three cannot sign their new records. No format on disk has changed.
+
+## An attempt to break it
+
+[Bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md#an-attempt-to-break-it) has the review. Reading found no way to make a site deny what it has acknowledged.

@@ -20,3 +20,10 @@ p99 of all queries: from 1.6 to 5 ms on one machine, and from 36 to 82 ms with 2
 In the simulator, with a version every 50 ms and 25 ms between sites, 43% of the denials wait. The [deferred fences](deferred-nsec3-fences.md)
 now spare only referrals.
 A `site.toml` that names `hold_negative` is refused until that line is taken out.
+
+## An attempt to break it
+
+An independent reviewer took the fix out, and saw `only_what_a_fenced_version_changes_waits` fail at its first denial. The simulator's checker has not been run without the fix.
+Reading found no other answer that shows the serial without waiting, and no way for it to fall in an outage after crashes alone. Beside two liars it could ([bug 87](bug-87-three-pledges-outvote-four-sites.md)).
+
+The test of a registrar that keeps changing others' NSEC3 records now lets 50% of the denials wait, where it let 1%. That is weaker, and follows from the fix: 43% do wait. Its limit for referrals is unchanged.

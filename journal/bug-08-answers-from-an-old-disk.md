@@ -15,3 +15,7 @@ judges marked answers too. Its planted bug `marks-when-cut-off` and the model's 
 **The reproducer** now ends with "no saved name was denied". The returning sites refused 700 to 900 of its queries each time.
 
 **Cost.** A site that returns answers SERVFAIL until it has caught up.
+
+## An attempt to break it
+
+[Bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md#an-attempt-to-break-it) has the review. A site that came back could still answer from its old version beside two liars, or two others with old disks ([bug 87](bug-87-three-pledges-outvote-four-sites.md)).

@@ -48,6 +48,26 @@ could accept are now passed over (`a_proposal_with_a_date_that_no_quorum_accepts
 
 - Two hostile sites can feign an outage to a third that is cut off, which is three faults. So can two stolen identities of that site's last roster.
 - A process that stands in has no key, and a replica that fails before it has opened its journal of blocks knows too little, so neither pledges. With
-  fewer than three other replicas the zone is dark until the switch is set.
-- A site with a failed disk follows no versions, so it serves in an outage only if it has the newest zone.
+  fewer than three other replicas the zone is dark until the switch is set (`known_bug_09_a_site_that_only_stands_in_counts_for_an_outage`).
+- A site with a failed disk follows no versions, so it serves in an outage only if it has the newest zone
+  (`known_bug_09_a_site_whose_disk_failed_before_the_last_update_serves_in_an_outage`). No fix was tried for either.
 - An old disk that [nothing finds out](../docs/recovery.md) can pledge without the block that matters.
+
+## An attempt to break it
+
+An independent reviewer read the rule with two hostile sites in mind, and with crashes at any number of sites.
+
+- **It did not hold** against three pledges from sites that lie or lag, which outvoted four that knew better ([bug 87](bug-87-three-pledges-outvote-four-sites.md)),
+  nor against a liar's long list of doubts ([bug 88](bug-88-long-lists-of-doubts.md)).
+- **The backlog was executed again for each new block.** A replica that could not vouch executed *all* its unsealed blocks, with the check of each update's
+  signature, whenever one was added or sealed. That took up to half a core from a site that lacked cores, and its questions for pledges stood still meanwhile.
+  It now keeps what each block has come to, which costs the memory of those results. `each_unsealed_block_is_executed_once_and_changes_what_it_did_in_the_log`
+  counts 26 executions of 26 blocks, and was seen to fail with 215 without that. Whether that ends the refusals of bug 70 has not been measured.
+- **Nothing was found**, by reading alone, in pledges across a restart or a handover, in the serial after crashes, or in the memory that a liar can take, which is a few lists of 4 MB for each site.
+
+| Changed test | Verdict |
+|---|---|
+| `Cluster::query` asks again after SERVFAIL | As strict about what an answer says, since it took a marked one before. But it had made one assertion empty, that a site stays unmarked in `candidates_whose_writes_fail_…`. That looks at the first reply again |
+| The simulator's limit on refusals binds only ready quorums | Weaker, as it must be: a site outside one now has to refuse. `expect_light` covers outages, but not sites with failed disks |
+| The checker excuses some SERVFAILs | Weaker. Within two faults it excuses only the faulty sites. Beyond, it excuses a site with a failed disk always, which is more than the rule needs and hides the shortfall above |
+| `recovery::rolling` was not changed | It still let a marked answer be stale. It no longer does |

@@ -6,7 +6,7 @@
 use super::Position;
 use crate::consensus::{Blocks, Held};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_ledger::{Cluster, Ledger, Rehearsal, Version};
+use septet_ledger::{Cluster, Ledger, Progress, Rehearsal, Version};
 use septet_zone::{Fact, trie::Hash};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -35,6 +35,10 @@ pub struct Change {
     pub facts: Vec<Fact>,
 }
 
+/// What each block has come to, by its digest. A replica that is short of cores is behind with its
+/// seals, and must not execute all that backlog again for each new block.
+pub(super) type Rehearsed = BTreeMap<Hash, Rehearsal>;
+
 /// The blocks above a sealed version that may be final, by height and digest.
 #[derive(Default)]
 pub(super) struct Branches {
@@ -61,30 +65,39 @@ impl Branches {
         found
     }
 
-    /// Executes those that descend from `sealed`. The others can never be final.
-    pub fn changes(&self, cluster: &Arc<Cluster>, sealed: &Version) -> Vec<Change> {
+    /// Executes those that descend from `sealed`, unless they are `rehearsed` already. The others can
+    /// never be final.
+    pub fn changes(
+        &self,
+        cluster: &Arc<Cluster>,
+        sealed: &Version,
+        rehearsed: &mut Rehearsed,
+    ) -> Vec<Change> {
         let root = Ledger::new(cluster.clone(), sealed.state());
-        let (mut parents, mut changes) = (Vec::<Rehearsal>::new(), Vec::new());
+        let (mut earlier, mut changes) = (std::mem::take(rehearsed), Vec::new());
         // A journal also holds the site's own proposals, which no voter has judged.
         let may_be_final = |held: &&Arc<Held>| {
             DATES_MS.contains(&held.block.time_ms) && held.block.is_within_limits()
         };
         for held in self.blocks.values().filter(may_be_final) {
             let Held { block, digest, .. } = &**held;
-            parents.retain(|parent| parent.progress().height + 1 >= block.height);
-            let follows =
-                |it: &septet_ledger::Progress| (it.digest, it.epoch) == (block.parent, block.epoch);
-            let rehearsal = match parents.iter().find(|parent| follows(parent.progress())) {
-                Some(parent) => parent.rehearse(block, *digest, |_| None),
-                None if follows(root.progress()) => root.rehearse(block, *digest, |_| None),
-                None => continue,
+            let follows = |it: &Progress| (it.digest, it.epoch) == (block.parent, block.epoch);
+            let parent = rehearsed.get_mut(&block.parent).filter(|it| follows(it.progress()));
+            let rehearsal = match (earlier.remove(digest), parent) {
+                (_, None) if !follows(root.progress()) => continue,
+                (Some(rehearsal), _) => rehearsal,
+                (None, Some(parent)) => {
+                    parent.rebase(sealed.state());
+                    parent.rehearse(block, *digest, |_| None)
+                }
+                (None, None) => root.rehearse(block, *digest, |_| None),
             };
             changes.extend(rehearsal.changes().map(|(facts, serial)| Change {
                 height: block.height,
                 serial,
                 facts: facts.to_vec(),
             }));
-            parents.push(rehearsal);
+            rehearsed.insert(*digest, rehearsal);
         }
         changes
     }
@@ -93,7 +106,12 @@ impl Branches {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use septet_ledger::{Block, testing::Log};
+    use septet_ledger::{
+        Block,
+        testing::{Log, registrar_key},
+        update::sign,
+    };
+    use septet_zone::Validity;
 
     #[test]
     fn a_proposal_with_a_date_that_no_quorum_accepts_is_not_executed() {
@@ -107,8 +125,51 @@ mod tests {
             );
             let branches =
                 Branches { blocks: [((height, held.digest), held)].into(), missing: None };
-            branches.changes(&log.cluster, sealed).len()
+            branches.changes(&log.cluster, sealed, &mut Rehearsed::new()).len()
         };
         assert_eq!([last.time_ms + 60_000, 0, u64::MAX].map(versions_after), [1, 0, 0]);
+    }
+
+    /// An update that delegates a name of one letter.
+    fn addition(letter: u8, now_s: u32) -> bytes::Bytes {
+        let header = [0, 0x2800, 1, 0, 1, 0].map(u16::to_be_bytes);
+        let zone = b"\x05quill\0\0\x06\0\x01\x01";
+        let record = b"\xc0\x0c\0\x02\0\x01\0\0\x0e\x10\0\x04\x02ns\0";
+        let message = [header.as_flattened(), zone, &[letter], record].concat();
+        let validity = Validity { inception: now_s, expiration: now_s + 60 };
+        sign(message, &"r1.".parse().unwrap(), &registrar_key(), validity).into()
+    }
+
+    /// The seal trails by ten blocks, each of which adds a name.
+    #[test]
+    fn each_unsealed_block_is_executed_once_and_changes_what_it_did_in_the_log() {
+        let mut log = Log::serving(1, 50);
+        let (first, mut made) = (log.versions.len() - 1, Vec::new());
+        for letter in b'a'..=b'z' {
+            log.time_ms += 30_000;
+            let update = addition(letter, (log.time_ms / 1000) as u32);
+            let executed = log.append(|block| block.updates.push(update)).unwrap();
+            let Position { height, serial, .. } = Position::of(&log.versions.last().unwrap().0, 0);
+            assert!(!executed.zone.touched().is_empty());
+            made.push(Change { height, serial, facts: executed.zone.touched().to_vec() });
+        }
+        let blocks = &log.blocks[log.blocks.len() - made.len()..];
+        let (mut rehearsed, mut executions) = (Rehearsed::new(), 0);
+        for end in 1..=made.len() {
+            let start = end.saturating_sub(10);
+            let held = blocks[start..end].iter().map(|it| Held::new(it.block().clone().into()));
+            let blocks = held.map(|it| ((it.block.height, it.digest), it)).collect();
+            // A second execution would write its messages to other memory.
+            let message = |it: &Rehearsal| it.to_sign().unwrap().0[0].as_ptr();
+            let before: BTreeMap<_, _> =
+                rehearsed.iter().map(|it| (*it.0, message(it.1))).collect();
+            let sealed = &log.versions[first + start].0;
+            let changes =
+                Branches { blocks, missing: None }.changes(&log.cluster, sealed, &mut rehearsed);
+            assert_eq!((&changes[..], rehearsed.len()), (&made[start..end], end - start));
+            executions +=
+                rehearsed.iter().filter(|it| before.get(it.0) != Some(&message(it.1))).count();
+        }
+        assert_eq!(executions, made.len());
     }
 }

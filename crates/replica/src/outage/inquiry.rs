@@ -31,7 +31,11 @@ impl Position {
     /// Whether the doubts of a site at `other` list all that it knows and this one lacks. Versions
     /// with one serial have the same zone.
     fn can_use(&self, other: &Self) -> bool {
-        (other.height <= self.height || other.serial == self.serial) && other.epoch <= self.epoch
+        !self.lacks_the_zone_of(other) && other.epoch <= self.epoch
+    }
+
+    fn lacks_the_zone_of(&self, other: &Self) -> bool {
+        other.height > self.height && other.serial != self.serial
     }
 }
 
@@ -62,8 +66,8 @@ impl Word {
 pub enum Finding {
     /// Some answers have yet to come.
     Pending,
-    /// More than f sites can vouch, and resolvers had better ask those.
-    OthersVouch,
+    /// More than f sites can vouch or are ahead of this one, and resolvers had better ask those.
+    OthersKnowBetter,
     /// This site cannot tell whether the others are down, or out of its reach.
     TooFewPledges,
     /// More than f sites have pledged until then, with these doubts.
@@ -76,13 +80,21 @@ pub struct Tally {
     sites: usize,
     faults: usize,
     begun_at: Duration,
+    /// See [`Self::note_executed`].
+    executed: u64,
     words: BTreeMap<Site, (Duration, Word)>,
 }
 
 impl Tally {
     /// For a site that begins to ask `now`.
     pub fn new(timing: Timing, sites: usize, now: Duration) -> Self {
-        Self { timing, sites, faults: (sites - 1) / 3, begun_at: now, words: BTreeMap::new() }
+        let faults = (sites - 1) / 3;
+        Self { timing, sites, faults, begun_at: now, executed: 0, words: BTreeMap::new() }
+    }
+
+    /// The site's own doubts cover all that is final up to `height`.
+    pub fn note_executed(&mut self, height: u64) {
+        self.executed = height;
     }
 
     /// Takes a site's word in place of its last.
@@ -95,24 +107,35 @@ impl Tally {
         self.words.values().filter(move |(at, _)| now < *at + silence).map(|(_, word)| word)
     }
 
-    fn vouching(&self, now: Duration) -> usize {
-        self.recent(now).filter(|word| matches!(word, Word::Vouches)).count()
-    }
-
     /// Whether there is no outage, whatever the other sites may say.
     pub fn do_others_vouch(&self, now: Duration) -> bool {
-        self.vouching(now) > self.faults
+        self.recent(now).filter(|word| matches!(word, Word::Vouches)).count() > self.faults
+    }
+
+    /// How many sites may know of any change that one at `own` lacks, and the doubts of the other
+    /// pledges, whether it can rely on those or not.
+    fn objections(&self, own: Position, now: Duration) -> (usize, Vec<Arc<Doubts>>) {
+        let (mut to_all, mut to_some) = (0, Vec::new());
+        let is_ahead = |it: &Position| own.lacks_the_zone_of(it) && it.height > self.executed;
+        for word in self.recent(now) {
+            match word {
+                Word::Vouches => to_all += 1,
+                Word::Pledges(_, doubts) if is_ahead(&doubts.position) => to_all += 1,
+                Word::Pledges(_, doubts) => to_some.push(doubts.clone()),
+                Word::Abstains | Word::Nothing => {}
+            }
+        }
+        (to_all, to_some)
     }
 
     /// For a site at `own`.
     pub fn find(&self, own: Position, now: Duration) -> Finding {
         // Rule: hostile sites gain nothing by answering first. A call and a question take two round trips.
         let is_early = now < self.begun_at + self.timing.longest_lease() + 2 * self.timing.delay;
-        let unheard = if is_early { self.sites.saturating_sub(self.words.len()) } else { 0 };
-        if self.do_others_vouch(now) {
-            return Finding::OthersVouch;
+        if self.objections(own, now).0 > self.faults {
+            return Finding::OthersKnowBetter;
         }
-        if self.vouching(now) + unheard > self.faults {
+        if is_early && self.words.len() < self.sites {
             return Finding::Pending;
         }
         let pledges = self.recent(now).filter_map(|word| match word {
@@ -137,29 +160,52 @@ impl Tally {
         position: Position,
         pledged: &[Arc<Doubts>],
         own: Option<&Arc<Doubts>>,
+        now: Duration,
     ) -> (Vec<Fact>, bool) {
-        let (facts, is_sure) = position.doubted(pledged, pledged.len().min(self.faults + 1));
+        let (mut facts, mut is_sure) = (Vec::new(), true);
         // Rule: whatever the others say, no site denies what it may have acknowledged.
-        let own = own.map_or(&[][..], std::slice::from_ref);
-        let (own_facts, is_own_sure) = position.doubted(own, own.len());
-        ([facts, own_facts].concat(), is_sure && is_own_sure)
+        for doubts in [pledged, own.map_or(&[], std::slice::from_ref)] {
+            let needed = doubts.len().min(self.faults + 1);
+            facts.extend(position.doubted(doubts, needed));
+            // A serial that f + 1 have sealed is fenced by one of any quorum, so none lower follows it.
+            let agree = |it: &&Arc<Doubts>| {
+                it.position.serial == position.serial && !position.may_be_passed(it)
+            };
+            is_sure &= doubts.iter().filter(agree).count() >= needed;
+        }
+        // Rule: f liars and a site that lags are f + 1 pledges, but do not outvote f + 1 that object.
+        let (to_all, to_some) = self.objections(position, now);
+        let tolerated = self.faults.saturating_sub(to_all);
+        facts.extend(position.doubted(&to_some, to_some.len().saturating_sub(tolerated)));
+        is_sure &= to_some.iter().filter(|it| position.may_be_passed(it)).count() <= tolerated;
+        (facts, is_sure)
     }
 }
 
 impl Position {
-    /// The facts that fewer than `needed` of these leave in no doubt, and whether as many agree that
-    /// the serial is the newest. Such a serial is fenced by one of any quorum, so none lower follows it.
-    fn doubted(&self, doubts: &[Arc<Doubts>], needed: usize) -> (Vec<Fact>, bool) {
-        let (mut doubters, mut sure) = (BTreeMap::<Fact, usize>::new(), 0);
-        for Doubts { position, changes } in doubts.iter().map(Arc::as_ref) {
-            let newer = || changes.iter().filter(|change| change.height > self.height);
-            let facts: BTreeSet<_> = newer().flat_map(|change| &change.facts).collect();
+    fn newer<'a>(&self, doubts: &'a Doubts) -> impl Iterator<Item = &'a Change> {
+        doubts.changes.iter().filter(|change| change.height > self.height)
+    }
+
+    /// Whether another serial may follow its own.
+    fn may_be_passed(&self, doubts: &Doubts) -> bool {
+        self.newer(doubts).any(|change| change.serial != self.serial)
+    }
+
+    /// The facts that fewer than `needed` of these leave in no doubt.
+    fn doubted(&self, doubts: &[Arc<Doubts>], needed: usize) -> Vec<Fact> {
+        // Each is in one of the `needed` shortest lists. So a liar's long one is only skimmed.
+        let mut lists: Vec<_> = doubts.iter().collect();
+        lists.sort_by_cached_key(|it| self.newer(it).map(|it| it.facts.len()).sum::<usize>());
+        let mut doubters = BTreeMap::<Fact, usize>::new();
+        for (rank, list) in lists.into_iter().enumerate() {
+            let facts = self.newer(list).flat_map(|change| &change.facts);
+            let facts: BTreeSet<_> =
+                facts.filter(|fact| rank < needed || doubters.contains_key(fact)).collect();
             facts.into_iter().for_each(|fact| *doubters.entry(*fact).or_default() += 1);
-            let keeps_serial = |change: &Change| change.serial == self.serial;
-            sure += usize::from(position.serial == self.serial && newer().all(keeps_serial));
         }
         doubters.retain(|_, count| doubts.len() - *count < needed);
-        (doubters.into_keys().collect(), sure >= needed)
+        doubters.into_keys().collect()
     }
 }
 
@@ -184,8 +230,8 @@ pub struct Inquiry {
     cluster: Arc<Cluster>,
     policy: Policy,
     pub(super) tally: Tally,
-    /// The last outage, with the doubts from which it was worked out. They seldom change.
-    last: Option<(Vec<Arc<Doubts>>, Outage)>,
+    /// The last outage, with what it was worked out from, which seldom changes.
+    last: Option<(Vec<Arc<Doubts>>, [usize; 3], Outage)>,
 }
 
 impl Inquiry {
@@ -218,23 +264,25 @@ impl Inquiry {
             Finding::Pending => return Conclusion::default(),
             Finding::Outage(until, pledged) => (until, pledged),
             Finding::TooFewPledges if self.policy.serve_stale => (Duration::MAX, Vec::new()),
-            Finding::TooFewPledges | Finding::OthersVouch => {
+            Finding::TooFewPledges | Finding::OthersKnowBetter => {
                 return Conclusion { outage: None, awaits_pledges: false };
             }
         };
-        let all: Vec<_> = pledged.iter().chain(own).cloned().collect();
-        self.last.take_if(|(doubts, outage)| {
-            outage.version.height() != position.height
+        let (to_all, to_some) = self.tally.objections(position, now);
+        let all: Vec<_> = pledged.iter().chain(own).chain(&to_some).cloned().collect();
+        let counts = [pledged.len(), to_all, to_some.len()];
+        self.last.take_if(|(doubts, old_counts, outage)| {
+            (outage.version.height(), *old_counts) != (position.height, counts)
                 || !doubts.iter().map(Arc::as_ptr).eq(all.iter().map(Arc::as_ptr))
         });
         if self.last.is_none()
             && let Some(version) = served(&self.cluster, sealed)
         {
-            let (facts, is_serial_sure) = self.tally.weigh(position, &pledged, own);
+            let (facts, is_serial_sure) = self.tally.weigh(position, &pledged, own, now);
             let doubts = Fences::of(&facts);
-            self.last = Some((all, Outage { until, version, doubts, is_serial_sure }));
+            self.last = Some((all, counts, Outage { until, version, doubts, is_serial_sure }));
         }
-        let outage = self.last.as_ref().map(|(_, outage)| Outage { until, ..outage.clone() });
+        let outage = self.last.as_ref().map(|(.., outage)| Outage { until, ..outage.clone() });
         Conclusion { awaits_pledges: outage.is_some(), outage }
     }
 }

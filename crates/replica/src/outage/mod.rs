@@ -7,7 +7,8 @@
 //! the length of a lease it releases no later block.
 //!
 //! **Rule:** a site is in an outage while f + 1 sites in force pledge, and no f + 1 say that they can
-//! vouch. It then serves, marked, each fact that f + 1 pledges leave in no doubt, and its own too.
+//! vouch or are ahead of it. It then serves, marked, each fact that f + 1 pledges leave in no doubt,
+//! and its own too, unless f + 1 sites object: by doubting it, by vouching, or by being ahead.
 //!
 //! | A saved update | Is in the doubts of one of any f + 1 honest sites, because |
 //! |---|---|

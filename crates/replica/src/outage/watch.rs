@@ -2,7 +2,8 @@
 
 use super::{
     Answer, Conclusion, Doubts, Inquiry, Pledges, Position, Question, Witness, Word,
-    doubts::Branches, message::Encoded,
+    doubts::{Branches, Rehearsed},
+    message::Encoded,
 };
 use crate::{
     Replica, Runtime,
@@ -102,6 +103,7 @@ impl Shared {
 /// A replica's own doubts, and what they were worked out from.
 struct Own {
     blocks: Vec<Hash>,
+    rehearsed: Rehearsed,
     doubts: Arc<Doubts>,
     encoded: Encoded,
 }
@@ -193,6 +195,8 @@ impl Replica {
                 let word = pledged.map_or(Word::Abstains, |doubts| Word::Pledges(until, doubts));
                 inquiry.lock().hear(shared.site, word, now);
             }
+            let is_complete = doubts.is_some() && missing.is_none();
+            inquiry.lock().tally.note_executed(if is_complete { head.progress.height } else { 0 });
             let conclusion = inquiry.lock().conclude(&sealed, epoch, doubts, now);
             shared.outage.conclude(conclusion);
             // Executing blocks again must not take the time that a busy replica lacks already.
@@ -224,10 +228,10 @@ impl Replica {
         let position = Position::of(sealed, head.progress.epoch);
         if own.as_ref().is_none_or(|own| (own.doubts.position, &own.blocks) != (position, &digests))
         {
-            let doubts =
-                Doubts { position, changes: branches.changes(&self.shared.cluster, sealed) };
-            *own =
-                Some(Own { blocks: digests, encoded: Encoded::of(&doubts), doubts: doubts.into() });
+            let mut rehearsed = own.take().map(|own| own.rehearsed).unwrap_or_default();
+            let changes = branches.changes(&self.shared.cluster, sealed, &mut rehearsed);
+            let doubts = Arc::new(Doubts { position, changes });
+            *own = Some(Own { blocks: digests, rehearsed, encoded: Encoded::of(&doubts), doubts });
         }
         branches.missing
     }

@@ -10,8 +10,13 @@ use septet_replica::{
     leases::{Fence, Grant, Heights, Leases, Message},
     outage::{Change, Doubts, Finding, Pledges, Position, Tally, Word},
 };
+use septet_server::thread_time;
 use septet_zone::Fact;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 const SITES: usize = 7;
 const QUORUM: usize = 5;
@@ -355,7 +360,7 @@ impl World {
             return replica.outage = None;
         };
         let own = Some(&own).filter(|_| mutant != Some(Mutant::NoOwnDoubts));
-        let (facts, is_sure) = tally.weigh(at(sealed), &pledged, own);
+        let (facts, is_sure) = tally.weigh(at(sealed), &pledged, own, now);
         replica.outage =
             Some((until, sealed, facts, is_sure || mutant == Some(Mutant::SerialIsAlwaysSure)));
     }
@@ -440,6 +445,64 @@ fn a_pledge_does_not_count_under_a_roster_that_its_giver_knows_to_be_replaced() 
         matches!(tally.find(Position { epoch: 5, ..at(9) }, now), Finding::Outage(..))
     };
     assert_eq!([5, 6].map(is_outage), [true, false]);
+}
+
+fn pledge(sealed: u64, facts: &[Fact]) -> Word {
+    let change = Change { height: sealed + 1, serial: sealed as u32 + 1, facts: facts.to_vec() };
+    let changes = if facts.is_empty() { Vec::new() } else { vec![change] };
+    Word::Pledges(Duration::MAX, Doubts { position: at(sealed), changes }.into())
+}
+
+/// What a site at height 9 refuses on these words and whether it shows its serial, if it serves at all.
+fn served_on(words: &[Word], executed: u64) -> Option<(Vec<Fact>, bool)> {
+    let now = Duration::from_secs(100);
+    let mut tally = Tally::new(Timing::new(&Default::default()), SITES, now);
+    (1..).zip(words).for_each(|(site, word)| tally.hear(site, word.clone(), now));
+    tally.note_executed(executed);
+    let Finding::Outage(_, pledged) = tally.find(at(9), now) else { return None };
+    Some(tally.weigh(at(9), &pledged, None, now))
+}
+
+/// Version 10 was saved while the site was down. It and two liars pledge first, and the liars keep the
+/// leases from the other four. Three sites that are back with old disks would say the same.
+#[test]
+fn three_pledges_do_not_outvote_three_sites_that_know_of_a_saved_update() {
+    let saved = Fact::Records([1; 20]);
+    let [clear, doubting, ahead] = [pledge(9, &[]), pledge(9, &[saved]), pledge(10, &[])];
+    let beside = |others: &[&Word], executed| {
+        let words = [&clear; 3].into_iter().chain(others.iter().copied()).cloned();
+        served_on(&Vec::from_iter(words), executed)
+    };
+    let (everything, all_but_it) = (Some((Vec::new(), true)), Some((vec![saved], false)));
+    assert_eq!(beside(&[&ahead; 4], 9), None);
+    assert_eq!(beside(&[&ahead, &Word::Vouches, &Word::Vouches, &clear], 9), None);
+    assert_eq!(beside(&[&doubting, &doubting, &doubting, &clear], 9), all_but_it);
+    assert_eq!(beside(&[&ahead, &Word::Vouches, &doubting, &clear], 9), all_but_it);
+    assert_eq!(beside(&[&clear, &doubting, &doubting], 9), None, "the last has yet to answer");
+    for lie in [&ahead, &doubting, &Word::Vouches] {
+        assert_eq!(beside(&[lie, lie, &Word::Nothing, &Word::Nothing], 9), everything);
+    }
+    // One that lacks only the seal knows by itself what to refuse.
+    assert!(beside(&[&ahead; 4], 10).is_some());
+}
+
+/// Two liars send new lists twenty times a second, and no pledge is renewed while those are weighed.
+#[test]
+fn the_longest_lists_of_two_liars_are_weighed_in_less_time_than_they_take_to_sort() {
+    let cost = |work: &dyn Fn()| {
+        let before = thread_time();
+        work();
+        thread_time() - before
+    };
+    let mut dice = Dice::seed_from_u64(1);
+    let facts: Vec<_> = (0..199_000).map(|_| Fact::Records(dice.random())).collect();
+    let mut words = vec![pledge(9, &facts), pledge(9, &facts), Word::Nothing, Word::Nothing];
+    words.resize(SITES, pledge(9, &facts[..1]));
+    let weighing =
+        cost(&|| assert!(served_on(&words, 9).unwrap().0.iter().all(|it| *it == facts[0])));
+    let sorting = cost(&|| assert_eq!(BTreeSet::from_iter(&facts).len(), facts.len()));
+    println!("weighing took {weighing:?}, and sorting {sorting:?}");
+    assert!(weighing < 2 * sorting, "{weighing:?}, {sorting:?}");
 }
 
 /// A replica works its doubts out on another thread than the one that releases.

@@ -131,6 +131,22 @@ fn a_site_that_starts_without_its_data_volume_answers_from_its_peers_and_says_wh
     rig.expect_vote_of_first_incarnation();
 }
 
+/// Two of four sites are as many as an outage needs, and both have the zone.
+#[test]
+#[should_panic(expected = "the zone is dark")]
+fn known_bug_09_a_site_that_only_stands_in_counts_for_an_outage() {
+    let rig = Rig::start(&["data"]);
+    rig.restart_warden("umount -l c/site-1/data");
+    rig.wait_for_log("no volume is mounted");
+    let serves =
+        |site| dig("127.0.0.1", rig.ports.base + site, "quill. NS").contains("status: NOERROR");
+    rig.succeed("site stop 2 --dir c");
+    wait_for("both to serve", || (serves(1) && serves(4)).then_some(()));
+    rig.succeed("site stop 3 --dir c");
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(serves(1) || serves(4), "the zone is dark");
+}
+
 #[test]
 fn nothing_is_begun_under_the_volume_of_a_whole_site() {
     let rig = Rig::start(&["."]);

@@ -86,7 +86,8 @@ fn candidates_whose_writes_fail_do_not_get_the_serving_replica_stopped() {
     wait_until("a candidate has begun", || cluster.site_dir(4).join("secrets/2").exists());
     load.wait_for_rounds(20);
     assert!(cluster.replica(4) == Some(replica) && recovery.try_wait().unwrap().is_none());
-    assert!(!cluster.query(4, "quill.", Rtype::SOA).marked);
+    let reply = cluster.first_reply(4, "quill.", Rtype::SOA);
+    assert!(reply.serial().is_some() && !reply.marked, "{reply:?}");
     recovery.kill().and_then(|()| recovery.wait()).unwrap();
 }
 
@@ -249,6 +250,24 @@ fn sites_whose_disks_have_failed_serve_in_an_outage() {
     thread::sleep(Duration::from_secs(1));
     wait_until("the three serve", || (1..=3).all(|site| serves_marked(&cluster, site)));
     assert!((1..=3).all(|site| is_failing(site) && page(&cluster, site, "/healthz").is_some()));
+}
+
+/// Two of four sites are as many as an outage needs.
+#[test]
+#[should_panic(expected = "the site with the failed disk refuses")]
+fn known_bug_09_a_site_whose_disk_failed_before_the_last_update_serves_in_an_outage() {
+    let cluster = small_cluster().sites(4).start();
+    limit_file_size(&cluster, 4, 0);
+    let is_failing = || status(&cluster, 4).cannot_vote == Some(CannotVote::DiskFailing);
+    wait_until("the replica finds its disk failing", is_failing);
+    let before = status(&cluster, 4).serial;
+    cluster.save("r1", "update add late.quill. 3600 NS ns.example.");
+    wait_until("site 1 has sealed that", || status(&cluster, 1).serial > before);
+    (2..=3).for_each(|site| cluster.kill(site));
+    wait_until("there is an outage", || status(&cluster, 1).is_in_outage);
+    thread::sleep(Duration::from_secs(2));
+    let reply = cluster.first_reply(4, "quill.", Rtype::DNSKEY);
+    assert!(reply.marked, "the site with the failed disk refuses");
 }
 
 /// A folder in its place gives a lasting read error, as a bad sector does.

@@ -66,7 +66,7 @@ impl<'a> Resolver<'a> {
         let answered: Vec<_> =
             answered.filter(|(_, reply)| reply.rcode == Rcode::NOERROR).collect();
         let unmarked: Vec<_> = answered.iter().filter(|(_, reply)| !reply.marked).collect();
-        for (saved, reply) in &unmarked {
+        for (saved, reply) in &answered {
             let target = &reply.records(Rtype::NS).next().unwrap().rdata;
             let count = str::from_utf8(&target[2..=usize::from(target[0])]).unwrap();
             assert!(
