@@ -108,6 +108,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.
 - [review-changes](review-changes.md): the later changes, and each test that changed with them.
 - [review-of-tests](review-of-tests.md): each test that changed with short leases and fair shares, and five that had become weaker. Later, the attackers that a new defence had blunted.
+- [review-of-changed-tests](review-of-changed-tests.md): whether the tests that the fixes below changed are as strict as before.
 - [promise-check](promise-check.md): every promise, checked again on real processes after the fixes below.
 
 ## Bugs
@@ -179,12 +180,17 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 58](bug-58-refusals-beside-two-hostile-sites.md): honest sites refuse or hold answers beside two hostile ones, or at a handover (open).
 - [Bug 59](bug-59-undiagnosed.md): failures that nobody has diagnosed.
 - [Bug 60](bug-60-expired-signatures-after-a-stop.md): expired signatures are sent after a stop that outlasts them.
+- [Bug 61](bug-61-flooders.md): a flooder that Simplex had cut off went on flooding.
 - [Bug 62](bug-62-guard-shows-a-doubted-serial.md): in an outage a guard showed a serial that the sites withheld.
 - [Bug 63](bug-63-unstored-version-counted-as-stored.md): an outage could make a guard report a false rollback.
 - [Bug 64, in part](bug-64-early-seal-raises-a-guards-floor.md): an early seal ends a guard's answers for the rest of an outage.
 - [Bug 65](bug-65-time-counted-twice.md): two hostile leaders could put the reckoned date ahead while all clocks were right.
+- [Bug 66](bug-66-dark-after-a-missed-handover.md): a site that has missed an unsealed handover is dark in an outage.
 - [Bug 69](bug-69-silent-sites.md): two silent sites kept a thief in place.
 - [Bug 70](bug-70-dark-under-overload.md): with too few cores, a backlog is not worked off, and most queries are refused meanwhile.
 - [Bug 71](bug-71-dark-after-a-restored-quorum.md): after five sites are restored, the whole zone is dark for 20 s.
 - [Bug 72](bug-72-pin-set-aside.md): a taken port set the pinned executable aside.
+- [Bug 73](bug-73-backlog-on-two-connections.md): one backlog on a link's two connections had an honest site shunned.
 - [Bug 77](bug-77-places-for-exports.md): one hostile site could stop all exports.
+- [Bug 87](bug-87-three-pledges-outvote-four-sites.md): a site that was behind served stale answers, though four sites in reach told it so.
+- [Bug 88](bug-88-long-lists-of-doubts.md): a liar's long list of doubts held up the pledges of an outage.

@@ -34,7 +34,10 @@ others, requires three sound sites in reach to serve within 3 s, and catches fou
 The first version of this fix panicked in seed 9000062: a restarted `false-time` site executed its own proposal, whose date overflowed. Blocks that no voter
 could accept are now passed over (`a_proposal_with_a_date_that_no_quorum_accepts_is_not_executed`).
 
-**Cost.**
+`septet up` at first took a marked answer for a sign that the cluster is ready, and so never said that a date needs confirming. It now waits for unmarked ones
+(`up_resumes_after_a_short_stop_and_asks_after_a_long_one`, which failed).
+
+**Cost.** [docs/performance.md](../docs/performance.md) has the measurements.
 
 - One or two sites that hear nobody refuse all queries, even if they are the last. No rule can serve those and keep P2 for sites that are cut off.
 - A site with a failing disk, a process that stands in, and a site that is short of cores refuse where they gave marked answers. If all sites are

@@ -23,7 +23,7 @@ Votes now count too (`consensus/attendance.rs`).
 ## The tests
 
 Seed 133295 is among the fixed seeds, and `a_disk_that_is_well_again_ends_the_long_timeouts_that_its_hang_has_caused` plays six hangs. In three of them
-the hostile sites also stop voting to give views up, so that only the first rule can help. Both tests fail without the two rules.
+the hostile sites also stop voting to give views up, so that only the first rule can help. Both tests were seen to fail without the two rules, the second in all six hangs.
 
 ## What is still open
 

@@ -185,7 +185,9 @@ fn it_follows_the_roster_while_sites_are_replaced() {
     wait_until("all new keys are pinned", || {
         guard.count("septet_guard_site_in_reach").unwrap() == 4
     });
-    wait_until("answers are unmarked", || !guard.ask("quill.", Rtype::SOA).unwrap().marked);
+    wait_until("answers are unmarked", || {
+        guard.ask("quill.", Rtype::SOA).is_ok_and(|it| it.serial().is_some() && !it.marked)
+    });
     assert_eq!(guard.count("septet_guard_lies_total").unwrap(), 0, "{}", guard.log());
 }
 

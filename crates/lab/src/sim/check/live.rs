@@ -33,8 +33,8 @@ pub struct Live {
     quorums: Vec<Quorum>,
     /// Since when a site should have known of an outage.
     dark_since: BTreeMap<Site, Duration>,
-    /// Those of them that have lacked a version meanwhile.
-    were_behind: BTreeSet<Site>,
+    /// When each of them has last lacked a version.
+    behind_at: BTreeMap<Site, Duration>,
     /// Since when a site has refused every query, though it is one of 2f + 1 that are ready.
     refusing_since: BTreeMap<Site, Duration>,
     /// Only for the log: the sites that have ever lost their turns.
@@ -75,7 +75,7 @@ impl Live {
             lateness: None,
             quorums,
             dark_since,
-            were_behind: BTreeSet::new(),
+            behind_at: BTreeMap::new(),
             refusing_since,
             benched,
         }
@@ -168,14 +168,14 @@ impl Live {
         let mut heights = Vec::from_iter(witnesses.iter().map(height));
         heights.sort_unstable();
         let common_height = heights.into_iter().nth_back(faults).flatten();
-        self.were_behind.retain(|site| self.dark_since.contains_key(site));
+        self.behind_at.retain(|site, _| self.dark_since.contains_key(site));
         for (site, since) in &self.dark_since {
             // A site that is behind f + 1 others must catch up before it answers. It has as long
-            // for that as for its vote.
-            self.were_behind.extend((height(site) < common_height).then_some(*site));
-            let was_behind = self.were_behind.contains(site);
+            // for that as for its vote, and the usual time once it has.
+            self.behind_at.extend((height(site) < common_height).then_some((*site, now)));
+            let able_since = self.behind_at.get(site).unwrap_or(since);
             ensure!(
-                now - *since <= if was_behind { RESUMING_LIMIT } else { DARKNESS_LIMIT },
+                now - *since <= RESUMING_LIMIT && now - *able_since <= DARKNESS_LIMIT,
                 "site {site} has refused since {since:.3?}, in an outage with {witnesses:?}"
             );
         }

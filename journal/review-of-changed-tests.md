@@ -1,0 +1,47 @@
+# A review of the changed tests
+
+The fixes after 91a8ce8 changed some existing tests. A reviewer who wrote none of those changes read the ones below, as of b99ed8a, and ran nothing.
+The others are reviewed in the bugs' own files, under "An attempt to break it". "The Rules" are the Rules for serving. No test was newly set to be ignored.
+
+## Changed tests and checkers
+
+| Test or checker | Verdict |
+|---|---|
+| The promise check: refusals beyond two faults | **Weaker than the Rules require.** Only a refusal of the DNSKEY or of an imported name's referral now fails a run. A site may refuse the SOA, every denial and every name that was ever updated, for a whole outage, though no block changes them. Such refusals are still counted and printed. |
+| `crates/check`: `Windows::may_refuse` | **Weaker than the Rules require,** in the same way: beyond two faults it excuses any refusal of a changing name or a serial. It also excuses a site with a failing disk during an outage, where Rule 4 has it serve. |
+| The simulator: `expect_light` | **Weaker than its reason requires.** After a test failed, its limit went from 3 s to 10 s for a site that is behind. That site must indeed catch up first, but it keeps the 10 s after it has done so. The check is new since 91a8ce8. *Since mended: it has 3 s once it has caught up.* |
+| `candidates_whose_writes_fail_do_not_get_the_serving_replica_stopped`, `it_follows_the_roster_while_sites_are_replaced` | **Weaker by accident.** Each ends by requiring an answer that is "not marked". What was marked is now SERVFAIL, which has no mark and so passes. *Since mended: both require the SOA.* |
+| The simulator: no 500 ms of refusals | Weaker, as the Rules choose: it binds only the sites of a ready quorum. `expect_light` covers outages, but it looks at a site's state and not at its replies, and leaves out sites with failing disks. |
+| The promise check: one or two sites alone | Weaker, as Rule 5 chooses. A new check requires that they refuse. |
+| The promise check: the rest | Stricter, by five checks of the Rules and eleven scenarios. No limit has changed. The recorder now ignores names that begin with z. The simulated links and the lab get a higher CPU priority, and *light* runs have less load, so their times do not compare with earlier ones. |
+| `Cluster::query` | Slightly weaker: it asks again for 5 s after SERVFAIL, where it used to accept a marked answer at once. |
+| `with_three_down_updates_get_servfail_and_later_resume` | Weaker: it asks for the apex, since a writer's name may be in doubt. `unbound_resolves_from_four_sites_or_three_…` asks for a saved name. |
+| The simulator's P2 and P3, the freshness in `crates/check`, `assert_not_stale` | Stricter: a mark no longer excuses an answer. In `crates/check` it still excuses a proof for a guard. |
+| Tests that expected a marked answer outside an outage (`rule`, `waiting`, `guarded`, `disks`, `forks`, `attacker`, `answers`, `volumes`, `boot`, `warden`) | As strict. They require the refusal, or set up an outage or `--serve-stale` and require the answer. |
+| `a_retransmission_is_not_a_second_update`, `a_datagram_that_may_be_a_retransmission_or_not_…` | As strict. They require SERVFAIL, since NOERROR could be false ([bug 12](bug-12-repeated-message.md)), and still that nothing is applied twice. |
+| `a_replica_whose_vote_is_needed_runs_on_until_its_recovery_is_overdue`, `three_sites_show_that_the_log_moves_and_two_do_not` | Weaker than their first versions, which pinned [bug 69](bug-69-silent-sites.md): 59 s in place of 1,000 s. What was given up is `known_bug_49_an_overdue_recovery_…`. The warden's model is stricter. |
+| `a_flood_in_every_lane_and_at_every_transfer_port_is_borne` | As strict as at 91a8ce8, where a flood counted as a lie. No test requires that an oversized message makes a liar. |
+| `bad_chunks_and_steps_are_named_and_spoil_no_recovery` | Stricter: exactly the two hostile sites are suspected, and nobody is called a liar. |
+| `a_fetch_that_stalls_while_few_peers_are_ahead_is_found` | Weaker: it may search 24 rounds in place of one. It is deterministic, and tests the search and not the server. |
+| `an_upgrade_is_a_new_pin_…`, `unfit_sites_get_their_own_folders_back_…` | As strict. Each now waits for a state that it had assumed. A warden that is killed while a release is still on trial is not part of the first. |
+| `a_peers_evidence_outlasts_that_peer_and_a_restart`, `a_candidate_from_before_the_first_seal_…`, `sites_without_room_for_two_…` | As strict. Their scenes follow the new behaviour. |
+| `a_whole_history_is_pinned` | As strict. Its digest follows the changed formats. |
+| `registrars_that_fill_the_pool_together_…` | Stricter, by an upper bound. |
+| Setups that were moved to functions in `starvation`, `warden`, `clock`, `fitness` and `mempool` | As strict. |
+
+## Tests of 91a8ce8 that are gone
+
+Each of the twelve has a successor.
+
+| Gone | Successor | Verdict |
+|---|---|---|
+| `a_registrar_that_keeps_changing_others_nsec3_records_makes_no_query_wait` | `…_makes_no_referral_wait` | Weaker, as Rule 3 requires: 50% of denials may wait, in place of 1%. Referrals have the same limit and load, over 15 s in place of 4 s. |
+| `a_replica_that_cannot_store_a_newer_version_from_another_folder_answers_from_its_own` | `…_keeps_its_own_and_denies_nothing` | As strict, for a refusal. |
+| `a_wait_ends_marked_at_the_time_limit_or_when_the_replica_is_cut_off` | `a_wait_ends_in_a_refusal_…` | As strict, with one more case. |
+| `what_cannot_be_vouched_for_is_marked_or_refused` | `what_cannot_be_vouched_for_is_refused_and_only_a_guard_gets_it_marked`, `in_an_outage_all_is_served_that_is_not_in_doubt` | Stricter. |
+| `a_replica_that_returns_from_a_suspension_does_not_get_the_reserve` | `…_has_the_room_that_it_had_and_not_the_reserve` | As strict, by an earlier review. |
+| `a_site_that_moves_back_to_an_old_machine_revives_none_of_its_tickets` | `a_site_does_not_move_back_to_an_old_site_key_and_revives_none_of_its_tickets` | As strict, by an earlier review. |
+| `an_update_near_its_expiry_is_not_sent` | `an_update_is_sent_until_it_has_expired_and_no_longer` | As strict. The old one pinned bug 34. |
+| `it_takes_five_sites_to_make_the_client_give_up_an_attempt_in_a_race` | `no_number_of_sites_that_say_servfail_makes_the_client_give_up` | Stricter. The old one pinned bug 56. |
+| `the_losers_of_a_race_stay_out_of_the_log_and_get_no_receipt`, `while_the_signers_are_behind_only_hopeless_attempts_are_turned_away`, `an_attempt_waits_for_the_deletion_of_its_name_but_not_for_long_nor_against_a_peer` | `every_loser_of_a_race_is_refused_for_good_even_while_the_signers_are_behind`, `in_a_race_beside_paused_sites_…` | As strict. The old ones pinned the shortcuts of bug 56, which are gone. |
+| `updates_beyond_the_budget_get_servfail_until_there_is_room` | `waiting_updates_keep_no_message_and_take_no_room_from_another_connection`, `registrars_that_fill_the_pool_together_…` | As strict. The shared budget was bug 44. |
