@@ -11,3 +11,5 @@ The pledges come when the wardens start the old replicas again, 20 s after the t
 **A cure to try.** Let the old replica go on running, without a vote, to follow the zone and to pledge. If a site has lost its keys too, only `serve_stale` helps ([the runbook](../docs/runbooks/last-sites.md)).
 
 **Test.** lab: `known_bug_71_a_restored_quorum_beside_a_sound_site_leaves_the_zone_dark`, which is expected to fail.
+
+The same cause showed in `long-outage`: the wardens of two of four survivors restarted their replicas at once, and queries were refused until those had loaded the zone.

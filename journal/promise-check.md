@@ -1,8 +1,8 @@
 # The promises, checked again
 
 [The check](../experiments/promise-check/README.md) was run against [the 77 promises](../docs/promise-list.md) while the bugs of commit 91a8ce8 were being fixed, by someone who wrote none
-of the fixes. Each run was made once, on a new seed, with the newest commit that had been built. So **no one commit was checked as a whole**, and what came after e752e2c was not checked at all.
-The verdicts rest on the runs from 5bca6d5 on, the commit with the Rules for serving, unless they name an earlier one: 24 runs, with 266,291 updates, 5,248,023 questions and 689 whole zones.
+of the fixes. Each run was made once, on a new seed, with the newest commit that had been built. So **no one commit was checked as a whole**, and what came after a76516c was not checked at all.
+The verdicts rest on the runs from 5bca6d5 on, the commit with the Rules for serving, unless they name an earlier one: 37 runs, with 452,478 updates, 8,292,143 questions and 1,127 whole zones.
 
 **In those runs no saved update was lost, no verdict was wrong, and no honest site or guard gave a stale or forged answer within two faults.**
 
@@ -15,11 +15,11 @@ They were judged besides the promises, since they choose a right answer over som
 
 | Rule | At 91a8ce8 | Now |
 |---|---|---|
-| 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Broken at every cut and restart | Kept, in 1,115,486 answers |
-| 2. However many sites have crashed, none answers without an update that it has acknowledged | Broken | Kept, in 1,494,481 answers |
-| 3. A denial waits like any answer that shows the serial | Broken with no fault | Kept, in 618,296 denials |
-| 4. In an outage, three honest sites in reach of each other serve, also without EDNS, and pass `/healthz` | Broken without EDNS, and for `/healthz` | **Broken** by bugs [70](bug-70-dark-under-overload.md) and [71](bug-71-dark-after-a-restored-quorum.md), and for a second or two when an outage begins or changes on busy cores. Otherwise kept for all that no block on its way could change. The SOA was refused throughout most outages |
-| 5. One or two sites that hear nobody refuse | They served | Kept, in 31,604 replies. The switch `serve_stale` was not checked |
+| 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Broken at every cut and restart | Kept, in 1,891,805 answers |
+| 2. However many sites have crashed, none answers without an update that it has acknowledged | Broken | Kept, in 2,370,448 answers |
+| 3. A denial waits like any answer that shows the serial | Broken with no fault | Kept, in 1,053,510 denials |
+| 4. In an outage, three honest sites in reach of each other serve, also without EDNS, and pass `/healthz` | Broken without EDNS, and for `/healthz` | **Broken** by bugs [70](bug-70-dark-under-overload.md) and [71](bug-71-dark-after-a-restored-quorum.md), and for some seconds on busy cores: when an outage begins or ends, and while links are cut one way. Otherwise kept for all that no block on its way could change. The SOA was refused throughout most outages |
+| 5. One or two sites that hear nobody refuse | They served | Kept, in 53,458 replies. The switch `serve_stale` was not checked |
 
 ## Verdicts
 
@@ -37,11 +37,11 @@ They were judged besides the promises, since they choose a right answer over som
 | B8 | Kept | No matching serial fell, in SOA answers or denials. |
 | B9 | Not checked | It takes two sites' secrets. No signature on uncommitted data was seen. |
 | B10 | Not checked | No client's record can show it. |
-| B11 | **Broken**, bug 70 | At full load on too few cores (`many`, `split`). Kept at full load in `two`, `old-disk` and `guard-handover`, and in the light runs. |
-| B12 | **Broken**, bugs 70 and 43 (known) | Kept in `two` and in the light runs. |
-| B13 | **Broken**, bug 22 (known) | Not checked under loss. |
-| B14 | **Broken**, bugs 61, and 54 and 57 (known) | Beside two flooders updates took 14.6 s in a light run at 93d0ff2, against 2.05 s at 91a8ce8. Kept in `liars`, at 0.93 s. |
-| B15 | **Broken**, bug 56 (known) | `race` and `stampede` were late by 4 to 15 s at c5d2e83, on too few cores, and `race` also at 91a8ce8. Its light run was on time. |
+| B11 | **Broken**, bugs 70, and 49 (known) | At full load on too few cores (`many`, `split`). On the map with two sites down, 1 of 4,198 updates took 2.05 s (`world`, light). Kept at full load in `two`, `old-disk` and `guard-handover`. |
+| B12 | **Broken**, bugs 70, and 43 (known) | Kept in `two` and in the light runs of `many` and `split`. After a one-way cut, 1 of 768 updates took 2.003 s (`one-way`, light). |
+| B13 | **Broken**, bugs 22 and 54 (known) | The one late update of B11, on busy cores. With 1% loss on the map the slowest took 1.31 s (`world`, light). |
+| B14 | **Broken**, bugs 54 and 57 (known) | Kept in `liars` at full load, at 0.93 s. Beside two flooders, light runs took over 70 s (502c0ca) and 14.6 s (93d0ff2), which led to bug 61. But later ones took 1.9 and 0.71 s before its fix, with more of the cores, so that was largely starvation. |
+| B15 | **Broken**, bug 56 | Every run of `race` and `stampede` with 300 other updates a second was late, also at 91a8ce8. Of two light runs one was on time, and one took 8.3 s while it had under four cores. |
 | B16 | **Broken**: chosen, and bugs 70 and 71 | One or two sites that are alone refuse, and so do all for what a block on its way may change. |
 | B17 | Kept | `liars`, at full load. |
 | B18 | **Broken**, bugs 41 and 58 (known) | Kept in the runs: a thief that fills the disk is now replaced (`thief`, at 93d0ff2). |
@@ -49,11 +49,11 @@ They were judged besides the promises, since they choose a right answer over som
 | B20 | Not checked | The same. |
 | U1 | **Broken**, bug 25 (known) | Kept in every run. |
 | U2 | **Broken**, bug 23 (known) | Kept for old and empty disks at 1, 2, 3, 5 and 6 sites, beside a sound one. Not if all are restored (`rollback`). |
-| U3 | **Broken**, bug 23 (known) | The same. No fork showed in those runs. |
-| U4 | **Broken**, bug 23 | In `rollback` all seven are restored, and go on without saved updates. Kept in all other runs. |
+| U3 | **Broken**, bugs 23 and 24 (known) | The same. No fork showed in those runs. |
+| U4 | **Broken**, bugs 23, and 24 (known) | In `rollback` all seven are restored, and go on without saved updates. Kept in all other runs. |
 | U5 | Kept | Every signature was by the first key, also after a rescue. |
 | D1 | **Broken**, bug 60 | 379 answers had expired signatures after a long stop (`renewal`). All others validated. |
-| D2 | Kept | Also for answers without EDNS in outages. Bug 25 was not played. |
+| D2 | **Broken**, bug 25 (known) | Kept in every run, also for answers without EDNS in outages. |
 | D3 | Kept | Also beside names that a registrar had ground (`registrars`). |
 | D4 | Kept | Values and serials. |
 | D5 | Kept |  |
@@ -65,14 +65,14 @@ They were judged besides the promises, since they choose a right answer over som
 | D11 | **Broken**, bug 60 | Signatures of 60 s were renewed in time beside two sites that were down. |
 | D12 | Kept | `ldns-verify-zone` accepted every export. Unbound validated answers and denials in peace, with two sites cut off, and with four and three left. |
 | D13 | Kept |  |
-| D14 | Kept | The open parts of bugs 26 and 27 were not played. |
+| D14 | Kept | The open parts of bugs 26 and 27, which concern dates, were not played. |
 | D15 | **Broken**, bug 31 (known) | Kept in every run. |
 | D16 | Kept | `power`, and 29 cuts by `power-cuts.py` with its controls. |
-| D17 | **Broken**, bugs 70 and 61 | As B11 and B14. The formula was not judged on these cores. |
-| D18 | Not checked |  |
-| D19 | Kept in part | Every update that was sent again got an outcome once five sites voted. Loss and slow disks were not played. |
-| D20 | **Broken**, bug 56 (known) | As B15. Every race had one winner, and the losers now get a refusal. |
-| D21 | **Broken**, bugs 32 and 57 (known) | Kept beside two hostile registrars (`registrars`, at 502c0ca). |
+| D17 | **Broken**, bug 70 | As B11. The formula was not judged on these cores. |
+| D18 | Kept | `world`, light. |
+| D19 | Kept in part | Every update that was sent again got an outcome once five sites voted, also with 1% loss. Slow disks were played only by `power-cuts.py`, and the 15 s were not judged. |
+| D20 | **Broken**, bug 56 | As B15. Every race had one winner, and the losers now get a refusal. |
+| D21 | **Broken**, bugs 32 and 57 (known) | Beside two hostile registrars no update of another was late or refused (`registrars`). |
 | D22 | Kept | Every verdict had its signature, also at handovers. |
 | D23 | Kept | Every receipt verified, and no doctored one did. |
 | D24 | Kept | Its exit statuses were right. It was late where all updates were. |
@@ -82,22 +82,22 @@ They were judged besides the promises, since they choose a right answer over som
 | D28 | Kept |  |
 | D29 | Kept |  |
 | D30 | Kept |  |
-| D31 | **Broken**: chosen, and bugs 70, 71 and 64 (known) | A guard refuses unless three sites bear the answer out. No guard lost a query. |
+| D31 | **Broken**: chosen, and bugs 45, 70, 71, and 64 (known) | A guard refuses unless three sites bear the answer out. One that a stranger flooded lost 128 of 420 queries over TCP, and none over UDP (`stranger`). |
 | D32 | Kept | Every verdict was right, and updates that are signed for 9 s are saved (93d0ff2). TSIG was not checked. |
 | D33 | **Broken**, bug 16 (known) | Kept in every run. Nobody was on the path of `septet status`. |
 | D34 | Kept | Both guards and status reported it (`rollback`). One guard had been down meanwhile. |
 | D35 | Kept |  |
-| D36 | Kept | No transfer was torn, and Knot caught up. Two transfers were cut short, on busy cores. |
-| D37 | **Broken**, bug 58 (known) | Kept in `two` and `guard-handover`. The 0.9 s were not checked. |
-| D38 | **Broken**, bugs 70, and 43 and 53 (known) | Kept in `power` and in the light run of `many`. |
+| D36 | Kept | No transfer was torn, and Knot caught up. Three final transfers failed on busy cores, and all did while five or six old disks stopped the log. |
+| D37 | **Broken**, bug 58 | On busy cores 1 of 280,147 queries was refused at 30 handovers beside two paused sites (`guard-pause`, light), and none at the guards. Kept in `two` and `guard-handover`. The 0.9 s were not checked. |
+| D38 | **Broken**, bugs 70, and 43 and 53 (known) | Kept in `power`, in `power-cuts.py` and in the light runs of `many`. |
 | D39 | Kept | `two`, `old-disk`, `many`. Three old disks now heal too, in 24 s, and five or six do not. |
-| D40 | **Broken**: chosen | Such a site refuses. It lost no query, and voted again by itself (`full-disk`). |
-| D41 | Not checked |  |
-| D42 | Not checked |  |
+| D40 | **Broken**: chosen, and bug 50 (known) | Such a site refuses. It lost no query, and voted again by itself (`full-disk`). |
+| D41 | **Broken**, bug 71 | No query was lost while the outage lasted. But when two of four survivors were restarted at once, sites refused for a moment (`long-outage`, light, second 37). Twelve queries were lost just after its end. |
+| D42 | Not checked | No scenario changes `site.toml` or the release, and `septet-check` was not run. |
 | D43 | **Broken**, bugs 26 and 29 (known) | Kept in a light run of `clocks`, with steps from -20 hours to a year. |
 | D44 | Kept | `clocks`, light. |
-| D45 | **Broken**, bug 61 | As B14. No answer was stale or wrong. |
-| D46 | Not checked |  |
+| D45 | **Broken**, bug 58 | A few refusals beside two flooders or liars, on busy cores. No answer was stale or wrong. |
+| D46 | Kept, but for the guard | None of five connections was closed, and no update to the sites took over 1.6 s (`stranger`). The flooded sites refused some queries. The guard, which was flooded too, was late by up to 10 s (bug 45). |
 | D47 | Not checked | No client's record can show it. The files of old secrets left the disks (`thief`). |
 | D48 | **Broken**, bug 41 (known) | Kept in `thief`. |
 | D49 | Kept in part | It missed no site that was gone, and counted no fault at a routine handover. It counted starved sites as faults. |
@@ -126,6 +126,8 @@ for the SOA, and a third for names that have just changed, in a zone of a few th
 | Three come back with old disks (`three-old`) | The other four | 10% | 0% |
 | Six do (`six-old`) | All seven | 18% | 99% (bug 71) |
 | Two full disks (`full-disk`) | Those two | 14% | 99% |
+| Three down for 100 s (`long-outage`, now light) | The other four | 10% | 34% |
+| The same | Guards | 10% | 34% |
 
 With no fault, the median answer of a site took 3.5 ms and now 7.2 ms, since denials wait, and its p99 115 and 111 ms. The p99 of updates was 336 and 333 ms. Those are single runs of `old-disk`, at 25 ms, and include its one restart.
 
@@ -137,12 +139,15 @@ With no fault, the median answer of a site took 3.5 ms and now 7.2 ms, since den
 - In 9410057 it counted five sites that were cut off from the other two as gone. In `three-old`, `five-old` and `six-old` it counts the cluster as healthy 10 s after the fault.
 - From 9410054 on, Rule 4 sets the exit status only for answers that no update can change. From 9410049 on the lab's processes, and from 9410057 on the link emulator, get a larger share of the cores.
 
+Not run at all: `septet-check`, `large`, `loss`, `blackhole`, `bridges`, `unplug`, `together`, `status`, `strict`, `world-far`, `world-restart` and `world-hostile`.
+
 The controls worked: without fences the judge found 15,093 stale answers (9410000), and it found all four violations that `doctor` planted in the record of 9410001.
 
 ## Every run
 
 The slowest update is of those sent to all sites with at most two faults. The last column counts the broken tests of each kind, without those that are chosen or beyond DNSSEC.
-`queries` are those that were refused, marked, late or lost. `brief`, `user` and `rule 1` to `rule 3` are stale answers and falling serials.
+`queries` are those that were refused, marked, late or lost. `brief`, `user` and `rule 1` to `rule 3` are stale answers and falling serials. The `safe` complaints from 5bca6d5 on are bug 60 (`renewal`),
+updates that got no outcome (`five-old`, `six-old`), and the check's own error in 9410053. In 9410039 a stalled site's last transfer lacked three acknowledged updates, which the export had.
 
 | Seed | Commit | Scenario | Slowest update, s | Result |
 |---|---|---|--:|---|
@@ -220,4 +225,17 @@ The slowest update is of those sent to all sites with at most two faults. The la
 | 9410071 | e752e2c | `stock` | 0.57 | other 1, rule 4 12 |
 | 9410072 | e752e2c | `long-outage-light` | 0.56 | queries 781, rule 4 555 |
 | 9410073 | e752e2c | `replace-light` | 0.49 | held |
+| 9410074 | e752e2c | `one-way-light` | 1.39 | late updates 1, queries 153, rule 4 457 |
 | 9410075 | e752e2c | `stranger` | 1.56 | late updates 240, queries 1,153 |
+| 9410076 | e752e2c | `race-light` | 6.06 | late updates 30,231, other 1, queries 2,634 |
+| 9410077 | e752e2c | `guard-pause-light` | 1.10 | queries 4 |
+| 9410078 | e752e2c | `world-light` | 2.05 | late updates 1 |
+| 9410079 | 3da8b06 | `three-left-light` | 1.13 | other 1, queries 834, rule 4 244 |
+| 9410080 | 3da8b06 | `registrars` | 1.50 | queries 592 |
+| 9410081 | 3da8b06 | `flooders-light` | 1.90 | queries 12, rule 4 115 |
+| 9410082 | 768c2e4 | `split-light` | 0.36 | rule 4 17 |
+| 9410083 | 768c2e4 | `many-light` | 0.43 | queries 5, rule 4 23 |
+| 9410084 | 0ec48b1 | `power-far-light` | 0.34 | rule 4 4 |
+| 9410085 | 0ec48b1 | `flooders-light` | 0.71 | rule 4 3 |
+| 9410086 | 364b3db | `two` | 0.35 | held |
+| 9410087 | a76516c | `flooders-light` | 0.92 | queries 5, rule 4 32 |
