@@ -1,6 +1,6 @@
 # Bug 70: with too few cores, a backlog is not worked off, and most queries are refused meanwhile
 
-**Open. One thing that fed it is mended, and the scenario has not been run since.** It breaks B11, B12, B16 and D38 of [the list of promises](../docs/promise-list.md).
+**Open. One thing that fed it is mended, and it did not show in the one run since.** It breaks B11, B12, B16 and D38 of [the list of promises](../docs/promise-list.md).
 
 **How it showed.** In the scenario `many` of [the promise check](promise-check.md), seven sites and their clients had about five busy cores in all, for 300 updates a second and a recovery of each site every 20 s.
 After an outage, 1,000 updates and several handovers were waiting. The cluster then saved about 40 updates a second, in blocks that took several seconds, for over 70 s with no fault left. Leases came and went, and
@@ -11,5 +11,6 @@ in many seconds half or all of the queries got SERVFAIL, also those for the DNSK
 
 A site without a lease also executed its whole backlog again for each new block, for up to half of a core's time. It now executes each block once more, and no oftener
 ([the review of bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md#an-attempt-to-break-it) has the test).
+After that change, the slowest update of `many` took 1.65 s at full load (seed 9410088). But the machine was quieter then, and the link emulator had priority, so that does not show that it is gone.
 
 **Test.** There is none of the overload itself that is deterministic, since computing takes no time in the simulator. [Bug 58](bug-58-refusals-beside-two-hostile-sites.md) has a test of the refusals that follow a lost lease.

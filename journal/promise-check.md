@@ -1,13 +1,14 @@
 # The promises, checked again
 
 [The check](../experiments/promise-check/README.md) was run against [the 77 promises](../docs/promise-list.md) while the bugs of commit 91a8ce8 were being fixed, by someone who wrote none
-of the fixes. Each run was made once, on a new seed, with the newest commit that had been built. So **no one commit was checked as a whole**, and what came after a76516c was not checked at all.
-The verdicts rest on the runs from 5bca6d5 on, the commit with the Rules for serving, unless they name an earlier one: 37 runs, with 452,478 updates, 8,292,143 questions and 1,127 whole zones.
+of the fixes. Each run was made once, on a new seed, with the newest commit that had been built. So **no one commit was checked as a whole**, and what came after a829c26 was not checked at all.
+The verdicts rest on the runs from 5bca6d5 on, the commit with the Rules for serving, unless they name an earlier one: 40 runs, with 514,198 updates, 9,017,189 questions and 1,218 whole zones.
 
 **In those runs no saved update was lost, no verdict was wrong, and no honest site or guard gave a stale or forged answer within two faults.**
 
 **The machine was overloaded.** The runs had 8 of its 32 cores, shared them with compilers and other tests, and often got only five. The check is meant for 10 free ones. At its full load of 300 updates a second,
 91a8ce8 was late here in scenarios that it had passed elsewhere. So times were also judged in *light* runs, with 40 updates a second. Those tell a fault in the protocol from a lack of cores, and do not show the 2 s at full load.
+The machine was quieter for the last five runs. In those, `two`, `many` and `liars` were on time at full load, with 0.35, 1.65 and 0.53 s at most, and bug 70 did not show.
 
 ## The Rules for serving
 
@@ -15,11 +16,11 @@ They were judged besides the promises, since they choose a right answer over som
 
 | Rule | At 91a8ce8 | Now |
 |---|---|---|
-| 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Broken at every cut and restart | Kept, in 1,891,805 answers |
-| 2. However many sites have crashed, none answers without an update that it has acknowledged | Broken | Kept, in 2,370,448 answers |
-| 3. A denial waits like any answer that shows the serial | Broken with no fault | Kept, in 1,053,510 denials |
+| 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Broken at every cut and restart | Kept, in 2,041,579 answers |
+| 2. However many sites have crashed, none answers without an update that it has acknowledged | Broken | Kept, in 2,629,725 answers |
+| 3. A denial waits like any answer that shows the serial | Broken with no fault | Kept, in 1,134,902 denials |
 | 4. In an outage, three honest sites in reach of each other serve, also without EDNS, and pass `/healthz` | Broken without EDNS, and for `/healthz` | **Broken** by bugs [70](bug-70-dark-under-overload.md) and [71](bug-71-dark-after-a-restored-quorum.md), and for some seconds on busy cores: when an outage begins or ends, and while links are cut one way. Otherwise kept for all that no block on its way could change. The SOA was refused throughout most outages |
-| 5. One or two sites that hear nobody refuse | They served | Kept, in 53,458 replies. The switch `serve_stale` was not checked |
+| 5. One or two sites that hear nobody refuse | They served | Kept, in 57,599 replies. The switch `serve_stale` was not checked |
 
 ## Verdicts
 
@@ -27,20 +28,20 @@ They were judged besides the promises, since they choose a right answer over som
 
 | | Verdict | Evidence |
 |---|---|---|
-| B1 | **Broken**, bug 40 | A hostile site forged 9,504 referrals (`liars`). Kept for honest sites, for guards and for all signed records. |
+| B1 | **Broken**, bug 40 | A hostile site forged over 9,000 referrals in each run of `liars`. Kept for honest sites, for guards and for all signed records. |
 | B2 | Kept | No serial had two values, and no verdict was contradicted. |
 | B3 | **Broken**, bug 40 | Kept for honest sites: every whole zone was a prefix. |
 | B4 | Kept | In every final export and transfer, also after `many`, `power` and `rescue`. |
 | B5 | Kept | Also for the SOA in denials. |
 | B6 | **Broken**, bug 25 (known) | Kept in every run, marked answers included. No machine was frozen with its clock. |
-| B7 | **Broken**, bug 40 | 727 replayed answers (`liars`). |
+| B7 | **Broken**, bug 40 | Over 700 replayed answers in each run of `liars`. |
 | B8 | Kept | No matching serial fell, in SOA answers or denials. |
 | B9 | Not checked | It takes two sites' secrets. No signature on uncommitted data was seen. |
 | B10 | Not checked | No client's record can show it. |
-| B11 | **Broken**, bugs 70, and 49 (known) | At full load on too few cores (`many`, `split`). On the map with two sites down, 1 of 4,198 updates took 2.05 s (`world`, light). Kept at full load in `two`, `old-disk` and `guard-handover`. |
+| B11 | **Broken**, bugs 70, and 49 (known) | At full load on too few cores (`many`, `split`). On the map with two sites down, 1 of 4,198 updates took 2.05 s (`world`, light). Kept at full load in `two`, `old-disk`, `guard-handover` and the last run of `many`. |
 | B12 | **Broken**, bugs 70, and 43 (known) | Kept in `two` and in the light runs of `many` and `split`. After a one-way cut, 1 of 768 updates took 2.003 s (`one-way`, light). |
 | B13 | **Broken**, bugs 22 and 54 (known) | The one late update of B11, on busy cores. With 1% loss on the map the slowest took 1.31 s (`world`, light). |
-| B14 | **Broken**, bugs 54 and 57 (known) | Kept in `liars` at full load, at 0.93 s. Beside two flooders, light runs took over 70 s (502c0ca) and 14.6 s (93d0ff2), which led to bug 61. But later ones took 1.9 and 0.71 s before its fix, with more of the cores, so that was largely starvation. |
+| B14 | **Broken**, bugs 54 and 57 (known) | Kept in `liars` at full load, at 0.93 s. Beside two flooders, light runs took over 70 s (502c0ca) and 14.6 s (93d0ff2), which led to bug 61. But later ones took 1.9 and 0.71 s before its fix, with more of the cores, so that was largely starvation. After its fix one took 0.92 s. |
 | B15 | **Broken**, bug 56 | Every run of `race` and `stampede` with 300 other updates a second was late, also at 91a8ce8. Of two light runs one was on time, and one took 8.3 s while it had under four cores. |
 | B16 | **Broken**: chosen, and bugs 70 and 71 | One or two sites that are alone refuse, and so do all for what a block on its way may change. |
 | B17 | Kept | `liars`, at full load. |
@@ -58,7 +59,7 @@ They were judged besides the promises, since they choose a right answer over som
 | D4 | Kept | Values and serials. |
 | D5 | Kept |  |
 | D6 | **Broken**: chosen | Such a site refuses, or in an outage answers without EDNS too, and so with no mark. |
-| D7 | **Broken**, bugs 70 and 58 | Refusals on too few cores, and 11 at a guard beside two liars. |
+| D7 | **Broken**, bugs 70 and 58 | Refusals on too few cores, and about a dozen marks or refusals at the guards in each run of `liars`. |
 | D8 | **Broken**, bug 70 | Answers were late in `many` and `split`, and a few in `power`, `renewal` and `liars`, all on busy cores. |
 | D9 | **Broken**: chosen, and bugs 70 and 71 | As B16. No imported name was denied. |
 | D10 | Kept | The two settings are gone. By default no denial's SOA trails and no answer is stale, but answers are marked in an outage. |
@@ -107,7 +108,7 @@ They were judged besides the promises, since they choose a right answer over som
 
 ## What the Rules cost
 
-The share of replies that were SERVFAIL, from the start of a fault until 5 s after its end, in one run each. The faults' lengths and the sites differ with the seed. A fifth of the questions ask for ZONEVERSION, a tenth
+The share of replies that were SERVFAIL, from the start of a fault until 5 s after its end, mostly in one run each. The faults' lengths and the sites differ with the seed. A fifth of the questions ask for ZONEVERSION, a tenth
 for the SOA, and a third for names that have just changed, in a zone of a few thousand names. So far more of them are in doubt in an outage than a resolver's would be.
 
 | Fault | Asked | 91a8ce8 | Now |
@@ -123,7 +124,7 @@ for the SOA, and a third for names that have just changed, in a zone of a few th
 | Three and then four down (`stock`) | The others | 8% | 27% |
 | The same | Guards | 7% | 26% |
 | Four lost, until a rescue (`rescue`) | The survivors | 14% | 11% |
-| Three come back with old disks (`three-old`) | The other four | 10% | 0% |
+| Three come back with old disks (`three-old`) | The other four | 10% | 0%, and 30% in a run with the serial in doubt |
 | Six do (`six-old`) | All seven | 18% | 99% (bug 71) |
 | Two full disks (`full-disk`) | Those two | 14% | 99% |
 | Three down for 100 s (`long-outage`, now light) | The other four | 10% | 34% |
@@ -239,3 +240,6 @@ updates that got no outcome (`five-old`, `six-old`), and the check's own error i
 | 9410085 | 0ec48b1 | `flooders-light` | 0.71 | rule 4 3 |
 | 9410086 | 364b3db | `two` | 0.35 | held |
 | 9410087 | a76516c | `flooders-light` | 0.92 | queries 5, rule 4 32 |
+| 9410088 | b76c096 | `many` | 0.55 | queries 2, rule 4 66 |
+| 9410089 | a829c26 | `three-old` | 0.08 | late updates 37, other 5, queries 27,277, rule 4 18 |
+| 9410090 | a829c26 | `liars` | 0.53 | queries 12 |
