@@ -4,7 +4,7 @@
 of the fixes. Each run was made once, on a new seed, with the newest commit that had been built. So **no one commit was checked as a whole**, and what came after a829c26 was not checked at all.
 The verdicts rest on the runs from 5bca6d5 on, the commit with the Rules for serving, unless they name an earlier one: 40 runs, with 514,198 updates, 9,017,189 questions and 1,218 whole zones.
 
-**In those runs no saved update was lost, no verdict was wrong, and no honest site or guard gave a stale or forged answer within two faults.**
+**In those runs no verdict was wrong, and no honest site or guard gave a stale or forged answer within two faults. Saved updates were lost only in `rollback`, which restores all seven sites from copies.**
 
 **The machine was overloaded.** The runs had 8 of its 32 cores, shared them with compilers and other tests, and often got only five. The check is meant for 10 free ones. At its full load of 300 updates a second,
 91a8ce8 was late here in scenarios that it had passed elsewhere. So times were also judged in *light* runs, with 40 updates a second. Those tell a fault in the protocol from a lack of cores, and do not show the 2 s at full load.
