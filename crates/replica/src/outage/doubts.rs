@@ -48,12 +48,30 @@ pub(super) struct Branches {
 }
 
 impl Branches {
-    /// `head` is the last block that was executed, if it is above `sealed`.
-    pub fn of(blocks: &Blocks, sealed: u64, head: Option<Hash>) -> Self {
-        let (mut found, mut wanted) = (Self::default(), blocks.certified_above(sealed));
+    /// `head` is the last block that was executed, if it is above `sealed`, and `epoch` follows that.
+    pub fn of(blocks: &Blocks, sealed: u64, head: Option<Hash>, epoch: u64) -> Self {
+        Self::among(
+            |digest| blocks.get(digest),
+            blocks.certified_above(sealed),
+            sealed,
+            head,
+            epoch,
+        )
+    }
+
+    fn among(
+        get: impl Fn(&Hash) -> Option<Arc<Held>>,
+        certified: Vec<Hash>,
+        sealed: u64,
+        head: Option<Hash>,
+        epoch: u64,
+    ) -> Self {
+        let (mut found, mut wanted) = (Self::default(), certified);
+        // A block of an epoch that has ended is void, unless it is among the head's ancestors.
+        wanted.retain(|digest| get(digest).is_none_or(|held| held.block.epoch >= epoch));
         wanted.extend(head);
         while let Some(digest) = wanted.pop() {
-            let Some(held) = blocks.get(&digest).filter(|_| found.blocks.len() < MAX_BLOCKS) else {
+            let Some(held) = get(&digest).filter(|_| found.blocks.len() < MAX_BLOCKS) else {
                 found.missing = Some(digest);
                 continue;
             };
@@ -112,6 +130,24 @@ mod tests {
         update::sign,
     };
     use septet_zone::Validity;
+
+    #[test]
+    fn the_void_blocks_of_an_epoch_that_has_ended_do_not_keep_a_site_from_pledging() {
+        let handover = Held::new(Block { height: 11, ..Block::default() }.into());
+        let mut held = BTreeMap::from([(handover.digest, handover.clone())]);
+        for epoch in [0, 1] {
+            let mut parent = handover.digest;
+            for height in 12..12 + 256 {
+                let block = Held::new(Block { epoch, height, parent, ..Block::default() }.into());
+                parent = block.digest;
+                held.insert(parent, block);
+            }
+        }
+        let (get, certified) = (|it: &Hash| held.get(it).cloned(), held.keys().copied().collect());
+        let Branches { blocks, missing } =
+            Branches::among(get, certified, 10, Some(handover.digest), 1);
+        assert_eq!((blocks.len(), missing), (1 + 256, None));
+    }
 
     #[test]
     fn a_proposal_with_a_date_that_no_quorum_accepts_is_not_executed() {

@@ -223,7 +223,7 @@ impl Replica {
     ) -> Option<Hash> {
         let (blocks, _) = self.blocks.get()?;
         let executed = (head.progress.height > sealed.height()).then_some(head.progress.digest);
-        let branches = Branches::of(blocks, sealed.height(), executed);
+        let branches = Branches::of(blocks, sealed.height(), executed, head.progress.epoch);
         let digests: Vec<_> = branches.blocks.keys().map(|(_, digest)| *digest).collect();
         let position = Position::of(sealed, head.progress.epoch);
         if own.as_ref().is_none_or(|own| (own.doubts.position, &own.blocks) != (position, &digests))
