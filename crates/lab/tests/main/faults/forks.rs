@@ -184,6 +184,9 @@ fn nor_does_one_from_an_earlier_key_period_whose_marks_nobody_keeps() {
 fn three_sites_rejoin(harm: [&str; 3], patience: Duration) -> bool {
     let cluster = small_cluster().start();
     for site in 1..=3 {
+        // A snapshot from before this key is one that has lost keys, which is the known bug below.
+        let last_key = cluster.site_dir(site).join("secrets/1/voting-key-3");
+        wait_until("it has made its keys for the next periods", || last_key.exists());
         cluster.stop(site);
         shell(&cluster, site, "cp -a data data.aside; cp -a secrets secrets.aside");
         cluster.start(site);
