@@ -22,8 +22,8 @@ a snapshot is from before the last recovery at any site, which with the default 
 The cure would be a change of roster outside the log, signed by four sound sites and three site keys. That is a rescue made automatic, and was not built.
 `known_bug_24_three_sites_that_have_lost_their_keys_rejoin_four_sound_ones` shows it.
 
-A snapshot also lacks a key if it is from the first second after a founding or a recovery, while the replica makes its keys for the next periods. The test of the rejoin met that
-in 2 of about 20 runs, and now takes its snapshots after those keys are made. Such a replica rejoins and then ends as unfit. Letting it vote without keys of later periods was not tried.
+A snapshot also lacks a key if it is from the first second after a founding or a recovery, while the replica makes its keys for the next periods. Such a replica rejoined and then ended as unfit,
+which failed the test of the rejoin in 2 of about 20 runs. A replica that has rejoined no longer ends for want of a later period's key, and the test now takes such a key from all three sites.
 
 **Cost.** Updates stop for about 25 s. A new request and reply at the transfer port, and a folder `lost-votes`.
 

@@ -134,7 +134,10 @@ impl<E: Runtime> Resharer<E> {
     fn log_keys(&mut self, affairs: &Affairs) -> anyhow::Result<()> {
         let Shared { site, identity, problems, .. } = &*self.shared;
         let Some(member) = affairs.member(*site, identity) else { return Ok(()) };
-        self.keyring.check_upcoming(member, affairs)?;
+        // One that has rejoined is being replaced already, and its vote is needed for that.
+        if !self.shared.rejoining.lock().has_rejoined() {
+            self.keyring.check_upcoming(member, affairs)?;
+        }
         let (queue, identity) = (affairs.roster.key_queue(member), *identity);
         if queue.is_reused {
             problems.raise(ProblemKind::KeysReused, "its last keys serve a second resharing");

@@ -57,6 +57,11 @@ pub struct Rejoining {
 }
 
 impl Rejoining {
+    /// Whether it votes again though its disk has gone back.
+    pub fn has_rejoined(&self) -> bool {
+        self.rejoined.is_some()
+    }
+
     /// The view of `epoch` in which, and in the one after which, it may have cast votes that are lost.
     pub fn view_in(&self, epoch: u64) -> Option<u64> {
         let (rejoined_epoch, view) = self.rejoined?;

@@ -184,7 +184,6 @@ fn nor_does_one_from_an_earlier_key_period_whose_marks_nobody_keeps() {
 fn three_sites_rejoin(harm: [&str; 3], patience: Duration) -> bool {
     let cluster = small_cluster().start();
     for site in 1..=3 {
-        // A snapshot from before this key is one that has lost keys, which is the known bug below.
         let last_key = cluster.site_dir(site).join("secrets/1/voting-key-3");
         wait_until("it has made its keys for the next periods", || last_key.exists());
         cluster.stop(site);
@@ -201,6 +200,8 @@ fn three_sites_rejoin(harm: [&str; 3], patience: Duration) -> bool {
     (1..=3).for_each(|site| cluster.stop(site));
     for (site, harm) in (1..).zip(harm) {
         shell(&cluster, site, harm);
+        // As in a snapshot from just after a founding or a recovery.
+        shell(&cluster, site, "rm -f secrets/1/*-key-3");
         cluster.site_command("start", site).output().unwrap();
     }
     let began = std::time::Instant::now();
