@@ -74,3 +74,10 @@ An independent reviewer read the rule with two hostile sites in mind, and with c
 | The simulator's limit on refusals binds only ready quorums | Weaker, as it must be: a site outside one now has to refuse. `expect_light` covers outages, but not sites with failed disks |
 | The checker excuses some SERVFAILs | Weaker. Within two faults it excuses only the faulty sites. Beyond, it excuses a site with a failed disk always, which is more than the rule needs and hides the shortfall above |
 | `recovery::rolling` was not changed | It still let a marked answer be stale. It no longer does |
+
+## A feigned outage in the simulator
+
+`two_incarnations_that_grant_to_different_sides_make_no_answer_stale` has two hostile sites, and loses the renewals of leases between the honest ones. At `a829c26` a site that had
+lost its lease there found an outage, and gave a marked answer without an update that was already shown elsewhere. By its log, though not by a trace of the pledges, that is the feigned outage:
+its own pledge and two hostile ones are three. Asking for a fourth would leave three true survivors dark. So that test again judges only unmarked answers, as it did at `91a8ce8`, and
+`known_bug_09_two_hostile_sites_feign_an_outage_to_one_that_has_lost_its_lease` plays the same scene and judges marked ones too.

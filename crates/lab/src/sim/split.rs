@@ -24,8 +24,11 @@ const SPLIT_LIMIT: Duration = Duration::from_secs(10);
 const DEAFNESS: Duration = Duration::from_millis(500);
 
 /// Runs four handovers: with each incarnation on the victim's side, and each time of deafness.
-pub fn attack(seed: u64) -> Outcome {
-    super::play(seed, Plot::Split, None, None)
+///
+/// With the lost renewals that is more than two faults, so the hostile sites can feign an outage.
+/// Marked answers are held to the saved updates only if it `judges_marked` ones.
+pub fn attack(seed: u64, judges_marked: bool) -> Outcome {
+    super::play(seed, Plot::Split { judges_marked }, None, None)
 }
 
 pub(super) fn script() -> Script {
@@ -33,7 +36,8 @@ pub(super) fn script() -> Script {
     Script { poll, max_thinking, ..Script::quiet(7) }
 }
 
-pub(super) async fn tell(world: &World) -> Result<(), Violation> {
+pub(super) async fn tell(world: &World, judges_marked: bool) -> Result<(), Violation> {
+    world.checkers.borrow_mut().saved.excuses_marked = !judges_marked;
     for from in world.sites() {
         world.sites().for_each(|to| world.network.link(from, to, |link| link.delay = DELAY));
     }
