@@ -81,3 +81,6 @@ An independent reviewer read the rule with two hostile sites in mind, and with c
 lost its lease there found an outage, and gave a marked answer without an update that was already shown elsewhere. By its log, though not by a trace of the pledges, that is the feigned outage:
 its own pledge and two hostile ones are three. Asking for a fourth would leave three true survivors dark. So that test again judges only unmarked answers, as it did at `91a8ce8`, and
 `known_bug_09_two_hostile_sites_feign_an_outage_to_one_that_has_lost_its_lease` plays the same scene and judges marked ones too.
+
+A second reader found that test as strict as at `91a8ce8`, and could not exclude the same with only two faults. The honest sites were in reach on their transfer ports, and did not contradict the
+pledges in time: a site that abstains neither objects nor holds its releases back. The pledges of that run should be traced first. Counting an abstention as an objection is a cure to try.
