@@ -187,6 +187,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 65](bug-65-time-counted-twice.md): two hostile leaders could put the reckoned date ahead while all clocks were right.
 - [Bug 66](bug-66-dark-after-a-missed-handover.md): a site that has missed an unsealed handover is dark in an outage.
 - [Bug 67](bug-67-void-blocks-end-the-pledges.md): void blocks ended all pledges in a long outage.
+- [Bug 68](bug-68-first-voting-key-stays-in-memory.md): an erased voting key stays in a replica's memory.
 - [Bug 69](bug-69-silent-sites.md): two silent sites kept a thief in place.
 - [Bug 70](bug-70-dark-under-overload.md): with too few cores, a backlog is not worked off, and most queries are refused meanwhile.
 - [Bug 71](bug-71-dark-after-a-restored-quorum.md): after five sites are restored, the whole zone is dark for 20 s.
