@@ -3,9 +3,11 @@
 //! A name's NSEC3 is part of the answer, and changes when the next name in the chain does.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use super::NEVER;
 use super::fates::Fates;
+use crate::dns::Name;
 use crate::dns::dnssec::{Hash, hash};
 use crate::dns::workload::Names;
 use crate::history::{Header, Micros, Question, Round, SECOND};
@@ -25,6 +27,8 @@ enum Link {
 pub struct Chain {
     names: Names,
     links: BTreeMap<Hash, Link>,
+    /// When each update of a name was sent and decided, whatever its verdict.
+    attempts: BTreeMap<Hash, Vec<(Micros, Micros)>>,
 }
 
 impl Chain {
@@ -38,7 +42,52 @@ impl Chain {
             links.insert(hash(&names.receipt(fate.update.id)), link);
             links.extend(fate.update.change.hot().map(|hot| (hash(&names.hot(hot)), Link::Hot)));
         }
-        Self { names, links }
+        let mut attempts = BTreeMap::<_, Vec<_>>::new();
+        for fate in fates.values() {
+            let hot = fate.update.change.hot().map(|hot| names.hot(hot));
+            for name in hot.into_iter().chain([names.receipt(fate.update.id)]) {
+                let under_way = (fate.update.sent_us, fate.decided_us());
+                attempts.entry(hash(&name)).or_default().push(under_way);
+            }
+        }
+        Self { names, links, attempts }
+    }
+
+    /// Whether an update that was under way at one of these times can change the answer: its name,
+    /// one of its NSEC3 records, or the serial that it shows.
+    pub fn may_change(&self, round: &Round, times: &RangeInclusive<Micros>) -> bool {
+        let is_under_way = |&(sent_us, decided_us): &(Micros, Micros)| {
+            sent_us <= *times.end() && *times.start() <= decided_us
+        };
+        let stays = |link: &Link| match *link {
+            Link::Foreign => true,
+            Link::Receipt { saved_us, .. } => saved_us < *times.start(),
+            Link::Hot => false,
+        };
+        let is_nsec3_changing = |name: &Name| {
+            let own = hash(name);
+            let before = self.links.range(..=own).rev().chain(self.links.iter().rev());
+            let after = self.links.range(own..).filter(|it| *it.0 != own).chain(&self.links);
+            let lasting = |(hash, link): (&Hash, &Link)| stays(link).then_some(*hash);
+            let owner = before.into_iter().find_map(lasting).unwrap_or(own);
+            let next = after.into_iter().find_map(lasting).unwrap_or(own);
+            let onward = self.attempts.range(owner..).chain(self.attempts.range(..owner));
+            let within = onward.take_while(|(hash, _)| match owner < next {
+                true => (owner..next).contains(hash),
+                false => !(next..owner).contains(hash),
+            });
+            within.flat_map(|it| it.1).any(is_under_way)
+        };
+        let name = match round.question {
+            Question::Key if !round.zone_version => return false,
+            Question::Hot(hot, _) if !round.zone_version => self.names.hot(hot),
+            Question::Receipt(id, _) if !round.zone_version => self.names.receipt(id),
+            _ => return self.attempts.values().flatten().any(is_under_way),
+        };
+        let origin = &self.names.origin;
+        is_nsec3_changing(&name)
+            || (!self.links.get(&hash(&name)).is_some_and(stays)
+                && (is_nsec3_changing(origin) || is_nsec3_changing(&origin.child("*"))))
     }
 
     /// Whether it asks for a name that has long been as it is, as has the next one.

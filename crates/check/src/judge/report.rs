@@ -23,6 +23,7 @@ pub enum Check {
     SameKey,
     Latency,
     Served,
+    ServedInOutage,
     QueryWait,
     Marked,
     Unmarked,
@@ -31,7 +32,7 @@ pub enum Check {
     Evidence,
 }
 
-const CHECKS: [(Check, &str); 22] = [
+const CHECKS: [(Check, &str); 23] = [
     (Check::Valid, "P1 honest answers validate"),
     (Check::Committed, "P1 only what was sent, and not refused, shows"),
     (Check::OneContent, "P1 one content for each serial"),
@@ -48,6 +49,7 @@ const CHECKS: [(Check, &str); 22] = [
     (Check::SameKey, "P4 the key never changes"),
     (Check::Latency, "P5 an outcome within 2 s (time)"),
     (Check::Served, "P5 signed data without a gap (time)"),
+    (Check::ServedInOutage, "P5 an outage refuses only doubts (time)"),
     (Check::QueryWait, "P5 a changing name waits no longer (time)"),
     (Check::Marked, "P5 marks when more than f are gone (time)"),
     (Check::Unmarked, "P5 no marks while no fault is on (time)"),
@@ -62,6 +64,7 @@ impl Check {
             self,
             Self::Latency
                 | Self::Served
+                | Self::ServedInOutage
                 | Self::QueryWait
                 | Self::Marked
                 | Self::Unmarked
@@ -76,6 +79,7 @@ impl Check {
             self,
             Self::GuardSerials
                 | Self::Refusals
+                | Self::ServedInOutage
                 | Self::Marked
                 | Self::Unmarked
                 | Self::Servfail

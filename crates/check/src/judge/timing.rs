@@ -41,6 +41,7 @@ pub fn check(
         let service = Service { server, received, windows };
         service.check_gaps(&still, true, &mut counts, report);
         service.check_gaps(&changing, false, &mut counts, report);
+        service.check_outages(&rounds, &chain, report);
     }
     let (Counts { unanswered, gaps_with_own_time }, gaps) =
         (counts, report.violations(Check::Served));
@@ -137,13 +138,37 @@ struct Service<'a> {
 }
 
 impl Service<'_> {
-    /// When the server refused, if it had the right to. That too must come in time.
-    fn excused_refusal_us(&self, round: &Round, still: bool) -> Option<Micros> {
+    fn refusal_us(&self, round: &Round) -> Option<Micros> {
         let refusals = round
             .replies
             .iter()
             .filter(|it| it.message.get(3).is_some_and(|byte| byte & 15 == SERVFAIL));
-        let &(_, received_us) = refusals.flat_map(|it| &it.from).find(|it| it.0 == self.server)?;
+        refusals.flat_map(|it| &it.from).find(|it| it.0 == self.server).map(|it| it.1)
+    }
+
+    /// In an outage each single refusal needs a reason: too few sites in reach, or an answer in doubt.
+    fn check_outages(&self, rounds: &[&Round], chain: &Chain, report: &mut Report) {
+        let Self { server, windows, .. } = *self;
+        for &round in rounds {
+            let (from_us, refusal_us) = (round.sent_us, self.refusal_us(round));
+            let received_us = self.received.get(&std::ptr::from_ref(round)).copied();
+            let Some(to_us) = received_us.or(refusal_us) else { continue };
+            if windows.is_outage_at(server, from_us, to_us)
+                && windows.is_up(server, from_us, to_us)
+                && !windows.may_refuse(server, false, from_us, to_us)
+            {
+                let is_right = received_us.is_some()
+                    || chain.may_change(round, &windows.doubtful_us(from_us, to_us));
+                report.expect(Check::ServedInOutage, is_right, || {
+                    format!("{server} refused {:?} at {}", round.question, seconds(to_us))
+                });
+            }
+        }
+    }
+
+    /// When the server refused, if it may have had the right to. That too must come in time.
+    fn excused_refusal_us(&self, round: &Round, still: bool) -> Option<Micros> {
+        let received_us = self.refusal_us(round)?;
         let shows_version = round.zone_version
             || matches!(round.question, Question::Soa | Question::Seal | Question::Proof);
         let may_refuse = self.windows.may_refuse(

@@ -2,6 +2,7 @@
 //! was put to the test.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use super::answers::Answer;
 use super::fates::{Fate, Fates};
@@ -123,6 +124,34 @@ impl<'a> Windows<'a> {
         !self.terms.hostile.contains(&site) && !self.all.iter().any(silences)
     }
 
+    /// Whether this replica is certainly in an outage in this whole stretch: it is stranded, or the
+    /// disks of more than f sites fail.
+    pub fn is_outage_at(&self, server: Server, from_us: Micros, to_us: Micros) -> bool {
+        let stops_the_log = |it: &Window| {
+            it.fault.effect == Effect::DiskFailing
+                && it.fault.sites.len() > tolerated(self.sites.len())
+                && it.from_us + ONSET <= from_us
+                && to_us <= it.to_us
+        };
+        matches!(server, Server::Replica(_))
+            && (self.is_stranded(server, from_us, to_us) || self.all.iter().any(stops_the_log))
+    }
+
+    /// When the updates that an outage may leave in doubt during this stretch were under way: from
+    /// before its first fault, until no 2f+1 sites were in reach of each other any more.
+    pub fn doubtful_us(&self, from_us: Micros, to_us: Micros) -> RangeInclusive<Micros> {
+        let starts = || self.all.iter().map(|it| it.from_us);
+        let began_us = starts().rev().fold(from_us, |began_us, start_us| {
+            let goes_back = !self.is_live(began_us - 1, began_us - 1);
+            if goes_back { began_us.min(start_us) } else { began_us }
+        });
+        let is_stalled = |&since_us: &Micros| {
+            self.sites.iter().all(|&it| self.is_stranded(Server::Replica(it), since_us, to_us))
+        };
+        let stalled_us = starts().map(|it| it + ONSET).find(is_stalled);
+        began_us - ONSET..=stalled_us.map_or(to_us, |it| it.min(to_us))
+    }
+
     /// Whether this replica may answer SERVFAIL at some time in this stretch: if it cannot know of
     /// an outage, or if there may be one and the answer `may_be_in_doubt`.
     pub fn may_refuse(
@@ -133,18 +162,18 @@ impl<'a> Windows<'a> {
         to_us: Micros,
     ) -> bool {
         let Server::Replica(site) = server else { return false };
+        let is_live = self.is_live(from_us, to_us);
         let parts = |fault: &Fault, other: &u8| match fault.effect {
             Effect::CutOff => fault.sites.contains(&site) != fault.sites.contains(other),
             Effect::Down | Effect::Impaired => fault.sites.contains(other),
-            // Such a site follows no versions, and so may be behind.
-            Effect::DiskFailing => fault.sites.contains(&site),
+            // Such a site follows no versions, and so falls behind while the others go on.
+            Effect::DiskFailing => fault.sites.contains(&site) && is_live,
             Effect::WrongDate | Effect::None => false,
         };
         let honest = self.sites.iter().filter(|it| !self.terms.hostile.contains(it));
         let in_reach =
             honest.filter(|it| !self.touching(from_us, to_us).any(|fault| parts(fault, it)));
-        in_reach.count() <= tolerated(self.sites.len())
-            || (may_be_in_doubt && !self.is_live(from_us, to_us))
+        in_reach.count() <= tolerated(self.sites.len()) || (may_be_in_doubt && !is_live)
     }
 
     pub fn require_evidence(&self, fates: &Fates, answers: &[Answer], report: &mut Report) {

@@ -379,6 +379,32 @@ fn no_mark_and_no_servfail_with_three_sites_gone() {
 }
 
 #[test]
+fn a_refusal_in_an_outage_unless_an_update_under_way_can_change_the_answer() {
+    const SERVFAIL: u8 = 2;
+    let is_caught = |wanted: fn(&Round, &[u8]) -> bool, after_the_load: bool| {
+        let mut case = REAL.clone();
+        let mut round = case.round(|it, message| !it.zone_version && wanted(it, message));
+        let began_us = match after_the_load {
+            true => case.end_us(),
+            false => case.saved(|_| true).sent_us,
+        };
+        case.faults.clear();
+        case.add_fault(&[1, 2, 3], began_us, began_us + 20 * SECOND);
+        let before = case.judged().violations(Check::ServedInOutage);
+        (round.sent_us, round.audit) = (began_us + 10 * SECOND, false);
+        round.replies[0].message[3] = SERVFAIL;
+        round.replies[0].from = vec![(Server::Replica(7), round.sent_us + 1)];
+        case.history.rounds.push(round);
+        case.judged().violations(Check::ServedInOutage) > before
+    };
+    assert!(is_caught(|it, _| it.question == Question::Key, false));
+    assert!(!is_caught(|it, _| it.question == Question::Soa, false));
+    assert!(is_caught(|it, _| it.question == Question::Soa, true));
+    assert!(is_caught(is_hot_referral, true));
+    assert!(is_caught(|_, message| rcode(message) == NXDOMAIN, true));
+}
+
+#[test]
 fn a_replaced_site_is_gone_until_then_and_faulty_throughout() {
     let found = |sites: &[u8], replaced_s: Option<i64>| {
         let mut case = REAL.clone();
