@@ -54,7 +54,7 @@ func (r *rising) before(at int64) int64 {
 type story struct {
 	name               string
 	versions           map[int]*Update
-	deletions          []*Update
+	all, deletions     []*Update
 	saved, acked, seen rising
 	ackedBy            [8]rising
 }
@@ -73,10 +73,13 @@ func (s *story) place(value int, got int64) (newest, oldest int64, ok bool) {
 	return newest, 0, true
 }
 
-// isSettled is true if no update can change the answer: it is the DNSKEY or an imported name's referral, with no serial and no NSEC3 record.
-func isSettled(a *Answer) bool {
-	number, err := strconv.Atoi(strings.TrimSuffix(strings.TrimPrefix(a.Name, "d"), "."+origin))
-	return !a.Dated && (a.Type == tDNSKEY || err == nil && (number%2 == 1 || a.NoEDNS || a.NoDO))
+func has(f Fault, site int) bool {
+	for _, s := range f.Sites {
+		if s == site {
+			return true
+		}
+	}
+	return false
 }
 
 func judge(arguments []string) {
@@ -153,14 +156,6 @@ func judge(arguments []string) {
 			}
 		}
 		return
-	}
-	has := func(f Fault, site int) bool {
-		for _, s := range f.Sites {
-			if s == site {
-				return true
-			}
-		}
-		return false
 	}
 	isUp := func(server int, from, to int64) bool {
 		for _, f := range faults {
@@ -304,6 +299,7 @@ func judge(arguments []string) {
 		}
 		for _, name := range []string{u.Name, "t" + u.Name}[:map[bool]int{true: 2, false: 1}[u.Twin]] {
 			s := storyOf(name)
+			s.all = append(s.all, u)
 			if s.versions[u.Version] = u; u.Delete {
 				s.deletions = append(s.deletions, u)
 			}
@@ -347,6 +343,29 @@ func judge(arguments []string) {
 		byHash, hashed[nameHash(name)] = append(byHash, nameHash(name)), s
 	}
 	sort.Slice(byHash, func(a, b int) bool { return byHash[a] < byHash[b] })
+
+	// isInDoubt: in an outage, an update that was under way when it began can change the answer.
+	doubts := newDoubts(updates, faults, stories, *base)
+	isInDoubt := func(a *Answer) bool {
+		began, stalled := a.Sent, a.Got
+		for i := len(faults) - 1; i >= 0; i-- {
+			if f := faults[i]; f.From < began {
+				if count, _ := faulty(began-1e6, began-1e6, true); count > 2 || f.From > began-1e6 {
+					began = f.From
+				}
+			}
+		}
+		for _, f := range faults {
+			since, everywhere := f.From+1.2e6+*queryWait*1000, true
+			for site := 1; site <= 7; site++ {
+				everywhere = everywhere && stranded(site, since, a.Got)
+			}
+			if everywhere {
+				stalled = min(stalled, since)
+			}
+		}
+		return doubts.touch(a, began, stalled)
+	}
 
 	// Answers.
 	valid := func(a *Answer) bool { return a.Got != 0 && a.Bad == "" && (a.Rcode == 0 || a.Rcode == 3) }
@@ -430,15 +449,14 @@ func judge(arguments []string) {
 					if up > 0 || isServed {
 						expect("chosen: a guard serves while no three sites are in reach of each other", a.Sent, a.Rcode == 0 || a.Rcode == 3, tell)
 					}
-				} else if count > 2 && !isSettled(a) {
+				} else if count > 2 && isInDoubt(a) {
 					expect("chosen: in an outage, what a block on its way may change is served ("+kind+")", a.Sent, a.Rcode == 0 || a.Rcode == 3, tell)
 				} else if a.Server <= 7 && count > 2 {
 					when := map[bool]string{true: "in an outage", false: "within 2 s of a change in an outage"}[steady(a.Sent, end)]
 					expect("rule 4: three sites in reach of each other serve, "+when+map[bool]string{true: ", without EDNS"}[a.NoEDNS], a.Sent, a.Rcode == 0 || a.Rcode == 3, tell)
-				} else if a.Server > 7 && up < 5 {
-					if (up > 0 || isServed) && !a.NoEDNS {
-						expect("time: signed data is served while under five sites are up ("+kind+")", a.Sent, a.Rcode == 0 || a.Rcode == 3, tell)
-					}
+				} else if count > 2 {
+					when := map[bool]string{true: "in an outage", false: "within 2 s of a change in an outage"}[steady(a.Sent, end)]
+					expect("rule 4: a guard serves while three sites are in reach of each other, "+when+" ("+kind+")", a.Sent, a.Rcode == 0 || a.Rcode == 3, tell)
 				} else if !a.NoEDNS {
 					expect("time: signed data is served, and no SERVFAIL ("+kind+")", a.Sent, a.Rcode == 0 || a.Rcode == 3, tell)
 				} else {

@@ -8,9 +8,9 @@ import (
 )
 
 func main() {
-	commands := map[string]func([]string){"record": record, "judge": judge, "wire": wire, "stranger": stranger, "registrar": hostileRegistrar}
+	commands := map[string]func([]string){"record": record, "judge": judge, "wire": wire, "stranger": stranger, "registrar": hostileRegistrar, "search": search}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
-		fmt.Println("usage: witness record|judge|wire|stranger|registrar -h")
+		fmt.Println("usage: witness record|judge|wire|stranger|registrar|search -h")
 		os.Exit(2)
 	}
 	commands[os.Args[1]](os.Args[2:])

@@ -689,7 +689,7 @@ func record(arguments []string) {
 			})
 		}
 	})
-	every(2, func(int) { advance(viaCLI) })
+	every(min(2, *rate), func(int) { advance(viaCLI) })
 	if *attempts > 0 {
 		every(2, func(i int) { spawn(func() { race(i, others[:*racers], *attempts/3) }) })
 	}
