@@ -1,12 +1,14 @@
-# Bug 68: an erased voting key stays in a replica's memory
+# Bug 68: an erased voting key stayed in a replica's memory
 
-**Open, and not reached.** It breaks D47 of [the list of promises](../docs/promise-list.md).
+**How it showed.** `what_a_replica_has_erased_is_gone_from_its_memory` used to search until it passed. Once it searched a single time, 10 s after the erasure, it found
+the incarnation's first voting key in three of six runs, three key periods after its use. That breaks D47 of [the list of promises](../docs/promise-list.md).
 
-**How it showed.** `what_a_replica_has_erased_is_gone_from_its_memory` used to search until it passed. It now searches once, 10 s after the erasure, and in three of six runs
-it found the incarnation's first voting key, three key periods after its use. No share, seed or other key was left in those runs.
+**Cause.** The stack was cleaned after work with a secret, and the registers were not. A debugger showed the way of the key. `memcpy` left it in `zmm17`, which little else uses. The first call of
+a function in a shared library then had the dynamic linker save all registers on the stack. From there the unused bytes of a structure took it to the heap, where it stayed.
+A signal saves the registers too, so any other secret could have gone the same way.
 
-**Cause.** It is not known, nor whether `91a8ce8` has it too. A copy on the stack of a thread that has since been idle would fit.
+**Fix.** `with_clean_stack` also clears the vector registers, on x86-64 and on AArch64. The code for AArch64 was compiled, and not run.
 
-**What it gives a thief.** One site's vote, and its signature on receipts, in a key period in which that site was sound. The copy ends with the process, at the next recovery.
+**Tests.** threshold: `a_signal_finds_no_secret_in_the_registers`, which was seen to fail without the fix. The search of a replica's memory had passed over this key for a while, and no longer does. It then passed nine runs of nine.
 
-**Test.** The search now passes over this one key, which makes it weaker, and that line must go with the fix. There is no expected failure, since the bug does not show in every run.
+**Cost.** 17 instructions for each calculation with a secret, and a few lines of `unsafe` code.

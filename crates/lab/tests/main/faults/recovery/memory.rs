@@ -162,7 +162,5 @@ fn what_a_replica_has_erased_is_gone_from_its_memory() {
         in_use.into_keys().chain(["share-5".into(), "seeds-5".into()]).collect();
     let mut found = find(&steal(pid), &secrets, &log);
     found.remove("summands-5");
-    // Known bug 68: in about half of the runs a copy of this key is left. Remove this line with the fix.
-    found.remove("voting-key-0");
     assert_eq!(found, in_use);
 }
