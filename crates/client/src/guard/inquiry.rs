@@ -15,15 +15,17 @@
 //! A marked answer must be borne out by f+1 sites too, in either mode. For that, the word of a site
 //! that knows of an outage counts as well. Any other marked reply is only a source of proofs.
 //! If the words do not bear out the serial in a denial, that goes without its SOA, as at a site.
+//!
+//! Rule: no answer is marked while f+1 sites may yet vouch for one, until the query's time is up.
+//! So being quick gains a liar nothing.
 
-use super::{Lie, hearing::Testimony, sites::Sites};
+use super::{Lie, hearing::Testimony, line::Stint, sites::Sites};
 use crate::trust::Vouched;
 use septet_ledger::Site;
 use septet_zone::{
     answer::Shows,
     proof::{Ask, Proven, VotingKey, Wants, Witness},
 };
-use tokio::time::Instant;
 
 /// Questions to one site for one query.
 const MAX_ASKS: u8 = 4;
@@ -32,7 +34,7 @@ const MAX_ASKS: u8 = 4;
 #[derive(Default)]
 struct Source {
     site: Site,
-    connected_at: Option<Instant>,
+    stint: Option<Stint>,
     voting_key: VotingKey,
     asks: u8,
     owes: Option<Wants>,
@@ -55,6 +57,10 @@ struct Words(Option<[Witness; 2]>);
 impl Source {
     fn is_free(&self) -> bool {
         self.owes.is_none() && self.asks < MAX_ASKS
+    }
+
+    fn is_on(&self, stint: Stint) -> bool {
+        self.stint.is_some_and(|own| own.connected_at == stint.connected_at)
     }
 
     fn forget_words(&mut self) {
@@ -133,14 +139,26 @@ impl<'a> Inquiry<'a> {
         self.needed
     }
 
-    /// Takes a site that is in reach. One that has a new connection starts afresh.
-    pub fn admit(&mut self, site: Site, connected_at: Instant) {
-        let new = Source { site, connected_at: Some(connected_at), ..Source::default() };
-        match self.sources.iter_mut().find(|source| source.site == site) {
-            None => self.sources.push(new),
-            Some(old) if old.connected_at == new.connected_at || old.owes.is_some() => {}
-            Some(old) => *old = new,
+    /// Takes a site that is in reach. It starts afresh if it has a new connection, or if it has given
+    /// no word and has since vouched for a probe.
+    pub fn admit(&mut self, site: Site, stint: Stint) {
+        let new = Source { site, stint: Some(stint), ..Source::default() };
+        let Some(old) = self.sources.iter_mut().find(|source| source.site == site) else {
+            return self.sources.push(new);
+        };
+        let may_know_better = old.is_out && old.any.0.is_none() && old.stint != new.stint;
+        if old.owes.is_none() && (may_know_better || !old.is_on(stint)) {
+            *old = new;
         }
+    }
+
+    /// Whether `site` has vouched for something, or has yet to refuse. With no `stint` it is out of
+    /// reach just now.
+    pub fn may_vouch(&self, site: Site, stint: Option<Stint>, may_return: bool) -> bool {
+        let source = self.sources.iter().find(|source| source.site == site);
+        let has_refused = |stint| source.is_some_and(|it| it.is_out && it.is_on(stint));
+        source.is_some_and(|source| source.fresh.0.is_some())
+            || stint.map_or(may_return, |stint| !has_refused(stint))
     }
 
     /// The next question to send now, if any.
@@ -337,10 +355,8 @@ impl<'a> Inquiry<'a> {
         self.sources.iter().any(|source| source.asks == 0)
     }
 
-    /// Whether there is sealed data to fall back on, and too few sites are left to do better.
-    pub fn is_hopeless(&self, is_in_reach: impl Fn(Site) -> bool) -> bool {
-        let left = self.sources.iter().filter(|source| !source.is_out && is_in_reach(source.site));
-        !self.proofs.is_empty() && left.count() < self.needed
+    pub fn has_been_refused(&self) -> bool {
+        self.sources.iter().any(|source| source.is_out)
     }
 }
 

@@ -41,6 +41,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// A connection that brings nothing at all for this long after a probe, and two round trips, has
 /// died without a word. It exceeds [`SILENCE`], or a site that is only slow would never be asked last.
 const DEAD_AFTER: Duration = Duration::from_millis(1_500);
+/// A site whose connection has ended is expected back, under its next key, for so long.
+const RETURN: Duration = Duration::from_millis(1_500);
 /// For any reply. Only closing the connection frees its message ID.
 const OVERDUE: Duration = Duration::from_secs(10);
 
@@ -65,8 +67,16 @@ pub(super) struct Rank {
     is_shunned: bool,
     is_stale: bool,
     pub round_trip: Duration,
+    pub stint: Stint,
+}
+
+/// What is new at a site when it is worth asking the same question again.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Stint {
     /// Tells the line's connections apart.
     pub connected_at: Instant,
+    /// The probes on it that were answered unmarked.
+    pub fresh_probes: u64,
 }
 
 pub(super) struct Line {
@@ -75,6 +85,8 @@ pub(super) struct Line {
     has_unsent: Notify,
     /// The key under which the site last ended a connection.
     closed: Mutex<Option<VotingKey>>,
+    /// When a connection last ended that had worked until then, or else when the guard started.
+    lost_at: Mutex<Instant>,
     /// The first probe has been answered, or the first connection has failed.
     pub tried: watch::Sender<bool>,
 }
@@ -95,6 +107,7 @@ struct State {
     round_trip: Option<Duration>,
     /// The last probe brought no unmarked answer.
     is_stale: bool,
+    fresh_probes: u64,
     /// The last unmarked proof of the SOA: the [`uptime`] when it was asked for, and its height.
     vouched: Option<(Duration, u64)>,
 }
@@ -109,6 +122,10 @@ struct Owed {
 }
 
 impl State {
+    fn silence(&self, now: Instant) -> Duration {
+        self.silent_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
     /// A query that waits for a changing name says little of the site, so samples are clipped.
     fn note_round_trip(&mut self, sample: Duration) {
         let usual = self.round_trip.unwrap_or(sample);
@@ -119,7 +136,7 @@ impl State {
 impl Line {
     pub fn new(site: Site) -> Self {
         let (state, has_unsent, closed, tried) = Default::default();
-        Self { site, state, has_unsent, closed, tried }
+        Self { site, state, has_unsent, closed, lost_at: Instant::now().into(), tried }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -129,15 +146,25 @@ impl Line {
     /// None if there is no connection, or its key is not in force.
     pub fn rank(&self, core: &Core, roster: &Vouched, now: Instant) -> Option<Rank> {
         let state = self.state();
-        let silence = state.silent_since.map_or(Duration::ZERO, |since| now - since);
-        let connected_at = state.connected_at?;
+        let silence = state.silence(now);
+        let stint = Stint { connected_at: state.connected_at?, fresh_probes: state.fresh_probes };
         roster.names(self.site, &state.voting_key?).then(|| Rank {
-            connected_at,
+            stint,
             is_silent: silence >= SILENCE,
             is_shunned: core.sites.is_shunned(self.site),
             is_stale: state.is_stale,
             round_trip: state.round_trip.unwrap_or(SILENCE).max(silence),
         })
+    }
+
+    /// Whether a site that has no rank may only be changing its key.
+    pub fn may_return(&self, now: Instant) -> bool {
+        let state = self.state();
+        (state.was_in_force && state.silence(now) < SILENCE) || now < *self.lost_at() + RETURN
+    }
+
+    fn lost_at(&self) -> MutexGuard<'_, Instant> {
+        self.lost_at.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Moves the site down the ranks. A probe or two will let it try again.
@@ -210,8 +237,11 @@ impl Line {
     }
 
     fn hang_up(&self) {
-        let State { owed, .. } = std::mem::take(&mut *self.state());
-        for Owed { heard, ear, .. } in owed.into_values() {
+        let (state, now) = (std::mem::take(&mut *self.state()), Instant::now());
+        if state.was_in_force && state.silence(now) < SILENCE {
+            *self.lost_at() = now;
+        }
+        for Owed { heard, ear, .. } in state.owed.into_values() {
             let _ = ear.send(heard);
         }
     }
@@ -293,6 +323,7 @@ impl Line {
                 };
                 let testimony = core.hear(&heard, &query).unwrap_or_default();
                 self.state().is_stale = !testimony.is_fresh();
+                self.state().fresh_probes += u64::from(testimony.is_fresh());
                 if let Some(challenge) = challenge(core, &testimony) {
                     self.put(core, challenge, &query, &challenger, false);
                 }

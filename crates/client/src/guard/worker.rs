@@ -218,14 +218,45 @@ impl Worker {
         let rank = |line: &Line| Some((line.rank(&self.core, roster, now)?, line.site));
         let mut ranks: Vec<(Rank, Site)> = self.lines.iter().filter_map(rank).collect();
         ranks.sort_unstable();
-        ranks.iter().for_each(|(rank, site)| inquiry.admit(*site, rank.connected_at));
+        ranks.iter().for_each(|(rank, site)| inquiry.admit(*site, rank.stint));
         let first = ranks.iter().take(inquiry.needed()).filter(|(rank, _)| !rank.is_silent);
         let slowest = first.map(|(rank, _)| rank.round_trip).max().unwrap_or_default();
         (2 * slowest + HEDGE_SLACK).min(DEADLINE / 2)
     }
 
-    /// The sites end all connections with each key period. So a query that lacks an answer waits
-    /// until its deadline, and is put to each site again that comes back meanwhile.
+    /// How many sites may yet vouch for an answer, and whether any of those is still to come back.
+    fn hopes(&self, inquiry: &Inquiry, roster: &Vouched) -> (usize, bool) {
+        let (now, mut hopeful, mut is_any_away) = (Instant::now(), 0, false);
+        for line in &self.lines {
+            let rank = line.rank(&self.core, roster, now);
+            let may_return = rank.is_none() && line.may_return(now);
+            let stint = rank.filter(|rank| !rank.is_silent).map(|rank| rank.stint);
+            hopeful += usize::from(inquiry.may_vouch(line.site, stint, may_return));
+            is_any_away |= may_return;
+        }
+        (hopeful, is_any_away)
+    }
+
+    /// The marked answer, if there is one and no better is to be had.
+    fn settle_for_less(
+        &self,
+        inquiry: &mut Inquiry,
+        roster: &Vouched,
+        is_hedged: bool,
+    ) -> Option<Finding> {
+        let (hopeful, is_any_away) = self.hopes(inquiry, roster);
+        let (is_hopeless, serve_stale) = (hopeful < roster.threshold(), self.core.serve_stale);
+        if is_hopeless && let Some(finding) = inquiry.in_outage(roster) {
+            return Some(finding);
+        }
+        let has_heard_all = inquiry.awaited().next().is_none() && (is_hopeless || !is_any_away);
+        let is_last_resort = serve_stale && is_hedged && hopeful < inquiry.needed();
+        (has_heard_all || is_last_resort).then(|| inquiry.fall_back(roster, serve_stale))?
+    }
+
+    /// The sites end all connections with each key period, and can lack a lease for a moment. So a
+    /// query that lacks an answer waits until its deadline, and is put to each site again that comes
+    /// back meanwhile.
     async fn inquire(&self, query: &Query<'_>) -> Option<Finding> {
         let (core, began, roster) = (&*self.core, Instant::now(), self.core.trust.newest()?);
         let mut inquiry = self.open_inquiry(query, &roster);
@@ -237,8 +268,6 @@ impl Worker {
             let roster = core.trust.newest()?;
             if let Some(finding) = inquiry.fresh(&roster) {
                 laggards.into_iter().flatten().for_each(|site| self.demote(site));
-                return Some(finding);
-            } else if let Some(finding) = inquiry.in_outage(&roster) {
                 return Some(finding);
             }
             while let Some((site, ask)) = inquiry.next_ask() {
@@ -252,14 +281,14 @@ impl Worker {
                 inquiry.hedge();
                 continue;
             }
-            let is_late = is_hedged && Instant::now() >= deadline;
-            let is_hopeless =
-                || core.serve_stale && is_hedged && inquiry.is_hopeless(|it| self.reaches(it));
-            if is_idle || is_late || is_hopeless() {
-                let finding = inquiry.fall_back(&roster, core.serve_stale);
-                if finding.is_some() || is_late {
-                    return finding;
-                }
+            if is_hedged && Instant::now() >= deadline {
+                let finding = inquiry.in_outage(&roster);
+                return finding.or_else(|| inquiry.fall_back(&roster, core.serve_stale));
+            }
+            if (is_idle || is_hedged || inquiry.has_been_refused())
+                && let Some(finding) = self.settle_for_less(&mut inquiry, &roster, is_hedged)
+            {
+                return Some(finding);
             }
             tokio::select! {
                 biased;

@@ -5,8 +5,9 @@ use super::{
     stage::{Seen::*, *},
 };
 use domain::base::{Rtype, iana::Rcode};
-use septet_client::guard::Mode;
-use septet_server::{Outage, Served, View};
+use septet_client::guard::{Excuse, Mode};
+use septet_server::{Fences, Outage, Served, View};
+use std::time::Duration;
 
 /// The text with which a site marks a reply when it knows of an outage.
 pub const OUTAGE: Option<&str> = Some("outage");
@@ -70,6 +71,65 @@ async fn two_sites_that_cry_outage_get_no_answer_marked() {
     for _ in 0..10 {
         assert_eq!((ink(&guard).await, serial(&guard).await), (Fresh(10), Fresh(10)));
     }
+}
+
+/// The third site is cut off with the two, or has been told to serve. The other four are slow.
+#[tokio::test]
+async fn three_sites_that_cry_outage_do_not_outrun_four_that_vouch() {
+    let stage = Stage::new(&ALL);
+    let guard = stage.guard(Mode::Fresh, &ALL).await;
+    for site in 1..=3 {
+        let stale = answering(version(10, 10), OUTAGE, |_| {});
+        stage.play(site, move |q, message| (q.qtype() == Rtype::NS).then(|| stale(q, message))?);
+    }
+    let fenced = View { fenced: 11, fences: Fences::everything(), ..leased(version(10, 10)) };
+    (4..=7).for_each(|site| stage.show(site, fenced.clone()));
+    let seal = async {
+        let has_cried = |site| guard.excuses(site, Excuse::Stale) > 0;
+        until("the three have been heard", async || (1..=3).all(has_cried)).await;
+        (4..=7).for_each(|site| stage.show(site, leased(version(11, 11))));
+    };
+    assert_eq!(tokio::join!(ink(&guard), seal).0, Fresh(11));
+}
+
+/// All sites end their connections with a key period, and the hostile ones are back first.
+#[tokio::test]
+async fn two_sites_get_no_answer_marked_while_the_others_change_their_keys() {
+    let stage = Stage::new(&ALL);
+    let guard = stage.lenient_guard(Mode::Fresh, &ALL).await;
+    guard.ready().await;
+    (1..=2).for_each(|site| stage.play(site, answering(version(10, 10), OUTAGE, |_| {})));
+    let next = leased(version_with(11, 11, &[1, 1, 2, 2, 2, 2, 2], |_| {}));
+    (3..=7).for_each(|site| stage.unkey(site));
+    until("the connections have ended", async || guard.in_reach() == [1, 2]).await;
+    let handover = async {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        for site in 3..=7 {
+            stage.show(site, next.clone());
+            stage.rekey(site, 2);
+        }
+    };
+    assert_eq!(tokio::join!(ink(&guard), handover).0, Fresh(11));
+}
+
+#[tokio::test]
+async fn sites_that_have_refused_a_query_are_asked_again_once_they_vouch() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    // They have lost their leases for a moment.
+    let (asked, mut questions) = tokio::sync::mpsc::unbounded_channel();
+    for site in 1..=3 {
+        let (asked, refusal) = (asked.clone(), answering(version(10, 10), Some(""), |_| {}));
+        stage.play(site, move |query, message| {
+            (query.qtype() == Rtype::NS)
+                .then(|| asked.send(site).ok().and(refusal(query, message)))?
+        });
+    }
+    let grant = async {
+        questions.recv().await;
+        (1..=3).for_each(|site| stage.play(site, |_, _| None));
+    };
+    assert_eq!(tokio::join!(ink(&guard), grant).0, Fresh(10));
 }
 
 #[tokio::test]

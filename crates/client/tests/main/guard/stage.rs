@@ -144,6 +144,11 @@ impl Stage {
         self.keys[&site].set(Some(identity(site, number).into()));
     }
 
+    /// Ends its connections, and it takes no new ones until it has a key again.
+    pub fn unkey(&self, site: u8) {
+        self.keys[&site].set(None);
+    }
+
     pub fn stop(&mut self, site: u8) {
         self.servers.remove(&site);
     }
