@@ -36,8 +36,11 @@ pub struct RollbackDetector {
     state: RwLock<State>,
     /// The file, and what it is known to hold.
     file: Option<(PathBuf, Mutex<Memory>)>,
-    /// It belongs to the remembered history, and is given up with that.
+    /// The highest version that a guard has passed on. It belongs to the remembered history, and
+    /// is given up with that, as is the next.
     pub(crate) floor: Floor,
+    /// The highest up to `floor` that f + 1 sites had exposed. Only liars may have those above it.
+    pub(crate) exposed_floor: Floor,
 }
 
 #[derive(Default)]
@@ -95,7 +98,8 @@ impl RollbackDetector {
     pub fn in_memory(cluster: &Cluster) -> Self {
         let threshold = cluster.threshold();
         let quorum = cluster.replicas.len() + 1 - threshold;
-        Self { threshold, quorum, state: RwLock::default(), file: None, floor: Floor::default() }
+        let (state, floor, exposed_floor) = Default::default();
+        Self { threshold, quorum, state, file: None, floor, exposed_floor }
     }
 
     /// Reads this cluster's file in `folder`. If that fails, the error is returned beside a
@@ -108,9 +112,10 @@ impl RollbackDetector {
             Err(error) => (Memory::default(), Some(FileError::new(&path, error))),
         };
         let state = RwLock::new(State { memory: memory.clone(), ..State::default() });
-        let (floor, file) =
-            (Floor::open(path.with_extension("floor")), Some((path, memory.into())));
-        (Self { state, file, floor, ..Self::in_memory(cluster) }, error)
+        let [floor, exposed_floor] =
+            ["floor", "exposed"].map(|extension| Floor::open(path.with_extension(extension)));
+        let file = Some((path, memory.into()));
+        (Self { state, file, floor, exposed_floor, ..Self::in_memory(cluster) }, error)
     }
 
     /// Takes the newest seal of `site`, which has been verified.
@@ -183,6 +188,7 @@ impl RollbackDetector {
         (*newest, *stored_height) = (Some(rival), 0);
         state.behind.clear();
         self.floor.forget();
+        self.exposed_floor.forget();
         state.reconsider(self.threshold, self.quorum);
         true
     }
@@ -196,7 +202,7 @@ impl RollbackDetector {
             memory.write(path).map_err(|error| FileError::new(path, error))?;
             *saved = memory;
         }
-        self.floor.flush()
+        self.floor.flush().and(self.exposed_floor.flush())
     }
 
     fn read(&self) -> RwLockReadGuard<'_, State> {

@@ -19,6 +19,8 @@ pub(super) struct Testimony {
     pub word: Option<Witness>,
     /// Sealed data, fresh or not, at or above the height asked for.
     pub proof: Option<Proven>,
+    /// Marked data from below that height, but not from below what f+1 sites have exposed.
+    pub low_proof: Option<Proven>,
     pub is_marked: bool,
     /// The word does not cover the serial.
     pub doubts_serial: bool,
@@ -89,9 +91,13 @@ impl Core {
         let is_old =
             proof.as_ref().is_some_and(|it| age(it.seal(), SystemTime::now()) > self.max_age());
         let is_overtaken = (marked || is_old) && word.height < self.rollbacks.stored_height();
-        let (word, proof) =
-            ((!marked || in_outage).then_some(word), proof.filter(|_| !is_low && !is_overtaken));
-        let testimony = Some(Testimony { word, proof, is_marked: marked, doubts_serial, is_old });
+        let (proof, low_proof) = match proof.filter(|_| !is_overtaken) {
+            proof if !is_low => (proof, None),
+            proof => (None, proof.filter(|_| word.height >= self.rollbacks.exposed_floor.height())),
+        };
+        let (word, is_marked) = ((!marked || in_outage).then_some(word), marked);
+        let testimony =
+            Some(Testimony { word, proof, low_proof, is_marked, doubts_serial, is_old });
         if marked || is_old { excused(Excuse::Stale, testimony) } else { Ok(testimony) }
     }
 

@@ -15,6 +15,7 @@
 //! A marked answer must be borne out by f+1 sites too, in either mode. For that, the word of a site
 //! that knows of an outage counts as well. Any other marked reply is only a source of proofs.
 //! If the words do not bear out the serial in a denial, that goes without its SOA, as at a site.
+//! So it does if it is from below the floor, which two liars with an early seal can have raised.
 //!
 //! Rule: no answer is marked while f+1 sites may yet vouch for one, until the query's time is up.
 //! So being quick gains a liar nothing.
@@ -103,6 +104,8 @@ pub(super) struct Finding {
     pub omits_soa: bool,
     /// The version that the answer counts as.
     pub height: u64,
+    /// The highest up to that which f+1 sites say they have exposed.
+    pub exposed_height: u64,
 }
 
 pub(super) struct Inquiry<'a> {
@@ -111,6 +114,8 @@ pub(super) struct Inquiry<'a> {
     sources: Vec<Source>,
     /// With whether it came unmarked, under a recent seal.
     proofs: Vec<(Proven, bool)>,
+    /// Those that are too low to show their serial.
+    low_proofs: Vec<Proven>,
     floor: u64,
     /// The words that an unmarked answer takes.
     needed: usize,
@@ -131,8 +136,18 @@ impl<'a> Inquiry<'a> {
         asks_for_serial: bool,
     ) -> Self {
         let extra_proofs = if asks_for_serial { needed } else { 0 };
-        let (sources, proofs) = Default::default();
-        Self { sites, sources, proofs, floor, needed, threshold, width: needed, extra_proofs }
+        let (sources, proofs, low_proofs) = Default::default();
+        Self {
+            sites,
+            sources,
+            proofs,
+            low_proofs,
+            floor,
+            needed,
+            threshold,
+            width: needed,
+            extra_proofs,
+        }
     }
 
     pub fn needed(&self) -> usize {
@@ -225,9 +240,10 @@ impl<'a> Inquiry<'a> {
         source.owes = None;
         source.was_asked_for_proof |= testimony.is_none();
         let testimony = testimony.unwrap_or_default();
-        let (is_fresh, Testimony { word, proof, is_marked, doubts_serial, .. }) =
+        let (is_fresh, Testimony { word, proof, low_proof, is_marked, doubts_serial, .. }) =
             (testimony.is_fresh(), testimony);
         self.proofs.extend(proof.map(|proof| (proof, is_fresh)));
+        self.low_proofs.extend(low_proof.filter(|proof| proof.shows() != Shows::Version));
         source.is_out |= word.is_none() || is_marked;
         if let Some(word) = word {
             if source.voting_key != voting_key {
@@ -289,8 +305,21 @@ impl<'a> Inquiry<'a> {
             self.count_new_enough(&self.proofs[at].0, roster, |source| source.any) >= self.threshold
         };
         let lowest = all.clone().filter(is_new_enough).min_by_key(height_at);
-        let index = lowest.or(all.max_by_key(height_at).filter(|_| serve_stale))?;
-        Some(self.finding(index, true, roster))
+        match lowest.or(all.max_by_key(height_at).filter(|_| serve_stale)) {
+            Some(index) => Some(self.finding(index, true, roster)),
+            None => self.without_serial(roster),
+        }
+    }
+
+    /// An answer from below the floor. It has every saved update, by the word of f+1.
+    fn without_serial(&mut self, roster: &Vouched) -> Option<Finding> {
+        let index = self.low_proofs.iter().position(|proof| {
+            self.count_new_enough(proof, roster, |source| source.any) >= self.threshold
+        })?;
+        let proof = self.low_proofs.swap_remove(index);
+        let (omits_soa, height) =
+            (proof.shows() == Shows::Denial, self.exposed_by_enough(height(&proof)));
+        Some(Finding { proof, marked: true, omits_soa, height, exposed_height: height })
     }
 
     /// Only words under keys of `roster` count.
@@ -323,13 +352,14 @@ impl<'a> Inquiry<'a> {
             && is_borne_out(|source| source.any)
             && !is_borne_out(|source| source.sure);
         // An answer with no serial is just as much that of the witnesses' earlier version.
+        let exposed = self.exposed_by_enough(height(&proof));
         let height = match proof.shows() {
-            Shows::Leaves if marked || self.needed > 1 => self.exposed_by_enough(height(&proof)),
-            _ if omits_soa => self.exposed_by_enough(height(&proof)),
+            Shows::Leaves if marked || self.needed > 1 => exposed,
+            _ if omits_soa => exposed,
             _ if marked => self.first_with_serial_of(&proof),
             _ => height(&proof),
         };
-        Finding { proof, marked, omits_soa, height }
+        Finding { proof, marked, omits_soa, height, exposed_height: exposed.min(height) }
     }
 
     /// The lowest version in hand that has this serial. Only liars may have a later one.

@@ -147,6 +147,7 @@ impl Worker {
     /// later answer needs the word of f+1. Then the sites keep it from falling.
     async fn raise_floor(&self, finding: &Finding) {
         let core = &self.core;
+        core.rollbacks.exposed_floor.raise(finding.exposed_height);
         core.rollbacks.floor.raise(finding.height);
         let trusts_one_site = core.mode != Mode::Fresh || core.serve_stale;
         let is_needed =

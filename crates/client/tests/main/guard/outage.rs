@@ -5,7 +5,7 @@ use super::{
     stage::{Seen::*, *},
 };
 use domain::base::{Rtype, iana::Rcode};
-use septet_client::guard::{Excuse, Mode};
+use septet_client::guard::{Excuse, Guard, Mode};
 use septet_server::{Fences, Outage, Served, View};
 use std::time::Duration;
 
@@ -147,7 +147,7 @@ async fn a_denial_has_its_soa_only_if_three_sites_are_sure_of_the_serial() {
 }
 
 /// Two sites show a version that no other has, while only one honest site is in reach.
-async fn answer_after_an_early_seal(early_serial: u32) -> Seen {
+async fn after_an_early_seal(early_serial: u32) -> (Stage, Guard) {
     let mut stage = Stage::new(&[1, 2, 3]);
     let early = in_outage(version_with(11, 10, &FIRST, |claim| claim.serial = early_serial), true);
     (1..=2).for_each(|site| stage.show(site, early.clone()));
@@ -157,17 +157,20 @@ async fn answer_after_an_early_seal(early_serial: u32) -> Seen {
     (1..=2).for_each(|site| stage.stop(site));
     (4..=5).for_each(|site| stage.run(site, (site, 1)));
     until("three honest sites are in reach", async || guard.in_reach() == [3, 4, 5]).await;
-    ink(&guard).await
+    (stage, guard)
 }
 
 #[tokio::test]
 async fn an_early_seal_with_the_same_serial_does_not_end_the_answers_in_an_outage() {
-    assert_eq!(answer_after_an_early_seal(10).await, Marked(10));
+    let (_stage, guard) = after_an_early_seal(10).await;
+    assert_eq!(ink(&guard).await, Marked(10));
 }
 
 #[tokio::test]
-#[should_panic(expected = "the guard refuses what three sites serve")]
-async fn known_bug_64_an_early_serial_ends_a_guards_answers_for_the_outage() {
-    let seen = answer_after_an_early_seal(11).await;
-    assert_eq!(seen, Marked(10), "the guard refuses what three sites serve");
+async fn an_early_serial_ends_only_the_answers_that_would_show_a_lower_one() {
+    let (_stage, guard) = after_an_early_seal(11).await;
+    assert_eq!(ink(&guard).await, Marked(10), "the guard refuses what three sites serve");
+    let denial = exchange(&guard, &question("none.quill.", Rtype::NS)).await;
+    assert_eq!((denial.header().rcode(), denial.header_counts().nscount()), (Rcode::NXDOMAIN, 0));
+    assert_eq!(serial(&guard).await, Failed);
 }
