@@ -155,7 +155,7 @@ impl<'a> Inquiry<'a> {
     }
 
     /// Takes a site that is in reach. It starts afresh if it has a new connection, or if it has given
-    /// no word and has since vouched for a probe.
+    /// no word and has since given one on a probe.
     pub fn admit(&mut self, site: Site, stint: Stint) {
         let new = Source { site, stint: Some(stint), ..Source::default() };
         let Some(old) = self.sources.iter_mut().find(|source| source.site == site) else {

@@ -75,8 +75,8 @@ pub(super) struct Rank {
 pub(super) struct Stint {
     /// Tells the line's connections apart.
     pub connected_at: Instant,
-    /// The probes on it that were answered unmarked.
-    pub fresh_probes: u64,
+    /// The probes on it that were answered unmarked, or as in an outage.
+    pub served_probes: u64,
 }
 
 pub(super) struct Line {
@@ -107,7 +107,7 @@ struct State {
     round_trip: Option<Duration>,
     /// The last probe brought no unmarked answer.
     is_stale: bool,
-    fresh_probes: u64,
+    served_probes: u64,
     /// The last unmarked proof of the SOA: the [`uptime`] when it was asked for, and its height.
     vouched: Option<(Duration, u64)>,
 }
@@ -147,7 +147,7 @@ impl Line {
     pub fn rank(&self, core: &Core, roster: &Vouched, now: Instant) -> Option<Rank> {
         let state = self.state();
         let silence = state.silence(now);
-        let stint = Stint { connected_at: state.connected_at?, fresh_probes: state.fresh_probes };
+        let stint = Stint { connected_at: state.connected_at?, served_probes: state.served_probes };
         roster.names(self.site, &state.voting_key?).then(|| Rank {
             stint,
             is_silent: silence >= SILENCE,
@@ -323,7 +323,7 @@ impl Line {
                 };
                 let testimony = core.hear(&heard, &query).unwrap_or_default();
                 self.state().is_stale = !testimony.is_fresh();
-                self.state().fresh_probes += u64::from(testimony.is_fresh());
+                self.state().served_probes += u64::from(testimony.word.is_some());
                 if let Some(challenge) = challenge(core, &testimony) {
                     self.put(core, challenge, &query, &challenger, false);
                 }

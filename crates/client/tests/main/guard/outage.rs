@@ -113,23 +113,27 @@ async fn two_sites_get_no_answer_marked_while_the_others_change_their_keys() {
 }
 
 #[tokio::test]
-async fn sites_that_have_refused_a_query_are_asked_again_once_they_vouch() {
-    let stage = Stage::new(&[1, 2, 3]);
-    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
-    // They have lost their leases for a moment.
-    let (asked, mut questions) = tokio::sync::mpsc::unbounded_channel();
-    for site in 1..=3 {
-        let (asked, refusal) = (asked.clone(), answering(version(10, 10), Some(""), |_| {}));
-        stage.play(site, move |query, message| {
-            (query.qtype() == Rtype::NS)
-                .then(|| asked.send(site).ok().and(refusal(query, message)))?
-        });
+async fn sites_that_have_refused_a_query_are_asked_again_once_they_serve() {
+    let ten = || version(10, 10);
+    for (view, seen) in [(leased(ten()), Fresh(10)), (in_outage(ten(), true), Marked(10))] {
+        let stage = Stage::new(&[1, 2, 3]);
+        (1..=3).for_each(|site| stage.show(site, view.clone()));
+        let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+        // For a moment they have neither leases nor pledges.
+        let (asked, mut questions) = tokio::sync::mpsc::unbounded_channel();
+        for site in 1..=3 {
+            let (asked, refusal) = (asked.clone(), answering(ten(), Some(""), |_| {}));
+            stage.play(site, move |query, message| {
+                let refuse = || asked.send(()).ok().and(refusal(query, message));
+                (query.qtype() == Rtype::NS).then(refuse)?
+            });
+        }
+        let recover = async {
+            questions.recv().await;
+            (1..=3).for_each(|site| stage.play(site, |_, _| None));
+        };
+        assert_eq!(tokio::join!(ink(&guard), recover).0, seen);
     }
-    let grant = async {
-        questions.recv().await;
-        (1..=3).for_each(|site| stage.play(site, |_, _| None));
-    };
-    assert_eq!(tokio::join!(ink(&guard), grant).0, Fresh(10));
 }
 
 #[tokio::test]
