@@ -3,7 +3,7 @@
 use super::Objection;
 use crate::{books, history::Change};
 use domain::base::iana::Rtype;
-use septet_zone::{Delegation, Draft, Name, Owner, Place, Record, import, nsec3};
+use septet_zone::{Delegation, Draft, Name, Owner, Place, Record, import, nsec3, proof};
 
 /// Keeps every answer within one message.
 const MAX_BYTES_AT_NAME: usize = 32 << 10;
@@ -37,7 +37,9 @@ pub(super) fn set(
     let is_kept = |record: &&Record| record.rtype != rtype || record.name != name;
     let records: Vec<Record> = old.iter().filter(is_kept).cloned().chain(new).collect();
     let bytes: usize = records.iter().map(|r| r.name.len() + 10 + r.rdata.len()).sum();
-    Objection::TooManyRecords.unless(bytes <= MAX_BYTES_AT_NAME || data.is_empty())?;
+    let parts = records.iter().map(|it| (it.name.as_slice(), it.rtype, &it.rdata[..]));
+    let fits = bytes <= MAX_BYTES_AT_NAME && proof::check_size(is_cut, parts).is_ok();
+    Objection::TooManyRecords.unless(fits || data.is_empty())?;
 
     let change = Change::between(!old.is_empty(), !records.is_empty());
     if is_cut {

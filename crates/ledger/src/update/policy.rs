@@ -11,7 +11,7 @@ use super::{
     view::{View, below, is_within},
 };
 use domain::base::iana::Rtype;
-use septet_zone::{key::ds_digest_bytes, names};
+use septet_zone::{key::ds_digest_bytes, names, proof};
 use std::collections::BTreeSet;
 
 pub(super) fn check(edits: &[Edit], zone: &View) -> Result<(), Refusal> {
@@ -48,7 +48,10 @@ fn check_counts(edit: &Edit) -> Result<(), Refusal> {
     };
     Refusal::TooManyNs.unless(fits(&[Rtype::NS], MAX_NS))?;
     Refusal::TooManyDs.unless(fits(&[Rtype::DS], MAX_DS))?;
-    Refusal::TooMuchGlue.unless(fits(&[Rtype::A, Rtype::AAAA], MAX_GLUE))
+    Refusal::TooMuchGlue.unless(fits(&[Rtype::A, Rtype::AAAA], MAX_GLUE))?;
+    // Only one that was imported beyond those counts can come to this.
+    let parts = edit.after.iter().map(|record| (record.name, record.rtype, record.rdata));
+    Refusal::Unprovable.unless(proof::check_size(true, parts).is_ok())
 }
 
 fn check_record(record: &Record, before: &Records, origin: &[u8]) -> Result<(), Refusal> {

@@ -94,6 +94,8 @@ pub enum Refusal {
     NameLikeHash = 47,
     #[error("{}", UnsafeName::TooLong)]
     NameTooLong = 48,
+    #[error("the delegation would be too large for guards: delete some of its imported records")]
+    Unprovable = 49,
 
     // The operators' doing.
     #[error("the registry's operators have frozen updates: sign it again after the thaw")]

@@ -147,6 +147,7 @@ fn the_registry_changes_only_its_own_records_and_keeps_the_zone_whole() {
         ("x.quill.", "A", &["192.0.2.1\ny.quill. 60 A 192.0.2.2"], Objection::Invalid),
         ("nic.quill.", "NS", &["ns.example."], Objection::BadShape),
         ("d0.quill.", "NS", &["ns.example."], Objection::NotTheRegistrys),
+        ("x.quill.", "TXT", &[&"abcdefghi ".repeat(1_200)], Objection::TooManyRecords),
     ] {
         assert_eq!(set(&mut log, name, rtype, data), Err(objection), "{name} {rtype}");
     }

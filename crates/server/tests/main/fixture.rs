@@ -117,12 +117,12 @@ pub fn bind_in_order() -> Sockets {
     Sockets::bind(&["127.0.0.1:0".parse().unwrap()], 1).unwrap()
 }
 
-/// A zone with a large TXT RRset at its apex.
+/// A zone with a large TXT RRset at `large.quill.`.
 pub fn snapshot(serial: u32) -> View {
     let signer = LocalSigner::new(Validity { inception: 1000, expiration: 2000 });
     let origin: Name = "quill.".parse().unwrap();
     let mut text = format!("$TTL 60\n@ SOA ns.example. x {serial} 1 1 1 1\n@ NS ns.example.\n");
-    text.extend((0..40).map(|i| format!("@ TXT {i:0250}\n")));
+    text.extend((0..40).map(|i| format!("large TXT {i:0250}\n")));
     let trie = signer.sign_zone(&origin, &text);
     let seal = signer.seal(&origin, &trie, 1);
     let snapshot = Snapshot::new(origin, signer.key(), trie, seal);
@@ -139,7 +139,8 @@ pub fn soa_query(id: u16) -> Vec<u8> {
 }
 
 pub fn large_query(id: u16) -> Vec<u8> {
-    message(id, 0, 16)
+    let query = message(id, 0, 16);
+    [&query[..12], b"\x05large", &query[12..]].concat()
 }
 
 pub fn update(id: u16) -> Vec<u8> {

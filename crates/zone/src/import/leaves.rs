@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use super::table::{Row, Run, Table, labels, push_reversed};
 use super::{Fault, Imported, Reason};
 use crate::draft::{is_address, node_with, soa_serial};
+use crate::proof::check_size;
 use crate::seal::SEAL_LABEL;
 use crate::trie::{Key, Trie};
 use crate::{Name, Owner, Record, nsec3};
@@ -149,10 +150,12 @@ impl<'a> Builder<'a> {
         (node.children, node.next) = (plan.children, next);
         node.is_seal = plan.path == SEAL_LABEL;
 
-        let own = node.rrsets.iter().flat_map(|set| &set.rdatas).map(|rdata| (&node.name, rdata));
-        let glue = node.glue.iter().map(|record| (&record.name, &record.rdata));
-        let sizes =
-            own.chain(glue).map(|(name, rdata)| name.len() + RECORD_HEADER_BYTES + rdata.len());
+        let own = node.rrsets.iter().flat_map(|set| set.rdatas.iter().map(|it| (set.rtype, it)));
+        let own = own.map(|(rtype, rdata)| (node.name.as_slice(), rtype, &rdata[..]));
+        let all =
+            own.chain(node.glue.iter().map(|it| (it.name.as_slice(), it.rtype, &it.rdata[..])));
+        check_size(plan.is_cut, all.clone()).map_err(|it| Reason::from(it).at(first_line))?;
+        let sizes = all.map(|(name, _, rdata)| name.len() + RECORD_HEADER_BYTES + rdata.len());
         if sizes.sum::<usize>() > MAX_RECORDS_BYTES {
             let what = "the data of this name, glue included,";
             return Err(Reason::Oversized { what, max_bytes: MAX_RECORDS_BYTES }.at(first_line));

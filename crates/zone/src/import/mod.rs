@@ -22,6 +22,7 @@ use self::scan::{FileName, Tokens};
 pub(crate) use self::table::labels;
 use crate::draft::lower_case;
 use crate::names::UnsafeName;
+use crate::proof::Unprovable;
 use crate::trie::Trie;
 use crate::{Name, Owner, Record};
 
@@ -114,6 +115,8 @@ pub enum Reason {
     Syntax(String),
     #[error("{what} is larger than the {max_bytes} bytes allowed")]
     Oversized { what: &'static str, max_bytes: usize },
+    #[error(transparent)]
+    Unprovable(#[from] Unprovable),
     #[error("the record has no TTL: give it one, or put $TTL before it")]
     NoTtl,
     #[error("{0} is not supported: expand it first, for example with named-compilezone")]

@@ -5,17 +5,12 @@
 
 use std::cell::{Cell, RefCell};
 
+use super::size::{PATH_BYTES, ROOM_FOR_HOSTS_BYTES};
 use super::{Proof, ProvenLeaf, VotingKey};
 use crate::answer::{Answerer, Leaves, Query, Reply, Shows, above_deepest_leaf};
 use crate::draft::records_in;
 use crate::trie::{Hash, Key};
 use crate::{Fact, Leaf, Snapshot};
-
-/// No further host is looked up once the leaves and their paths take this much. The last one may
-/// add a delegation of 20 kB and its parent.
-const ROOM_FOR_HOSTS_BYTES: usize = 32 << 10;
-/// What a path is taken to cost: twice its length in a zone of 16 million names.
-const PATH_BYTES: usize = 1_536;
 
 /// The leaves behind the answer to one query, as it would be given over TCP. An answer that has
 /// less room reads no others.

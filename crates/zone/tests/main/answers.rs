@@ -150,7 +150,7 @@ fn glue_below_the_cut_fits_or_truncates_and_other_glue_is_left_out() {
 #[test]
 fn large_answers_need_tcp_and_stay_readable_beyond_the_reach_of_pointers() {
     let text = (0..6).map(|i| format!("text TXT {i:0250}\n"));
-    let servers = (0..500).map(|i| format!("wide NS {i:040}.example.\n"));
+    let servers = (0..320).map(|i| format!("wide NS {i:040}.example.\n"));
     let glue = "wide NS zzz.wide\nzzz.wide A 192.0.2.9\n";
     let zone = snapshot("quill.", &(text.chain(servers).collect::<String>() + glue));
     let query = dnssec("text.quill.", Rtype::TXT);

@@ -16,7 +16,7 @@ use domain::base::{Rtype, iana::Rcode};
 use septet_client::guard::{Excuse, Guard, Lie, Mode};
 use septet_server::{Fences, Response, Served, Unsealed, View, Wait};
 use septet_zone::{
-    Seal, Snapshot,
+    Owner, Seal, Snapshot,
     answer::{Query, Reply, Transport},
     proof::{Body, Evidence, Wants, Witness},
 };
@@ -532,23 +532,62 @@ async fn known_bug_57_a_guard_waits_for_a_seal_where_a_site_does_not() {
     assert_eq!(ink(&guard).await, Fresh(11), "the guard waits where a site does not");
 }
 
-#[tokio::test]
-#[should_panic(expected = "the guard fails where a site answers")]
-async fn known_bug_35_huge_imported_delegations_cannot_be_proven() {
+fn with_ds(cut: &str, count: usize) -> String {
+    String::from_iter((0..count).map(|tag| format!("{cut} 60 IN DS {tag} 15 4 {:096}\n", 0)))
+}
+
+fn import_error(records: &str) -> Option<String> {
+    let apex = "quill. 60 IN SOA ns.example. op.example. 1 1 1 1 1\nquill. 60 IN NS ns.example.";
+    let text = format!("{apex}\n{records}");
+    let imported = septet_zone::import(&origin(), "z", text.as_bytes(), |_| Owner(1));
+    imported.err().map(|error| error.to_string())
+}
+
+#[test]
+fn delegations_that_are_too_large_to_prove_are_refused_at_import() {
     let mut records = String::new();
     for (cut, count) in [("ink.quill.", 500), ("host.quill.", 780)] {
-        records += &format!("{cut} 60 IN NS ns.host.quill.\n");
-        records.extend((0..count).map(|tag| format!("{cut} 60 IN DS {tag} 15 4 {:096}\n", 0)));
+        records += &format!("{cut} 60 IN NS ns.host.quill.\n{}", with_ds(cut, count));
     }
     records += "ns.host.quill. 60 IN A 192.0.2.1\n";
+    assert!(import_error(&records).unwrap().starts_with("z:3: this name's records"));
+}
+
+/// Nearly every leaf is as large as the import lets it be, so most answers read only such.
+#[tokio::test]
+async fn every_answer_is_proven_in_a_zone_of_the_largest_names() {
+    let largest = |records: &dyn Fn(usize) -> String| {
+        let counts = Vec::from_iter(0..1_000);
+        records(counts.partition_point(|&count| import_error(&records(count)).is_none()) - 1)
+    };
+    let mut records = String::new();
+    for name in ["quill.", "co.quill."] {
+        let text = |number| format!("{name} 60 IN TXT {number:030}\n");
+        records += &largest(&|count| (0..count).map(text).collect());
+    }
+    let cuts = Vec::from_iter((0..12).map(|number| format!("d{number}.co.quill.")));
+    for (cut, next) in cuts.iter().zip(cuts.iter().cycle().skip(1)) {
+        let servers = format!("{cut} 60 IN NS a.{next}\n{cut} 60 IN NS no{cut}\n");
+        records += &largest(&|count| servers.clone() + &with_ds(cut, count));
+    }
+    // Its first host leaves the proof just short of the size at which no more are looked up.
+    for count in (30..130).step_by(2) {
+        records += &format!("s{count}.quill. 60 IN NS a.d0.co.quill.\n");
+        records += &format!("s{count}.quill. 60 IN NS nowhere{count}.co.quill.\n");
+        records += &with_ds(&format!("s{count}.quill."), count);
+    }
     let view = leased(version_of(&records, &Default::default(), 10, &FIRST, |_| {}));
-    let (query, now) = (question("ink.quill.", Rtype::NS), Duration::ZERO);
-    let mut at_site = [0; 512];
-    view.respond(&query, Transport::Udp, &mut Wait::new(now), now, &mut at_site);
-    assert_eq!((at_site[3], at_site[9]), (0, 1));
     let stage = Stage::new(&[1, 2, 3]);
-    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
     (1..=3).for_each(|site| stage.show(site, view.clone()));
-    let rcode = exchange(&guard, &query).await.header().rcode();
-    assert_eq!(rcode, Rcode::NOERROR, "the guard fails where a site answers");
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    let mut stream = connect(&guard, 1).await;
+    let absent = (0..40).map(|number| (format!("x{number}.co.quill."), Rcode::NXDOMAIN));
+    let found = (30..130).step_by(2).map(|count| format!("s{count}.quill.")).chain(cuts);
+    for (owner, rcode) in found.map(|cut| (cut, Rcode::NOERROR)).chain(absent) {
+        let mut query = question(&owner, Rtype::NS);
+        // An OPT record with the DO bit.
+        query.extend([0, 0, 41, 4, 208, 0, 0, 0x80, 0, 0, 0]);
+        query[11] = 1;
+        assert_eq!(exchange_on(&mut stream, &query).await.header().rcode(), rcode, "{owner}");
+    }
 }

@@ -2,6 +2,7 @@
 
 use super::*;
 use Refusal::*;
+use domain::base::Rtype;
 use septet_ledger::update::limits::*;
 
 #[test]
@@ -118,4 +119,24 @@ fn an_import_beyond_the_limits_can_shrink_but_not_grow() {
     registry.run("del _odd.quill NS x.net").unwrap();
     registry.run("del _odd.quill|del big.quill|del ns.big.quill").unwrap();
     assert!(registry.is_absent("_odd.quill") && registry.is_absent("big.quill"));
+}
+
+#[test]
+fn an_import_beyond_the_limits_cannot_grow_too_large_for_a_proof() {
+    let ds = numbered(316, &format!("big DS # 15 4 {}", "ab".repeat(48))).replace('|', "\n");
+    let mut registry = Registry::with(&format!("big NS x.net.\n{ds}\n"));
+    registry.run("add big.quill NS y.net").unwrap();
+    assert_eq!(registry.run("add ns.big.quill AAAA ::1"), Err(Unprovable));
+}
+
+#[test]
+fn the_largest_delegation_within_the_counts_is_not_too_large_for_a_proof() {
+    let (name, host, ds, address) = ([0; 253], [0; 255], [0; 52], [0; 16]);
+    let kinds = [
+        (MAX_NS, Rtype::NS, &host[..]),
+        (MAX_DS, Rtype::DS, &ds),
+        (MAX_GLUE, Rtype::AAAA, &address),
+    ];
+    let records = kinds.map(|(count, rtype, data)| vec![(&name[..], rtype, data); count]).concat();
+    assert_eq!(septet_zone::proof::check_size(true, records.into_iter()), Ok(()));
 }

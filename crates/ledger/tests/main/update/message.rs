@@ -179,6 +179,6 @@ fn refusals_keep_their_numbers_and_codes() {
          36=WithoutNs:REFUSED 40=NotHostName:REFUSED 41=TtlTooLong:REFUSED 42=BadDs:REFUSED \
          43=TooManyNs:REFUSED 44=TooManyDs:REFUSED 45=TooMuchGlue:REFUSED \
          46=TooManyNames:REFUSED 47=NameLikeHash:REFUSED 48=NameTooLong:REFUSED \
-         51=Frozen:REFUSED 52=OverQuota:REFUSED 53=TooMuchRewriting:REFUSED"
+         49=Unprovable:REFUSED 51=Frozen:REFUSED 52=OverQuota:REFUSED 53=TooMuchRewriting:REFUSED"
     );
 }
