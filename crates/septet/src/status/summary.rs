@@ -119,6 +119,15 @@ impl Witnesses<'_> {
         values.into_iter().rev().nth(self.threshold - 1)
     }
 
+    /// Serials wrap around (RFC 1982), so they are ranked from the one in the midst of all.
+    fn serial(&self) -> Option<u32> {
+        let serials = || self.reports.iter().filter_map(|(_, report)| report.serial);
+        let lead = |serial: u32, over: u32| serial.wrapping_sub(over).cast_signed();
+        let spread = |&from: &u32| serials().map(|it| i64::from(lead(it, from)).abs()).sum::<i64>();
+        let middle = serials().min_by_key(spread)?;
+        Some(middle.wrapping_add_signed(self.reached(|report| Some(lead(report.serial?, middle)))?))
+    }
+
     fn who_say(&self, of: Site, holds: impl Fn(&Status) -> bool) -> Vec<Site> {
         let others = self.reports.iter().filter(|(site, report)| *site != of && holds(report));
         others.map(|(site, _)| *site).collect()
@@ -165,12 +174,10 @@ impl Summary {
                 .then(|| (Health::Critical, other_key.into())),
             (faults_to_spare < by_count).then(|| (Health::Warning, skew.into())),
         ];
-        // Serials wrap around, so they are ranked by height.
-        let version = witnesses.reached(|report| Some((report.height, report.serial?)));
         let mut summary = Self {
             origin: cluster.origin.fmt_with_dot().to_string(),
             health: Health::Ok,
-            serial: version.map(|(_, serial)| serial),
+            serial: witnesses.serial(),
             key_period: witnesses.reached(|report| Some(report.key_period)),
             earliest_expiry_s: witnesses.reached(|report| report.earliest_expiry_s),
             renewal_percent: witnesses

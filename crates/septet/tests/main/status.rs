@@ -119,6 +119,21 @@ fn a_log_that_is_ahead_is_reported_and_two_liars_cannot_feign_it() {
 }
 
 #[test]
+fn liars_at_a_height_between_the_others_cannot_choose_the_serial() {
+    for (first, lie) in [(5, 666), (5, 0), (5, 1 << 31), (u32::MAX, 666), (u32::MAX, 1 << 31)] {
+        let summary = summary(|reports| {
+            for (report, step) in reports.iter_mut().flatten().zip([0, 0, 1, 2, 2]) {
+                (report.height, report.serial) = (50 + step, Some(first.wrapping_add(step as u32)));
+            }
+            for report in reports[5..].iter_mut().flatten() {
+                (report.height, report.serial) = (51, Some(lie));
+            }
+        });
+        assert!(summary.serial.unwrap().wrapping_sub(first) <= 2, "{:?}", summary.serial);
+    }
+}
+
+#[test]
 fn a_problem_is_shown_with_its_text_and_is_no_fault() {
     let problem = Problem { kind: ProblemKind::DamagedFile, text: "zone.key\x1b is bad".into() };
     let summary = with(1, |report| report.problems = vec![problem.clone(); 1_000]);
