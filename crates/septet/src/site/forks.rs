@@ -49,7 +49,10 @@ pub(super) fn compare(folder: &Folder) -> Result<()> {
     let _owner = AsOwner::of(folder.path())?;
     let cluster = folder.displaced_cluster().map_or_else(|| folder.cluster(), Ok)?;
     let moved = folder.roster(&cluster).unwrap_or_default();
-    let cards = moved.map_or_else(|| cluster.genesis.sites.clone(), |(roster, _)| roster.sites);
+    let mut cards = moved.map_or_else(|| cluster.genesis.sites.clone(), |(roster, _)| roster.sites);
+    // Its own replica would vouch for the very copy that is to be erased.
+    let id = Config::load_or_last_good(folder)?.id;
+    cards.retain(|card| card.id != id);
     let sources = Vec::from_iter(fs::read_dir(folder.data_dir())?.flatten().map(|it| it.path()));
     // No thread has been started yet, so this binds them all. No incarnation has the number 0.
     septet_warden::confine(folder, 0, &sources, &[])?;

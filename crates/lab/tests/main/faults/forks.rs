@@ -133,6 +133,21 @@ fn a_cold_recovery_is_refused_while_no_peer_shows_that_it_has_the_sites_history(
     expect_forked(&cluster, 4);
 }
 
+#[test]
+fn a_sites_own_replica_is_not_one_of_the_peers_that_have_its_history() {
+    let cluster = small_cluster().sites(4).start();
+    (1..=2).for_each(|site| cluster.stop(site));
+    wait_until("the others have no quorum", || {
+        (3..=4).all(|site| status(&cluster, site).state != septet_ledger::Phase::Serving)
+    });
+    for site in 3..=4 {
+        let mut compare = cluster.septet();
+        let output = compare.args(["site", "compare", "--dir"]).arg(cluster.site_dir(site));
+        let output = output.output().unwrap();
+        assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");
+    }
+}
+
 /// All are stopped, so nobody remembers anything but what is on its disk. Three of four sites are
 /// then restored, and they are a quorum.
 fn restore_a_quorum(recovers: bool) {
