@@ -1,7 +1,10 @@
 //! Asking the replicas' HTTP ports.
 
-use crate::{Cluster, ReplicaEntry};
-use septet_ledger::{PausesProof, SealedPauses, Site, Status};
+use crate::{Cluster, ReplicaEntry, trust::Vouched};
+use septet_ledger::{
+    PausesProof, SealedPauses, Site, Status,
+    update::acknowledgment::{Finding, SealedRoster, newest_digest},
+};
 use serde::de::DeserializeOwned;
 use std::{io::Read, thread, time::Duration};
 
@@ -24,13 +27,23 @@ pub fn status_of(replica: &ReplicaEntry) -> Option<Status> {
 }
 
 /// The newest seal of each replica that shows a genuine one. It asks as [`status`] does.
+///
+/// Rule: old seals are public, so one counts only if the site has signed it together with a new
+/// nonce, under its key in that seal's roster.
 pub fn seals(cluster: &Cluster) -> Vec<(Site, SealedPauses)> {
     let Ok(key) = cluster.zone_key() else { return Vec::new() };
+    let nonce = rand::random();
     let verified = |(replica, reply): (&ReplicaEntry, Option<String>)| {
-        let proof: PausesProof = borsh::from_slice(&hex::decode(reply?).ok()?).ok()?;
-        Some((replica.id, proof.verify(&cluster.origin, &key)?))
+        let (proof, signature, voting_keys): (PausesProof, _, _) =
+            borsh::from_slice(&hex::decode(reply?).ok()?).ok()?;
+        let sealed = proof.verify(&cluster.origin, &key)?;
+        let roster = SealedRoster { seal: sealed.seal.clone(), voting_keys };
+        let update = newest_digest(nonce, &sealed.seal);
+        let finding = Finding { zone_key: key, update, rcode: 0, extended_error: 0 };
+        let roster = Vouched::new(roster, &cluster.origin, &key)?;
+        roster.has_signed(replica.id, &finding, &signature).then_some((replica.id, sealed))
     };
-    let replies = ask_all(cluster, "/seal", MAX_STATUS_BYTES);
+    let replies = ask_all(cluster, &format!("/seal?{nonce}"), MAX_STATUS_BYTES);
     cluster.replicas.iter().zip(replies).filter_map(verified).collect()
 }
 

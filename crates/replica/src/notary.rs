@@ -8,11 +8,11 @@ use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
 use septet_ledger::{
     SizeClaim, Version,
-    update::acknowledgment::{self, Acknowledgment, Finding, SealedRoster},
+    update::acknowledgment::{self, Acknowledgment, Finding, SealedRoster, TreeSignature},
 };
 use septet_server::{Exposed, Verdict, tls::ServerKey};
 use septet_threshold::with_clean_stack;
-use septet_zone::trie::Hash;
+use septet_zone::{proof::VotingKey, trie::Hash};
 use std::sync::Arc;
 
 /// Verdicts signed in a second for senders that have not shown a registrar's signature: about 1%
@@ -80,6 +80,19 @@ impl Notary {
         let mut verdict = Verdict { rcode: Rcode::NOERROR, reason: None, option: None };
         self.sign(vec![(acknowledgment::fence_digest(nonce, height), &mut verdict)]);
         verdict.option.map(|(_, signed)| signed)
+    }
+
+    /// Its word that `version` is [its newest](acknowledgment::newest_digest), with the keys of that.
+    pub fn sign_newest(
+        &self,
+        nonce: u64,
+        version: &Version,
+    ) -> Option<(TreeSignature, Vec<VotingKey>)> {
+        let (site, roster) = (self.shared.site, &version.state().affairs.roster);
+        let key = self.keyring.statement_key(site, roster)?;
+        let update = acknowledgment::newest_digest(nonce, version.seal());
+        let finding = Finding { zone_key: version.key(), update, rcode: 0, extended_error: 0 };
+        Some((with_clean_stack(|| finding.sign(site, &key)), roster.voting_keys()))
     }
 
     /// Adds a signature to each verdict that is final, if this incarnation is in force. Each comes

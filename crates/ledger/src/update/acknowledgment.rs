@@ -116,6 +116,11 @@ pub fn fence_digest(nonce: u64, height: u64) -> [u8; 32] {
     crate::digest("septet 1 fence", &(nonce, height))
 }
 
+/// The same where a site says that `seal` was the newest that it had stored when it saw `nonce`.
+pub fn newest_digest(nonce: u64, seal: &Seal) -> [u8; 32] {
+    crate::digest("septet 1 newest seal", &(nonce, seal))
+}
+
 /// The data of [`OPTION`] in a reply.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgment {

@@ -189,9 +189,18 @@ fn status_reply(status: Status) -> impl IntoResponse {
 }
 
 /// The newest stored seal with the log's pauses, by which `septet status` detects a rollback.
-async fn seal(State(port): State<Arc<Port>>) -> Json<Option<String>> {
-    let proof = port.replica.stored().and_then(|version| PausesProof::of(&version));
-    Json(proof.map(|proof| hex::encode(encode(&proof))))
+/// If the query is a nonce, this site's signature follows.
+async fn seal(State(port): State<Arc<Port>>, RawQuery(nonce): RawQuery) -> Json<Option<String>> {
+    let shown = port.replica.stored().and_then(|version| {
+        let proof = PausesProof::of(&version)?;
+        Some(match nonce {
+            Some(nonce) => {
+                encode(&(proof, port.replica.notary.sign_newest(nonce.parse().ok()?, &version)?))
+            }
+            None => encode(&proof),
+        })
+    });
+    Json(shown.map(hex::encode))
 }
 
 /// The [`fence`], and this site's signature on it and the asker's `nonce`.
