@@ -110,7 +110,8 @@ pub(crate) fn parse_name(text: &str) -> Option<Name> {
     text.to_ascii_lowercase().parse().ok()
 }
 
-pub(crate) fn account_key(signer: &Name) -> Key {
+/// The place in the books of the account whose SIG(0) records have this `signer`.
+pub fn account_key(signer: &Name) -> Key {
     let hash = crate::digest("septet 1 signer", &signer.as_slice().to_ascii_lowercase());
     let mut key = REGISTRARS;
     key[1..].copy_from_slice(&hash[..19]);

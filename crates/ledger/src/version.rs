@@ -6,7 +6,7 @@ use septet_zone::{
     Claim, Draft, Name, Owner, Seal, ZoneKey,
     proof::ProvenLeaf,
     seal,
-    trie::{Changes, Hash, Prefix, Trie},
+    trie::{Changes, Hash, Key, Prefix, Trie},
 };
 
 /// All replicated state after some block. Immutable, and cheap to clone.
@@ -159,6 +159,13 @@ impl State {
         let keys = self.books.iter_from(&books::REGISTRARS).map(|(key, _)| key);
         let keys = keys.take_while(|key| key[0] == books::REGISTRARS[0]);
         keys.filter_map(|key| ProvenLeaf::of(&self.books, key)).collect()
+    }
+
+    /// Each registrar's present key, behind the [hash](crate::account_key) of its signer's name.
+    pub fn registrars_keys(&self) -> Vec<(Key, [u8; 32])> {
+        let entries = || self.books.iter_from(&books::REGISTRARS);
+        let keys = books::accounts(entries()).map(|account| account.registrar.public_key);
+        entries().map(|(signer, _)| *signer).zip(keys).collect()
     }
 
     /// Differs between two states if any account does.

@@ -31,7 +31,7 @@ pub(super) type Verdict = (Rcode, Option<String>);
 
 pub(super) struct Gateway {
     own: Lane,
-    relayed: Relay,
+    pub relayed: Relay,
     origin: Name,
     key: Option<RegistrarKey>,
     requires_tsig: bool,

@@ -13,6 +13,7 @@ mod line;
 mod metrics;
 mod relay;
 mod signed;
+mod signers;
 mod sites;
 mod tsig;
 mod worker;
@@ -52,7 +53,7 @@ pub enum Mode {
 
 /// How to run a guard.
 pub struct Config {
-    /// Only the origin, the key, and each replica's host and DNS port are used.
+    /// Only the origin, the key, and each replica's host and ports are used.
     pub cluster: Cluster,
     /// For UDP and TCP. Port 0 picks a free one.
     pub listen: SocketAddr,
@@ -176,6 +177,13 @@ impl Guard {
                 .spawn(move || drop(runtime.block_on(stopped.changed())))?;
             workers.push(worker);
         }
+        let (relaying, mut ended) = (core.clone(), stop.subscribe());
+        tokio::spawn(async move {
+            tokio::select! {
+                () = relaying.gateway.relayed.follow_keys() => {}
+                _ = ended.changed() => {}
+            }
+        });
         let (saving, (running, stopped)) = (core.clone(), mpsc::channel());
         let saver = thread::Builder::new().spawn(move || saving.remember_seals(&stopped))?;
         Ok(Self { core, workers, address, _stop: stop, saver: Some((saver, running)) })
@@ -207,6 +215,11 @@ impl Guard {
     /// It shows no serial below that of the version at this height, even after a loss of power.
     pub fn flushed_floor(&self) -> u64 {
         self.core.rollbacks.floor.flushed()
+    }
+
+    /// The registrars whose keys it has fetched, to tell their updates from forgeries.
+    pub fn known_registrars(&self) -> usize {
+        self.core.gateway.relayed.signers.count()
     }
 
     /// How often `site` has been caught at `lie`.

@@ -1,12 +1,14 @@
-//! Passes on updates that bear a SIG(0), which the guard cannot check.
+//! Passes on updates that bear a SIG(0).
 //!
 //! A replica rests after each forgery on a connection, so forgeries must not queue up in front of
-//! genuine updates. A source whose update has proved genuine gets connections of its own, on which
+//! genuine updates. An update's source is its registrar if `signers` can tell that, and otherwise
+//! its address. A source whose update has proved genuine gets connections of its own, on which
 //! it can hold up only itself. All other sources take turns, with one update each.
 
 use super::{
     Sender,
     gateway::{Lane, Verdict, busy},
+    signers::{PublicKey, Signers},
 };
 use crate::{Client, Cluster, SignedUpdate};
 use domain::base::iana::Rcode;
@@ -23,7 +25,8 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-/// Each has a connection to every site while it sends updates.
+/// So many registrars, and so many addresses. Each has a connection to every site while it sends
+/// updates.
 const MAX_FAMILIAR: usize = 16;
 /// Anyone can replay a genuine update from invented addresses, which must leave room for TCP.
 const MAX_FAMILIAR_OVER_UDP: usize = 8;
@@ -32,6 +35,8 @@ const IDLE: Duration = Duration::from_secs(10);
 /// Updates of unknown sources that are under way in one queue. A forgery among them costs the
 /// others 50 ms.
 const TURNS: usize = 4;
+/// The same for registrars that have no connections of their own, and for each of them.
+const REGISTRARS_TURNS: (usize, usize) = (1_024, 16);
 /// For one source's waiting updates, each counted as its length and 1 KiB.
 const SOURCE_KIB: usize = 256;
 /// For all that wait in one queue. Once half is taken, only a source with nothing waiting gets in.
@@ -39,8 +44,21 @@ const QUEUE_KIB: usize = 2_048;
 /// The sites take a signature whose inception is up to 10 s ahead of their clocks.
 const CLOCK_SLACK: Duration = Duration::from_secs(5);
 
-/// An IPv4 address or an IPv6 /56. Anyone can forge it over UDP, so the transports are kept apart.
-type Source = (IpAddr, Transport);
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Source {
+    Registrar(PublicKey),
+    /// An IPv4 address or an IPv6 /56. Anyone can forge it over UDP, so the transports are kept apart.
+    Address(IpAddr, Transport),
+}
+
+impl Source {
+    fn transport(self) -> Option<Transport> {
+        match self {
+            Self::Registrar(_) => None,
+            Self::Address(_, transport) => Some(transport),
+        }
+    }
+}
 
 pub(super) struct Relay {
     cluster: Cluster,
@@ -48,6 +66,8 @@ pub(super) struct Relay {
     client: Client,
     /// With when each was last used.
     familiar: Mutex<HashMap<Source, (Arc<Lane>, Instant)>>,
+    pub signers: Signers,
+    of_registrars: Queue,
     over_udp: Queue,
     over_tcp: Queue,
     /// A forgery that is dated ahead gets no verdict, and so keeps its turn for long.
@@ -58,6 +78,7 @@ pub(super) struct Relay {
 struct Queue {
     lane: Lane,
     turns: Semaphore,
+    turns_per_source: usize,
     lines: Mutex<Lines>,
 }
 
@@ -77,20 +98,39 @@ struct Place<'a> {
 
 impl Relay {
     pub fn new(cluster: &Cluster, client: Client) -> Self {
-        let [over_udp, over_tcp, dated_ahead] = [(); 3].map(|()| Queue {
+        let queue = |(turns, turns_per_source)| Queue {
             lane: Lane::new(client.sibling(cluster)),
-            turns: Semaphore::new(TURNS),
+            turns: Semaphore::new(turns),
+            turns_per_source,
             lines: Mutex::default(),
-        });
-        let (cluster, familiar) = (cluster.clone(), Mutex::default());
-        Self { cluster, client, familiar, over_udp, over_tcp, dated_ahead }
+        };
+        let [over_udp, over_tcp, dated_ahead] = [(TURNS, 1); 3].map(queue);
+        let of_registrars = queue(REGISTRARS_TURNS);
+        let (cluster, (familiar, signers)) = (cluster.clone(), Default::default());
+        Self { cluster, client, familiar, signers, of_registrars, over_udp, over_tcp, dated_ahead }
+    }
+
+    pub async fn follow_keys(&self) {
+        self.signers.keep_current(&self.cluster).await;
     }
 
     pub async fn submit(&self, update: &SignedUpdate, from: Sender, deadline: Instant) -> Verdict {
-        let source = (septet_server::source_of(from.address.ip()), from.transport);
+        let request = Request::parse(update.bytes().clone(), &self.cluster.origin);
+        let request = request.expect("a signed update has been parsed");
+        let is_ahead = is_dated_ahead(&request);
+        let source = match self.signers.author(&request).filter(|_| !is_ahead) {
+            Some(key) => Source::Registrar(key),
+            None => Source::Address(septet_server::source_of(from.address.ip()), from.transport),
+        };
+        let queue = match source.transport() {
+            _ if is_ahead => &self.dated_ahead,
+            None => &self.of_registrars,
+            Some(Transport::Udp) => &self.over_udp,
+            Some(Transport::Tcp) => &self.over_tcp,
+        };
         let verdict = match self.lane_of(source) {
             Some(lane) => lane.submit(update, deadline).await,
-            None => self.submit_in_turn(update, source, deadline).await,
+            None => self.submit_in_turn(update, source, queue, deadline).await,
         };
         self.note(source, verdict.0);
         verdict
@@ -100,13 +140,9 @@ impl Relay {
         &self,
         update: &SignedUpdate,
         source: Source,
+        queue: &Queue,
         deadline: Instant,
     ) -> Verdict {
-        let queue = match source.1 {
-            _ if self.is_dated_ahead(update) => &self.dated_ahead,
-            Transport::Udp => &self.over_udp,
-            Transport::Tcp => &self.over_tcp,
-        };
         let Some(place) = queue.enter(source, 1 + update.bytes().len() / 1024) else {
             return busy();
         };
@@ -120,12 +156,6 @@ impl Relay {
         // The next in its line must find the source familiar.
         self.note(source, verdict.0);
         verdict
-    }
-
-    fn is_dated_ahead(&self, update: &SignedUpdate) -> bool {
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default() + CLOCK_SLACK;
-        Request::parse(update.bytes().clone(), &self.cluster.origin)
-            .is_ok_and(|request| u64::from(request.validity().inception) > now.as_secs())
     }
 
     fn lane_of(&self, source: Source) -> Option<Arc<Lane>> {
@@ -143,9 +173,13 @@ impl Relay {
             familiar.remove(&source);
         } else if GENUINE.contains(&rcode) && !familiar.contains_key(&source) {
             let has_room = |familiar: &HashMap<Source, _>| {
-                let over_udp = familiar.keys().filter(|it| it.1 == Transport::Udp).count();
-                familiar.len() < MAX_FAMILIAR
-                    && (source.1 == Transport::Tcp || over_udp < MAX_FAMILIAR_OVER_UDP)
+                let count = |over| familiar.keys().filter(|it| it.transport() == over).count();
+                let (udp, tcp) = (count(Some(Transport::Udp)), count(Some(Transport::Tcp)));
+                match source.transport() {
+                    None => count(None) < MAX_FAMILIAR,
+                    Some(Transport::Tcp) => udp + tcp < MAX_FAMILIAR,
+                    Some(Transport::Udp) => udp + tcp < MAX_FAMILIAR && udp < MAX_FAMILIAR_OVER_UDP,
+                }
             };
             if !has_room(familiar) {
                 familiar.retain(|_, (_, used_at)| used_at.elapsed() < IDLE);
@@ -166,7 +200,8 @@ impl Queue {
             None => lines.kib + kib <= QUEUE_KIB,
         };
         has_room.then(|| {
-            let line = lines.by_source.entry(source).or_insert((Semaphore::new(1).into(), 0));
+            let new = || (Semaphore::new(self.turns_per_source).into(), 0);
+            let line = lines.by_source.entry(source).or_insert_with(new);
             line.1 += kib;
             lines.kib += kib;
             Place { queue: self, source, kib, head: line.0.clone() }
@@ -186,6 +221,11 @@ impl Drop for Place<'_> {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+fn is_dated_ahead(request: &Request) -> bool {
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default() + CLOCK_SLACK;
+    u64::from(request.validity().inception) > now.as_secs()
+}
+
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

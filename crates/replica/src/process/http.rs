@@ -103,6 +103,7 @@ pub async fn serve(
     let routes = Router::new()
         .route("/status", get(status))
         .route("/seal", get(seal))
+        .route("/keys", get(registrars_keys))
         .route("/fence/{nonce}", get(signed_fence))
         .route("/healthz", get(health))
         .route("/metrics", get(metrics))
@@ -201,6 +202,11 @@ async fn seal(State(port): State<Arc<Port>>, RawQuery(nonce): RawQuery) -> Json<
         })
     });
     Json(shown.map(hex::encode))
+}
+
+/// By these a guard tells genuine updates from forgeries.
+async fn registrars_keys(State(port): State<Arc<Port>>) -> Bytes {
+    encode(&port.replica.stored().map(|it| it.state().registrars_keys()).unwrap_or_default())
 }
 
 /// The [`fence`], and this site's signature on it and the asker's `nonce`.

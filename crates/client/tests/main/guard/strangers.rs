@@ -3,18 +3,26 @@
 use super::{ALL, stage::*};
 use crate::{
     name, origin,
-    signing::{SAVED, Voice, framed},
-    submit::{listen, receive, sign},
+    signing::{SAVED, Voice, framed, now_ms},
+    submit::{DEAD, listen, receive, sign},
 };
 use bytes::Bytes;
-use domain::base::{Rtype, iana::Rcode};
+use domain::{
+    base::{
+        MessageBuilder, Rtype,
+        iana::{Class, Opcode, Rcode},
+    },
+    rdata::Ns,
+};
+use ed25519_dalek::SigningKey;
 use septet_client::{
     DEFAULT_LIFETIME, RegistrarKey, Update,
     guard::{Guard, Mode},
 };
+use septet_zone::Validity;
 use std::time::{Duration, SystemTime};
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpStream, UdpSocket},
     time::{sleep, timeout},
 };
@@ -57,28 +65,70 @@ async fn serve(site: u8, mut stream: TcpStream) -> Option<()> {
     }
 }
 
-async fn relaying_guard() -> Guard {
-    let mut ports = Vec::new();
+const REGISTRARS: [&str; 3] = ["r1.", "r2.", "pair."];
+
+fn key_of(signer: &str) -> SigningKey {
+    SigningKey::from_bytes(blake3::hash(signer.as_bytes()).as_bytes())
+}
+
+/// Two sites are hostile, and list the forger's key for every registrar, and many times.
+async fn list_keys(site: u8, mut stream: TcpStream) -> Option<()> {
+    let entry = |signer| {
+        let key = key_of(if site <= 2 { "forger." } else { signer });
+        (septet_ledger::account_key(&name(signer)), key.verifying_key().to_bytes())
+    };
+    let body = borsh::to_vec(&REGISTRARS.map(entry).repeat(3)).unwrap();
+    let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len());
+    let _request = stream.read(&mut [0; 4096]).await.ok()?;
+    stream.write_all(&[head.as_bytes(), &body].concat()).await.ok()
+}
+
+/// If it `knows_keys`, it can reach the sites' HTTP ports and has been to them.
+async fn relaying_guard(knows_keys: bool) -> Guard {
+    let (mut ports, mut http_ports) = (Vec::new(), Vec::new());
     for site in ALL {
-        let (listener, port) = listen().await;
+        let ((listener, port), (http, http_port)) = (listen().await, listen().await);
         ports.push(port);
+        http_ports.push(if knows_keys { http_port } else { DEAD });
         tokio::spawn(async move {
-            while let Ok((stream, _)) = listener.accept().await {
-                tokio::spawn(serve(site, stream));
+            loop {
+                tokio::select! {
+                    Ok((stream, _)) = listener.accept() => tokio::spawn(serve(site, stream)),
+                    Ok((stream, _)) = http.accept() => tokio::spawn(list_keys(site, stream)),
+                };
             }
         });
     }
-    Guard::start(config(ports, Mode::Fresh)).unwrap()
+    let mut config = config(ports, Mode::Fresh);
+    config.cluster.replicas.iter_mut().zip(http_ports).for_each(|(it, port)| it.http_port = port);
+    let guard = Guard::start(config).unwrap();
+    if knows_keys {
+        exchange_on(&mut connect(&guard, 99).await, &signed_by("forger.")).await;
+        until("it has the keys", async || guard.known_registrars() == REGISTRARS.len()).await;
+    }
+    guard
 }
 
 fn signed_by(signer: &str) -> Vec<u8> {
-    let key = RegistrarKey::generate(name(signer));
-    Update::new(&origin()).sign(&key, SystemTime::now(), DEFAULT_LIFETIME).bytes().to_vec()
+    signed_as(signer, signer)
+}
+
+/// An update in the name of `signer`, with the key of `author`. The name of that is in it.
+fn signed_as(signer: &str, author: &str) -> Vec<u8> {
+    let mut update = MessageBuilder::new_vec().question();
+    update.header_mut().set_opcode(Opcode::UPDATE);
+    update.push((origin(), Rtype::SOA)).unwrap();
+    let mut update = update.authority();
+    let owner = name(&format!("{author}n{}.quill.", rand::random::<u64>()));
+    update.push((owner, Class::IN, 60, Ns::new(name("ns.example.")))).unwrap();
+    let now_s = (now_ms() / 1_000) as u32;
+    let validity = Validity { inception: now_s - 60, expiration: now_s + 120 };
+    septet_ledger::update::sign(update.finish(), &name(signer), &key_of(author), validity)
 }
 
 #[tokio::test]
 async fn forgeries_do_not_hold_up_the_updates_of_another_address() {
-    let (guard, forger) = (relaying_guard().await, RegistrarKey::generate(name("forger.")));
+    let (guard, forger) = (relaying_guard(false).await, RegistrarKey::generate(name("forger.")));
     let stranger = UdpSocket::bind("127.0.0.2:0").await.unwrap();
     for _ in 0..100 {
         let forgery = Update::new(&origin()).sign(&forger, SystemTime::now(), DEFAULT_LIFETIME);
@@ -93,8 +143,8 @@ async fn forgeries_do_not_hold_up_the_updates_of_another_address() {
 }
 
 /// Whether a registrar on TCP can have two updates under way, once 16 addresses have replayed one.
-async fn has_room_after_replays(over_tcp: bool) -> bool {
-    let (guard, genuine) = (relaying_guard().await, signed_by("r1."));
+async fn has_room_after_replays(over_tcp: bool, knows_keys: bool) -> bool {
+    let (guard, genuine) = (relaying_guard(knows_keys).await, signed_by("r1."));
     let replay = async |host| {
         if over_tcp {
             exchange_on(&mut connect(&guard, host).await, &genuine).await;
@@ -116,22 +166,22 @@ async fn has_room_after_replays(over_tcp: bool) -> bool {
 
 #[tokio::test]
 async fn replays_from_invented_addresses_leave_room_for_a_registrar_on_tcp() {
-    assert!(has_room_after_replays(false).await);
+    assert!(has_room_after_replays(false, false).await);
 }
 
 #[tokio::test]
-#[should_panic(expected = "the registrar has one update relayed at a time")]
-async fn known_bug_45_replays_from_16_true_addresses_take_a_guards_connections() {
-    assert!(has_room_after_replays(true).await, "the registrar has one update relayed at a time");
+async fn replays_from_16_true_addresses_leave_room_for_a_registrar() {
+    let has_room = has_room_after_replays(true, true).await;
+    assert!(has_room, "the registrar has one update relayed at a time");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the update has waited for every forgery")]
-async fn known_bug_45_forgeries_hold_up_the_updates_of_their_own_address() {
-    let (guard, socket) = (relaying_guard().await, UdpSocket::bind("127.0.0.1:0").await.unwrap());
+async fn forgeries_do_not_hold_up_the_updates_of_their_own_address() {
+    let (guard, socket) =
+        (relaying_guard(true).await, UdpSocket::bind("127.0.0.1:0").await.unwrap());
     let mut reply = [0; 512];
-    for signer in ["forger."; 8].into_iter().chain(["r1."]) {
-        socket.send_to(&signed_by(signer), guard.address()).await.unwrap();
+    for author in ["forger."; 8].into_iter().chain(["r1."]) {
+        socket.send_to(&signed_as("r1.", author), guard.address()).await.unwrap();
     }
     for _ in 0..8 {
         socket.recv(&mut reply).await.unwrap();
