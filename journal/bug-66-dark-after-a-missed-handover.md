@@ -1,13 +1,21 @@
-# Bug 66: a site that has missed an unsealed handover is dark in an outage
+# Bug 66: a site that had missed an unsealed handover was dark in an outage
 
-**Open, and not reached.** It came with [the fix of bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md), whose stale answers were worse. It takes more than two faults, and gives no wrong answer.
+It came with [the fix of bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md). It takes more than two faults, and gives no wrong answer.
 
 **How it showed.** In one schedule of the simulator's seed 95, an outage began between a handover's block and its seal. Two replicas that were restarted then
 did not learn of that block, and refused every query, while three other sites served.
 
-**Cause.** A pledge counts only under a roster that is as new as its giver's, since it does not bind a successor. So a site that has missed a handover can use no pledge of one that has not.
+**Cause.** A pledge does not bind its giver's successor, so a site used none from a later epoch than its own. That was more than safety needs: only the pledge of the incarnation that was replaced is void.
 
-**What could mend it.** Three pledges that are all of one later epoch seem as good as three of the site's own. That was not built, since the model of outages has no handovers with which to check it.
+**Fix.** A pledge names the roster that its giver knows. Pledges count together if none of their givers knows another to be replaced. Where they differ on the roster, each roster gives a set,
+and a fact is served if any set clears it, so a liar that invents a handover takes nothing away. The new incarnation answers in its predecessor's place, and its pledge counts at a site that has its ticket,
+in its state or in a block of its journal.
 
-**Test.** `known_bug_66_a_site_that_has_missed_an_unsealed_handover_is_dark_in_an_outage`. The simulator's demand that three sites in reach serve now leaves out exactly those pledges,
-or any seed could fail for this known bug. That is weaker than it was, and must be undone with the fix. All its checks of answers are unchanged.
+**Tests.** `a_site_that_has_missed_an_unsealed_handover_serves_in_an_outage`, whose first case failed without the fix, `a_pledge_does_not_count_with_one_whose_giver_knows_it_to_be_replaced`, and
+`a_successor_pledges_for_its_site_to_one_that_has_seen_its_ticket`. The simulator's demand that three sites in reach serve has no exception for epochs any more.
+
+**Cost.** A question has 8 bytes more, and a list of doubts 228.
+
+**What remains.** A site that has missed the ticket too cannot check the new incarnation's pledge, and is dark if it needs that one
+(`known_bug_66_a_site_that_has_missed_a_whole_recovery_counts_the_successors_pledge`). The successor could show its ticket, but that was rejected: every identity that was ever stolen
+since would then count at a site that is cut off, which trades a refusal for a wrong answer.

@@ -7,12 +7,12 @@ Three sites with old disks say the same to each other, until they are found out.
 
 **Cause.** Only a site that could vouch counted against an outage. A pledge from a newer version was ignored, and three pledges that did not doubt a fact cleared it, however many others did.
 
-**Fix.** A site *objects* to a fact if it vouches, if it is ahead of all that the asker has executed, or if it doubts that fact. What three sites object to is refused, and the same holds for the serial.
-Three honest sites have the block of each saved update, and two liars alone are still too few to darken anything. A site that begins to ask waits a moment for all the others, and not only for five words.
+**Fix.** A fact needs the pledges of all but two of the sites that are not absent, as [bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md#the-fix) describes. Three honest sites have the block of each saved update,
+and two liars alone are still too few to darken anything.
 
 **Test.** `three_pledges_do_not_outvote_three_sites_that_know_of_a_saved_update`, which was seen to fail without the fix.
 
 **Cost.** A name that three sites doubt is refused even if the other four do not. Sites with failed disks no longer serve an old zone on each other's word beside three that have a newer one.
-If one or two sites are silent, the first queries of an outage wait for up to a lease and a round trip. No format or protocol has changed.
 
-**What remains.** Two liars can still feign an outage to a site that hears fewer than three of those that object.
+**An attempt to break it** succeeded against the first fix, which refused only what three sites *objected* to, by vouching, by being ahead or by doubting it. A site that abstained or answered late was no objection.
+[Both were reproduced](bug-09-stale-answers-from-sites-that-are-cut-off.md#a-feigned-outage) in the simulator, and the present rule came of that. A pledge that had run out was no objection either, and now clears nothing.

@@ -2,6 +2,7 @@
 
 use crate::{
     Inside, Lane, Peer,
+    outage::{Answer, Question},
     wire::{BatchId, Reply},
 };
 use bytes::Bytes;
@@ -39,6 +40,11 @@ pub trait Conduct: Send + Sync + 'static {
 
     /// Learns that round 2 of a batch is about to open.
     fn commit(&self, _batch: BatchId) {}
+
+    /// May answer a question for a pledge in the replica's place.
+    fn pledge(&self, _question: &Question) -> Option<Answer> {
+        None
+    }
 
     /// May change a reply on the transfer port. With none, the connection is left to idle.
     fn transfer(&self, reply: Reply) -> Option<Reply> {

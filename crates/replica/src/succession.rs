@@ -108,6 +108,7 @@ impl Replica {
                 caught_up().await;
             },
         }
+        self.wait_for_absences(ctx).await;
         report(Report::Loaded);
         caught_up().await;
         let (mut height, mut asked_with) = (0, None);

@@ -82,6 +82,9 @@ pub struct Timing {
     pub slow_query_wait: Duration,
     /// A peer that has sent nothing for this long is reported as silent.
     pub silence: Duration,
+    /// A site that has been asked for a pledge for this long in vain counts as one of the faults.
+    /// That leaves room for a lost packet, for a second connection, and for a busy machine.
+    pub absence: Duration,
     /// A peer that has no link is dialled after at most twice this.
     pub redial: Duration,
     /// From when one site has a newcomer's ticket until all have links to it, and grants both ways:
@@ -120,6 +123,7 @@ impl Timing {
             slow_round_trip: of(200, 8),
             slow_query_wait: (3 * of(200, 8)).min(query_wait.max(of(1_200, 0))),
             silence: 2 * query_wait,
+            absence: of(1_800, 8),
             redial: of(50, 0),
             linking: of(200, 12),
             farewell: of(50, 3) + SERVING_LIMIT + retirement_limit(settings),

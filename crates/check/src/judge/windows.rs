@@ -17,6 +17,8 @@ const SETTLING: Micros = 5 * SECOND;
 pub const RESUME_WITHIN: Micros = 10 * SECOND;
 /// By so long after it began, a fault has certainly taken hold.
 const ONSET: Micros = SECOND;
+/// Sites serve in an outage only once the others have been silent for 2 s and one lapse of a lease.
+const FINDING_ABSENT: Micros = 3 * SECOND;
 
 pub struct Window<'a> {
     pub fault: &'a Fault,
@@ -153,7 +155,7 @@ impl<'a> Windows<'a> {
     }
 
     /// Whether this replica may answer SERVFAIL at some time in this stretch: if it cannot know of
-    /// an outage, or if there may be one and the answer `may_be_in_doubt`.
+    /// an outage, or if there may be one and a fault has just struck or the answer `may_be_in_doubt`.
     pub fn may_refuse(
         &self,
         server: Server,
@@ -173,7 +175,13 @@ impl<'a> Windows<'a> {
         let honest = self.sites.iter().filter(|it| !self.terms.hostile.contains(it));
         let in_reach =
             honest.filter(|it| !self.touching(from_us, to_us).any(|fault| parts(fault, it)));
-        in_reach.count() <= tolerated(self.sites.len()) || (may_be_in_doubt && !is_live)
+        let has_just_struck = |it: &Window| {
+            matches!(it.fault.effect, Effect::Down | Effect::CutOff | Effect::Impaired)
+                && it.from_us <= to_us
+                && from_us < it.from_us + FINDING_ABSENT
+        };
+        let is_unsure = may_be_in_doubt || self.all.iter().any(has_just_struck);
+        in_reach.count() <= tolerated(self.sites.len()) || (is_unsure && !is_live)
     }
 
     pub fn require_evidence(&self, fates: &Fates, answers: &[Answer], report: &mut Report) {

@@ -5,7 +5,7 @@
 //! every renewal of a lease is lost. Each side has a quorum only with the recovering site, of which
 //! it gets one incarnation. The victim then stops hearing of new blocks, just before or just after
 //! the handover, while its side goes on granting it leases. The other side must publish nothing
-//! that the victim's unmarked answers lack.
+//! that the victim's answers lack, marked or not.
 
 use super::{Outcome, Plot, Violation, clients, faults::take_over, script::Script, world::World};
 use crate::hostile::Attack;
@@ -24,11 +24,8 @@ const SPLIT_LIMIT: Duration = Duration::from_secs(10);
 const DEAFNESS: Duration = Duration::from_millis(500);
 
 /// Runs four handovers: with each incarnation on the victim's side, and each time of deafness.
-///
-/// With the lost renewals that is more than two faults, so the hostile sites can feign an outage.
-/// Marked answers are held to the saved updates only if it `judges_marked` ones.
-pub fn attack(seed: u64, judges_marked: bool) -> Outcome {
-    super::play(seed, Plot::Split { judges_marked }, None, None)
+pub fn attack(seed: u64) -> Outcome {
+    super::play(seed, Plot::Split, None, None)
 }
 
 pub(super) fn script() -> Script {
@@ -36,8 +33,7 @@ pub(super) fn script() -> Script {
     Script { poll, max_thinking, ..Script::quiet(7) }
 }
 
-pub(super) async fn tell(world: &World, judges_marked: bool) -> Result<(), Violation> {
-    world.checkers.borrow_mut().saved.excuses_marked = !judges_marked;
+pub(super) async fn tell(world: &World) -> Result<(), Violation> {
     for from in world.sites() {
         world.sites().for_each(|to| world.network.link(from, to, |link| link.delay = DELAY));
     }
@@ -83,6 +79,9 @@ impl Split {
             each_process(world, |from, tap| {
                 tap.lose(Some(Arc::new(move |lane, to, bytes| self.loses(from, lane, to, bytes))));
             });
+            if self.is_deaf {
+                world.checkers.borrow_mut().live.note_deafness(VICTIM);
+            }
             world.time.sleep(LOOK_AGAIN).await;
         }
     }

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use septet_ledger::{Block, Notice, Site};
 use septet_replica::{
     Conduct, Inside, Lane, Peer,
+    outage::{Answer, Doubts, Encoded, Question},
     wire::{BatchId, Gossip, Reply},
 };
 use septet_server::{Served, View};
@@ -57,6 +58,7 @@ struct Seen {
     /// The notices that it has sent since [`Tap::wiretap`].
     notices: Option<Vec<Notice>>,
     loss: Option<Loss>,
+    feigned: Option<Encoded>,
 }
 
 impl Tap {
@@ -82,6 +84,11 @@ impl Tap {
     /// From now on the network loses those of its messages that `loss` chooses.
     pub fn lose(&self, loss: Option<Loss>) {
         self.seen.lock().loss = loss;
+    }
+
+    /// From now on it pledges these doubts to whoever asks, and keeps no promise.
+    pub fn feign(&self, doubts: &Doubts) {
+        self.seen.lock().feigned = Some(Encoded::of(doubts));
     }
 
     pub fn overheard(&self) -> Vec<Notice> {
@@ -136,6 +143,11 @@ impl Conduct for Tap {
     fn commit(&self, batch: BatchId) {
         let block = self.hostile.inside().and_then(|inside| inside.block(&batch.block));
         self.seen.lock().sights.push(Sight::Commits(batch, block));
+    }
+
+    fn pledge(&self, question: &Question) -> Option<Answer> {
+        let feigned = self.seen.lock().feigned.clone()?;
+        Some(feigned.pledge(question, self.hostile.inside()?.key()))
     }
 
     fn transfer(&self, reply: Reply) -> Option<Reply> {

@@ -112,6 +112,11 @@ impl Rehearsal {
         &self.ledger.progress
     }
 
+    /// Who would be in force.
+    pub fn affairs(&self) -> &Affairs {
+        &self.ledger.affairs
+    }
+
     /// As [`Ledger::rehearse`], for a child of its block.
     pub fn rehearse(
         &self,

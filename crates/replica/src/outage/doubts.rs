@@ -4,7 +4,10 @@
 //! each can execute the blocks that it has, on a copy, and see what they would change.
 
 use super::Position;
-use crate::consensus::{Blocks, Held};
+use crate::{
+    consensus::{Blocks, Held},
+    shared::Identity,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Cluster, Ledger, Progress, Rehearsal, Version};
 use septet_zone::{Fact, trie::Hash};
@@ -20,6 +23,8 @@ const DATES_MS: Range<u64> = 1_000_000_000_000..u32::MAX as u64 * 1000;
 pub struct Doubts {
     /// That version, and the epoch after the last block that the site has executed.
     pub position: Position,
+    /// The identities that are in force in that epoch.
+    pub roster: Vec<Identity>,
     /// The versions that may follow it.
     pub changes: Vec<Change>,
 }

@@ -1,9 +1,9 @@
 //! What follows from the words of the sites.
 
 use super::{Change, Doubts};
-use crate::{Policy, Timing, served};
+use crate::{Policy, Timing, served, shared::Identity};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_ledger::{Cluster, Site, Version};
+use septet_ledger::{Cluster, Roster, Site, Version};
 use septet_server::{Fences, Outage};
 use septet_zone::Fact;
 use std::{
@@ -24,16 +24,12 @@ pub struct Position {
 }
 
 impl Position {
-    pub(super) fn of(sealed: &Version, epoch: u64) -> Self {
+    /// That of a site with this version.
+    pub fn of(sealed: &Version, epoch: u64) -> Self {
         Self { height: sealed.height(), serial: sealed.seal().claim.serial, epoch }
     }
 
-    /// Whether the doubts of a site at `other` list all that it knows and this one lacks. Versions
-    /// with one serial have the same zone.
-    fn can_use(&self, other: &Self) -> bool {
-        !self.lacks_the_zone_of(other) && other.epoch <= self.epoch
-    }
-
+    /// Versions with one serial have the same zone.
     fn lacks_the_zone_of(&self, other: &Self) -> bool {
         other.height > self.height && other.serial != self.serial
     }
@@ -46,9 +42,9 @@ pub enum Word {
     Vouches,
     /// It pledges until then, on the holder's clock.
     Pledges(Duration, Arc<Doubts>),
-    /// It does neither.
+    /// It does neither, and may be helping to save updates.
     Abstains,
-    /// It has not answered.
+    /// It has not answered, or knows that it is faulty.
     Nothing,
 }
 
@@ -64,32 +60,57 @@ impl Word {
 
 /// What a [`Tally`] comes to.
 pub enum Finding {
-    /// Some answers have yet to come.
+    /// It has only just begun to ask.
     Pending,
     /// More than f sites can vouch or are ahead of this one, and resolvers had better ask those.
     OthersKnowBetter,
     /// This site cannot tell whether the others are down, or out of its reach.
     TooFewPledges,
-    /// More than f sites have pledged until then, with these doubts.
-    Outage(Duration, Vec<Arc<Doubts>>),
+    /// More than f sites pledge, but more than f others neither do so nor are absent.
+    Unconfirmed,
+    /// Enough sites have pledged until then.
+    Outage(Duration, Pledged),
 }
+
+/// The pledges on which a site serves.
+pub struct Pledged {
+    /// So many must leave a fact in no doubt.
+    needed: usize,
+    /// They must all be of one of these sets. There are several only if they differ on the roster.
+    sets: Vec<Vec<Arc<Doubts>>>,
+}
+
+/// One site's pledge, and until when it lasts.
+#[derive(Clone, Copy)]
+struct Pledge<'a>(Site, Duration, &'a Arc<Doubts>);
 
 /// The words of all sites, this one among them.
 pub struct Tally {
     timing: Timing,
-    sites: usize,
+    /// The identities that this site takes to be in force.
+    roster: Vec<Identity>,
     faults: usize,
     begun_at: Duration,
     /// See [`Self::note_executed`].
     executed: u64,
     words: BTreeMap<Site, (Duration, Word)>,
+    /// The time for which it has run and asked, and when that was last added to.
+    listened: (Duration, Duration),
+    /// For each site that owes an answer: how long this one had listened when it first asked.
+    unanswered: BTreeMap<Site, Duration>,
 }
 
 impl Tally {
     /// For a site that begins to ask `now`.
-    pub fn new(timing: Timing, sites: usize, now: Duration) -> Self {
-        let faults = (sites - 1) / 3;
-        Self { timing, sites, faults, begun_at: now, executed: 0, words: BTreeMap::new() }
+    pub fn new(timing: Timing, roster: Vec<Identity>, now: Duration) -> Self {
+        let (faults, listened) = ((roster.len() - 1) / 3, (Duration::ZERO, now));
+        let (executed, words, unanswered) = Default::default();
+        Self { timing, roster, faults, begun_at: now, executed, words, listened, unanswered }
+    }
+
+    /// For a site that has vouched meanwhile, and has gone on asking only those that owe an answer.
+    pub fn begin_again(&mut self, now: Duration) {
+        (self.begun_at, self.words) = (now, BTreeMap::new());
     }
 
     /// The site's own doubts cover all that is final up to `height`.
@@ -97,88 +118,140 @@ impl Tally {
         self.executed = height;
     }
 
+    /// From now on `site` is asked until it answers.
+    pub fn note_question(&mut self, site: Site, now: Duration) {
+        self.listen(now);
+        self.unanswered.entry(site).or_insert(self.listened.0);
+    }
+
     /// Takes a site's word in place of its last.
     pub fn hear(&mut self, site: Site, word: Word, now: Duration) {
+        self.listen(now);
+        if !matches!(word, Word::Nothing) {
+            self.unanswered.remove(&site);
+        }
         self.words.insert(site, (now, word));
     }
 
-    fn recent(&self, now: Duration) -> impl Iterator<Item = &Word> {
-        let silence = self.timing.silence;
-        self.words.values().filter(move |(at, _)| now < *at + silence).map(|(_, word)| word)
+    /// Rule: a site that was paused or starved does not take that for the silence of others.
+    fn listen(&mut self, now: Duration) {
+        let (total, last) = self.listened;
+        let elapsed = now.saturating_sub(last).min(2 * self.timing.renewal);
+        self.listened = (total + elapsed, last.max(now));
+    }
+
+    fn recent(&self, now: Duration) -> impl Iterator<Item = (Site, &Word)> {
+        let is_recent = move |at: Duration| now < at + self.timing.silence;
+        self.words.iter().filter(move |it| is_recent(it.1.0)).map(|(site, it)| (*site, &it.1))
     }
 
     /// Whether there is no outage, whatever the other sites may say.
     pub fn do_others_vouch(&self, now: Duration) -> bool {
-        self.recent(now).filter(|word| matches!(word, Word::Vouches)).count() > self.faults
+        self.recent(now).filter(|it| matches!(it.1, Word::Vouches)).count() > self.faults
     }
 
-    /// How many sites may know of any change that one at `own` lacks, and the doubts of the other
-    /// pledges, whether it can rely on those or not.
-    fn objections(&self, own: Position, now: Duration) -> (usize, Vec<Arc<Doubts>>) {
-        let (mut to_all, mut to_some) = (0, Vec::new());
+    /// How many sites vouch or are ahead of one at `own`, and the pledges of the others. With its
+    /// own doubts, each of those lists all that its giver knows and this site lacks.
+    fn sort(&self, own: Position, now: Duration) -> (usize, Vec<Pledge<'_>>) {
+        let (mut knowing_better, mut pledges) = (0, Vec::new());
         let is_ahead = |it: &Position| own.lacks_the_zone_of(it) && it.height > self.executed;
-        for word in self.recent(now) {
+        for (site, word) in self.recent(now) {
             match word {
-                Word::Vouches => to_all += 1,
-                Word::Pledges(_, doubts) if is_ahead(&doubts.position) => to_all += 1,
-                Word::Pledges(_, doubts) => to_some.push(doubts.clone()),
+                Word::Vouches => knowing_better += 1,
+                Word::Pledges(_, doubts) if is_ahead(&doubts.position) => knowing_better += 1,
+                Word::Pledges(until, doubts) => pledges.push(Pledge(site, *until, doubts)),
                 Word::Abstains | Word::Nothing => {}
             }
         }
-        (to_all, to_some)
+        (knowing_better, pledges)
+    }
+
+    /// Rule: a pledge does not bind a successor. So pledges count together only under a roster that
+    /// names all their givers, and has each handover that one of them knows of and this site does not.
+    fn by_roster<'a>(&'a self, epoch: u64, pledges: &[Pledge<'a>]) -> Vec<Vec<Pledge<'a>>> {
+        let roster_of = |Pledge(.., doubts): &Pledge<'a>| match doubts.position.epoch > epoch {
+            true => &doubts.roster,
+            false => &self.roster,
+        };
+        let fits = |pledge: &Pledge<'a>, roster: &[Identity]| {
+            let (its, giver) = (roster_of(pledge), usize::from(pledge.0) - 1);
+            let agrees = |at| {
+                its.get(at) == roster.get(at) || (at != giver && its.get(at) == self.roster.get(at))
+            };
+            (0..self.roster.len()).all(agrees)
+        };
+        let rosters: BTreeSet<_> = pledges.iter().map(roster_of).collect();
+        let under =
+            |roster: &Vec<_>| pledges.iter().filter(|it| fits(it, roster)).copied().collect();
+        rosters.into_iter().map(under).collect()
     }
 
     /// For a site at `own`.
     pub fn find(&self, own: Position, now: Duration) -> Finding {
-        // Rule: hostile sites gain nothing by answering first. A call and a question take two round trips.
-        let is_early = now < self.begun_at + self.timing.longest_lease() + 2 * self.timing.delay;
-        if self.objections(own, now).0 > self.faults {
+        let (knowing_better, pledges) = self.sort(own, now);
+        if knowing_better > self.faults {
             return Finding::OthersKnowBetter;
         }
-        if is_early && self.words.len() < self.sites {
-            return Finding::Pending;
-        }
-        let pledges = self.recent(now).filter_map(|word| match word {
-            Word::Pledges(until, doubts) if own.can_use(&doubts.position) => Some((*until, doubts)),
-            _ => None,
-        });
-        let pledges: Vec<_> = pledges.collect();
-        let mut ends: Vec<_> = pledges.iter().map(|pledge| pledge.0).collect();
-        ends.sort_unstable();
-        let Some(end) = ends.into_iter().nth_back(self.faults) else {
-            return if is_early { Finding::Pending } else { Finding::TooFewPledges };
+        // Rule: a site that is slow, abstains or says anything else may know of a saved update.
+        let is_absent = |since: &&Duration| self.listened.0 >= **since + self.timing.absence;
+        let present = self.roster.len() - self.unanswered.values().filter(is_absent).count();
+        let needed = present.saturating_sub(self.faults).max(self.faults + 1);
+        let end_of = |set: &Vec<Pledge>| {
+            let mut ends = Vec::from_iter(set.iter().map(|pledge| pledge.1));
+            ends.sort_unstable();
+            ends.into_iter().nth_back(needed - 1)
+        };
+        let mut sets = self.by_roster(own.epoch, &pledges);
+        let Some(end) = sets.iter().filter_map(end_of).max() else {
+            // A call and a question take two round trips.
+            let first_answers = self.begun_at + self.timing.longest_lease() + 2 * self.timing.delay;
+            return match pledges.len() > self.faults {
+                _ if now < first_answers && self.words.len() < self.roster.len() => {
+                    Finding::Pending
+                }
+                true => Finding::Unconfirmed,
+                false if now < first_answers => Finding::Pending,
+                false => Finding::TooFewPledges,
+            };
         };
         // Every further pledge can only clear doubts, so those that end a little sooner count too.
         let until = end.min(now + self.timing.renewal);
-        let lasting = pledges.into_iter().filter(|pledge| pledge.0 >= until);
-        Finding::Outage(until, lasting.map(|pledge| pledge.1.clone()).collect())
+        sets.iter_mut().for_each(|set| set.retain(|pledge| pledge.1 >= until));
+        let sets = sets.iter().filter(|set| set.len() >= needed).map(|set| doubts_of(set));
+        Finding::Outage(until, Pledged { needed, sets: sets.collect() })
     }
 
+    /// For a site that is told to serve: it heeds only those that pledge or know better.
+    fn without_the_others(&self, own: Position, now: Duration) -> Pledged {
+        let (knowing_better, pledges) = self.sort(own, now);
+        let least = if pledges.len() > self.faults { self.faults + 1 } else { 0 };
+        let needed = (pledges.len() + knowing_better).saturating_sub(self.faults).max(least);
+        Pledged { needed, sets: vec![doubts_of(&pledges)] }
+    }
+}
+
+fn doubts_of(pledges: &[Pledge]) -> Vec<Arc<Doubts>> {
+    pledges.iter().map(|pledge| pledge.2.clone()).collect()
+}
+
+impl Pledged {
     /// What a site at `position` must refuse, and whether it may show its serial.
-    pub fn weigh(
-        &self,
-        position: Position,
-        pledged: &[Arc<Doubts>],
-        own: Option<&Arc<Doubts>>,
-        now: Duration,
-    ) -> (Vec<Fact>, bool) {
-        let (mut facts, mut is_sure) = (Vec::new(), true);
+    pub fn weigh(&self, position: Position, own: Option<&Arc<Doubts>>) -> (Vec<Fact>, bool) {
+        let doubted = self.sets.iter().map(|set| position.doubted(set, self.needed));
+        let mut facts = doubted.reduce(|one, other| &one & &other).unwrap_or_default();
         // Rule: whatever the others say, no site denies what it may have acknowledged.
-        for doubts in [pledged, own.map_or(&[], std::slice::from_ref)] {
-            let needed = doubts.len().min(self.faults + 1);
-            facts.extend(position.doubted(doubts, needed));
-            // A serial that f + 1 have sealed is fenced by one of any quorum, so none lower follows it.
-            let agree = |it: &&Arc<Doubts>| {
-                it.position.serial == position.serial && !position.may_be_passed(it)
-            };
-            is_sure &= doubts.iter().filter(agree).count() >= needed;
-        }
-        // Rule: f liars and a site that lags are f + 1 pledges, but do not outvote f + 1 that object.
-        let (to_all, to_some) = self.objections(position, now);
-        let tolerated = self.faults.saturating_sub(to_all);
-        facts.extend(position.doubted(&to_some, to_some.len().saturating_sub(tolerated)));
-        is_sure &= to_some.iter().filter(|it| position.may_be_passed(it)).count() <= tolerated;
-        (facts, is_sure)
+        facts.extend(own.iter().flat_map(|own| position.newer(own)).flat_map(|it| &it.facts));
+        // A serial that f + 1 have sealed is fenced by one of any quorum, so none lower follows it.
+        let agrees =
+            |it: &Arc<Doubts>| it.position.serial == position.serial && !position.may_be_passed(it);
+        let is_agreed = |set: &Vec<_>| set.iter().filter(|it| agrees(it)).count() >= self.needed;
+        (facts.into_iter().collect(), own.is_none_or(agrees) && self.sets.iter().any(is_agreed))
+    }
+
+    fn is_same_as(&self, other: &Self) -> bool {
+        let pointers = |set: &Vec<Arc<Doubts>>| Vec::from_iter(set.iter().map(Arc::as_ptr));
+        self.needed == other.needed
+            && self.sets.iter().map(pointers).eq(other.sets.iter().map(pointers))
     }
 }
 
@@ -193,7 +266,7 @@ impl Position {
     }
 
     /// The facts that fewer than `needed` of these leave in no doubt.
-    fn doubted(&self, doubts: &[Arc<Doubts>], needed: usize) -> Vec<Fact> {
+    fn doubted(&self, doubts: &[Arc<Doubts>], needed: usize) -> BTreeSet<Fact> {
         // Each is in one of the `needed` shortest lists. So a liar's long one is only skimmed.
         let mut lists: Vec<_> = doubts.iter().collect();
         lists.sort_by_cached_key(|it| self.newer(it).map(|it| it.facts.len()).sum::<usize>());
@@ -229,26 +302,17 @@ impl Default for Conclusion {
 pub struct Inquiry {
     cluster: Arc<Cluster>,
     policy: Policy,
-    pub(super) tally: Tally,
+    /// Where the words go.
+    pub tally: Tally,
     /// The last outage, with what it was worked out from, which seldom changes.
-    last: Option<(Vec<Arc<Doubts>>, [usize; 3], Outage)>,
+    last: Option<(Pledged, Option<Arc<Doubts>>, Outage)>,
 }
 
 impl Inquiry {
-    /// For a site that begins to ask `now`.
-    pub fn new(cluster: Arc<Cluster>, policy: Policy, now: Duration) -> Self {
-        let timing = Timing::new(&cluster.genesis.settings);
-        Self {
-            tally: Tally::new(timing, cluster.genesis.sites.len(), now),
-            cluster,
-            policy,
-            last: None,
-        }
-    }
-
-    /// See [`Tally::hear`].
-    pub fn hear(&mut self, site: Site, word: Word, now: Duration) {
-        self.tally.hear(site, word, now);
+    /// For a site that begins to ask the incarnations of `roster` now.
+    pub fn new(cluster: Arc<Cluster>, policy: Policy, roster: &Roster, now: Duration) -> Self {
+        let tally = Tally::new(Timing::new(&cluster.genesis.settings), roster.identities(), now);
+        Self { tally, cluster, policy, last: None }
     }
 
     /// What may be served of `sealed`, by a site that has doubts of its `own` about that version.
@@ -261,26 +325,26 @@ impl Inquiry {
     ) -> Conclusion {
         let position = Position::of(sealed, epoch);
         let (until, pledged) = match self.tally.find(position, now) {
-            Finding::Pending => return Conclusion::default(),
             Finding::Outage(until, pledged) => (until, pledged),
-            Finding::TooFewPledges if self.policy.serve_stale => (Duration::MAX, Vec::new()),
+            Finding::TooFewPledges | Finding::Unconfirmed if self.policy.serve_stale => {
+                (Duration::MAX, self.tally.without_the_others(position, now))
+            }
+            Finding::Pending | Finding::Unconfirmed => return Conclusion::default(),
             Finding::TooFewPledges | Finding::OthersKnowBetter => {
                 return Conclusion { outage: None, awaits_pledges: false };
             }
         };
-        let (to_all, to_some) = self.tally.objections(position, now);
-        let all: Vec<_> = pledged.iter().chain(own).chain(&to_some).cloned().collect();
-        let counts = [pledged.len(), to_all, to_some.len()];
-        self.last.take_if(|(doubts, old_counts, outage)| {
-            (outage.version.height(), *old_counts) != (position.height, counts)
-                || !doubts.iter().map(Arc::as_ptr).eq(all.iter().map(Arc::as_ptr))
+        self.last.take_if(|(old, old_own, outage)| {
+            outage.version.height() != position.height
+                || old_own.as_ref().map(Arc::as_ptr) != own.map(Arc::as_ptr)
+                || !old.is_same_as(&pledged)
         });
         if self.last.is_none()
             && let Some(version) = served(&self.cluster, sealed)
         {
-            let (facts, is_serial_sure) = self.tally.weigh(position, &pledged, own, now);
-            let doubts = Fences::of(&facts);
-            self.last = Some((all, counts, Outage { until, version, doubts, is_serial_sure }));
+            let (facts, is_serial_sure) = pledged.weigh(position, own);
+            let outage = Outage { until, version, doubts: Fences::of(&facts), is_serial_sure };
+            self.last = Some((pledged, own.cloned(), outage));
         }
         let outage = self.last.as_ref().map(|(.., outage)| Outage { until, ..outage.clone() });
         Conclusion { awaits_pledges: outage.is_some(), outage }

@@ -16,6 +16,8 @@ const MAX_DOUBTS_BYTES: usize = 4 << 20;
 pub struct Question {
     /// Its identity.
     pub to: Identity,
+    /// The asker's. An incarnation that is in force in a later epoch answers in that one's place.
+    pub epoch: u64,
     /// Rule: a pledge counts from when it was asked for, so an old one must not pass for it.
     nonce: [u8; 16],
     /// The digest of the doubts that the asker has from it, which need not be sent again.
@@ -43,14 +45,16 @@ impl Answer {
 
 /// Doubts as they are sent. Clones share them.
 #[derive(Clone)]
-pub(super) struct Encoded(Hash, Bytes);
+pub struct Encoded(Hash, Bytes);
 
 impl Encoded {
+    /// Encodes and hashes them.
     pub fn of(doubts: &Doubts) -> Self {
         let bytes = encode(doubts);
         Self(blake3::hash(&bytes).into(), bytes)
     }
 
+    /// Signs them for one question.
     pub fn pledge(&self, question: &Question, key: &SigningKey) -> Answer {
         let signature = key.sign(&signed(question, &self.0)).to_bytes();
         Answer::Pledges(signature, (question.known != Some(self.0)).then(|| self.1.clone()))
@@ -69,17 +73,24 @@ pub struct Witness {
 
 impl Witness {
     /// `nonce` is drawn afresh.
-    pub fn question(&self, to: Identity, nonce: [u8; 16]) -> Question {
-        Question { to, nonce, known: self.known.as_ref().map(|known| known.0) }
+    pub fn question(&self, to: Identity, epoch: u64, nonce: [u8; 16]) -> Question {
+        Question { to, epoch, nonce, known: self.known.as_ref().map(|known| known.0) }
     }
 
-    /// Checks an answer. A pledge lasts `until` a lease after the question was sent.
-    pub fn hear(&mut self, question: &Question, answer: Option<Answer>, until: Duration) -> Word {
+    /// Checks an answer. A pledge lasts `until` a lease after the question was sent. It may also be
+    /// by one of the site's `successors`, whose tickets the asker has seen on the log.
+    pub fn hear(
+        &mut self,
+        question: &Question,
+        successors: &[Identity],
+        answer: Option<Answer>,
+        until: Duration,
+    ) -> Word {
         match answer {
             Some(Answer::Vouches) => Word::Vouches,
             Some(Answer::Pledges(signature, doubts)) => self
-                .check(question, signature, doubts)
-                .map_or(Word::Nothing, |doubts| Word::Pledges(until, doubts)),
+                .check(question, successors, signature, doubts)
+                .map_or(Word::Abstains, |doubts| Word::Pledges(until, doubts)),
             Some(Answer::Abstains) => Word::Abstains,
             None => Word::Nothing,
         }
@@ -88,6 +99,7 @@ impl Witness {
     fn check(
         &mut self,
         question: &Question,
+        successors: &[Identity],
         signature: [u8; 64],
         doubts: Option<Bytes>,
     ) -> Option<Arc<Doubts>> {
@@ -97,8 +109,9 @@ impl Witness {
                 borsh::from_slice::<Doubts>(&bytes).ok()?.into(),
             ));
         }
-        let ((digest, doubts), key) =
-            (self.known.as_ref()?, VerifyingKey::from_bytes(&question.to).ok()?);
+        let (digest, doubts) = self.known.as_ref()?;
+        let giver = successors.iter().find(|it| doubts.roster.contains(it)).unwrap_or(&question.to);
+        let key = VerifyingKey::from_bytes(giver).ok()?;
         key.verify_strict(&signed(question, digest), &Signature::from(signature)).ok()?;
         Some(doubts.clone())
     }
@@ -113,15 +126,16 @@ mod tests {
         let doubts = |height| {
             Encoded::of(&Doubts {
                 position: Position { height, serial: 1, epoch: 0 },
+                roster: Vec::new(),
                 changes: Vec::new(),
             })
         };
         let [giver, stranger] = [1, 2].map(|seed| SigningKey::from_bytes(&[seed; 32]));
         let (mut witness, to) = (Witness::default(), giver.verifying_key().to_bytes());
         let mut counts = |nonce, answer: &dyn Fn(&Question) -> Answer| {
-            let question = witness.question(to, [nonce; 16]);
+            let question = witness.question(to, 0, [nonce; 16]);
             matches!(
-                witness.hear(&question, Some(answer(&question)), Duration::MAX),
+                witness.hear(&question, &[], Some(answer(&question)), Duration::MAX),
                 Word::Pledges(..)
             )
         };
@@ -139,5 +153,30 @@ mod tests {
                 other => other,
             }));
         }
+    }
+
+    /// Key 1 is asked, and has been replaced by key 2.
+    fn word_after_handover(signer: u8, knows_ticket: bool) -> Word {
+        let key = |seed| SigningKey::from_bytes(&[seed; 32]);
+        let [to, successor] = [1, 2].map(|seed| key(seed).verifying_key().to_bytes());
+        let position = Position { height: 5, serial: 1, epoch: 1 };
+        let doubts = Doubts { position, roster: vec![successor], changes: Vec::new() };
+        let question = Witness::default().question(to, 0, [1; 16]);
+        let answer = Some(Encoded::of(&doubts).pledge(&question, &key(signer)));
+        let successors = Vec::from_iter(knows_ticket.then_some(successor));
+        Witness::default().hear(&question, &successors, answer, Duration::MAX)
+    }
+
+    #[test]
+    fn a_successor_pledges_for_its_site_to_one_that_has_seen_its_ticket() {
+        assert!(matches!(word_after_handover(2, true), Word::Pledges(..)));
+        assert!(matches!(word_after_handover(1, true), Word::Abstains));
+        assert!(matches!(word_after_handover(3, false), Word::Abstains));
+    }
+
+    #[test]
+    #[should_panic(expected = "it does not count")]
+    fn known_bug_66_a_site_that_has_missed_a_whole_recovery_counts_the_successors_pledge() {
+        assert!(matches!(word_after_handover(2, false), Word::Pledges(..)), "it does not count");
     }
 }

@@ -8,17 +8,17 @@ use super::{
 use crate::{
     Replica, Runtime,
     secrets::Keyring,
-    shared::{Head, Shared},
+    shared::{Head, Identity, Shared},
     sync::{Reply, Request, Source},
     watched::Watched,
 };
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use futures::future::{join, join_all};
-use septet_ledger::{CannotVote, SiteCard, Version};
+use septet_ledger::{CannotVote, Progress, Site, SiteCard, Version};
 use septet_server::View;
 use septet_zone::trie::Hash;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// What this module shares with the publisher and with the transfer port.
 #[derive(Default)]
@@ -26,6 +26,8 @@ pub struct Standing {
     /// Set once it is known that the replica cannot vouch.
     is_unsure: Watched<bool>,
     offer: Mutex<Option<Offer>>,
+    /// See [`Replica::has_gone_back`].
+    has_gone_back: Mutex<bool>,
     pledges: Mutex<Pledges>,
     /// With whether no view has it yet.
     conclusion: Watched<(Conclusion, bool)>,
@@ -67,6 +69,12 @@ impl Standing {
         self.conclusion.until(|(_, is_new)| *is_new).await;
     }
 
+    /// It pledges no more, and serves on no pledge.
+    fn withdraw(&self) {
+        *self.offer.lock() = None;
+        self.conclude(Conclusion::default());
+    }
+
     fn conclude(&self, new: Conclusion) {
         let (old, _) = self.conclusion.get();
         if old.outage.is_some() != new.outage.is_some() {
@@ -83,13 +91,27 @@ impl Standing {
 }
 
 impl Shared {
-    /// Nothing, if the question is for another incarnation.
+    /// Nothing, if the question is not for this incarnation, or if that [is faulty](Self::is_faulty).
     pub fn answer(&self, question: &Question) -> Option<Answer> {
-        (question.to == self.identity).then(|| match self.pledge() {
-            Some(offer) => offer.doubts.pledge(question, offer.keyring.identity()),
-            None if self.outage.is_unsure.get() || self.released.get() == 0 => Answer::Abstains,
-            None => Answer::Vouches,
-        })
+        let (epoch, is_in_force) =
+            self.head.with(|head| (head.progress.epoch, self.is_in(&head.affairs.roster)));
+        let is_meant =
+            if epoch > question.epoch { is_in_force } else { question.to == self.identity };
+        match is_meant.then(|| self.pledge())? {
+            Some(offer) => Some(offer.doubts.pledge(question, offer.keyring.identity())),
+            None if self.outage.is_unsure.get() || self.released.get() == 0 => {
+                (!self.is_faulty()).then_some(Answer::Abstains)
+            }
+            None => Some(Answer::Vouches),
+        }
+    }
+
+    /// Whether it has yet to come back from a crash, or its disk keeps it from voting. It then counts
+    /// as one of the faults anyway, and must not keep three others from serving by abstaining.
+    fn is_faulty(&self) -> bool {
+        self.released.get() == 0
+            || self.disk_fault.get().is_some()
+            || *self.outage.has_gone_back.lock()
     }
 
     /// Gives the pledge that is ready, if one is.
@@ -108,6 +130,25 @@ struct Own {
     encoded: Encoded,
 }
 
+/// The incarnations that have a ticket at `head`, or in a block that may follow it.
+fn successors_after(head: &Head, own: Option<&Own>) -> BTreeSet<(Site, Identity)> {
+    let later = own.iter().flat_map(|own| own.rehearsed.values());
+    let later = later.filter(|it| it.progress().height > head.progress.height);
+    let known =
+        later.map(|it| it.affairs()).chain([&head.affairs]).flat_map(|it| it.incarnations());
+    let known = known.map(|(site, member)| (site, member.identity));
+    known.filter(|it| head.affairs.roster.site_of(&it.1).is_none()).collect()
+}
+
+/// What the tasks of one epoch have in common.
+struct Hearing {
+    epoch: u64,
+    inquiry: Mutex<Inquiry>,
+    is_heard: Watched<bool>,
+    /// The incarnations that a handover which this site has missed may have put in force.
+    successors: Mutex<BTreeSet<(Site, Identity)>>,
+}
+
 impl Replica {
     /// Never ends.
     pub(crate) async fn watch_for_outage(&self, ctx: impl Runtime) {
@@ -115,39 +156,64 @@ impl Replica {
         shared.stored.until(|it| it.as_ref().is_some_and(|it| it.seal().claim.whole)).await;
         loop {
             standing.is_unsure.until(|is_unsure| *is_unsure).await;
-            let inquiry = Inquiry::new(shared.cluster.clone(), self.policy, shared.meter.now());
-            let (inquiry, is_heard) = (Mutex::new(inquiry), Watched::new(false));
-            let Head { progress, affairs, .. } = shared.head.get();
+            let Head { progress: Progress { epoch, .. }, affairs, .. } = shared.head.get();
+            let (cluster, now) = (shared.cluster.clone(), shared.meter.now());
+            let inquiry = Mutex::new(Inquiry::new(cluster, self.policy, &affairs.roster, now));
+            let (is_heard, successors) = Default::default();
+            let hearing = &Hearing { epoch, inquiry, is_heard, successors };
             let others =
                 affairs.roster.sites.iter().filter(|it| it.member.identity != shared.identity);
-            let asking = join_all(others.map(|card| self.ask(&ctx, card, &inquiry, &is_heard)));
+            let asking = join_all(others.map(|card| self.ask(&ctx, card, hearing)));
+            let deliberating = async {
+                loop {
+                    select! {
+                        _ = standing.is_unsure.until(|is_unsure| !*is_unsure) => {},
+                        _ = self.deliberate(&ctx, hearing) => {},
+                    }
+                    standing.withdraw();
+                    standing.is_unsure.until(|is_unsure| *is_unsure).await;
+                    hearing.inquiry.lock().tally.begin_again(shared.meter.now());
+                }
+            };
             select! {
-                _ = standing.is_unsure.until(|is_unsure| !*is_unsure) => {},
                 // Rule: a replaced incarnation's pledge does not bind its successor.
-                _ = shared.head.until(|head| head.progress.epoch != progress.epoch) => {},
-                _ = join(asking, self.deliberate(&ctx, progress.epoch, &inquiry, &is_heard)) => {},
+                _ = shared.head.until(|head| head.progress.epoch != epoch) => {},
+                _ = join(deliberating, asking) => {},
             }
-            *standing.offer.lock() = None;
-            standing.conclude(Conclusion::default());
+            standing.withdraw();
         }
     }
 
-    /// Keeps asking the incarnation that `card` names.
-    async fn ask(
-        &self,
-        ctx: &impl Runtime,
-        card: &SiteCard,
-        inquiry: &Mutex<Inquiry>,
-        is_heard: &Watched<bool>,
-    ) {
+    /// In an outage, waits until it has found the silent sites absent. A replica that was restarted
+    /// would otherwise take the queries back from a candidate that serves, and refuse them meanwhile.
+    pub(crate) async fn wait_for_absences(&self, ctx: &impl Runtime) {
+        let shared = &self.shared;
+        let deadline = shared.meter.now() + shared.timing.absence + shared.timing.silence;
+        let is_undecided = || {
+            let view = self.exposed().view();
+            shared.silent.lock().len() > shared.cluster.faults()
+                && view.awaits_pledges
+                && view.outage.is_none()
+        };
+        while shared.is_in_force() && is_undecided() && shared.meter.now() < deadline {
+            ctx.sleep(shared.timing.renewal).await;
+        }
+    }
+
+    /// Asks the site of `card` while this one cannot vouch, and then until it has answered. So hostile
+    /// sites that grant a lease now and then do not make it wait for the absent ones each time.
+    async fn ask(&self, ctx: &impl Runtime, card: &SiteCard, hearing: &Hearing) {
         let (site, to) = (card.id, card.member.identity);
         let (shared, mut witness, mut dice) =
             (&self.shared, Witness::default(), ctx.child("nonce"));
-        let mut source = Source::new(ctx.child("source"), shared.clone(), site);
+        let new_source = || Source::new(ctx.child("source"), shared.clone(), site);
+        let mut source = new_source();
         loop {
             let mut nonce = [0; 16];
             rand_core::Rng::fill_bytes(&mut dice, &mut nonce);
-            let (question, asked_at) = (witness.question(to, nonce), shared.meter.now());
+            let (question, asked_at) =
+                (witness.question(to, hearing.epoch, nonce), shared.meter.now());
+            hearing.inquiry.lock().tally.note_question(site, asked_at);
             let reply =
                 source.ask_either_port(|| Request::Pledge(question), shared.timing.silence).await;
             let answer = match reply {
@@ -156,22 +222,25 @@ impl Replica {
                 Ok(Reply::Pledge(answer)) => Some(answer),
                 _ => None,
             };
-            let word = witness.hear(&question, answer, asked_at + shared.timing.longest_lease());
+            let successors = hearing.successors.lock().clone().into_iter();
+            let successors = Vec::from_iter(successors.filter(|it| it.0 == site).map(|it| it.1));
+            let until = asked_at + shared.timing.longest_lease();
+            let word = witness.hear(&question, &successors, answer, until);
             let (pause, now) = (word.pause(&shared.timing), shared.meter.now());
-            inquiry.lock().hear(site, word, now);
-            is_heard.set(true);
+            let has_answered = !matches!(word, Word::Nothing);
+            hearing.inquiry.lock().tally.hear(site, word, now);
+            hearing.is_heard.set(true);
             ctx.sleep((asked_at + pause).saturating_sub(now)).await;
+            if has_answered && !shared.outage.is_unsure.get() {
+                (source, witness) = (new_source(), Witness::default());
+                shared.outage.is_unsure.until(|is_unsure| *is_unsure).await;
+            }
         }
     }
 
     /// Keeps its own pledge ready, and draws the conclusion from each word that comes.
-    async fn deliberate(
-        &self,
-        ctx: &impl Runtime,
-        epoch: u64,
-        inquiry: &Mutex<Inquiry>,
-        is_heard: &Watched<bool>,
-    ) {
+    async fn deliberate(&self, ctx: &impl Runtime, hearing: &Hearing) {
+        let Hearing { epoch, inquiry, is_heard, successors } = hearing;
         let (shared, mut own) = (&self.shared, None);
         loop {
             let sealed =
@@ -188,16 +257,21 @@ impl Replica {
                     keyring: self.keyring.clone(),
                 });
             *shared.outage.offer.lock() = offer;
+            *shared.outage.has_gone_back.lock() = self.has_gone_back();
+            *successors.lock() = successors_after(&head, own);
             let (doubts, now) = (own.map(|own| &own.doubts), shared.meter.now());
             if shared.is_in(&head.affairs.roster) {
                 let pledged = shared.pledge().and(doubts.cloned());
                 let until = now + shared.timing.longest_lease();
-                let word = pledged.map_or(Word::Abstains, |doubts| Word::Pledges(until, doubts));
-                inquiry.lock().hear(shared.site, word, now);
+                let otherwise = if shared.is_faulty() { Word::Nothing } else { Word::Abstains };
+                let word = pledged.map_or(otherwise, |doubts| Word::Pledges(until, doubts));
+                let tally = &mut inquiry.lock().tally;
+                tally.note_question(shared.site, now);
+                tally.hear(shared.site, word, now);
             }
             let is_complete = doubts.is_some() && missing.is_none();
             inquiry.lock().tally.note_executed(if is_complete { head.progress.height } else { 0 });
-            let conclusion = inquiry.lock().conclude(&sealed, epoch, doubts, now);
+            let conclusion = inquiry.lock().conclude(&sealed, *epoch, doubts, now);
             shared.outage.conclude(conclusion);
             // Executing blocks again must not take the time that a busy replica lacks already.
             ctx.sleep(shared.meter.now() - began).await;
@@ -230,20 +304,24 @@ impl Replica {
         {
             let mut rehearsed = own.take().map(|own| own.rehearsed).unwrap_or_default();
             let changes = branches.changes(&self.shared.cluster, sealed, &mut rehearsed);
-            let doubts = Arc::new(Doubts { position, changes });
+            let doubts =
+                Arc::new(Doubts { position, roster: head.affairs.roster.identities(), changes });
             *own = Some(Own { blocks: digests, rehearsed, encoded: Encoded::of(&doubts), doubts });
         }
         branches.missing
     }
 
-    /// Rule: a disk that is known to have gone back may have lost the very block that matters.
     pub(crate) fn may_pledge(&self, head: &Head) -> bool {
+        self.shared.is_in(&head.affairs.roster) && !self.has_gone_back()
+    }
+
+    /// Rule: a disk that is known to have gone back may have lost the very block that matters.
+    fn has_gone_back(&self) -> bool {
         let shared = &self.shared;
-        let has_gone_back =
-            self.blocks.get().is_none_or(|(_, stored)| shared.sealed.height() < *stored)
-                || shared.rejoining.lock().may_lack_saved_updates
-                || (shared.disk_fault.get() == Some(CannotVote::LostVersions)
-                    && !shared.has_lost_files.get());
-        shared.is_in(&head.affairs.roster) && !has_gone_back && !shared.is_forked()
+        self.blocks.get().is_none_or(|(_, stored)| shared.sealed.height() < *stored)
+            || shared.rejoining.lock().may_lack_saved_updates
+            || (shared.disk_fault.get() == Some(CannotVote::LostVersions)
+                && !shared.has_lost_files.get())
+            || shared.is_forked()
     }
 }

@@ -20,7 +20,7 @@ use commonware_runtime::{Storage, tokio as runtime};
 use commonware_utils::sync::Mutex;
 use rustix::{fs::OFlags, io::Errno};
 use septet_ledger::{
-    CannotVote, Cluster, Phase, Site, Status, Version,
+    CannotVote, Cluster, Phase, Roster, Site, Status, Version,
     handover::{Order, Report},
 };
 use septet_server::{Exposed, Grace, NoUpdates, Options, View, uptime};
@@ -149,7 +149,8 @@ impl Shown {
         exposed.publish(View { cut_off: true, ..View::default() });
         let signature_lifetime_s = cluster.genesis.settings.signature_lifetime_s;
         let status = Mutex::new(Status { state: Phase::CutOff, signature_lifetime_s, ..status });
-        let known = Mutex::new((None, Inquiry::new(cluster.clone(), policy, uptime())));
+        let founders = Roster::at_genesis(&cluster.genesis);
+        let known = Mutex::new((None, Inquiry::new(cluster.clone(), policy, &founders, uptime())));
         Self { cluster, timing, policy, exposed, status, known }
     }
 
@@ -172,17 +173,20 @@ impl Shown {
 
     /// Keeps asking `site` for pledges. Never ends.
     fn inquire(&self, site: Site) {
-        let (mut witness, mut connection) = (Witness::default(), None);
+        let (mut witness, mut connection, mut other_port) = (Witness::default(), None, false);
         loop {
             let version = self.known.lock().0.clone();
-            let Some(card) = version.as_ref().and_then(|it| it.state().affairs.roster.card(site))
+            let state = version.as_ref().map(|version| version.state());
+            let Some((state, card)) =
+                state.and_then(|it| Some((it, it.affairs.roster.card(site)?)))
             else {
                 std::thread::sleep(PROBE_INTERVAL);
                 continue;
             };
-            let (question, asked_at) =
-                (witness.question(card.member.identity, rand::random()), uptime());
-            let address = card.transfer_address(card.member.incarnation);
+            let (to, asked_at) = (card.member.identity, uptime());
+            let question = witness.question(to, state.progress.epoch, rand::random());
+            self.known.lock().1.tally.note_question(site, asked_at);
+            let address = card.transfer_address(card.member.incarnation ^ u64::from(other_port));
             let dial = || TcpStream::connect_timeout(&address, self.timing.silence).ok();
             let answer = connection.take().or_else(dial).and_then(|mut stream| {
                 stream.set_nodelay(true).ok()?;
@@ -192,12 +196,17 @@ impl Shown {
                 connection = Some(stream);
                 Some(answer)
             });
-            let word = witness.hear(&question, answer, asked_at + self.timing.longest_lease());
+            // A successor listens on the site's other port.
+            other_port ^= answer.is_none();
+            let successors = state.affairs.incarnations().filter(|it| it.0 == site);
+            let successors = successors.map(|it| it.1.identity).filter(|it| *it != to);
+            let until = asked_at + self.timing.longest_lease();
+            let word = witness.hear(&question, &Vec::from_iter(successors), answer, until);
             let pause = word.pause(&self.timing);
             if let (newest, inquiry) = &mut *self.known.lock()
                 && epoch_of(newest) == epoch_of(&version)
             {
-                inquiry.hear(site, word, uptime());
+                inquiry.tally.hear(site, word, uptime());
             }
             self.conclude();
             std::thread::sleep((asked_at + pause).saturating_sub(uptime()));
@@ -209,7 +218,12 @@ impl Shown {
         let before = known.0.replace(version.clone());
         // Rule: a replaced incarnation's pledge does not bind its successor.
         if epoch_of(&before) != epoch_of(&known.0) {
-            known.1 = Inquiry::new(self.cluster.clone(), self.policy, uptime());
+            known.1 = Inquiry::new(
+                self.cluster.clone(),
+                self.policy,
+                &version.state().affairs.roster,
+                uptime(),
+            );
         }
         drop(known);
         self.conclude();

@@ -23,6 +23,8 @@ const QUORUM: usize = 5;
 const NAMES: u8 = 20;
 const STEP: Duration = Duration::from_millis(10);
 const STEPS: u32 = 800;
+/// Shorter than the real one, so that more happens in a run. Scenes that excuse absences have none.
+const ABSENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Scene {
@@ -30,7 +32,10 @@ enum Scene {
     Crashes,
     /// Two sites pledge at once that nothing has changed. The honest ones are in reach, and one lags.
     Liars,
-    /// Both. The liars can then feign an outage, but no site denies what it had acknowledged itself.
+    /// The same liars, and leases and blocks are lost between honest sites. Those still answer each
+    /// other's questions, but as late as they may, and abstain for long stretches.
+    Feigned,
+    /// Crashes and liars. The liars can then feign an outage, but no site denies what it had acknowledged itself.
     Beyond,
 }
 
@@ -46,6 +51,8 @@ enum Mutant {
     NoContradiction,
     NoPatience,
     NoOwnDoubts,
+    AbstentionIsSilence,
+    HalfThePatience,
 }
 
 enum Event {
@@ -89,6 +96,9 @@ struct World {
     sides: [u8; SITES],
     /// One site that executes nothing until then.
     lagging: (usize, Duration),
+    /// No answer reaches each site before then.
+    stalled_until: [Duration; SITES],
+    abstains_until: [Duration; SITES],
     answers: u64,
     refusals: u64,
     stale_answers: u64,
@@ -98,9 +108,16 @@ fn peer(index: usize) -> Peer {
     Peer { site: index as u8 + 1, identity: [index as u8 + 1; 32] }
 }
 
+fn roster() -> Vec<[u8; 32]> {
+    (0..SITES).map(|index| peer(index).identity).collect()
+}
+
+fn doubts(position: Position, changes: Vec<Change>) -> Arc<Doubts> {
+    Doubts { position, roster: roster(), changes }.into()
+}
+
 fn fence(height: u64) -> Fence {
-    let roster = (0..SITES).map(|index| peer(index).identity).collect();
-    Fence { height, roster, is_next: true, ..Fence::default() }
+    Fence { height, roster: roster(), is_next: true, ..Fence::default() }
 }
 
 fn at(height: u64) -> Position {
@@ -121,9 +138,16 @@ impl World {
             replicas: Vec::new(),
             sides: [0; SITES],
             lagging: Default::default(),
+            stalled_until: Default::default(),
+            abstains_until: Default::default(),
             answers: 0,
             refusals: 0,
             stale_answers: 0,
+        };
+        world.timing.absence = match (scene, mutant) {
+            (Scene::Crashes | Scene::Beyond, _) | (_, Some(Mutant::NoPatience)) => Duration::ZERO,
+            (_, Some(Mutant::HalfThePatience)) => ABSENCE / 2,
+            _ => ABSENCE,
         };
         let honest = if scene == Scene::Crashes { SITES } else { QUORUM };
         world.replicas = (0..honest).map(|who| world.start(who, 0)).collect();
@@ -181,6 +205,9 @@ impl World {
         if self.lagging.1 < self.now && self.dice.random_bool(0.02) {
             self.lagging = (self.dice.random_range(0..honest), self.now + self.timing.silence);
         }
+        if self.scene == Scene::Feigned {
+            return self.disturb_within_reach();
+        }
         if self.scene != Scene::Liars && self.dice.random_bool(0.02) {
             let layouts =
                 [[0; SITES], [0, 0, 0, 0, 0, 1, 1], [0, 0, 0, 0, 0, 1, 2], [0, 0, 0, 0, 1, 1, 1]];
@@ -192,6 +219,21 @@ impl World {
                     self.restart(who);
                 }
             }
+        }
+    }
+
+    fn disturb_within_reach(&mut self) {
+        if self.dice.random_bool(0.01) {
+            let layouts = [[0; QUORUM], [0, 0, 0, 0, 1], [0, 0, 0, 1, 1], [0, 0, 1, 1, 2]];
+            self.sides[..QUORUM].copy_from_slice(&layouts[self.dice.random_range(0..4)]);
+            self.sides[..QUORUM].shuffle(&mut self.dice);
+        }
+        let (who, renewal) = (self.dice.random_range(0..QUORUM), self.timing.renewal);
+        if self.stalled_until[who] + renewal < self.now && self.dice.random_bool(0.05) {
+            self.stalled_until[who] = self.now + ABSENCE - renewal;
+        }
+        if self.dice.random_bool(0.02) {
+            self.abstains_until[who] = self.now + 2 * ABSENCE;
         }
     }
 
@@ -234,10 +276,16 @@ impl World {
     }
 
     fn send(&mut self, from: usize, to: usize, event: Event) {
-        let is_slow = self.scene != Scene::Liars && self.dice.random_bool(0.02);
+        let is_slow =
+            matches!(self.scene, Scene::Crashes | Scene::Beyond) && self.dice.random_bool(0.02);
         let delay = if is_slow { self.timing.query_wait } else { STEP };
-        let at = self.now + self.dice.random_range(Duration::ZERO..delay);
-        if self.sides[from] == self.sides[to] && to < self.replicas.len() && from != to {
+        let mut at = self.now + self.dice.random_range(Duration::ZERO..delay);
+        if matches!(event, Event::Answer(..)) {
+            at = at.max(self.stalled_until[to]);
+        }
+        let is_in_reach = self.sides[from] == self.sides[to]
+            || (self.scene == Scene::Feigned && !matches!(event, Event::Lease(_)));
+        if is_in_reach && to < self.replicas.len() && from != to {
             self.count += 1;
             self.events.insert((at, self.count), (from, to, event));
         }
@@ -258,16 +306,12 @@ impl World {
         if !self.replicas[who].leases.has_lapsed() {
             return;
         }
-        let begun_at = if self.is(Mutant::NoPatience) { Duration::ZERO } else { now };
-        let tally =
-            self.replicas[who].tally.get_or_insert(Tally::new(self.timing, SITES, begun_at));
+        let Replica { tally, sealed, .. } = &mut self.replicas[who];
+        let tally = tally.get_or_insert(Tally::new(self.timing, roster(), now));
+        (0..SITES).for_each(|it| tally.note_question(peer(it).site, now));
         for liar in honest..SITES {
-            let doubts = Doubts { position: at(0), changes: Vec::new() };
-            tally.hear(
-                peer(liar).site,
-                Word::Pledges(now + self.timing.longest_lease(), doubts.into()),
-                now,
-            );
+            let lie = doubts(at(*sealed), Vec::new());
+            tally.hear(peer(liar).site, Word::Pledges(now + self.timing.longest_lease(), lie), now);
         }
         (0..honest).for_each(|to| self.send(who, to, Event::Question(run, now)));
         self.deliberate(who);
@@ -295,14 +339,16 @@ impl World {
 
     fn pledge(&mut self, who: usize, asked_at: Duration) -> Word {
         let length = self.timing.longest_lease();
+        let abstention =
+            if self.is(Mutant::AbstentionIsSilence) { Word::Nothing } else { Word::Abstains };
         let Replica { offer, pledges, leases, .. } = &mut self.replicas[who];
         match offer {
+            _ if self.now < self.abstains_until[who] => abstention,
             Some((height, doubts)) if pledges.give(*height, length, self.now) => {
                 Word::Pledges(asked_at + length, doubts.clone())
             }
-            _ if leases.has_lapsed() || self.mutant == Some(Mutant::NoContradiction) => {
-                Word::Abstains
-            }
+            _ if leases.has_lapsed() => abstention,
+            _ if self.mutant == Some(Mutant::NoContradiction) => Word::Nothing,
             _ => Word::Vouches,
         }
     }
@@ -342,10 +388,7 @@ impl World {
             serial: height as u32,
             facts: vec![Fact::Records([self.touched[height as usize]; 20])],
         };
-        let own = Arc::new(Doubts {
-            position: at(sealed),
-            changes: (sealed + 1..=top).map(change).collect(),
-        });
+        let own = doubts(at(sealed), (sealed + 1..=top).map(change).collect());
         let (now, mutant, replica) = (self.now, self.mutant, &mut self.replicas[who]);
         replica.acknowledged_before = replica.acknowledged;
         let lags = replica.tally.as_ref().unwrap().do_others_vouch(now);
@@ -353,14 +396,15 @@ impl World {
         let (word, replica) = (self.pledge(who, now), &mut self.replicas[who]);
         let tally = replica.tally.as_mut().unwrap();
         if mutant == Some(Mutant::TwoPledges) {
-            tally.hear(0, word.clone(), now);
+            tally.hear(SITES as u8 + 1, word.clone(), now);
         }
         tally.hear(peer(who).site, word, now);
+        tally.note_executed(executed);
         let Finding::Outage(until, pledged) = tally.find(at(sealed), now) else {
             return replica.outage = None;
         };
         let own = Some(&own).filter(|_| mutant != Some(Mutant::NoOwnDoubts));
-        let (facts, is_sure) = tally.weigh(at(sealed), &pledged, own, now);
+        let (facts, is_sure) = pledged.weigh(at(sealed), own);
         replica.outage =
             Some((until, sealed, facts, is_sure || mutant == Some(Mutant::SerialIsAlwaysSure)));
     }
@@ -385,9 +429,12 @@ impl World {
 
 #[test]
 fn no_answer_in_an_outage_is_stale() {
-    for (scene, least_answers) in
-        [(Scene::Crashes, 10_000), (Scene::Liars, 0), (Scene::Beyond, 1_000)]
-    {
+    for (scene, least_answers) in [
+        (Scene::Crashes, 10_000),
+        (Scene::Liars, 0),
+        (Scene::Feigned, 1_000),
+        (Scene::Beyond, 1_000),
+    ] {
         let (mut answers, mut refusals) = (0, 0);
         for seed in 0..100 {
             let world = World::play(seed, scene, None);
@@ -409,7 +456,8 @@ fn every_clause_of_the_rule_for_outages_is_needed() {
         (TwoPledges, Crashes), (NoHold, Crashes),
         (OnlyExecutedBlocks, Crashes), (PledgeFromReceipt, Crashes), (NoWaitAfterStart, Crashes),
         (NewerVersionCounts, Crashes), (SerialIsAlwaysSure, Crashes), (NoContradiction, Liars),
-        (NoPatience, Liars), (NoOwnDoubts, Beyond),
+        (NoPatience, Liars), (NoOwnDoubts, Beyond), (AbstentionIsSilence, Feigned),
+        (HalfThePatience, Feigned),
     ];
     let catches = |(mutant, scene)| {
         (mutant, (0..1_000).find(|seed| World::play(*seed, scene, Some(mutant)).stale_answers > 0))
@@ -419,48 +467,106 @@ fn every_clause_of_the_rule_for_outages_is_needed() {
     assert!(caught.iter().all(|(_, seed)| seed.is_some()), "{caught:?}");
 }
 
-#[test]
-#[should_panic(expected = "it refuses")]
-fn known_bug_66_a_site_that_has_missed_an_unsealed_handover_is_dark_in_an_outage() {
-    let (timing, now) = (Timing::new(&Default::default()), Duration::from_secs(100));
-    let mut tally = Tally::new(timing, SITES, Duration::ZERO);
-    for site in 1..=3 {
-        let doubts = Doubts { position: Position { epoch: 1, ..at(9) }, changes: Vec::new() };
-        tally.hear(site, Word::Pledges(now, doubts.into()), now);
-    }
-    let is_outage = matches!(tally.find(at(9), now), Finding::Outage(..));
-    assert!(is_outage, "it refuses, though three sites with the same zone have pledged");
-}
-
-/// Its giver's site, or another's, may have a successor that releases what it likes.
-#[test]
-fn a_pledge_does_not_count_under_a_roster_that_its_giver_knows_to_be_replaced() {
-    let (timing, now) = (Timing::new(&Default::default()), Duration::from_secs(100));
-    let is_outage = |epoch| {
-        let mut tally = Tally::new(timing, SITES, Duration::ZERO);
-        for (site, epoch) in [(1, 4), (2, 5), (3, epoch)] {
-            let doubts = Doubts { position: Position { epoch, ..at(9) }, changes: Vec::new() };
-            tally.hear(site, Word::Pledges(now, doubts.into()), now);
-        }
-        matches!(tally.find(Position { epoch: 5, ..at(9) }, now), Finding::Outage(..))
-    };
-    assert_eq!([5, 6].map(is_outage), [true, false]);
-}
-
 fn pledge(sealed: u64, facts: &[Fact]) -> Word {
     let change = Change { height: sealed + 1, serial: sealed as u32 + 1, facts: facts.to_vec() };
     let changes = if facts.is_empty() { Vec::new() } else { vec![change] };
-    Word::Pledges(Duration::MAX, Doubts { position: at(sealed), changes }.into())
+    Word::Pledges(Duration::MAX, doubts(at(sealed), changes))
 }
 
-/// What a site at height 9 refuses on these words and whether it shows its serial, if it serves at all.
-fn served_on(words: &[Word], executed: u64) -> Option<(Vec<Fact>, bool)> {
-    let now = Duration::from_secs(100);
-    let mut tally = Tally::new(Timing::new(&Default::default()), SITES, now);
-    (1..).zip(words).for_each(|(site, word)| tally.hear(site, word.clone(), now));
+/// The same pledge from a site that knows of a handover of each of the `replaced` sites.
+fn after_handover(mut word: Word, replaced: &[usize]) -> Word {
+    if let Word::Pledges(_, doubts) = &mut word {
+        let doubts = Arc::make_mut(doubts);
+        doubts.position.epoch = replaced.len() as u64;
+        replaced.iter().for_each(|site| doubts.roster[site - 1][0] = 0xff);
+    }
+    word
+}
+
+/// What a site at height 9 refuses and whether it shows its serial, if it serves at all, once it has
+/// asked all sites at each of these `times` and has had these words.
+fn served_at(
+    times: impl Iterator<Item = Duration>,
+    words: &[Word],
+    executed: u64,
+) -> Option<(Vec<Fact>, bool)> {
+    let mut now = Duration::ZERO;
+    let mut tally = Tally::new(Timing::new(&Default::default()), roster(), now);
+    for time in times {
+        now = time;
+        (1..=SITES as u8).for_each(|site| tally.note_question(site, now));
+        (1..).zip(words).for_each(|(site, word)| tally.hear(site, word.clone(), now));
+    }
     tally.note_executed(executed);
     let Finding::Outage(_, pledged) = tally.find(at(9), now) else { return None };
-    Some(tally.weigh(at(9), &pledged, None, now))
+    Some(pledged.weigh(at(9), None))
+}
+
+fn until_ms(end: u64) -> impl Iterator<Item = Duration> {
+    (0..=end).step_by(50).map(Duration::from_millis)
+}
+
+/// When the silent sites have become absent.
+fn served_on(words: &[Word], executed: u64) -> Option<(Vec<Fact>, bool)> {
+    served_at(until_ms(2_000), words, executed)
+}
+
+const EVERYTHING: Option<(Vec<Fact>, bool)> = Some((Vec::new(), true));
+
+#[test]
+fn a_site_is_absent_only_after_two_seconds_in_which_the_asker_ran() {
+    let words = vec![pledge(9, &[]); 3];
+    assert_eq!(served_at(until_ms(1_950), &words, 9), None);
+    assert_eq!(served_at(until_ms(2_000), &words, 9), EVERYTHING);
+    let paused = until_ms(500).chain([Duration::from_secs(60)]);
+    assert_eq!(served_at(paused, &words, 9), None);
+    assert_eq!(served_at(until_ms(0), &vec![pledge(9, &[]); 5], 9), EVERYTHING);
+}
+
+#[test]
+fn a_site_that_abstains_or_whose_pledge_has_run_out_clears_nothing() {
+    let beside = |word: &Word, count| {
+        served_on(&[vec![pledge(9, &[]); 3], vec![word.clone(); count]].concat(), 9)
+    };
+    assert_eq!([2, 3].map(|count| beside(&Word::Abstains, count)), [EVERYTHING, None]);
+    let (now, mut tally) =
+        (Duration::from_secs(9), Tally::new(Timing::new(&Default::default()), roster(), STEP));
+    for (site, until) in (1..).zip([now, now, now, now, STEP, STEP, STEP]) {
+        tally.hear(site, Word::Pledges(until, doubts(at(9), Vec::new())), now);
+    }
+    assert!(matches!(tally.find(at(9), now), Finding::Outage(STEP, _)));
+}
+
+/// Sites 1 and 2 have both missed version 10, and 3 and 4 lie. Of the three that have saved it, one
+/// has crashed since. Four survivors beside two liars that vouch would hear the very same.
+#[test]
+#[should_panic(expected = "it denies a saved update")]
+fn known_bug_09_two_liars_and_a_crash_deceive_two_sites_that_are_behind() {
+    let words = [vec![pledge(9, &[]); 4], vec![Word::Vouches; 2]].concat();
+    assert_eq!(served_on(&words, 9), None, "it denies a saved update");
+}
+
+#[test]
+fn a_site_that_has_missed_an_unsealed_handover_serves_in_an_outage() {
+    let (unaware, after) =
+        (pledge(9, &[]), |replaced: &[_]| after_handover(pledge(9, &[]), replaced));
+    assert_eq!(served_on(&vec![after(&[7]); 3], 9), EVERYTHING);
+    assert_eq!(served_on(&[unaware.clone(), after(&[7]), after(&[6, 7])], 9), EVERYTHING);
+    // The third is the successor itself.
+    assert_eq!(served_on(&[unaware.clone(), after(&[3]), after(&[3])], 9), EVERYTHING);
+    // Two liars invent a handover, under which they doubt a name.
+    let lie = after_handover(pledge(9, &[Fact::Records([1; 20])]), &[3, 7]);
+    let words = [unaware.clone(), unaware, after(&[6]), lie.clone(), lie];
+    assert_eq!(served_on(&words, 9), EVERYTHING);
+}
+
+/// The successor of site 2 releases what it likes.
+#[test]
+fn a_pledge_does_not_count_with_one_whose_giver_knows_it_to_be_replaced() {
+    let beside = |replaced| {
+        served_on(&[pledge(9, &[]), pledge(9, &[]), after_handover(pledge(9, &[]), &[replaced])], 9)
+    };
+    assert_eq!([7, 2].map(beside), [EVERYTHING, None]);
 }
 
 /// Version 10 was saved while the site was down. It and two liars pledge first, and the liars keep the
@@ -478,7 +584,8 @@ fn three_pledges_do_not_outvote_three_sites_that_know_of_a_saved_update() {
     assert_eq!(beside(&[&ahead, &Word::Vouches, &Word::Vouches, &clear], 9), None);
     assert_eq!(beside(&[&doubting, &doubting, &doubting, &clear], 9), all_but_it);
     assert_eq!(beside(&[&ahead, &Word::Vouches, &doubting, &clear], 9), all_but_it);
-    assert_eq!(beside(&[&clear, &doubting, &doubting], 9), None, "the last has yet to answer");
+    let early = [&clear, &clear, &clear, &clear, &doubting, &doubting].map(Word::clone);
+    assert_eq!(served_at(until_ms(1_950), &early, 9), all_but_it, "the last has yet to answer");
     for lie in [&ahead, &doubting, &Word::Vouches] {
         assert_eq!(beside(&[lie, lie, &Word::Nothing, &Word::Nothing], 9), everything);
     }

@@ -90,6 +90,11 @@ impl Live {
         }
     }
 
+    /// The scene keeps all new blocks from `site` just now, so that it has to refuse.
+    pub fn note_deafness(&mut self, site: Site) {
+        self.refusing_since.remove(&site);
+    }
+
     pub fn answered(
         &mut self,
         site: Site,
@@ -150,14 +155,9 @@ impl Live {
             true => Vec::new(),
             false => sound.iter().copied().filter(is_witness).collect(),
         };
-        let epoch =
-            |site: Site| Some(world.warden(site).replica()?.tap.hostile.inside()?.head().0.epoch);
         let is_dark = |site: &&Site| {
             let is_near = |other: &&Site| {
-                let is_linked =
-                    !ill.contains(&(**site, **other)) && !ill.contains(&(**other, **site));
-                // Bug 66: a site cannot use the pledge of one that knows of a later handover.
-                is_linked && epoch(**other) <= epoch(**site)
+                !ill.contains(&(**site, **other)) && !ill.contains(&(**other, **site))
             };
             witnesses.iter().filter(is_near).count() > faults
                 && view(**site).is_some_and(|view| view.outage.is_none())

@@ -150,9 +150,6 @@ impl Checkers {
             return Promise::Genuine.at(site, genuine::refused(process, world));
         }
         let counts = Promise::Genuine.at(site, self.genuine.answer(question, &reply, world))?;
-        if reply.marked && self.saved.excuses_marked {
-            return Ok(());
-        }
         // No stock resolver reads the mark, so it excuses nothing.
         Promise::Saved.at(site, saved::denies_none(&reply, known.acknowledged))?;
         if let Some(writer) = question.writer() {

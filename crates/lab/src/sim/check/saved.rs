@@ -18,8 +18,6 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 #[derive(Default)]
 pub struct Saved {
-    /// Only for a scene in which hostile sites can feign an outage, which is known bug 9.
-    pub excuses_marked: bool,
     /// The most that a client has been told.
     counts: [Count; WRITERS],
     /// The most that an honest replica has acknowledged.

@@ -200,7 +200,10 @@ impl Server {
             }
             Request::Mark(mark) => Some(Reply::Mark(Recollection::of(&self.shared, mark).into())),
             Request::Size => Some(Reply::Size(self.intake.notary.sign_size()?.into())),
-            Request::Pledge(question) => self.shared.answer(&question).map(Reply::Pledge),
+            Request::Pledge(question) => {
+                let answer = self.shared.conduct.pledge(&question);
+                answer.or_else(|| self.shared.answer(&question)).map(Reply::Pledge)
+            }
             Request::Standing(nonce) => {
                 SignedStanding::of(&self.shared, &self.intake.notary.keyring, nonce)
                     .map(Reply::Standing)

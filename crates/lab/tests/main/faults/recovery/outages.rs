@@ -55,6 +55,7 @@ fn survivors_answer_every_query_while_their_replicas_are_restarted() {
     let load = Load::start(&cluster, Weight::Light);
     load.wait_for_rounds(1);
     (5..=7).for_each(|site| cluster.stop(site));
+    wait_until("it knows of the outage", || status(&cluster, 1).is_in_outage);
     let request = Request::new(&cluster, 1, &[]);
     // Each query is sent only once, so a single one that is dropped fails the test.
     let answers = || {
