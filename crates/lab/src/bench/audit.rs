@@ -64,9 +64,6 @@ fn look(run: &Run, checker: &mut Checker, replica: usize, change: &Change) -> Op
     let (address, sent_ns) = (run.replicas[replica].address, run.now_ns());
     let name = question.name(run.model.zone());
     let reply = dns::ask(address, &name, question.rtype, Duration::from_secs(2)).ok();
-    let mut reply =
-        reply.filter(|reply| ![Rcode::SERVFAIL, Rcode::REFUSED].contains(&reply.rcode))?;
-    // A mark excuses a lag, but not a loss.
-    reply.marked = false;
+    let reply = reply.filter(|reply| ![Rcode::SERVFAIL, Rcode::REFUSED].contains(&reply.rcode))?;
     Some(checker.judge(&Exchange { question, sent_ns, received_ns: run.now_ns() }, &reply))
 }

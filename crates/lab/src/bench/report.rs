@@ -56,7 +56,7 @@ pub struct Report {
     pub checked_answers: u64,
     /// Answers that show no state that was ever sent, or that do not validate.
     pub wrong_answers: u64,
-    /// Unmarked answers found to lack an update that was saved before the query was sent.
+    /// Answers found to lack an update that was saved before the query was sent.
     pub stale_answers: u64,
     /// Answers with Extended DNS Error 3.
     pub marked_answers: u64,

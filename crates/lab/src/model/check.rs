@@ -40,7 +40,7 @@ impl<'a> Checker<'a> {
         {
             return Verdict::Wrong(format!("{problem:#}"));
         }
-        self.model.judge(exchange, reply.marked, |state| {
+        self.model.judge(exchange, |state| {
             let expected = self.expect(question, state, reply)?;
             compare(reply, &expected, question.dnssec)?;
             match question.dnssec {

@@ -45,9 +45,9 @@ pub struct Exchange {
 /// What the model makes of a reply.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// It shows a state that was sent, and lacks no saved update unless it is marked.
+    /// It shows a state that was sent, and lacks no saved update.
     Right,
-    /// It is not marked, and lacks an update that was saved before the query was sent.
+    /// It lacks an update that was saved before the query was sent. A mark is no excuse.
     Stale,
     /// It shows no state that was ever sent, or does not validate.
     Wrong(String),
@@ -79,8 +79,8 @@ impl Model {
     }
 
     /// Judges a reply by its code alone, which is cheap enough for every reply.
-    pub fn judge_code(&self, exchange: &Exchange, rcode: Rcode, marked: bool) -> Verdict {
-        self.judge(exchange, marked, |state| {
+    pub fn judge_code(&self, exchange: &Exchange, rcode: Rcode) -> Verdict {
+        self.judge(exchange, |state| {
             let exists = match (exchange.question.subject, state) {
                 (Subject::Apex, _) => true,
                 (Subject::Absent(_), _) => false,
@@ -109,12 +109,7 @@ impl Model {
     }
 
     /// Tries each state that the name may have had, the newer first.
-    fn judge(
-        &self,
-        exchange: &Exchange,
-        marked: bool,
-        fits: impl Fn(State) -> Result<()>,
-    ) -> Verdict {
+    fn judge(&self, exchange: &Exchange, fits: impl Fn(State) -> Result<()>) -> Verdict {
         let sent = self.sent_change(exchange);
         let newer = match sent.map(|change| fits(State::After(change))) {
             Some(Ok(())) => return Verdict::Right,
@@ -123,7 +118,7 @@ impl Model {
         };
         let owed = sent.and_then(Change::saved_ns).is_some_and(|saved| saved < exchange.sent_ns);
         match fits(State::Imported) {
-            Ok(()) if owed && !marked => Verdict::Stale,
+            Ok(()) if owed => Verdict::Stale,
             Ok(()) => Verdict::Right,
             Err(problem) => Verdict::Wrong(format!("{problem:#}{newer}")),
         }

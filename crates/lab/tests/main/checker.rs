@@ -130,11 +130,11 @@ fn true_answers_pass_and_every_change_to_one_is_caught() {
     for question in questions {
         let (exchange, reply) = server.ask(question);
         assert_eq!(checker.judge(&exchange, &reply), Verdict::Right, "{question:?}");
-        assert_eq!(model.judge_code(&exchange, reply.rcode, false), Verdict::Right);
+        assert_eq!(model.judge_code(&exchange, reply.rcode), Verdict::Right);
         types.extend(reply.authority.iter().chain(&reply.additional).map(|record| record.rtype));
         for forgery in forgeries(&reply) {
             assert!(is_wrong(checker.judge(&exchange, &forgery)), "{question:?}: {forgery:#?}");
-            let by_code = model.judge_code(&exchange, forgery.rcode, false);
+            let by_code = model.judge_code(&exchange, forgery.rcode);
             assert_eq!(is_wrong(by_code), forgery.rcode != reply.rcode);
         }
     }
@@ -182,7 +182,7 @@ fn an_update_may_show_once_sent_and_must_show_once_saved() {
         assert_eq!(checker.judge(&exchange, &new), Verdict::Right);
         assert_eq!(checker.judge(&exchange, &old), Verdict::Stale);
         assert_eq!(checker.judge(&Exchange { sent_ns: 1_499, ..exchange }, &old), Verdict::Right);
-        assert_eq!(checker.judge(&exchange, &Reply { marked: true, ..old }), Verdict::Right);
+        assert_eq!(checker.judge(&exchange, &Reply { marked: true, ..old }), Verdict::Stale);
     }
 }
 

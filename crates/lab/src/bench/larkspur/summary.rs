@@ -83,7 +83,7 @@ fn queries(tally: &Tally, report: &Report) -> Vec<Row> {
         format!("{} for code and name, {checked_answers} of them in full", counts.answered);
     vec![
         judged("Wrong answers", wrong_answers.to_string(), "none", *wrong_answers == 0),
-        judged("Stale answers, unmarked", stale_answers.to_string(), "none", *stale_answers == 0),
+        judged("Stale answers", stale_answers.to_string(), "none", *stale_answers == 0),
         plain("Marked answers", counts.marked.to_string()),
         plain("Answers checked", answers),
         judged("Queries lost at honest replicas", format!("{loss}%"), "under 0.1%", loss < 0.1),

@@ -271,11 +271,11 @@ impl Asker {
         counts.bytes += reply.len() as u64;
         if sampled || self.is_touched(&question) {
             let (rcode, sample) = (rcode.to_int(), if sampled { reply.into() } else { vec![] });
-            return Some(News::Answer(Answer { replica, exchange, due_ns, rcode, marked, sample }));
+            return Some(News::Answer(Answer { replica, exchange, due_ns, rcode, sample }));
         }
         let may_wait = self.model.may_wait(&exchange);
         self.tally(due_ns).note_latency(latency_ns, may_wait);
-        let Verdict::Wrong(problem) = self.model.judge_code(&exchange, rcode, marked) else {
+        let Verdict::Wrong(problem) = self.model.judge_code(&exchange, rcode) else {
             return None;
         };
         wrong(replica, format!("{} {}: {problem}", self.name, question.rtype))

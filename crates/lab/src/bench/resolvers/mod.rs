@@ -77,7 +77,6 @@ pub(super) struct Answer {
     pub exchange: Exchange,
     due_ns: u64,
     rcode: u8,
-    marked: bool,
     /// Empty unless it is to be checked in full.
     pub sample: Vec<u8>,
 }
@@ -121,11 +120,11 @@ pub(super) fn hear(run: &Run, samples: &SyncSender<Answer>, news: News) {
         }
         News::Second(second, packed) => run.tally(second).add(&Tally::unpack(packed)),
         News::Answer(answer) => {
-            let Answer { replica, exchange, due_ns, rcode, marked, .. } = answer;
+            let Answer { replica, exchange, due_ns, rcode, .. } = answer;
             let (latency_ns, may_wait) =
                 (exchange.received_ns - due_ns, run.model.may_wait(&exchange));
             run.tally((due_ns / SECOND_NS) as usize).note_latency(latency_ns, may_wait);
-            let verdict = run.model.judge_code(&exchange, Rcode::masked_from_int(rcode), marked);
+            let verdict = run.model.judge_code(&exchange, Rcode::masked_from_int(rcode));
             let handed_on = !answer.sample.is_empty()
                 && !matches!(verdict, Verdict::Wrong(_))
                 && samples.try_send(answer).is_ok();
