@@ -46,8 +46,8 @@ We chose SERVFAIL, as one rule for both cases: no signature is sent that has exp
 The price is that resolvers which do not validate lose those names too, until the renewal reaches them. An address in the
 additional section is only left out, so that it cannot fail an answer that is otherwise valid. Queries without DO are answered.
 
-The time comes from a seal and not from the site's clock, so a wrong date stops no site from serving, and a cluster without a
-quorum goes on serving what it has. That alone would not have closed the third of a second above, since a site that has just
+The time comes from a seal, and [only with care](bug-60-expired-signatures-after-a-stop.md) from the site's clock, so a wrong date stops no site from
+serving. That alone would not have closed the third of a second above, since a site that has just
 started has not yet seen its peers' seals. So until it has heard from the peers in reach, it assumes that they have one of
 today.
 

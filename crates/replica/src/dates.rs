@@ -151,6 +151,27 @@ impl Shared {
         Some(difference_ms(self.date_ms(), date_ms + self.uptime_ms().saturating_sub(at_ms)))
     }
 
+    /// The latest date of which it is sure enough to withhold what has expired by then, if the newest
+    /// seal is of `sealed_ms`.
+    ///
+    /// Rule: that is its wall clock's only if the next seal would have that date too. So it must be
+    /// one that this site would vote for, and most of the sites in reach must share it.
+    pub fn believed_date_ms(&self, sealed_ms: u64) -> u64 {
+        let (date_ms, now_ms) = (self.date_ms(), self.uptime_ms());
+        let last_new_block = *self.dates.last_new_block.lock();
+        let by_uptime = last_new_block.map_or(0, |(ms, at_ms)| ms + now_ms.saturating_sub(at_ms));
+        if date_ms.max(by_uptime) <= sealed_ms + MAX_CLOCK_SKEW_MS {
+            return sealed_ms;
+        }
+        let [near, far] = [true, false]
+            .map(|it| self.dates.quorum.accepted(now_ms, |ms| is_near(ms, date_ms) == it).len());
+        let is_believed = self.head.with(|head| head.progress.height > 0)
+            && self.may_follow(date_ms, &[])
+            && self.date_objection().is_none()
+            && (far == 0 || near > far);
+        by_uptime.max(if is_believed { date_ms } else { sealed_ms })
+    }
+
     /// If so, its clock is not to blame for a block's date. That block has come late, as after an outage.
     fn shares_date_with_quorum(&self) -> bool {
         let own_ms = self.date_ms();
@@ -215,8 +236,10 @@ pub async fn watch(ctx: impl Runtime, shared: &Shared) {
 mod tests {
     use super::*;
     use septet_ledger::testing::Log;
+    use std::{sync::Arc, time::UNIX_EPOCH};
 
     const DAY_MS: u64 = 86_400_000;
+    const UPTIME: Duration = Duration::from_secs(20 * 86_400);
 
     #[test]
     fn a_clock_that_a_quorum_shares_is_not_blamed_for_blocks_that_come_late() {
@@ -230,17 +253,61 @@ mod tests {
         assert_eq!(shared.date_objection(), None);
     }
 
+    /// A site that has heard from its peers, and whose newest seal is `age_ms` old by its wall clock.
+    fn after_a_stop(age_ms: u64) -> (Shared, u32) {
+        let (replica, log) = (crate::Replica::for_test_at(0, UPTIME), Log::serving(1, 1));
+        let version = log.versions.last().unwrap().0.clone();
+        let (claim, shared) = (version.seal().claim, replica.shared.clone());
+        drop(replica);
+        let mut shared = Arc::into_inner(shared).unwrap();
+        shared.date = Arc::new(move || UNIX_EPOCH + Duration::from_millis(claim.time_ms + age_ms));
+        shared.head.set(crate::shared::Head::of(version.state()));
+        shared.sealed.set(Some(version.into()));
+        assert_eq!(shared.expiry_time_s(), Some(claim.time_s() + (age_ms / 1000) as u32));
+        shared.has_surveyed.set(true);
+        (shared, claim.time_s())
+    }
+
+    #[test]
+    fn after_a_stop_signatures_expire_by_a_date_that_the_next_seal_would_have() {
+        let (shared, sealed_s) = after_a_stop(3_600_000);
+        assert_eq!(shared.expiry_time_s(), Some(sealed_s + 3_600));
+
+        let (shared, sealed_s) = after_a_stop(30 * DAY_MS);
+        let confirmation =
+            Confirmation { date_ms: shared.date_ms(), uptime_ms: shared.uptime_ms() };
+        shared.dates.confirmation.set(confirmation).unwrap();
+        assert_eq!(shared.expiry_time_s(), Some(sealed_s + 30 * 86_400));
+    }
+
+    #[test]
+    fn a_wall_clock_that_is_ahead_of_the_others_makes_no_signature_expire() {
+        let (shared, sealed_s) = after_a_stop(3_600_000);
+        let hear = |site, date_ms| {
+            let report = DateReport { date_ms, ..Default::default() };
+            shared.dates.quorum.hear(site, report, shared.uptime_ms());
+        };
+        [7, 6].into_iter().for_each(|site| hear(site, shared.date_ms()));
+        [1, 2].into_iter().for_each(|site| hear(site, 1_000 * u64::from(sealed_s)));
+        assert_eq!(shared.expiry_time_s(), Some(sealed_s));
+        hear(5, shared.date_ms());
+        assert_eq!(shared.expiry_time_s(), Some(sealed_s + 3_600), "two liars are too few");
+    }
+
+    #[test]
+    fn while_a_site_runs_through_an_outage_signatures_expire_by_its_uptime() {
+        let (shared, sealed_s) = after_a_stop(0);
+        *shared.dates.last_new_block.lock() = Some((1_000 * u64::from(sealed_s), 0));
+        assert_eq!(shared.expiry_time_s(), Some(sealed_s + UPTIME.as_secs() as u32));
+    }
+
     /// The site cannot tell this stop from a step forward, in which the same signatures are good.
     #[test]
     #[should_panic(expected = "expired signatures are sent")]
-    fn known_bug_60_after_a_stop_that_outlasts_the_signatures_they_are_sent_until_the_next_seal() {
-        let (shared, log) = (Shared::for_test(), Log::serving(1, 1));
-        let version = log.versions.last().unwrap().0.clone();
-        let expiration = version.seal().claim.validity.expiration;
+    fn known_bug_60_after_a_long_stop_expired_signatures_are_sent_until_the_date_is_confirmed() {
+        let (shared, _) = after_a_stop(30 * DAY_MS);
+        let expiration = shared.sealed.get().unwrap().seal().claim.validity.expiration;
         assert!(u64::from(expiration) < shared.date_ms() / 1000, "this log is of the past");
-        shared.sealed.set(Some(version.into()));
-        assert!(shared.expiry_time_s() > Some(expiration), "it has yet to hear from its peers");
-        shared.has_surveyed.set(true);
         assert!(shared.expiry_time_s() > Some(expiration), "expired signatures are sent");
     }
 

@@ -175,12 +175,15 @@ impl Shared {
     }
 
     /// The time by which it judges whether a signature has expired: that of the highest seal that
-    /// it has made or seen. Until it has heard from the peers in reach, it assumes that they
-    /// have a seal of today.
+    /// it has made or seen, or the [date since](Self::believed_date_ms). Until it has heard from the
+    /// peers in reach, it assumes that they have a seal of today.
     pub fn expiry_time_s(&self) -> Option<u32> {
         let own = self.sealed.with(|version| version.as_ref().map(|version| version.seal().claim));
         let newest = own.into_iter().chain(*self.peers_seal.lock()).max_by_key(|c| c.height)?;
-        let assumed_ms = if self.has_surveyed.get() { 0 } else { self.date_ms() };
+        let assumed_ms = match self.has_surveyed.get() {
+            true => self.believed_date_ms(newest.time_ms),
+            false => self.date_ms(),
+        };
         Some(Claim { time_ms: newest.time_ms.max(assumed_ms), ..newest }.time_s())
     }
 

@@ -92,8 +92,8 @@ pub struct View {
     pub fallback: Option<Arc<Served>>,
     /// The replica is fetching a newer version than `fallback`, and gives no proof from that.
     pub is_catching_up: bool,
-    /// The [time](septet_zone::Claim::time_s) of the newest seal that the replica has seen. No
-    /// signature is sent that has expired by then.
+    /// The [time](septet_zone::Claim::time_s) of the newest seal that the replica has seen, or a later
+    /// one of which it is sure. No signature is sent that has expired by then.
     pub newest_seal_s: Option<u32>,
     /// The facts changed by the versions above `exposed`, up to `fenced`.
     pub fences: Fences,
