@@ -4,17 +4,27 @@
 //! All stages stop, as in a crash, and only a restart lets the replica vote again. But a restart
 //! cannot succeed until the disk works, and each one leaves queries unanswered while the zone
 //! loads. So the process stays, and ends only when a probe of the disk passes. It has no lease, so
-//! it answers only in an [outage](crate::outage), in which it also pledges.
+//! it answers only in an [outage](crate::outage), in which it also pledges. For that it keeps
+//! up with its peers' versions, in memory.
 //!
 //! Meanwhile it serves transfers. If the files of all sites were deleted, that is how their
 //! successors get the zone back onto a disk.
 
-use crate::{Replica, Runtime, Unfit, served::served, shared::Shared, store};
+use crate::{
+    Replica, Runtime, Unfit,
+    execute::Fetched,
+    served::served,
+    shared::{Head, Shared},
+    store,
+    sync::deltas::Follower,
+};
 use commonware_macros::select;
 use commonware_runtime::Handle;
+use futures::future::join;
 use septet_ledger::{CannotVote, ProblemKind};
 use septet_server::View;
 use std::{sync::Arc, time::Duration};
+use tokio::sync::mpsc;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Even an idle zone is sealed more than once in this time.
@@ -29,7 +39,7 @@ impl Replica {
         ctx: &impl Runtime,
         failure: &anyhow::Error,
     ) {
-        let (shared, mut transfers) = (&self.shared, None);
+        let (shared, mut transfers, mut following) = (&self.shared, None, None);
         let replica = self.clone();
         ctx.child("views").spawn(move |ctx| async move {
             loop {
@@ -66,8 +76,39 @@ impl Replica {
                 shared.has_lost_files.set(has_lost_files);
             }
             transfers.get_or_insert_with(|| self.serve_transfers(ctx));
+            if fault == CannotVote::DiskFailing {
+                following.get_or_insert_with(|| self.follow_in_memory(ctx));
+            }
             ctx.sleep(PROBE_INTERVAL).await;
         }
+    }
+
+    /// Takes the pipeline's place for the versions that peers hand out, and stores none of them.
+    fn follow_in_memory(&self, ctx: &impl Runtime) -> Handle<()> {
+        let (shared, history) = (self.shared.clone(), self.server.history.clone());
+        ctx.child("follow").dedicated().spawn(move |ctx| async move {
+            let (sender, mut fetched) = mpsc::channel(1);
+            let follower =
+                Follower::new(shared.clone(), sender, shared.sealed.after(0).await.state());
+            let taking = async {
+                while let Some(fetched) = fetched.recv().await {
+                    let (version, verdict) = match fetched {
+                        Fetched::Steps(mut steps, it) => (steps.pop().map(|step| step.1), Some(it)),
+                        Fetched::Whole(version) => (Some(version), None),
+                    };
+                    let newer = version.filter(|it| it.height() > shared.sealed.height());
+                    if let Some(version) = &newer {
+                        if shared.head.with(|head| head.progress.height) < version.height() {
+                            shared.head.set(Head::of(version.state()));
+                        }
+                        history.push(0, version, None);
+                        shared.sealed.set(Some(version.clone()));
+                    }
+                    verdict.map(|verdict| verdict.send(newer.is_some()));
+                }
+            };
+            join(follower.keep_up(&ctx), taking).await;
+        })
     }
 
     /// Lets the peers fetch its version, which may be on no disk.

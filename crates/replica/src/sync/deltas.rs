@@ -10,7 +10,7 @@ use super::{Reply, Request, client::Source, server::WAIT_FOR_STEP, snapshot};
 use crate::{Runtime, execute::Fetched, forks::Forked, shared::Shared, watched::Watched};
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;
-use futures::future::{join_all, join4};
+use futures::future::{join, join_all, join3};
 use septet_ledger::{Site, State, Step, Version};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -46,9 +46,14 @@ impl Follower {
     }
 
     pub async fn run(&self, ctx: impl Runtime) {
-        let following = join_all(self.shared.peers().map(|site| self.follow(&ctx, site)));
-        let looking = join_all(self.shared.peers().map(|site| self.try_other_port(&ctx, site)));
-        join4(self.catch_up(&ctx), following, looking, self.close_gaps(&ctx)).await;
+        join(self.catch_up(&ctx), self.keep_up(&ctx)).await;
+    }
+
+    /// Only fetches, and never finds that the replica has caught up.
+    pub async fn keep_up(&self, ctx: &impl Runtime) {
+        let following = join_all(self.shared.peers().map(|site| self.follow(ctx, site)));
+        let looking = join_all(self.shared.peers().map(|site| self.try_other_port(ctx, site)));
+        join3(following, looking, self.close_gaps(ctx)).await;
     }
 
     /// Waits for a height that f + 1 peers have. What fewer have may be a liar's to withhold, and

@@ -10,7 +10,7 @@
 
 use crate::sim::{machine::HARMLESS_SKEW_MS, process::Process, workload::WRITERS, world::World};
 use anyhow::{Result, ensure};
-use septet_ledger::{CannotVote, Cluster, Phase, Site};
+use septet_ledger::{CannotVote, Cluster, Phase, ProblemKind, Site};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::atomic::Ordering::Relaxed,
@@ -128,8 +128,8 @@ impl Live {
         }
     }
 
-    /// Unless more than f sites can vouch, each of f + 1 sound ones in reach of each other that
-    /// cannot is in an outage.
+    /// Unless more than f sites can vouch, each of f + 1 honest ones in reach of each other that
+    /// cannot is in an outage, whether its disk is sound or has failed.
     fn expect_light(&mut self, world: &World, sound: &[Site], ill: &[(Site, Site)]) -> Result<()> {
         let (faults, now) = (world.setup.cluster.faults(), world.time.now());
         let view = |site| world.warden(site).replica().map(|it| it.replica.exposed().view());
@@ -144,16 +144,13 @@ impl Live {
                 && !process.incarnation.is_tampered.get()
                 && !matches!(
                     process.replica.status().cannot_vote,
-                    Some(
-                        CannotVote::NotInRoster
-                            | CannotVote::DiskFailing
-                            | CannotVote::LostVersions
-                    )
+                    Some(CannotVote::NotInRoster | CannotVote::LostVersions)
                 )
         };
+        let is_able = |site: &Site| sound.contains(site) || has_only_a_failed_disk(*site, world);
         let witnesses: Vec<Site> = match vouching.count() > faults {
             true => Vec::new(),
-            false => sound.iter().copied().filter(is_witness).collect(),
+            false => world.sites().filter(is_able).filter(is_witness).collect(),
         };
         let is_dark = |site: &&Site| {
             let is_near = |other: &&Site| {
@@ -164,7 +161,11 @@ impl Live {
         };
         let since = |site: &Site| (*site, self.dark_since.get(site).copied().unwrap_or(now));
         self.dark_since = witnesses.iter().filter(is_dark).map(since).collect();
-        let height = |site: &Site| Some(world.warden(*site).replica()?.replica.stored()?.height());
+        let height = |site: &Site| {
+            let process = world.warden(*site).replica()?.clone();
+            let in_memory = process.tap.hostile.inside().filter(|_| !sound.contains(site));
+            Some(in_memory.map_or(process.replica.stored(), |inside| inside.sealed())?.height())
+        };
         let mut heights = Vec::from_iter(witnesses.iter().map(height));
         heights.sort_unstable();
         let common_height = heights.into_iter().nth_back(faults).flatten();
@@ -250,6 +251,20 @@ fn is_sound(site: Site, world: &World) -> bool {
         && !warden.is_damaged()
         && !warden.incarnation().is_compromised.get()
         && skew_ms.abs() <= HARMLESS_SKEW_MS
+}
+
+/// Whether its replica had loaded all that it has, and now waits for a disk that takes no writes.
+fn has_only_a_failed_disk(site: Site, world: &World) -> bool {
+    let warden = world.warden(site);
+    let waits = |process: &Process| {
+        let problems = process.replica.status().problems;
+        process.tap.hostile.inside().is_some()
+            && problems.iter().any(|it| it.kind == ProblemKind::DiskFull)
+    };
+    warden.machine.paused_until().is_none()
+        && !warden.is_damaged()
+        && !warden.incarnation().is_compromised.get()
+        && warden.replica().is_some_and(|process| waits(process))
 }
 
 pub fn is_correct(site: Site, world: &World) -> bool {

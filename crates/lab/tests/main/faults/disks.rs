@@ -254,8 +254,7 @@ fn sites_whose_disks_have_failed_serve_in_an_outage() {
 
 /// Two of four sites are as many as an outage needs.
 #[test]
-#[should_panic(expected = "the site with the failed disk refuses")]
-fn known_bug_09_a_site_whose_disk_failed_before_the_last_update_serves_in_an_outage() {
+fn a_site_whose_disk_failed_before_the_last_update_serves_in_an_outage() {
     let cluster = small_cluster().sites(4).start();
     limit_file_size(&cluster, 4, 0);
     let is_failing = || status(&cluster, 4).cannot_vote == Some(CannotVote::DiskFailing);
