@@ -13,4 +13,9 @@ A site without a lease also executed its whole backlog again for each new block,
 ([the review of bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md#an-attempt-to-break-it) has the test).
 After that change, the slowest update of `many` took 1.65 s at full load (seed 9410088). But the machine was quieter then, and the link emulator had priority, so that does not show that it is gone.
 
-**Test.** There is none of the overload itself that is deterministic, since computing takes no time in the simulator. [Bug 58](bug-58-refusals-beside-two-hostile-sites.md) has a test of the refusals that follow a lost lease.
+**The cause of the refusals.** An answer needs a grant or a pledge that was asked for at most 160 ms before the query came, and that arrives within the query's wait of 300 to 500 ms. Each exchange needs a core
+at both of its sites in turn. Where threads wait for a core for about as long as a query may, neither comes in time. To answer without one is bug 9 again, so only a longer wait or a reserved core could help. Neither was tried.
+
+**Tests.** Computing takes no time in the simulator, so its scene `starved` lets the sites take turns on one core. With pauses of 120 ms no query is refused
+(`sites_that_wait_for_a_core_for_less_than_a_lease_answer`). With 600 ms a fifth are, for a name that never changes (`known_bug_70_sites_that_wait_for_a_core_for_longer_than_a_query_may_answer`).
+No test shows the slow backlog itself.
