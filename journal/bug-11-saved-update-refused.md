@@ -7,14 +7,15 @@ they had saved and forgotten (`refusal-of-saved-update.py`). A leader that dated
 
 **The fix.** Each registrar has a floor for all its keys, which never goes down, beside that of its present key. No update that an earlier key
 has signed is refused below that floor. The present key's floor comes down only to the
-[reckoned date](bug-26-valid-update-refused.md), and not at all for a key that the registrar has had before.
+[settled date](bug-27-expired-takes-effect.md#the-rule), and not at all for a key that the registrar has had before.
 
 **The tests.** `a_key_that_is_changed_under_a_wrong_date_turns_no_saved_update_into_a_refusal` in the mempool, which also changes the key after
 `take-date-back`, and `a_leader_that_backdates_a_change_of_key_by_nine_seconds_leaves_a_trace_of_each_saved_update` in the ledger. Both failed without the fix.
 `refusal-of-saved-update.py` now ends with "the saved update has no receipt of a refusal".
 
-**The cost.** The floors have another format. An update below a floor gets SERVFAIL unless it has surely expired.
+**The cost.** The floors have another format. An update below a floor gets SERVFAIL.
 
 ## An attempt to break it
 
-An independent reviewer read the floors against keys that are changed and changed back, steps both ways, and `take-date-back`, and found no second verdict and no second execution. No new test was written.
+An independent reviewer read the floors against keys that are changed and changed back, steps both ways, and `take-date-back`, and found no second verdict and no second execution. A second one found that a saved update which had been forgotten was in the end refused as expired. [That refusal is gone](bug-26-valid-update-refused.md).
+The opposite, a refused update that is saved later, is [bug 98](bug-98-refused-under-a-date-ahead.md).

@@ -5,18 +5,18 @@ had no update saved. Status said OK (`power-cut-quota.py`, `outcomes-after-power
 
 **The cause.** Outcomes were forgotten only by a date that the uptimes bore out, and no uptime shows a power cut.
 
-**The fix.** A registrar with no more than half of its quota left does not wait for that date. Its outcomes are forgotten once they have expired by
-the log's date, and their lifetimes have passed on the steady time. The replay floor keeps them from being executed again. Status mentions the jump.
+**The fix.** A registrar with no more than half of its quota left does not wait for the [settled date](bug-27-expired-takes-effect.md#the-rule). Its outcomes are forgotten once they have expired by
+the log's date, and their lifetimes have passed on the steady time.
 
-Doing so for all registrars would be simpler. But a step forward that a registrar shares looks just like a power cut, and would leave its floor in the future.
+The log's date may be ahead, and the registrar may share it. To raise its replay floor would then shut it out once the clocks are right, for as long as the step was large. So the books note the first and the last expiry
+among the outcomes that were forgotten early, and keep out only what expires between the two.
 
-**The tests.** `after_a_power_cut_outcomes_make_room_before_their_quota_is_full`, and `the_default_quota_of_outcomes_suffices_after_two_hours_without_power`,
-which sends 300 updates a second against the default quota. Both failed without the fix. Both reproducers now have all their updates saved.
+**The tests.** `after_a_power_cut_outcomes_make_room_before_their_quota_is_full`, `the_default_quota_of_outcomes_suffices_after_two_hours_without_power`,
+which sends 300 updates a second against the default quota, and `a_registrar_past_half_its_quota_that_shares_a_step_is_not_shut_out_afterwards`. All three failed without their fix.
+`an_update_that_was_forgotten_ahead_of_the_date_is_not_replayed_when_that_date_comes` guards the other side. Both reproducers have all their updates saved.
 
-**The cost.** For up to a week after a cut, expired outcomes may fill half of a quota. A registrar that uses that much while it shares a step forward
-gets SERVFAIL afterwards, for as long as the step was large, unless it signs for a longer time or gets a new key. The error says so.
+**The cost.** For up to a week after a cut, expired outcomes may fill half of a quota. The floors have another format.
 
-## An attempt to break it
-
-An independent reviewer confirmed the cost above in `known_bug_21_a_registrar_past_half_its_quota_that_shares_a_step_is_shut_out_afterwards`. Its outcomes must either be kept, which bars it after
-a power cut, or be forgotten, which raises its floor. No way was found to have a forgotten update executed again.
+**What remains.** When the true date reaches the span that such a registrar has used during the step, its updates get SERVFAIL for as long as it used it, unless it signs for a longer time or gets a new key. The error says so.
+It takes a million updates under a shared wrong date. No fix is possible within a quota: those updates look just like replays of the forgotten ones, and to keep the outcomes instead would bar the registrar at once.
+`known_bug_21_a_registrar_past_half_its_quota_is_shut_out_when_the_date_of_a_shared_step_comes` shows it.

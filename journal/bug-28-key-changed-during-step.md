@@ -4,7 +4,7 @@
 
 **The cause.** A new key started 10 s after the later of the log's date and the expected date.
 
-**The fix.** It starts 10 s after the [reckoned date](bug-26-valid-update-refused.md). One function gives both that start and the limit below which
+**The fix.** It starts 10 s after the [settled date](bug-27-expired-takes-effect.md#the-rule). One function gives both that start and the limit below which
 the replicas refuse an unknown key. The expected date would not do, since it gains 225 s in each hour of a step.
 
 **The test.** `a_key_that_is_changed_during_a_step_forward_works_as_soon_as_any`. It failed without the fix. `key-during-step.py` now ends with "the new key works".
@@ -14,4 +14,5 @@ the replicas refuse an unknown key. The expected date would not do, since it gai
 ## An attempt to break it
 
 An independent reviewer read the fix, and found that the start of a new key and the limit for refusing unknown ones cannot part. But both follow the reckoned date, which two leaders could put
-ahead ([bug 65](bug-65-time-counted-twice.md), fixed).
+ahead ([bug 65](bug-65-time-counted-twice.md), fixed). A second one found that a key which is changed under a confirmed date that is ahead still had valid updates refused as older than it. They now get SERVFAIL
+(`a_key_that_is_changed_under_a_date_ahead_has_no_valid_update_refused`). The start and the limit do part at `take-date-back`, which is [bug 98](bug-98-refused-under-a-date-ahead.md).

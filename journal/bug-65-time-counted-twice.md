@@ -20,3 +20,6 @@ is honest, so with right clocks it is never more than 10 s ahead. At the foundin
 All four failed without the fix.
 
 **The cost.** The clock in the books is 8 bytes longer for each site, so `a_whole_history_is_pinned` has a new digest. During a step back, the reckoned date trails by one more block.
+
+**An attempt to break it.** A reviewer who had not written the fix played power cuts of three to five sites, stalls and steps, beside two leaders that deny their reboots or feign them
+(`two_leaders_can_neither_hide_a_power_cut_nor_pass_a_step_off_as_one`). No time was counted twice. That was on the rule as it is now, which [believes a power cut at once](bug-27-expired-takes-effect.md#the-rule).

@@ -1,6 +1,6 @@
 # A wrong date at many sites
 
-The rules for updates, orders and keys have since been [replaced](bug-26-valid-update-refused.md). The table below is up to date, and
+The rules for updates, orders and keys have since been [replaced](bug-27-expired-takes-effect.md#the-rule). The table below is up to date, and
 "Replays" and "Valid updates that were refused" tell of the rules before.
 
 ## The problem
@@ -17,8 +17,8 @@ faults, and one more stopped all updates.
 | The date | What five sites' wall clocks say. It can go back | Seals, and the lifetimes of updates and orders |
 | The steady time | The time that three sites' uptimes have reached | Every timeout of the ledger |
 | The expected date | The last date that people gave, carried on by the steady time | The limit on the date |
-| The reckoned date | The date without its jumps against the uptimes | Keeping expired updates and orders out, forgetting outcomes, and the start of a new key |
-| The earliest date | The last date that people gave, carried on at 63/64 of the steady time | Refusing expired updates |
+| The reckoned date | The date without the steps that the uptimes refute | Keeping expired updates and orders out, forgetting outcomes, and the start of a new key |
+| The earliest date | The last date that people gave, carried on at 63/64 of the steady time | When signatures start |
 | The signing time | The latest date so far, carried on by the steady time | When signatures end, and their renewal |
 
 - A site votes for a date within 10 s of its own and within a day of the expected date. A later one needs its
@@ -171,9 +171,6 @@ partly expired by its own date. It now reads such a version without DO.
   within 10 s of any step's end. A cure that is not built: a site whose warden has run since the site last led takes a date as confirmed
   if it is the expected date, carried on by its own uptime since that block, to within 1/64 of that time. It would
   have to leave out time spent suspended, which a machine takes from the same hardware clock as its date.
-- If the log stands still for longer than a signature lasts, and the clocks are stepped back meanwhile, the first two blocks
-  afterwards can sign too early an expiry. The renewal that the third block starts replaces those signatures. This was found by
-  reading, and needs a lifetime of less than a day.
-- [Soon after a power cut](bug-27-expired-takes-effect.md), a step back can give effect to an update that has truly expired.
+- Clocks that [come back behind from a power cut](bug-27-expired-takes-effect.md) can give effect to an update that has truly expired.
 - A resharing that opens in the first two blocks after a long outage is timed out when the steady time catches up, and opens again.
 - After a step forward and back, signatures last longer by the size of the step. That wears off by 84 s a day, or at once by an order.

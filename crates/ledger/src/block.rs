@@ -64,6 +64,11 @@ impl Block {
         crate::digest("septet 1 block", self)
     }
 
+    /// Whether it carries nothing that would have to be signed.
+    pub fn is_idle(&self) -> bool {
+        !self.sign_more && self.notices.len() + self.updates.len() + self.mandates.len() == 0
+    }
+
     /// Whether it is small enough to be held before it is judged.
     pub fn is_within_limits(&self) -> bool {
         self.updates.len() <= Self::MAX_UPDATES

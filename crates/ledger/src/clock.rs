@@ -5,7 +5,10 @@
 //! wall clock moves. It drives every timeout, and it limits how far the date may stray.
 //! `journal/wrong-dates.md` has the reasons.
 
-use crate::{Block, Reckoning, Settings, Site};
+use crate::{
+    Block, Reckoning, Settings, Site,
+    reckoning::{Evidence, MAX_JITTER_MS},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::Validity;
 
@@ -39,6 +42,8 @@ pub struct Clock {
     pub signing_ms: u64,
     /// The date to which the administrators' confirmations last moved the log, or zero.
     pub confirmed_ms: u64,
+    /// By how much people have taken the reckoned date back, in all.
+    taken_back_ms: u64,
     /// By site, for those that have led.
     readings: [Option<Reading>; MAX_SITES],
 }
@@ -46,13 +51,25 @@ pub struct Clock {
 /// What one site's last block said of its uptime.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Reading {
-    /// None if the next reading is not to be compared with this one.
-    uptime_ms: Option<u64>,
+    uptime_ms: u64,
     boot_id: u32,
+    /// The next reading may refute a jump by this one, but carries no time on from it.
+    is_void: bool,
     /// The steady time by this site's word alone.
     steady_ms: u64,
     /// The reckoned date by this site's word alone.
     date_ms: u64,
+    /// The reckoned date by the word of f + 1 sites.
+    reckoned_ms: u64,
+    /// The date of that block.
+    log_ms: u64,
+}
+
+impl Reading {
+    /// How far the uptime has gone on since, if the machine has not been rebooted.
+    fn elapsed_ms(&self, block: &Block) -> Option<u64> {
+        block.uptime_ms.checked_sub(self.uptime_ms).filter(|_| self.boot_id == block.boot_id)
+    }
 }
 
 /// Where a date lies, seen from the expected date.
@@ -83,6 +100,38 @@ impl Clock {
         }
     }
 
+    /// The reckoned date, or that of a jump which may be a power cut. Nothing that has expired by it
+    /// is executed.
+    pub fn presumed_ms(&self) -> u64 {
+        self.reckoning.presumed_ms()
+    }
+
+    /// How far `date_ms`, which is the log's, is ahead of the presumed date. Zero if they agree.
+    pub fn jump_ms(&self, date_ms: u64) -> i64 {
+        let behind_ms = self.presumed_ms().saturating_sub(date_ms);
+        if behind_ms > MAX_JITTER_MS { -(behind_ms as i64) } else { self.reckoning.lead_ms }
+    }
+
+    /// Counts the time that passes, power cuts too, and no order takes it back. So it tells the age
+    /// of an order which says that all of the log's dates are wrong.
+    pub fn odometer_s(&self) -> u64 {
+        (self.presumed_ms() + self.taken_back_ms) / 1000
+    }
+
+    /// Whether the uptime of the leader of `block` shows a stall that neither the block's date nor
+    /// this clock shows. The wall clocks were then stepped back while the log stood still.
+    ///
+    /// Rule: until f + 1 sites have shown such a stall, nothing is executed or signed by the date.
+    pub fn has_missed_stall(&self, block: &Block) -> bool {
+        let shown_ms = block.time_ms.max(self.presumed_ms());
+        self.range_of(block.time_ms) == DateRange::Plausible
+            && self.reading(block.leader).is_some_and(|last| {
+                let passed_ms = Reckoning::passed_ms([0, last.elapsed_ms(block).unwrap_or(0)]);
+                !last.is_void
+                    && last.reckoned_ms.saturating_add(passed_ms) > shown_ms + MAX_JITTER_MS
+            })
+    }
+
     /// Moves on to a finalized `block`.
     pub(crate) fn advance(&mut self, block: &Block, faults: usize) {
         let date_ms = block.time_ms;
@@ -92,21 +141,38 @@ impl Clock {
             self.steady_ms += date_ms - self.expected_ms;
             self.confirmed_ms = date_ms;
             self.set_date(date_ms);
-            // The administrators vouch for it only to within the slack.
-            self.reckoning.earliest_ms -= CONFIRMATION_SLACK_MS;
         } else {
+            let latest_ms = self.reading(block.leader).and_then(|last| {
+                Some(Reckoning::latest_after(last.date_ms, last.elapsed_ms(block)?))
+            });
             self.read_uptime(block);
             // Not from the parent's date, or leaders could add to it by going back and forth.
             let by_date = self.steady_ms + date_ms.saturating_sub(self.expected_ms);
             let steady_ms = self.reached(faults, |it| it.steady_ms).unwrap_or(by_date);
             let elapsed_ms = steady_ms.saturating_sub(self.steady_ms);
-            self.pass(elapsed_ms, self.reached(faults, |it| it.date_ms), date_ms);
+            let evidence = Evidence {
+                leader: block.leader,
+                log_ms: date_ms,
+                latest_ms,
+                reached_ms: self.reached(faults, |it| it.date_ms),
+                steady_ms: [self.steady_ms, self.steady_ms + elapsed_ms],
+            };
+            self.reckon(&evidence, faults);
+            self.pass(elapsed_ms, date_ms);
         }
+    }
+
+    /// As [`Self::advance`]. Then tells whether it [has missed a stall](Self::has_missed_stall) still.
+    pub(crate) fn advance_and_check(&mut self, block: &Block, faults: usize) -> bool {
+        let readings = self.readings;
+        self.advance(block, faults);
+        Self { readings, ..*self }.has_missed_stall(block)
     }
 
     /// Takes `date_ms` for the true date, on the word of people.
     pub(crate) fn set_date(&mut self, date_ms: u64) {
         (self.expected_ms, self.signing_ms) = (date_ms, date_ms);
+        self.taken_back_ms += self.presumed_ms().saturating_sub(date_ms);
         self.reckoning = Reckoning::at(date_ms);
         // The date already includes any stop that the next uptimes would show.
         (1..=MAX_SITES as Site).for_each(|site| self.forget_uptime(site));
@@ -117,7 +183,7 @@ impl Clock {
     pub(crate) fn forget_uptime(&mut self, site: Site) {
         let (steady_ms, date_ms) = (self.steady_ms, self.reckoning.date_ms);
         if let Some(Some(reading)) = self.reading_of(site) {
-            *reading = Reading { uptime_ms: None, steady_ms, date_ms, ..*reading };
+            *reading = Reading { is_void: true, steady_ms, date_ms, ..*reading };
         }
     }
 
@@ -128,6 +194,10 @@ impl Clock {
         let latest_ms = self.expected_ms.min(self.reckoning.earliest_ms + MAX_DATE_STEP_MS);
         let inception = validity_at(date_ms.min(latest_ms) / 1000, settings).inception;
         Validity { inception, ..validity_at(self.signing_ms / 1000, settings) }
+    }
+
+    fn reading(&self, site: Site) -> Option<Reading> {
+        *self.readings.get(usize::from(site).checked_sub(1)?)?
     }
 
     fn reading_of(&mut self, site: Site) -> Option<&mut Option<Reading>> {
@@ -141,8 +211,9 @@ impl Clock {
         // date that early is false.
         let most_ms =
             steady_ms + (block.time_ms + MAX_DATE_STEP_MS).saturating_sub(self.expected_ms);
+        let (reckoned_ms, log_ms) = (date_ms, block.time_ms);
         let Some(reading) = self.reading_of(block.leader) else { return };
-        if let Some(last @ Reading { uptime_ms: Some(before_ms), boot_id, .. }) = *reading
+        if let Some(last @ Reading { uptime_ms: before_ms, boot_id, is_void: false, .. }) = *reading
             && boot_id == block.boot_id
         {
             let own_ms = last.steady_ms.saturating_add(block.uptime_ms.saturating_sub(before_ms));
@@ -152,8 +223,10 @@ impl Clock {
                 date_ms = date_ms.max(last.date_ms + passed_ms);
             }
         }
-        let (uptime_ms, boot_id) = (Some(block.uptime_ms), block.boot_id);
-        *reading = Some(Reading { uptime_ms, boot_id, steady_ms, date_ms });
+        let (uptime_ms, boot_id) = (block.uptime_ms, block.boot_id);
+        let is_void = false;
+        *reading =
+            Some(Reading { uptime_ms, boot_id, is_void, steady_ms, date_ms, reckoned_ms, log_ms });
     }
 
     /// The `time` that f + 1 sites have reached, if so many have led. One of them is honest,
@@ -164,10 +237,24 @@ impl Clock {
         reached.into_iter().nth_back(faults)
     }
 
-    fn pass(&mut self, elapsed_ms: u64, reached_ms: Option<u64>, date_ms: u64) {
+    fn reckon(&mut self, evidence: &Evidence, faults: usize) {
+        let believers = self.reckoning.advance(evidence, faults);
+        let reckoned_ms = self.reckoning.date_ms;
+        if let Some(Some(reading)) = self.reading_of(evidence.leader) {
+            reading.reckoned_ms = reckoned_ms;
+        }
+        // The dates of their blocks have proved true, so their uptimes count on from those.
+        for site in (1..=MAX_SITES as Site).filter(|site| believers >> site & 1 == 1) {
+            if let Some(Some(reading)) = self.reading_of(site) {
+                reading.date_ms = reading.date_ms.max(reading.log_ms);
+                reading.reckoned_ms = reading.reckoned_ms.max(reading.log_ms);
+            }
+        }
+    }
+
+    fn pass(&mut self, elapsed_ms: u64, date_ms: u64) {
         let before_ms = self.steady_ms;
         self.steady_ms += elapsed_ms;
-        self.reckoning.advance([before_ms, self.steady_ms], reached_ms, date_ms);
         let slew_ms = |rate| self.steady_ms / rate - before_ms / rate;
 
         let (expected_ms, most_ms) = (self.expected_ms + elapsed_ms, slew_ms(EXPECTED_SLEW));
@@ -207,6 +294,7 @@ mod tests {
         true_ms: u64,
         /// By site, the true time from which its uptime counts. A hostile one chooses it.
         booted_ms: [u64; 8],
+        boot_ids: [u32; 8],
     }
 
     impl Sites {
@@ -228,16 +316,24 @@ mod tests {
             }
         }
 
+        /// At so many of the first sites.
+        fn cut_power(&mut self, length_ms: u64, sites: usize) {
+            self.true_ms += length_ms;
+            self.booted_ms[1..=sites].fill(self.true_ms);
+            self.boot_ids[1..=sites].iter_mut().for_each(|id| *id += 1);
+        }
+
         fn lead(&mut self, leader: Site, error_ms: i64) {
             let block = Block {
                 time_ms: self.true_ms.saturating_add_signed(error_ms),
                 uptime_ms: self.true_ms - self.booted_ms[usize::from(leader)],
+                boot_id: self.boot_ids[usize::from(leader)],
                 leader,
                 ..Block::default()
             };
             assert_eq!(self.clock.range_of(block.time_ms), DateRange::Plausible);
             self.clock.advance(&block, 2);
-            assert!(self.clock.reckoning.earliest_ms <= self.true_ms, "a valid update is refused");
+            assert!(self.clock.reckoning.earliest_ms <= self.true_ms, "a signature starts late");
             self.last = block;
         }
 
@@ -261,14 +357,77 @@ mod tests {
     }
 
     #[test]
-    fn a_power_cut_is_believed_after_a_week() {
+    fn a_power_cut_is_believed_at_once_and_settled_after_a_week() {
         let mut sites = Sites::new();
-        sites.true_ms += 20 * HOUR_MS as u64;
+        let is_settled = |it: &Sites| it.clock.reckoning.settled_ms() + 20_000 > it.true_ms;
+        sites.cut_power(20 * HOUR_MS as u64, 7);
+        (1..=5).for_each(|site| sites.lead(site, 0));
+        assert!(sites.reckons_right());
         sites.run(167, 0);
-        assert!(!sites.reckons_right());
+        assert!(!is_settled(&sites));
         sites.run(2, 0);
         sites.run(1, -HOUR_MS);
+        assert!(sites.reckons_right() && is_settled(&sites));
+    }
+
+    #[test]
+    fn a_power_cut_that_ends_a_step_forward_is_believed_though_the_date_does_not_jump() {
+        let mut sites = Sites::new();
+        sites.run(1, HOUR_MS);
+        sites.cut_power(HOUR_MS as u64, 7);
+        sites.run(1, 0);
         assert!(sites.reckons_right());
+    }
+
+    #[test]
+    fn a_step_forward_is_refuted_by_the_machines_of_replicas_that_were_all_just_replaced() {
+        let mut sites = Sites::new();
+        (1..=7).for_each(|site| sites.clock.forget_uptime(site));
+        sites.run(1, HOUR_MS);
+        assert!(!sites.is_ahead());
+    }
+
+    /// Power cuts and stalls end with right clocks, and steps come while the machines run. Sites 6
+    /// and 7 lie, and either deny every reboot or feign one at each block.
+    #[test]
+    fn two_leaders_can_neither_hide_a_power_cut_nor_pass_a_step_off_as_one() {
+        for seed in 0..1_000 {
+            let (mut sites, mut rng) = (Sites::unfounded(), ChaCha8Rng::seed_from_u64(seed));
+            let mut draw = |below: u64| rng.next_u64() % below;
+            (1..=7).chain(1..=7).for_each(|site| sites.lead(site, 0));
+            for _ in 0..4 {
+                let (size_ms, feigns) = (100_000 + draw(3 * HOUR_MS as u64), draw(2) == 0);
+                let mut error_ms = 0;
+                match draw(4) {
+                    0 => sites.cut_power(size_ms, 3 + draw(3) as usize),
+                    1 => sites.true_ms += size_ms,
+                    way => error_ms = if way == 2 { size_ms as i64 } else { -(size_ms as i64) },
+                }
+                // Such a liar's uptime has stood still.
+                sites.booted_ms[6..]
+                    .iter_mut()
+                    .for_each(|ms| *ms = (*ms + size_ms).min(sites.true_ms));
+                let stepped = 1 + draw(20);
+                for count in 0..stepped + 14 {
+                    let leader = sites.last.leader % 7 + 1;
+                    sites.true_ms += 500;
+                    if leader >= 6 && feigns {
+                        sites.booted_ms[usize::from(leader)] = sites.true_ms;
+                        sites.boot_ids[usize::from(leader)] += 1;
+                    }
+                    sites.lead(leader, if count < stepped { error_ms } else { 0 });
+                    let latest_ms = sites.clock.presumed_ms().max(sites.last.time_ms);
+                    assert!(
+                        latest_ms + MAX_JITTER_MS >= sites.true_ms,
+                        "expired, with seed {seed}"
+                    );
+                }
+                assert!(
+                    sites.clock.presumed_ms() <= sites.true_ms + 10_000,
+                    "held, with seed {seed}"
+                );
+            }
+        }
     }
 
     #[test]
@@ -335,7 +494,7 @@ mod tests {
         }
     }
 
-    /// Such a step cannot be told from a power cut, and its end not from a step back.
+    /// Such a step cannot be told from clocks that were set right, and its end not from a step back.
     #[test]
     #[should_panic(expected = "valid updates wait for an order")]
     fn known_bug_26_after_a_step_forward_that_lasted_a_week_updates_wait_for_an_order() {
@@ -345,10 +504,9 @@ mod tests {
         assert!(sites.reckons_right(), "valid updates wait for an order");
     }
 
-    /// Each stall has the jump measured anew, on a block that the one dates back and the other ahead.
+    /// If each stall had the step measured anew, one could date that block back and the other the next ahead.
     #[test]
-    #[should_panic(expected = "valid updates wait for an order")]
-    fn known_bug_26_after_a_step_with_many_stalls_and_two_liars_updates_wait_for_an_order() {
+    fn two_leaders_gain_no_time_from_stalls_during_a_step() {
         let mut sites = Sites::new();
         for _ in 0..30 {
             sites.true_ms += 60_000;

@@ -1,8 +1,8 @@
 //! Remembers what became of each update, so that none takes effect twice.
 //!
 //! Rule: an update is executed only if it has expired neither by the log's date nor by the
-//! [reckoned](crate::Reckoning) one, and is refused for its time only if it has surely expired. In
-//! between it gets no outcome, and can be sent again.
+//! [presumed](crate::Clock::presumed_ms) one. It is never refused for its time, since every date that
+//! the log knows may be wrong. It gets no outcome, and can be sent again.
 //!
 //! Rule: each registrar has a *replay floor*, the latest expiry among its forgotten outcomes. No
 //! update that expires at or before it is executed or refused, since it may have been saved.
@@ -33,41 +33,58 @@ struct Entry {
     owner: Owner,
     /// How many keys its registrar had had before the one that signed the update.
     key_number: u32,
-    /// The steady time, in seconds, at which the update's lifetime has passed. So an update that
-    /// is refused as expired is remembered for long enough to tell its sender.
+    /// The steady time, in seconds, at which the update's lifetime has passed. So no jump of the
+    /// date has an outcome forgotten before its sender is told.
     keep_until_s: u32,
 }
 
 /// One registrar's replay floors, as Unix times.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Floors {
+pub(crate) struct Floors {
     /// For its present key.
     present_s: u32,
+    /// The first and the last expiry among that key's outcomes that were forgotten ahead of the
+    /// settled date. Updates that expire before these are not kept out for them.
+    ahead_s: Option<(u32, u32)>,
     /// For all keys that it has had. Rule: this one never goes down.
     all_s: u32,
 }
 
 impl Floors {
-    fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>, owner: Owner) -> Option<Self> {
-        books(&books::owner_key(REPLAY_FLOORS, owner)).map(books::decode)
+    pub fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>, owner: Owner) -> Self {
+        books(&books::owner_key(REPLAY_FLOORS, owner)).map(books::decode).unwrap_or_default()
+    }
+
+    /// Whether an update of the present key that expires at `expiration` may have been forgotten.
+    fn cover(&self, expiration: u32) -> bool {
+        expiration <= self.present_s
+            || self.ahead_s.is_some_and(|(first, last)| (first..=last).contains(&expiration))
+    }
+
+    /// Takes in an outcome that is forgotten while the settled date is `settled_s`.
+    fn raise(&mut self, expiration: u32, settled_s: u32) {
+        if let Some((_, last)) = self.ahead_s.take_if(|(_, last)| *last < settled_s) {
+            self.present_s = self.present_s.max(last);
+        }
+        if expiration < settled_s {
+            self.present_s = self.present_s.max(expiration);
+        } else {
+            let (first, last) = self.ahead_s.unwrap_or((expiration, expiration));
+            self.ahead_s = Some((first.min(expiration), last.max(expiration)));
+        }
+        self.all_s = self.all_s.max(expiration);
     }
 
     fn change(books: &mut Overlay, owner: Owner, change: impl FnOnce(&mut Self)) {
-        let mut floors = Self::of(|key| books.get(key), owner).unwrap_or_default();
+        let mut floors = Self::of(|key| books.get(key), owner);
         change(&mut floors);
         books.put(books::owner_key(REPLAY_FLOORS, owner), Some(books::encode(&floors)));
     }
 }
 
-/// That of the present key of `owner`.
-pub(crate) fn floor(books: &Overlay, owner: Owner) -> Option<u32> {
-    Floors::of(|key| books.get(key), owner).map(|floors| floors.present_s)
-}
-
-/// Whether `request` has an outcome or may have had one, given its registrar's `floor`.
-pub(crate) fn is_replay(books: &Overlay, floor: Option<u32>, request: &Request) -> bool {
-    floor >= Some(request.validity().expiration)
-        || books.get(&books::outcome_key(request)).is_some()
+/// Whether `request` has an outcome or may have had one, given its registrar's `floors`.
+pub(crate) fn is_replay(books: &Overlay, floors: &Floors, request: &Request) -> bool {
+    floors.cover(request.validity().expiration) || books.get(&books::outcome_key(request)).is_some()
 }
 
 /// The caller counts it in the [`Usage`] of `account`, whose present key has signed `request`.
@@ -79,9 +96,7 @@ pub(crate) fn remember(
 ) {
     let (validity, date_s) = (request.validity(), progress.time_ms / 1000);
     let (inception, expiration) = (u64::from(validity.inception), u64::from(validity.expiration));
-    // If the update has expired, it may be the log's date that is wrong.
-    let from_s = if date_s > expiration { inception } else { inception.max(date_s) };
-    let left_s = expiration.saturating_sub(from_s).min(MAX_UPDATE_LIFETIME_S);
+    let left_s = expiration.saturating_sub(inception.max(date_s));
     let keep_until_s = (progress.clock.steady_ms / 1000 + left_s) as u32;
     let key_number = account.earlier_keys.len() as u32;
     let entry = Entry { outcome, owner: account.owner, key_number, keep_until_s };
@@ -90,15 +105,15 @@ pub(crate) fn remember(
 
 /// Forgets some of the outcomes whose time has passed, in a version that has `added` so many.
 ///
-/// That takes the date, the steady time and the reckoned date. After a power cut the last of these
-/// trails for days, and a registrar that has used half of its quota does not wait for it. If the
-/// date was wrong after all, and that registrar shared it, its floor is then in the future.
+/// That takes the date, the steady time and the settled date. After a power cut the last of these
+/// trails for days, and a registrar that has used half of its quota does not wait for it.
 ///
 /// Each search goes on where the last one stopped, so that outcomes which must stay hide no others.
 pub(crate) fn forget_expired(books: &mut Overlay, progress: &Progress, added: usize) {
     let start: Option<Key> = books.get(&FORGETTING).map(books::decode);
     let expiring_from = |date_ms: u64| books::expiring_from(OUTCOMES, (date_ms / 1000) as u32);
-    let [end, reckoned] = [progress.time_ms, progress.clock.reckoning.date_ms].map(expiring_from);
+    let [end, settled] =
+        [progress.time_ms, progress.clock.reckoning.settled_ms()].map(expiring_from);
     let (pool, mut crowded) = (Pool::of(|key| books.get(key)), BTreeMap::new());
     let mut is_crowded = |owner: Owner| {
         let look_up = || Budget::of(|key| books.get(key), owner).is_short_of_outcomes(&pool);
@@ -109,36 +124,35 @@ pub(crate) fn forget_expired(books: &mut Overlay, progress: &Progress, added: us
         .map(|(key, value)| (*key, books::decode::<Entry>(value)))
         .filter(|(_, entry)| u64::from(entry.keep_until_s) <= progress.clock.steady_ms / 1000)
         .map(|(key, entry)| (key, entry.owner))
-        .filter(|(key, owner)| *key < reckoned || is_crowded(*owner))
+        .filter(|(key, owner)| *key < settled || is_crowded(*owner))
         .collect();
     let next = by_date.next().map(|(key, _)| *key);
     drop(by_date);
     if next != start {
         books.put(FORGETTING, next.as_ref().map(books::encode));
     }
-    // The keys rise with their expiry, so each registrar's last one stays here.
-    let mut forgotten = BTreeMap::<u32, (u32, u32)>::new();
+    let mut forgotten = BTreeMap::<u32, Vec<u32>>::new();
     for (key, owner) in expired {
         books.put(key, None);
-        let (count, expiration) = forgotten.entry(owner.0).or_default();
-        *count += 1;
-        *expiration = u32::from_be_bytes([key[1], key[2], key[3], key[4]]);
+        let expiration = u32::from_be_bytes([key[1], key[2], key[3], key[4]]);
+        forgotten.entry(owner.0).or_default().push(expiration);
     }
-    for (owner, (count, expiration)) in forgotten {
-        Usage::change(books, Owner(owner), |usage| usage.outcomes -= count);
+    let settled_s = (progress.clock.reckoning.settled_ms() / 1000) as u32;
+    for (owner, expirations) in forgotten {
+        Usage::change(books, Owner(owner), |usage| usage.outcomes -= expirations.len() as u32);
         Floors::change(books, Owner(owner), |floors| {
-            floors.present_s = floors.present_s.max(expiration);
-            floors.all_s = floors.all_s.max(expiration);
+            expirations.iter().for_each(|expiration| floors.raise(*expiration, settled_s));
         });
     }
 }
 
 /// A key that is new has signed none of the forgotten updates. So for it a floor that a wrong date
-/// has left in the future comes down to the reckoned date.
+/// has left in the future comes down to the settled date.
 pub(crate) fn change_key(books: &mut Overlay, progress: &Progress, owner: Owner, is_new: bool) {
-    let date_s = (progress.clock.reckoning.date_ms / 1000).saturating_sub(1) as u32;
+    let date_s = (progress.clock.reckoning.settled_ms() / 1000).saturating_sub(1) as u32;
     Floors::change(books, owner, |floors| {
         floors.present_s = if is_new { floors.all_s.min(date_s) } else { floors.all_s };
+        floors.ahead_s = None;
     });
 }
 
@@ -150,31 +164,23 @@ impl Request {
 }
 
 impl Progress {
-    /// The later of the log's date and the reckoned one, as a Unix time. What has expired by it is
+    /// The later of the log's date and the presumed one, as a Unix time. What has expired by it is
     /// not executed.
     pub fn latest_date_s(&self) -> u64 {
-        self.time_ms.max(self.clock.reckoning.date_ms) / 1000
+        self.time_ms.max(self.clock.presumed_ms()) / 1000
     }
 
     /// Rule: a refusal is final. Replicas refuse what no known key has signed without asking the
     /// log, if its inception is before this Unix time. So a new key takes only what begins later.
     pub fn next_key_inception_s(&self) -> u64 {
-        (self.clock.reckoning.date_ms + MAX_CLOCK_SKEW_MS) / 1000 + 1
+        (self.clock.reckoning.settled_ms() + MAX_CLOCK_SKEW_MS) / 1000 + 1
     }
 
-    /// Whether `request` has expired, whatever any wall clock has shown.
-    pub fn has_surely_expired(&self, request: &Request) -> bool {
-        let earliest_ms = self.clock.reckoning.earliest_ms.min(self.time_ms);
-        u64::from(request.validity().expiration) < earliest_ms / 1000
-    }
-
-    /// Whether `request` seems to be outside its validity, and may not be. It is neither executed
-    /// nor refused. Uptimes miss the time for which machines were off, so nothing is surely early.
+    /// Whether `request` seems to be outside its validity. It is neither executed nor refused.
     pub fn doubts_validity_of(&self, request: &Request) -> bool {
         let (validity, date_s) = (request.validity(), self.latest_date_s());
-        let is_outside = u64::from(validity.expiration) < date_s
-            || u64::from(validity.inception) > date_s + MAX_CLOCK_SKEW_MS / 1000;
-        is_outside && !self.has_surely_expired(request)
+        u64::from(validity.expiration) < date_s
+            || u64::from(validity.inception) > date_s + MAX_CLOCK_SKEW_MS / 1000
     }
 }
 
@@ -196,7 +202,7 @@ impl State {
     /// Whether `request` expires at or before the replay floor of its registrar's present key. It
     /// may have taken effect, and it never will again.
     pub fn is_below_replay_floor(&self, request: &Request) -> bool {
-        self.floors_of(request).is_some_and(|it| request.validity().expiration <= it.present_s)
+        self.floors_of(request).is_some_and(|it| it.cover(request.validity().expiration))
     }
 
     /// Whether `request` may have had an outcome, under any key that its registrar has had.
@@ -205,6 +211,6 @@ impl State {
     }
 
     fn floors_of(&self, request: &Request) -> Option<Floors> {
-        Floors::of(|key| self.books.get(key), self.account(request.signer())?.owner)
+        Some(Floors::of(|key| self.books.get(key), self.account(request.signer())?.owner))
     }
 }

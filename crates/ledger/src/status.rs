@@ -42,6 +42,8 @@ pub struct Status {
     pub log_date_ms: Option<u64>,
     /// How far that date has jumped ahead of the one that the uptimes give. Zero if they agree.
     pub date_jump_ms: i64,
+    /// The log's [odometer](crate::Clock::odometer_s), which an order to take the date back names.
+    pub odometer_s: Option<u64>,
     /// How far its wall clock is ahead of the log's date, if it has seen the log move.
     pub skew_ms: Option<i64>,
     /// The sites that have lost their turns as leader.

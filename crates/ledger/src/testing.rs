@@ -276,6 +276,12 @@ impl Log {
         mandate
     }
 
+    /// An order to take the date back to [`Self::time_ms`].
+    pub fn take_date_back(&self) -> Mandate {
+        let (not_before_s, clock) = ((self.time_ms / 1000) as u32, self.ledger.progress().clock);
+        self.mandate(Action::TakeDateBack { not_before_s, odometer_s: clock.odometer_s() })
+    }
+
     /// Offers `keys` as the next pair of the site's incarnation in force.
     pub fn next_keys(&self, site: Site, keys: PeriodKeys) -> Notice {
         let roster = &self.affairs().roster;

@@ -86,6 +86,27 @@ impl Shared {
         if is_just_behind || !self.may_follow(date_ms, mandates) { parent_ms + 1 } else { date_ms }
     }
 
+    /// Gives this replica's own block its times. It is emptied while the log has yet to learn of a stall.
+    pub fn stamp(&self, block: &mut Block, parent_ms: u64) {
+        block.time_ms = self.date_to_propose(parent_ms, &block.mandates);
+        (block.uptime_ms, block.boot_id) = (self.uptime_ms(), self.boot_id());
+        if self.knows_of_missed_stall(block.time_ms) {
+            (block.notices, block.updates, block.mandates, block.sign_more) = Default::default();
+        }
+    }
+
+    fn boot_id(&self) -> u32 {
+        self.dates.boot_id.get().copied().unwrap_or_default()
+    }
+
+    /// Whether its own uptime shows that a block of `time_ms` would be [judged by too early a
+    /// date](Clock::has_missed_stall). It then votes only for blocks that sign and execute nothing.
+    fn knows_of_missed_stall(&self, time_ms: u64) -> bool {
+        let (leader, uptime_ms, boot_id) = (self.site, self.uptime_ms(), self.boot_id());
+        let own = Block { leader, time_ms, uptime_ms, boot_id, ..Block::default() };
+        self.head.with(|head| head.progress.clock.has_missed_stall(&own))
+    }
+
     /// Whether this replica may vote for the date of `block`.
     pub fn accepts_date(&self, block: &Block, parent_ms: u64) -> bool {
         let date_ms = self.date_ms();
@@ -93,7 +114,10 @@ impl Shared {
         let is_least_step = block.time_ms == parent_ms + 1;
         let is_timely = is_near(block.time_ms, date_ms)
             || (is_least_step && is_near(block.time_ms, date_ms + MAX_CLOCK_SKEW_MS));
-        let accepts = is_timely && self.may_follow(block.time_ms, &block.mandates);
+        let shows_stall = || self.head.with(|head| head.progress.clock.has_missed_stall(block));
+        let accepts = is_timely
+            && self.may_follow(block.time_ms, &block.mandates)
+            && (!self.knows_of_missed_stall(block.time_ms) || (block.is_idle() && shows_stall()));
         if !accepts {
             self.dates.quorum.note_refusal(self.head.with(|head| head.progress.height));
         }
@@ -123,7 +147,7 @@ impl Shared {
 
     /// Whether `mandate` is an unused order that allows `date_ms`, its approvals aside.
     pub fn may_take_date_back(&self, mandate: &Mandate, date_ms: u64) -> bool {
-        mandate.takes_date_back_to(date_ms)
+        self.head.with(|head| mandate.date_taken_back(&head.progress.clock, date_ms)).is_some()
             && self.sealed.get().is_none_or(|it| !it.state().has_decided(&mandate.proposal))
     }
 
@@ -309,6 +333,33 @@ mod tests {
         let expiration = shared.sealed.get().unwrap().seal().claim.validity.expiration;
         assert!(u64::from(expiration) < shared.date_ms() / 1000, "this log is of the past");
         assert!(shared.expiry_time_s() > Some(expiration), "expired signatures are sent");
+    }
+
+    /// The log stood still for an hour, and the wall clocks were stepped back by as much.
+    #[test]
+    fn after_a_stall_that_the_date_hides_a_site_proposes_and_votes_only_for_blocks_that_show_it() {
+        const HOUR_MS: u64 = 3_600_000;
+        for stall_ms in [0, HOUR_MS] {
+            let uptime = Duration::from_millis(DAY_MS + stall_ms);
+            let (shared, mut log) = (crate::Replica::for_test_at(0, uptime).shared, Log::new(1, 1));
+            log.time_ms = shared.date_ms();
+            log.make_key();
+            for leader in 1..=7 {
+                log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true));
+                log.time_ms += 2_000 * u64::from(leader == 6);
+            }
+            shared.head.set(crate::shared::Head::of(log.state()));
+
+            let updates = vec![bytes::Bytes::new()];
+            let mut own =
+                Block { leader: shared.site, updates: updates.clone(), ..Block::default() };
+            shared.stamp(&mut own, log.time_ms);
+            assert_eq!(own.is_idle(), stall_ms > 0);
+            let accepts = |block: Block| shared.accepts_date(&block, log.time_ms);
+            assert!(accepts(Block { leader: 1, ..own.clone() }));
+            assert_eq!(accepts(Block { leader: 1, updates, ..own.clone() }), stall_ms == 0);
+            assert_eq!(accepts(Block { leader: 1, uptime_ms: DAY_MS, ..own }), stall_ms == 0);
+        }
     }
 
     #[test]

@@ -140,20 +140,19 @@ async fn a_receipt_survives_its_file_and_no_change() {
     assert_eq!(changed(&|r| r.roster = long_ago.clone()), InvalidReceipt::OldRoster);
 }
 
-/// Honest sites sign "expired" for anyone who sends them a saved update's bytes late enough.
+/// Earlier releases signed "expired" for anyone who sent them a saved update's bytes late enough.
 #[test]
 fn signatures_on_expired_are_no_receipt_for_a_refusal() {
     let update = sign(DEFAULT_LIFETIME).bytes().clone();
-    let signed = |refusal: Refusal| {
-        let (rcode, extended_error) = (refusal.rcode(), refusal.extended_error());
+    let signed = |rcode: Rcode, extended_error| {
         let (zone_key, digest) = (zone_key(), acknowledgment::digest(&update));
         let finding = Finding { zone_key, update: digest, rcode: rcode.to_int(), extended_error };
         let signatures = [1, 2].map(|site| (site, finding.sign(site, &identity(site, 1)))).into();
         let (origin, update, roster) = (origin(), update.clone(), Voice::new(1, &FIRST, 5).roster);
         Receipt { origin, update, rcode, extended_error, roster, signatures }.verify(&zone_key)
     };
-    assert_eq!(signed(Refusal::NotOwner), Ok(()));
-    assert!(signed(Refusal::Expired).is_err_and(|why| why.to_string().contains("expired")));
+    assert_eq!(signed(Rcode::REFUSED, Refusal::NotOwner.extended_error()), Ok(()));
+    assert!(signed(Rcode::NOTAUTH, 7).is_err_and(|why| why.to_string().contains("expired")));
 }
 
 fn finding(number: u32) -> Finding {

@@ -6,7 +6,7 @@
 
 use super::{
     check::{Promise, Violation},
-    clients,
+    clients, doubt,
     faults::{self, Blow, take_over},
     machine::{Crash, HARMLESS_SKEW_MS},
     world::{TICK, World},
@@ -14,9 +14,9 @@ use super::{
 use crate::{hostile::Attack, zone::dice};
 use commonware_macros::select;
 use rand::{RngExt, seq::IteratorRandom};
-use septet_ledger::{CannotVote, MAX_DATE_STEP_MS, Site};
+use septet_ledger::{CannotVote, MAX_DATE_STEP_MS, Site, operators::Action};
 use septet_replica::Confirmation;
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, time::Duration};
 
 const HOUR_MS: f64 = 3_600_000.0;
 const MAX_ERROR_MS: f64 = 3.0 * 365.0 * 24.0 * HOUR_MS;
@@ -35,6 +35,9 @@ pub struct Stop {
     pub stale_since_s: Cell<Option<u32>>,
     /// The present fault has touched more than f sites, so updates have 10 s and not 2 s.
     pub is_beyond_f: Cell<bool>,
+    /// The clocks are right again, but were ahead where too few uptimes could refute that. Setting
+    /// them right then looks like a step back, and only the operators can say that it is none.
+    may_need_order: Cell<bool>,
 }
 
 /// For a cluster in which all is well.
@@ -61,7 +64,9 @@ pub async fn strike(world: &World) -> Result<(), Violation> {
         select! {
             ending = fault => ending?,
             _ = excuse_the_two_seconds(world) => {},
+            _ = take_date_back_if_asked(world) => {},
         }
+        world.stop.may_need_order.set(false);
         world.stop.is_beyond_f.set(false);
     }
     Ok(())
@@ -74,6 +79,28 @@ pub async fn excuse_the_two_seconds(world: &World) {
             world.checkers.borrow_mut().live.disturb(&[]);
         }
         world.time.sleep(TICK).await;
+    }
+}
+
+/// Operators who are told by status that the date has gone back, and who may be needed, order that.
+async fn take_date_back_if_asked(world: &World) {
+    loop {
+        world.time.sleep(25 * TICK).await;
+        if !world.stop.may_need_order.get() {
+            continue;
+        }
+        let honest = |site| world.warden(site).answering().filter(|process| process.is_honest());
+        let reports = world.sites().filter_map(honest).map(|process| process.replica.status());
+        let is_recent = |date_ms: u64| date_ms.abs_diff(self::date_ms(world)) < 20_000;
+        let asking =
+            reports.filter(|it| it.date_jump_ms < 0 && it.log_date_ms.is_some_and(is_recent));
+        if let Some(odometer_s) = asking.filter_map(|report| report.odometer_s).max() {
+            tracing::info!("the operators take the date back");
+            let not_before_s = world.time.date().as_secs() as u32;
+            let action = Action::TakeDateBack { not_before_s, odometer_s };
+            doubt::submit(world, &doubt::mandate(world, action, 600));
+            world.stop.may_need_order.set(false);
+        }
     }
 }
 
@@ -101,6 +128,7 @@ async fn step_clocks(blow: &mut Blow<'_>) {
     let is_hostile = |site| world.warden(site).incarnation().is_compromised.get();
     let faulty = world.sites().filter(|site| sites.contains(site) || is_hostile(*site)).count();
     world.stop.is_beyond_f.set(faulty > world.setup.cluster.faults());
+    let mut unaware = BTreeSet::from_iter(world.sites().filter(|site| is_hostile(*site)));
     for count in 1..=blow.dice.random_range(1..=3) {
         let error_ms = if blow.dice.random() { count * step_ms } else { draw_error_ms(blow) };
         let is_long = blow.dice.random_ratio(1, 30);
@@ -111,13 +139,17 @@ async fn step_clocks(blow: &mut Blow<'_>) {
         let (soon, others) = (world.time.now() + length / 4, blow.some_sites());
         match blow.dice.random_range(0..5) {
             0 => world.sites().for_each(|site| blow.kill(site, soon)),
-            1 => others.iter().for_each(|site| blow.cut_power(*site, soon)),
+            1 => {
+                others.iter().for_each(|site| blow.cut_power(*site, soon));
+                unaware.extend(others);
+            }
             2 => blow.recover(others[0]),
             _ => {}
         }
         world.time.sleep(length / 2).await;
     }
     set_clocks(blow, &sites, 0);
+    world.stop.may_need_order.set(unaware.len() >= world.setup.cluster.quorum());
 }
 
 /// Ends all processes, and lets `length` pass at once. The writers pause until they are told to go on.
@@ -154,6 +186,9 @@ async fn stop_all(blow: &mut Blow<'_>) -> Result<(), Violation> {
         set_clocks(blow, &sites, error_ms);
         world.time.sleep(2 * blow.length()).await;
         set_clocks(blow, &sites, 0);
+        // Uptimes that ran through the stop refute a step unless it is within their own error.
+        let is_within_error = error_ms < length.as_millis() as i64 / 32 + 60_000;
+        world.stop.may_need_order.set(!matches!(crash, Crash::Kill) || is_within_error);
     }
     world.time.sleep(Duration::from_secs(2)).await;
     let newest_ms = world.sites().filter_map(|site| stored_date_ms(world, site)).max();

@@ -25,7 +25,7 @@ use rand::RngExt;
 use septet_ledger::{
     Quota, Registrar, State,
     operators::{Action, Mandate, Proposal},
-    update::{self, Refusal},
+    update,
 };
 use septet_zone::Validity;
 use std::{ops::Range, time::Duration};
@@ -115,21 +115,20 @@ async fn strike(world: &World) -> Result<(), Violation> {
     world.time.sleep(Duration::from_secs(3)).await;
 
     let valid = signed(world, &old_key, 2, 60);
-    hear(world, &valid, "a valid update", |rcode, _| rcode == Rcode::NOERROR).await?;
+    hear(world, &valid, "a valid update", true).await?;
     submit(world, &void);
-    hear(world, &lost, "an expired update", |rcode, _| rcode != Rcode::NOERROR).await?;
+    hear(world, &lost, "an expired update", false).await?;
     let public_key = new_key.verifying_key().to_bytes();
     order(world, Action::ChangeKey(Registrar { name, sig0_name, public_key })).await?;
     tracing::info!("a key is changed during a step");
-    let is_no_refusal = |rcode, is_expired| rcode == Rcode::NOERROR || is_expired;
-    hear(world, &saved, "a saved update", is_no_refusal).await?;
+    hear(world, &saved, "a saved update", true).await?;
 
     set_clocks(&mut blow, &sites, 0);
     go_on(world).await?;
     // A new key counts from 10 s after its order, and a leader's date may be ahead by as much.
     world.time.sleep(Duration::from_secs(20)).await;
     save(world, &signed(world, &new_key, 3, 60)).await?;
-    hear(world, &saved, "a saved update", is_no_refusal).await?;
+    hear(world, &saved, "a saved update", true).await?;
     if !everywhere(world, |state| !state.has_decided(&void.proposal)) {
         let problem = "an order that had expired has taken effect".into();
         return Err(Violation { promise: Promise::Genuine, problem });
@@ -159,7 +158,7 @@ fn signed(world: &World, key: &SigningKey, id: u16, lifetime_s: u32) -> Bytes {
     update::sign(message, &signer.expect("it is a name"), key, validity).into()
 }
 
-fn mandate(world: &World, action: Action, lifetime_s: u64) -> Mandate {
+pub(super) fn mandate(world: &World, action: Action, lifetime_s: u64) -> Mandate {
     let expires_s = (world.time.date().as_secs() + lifetime_s) as u32;
     let proposal = Proposal { action, cluster: world.setup.cluster.id, expires_s, nonce: [0; 16] };
     let mut mandate = Mandate { proposal, approvals: Vec::new() };
@@ -167,7 +166,7 @@ fn mandate(world: &World, action: Action, lifetime_s: u64) -> Mandate {
     mandate
 }
 
-fn submit(world: &World, mandate: &Mandate) {
+pub(super) fn submit(world: &World, mandate: &Mandate) {
     for process in world.sites().filter_map(|site| world.warden(site).answering()) {
         let _void_there = process.replica.order(mandate);
     }
@@ -180,13 +179,13 @@ async fn order(world: &World, action: Action) -> Result<(), Violation> {
     world.wait_for("a decision on an order", is_decided).await
 }
 
-/// Sends `update` to all honest sites, and fails if a verdict is not `allowed`. That is told the
-/// code, and whether it only says "expired". Gives the number of verdicts.
+/// Sends `update` to all honest sites, and fails on any verdict but NOERROR, and on that
+/// too unless it `may_be_saved`. Gives the number of verdicts.
 async fn hear(
     world: &World,
     update: &Bytes,
     what: &str,
-    allowed: impl Fn(Rcode, bool) -> bool,
+    may_be_saved: bool,
 ) -> Result<usize, Violation> {
     let honest = |site| Some((site, world.warden(site).answering().filter(|it| it.is_honest())?));
     let ask = async |(site, process): (_, std::rc::Rc<super::process::Process>)| {
@@ -199,8 +198,7 @@ async fn hear(
     let verdicts = asked.collect::<Vec<_>>().await.into_iter().flatten();
     let verdicts = Vec::from_iter(verdicts.filter(|(_, it)| it.rcode != Rcode::SERVFAIL));
     for (site, verdict) in &verdicts {
-        let error = verdict.reason.as_ref().map(|(error, _)| *error);
-        if !allowed(verdict.rcode, error == Some(Refusal::Expired.extended_error())) {
+        if verdict.rcode != Rcode::NOERROR || !may_be_saved {
             let problem = anyhow!("{what} gets {}: {:?}", verdict.rcode, verdict.reason);
             return Promise::Saved.at(*site, Err(problem));
         }
@@ -210,8 +208,7 @@ async fn hear(
 
 async fn save(world: &World, update: &Bytes) -> Result<(), Violation> {
     let deadline = world.time.now() + Duration::from_secs(2);
-    let is_saved = |rcode, _| rcode == Rcode::NOERROR;
-    while hear(world, update, "a valid update", is_saved).await? <= world.setup.cluster.faults() {
+    while hear(world, update, "a valid update", true).await? <= world.setup.cluster.faults() {
         if world.time.now() > deadline {
             let problem = "a valid update of the watched registrar is not saved".into();
             return Err(Violation { promise: Promise::Live, problem });

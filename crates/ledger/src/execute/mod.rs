@@ -225,7 +225,7 @@ impl Ledger {
         self.progress.height = block.height;
         self.progress.digest = digest;
         let parent_ms = std::mem::replace(&mut self.progress.time_ms, block.time_ms);
-        self.progress.clock.advance(block, self.cluster.faults());
+        let has_missed_stall = self.progress.clock.advance_and_check(block, self.cluster.faults());
         Pauses::note_in(&mut self.books, block.height, block.time_ms.abs_diff(parent_ms));
         let steady_ms = self.progress.clock.steady_ms;
 
@@ -271,7 +271,7 @@ impl Ledger {
             changed = true;
         }
         let affairs = self.affairs.changes(Some(&self.written.1));
-        if !changed && affairs.is_empty() && !self.is_seal_due() {
+        if !changed && affairs.is_empty() && (has_missed_stall || !self.is_seal_due()) {
             return None;
         }
         if whole {

@@ -4,7 +4,7 @@ use super::Decided;
 use crate::{
     Account, Outcome, Progress, books,
     history::{self, Author},
-    outcomes,
+    outcomes::{self, Floors},
     quota::{Budget, Pool},
     update::{Refusal, Request, Verified},
 };
@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 /// own updates change any of it.
 struct Sender {
     account: Account,
-    replay_floor: Option<u32>,
+    floors: Floors,
     budget: Budget,
 }
 
@@ -82,8 +82,8 @@ impl Sender {
     fn read(books: &Overlay, signer: &Name) -> Option<Self> {
         let account: Account = books::decode(books.get(&books::account_key(signer))?);
         let budget = Budget::of(|key| books.get(key), account.owner);
-        let replay_floor = outcomes::floor(books, account.owner);
-        Some(Self { account, replay_floor, budget })
+        let floors = Floors::of(|key| books.get(key), account.owner);
+        Some(Self { account, floors, budget })
     }
 }
 
@@ -104,11 +104,11 @@ impl Run<'_> {
     /// in doubt, or if its own registrar is [barred](crate::Barred) or must wait. Others' updates
     /// bear on that only through the pool behind the default quotas.
     fn update(&mut self, (request, checked): &Parsed, sender: &mut Sender) -> Option<()> {
-        let Sender { account, replay_floor, budget, .. } = sender;
+        let Sender { account, floors, budget, .. } = sender;
         if request.is_too_long_lived(self.progress.time_ms)
             || self.progress.doubts_validity_of(request)
             || account.postdates(request)
-            || outcomes::is_replay(self.books, *replay_floor, request)
+            || outcomes::is_replay(self.books, floors, request)
             || budget.barred(&self.pool, account).is_some()
         {
             return None;
@@ -138,8 +138,6 @@ impl Run<'_> {
 
     fn apply(&mut self, update: &Verified, Sender { account, budget, .. }: &mut Sender) -> Outcome {
         let (time_ms, author) = (self.progress.time_ms, Author::Registrar(account.owner));
-        // Rule: a refusal is final. The date can go back, so one that rests on it is remembered too.
-        Refusal::Expired.unless(!self.progress.has_surely_expired(update.request()))?;
         Refusal::Frozen.unless(!self.is_frozen)?;
         budget.spend(&mut self.pool, self.progress.clock.steady_ms, |allowance| {
             update.apply_within(allowance, account.owner, self.zone, |name, change| {

@@ -26,10 +26,8 @@ impl Office<'_> {
     pub fn take(&mut self, mandate: &Mandate) -> bool {
         let key = books::decision_key(&mandate.proposal);
         // An order that takes the date back says that the reckoned date is wrong.
-        let now_s = match mandate.proposal.action {
-            Action::TakeDateBack { .. } => self.time_ms / 1000,
-            _ => self.progress.latest_date_s(),
-        };
+        let taken_back_ms = mandate.date_taken_back(&self.progress.clock, self.time_ms);
+        let now_s = taken_back_ms.map_or(self.progress.latest_date_s(), |ms| ms / 1000);
         let is_due = self.books.get(&key).is_none()
             && mandate.check(self.cluster, &self.affairs.roster, now_s).is_ok();
         if is_due {
@@ -65,7 +63,9 @@ impl Office<'_> {
             }
             Action::Freeze => self.books.put(books::FROZEN, Some(Bytes::from_static(&[1]))),
             Action::Thaw => self.books.put(books::FROZEN, None),
-            Action::TakeDateBack { not_before_s } => self.take_date_back(mandate, *not_before_s)?,
+            Action::TakeDateBack { not_before_s, .. } => {
+                self.take_date_back(mandate, *not_before_s)?
+            }
             Action::ReplaceSite(card) => self.replace_site(card)?,
             Action::CancelReplacement { site } => {
                 membership::cancel_replacement(self.affairs, *site)?
@@ -94,12 +94,13 @@ impl Office<'_> {
     }
 
     fn take_date_back(&mut self, mandate: &Mandate, not_before_s: u32) -> Decision {
-        Objection::Invalid.unless(mandate.takes_date_back_to(self.time_ms))?;
-        self.progress.clock.set_date(self.time_ms);
+        let date_ms = mandate.date_taken_back(&self.progress.clock, self.time_ms);
+        let date_ms = date_ms.ok_or(Objection::Invalid)?;
+        self.progress.clock.set_date(date_ms);
         // The operators vouch for no later date, and the clocks may be ahead at this moment.
         let earliest_ms = &mut self.progress.clock.reckoning.earliest_ms;
         *earliest_ms = (1000 * u64::from(not_before_s)).min(*earliest_ms);
-        self.progress.renewal.start_over(&self.cluster.genesis.settings, self.time_ms);
+        self.progress.renewal.start_over(&self.cluster.genesis.settings, date_ms);
         Ok(())
     }
 

@@ -12,7 +12,7 @@ mod records;
 
 pub(crate) use apply::{Office, is_key};
 
-use crate::{Cluster, Quota, Registrar, Roster, Site, SiteCard, books};
+use crate::{Clock, Cluster, Quota, Registrar, Roster, Site, SiteCard, books};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use septet_zone::{
@@ -87,8 +87,9 @@ pub enum Action {
         operators: Vec<Operator>,
     },
     /// Sets the log's date to that of the sites, however far back that is, and renews every
-    /// signature. The sites' date must not be before the Unix time `not_before_s`.
-    TakeDateBack { not_before_s: u32 },
+    /// signature. The operators vouch that it was the Unix time `not_before_s` when the log's
+    /// [odometer](Clock::odometer_s) read `odometer_s`, and no earlier date is set than follows from that.
+    TakeDateBack { not_before_s: u32, odometer_s: u64 },
     /// Sets the quota of a registrar, or with none that of all which have no quota of their own.
     SetQuota { registrar: Option<String>, quota: Quota },
 }
@@ -261,11 +262,19 @@ impl Mandate {
         }
     }
 
-    /// Whether it is an order to take the log's date back, and allows `date_ms` as the new one.
-    pub fn takes_date_back_to(&self, date_ms: u64) -> bool {
-        let Action::TakeDateBack { not_before_s } = self.proposal.action else { return false };
-        (date_ms + crate::MAX_CLOCK_SKEW_MS) / 1000 >= u64::from(not_before_s)
-            && self.check_time(date_ms / 1000).is_ok()
+    /// The date that it sets in a block of `date_ms`, if it is an order to take the date back and is
+    /// in force then.
+    ///
+    /// Rule: such an order ages by the odometer of `clock` too, so no step back revives it.
+    pub fn date_taken_back(&self, clock: &Clock, date_ms: u64) -> Option<u64> {
+        let Action::TakeDateBack { not_before_s, odometer_s } = self.proposal.action else {
+            return None;
+        };
+        let (not_before_s, age_s) =
+            (u64::from(not_before_s), clock.odometer_s().saturating_sub(odometer_s));
+        let new_ms = date_ms.max(1000 * (not_before_s + age_s));
+        let has_begun = (date_ms + crate::MAX_CLOCK_SKEW_MS) / 1000 >= not_before_s;
+        (has_begun && self.check_time(new_ms / 1000).is_ok()).then_some(new_ms)
     }
 
     /// Whether enough of the operators and administrators in `roster` have approved it.

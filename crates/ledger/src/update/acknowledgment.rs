@@ -1,9 +1,9 @@
 //! A replica's signed word on what became of an update. `docs/receipts.md` gives the formats.
 
-use super::Refusal;
 use crate::Site;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes};
+use domain::base::iana::{ExtendedErrorCode, Rcode};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use septet_zone::{Name, Seal, ZoneKey, answer::Query, proof::roster_digest, trie::Hash};
 
@@ -28,10 +28,10 @@ pub struct Finding {
 }
 
 impl Finding {
-    /// Whether it says what became of the update. "Expired" does not: a replica forgets an update
-    /// when its signature expires, and then gives that answer even for one that was saved.
+    /// Whether it says what became of the update. "Expired" does not. No replica says that now, but
+    /// earlier releases signed it even for updates that were saved, and signatures last.
     pub fn is_outcome(&self) -> bool {
-        let expired = (Refusal::Expired.rcode().to_int(), Refusal::Expired.extended_error());
+        let expired = (Rcode::NOTAUTH.to_int(), ExtendedErrorCode::SIGNATURE_EXPIRED.to_int());
         (self.rcode, self.extended_error) != expired
     }
 

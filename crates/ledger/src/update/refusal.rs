@@ -37,9 +37,7 @@ pub enum Refusal {
     UnknownKey = 13,
     #[error("the SIG(0) does not verify with the registrar's key")]
     BadSignature = 14,
-    #[error("the SIG(0) has expired: check the sender's clock")]
-    Expired = 15,
-    // 16 was for a SIG(0) that is not valid yet, of which the log can never be sure.
+    // 15 and 16 were for a SIG(0) outside its time, of which the log can never be sure.
     #[error(
         "the SIG(0) dates from before the registrar's key came into force: sign it again later"
     )]
@@ -118,7 +116,6 @@ impl Refusal {
             | Self::WrongAlgorithm
             | Self::UnknownKey
             | Self::BadSignature
-            | Self::Expired
             | Self::BeforeKey => Rcode::NOTAUTH,
             Self::NameNotInUse => Rcode::NXDOMAIN,
             Self::NameInUse => Rcode::YXDOMAIN,
@@ -131,7 +128,6 @@ impl Refusal {
     /// The Extended DNS Error (RFC 8914) that carries this refusal's text.
     pub fn extended_error(self) -> u16 {
         let code = match self {
-            Self::Expired => ExtendedErrorCode::SIGNATURE_EXPIRED,
             Self::WrongZone => ExtendedErrorCode::NOT_AUTHORITATIVE,
             // From the range for private use (RFC 8914 section 5.2).
             Self::OverQuota => ExtendedErrorCode::from_int(49_160),

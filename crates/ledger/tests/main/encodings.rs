@@ -71,5 +71,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "9287b0453541a10470e82fd78eb7b584");
+    assert_eq!(&digest.to_hex()[..32], "34b2af24961ded05b1cd3e5a002d332e");
 }

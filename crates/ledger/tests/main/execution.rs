@@ -159,15 +159,11 @@ fn what_no_registrar_signed_for_this_time_leaves_no_trace() {
     ];
     assert!(!run(&mut log, &void.each_ref()));
 
-    // The sites' date may be ahead by the skew, so an update that expired a second ago is in doubt.
-    let just_late = signed(message(), validity(&log, -60, -1));
-    assert!(!run(&mut log, &[&just_late]));
-
-    // One that has surely expired leaves only its refusal, since an order can take the date back.
-    let late = signed(message(), validity(&log, -60, -12));
-    run(&mut log, &[&late]);
-    assert!(!exists(&log, "new"));
-    assert_eq!(outcome(&log, &late), Some(Err(Refusal::Expired)));
+    // The sites' date may be ahead, so an update that has expired is not even refused.
+    for until_s in [-1, -12, -86_400] {
+        let late = signed(message(), validity(&log, until_s - 60, until_s));
+        assert!(!run(&mut log, &[&late]));
+    }
 }
 
 #[test]

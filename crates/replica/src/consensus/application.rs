@@ -144,9 +144,7 @@ impl<E: Runtime> Inner<E> {
         }
         let finalized_view = self.blocks.finalized_view(block.epoch);
         throttle::fit(&mut block, finalized_view);
-        block.time_ms = self.shared.date_to_propose(parent_time_ms, &block.mandates);
-        block.uptime_ms = self.shared.uptime_ms();
-        block.boot_id = self.shared.dates.boot_id.get().copied().unwrap_or_default();
+        self.shared.stamp(&mut block, parent_time_ms);
         self.shared.conduct.propose(&mut block);
         let held = Held::new(Arc::new(block));
         self.accept(&held);

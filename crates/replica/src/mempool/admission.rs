@@ -10,8 +10,8 @@ use super::{
     fingerprint,
     pool::{Pending, Waiter},
     response::{
-        Answer, Reply, Unknown, is_for_stranger, judge, judge_under_earlier_key, judge_unsigned,
-        may_be_signed_by,
+        Answer, Reply, Unknown, is_for_stranger, judge, judge_before_key, judge_under_earlier_key,
+        judge_unsigned, may_be_signed_by,
     },
 };
 use crate::{consensus::Held, timing::OUTCOME_WAIT_MS};
@@ -182,9 +182,7 @@ impl Intake {
         if account.postdates(&request) {
             // It may have been saved under the key before.
             let earlier = judge_under_earlier_key(exposed, &account, &request);
-            return Err(
-                earlier.unwrap_or_else(|| judge_unsigned(exposed, &request, Refusal::BeforeKey))
-            );
+            return Err(earlier.unwrap_or_else(|| judge_before_key(exposed, &account, &request)));
         }
         let source = if waiter.is_some() { Source::Client } else { Source::Peer };
         let obstacle = exposed.barred(&account).map(Unknown::Barred).or_else(|| {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use septet_ledger::{
     Decided, Notice, Site, State,
     operators::Mandate,
-    update::{Refusal, UpdateId, Verified},
+    update::{UpdateId, Verified},
 };
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -220,12 +220,6 @@ impl Pool {
         let accounts = self.exposed.as_ref().map(|before| before.accounts_digest());
         let accounts_differ = accounts != Some(exposed.accounts_digest());
         let answer = |pending: &Pending| match judge_verified(exposed, &pending.update) {
-            // It may have taken effect in a version that this replica skipped.
-            Some(Ok(Err(Refusal::Expired)))
-                if exposed.outcome(pending.update.request()).is_none() =>
-            {
-                Some(Err(Unknown::NoQuorum))
-            }
             // Left here, it would look like a forgery in this replica's blocks.
             None if accounts_differ && has_lost_key(exposed, &pending.update) => {
                 Some(Err(Unknown::NoQuorum))

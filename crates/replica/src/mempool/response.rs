@@ -71,9 +71,7 @@ pub fn judge_verified(state: &State, update: &Verified) -> Option<Answer> {
 
 /// The answer to an update that may have had an outcome, and will never get another.
 fn judge_forgotten(state: &State, request: &Request) -> Answer {
-    if state.progress.has_surely_expired(request) {
-        Ok(Err(Refusal::Expired))
-    } else if state.progress.doubts_validity_of(request) {
+    if state.progress.doubts_validity_of(request) {
         Err(Unknown::DateInDoubt)
     } else {
         Err(Unknown::BelowFloor)
@@ -92,6 +90,16 @@ pub fn judge_under_earlier_key(
         Some(key) if has_signed(&key) => exposed.outcome(request).map(Ok),
         _ => (exposed.may_be_forgotten(request) && account.earlier_keys.iter().any(has_signed))
             .then(|| judge_forgotten(exposed, request)),
+    }
+}
+
+/// The answer to an update that begins before the key of `account` does. That key's start came
+/// from the log's date, so nothing is refused by it where that date may have been ahead.
+pub fn judge_before_key(exposed: &State, account: &Account, request: &Request) -> Answer {
+    let has_gone_back = account.first_inception_s > exposed.progress.next_key_inception_s();
+    match has_gone_back || exposed.progress.doubts_validity_of(request) {
+        true => Err(Unknown::DateInDoubt),
+        false => judge_unsigned(exposed, request, Refusal::BeforeKey),
     }
 }
 
@@ -150,7 +158,8 @@ pub fn verdict(answer: Answer) -> Verdict {
         ),
         Err(Unknown::DateInDoubt) => unknown(
             0,
-            "not valid by the log's date, which stands still in an outage: else check the clocks",
+            "expired or not valid yet by the log's date, which stands still in an outage: else check \
+             the clocks",
         ),
         Err(Unknown::BelowFloor) => unknown(
             0,

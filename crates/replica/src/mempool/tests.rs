@@ -379,7 +379,7 @@ fn an_update_that_was_saved_under_an_earlier_key_is_never_refused() {
     log.idle(10_000);
     assert_eq!(answer(&log), Some(Ok(Ok(()))));
     log.idle(100_000);
-    assert_eq!(answer(&log), Some(Ok(Err(Refusal::Expired))), "that is no receipt");
+    assert_eq!(answer(&log), Some(Err(Unknown::DateInDoubt)), "that is no verdict");
 }
 
 #[test]
@@ -397,18 +397,20 @@ fn a_key_that_is_changed_under_a_wrong_date_turns_no_saved_update_into_a_refusal
         let mut orders = Vec::new();
         if was_ahead {
             log.time_ms = true_ms;
-            orders.push(log.mandate(Action::TakeDateBack { not_before_s: 0 }));
+            orders.push(log.take_date_back());
         }
         let public_key = site_key(1).verifying_key().to_bytes();
         let registrar = Registrar { public_key, ..log.cluster.genesis.registrars[0].clone() };
         orders.push(log.mandate(Action::ChangeKey(registrar)));
-        log.append(|block| (block.mandates, block.time_ms) = (orders, block.time_ms - 600_000));
+        let back_ms = if was_ahead { 0 } else { 600_000 };
+        log.append(|block| (block.mandates, block.time_ms) = (orders, block.time_ms - back_ms));
+        assert_eq!(log.state().account(request(&saved).signer()).unwrap().earlier_keys.len(), 1);
         for pause_ms in [10_000, 31 * 86_400_000] {
             log.idle(pause_ms);
             let intake = intake();
             intake.pool.with(|pool| expose(pool, &log));
             let answer = answer_at_once(&intake, saved.clone()).unwrap();
-            assert!(matches!(answer, Err(_) | Ok(Err(Refusal::Expired))), "{answer:?}");
+            assert!(answer.is_err(), "{answer:?}");
         }
     }
 }
@@ -427,9 +429,10 @@ fn an_order_that_takes_the_date_back_passes_all_others() {
         order(Action::Freeze, nonce);
     }
     for nonce in 0..Block::MAX_MANDATES {
-        order(Action::TakeDateBack { not_before_s: u32::MAX }, nonce);
+        order(Action::TakeDateBack { not_before_s: u32::MAX, odometer_s: 0 }, nonce);
     }
-    let (back, mut block) = (order(Action::TakeDateBack { not_before_s: 0 }, 0), Block::default());
+    let (back, mut block) =
+        (order(Action::TakeDateBack { not_before_s: 0, odometer_s: 0 }, 0), Block::default());
     intake.fill(&mut block, &BTreeSet::new(), 0);
     assert_eq!(block.mandates[0], back);
 }
@@ -445,6 +448,51 @@ fn change_key(log: &mut Log, key: ed25519_dalek::SigningKey) {
     let order = key_order(log, &key);
     log.append(|block| block.mandates.push(order));
     log.idle(12_000);
+}
+
+/// What a site that has the last version of `log` says of `update` at once.
+fn answer_of(log: &Log, update: &Bytes) -> Option<Answer> {
+    let intake = intake();
+    intake.pool.with(|pool| expose(pool, log));
+    answer_at_once(&intake, update.clone())
+}
+
+#[test]
+fn a_key_that_is_changed_under_a_date_ahead_has_no_valid_update_refused() {
+    let mut log = Log::serving(1, 1);
+    let valid = signed_again(&ordinary(&log, 1, 0), &site_key(1));
+    let true_ms = log.time_ms;
+    log.idle(30 * 86_400_000);
+    change_key(&mut log, site_key(1));
+    assert_eq!(answer_of(&log, &valid), Some(Err(Unknown::DateInDoubt)));
+
+    log.time_ms = true_ms;
+    let order = log.take_date_back();
+    log.append(|block| block.mandates.push(order));
+    assert_eq!(answer_of(&log, &valid), Some(Err(Unknown::DateInDoubt)));
+}
+
+/// Its sender shares a date that five administrators have wrongly confirmed.
+#[test]
+#[should_panic(expected = "a refused update took effect")]
+fn known_bug_98_an_update_that_was_refused_under_a_date_ahead_is_saved_when_that_date_comes() {
+    let mut log = Log::serving(1, 1);
+    let true_ms = log.time_ms;
+    log.idle(30 * 86_400_000);
+    let (early, ahead_ms) = (signed_again(&ordinary(&log, 1, 0), &site_key(1)), log.time_ms);
+    let answer = answer_of(&log, &early);
+
+    log.time_ms = true_ms;
+    let order = log.take_date_back();
+    log.append(|block| block.mandates.push(order));
+    change_key(&mut log, site_key(1));
+    log.idle(ahead_ms - log.time_ms);
+    log.append(|block| block.updates.push(early.clone()));
+    let is_refused = matches!(answer, Some(Ok(Err(_))));
+    assert!(
+        !is_refused || answer_of(&log, &early) != Some(Ok(Ok(()))),
+        "a refused update took effect"
+    );
 }
 
 /// The same update with the signature of `key`. Its key tag stays, and so its id does.

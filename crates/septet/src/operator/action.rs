@@ -81,7 +81,11 @@ pub enum Wish {
         card: PathBuf,
     },
     /// Take a log whose date is ahead back to the sites' date, and renew all signatures
-    TakeDateBack,
+    TakeDateBack {
+        /// The cluster's cluster.json. The sites are asked how far the log has come
+        #[arg(long, value_name = "FILE", default_value = "cluster.json")]
+        cluster: PathBuf,
+    },
     /// Take back a replacement whose new machine has not taken over yet
     CancelReplacement {
         /// The site's number
@@ -122,7 +126,10 @@ impl Wish {
             }
             Self::Freeze => Action::Freeze,
             Self::Thaw => Action::Thaw,
-            Self::TakeDateBack => Action::TakeDateBack { not_before_s: now_s().try_into()? },
+            Self::TakeDateBack { cluster } => Action::TakeDateBack {
+                not_before_s: now_s().try_into()?,
+                odometer_s: odometer_s(&septet_client::Cluster::load(&cluster)?)?,
+            },
             Self::ReplaceSite { card } => Action::ReplaceSite(files::read_json(&card)?),
             Self::CancelReplacement { site } => Action::CancelReplacement { site },
             Self::ChangeOperator { key } => Action::ChangeOperator(files::read_json(&key)?),
@@ -132,6 +139,15 @@ impl Wish {
             }
         })
     }
+}
+
+/// The reading that f + 1 sites have reached. A higher one would keep an order from aging.
+fn odometer_s(sites: &septet_client::Cluster) -> Result<u64> {
+    let reports = septet_client::status(sites).into_iter().flatten();
+    let mut readings = Vec::from_iter(reports.filter_map(|report| report.odometer_s));
+    readings.sort_unstable();
+    let reached = readings.into_iter().nth_back(sites.replicas.len().saturating_sub(1) / 3);
+    reached.context("too few sites say how far the log has come: is the cluster running?")
 }
 
 /// A record's data, read as the log will read it, and written as an export will write it.
@@ -185,7 +201,7 @@ pub(super) fn describe(action: &Action, origin: &Name) -> String {
         }
         Action::Freeze => "freeze all updates".into(),
         Action::Thaw => "thaw updates".into(),
-        Action::TakeDateBack { not_before_s } => format!(
+        Action::TakeDateBack { not_before_s, .. } => format!(
             "take the log back to the sites' date, which must be {} or later, and sign the zone anew",
             date((*not_before_s).into())
         ),

@@ -84,7 +84,7 @@ impl Dates {
             1.. => (
                 Health::Ok,
                 format!(
-                    "jumped {by} ahead of the uptimes, as after a power cut, and is in doubt for a week"
+                    "jumped {by} ahead of the uptimes, as when clocks are set right, and is in doubt for a week"
                 ),
             ),
             _ => (

@@ -73,13 +73,12 @@ fn a_signature_counts_only_when_it_is_intact_and_in_its_time() {
     let (r1, now) = (key(&cluster, "r1"), SystemTime::now());
     let signed = |at, lifetime| parse(&add("untimely.quill.")).sign(&r1, at, lifetime);
 
-    assert_outcome(&cluster, &signed(now - 2 * HOUR, HOUR), Rcode::NOTAUTH);
-    // The sites' date may be behind, so this one cannot be refused for good.
-    let early = signed(now + HOUR, HOUR);
+    // The sites' date may be wrong, so these cannot be refused for good.
+    let (late, early) = (signed(now - 2 * HOUR, HOUR), signed(now + HOUR, HOUR));
     let is_put_off = |update: &SignedUpdate| {
         cluster.sites().all(|site| send(&cluster, site, update.bytes()) == Rcode::SERVFAIL)
     };
-    assert!(is_put_off(&early));
+    assert!(is_put_off(&late) && is_put_off(&early));
     // It cannot be remembered for so long, and so cannot be refused for good.
     assert_eq!(send(&cluster, 1, signed(now, 48 * HOUR).bytes()), Rcode::SERVFAIL);
 
@@ -95,15 +94,12 @@ fn a_signature_counts_only_when_it_is_intact_and_in_its_time() {
     assert_outcome(&cluster, &real, Rcode::NOERROR);
     cluster.save("r1", "update delete brief.quill.");
 
-    // Until the uptimes show it beyond doubt, which takes 10 s more, the answer is SERVFAIL.
     wait_until("it is forgotten", || send(&cluster, 1, real.bytes()) != Rcode::NOERROR);
     assert!(SystemTime::now() + Duration::from_secs(1) >= real.expiry());
-    for site in cluster.sites() {
-        wait_until("it has expired", || send(&cluster, site, real.bytes()) == Rcode::NOTAUTH);
-    }
+    wait_until("no site has a verdict on it", || is_put_off(&real));
     assert_eq!(served(&cluster, "soon.quill.", Rtype::NS), []);
     assert_outcome(&cluster, &soon, Rcode::NOERROR);
-    assert!(is_put_off(&early));
+    assert!(is_put_off(&late) && is_put_off(&early) && is_put_off(&real));
     cluster.save("r1", &add("last.quill."));
     for name in ["untimely.quill.", "brief.quill."] {
         assert_eq!(served(&cluster, name, Rtype::NS), []);

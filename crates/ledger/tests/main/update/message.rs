@@ -171,7 +171,7 @@ fn refusals_keep_their_numbers_and_codes() {
         table.join(" "),
         "1=Malformed:FORMERR 2=TooLarge:REFUSED 3=WrongZone:NOTAUTH 4=OutsideZone:NOTZONE \
          10=Unsigned:REFUSED 11=Tsig:REFUSED 12=WrongAlgorithm:NOTAUTH 13=UnknownKey:NOTAUTH \
-         14=BadSignature:NOTAUTH 15=Expired:NOTAUTH 17=BeforeKey:NOTAUTH \
+         14=BadSignature:NOTAUTH 17=BeforeKey:NOTAUTH \
          20=NameNotInUse:NXDOMAIN 21=NameInUse:YXDOMAIN 22=RrsetMissing:NXRRSET \
          23=RrsetExists:YXRRSET 24=RrsetDiffers:NXRRSET 25=SerialChanged:NXRRSET \
          30=ForbiddenType:REFUSED 31=NotOwner:REFUSED 32=RegistryName:REFUSED \
