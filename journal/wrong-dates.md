@@ -167,10 +167,7 @@ partly expired by its own date. It now reads such a version without DO.
 
 - A cluster that starts with a date which is within a day of its last seal believes it, however long it was really stopped.
 - While wrong dates stop all seals, no site can prove its roster recent, so answers are marked after a minute.
-- A step of more than a day that also *lasts* more than a day is a long stop, and needs a confirmation, although updates should resume
-  within 10 s of any step's end. A cure that is not built: a site whose warden has run since the site last led takes a date as confirmed
-  if it is the expected date, carried on by its own uptime since that block, to within 1/64 of that time. It would
-  have to leave out time spent suspended, which a machine takes from the same hardware clock as its date.
+- A stall of over a day needs a confirmation at each site that has not [run all the while](bug-51-dates-stop-the-log.md).
 - Clocks that [come back behind from a power cut](bug-27-expired-takes-effect.md) can give effect to an update that has truly expired.
 - A resharing that opens in the first two blocks after a long outage is timed out when the steady time catches up, and opens again.
 - After a step forward and back, signatures last longer by the size of the step. That wears off by 84 s a day, or at once by an order.

@@ -79,7 +79,8 @@ pub enum DateRange {
     TooEarly,
     /// Within a day. The log follows a quorum's dates there.
     Plausible,
-    /// More than a day after. A site votes for it only if its administrator has confirmed it.
+    /// More than a day after. A site votes for it only if its administrator has confirmed it, or
+    /// if it has run all the while.
     TooLate,
 }
 
@@ -130,6 +131,15 @@ impl Clock {
                 !last.is_void
                     && last.reckoned_ms.saturating_add(passed_ms) > shown_ms + MAX_JITTER_MS
             })
+    }
+
+    /// The uptime at which the leader of `block` last led, and the expected date by that site's word
+    /// alone, if its machine has not been rebooted since.
+    pub fn expected_by_leader(&self, block: &Block) -> Option<(u64, u64)> {
+        let last = self.reading(block.leader).filter(|last| !last.is_void)?;
+        let steady_ms = last.steady_ms.saturating_add(last.elapsed_ms(block)?);
+        let missed_ms = steady_ms.saturating_sub(self.steady_ms);
+        Some((last.uptime_ms, self.expected_ms.saturating_add(missed_ms)))
     }
 
     /// Moves on to a finalized `block`.

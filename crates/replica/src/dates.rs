@@ -2,7 +2,7 @@
 //!
 //! Rule: the log's date follows a quorum's wall clocks, forward and back, but only within a day of
 //! the date that uptime allows ([`Clock::range_of`]). Beyond that, going forward takes the site's
-//! administrator, and going back takes an order of the operators.
+//! administrator or its own uptime, and going back takes an order of the operators.
 
 use crate::{
     Runtime,
@@ -65,6 +65,8 @@ impl FromStr for Confirmation {
 pub struct Dates {
     pub confirmation: OnceLock<Confirmation>,
     pub boot_id: OnceLock<u32>,
+    /// Its warden's, which this run carries on.
+    pub vigil: Mutex<Option<septet_server::Vigil>>,
     pub quorum: DateQuorum,
     /// The date of the last block that was seen to be new, and the uptime then.
     last_new_block: Mutex<Option<(u64, u64)>>,
@@ -102,9 +104,14 @@ impl Shared {
     /// Whether its own uptime shows that a block of `time_ms` would be [judged by too early a
     /// date](Clock::has_missed_stall). It then votes only for blocks that sign and execute nothing.
     fn knows_of_missed_stall(&self, time_ms: u64) -> bool {
-        let (leader, uptime_ms, boot_id) = (self.site, self.uptime_ms(), self.boot_id());
-        let own = Block { leader, time_ms, uptime_ms, boot_id, ..Block::default() };
+        let own = self.own_block(time_ms);
         self.head.with(|head| head.progress.clock.has_missed_stall(&own))
+    }
+
+    /// An empty one, as this replica would make it now.
+    fn own_block(&self, time_ms: u64) -> Block {
+        let (leader, uptime_ms, boot_id) = (self.site, self.uptime_ms(), self.boot_id());
+        Block { leader, time_ms, uptime_ms, boot_id, ..Block::default() }
     }
 
     /// Whether this replica may vote for the date of `block`.
@@ -156,8 +163,11 @@ impl Shared {
         let clock = self.head.with(|head| head.progress.clock);
         match clock.range_of(date_ms) {
             DateRange::Plausible => true,
-            DateRange::TooLate => (self.dates.confirmation.get())
-                .is_some_and(|confirmation| confirmation.allows(&clock, date_ms, self.uptime_ms())),
+            DateRange::TooLate => {
+                let allows = |it: &Confirmation| it.allows(&clock, date_ms, self.uptime_ms());
+                self.dates.confirmation.get().is_some_and(allows)
+                    || self.has_run_until(&clock, date_ms)
+            }
             DateRange::TooEarly => self.sealed.get().is_some_and(|sealed| {
                 mandates.iter().any(|mandate| {
                     self.may_take_date_back(mandate, date_ms)
@@ -167,6 +177,20 @@ impl Shared {
                 })
             }),
         }
+    }
+
+    /// Whether this site has run without a pause since it last led, and its uptime bears `date_ms` out.
+    /// That is as good as its administrator's word. A site that was restored has not run meanwhile.
+    fn has_run_until(&self, clock: &Clock, date_ms: u64) -> bool {
+        let is_borne_out = |(led_at_ms, expected_ms): (u64, u64)| {
+            self.keep_vigil().is_some_and(|since| since <= Duration::from_millis(led_at_ms))
+                && date_ms.abs_diff(expected_ms) <= CONFIRMATION_SLACK_MS
+        };
+        clock.expected_by_leader(&self.own_block(date_ms)).is_some_and(is_borne_out)
+    }
+
+    fn keep_vigil(&self) -> Option<Duration> {
+        self.dates.vigil.lock().as_mut().map(|vigil| vigil.keep(self.meter.now()))
     }
 
     /// How far the wall clock is ahead of the log's date, if this run has seen the log move.
@@ -232,8 +256,12 @@ fn difference_ms(later_ms: u64, earlier_ms: u64) -> i64 {
 /// Measures the wall clock against the log, and says in the log file when it costs the vote.
 pub async fn watch(ctx: impl Runtime, shared: &Shared) {
     let (mut height, mut moved_at_ms, mut logged) = (0, None, None);
-    shared.caught_up.until(|is_caught_up| *is_caught_up).await;
+    while !shared.caught_up.get() {
+        shared.keep_vigil();
+        ctx.sleep(WATCH_PERIOD).await;
+    }
     loop {
+        shared.keep_vigil();
         let (progress, now_ms) = (shared.head.with(|head| head.progress), shared.uptime_ms());
         let height_before = std::mem::replace(&mut height, progress.height);
         if height_before > 0 && height > height_before {
@@ -360,6 +388,30 @@ mod tests {
             assert_eq!(accepts(Block { leader: 1, updates, ..own.clone() }), stall_ms == 0);
             assert_eq!(accepts(Block { leader: 1, uptime_ms: DAY_MS, ..own }), stall_ms == 0);
         }
+    }
+
+    #[test]
+    fn a_stall_of_a_day_needs_no_confirmation_at_a_site_that_ran_throughout() {
+        const STALL_MS: u64 = DAY_MS + 3_600_000;
+        let [led_at, now] = [DAY_MS, DAY_MS + STALL_MS].map(Duration::from_millis);
+        let accepts = |[since, seen]: [Duration; 2], boot_id: u32, error_ms: u64| {
+            let (shared, mut log) = (crate::Replica::for_test_at(0, now).shared, Log::new(1, 1));
+            log.time_ms = shared.date_ms() - STALL_MS - error_ms;
+            log.make_key();
+            for leader in 1..=7 {
+                log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true));
+                log.time_ms += 2_000 * u64::from(leader == 6);
+            }
+            shared.head.set(crate::shared::Head::of(log.state()));
+            shared.dates.boot_id.get_or_init(|| boot_id);
+            *shared.dates.vigil.lock() = Some(septet_server::Vigil::kept(since, seen));
+            shared.accepts_date(&shared.own_block(shared.date_ms()), log.time_ms)
+        };
+        assert!(accepts([led_at, now], 0, 0), "the true date needs a confirmation");
+        assert!(!accepts([led_at, now], 0, 3_600_000), "the wall clock was stepped");
+        assert!(!accepts([led_at, now], 1, 0), "the machine was rebooted");
+        assert!(!accepts([now, now], 0, 0), "the site was stopped");
+        assert!(!accepts([led_at, led_at], 0, 0), "the machine was suspended or restored");
     }
 
     #[test]

@@ -212,6 +212,12 @@ impl Replica {
         self.shared.dates.confirmation.get_or_init(|| confirmation);
     }
 
+    /// Tells it since which uptime its warden has run without a pause.
+    pub fn note_vigil(&self, since: Duration) {
+        let vigil = septet_server::Vigil::kept(since, self.shared.meter.now());
+        *self.shared.dates.vigil.lock() = Some(vigil);
+    }
+
     /// Tells it from which boot of which machine its uptime counts.
     pub fn note_boot(&self, boot_id: u32) {
         self.shared.dates.boot_id.get_or_init(|| boot_id);

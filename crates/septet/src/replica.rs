@@ -41,6 +41,9 @@ pub struct Options {
     /// The date and the uptime at which the warden was started with `--confirm-date`
     #[arg(long, value_name = "MS@MS")]
     pub confirmed: Option<septet_replica::Confirmation>,
+    /// The uptime since which the warden has run without a pause
+    #[arg(long, value_name = "MS")]
+    pub awake_since: Option<u64>,
     /// For the lab's hostile sites, which take their cues from a file.
     #[arg(skip)]
     pub unconfined: bool,
@@ -89,6 +92,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         dns_settings: config.dns,
         http,
         confirmation: options.confirmed,
+        awake_since: options.awake_since.map(std::time::Duration::from_millis),
         conduct,
     })
 }

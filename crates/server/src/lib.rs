@@ -29,6 +29,7 @@ pub mod testing;
 pub mod tls;
 mod udp;
 mod view;
+mod vigil;
 
 use std::io;
 use std::sync::Arc;
@@ -56,6 +57,7 @@ pub use crate::sockets::{Sockets, listen_even_if_absent, make_room_for_files};
 pub use crate::stop::{Grace, Server};
 use crate::stop::{Phase, UntilClosing};
 pub use crate::view::{Outage, Served, Unsealed, View, thread_time, uptime};
+pub use crate::vigil::Vigil;
 
 /// Bounds on what strangers can make the server hold.
 #[derive(Clone, Copy, Debug)]

@@ -104,6 +104,8 @@ pub struct Setup {
     pub http: Hatch,
     /// Given if the warden was started with `--confirm-date`.
     pub confirmation: Option<crate::Confirmation>,
+    /// The uptime since which the warden has run without a pause.
+    pub awake_since: Option<Duration>,
     /// [`crate::Honest`], except in the lab.
     pub conduct: Arc<dyn Conduct>,
 }
@@ -172,6 +174,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     let replica = Arc::new(Replica::new(config)?);
     replica.use_cards(&setup.replaced);
     replica.note_boot(boot_id().unwrap_or_default());
+    setup.awake_since.into_iter().for_each(|since| replica.note_vigil(since));
     if let Some(confirmation) = setup.confirmation {
         replica.confirm_date(confirmation);
     }
