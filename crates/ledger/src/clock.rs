@@ -390,6 +390,19 @@ mod tests {
     }
 
     #[test]
+    fn the_presumed_date_runs_on_in_a_step_back_while_two_liars_deny_a_cut_and_two_sites_are_benched()
+     {
+        let mut sites = Sites::new();
+        sites.cut_power(HOUR_MS as u64, 5);
+        sites.booted_ms[6..].iter_mut().for_each(|ms| *ms += HOUR_MS as u64);
+        for (count, leader) in (3..=7).cycle().take(300).enumerate() {
+            sites.true_ms += 2_000;
+            sites.lead(leader, if count < 10 { 0 } else { -HOUR_MS });
+        }
+        assert!(sites.clock.presumed_ms() + MAX_JITTER_MS >= sites.true_ms);
+    }
+
+    #[test]
     fn a_step_forward_is_refuted_by_the_machines_of_replicas_that_were_all_just_replaced() {
         let mut sites = Sites::new();
         (1..=7).for_each(|site| sites.clock.forget_uptime(site));

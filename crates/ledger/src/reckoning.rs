@@ -38,7 +38,7 @@ pub struct Reckoning {
 /// led, and either f + 1 have refuted that, or so many no longer can.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Inquiry {
-    /// The latest date of a block since it began.
+    /// The latest date of a block since it began, carried on through any step back.
     peak_ms: u64,
     /// That of the last block.
     last_ms: u64,
@@ -137,7 +137,7 @@ impl Reckoning {
 
     /// Hears the leader. Gives the inquiry if it has ended, and the jump was not refuted.
     fn inquire(&mut self, evidence: &Evidence, has_jumped: bool, faults: usize) -> Option<Inquiry> {
-        let Evidence { leader, log_ms, latest_ms, .. } = *evidence;
+        let Evidence { leader, log_ms, latest_ms, steady_ms, .. } = *evidence;
         // A power cut that ends a step forward need not show as a jump.
         if has_jumped || (self.lead_ms > 0 && latest_ms.is_none()) {
             self.inquiry.get_or_insert_default();
@@ -145,6 +145,10 @@ impl Reckoning {
         let (inquiry, site) = (self.inquiry.as_mut()?, 1u16.checked_shl(leader.into())?);
         if log_ms > inquiry.last_ms + MAX_JITTER_MS {
             (inquiry.heard, inquiry.refuters) = (0, 0);
+        }
+        // Two liars can keep it open for as long as an honest site does not lead.
+        if log_ms + MAX_JITTER_MS < inquiry.peak_ms {
+            inquiry.peak_ms += Self::passed_ms(steady_ms);
         }
         (inquiry.peak_ms, inquiry.last_ms) = (inquiry.peak_ms.max(log_ms), log_ms);
         inquiry.heard |= site;

@@ -227,6 +227,10 @@ impl Ledger {
         let parent_ms = std::mem::replace(&mut self.progress.time_ms, block.time_ms);
         let has_missed_stall = self.progress.clock.advance_and_check(block, self.cluster.faults());
         Pauses::note_in(&mut self.books, block.height, block.time_ms.abs_diff(parent_ms));
+        if has_missed_stall && block.is_idle() {
+            // Whatever else it changed would have to be sealed, with a date that is too early.
+            return None;
+        }
         let steady_ms = self.progress.clock.steady_ms;
 
         for notice in &block.notices {
@@ -271,7 +275,7 @@ impl Ledger {
             changed = true;
         }
         let affairs = self.affairs.changes(Some(&self.written.1));
-        if !changed && affairs.is_empty() && (has_missed_stall || !self.is_seal_due()) {
+        if !changed && affairs.is_empty() && !self.is_seal_due() {
             return None;
         }
         if whole {
