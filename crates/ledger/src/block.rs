@@ -93,6 +93,8 @@ pub enum Flaw {
     Full,
     #[error("a block whose updates are mostly forged")]
     Forgeries,
+    #[error("a block with updates, since the zone needs all of this site's memory")]
+    OutOfMemory,
 }
 
 /// The limits that follow from a block's bytes alone, applied to one update after another.

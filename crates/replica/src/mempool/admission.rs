@@ -185,7 +185,8 @@ impl Intake {
             return Err(earlier.unwrap_or_else(|| judge_before_key(exposed, &account, &request)));
         }
         let source = if waiter.is_some() { Source::Client } else { Source::Peer };
-        let obstacle = exposed.barred(&account).map(Unknown::Barred).or_else(|| {
+        let obstacle = self.is_out_of_memory().then_some(Unknown::OutOfMemory);
+        let obstacle = obstacle.or(exposed.barred(&account).map(Unknown::Barred)).or_else(|| {
             let has_room = || self.pool.with(|pool| pool.queue.admits(account.owner.0, source));
             (known.is_none() && !has_room()).then_some(Unknown::OverShare)
         });

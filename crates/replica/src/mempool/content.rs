@@ -48,12 +48,17 @@ impl Intake {
         block.mandates.sort_by_cached_key(|it| !shared.may_take_date_back(it, shared.date_ms()));
         block.mandates.truncate(Block::MAX_MANDATES);
         let time_ms = shared.date_to_propose(parent_time_ms, &block.mandates);
-        block.updates = self.pool.with(|pool| pool.choose(proposed, signers, time_ms));
+        if !self.is_out_of_memory() {
+            block.updates = self.pool.with(|pool| pool.choose(proposed, signers, time_ms));
+        }
         arrivals
     }
 
     /// Whether a voter may accept the updates of a block. The error is for the log file.
     pub fn check(&self, held: &Held, rng: impl Rng) -> Result<(), Flaw> {
+        if !held.block.updates.is_empty() && self.is_out_of_memory() {
+            return Err(Flaw::OutOfMemory);
+        }
         self.try_check_waiting();
         let ((exposed, known), origin) =
             (self.find_all(&held.fingerprints), &self.shared.cluster.origin);
@@ -90,6 +95,10 @@ impl Intake {
         proposed: &BTreeSet<Fingerprint>,
         (now_ms, grace): (u64, Duration),
     ) -> Proposal {
+        // It would not vote for what it misses.
+        if self.is_out_of_memory() {
+            return Proposal::default();
+        }
         let (shared, included) = (&*self.shared, BTreeSet::from_iter(&held.fingerprints));
         let (mut review, signers) = (Proposal::default(), Signers::of(shared));
         let cost_us = |bytes: &Bytes| {

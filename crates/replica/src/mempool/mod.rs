@@ -20,6 +20,7 @@ use crate::{
     notary::Notary,
     publish::leases::Run,
     shared::Shared,
+    store::image_bytes,
     timing::{GOSSIP_PERIOD, now_ms},
     watched::Watched,
 };
@@ -35,7 +36,10 @@ use septet_ledger::{
     update::acknowledgment,
 };
 use septet_zone::trie::Hash;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 use window::Signers;
 
 pub use response::Reply;
@@ -75,11 +79,29 @@ pub struct Intake {
     pool: Watched<Pool>,
     /// Held while clients' updates are checked, so that they enter the pool in their order.
     checking: Mutex<()>,
+    max_state_bytes: OnceLock<u64>,
 }
 
 impl Intake {
     pub fn new(shared: Arc<Shared>, notary: Arc<Notary>) -> Self {
-        Self { shared, notary, pool: Watched::default(), checking: Mutex::default() }
+        let (pool, checking, max_state_bytes) = Default::default();
+        Self { shared, notary, pool, checking, max_state_bytes }
+    }
+
+    /// From this size of the state on, the replica has no part in ordering updates.
+    pub fn limit_state(&self, bytes: u64) {
+        self.max_state_bytes.get_or_init(|| bytes.max(1));
+    }
+
+    /// The size of the sealed state, against that limit.
+    pub fn state_percent(&self) -> u64 {
+        let both = self.max_state_bytes.get().zip(self.shared.sealed.get());
+        both.map_or(0, |(max, it)| 100 * image_bytes([&it.state().zone, &it.state().books]) / max)
+    }
+
+    /// Rule: a replica at its limit votes for no update. So once f + 1 are, no leader gets one in.
+    fn is_out_of_memory(&self) -> bool {
+        self.state_percent() >= 100
     }
 
     /// Tells each sender its answer. Those who asked for a signature share one. A replica whose key is

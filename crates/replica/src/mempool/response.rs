@@ -16,6 +16,7 @@ const POOL_USED_UP_ERROR: u16 = 49_156;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Unknown {
     NotReady,
+    OutOfMemory,
     Busy,
     /// Its registrar has its share of the waiting updates.
     OverShare,
@@ -139,6 +140,7 @@ pub fn verdict(answer: Answer) -> Verdict {
             (refusal.rcode(), Some((refusal.extended_error(), refusal.to_string())))
         }
         Err(Unknown::NotReady) => unknown(14, "this replica is not ready: ask another"),
+        Err(Unknown::OutOfMemory) => unknown(14, "the zone has outgrown this site's memory"),
         Err(Unknown::Busy) => unknown(BUSY_ERROR, BUSY),
         Err(Unknown::OverShare) => unknown(
             OVER_SHARE_ERROR,

@@ -184,19 +184,14 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
     settings.nsid.get_or_insert_with(|| format!("site-{site}"));
     let born_s = disk::born_s(&folder);
     let about = Arc::new(http::Circumstances { born_s, ..Default::default() });
-    let doors = Doors {
-        memory_bytes: setup.memory_bytes,
-        dns: setup.dns,
-        settings,
-        http: setup.http,
-        export_to: setup.export_to,
-    };
+    let doors = Doors { dns: setup.dns, settings, http: setup.http, export_to: setup.export_to };
     let clients = client_threads().context("cannot start the threads for clients")?;
     let (listed, sites) = (doors.settings.listed(), replica.clone());
     let ports =
         setup.peer_ports.expecting(move |from| listed.contains(from) || sites.is_site(from));
     let ports = ports.with_transfers_at(replica.shared.card().transfer_address(incarnation).port());
     let clients = clients.handle();
+    clients.spawn(memory::limit(replica.clone(), setup.memory_bytes));
     let blame = disk::blame_for_panics(&folder);
     runner(&folder).start(|ctx| async move {
         drop(blame);
@@ -232,7 +227,6 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
 
 /// The ways in for clients. Nothing comes by them until the warden says to serve.
 struct Doors {
-    memory_bytes: u64,
     dns: Sockets,
     settings: Settings,
     http: Hatch,
@@ -262,17 +256,15 @@ async fn obey(
                     .spawn(move |ctx| async move { replica.present(ctx, ticket).await });
             }
             Some(Order::Serve) => {
-                let Some(Doors { memory_bytes, dns, settings, http, export_to }) = doors.take()
-                else {
+                let Some(Doors { dns, settings, http, export_to }) = doors.take() else {
                     continue;
                 };
                 let (listed, _inside) = (settings.listed(), clients.enter());
-                let updates = memory::WithinMemory::start(replica.clone(), memory_bytes);
                 *server = Some(septet_server::serve_with(
                     Options { settings, ..replica.server_options() },
                     dns,
                     replica.exposed().clone(),
-                    updates,
+                    replica.clone(),
                 )?);
                 web.spawn(http::serve(http, replica.clone(), export_to, listed, about.clone()));
                 warden::report(Report::Serving);

@@ -319,8 +319,7 @@ fn up_short_of_memory(machine: &Machine, ports: &Ports, short: u16) -> Running {
 
 /// Site 4 takes updates, as a hostile site would.
 #[test]
-#[should_panic(expected = "the zone has grown")]
-fn known_bug_52_one_site_can_grow_the_zone_beyond_the_memory_of_the_others() {
+fn one_site_cannot_grow_the_zone_beyond_the_memory_of_the_others() {
     let (ports, machine) = (Ports::claim(), Machine::new());
     let _up = up_short_of_memory(&machine, &ports, 3);
     let script = "update add new.quill. 3600 NS ns.example.\nsend\n";
@@ -328,7 +327,11 @@ fn known_bug_52_one_site_can_grow_the_zone_beyond_the_memory_of_the_others() {
         machine.update("c", "r1", "--timeout 3s", script);
         dig("127.0.0.1", ports.base + 1, "new.quill. NS").contains("NOERROR")
     };
-    assert!(!(0..20).any(has_grown), "the zone has grown");
+    assert!(!(0..5).any(has_grown), "the zone has grown");
+    // Its blocks fail for as long as it has those updates, and that holds up no recovery.
+    machine.shell("sed -i 's/^memory_mb.*/memory_mb = 1000/' c/site-*/site.toml");
+    (1..=2).for_each(|site| drop(machine.succeed(&format!("site recover {site} --dir c"))));
+    assert_eq!(machine.update("c", "r1", "", script).code, Some(0));
 }
 
 #[test]
