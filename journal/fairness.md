@@ -12,7 +12,7 @@ held the others up for 3 to 7 s, and one hostile leader with a registrar's key f
 
 1. **One cost** (`ledger/src/update/cost.rs`), in microseconds of a core, follows from an update's bytes: its signature, its
    bytes, records and labels, and the names that it may change. [The manual](../docs/updates.md#your-share) has the table.
-2. **Voters enforce it** (`ledger/src/block.rs`): 160 ms for each signer in a block, and 1 s in all. Execution never stops
+2. **Voters enforce it** (`ledger/src/block.rs`): 160 ms for each signer in a block, and [500 ms for all of a leader's unsealed blocks](bug-57-costly-blocks.md). Execution never stops
    early, so a leader may leave out whatever an ancestor holds.
 3. **Fair queueing** (`replica/src/mempool/fairness.rs`). A registrar's updates become due at 1.5 ms of cost in a
    millisecond, or 4.5 if it is alone, and [large ones count more](update-path-measured.md#what-was-changed). It earns that while it waits, so a hostile turn takes nothing from it. It may have 3.5 s waiting.

@@ -30,7 +30,7 @@ valid DNSKEY and NS there.
 
 Updates wait behind the six batches. With less than one core for each site that took over 2 s, and two honest leaders lost their
 turns for being slow. We tried going down to two batches once the oldest had waited half a second. At a load of 165 the renewal
-then took 22.9 s, and updates were no faster (1.6 s, 2.5 s), so we took that out again.
+then took 22.9 s, and updates were no faster (1.6 s, 2.5 s), so we took that out again. [Bug 57](bug-57-costly-blocks.md) has the likely reason, and the present limits.
 
 ## What to answer meanwhile
 

@@ -47,8 +47,11 @@ impl Block {
     pub const MAX_UPDATES: usize = 4096;
     /// The most bytes in those updates.
     pub const MAX_UPDATE_BYTES: usize = 512 << 10;
-    /// The most that they may [cost](Request::cost_us) together.
-    pub const MAX_COST_US: u32 = 1_000_000;
+    /// The most that they may [cost](Request::cost_us) together. All blocks of one leader that are not
+    /// yet sealed share this, so two hostile leaders put a second of one core ahead of an update at most.
+    pub const MAX_COST_US: u32 = 500_000;
+    /// What [`Self::sign_more`] takes of that.
+    pub const BATCH_COST_US: u32 = 240_000;
     /// The same for those of one signer: about 350 ordinary updates, or two of the costliest. A
     /// hostile leader can cause this much work for each registrar's key that it holds.
     pub const MAX_SIGNER_COST_US: u32 = 160_000;
@@ -67,6 +70,11 @@ impl Block {
     /// Whether it carries nothing that would have to be signed.
     pub fn is_idle(&self) -> bool {
         !self.sign_more && self.notices.len() + self.updates.len() + self.mandates.len() == 0
+    }
+
+    /// What it costs besides its updates.
+    pub fn batch_cost_us(&self) -> u32 {
+        if self.sign_more { Self::BATCH_COST_US } else { 0 }
     }
 
     /// Whether it is small enough to be held before it is judged.
@@ -114,6 +122,16 @@ impl BlockLimits {
     /// For an empty block of this date.
     pub fn at(time_ms: u64) -> Self {
         Self { time_ms, ..Self::default() }
+    }
+
+    /// Counts other work of the block's leader.
+    pub fn beside(self, cost_us: u32) -> Self {
+        Self { cost_us: self.cost_us + cost_us, ..self }
+    }
+
+    /// All that has been counted.
+    pub fn cost_us(&self) -> u32 {
+        self.cost_us
     }
 
     /// Counts `update`, unless the block cannot take it.

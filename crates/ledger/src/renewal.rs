@@ -16,6 +16,9 @@ use septet_zone::{Draft, trie::Key};
 const BATCH_LEAVES: usize = 2048;
 /// The most leaves renewed in a version whose block asks for no batch.
 const STEP_LEAVES: usize = 256;
+/// Such a version renews one leaf for each millisecond since the last, and may always renew so many.
+/// That takes an eighth of a core. Full steps in quick blocks would outrun the signers.
+const MIN_STEP_LEAVES: usize = 8;
 /// Renewal becomes urgent when it is overdue by this part of a lap. A third of the oldest
 /// signature's lifetime is then left.
 const URGENT_AT_PART_OF_LAP: u64 = 3;
@@ -66,13 +69,15 @@ impl Renewal {
         self.behind = true;
     }
 
-    /// Marks the leaves that are due at `time_ms`. `has_room` is the leader's offer of a batch.
+    /// Marks the leaves that are due at `time_ms`. `has_room` is the leader's offer of a batch,
+    /// and `gap_ms` the steady time since the last version.
     pub(crate) fn renew(
         &mut self,
         zone: &mut Draft,
         settings: &Settings,
         time_ms: u64,
         has_room: bool,
+        gap_ms: u64,
     ) {
         let lap_length_ms = lap_length_ms(settings);
         // However long an outage was, one lap makes up for it.
@@ -91,7 +96,8 @@ impl Renewal {
             key[..8].copy_from_slice(&(position as u64).to_be_bytes());
             key.max(self.cursor)
         });
-        let max_leaves = if is_urgent && has_room { BATCH_LEAVES } else { STEP_LEAVES };
+        let step_leaves = (gap_ms as usize).clamp(MIN_STEP_LEAVES, STEP_LEAVES);
+        let max_leaves = if is_urgent && has_room { BATCH_LEAVES } else { step_leaves };
         let stopped_at = zone.renew(&self.cursor, until.as_ref(), max_leaves);
         self.behind = stopped_at.is_some() || until.is_none();
         self.put_off_ms = if self.behind { self.put_off_ms + excess_ms } else { 0 };

@@ -281,7 +281,8 @@ impl Ledger {
         if whole {
             let settings = &self.cluster.genesis.settings;
             let time_ms = self.progress.clock.signing_ms;
-            self.progress.renewal.renew(&mut self.zone, settings, time_ms, block.sign_more);
+            let gap_ms = steady_ms.saturating_sub(self.written.0.clock.steady_ms);
+            self.progress.renewal.renew(&mut self.zone, settings, time_ms, block.sign_more, gap_ms);
         }
         let updates::Results { decided, deferred, crowded_out } = results;
         history::drop_oldest_pages(&mut self.books);

@@ -59,7 +59,7 @@ fn one_lap_in_small_versions_makes_up_for_any_outage() {
     log.idle(LIFETIME_S * 1000 / 10);
     log.time_ms += 20 * LIFETIME_S * 1000;
     let mut signatures = 0;
-    while let Some(executed) = log.idle(0) {
+    while let Some(executed) = log.idle(250) {
         assert!(executed.zone.messages().len() < 300, "renewal would hold up updates");
         signatures += executed.zone.messages().len();
         assert!(signatures < 1_100, "more than one lap");
@@ -125,6 +125,18 @@ fn after_a_long_stop_the_apex_comes_first_and_the_rest_in_batches_beside_updates
     }
     assert!(fractions.len() <= 4 && fractions.is_sorted() && fractions[0] < 0.1, "{fractions:?}");
     assert!(earliest_expiry_s(&log) >= now_s + LIFETIME_S && failures(&log, true) == 0);
+}
+
+/// Blocks are 10 ms apart here, and a leaf takes 117 µs of one core.
+#[test]
+fn the_steps_of_a_renewal_that_is_behind_take_little_of_the_time_between_quick_blocks() {
+    for stop_s in [LIFETIME_S / 8, 20 * LIFETIME_S] {
+        let mut log = Log::serving(1, 4_000);
+        log.idle(stop_s * 1000);
+        let versions = (0..10).filter_map(|_| log.idle(0));
+        let signatures: usize = versions.map(|it| it.zone.messages().len()).sum();
+        assert!(signatures * 117 < 100_000 / 3, "{signatures} signatures in 100 ms");
+    }
 }
 
 #[test]

@@ -34,8 +34,10 @@ use tokio::sync::oneshot;
 /// A replica stops voting when ordering has run this far ahead of its seals, which bounds the
 /// finalized blocks that it holds. The [throttle](super::throttle) bounds the others.
 const MAX_UNSEALED_BLOCKS: u64 = 256;
-/// Batches of the first signing, or of an urgent renewal, in the pipeline at once.
-const MAX_BATCHES: usize = 6;
+/// Batches of the first signing in the pipeline at once.
+const MAX_FIRST_BATCHES: usize = 6;
+/// The same for an urgent renewal, behind which updates wait.
+const MAX_BATCHES: usize = 2;
 
 type View = Context<Digest, PublicKey>;
 
@@ -123,14 +125,20 @@ impl<E: Runtime> Inner<E> {
         loop {
             let (executed, sealed) =
                 (self.shared.head.get().progress.height, self.shared.sealed.height());
-            let wants_batches = self.shared.head.with(|head| {
-                head.affairs.zone_key(&self.shared.cluster).is_some()
-                    && head.progress.renewal.wants_batches()
+            let max_batches = self.shared.head.with(|head| {
+                let renewal = &head.progress.renewal;
+                match head.affairs.zone_key(&self.shared.cluster) {
+                    Some(_) if !renewal.whole => MAX_FIRST_BATCHES,
+                    Some(_) if renewal.wants_batches() => MAX_BATCHES,
+                    _ => 0,
+                }
             });
-            let unsealed = self.ancestors(parent, sealed);
-            block.sign_more =
-                wants_batches && unsealed.filter(|held| held.block.sign_more).count() < MAX_BATCHES;
-            let arrivals = self.intake.fill(&mut block, &self.proposed(parent), parent_time_ms);
+            let unsealed = || self.ancestors(parent, sealed);
+            let own_us = self.intake.cost_us_of(block.leader, unsealed());
+            block.sign_more = own_us + Block::BATCH_COST_US <= Block::MAX_COST_US
+                && unsealed().filter(|held| held.block.sign_more).count() < max_batches;
+            let proposed = self.proposed(parent);
+            let arrivals = self.intake.fill(&mut block, &proposed, parent_time_ms, own_us);
             let said = block.notices.len() + block.hellos.len() + block.mandates.len();
             if block.sign_more || block.updates.len() + said > 0 {
                 break;
@@ -210,6 +218,12 @@ impl<E: Runtime> Inner<E> {
             self.ctx.sleep(self.shared.timing.exchange).await;
         }
         self.wait_for_signers(view.round).await;
+        // An honest leader may have seen a seal a little sooner.
+        let mut sealed = self.shared.sealed.height();
+        while !self.intake.has_room_for(&held, self.ancestors(parent, sealed)) {
+            self.shared.sealed.after(sealed).await;
+            sealed = self.shared.sealed.height();
+        }
         self.accept(&held);
         tracing::debug!(height = block.height, updates = block.updates.len(), "accepted a block");
         let review = self.review(&held);
@@ -219,7 +233,12 @@ impl<E: Runtime> Inner<E> {
 
     fn review(&self, held: &Held) -> super::Proposal {
         let (proposed, grace) = (self.proposed(held.block.parent), self.shared.timing.retry);
-        self.intake.review(held, &proposed, (now_ms(&self.ctx), grace))
+        let review = self.intake.review(held, &proposed, (now_ms(&self.ctx), grace));
+        // A leader with much unsealed may have run out of room.
+        let unsealed = self.ancestors(held.digest, self.shared.sealed.height());
+        let own_us = self.intake.cost_us_of(held.block.leader, unsealed);
+        let had_room = own_us + Block::MAX_SIGNER_COST_US <= Block::MAX_COST_US;
+        super::Proposal { censors: review.censors && had_room, ..review }
     }
 
     fn view_ended(&self, round: Round, has_block: bool) {
@@ -374,8 +393,7 @@ mod tests {
 
     /// With half a core for each replica. The time for a name is from `journal/long-stops.md`.
     #[test]
-    #[should_panic(expected = "an update waits")]
-    fn known_bug_57_updates_wait_behind_the_batches_of_an_urgent_renewal() {
+    fn updates_do_not_wait_long_behind_the_batches_of_an_urgent_renewal() {
         const NAME: Duration = Duration::from_micros(2 * 117);
         let mut log = Log::serving(1, 4_000);
         log.idle(1_000 * u64::from(log.cluster.genesis.settings.signature_lifetime_s));

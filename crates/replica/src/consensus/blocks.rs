@@ -61,15 +61,26 @@ pub struct Held {
     /// When this replica first kept it, and when it knew it to be finalized.
     pub kept_at: OnceLock<Duration>,
     pub finalized_at: OnceLock<Duration>,
+    /// See [`Intake::cost_us`](crate::mempool::Intake::cost_us).
+    pub cost_us: OnceLock<u32>,
 }
 
 impl Held {
     pub fn new(block: Arc<Block>) -> Arc<Self> {
         let fingerprints = block.updates.iter().map(|update| fingerprint(update)).collect();
         let notices = block.notices.iter().map(notice_fingerprint).collect();
-        let (digest, (kept_at, finalized_at)) = (block.digest(), Default::default());
+        let (digest, (kept_at, finalized_at, cost_us)) = (block.digest(), Default::default());
         let bytes = borsh::object_length(&block).unwrap_or(Block::MAX_BYTES);
-        Arc::new(Self { digest, bytes, fingerprints, notices, kept_at, finalized_at, block })
+        Arc::new(Self {
+            digest,
+            bytes,
+            fingerprints,
+            notices,
+            kept_at,
+            finalized_at,
+            cost_us,
+            block,
+        })
     }
 }
 

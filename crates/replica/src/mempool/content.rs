@@ -12,9 +12,10 @@ use crate::consensus::{Held, Proposal};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use septet_ledger::{Block, BlockLimits, Flaw, State, update::Request};
+use septet_ledger::{Block, BlockLimits, Flaw, Site, State, update::Request};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -22,15 +23,20 @@ use std::{
 pub(super) const NOTICE_BYTES: usize = Block::MAX_BYTES / 4;
 /// A voter checks unknown signatures at random, until so many were good or more were forged.
 const SPOT_CHECKS: usize = 8;
+/// While a leader has less than this unsealed, it takes the updates of registrars with little waiting
+/// even if the window is full. Hostile leaders could otherwise keep it full, and all others out.
+const RESERVED_US: u32 = 100_000;
 
 impl Intake {
     /// Fills `block` with what is waiting and not among the `proposed`, which its unpublished
-    /// ancestors hold. Returns a token for [`Self::arrival_after`].
+    /// ancestors hold. `own_us` is the cost of this leader's unsealed blocks among them. Returns a
+    /// token for [`Self::arrival_after`].
     pub fn fill(
         &self,
         block: &mut Block,
         proposed: &BTreeSet<Fingerprint>,
         parent_time_ms: u64,
+        own_us: u32,
     ) -> u64 {
         self.try_check_waiting();
         let shared = &*self.shared;
@@ -49,7 +55,8 @@ impl Intake {
         block.mandates.truncate(Block::MAX_MANDATES);
         let time_ms = shared.date_to_propose(parent_time_ms, &block.mandates);
         if !self.is_out_of_memory() {
-            block.updates = self.pool.with(|pool| pool.choose(proposed, signers, time_ms));
+            let limits = BlockLimits::at(time_ms).beside(own_us + block.batch_cost_us());
+            block.updates = self.pool.with(|pool| pool.choose(proposed, signers, limits));
         }
         arrivals
     }
@@ -62,17 +69,41 @@ impl Intake {
         self.try_check_waiting();
         let ((exposed, known), origin) =
             (self.find_all(&held.fingerprints), &self.shared.cluster.origin);
-        let (mut limits, mut unchecked) = (BlockLimits::at(held.block.time_ms), Vec::new());
+        let mut limits = BlockLimits::at(held.block.time_ms).beside(held.block.batch_cost_us());
+        let mut unchecked = Vec::new();
         for (bytes, known) in held.block.updates.iter().zip(known) {
             match known {
                 Some(update) => limits.add(update.request())?,
                 None => unchecked.push(limits.add_bytes(bytes, origin)?),
             }
         }
+        held.cost_us.get_or_init(|| limits.cost_us());
         match exposed.is_some_and(|exposed| is_mostly_forged(unchecked, &exposed, rng)) {
             true => Err(Flaw::Forgeries),
             false => Ok(()),
         }
+    }
+
+    /// What a block that has won votes costs a replica at most.
+    pub fn cost_us(&self, held: &Held) -> u32 {
+        let parse = |bytes: &Bytes| Request::parse(bytes.clone(), &self.shared.cluster.origin);
+        let updates = held.block.updates.iter().flat_map(parse).map(|update| update.cost_us());
+        *held.cost_us.get_or_init(|| updates.fold(held.block.batch_cost_us(), u32::saturating_add))
+    }
+
+    /// The cost of the blocks of `leader` among the `unsealed`.
+    pub fn cost_us_of(&self, leader: Site, unsealed: impl Iterator<Item = Arc<Held>>) -> u32 {
+        let own = unsealed.filter(|held| held.block.leader == leader);
+        own.fold(0, |sum_us, held| Block::MAX_COST_US.min(sum_us + self.cost_us(&held)))
+    }
+
+    /// Whether a voter may accept a block that has passed [`Self::check`], after these ancestors.
+    ///
+    /// Rule: all unsealed blocks of one leader together cost no more than one block may. So its work
+    /// follows what the signers get done, and no backlog of it builds up ahead of others' updates.
+    pub fn has_room_for(&self, held: &Held, unsealed: impl Iterator<Item = Arc<Held>>) -> bool {
+        let cost_us = self.cost_us(held);
+        cost_us == 0 || cost_us + self.cost_us_of(held.block.leader, unsealed) <= Block::MAX_COST_US
     }
 
     /// The updates of a block that may win votes need not be passed on before `until_ms`.
@@ -137,20 +168,20 @@ impl Intake {
 }
 
 impl Pool {
-    /// The updates for a block of the date `time_ms`.
+    /// The updates for a block.
     pub(super) fn choose(
         &mut self,
         proposed: &BTreeSet<Fingerprint>,
         signers: Signers,
-        time_ms: u64,
+        mut limits: BlockLimits,
     ) -> Vec<Bytes> {
         let mut in_flight = self.in_flight(proposed, signers);
-        let (mut limits, mut chosen) = (BlockLimits::at(time_ms), Vec::new());
-        let mut passed_over = BTreeSet::new();
+        let (mut chosen, mut passed_over) = (Vec::new(), BTreeSet::new());
         for due in self.queue.due(signers.now) {
             let pending = &self.pending[&due.arrival];
+            let is_reserved = limits.cost_us() < RESERVED_US && due.queue_us < QUANTUM_US;
             if proposed.contains(&pending.fingerprint)
-                || !in_flight.has_room(pending.owner)
+                || !(is_reserved || in_flight.has_room(pending.owner))
                 || passed_over.contains(&pending.owner)
             {
                 continue;

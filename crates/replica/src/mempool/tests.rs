@@ -8,7 +8,7 @@ use super::{
 };
 use rand::{SeedableRng, rngs::StdRng};
 use septet_ledger::{
-    Barred, Block, Decided, Flaw, MAX_UPDATE_LIFETIME_S, Registrar,
+    Barred, Block, BlockLimits, Decided, Flaw, MAX_UPDATE_LIFETIME_S, Registrar,
     operators::Action,
     testing::{Log, registrar_key, site_key},
     update::{Refusal, Request, sign},
@@ -96,7 +96,8 @@ fn expose(pool: &mut Pool, log: &Log) -> Vec<Answer> {
 fn choose(pool: &mut Pool, log: &Log, ancestors: &[Bytes], after_ms: u64) -> Vec<Bytes> {
     let proposed: BTreeSet<_> = ancestors.iter().map(|update| fingerprint(update)).collect();
     let now = START + Duration::from_millis(after_ms);
-    pool.choose(&proposed, Signers { sealed_height: 0, usual_time: USUAL_TIME, now }, log.time_ms)
+    let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
+    pool.choose(&proposed, signers, BlockLimits::at(log.time_ms))
 }
 
 /// A voter's verdict, when it has none of the updates.
@@ -217,7 +218,7 @@ fn on_a_slow_machine_a_backlog_gets_the_spare_time_and_holds_up_nobody() {
         wait_from(&mut pool, 2, &small, now);
         let sealed_height = sealed_at.iter().filter(|at| **at <= now).count() as u64 - 1;
         let signers = Signers { sealed_height, usual_time: USUAL_TIME, now };
-        let block = pool.choose(&BTreeSet::new(), signers, log.time_ms);
+        let block = pool.choose(&BTreeSet::new(), signers, BlockLimits::at(log.time_ms));
         assert!(block.contains(&small));
 
         let decided = Vec::from_iter(block.iter().map(|update| {
@@ -269,7 +270,7 @@ fn an_overload_makes_blocks_small_and_then_the_queue_short_until_it_is_over() {
     }
     let id = request(&ordinary(&log, 99, 0)).id();
     pool.executed(1, &[Decided { id, owner: Owner(99), cost_us: 500, is_saved: true }], START);
-    assert_eq!([100, 300].map(|ms| choose(&mut pool, &log, &[], ms).len()), [30, 10]);
+    assert_eq!([100, 300].map(|ms| choose(&mut pool, &log, &[], ms).len()), [15, 10]);
     pool.decided.clear();
     let admitted_at = |pool: &mut Pool, ms, is_moving| {
         let now = START + Duration::from_millis(ms);
@@ -281,7 +282,7 @@ fn an_overload_makes_blocks_small_and_then_the_queue_short_until_it_is_over() {
     assert_eq!(admitted_at(&mut pool, 400, true), [true, true]);
     assert_eq!(admitted_at(&mut pool, 4_000, true), [false, true]);
     assert_eq!(admitted_at(&mut pool, 6_000, false), [true, true], "an outage is no overload");
-    assert_eq!([8_000, 10_000].map(|ms| choose(&mut pool, &log, &[], ms).len()), [10, 30]);
+    assert_eq!([8_000, 10_000].map(|ms| choose(&mut pool, &log, &[], ms).len()), [10, 15]);
 }
 
 #[test]
@@ -301,8 +302,7 @@ fn a_voter_refuses_a_block_beyond_any_limit() {
 
 /// Two hostile leaders in a row, with seven registrars' keys, beside replicas of one core.
 #[test]
-#[should_panic(expected = "an update can take")]
-fn known_bug_57_voters_accept_more_work_from_hostile_leaders_than_two_seconds_leave() {
+fn voters_accept_no_more_work_from_hostile_leaders_than_two_seconds_leave() {
     let log = Log::serving(1, 1);
     let all = (1..=7).flat_map(|owner| (0..4).map(move |id| (owner, id)));
     let mut updates = Vec::from_iter(all.map(|whose| padded(&log, whose, 60, 16_000)));
@@ -313,6 +313,53 @@ fn known_bug_57_voters_accept_more_work_from_hostile_leaders_than_two_seconds_le
     let work = Duration::from_micros(updates.into_iter().map(cost).map(|us: u64| us).sum());
     let longest = crate::Timing::new(&Default::default()).bound(2) + 2 * work;
     assert!(longest <= Duration::from_secs(2), "an update can take {longest:?}");
+}
+
+/// Replicas of one core, whose signers have not been behind yet.
+#[test]
+#[should_panic(expected = "an update waits behind")]
+fn known_bug_57_colluding_registrars_add_a_full_window_to_the_work_of_hostile_leaders() {
+    let (log, mut pool, mut proposed) = (Log::serving(1, 1), Pool::default(), Vec::new());
+    for (owner, id) in (1..=7).flat_map(|owner| (0..20).map(move |id| (owner, id))) {
+        wait(&mut pool, owner, padded(&log, (owner, id), 60, 16_000));
+    }
+    (0..5).for_each(|_| proposed.extend(choose(&mut pool, &log, &proposed, 400)));
+    let honest_us: u32 = proposed.iter().map(|update| request(update).cost_us()).sum();
+    let work = Duration::from_micros((honest_us + 2 * Block::MAX_COST_US).into());
+    assert!(work <= Duration::from_secs(2), "an update waits behind {work:?} of work");
+}
+
+#[test]
+fn a_leader_has_one_blocks_work_unsealed_however_many_turns_it_has() {
+    let (log, intake) = (Log::serving(1, 1), intake());
+    let block = |leader, keys, sign_more| {
+        let all = (1..=keys).flat_map(|owner| (0..4).map(move |id| (owner, id)));
+        let updates = all.map(|whose| padded(&log, whose, 60, 16_000)).collect();
+        Held::new(Block { leader, updates, sign_more, ..Block::default() }.into())
+    };
+    let unsealed = [block(6, 2, false), block(7, 3, false), block(6, 1, false)];
+    let has_room = |held: Arc<Held>| intake.has_room_for(&held, unsealed.iter().cloned());
+    assert!(!has_room(block(6, 1, false)) && !has_room(block(6, 0, true)));
+    assert!(has_room(block(6, 0, false)) && has_room(block(1, 3, false)));
+    assert!(intake.has_room_for(&block(6, 2, false), unsealed[1..].iter().cloned()));
+}
+
+/// The signers are behind with what two hostile leaders keep unsealed, which is more than the window.
+#[test]
+fn hostile_leaders_that_keep_the_window_full_keep_no_small_update_out() {
+    let (log, mut pool) = (Log::serving(1, 1), Pool::default());
+    let (id, cost_us) = (request(&ordinary(&log, 99, 0)).id(), Block::MAX_SIGNER_COST_US);
+    let stuffing = |owner| Decided { id, owner: Owner(owner), cost_us, is_saved: true };
+    (1..=2).for_each(|height| pool.executed(height, &[11, 12, 13].map(stuffing), START));
+    (0..4).for_each(|id| drop(wait(&mut pool, 11, padded(&log, (11, id), 60, 16_000))));
+    let small = wait(&mut pool, 2, ordinary(&log, 2, 0));
+    assert_eq!(choose(&mut pool, &log, &[], 400), [small]);
+
+    // That room has an end too.
+    let now = START + Duration::from_millis(400);
+    let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
+    let limits = BlockLimits::at(log.time_ms).beside(Block::MAX_COST_US / 2);
+    assert!(pool.choose(&BTreeSet::new(), signers, limits).is_empty());
 }
 
 #[test]
@@ -433,7 +480,7 @@ fn an_order_that_takes_the_date_back_passes_all_others() {
     }
     let (back, mut block) =
         (order(Action::TakeDateBack { not_before_s: 0, odometer_s: 0 }, 0), Block::default());
-    intake.fill(&mut block, &BTreeSet::new(), 0);
+    intake.fill(&mut block, &BTreeSet::new(), 0, 0);
     assert_eq!(block.mandates[0], back);
 }
 
@@ -714,7 +761,7 @@ fn each_update_of_a_batch_gets_its_own_answer_and_a_block_needs_no_tick_to_take_
     assert_eq!(intake.pending(), 0);
 
     let mut block = Block::default();
-    intake.fill(&mut block, &BTreeSet::new(), log.time_ms);
+    intake.fill(&mut block, &BTreeSet::new(), log.time_ms, 0);
     assert!(!block.updates.is_empty() && genuine.starts_with(&block.updates));
     let rcodes = replies.iter_mut().map(|it| Some(it.try_recv().ok()?.verdict.rcode.to_int()));
     assert_eq!(Vec::from_iter(rcodes), [&[Some(9), None].repeat(9)[..], &[Some(0)]].concat());

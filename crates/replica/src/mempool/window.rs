@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-/// All registrars together may have so many cores' work in flight, and one full block unless the
+/// All registrars together may have so many cores' work in flight, and two full blocks unless the
 /// window is tight.
 const CORES_FOR_ALL: u64 = 3;
 /// One registrar may have so many at most.
@@ -130,7 +130,8 @@ impl Window {
         }
         let (is_tight, tight_all_us) =
             (signers.now < self.tight_until, signers.work_us(CORES_FOR_ALL));
-        let max_all_us = tight_all_us + if is_tight { 0 } else { Block::MAX_COST_US.into() };
+        let max_all_us =
+            tight_all_us + if is_tight { 0 } else { 2 * u64::from(Block::MAX_COST_US) };
         let max_each_us = signers.work_us(CORES_FOR_ONE).max(Block::MAX_SIGNER_COST_US.into());
         let (by_owner, proven_us) = (BTreeMap::new(), self.proven_us(signers));
         let mut flight = InFlight {
