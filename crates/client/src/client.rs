@@ -12,6 +12,7 @@ use septet_ledger::{
     Site,
     update::{Refusal, limits::MAX_MESSAGE_BYTES},
 };
+use septet_server::{BEHIND_UNKNOWN, Sequencer};
 use std::{
     pin::pin,
     sync::Arc,
@@ -19,7 +20,7 @@ use std::{
 };
 use tokio::{
     sync::{SetOnce, mpsc},
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 /// A replica that cannot order an update says SERVFAIL sooner than this.
@@ -35,11 +36,16 @@ const SIGN_AGAIN: Duration = Duration::from_millis(750);
 
 /// Connections to all replicas of a cluster. Clones share them, and may have thousands of
 /// updates in flight. Each replica has its own queue, so one that stalls holds up no other.
+///
+/// Updates of the same name, or of names above and below each other, take effect in the order in which
+/// their submissions were first polled: the later is sent only when the earlier has its outcome.
+/// If that stays unknown, the later is not sent, and its outcome is unknown too.
 #[derive(Clone)]
 pub struct Client {
     links: Arc<[(Site, Link)]>,
     /// None if the cluster file has no zone key.
     trust: Option<Arc<Trust>>,
+    sequencer: Option<Sequencer>,
 }
 
 impl Client {
@@ -53,13 +59,20 @@ impl Client {
     pub fn with_patience(cluster: &Cluster, patience: Duration) -> Self {
         let links = cluster.replicas.iter().map(|r| (r.id, Link::spawn(r.dns_address(), patience)));
         let trust = cluster.zone_key().map(|key| Arc::new(Trust::new(cluster.origin.clone(), key)));
-        Self { links: links.collect(), trust: trust.ok() }
+        Self { links: links.collect(), trust: trust.ok(), sequencer: Some(Sequencer::default()) }
+    }
+
+    /// Makes it, and its siblings, send every update at once, in an order that a hostile site can
+    /// change. That suits updates of many senders, which must not wait for each other.
+    pub fn unordered(self) -> Self {
+        Self { sequencer: None, ..self }
     }
 
     /// A client with connections of its own, as each registrar of a gateway should have. It shares
     /// with this one the seals and signatures that either has verified.
     pub fn sibling(&self, cluster: &Cluster) -> Self {
-        Self { trust: self.trust.clone(), ..Self::new(cluster) }
+        let sequencer = self.sequencer.as_ref().map(|_| Sequencer::default());
+        Self { trust: self.trust.clone(), sequencer, ..Self::new(cluster) }
     }
 
     /// Sends the update to all replicas until f+1 sign the same final answer. Gives up at
@@ -85,7 +98,16 @@ impl Client {
         };
         let deadline = deadline.into().min(last_safe_moment(update));
         let mut tally = Tally::new(trust, update);
+        let place = self.sequencer.as_ref().map(|it| it.enter(update.bytes()));
+        if let Some(place) = &place
+            && timeout_at(deadline, place.turn()).await != Ok(true)
+        {
+            let reason = Some(BEHIND_UNKNOWN.into());
+            return (Outcome::Unknown { until: update.expiry(), reason }, None);
+        }
         let settled = self.ask_until(deadline, update, &mut tally).await;
+        let is_known = settled.as_ref().is_some_and(|it| !matches!(it.0, Outcome::Unknown { .. }));
+        place.into_iter().for_each(|place| place.leave(is_known));
         settled.unwrap_or_else(|| (tally.give_up(SystemTime::now()), None))
     }
 

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use crate::listener::{end_turn, end_turn_if_long};
 use crate::lobby::Lobby;
 use crate::rush::{Rush, Standing};
+use crate::sequencer::{Place, Sequencer};
 use crate::settings::Networks;
 use crate::{Slot, respond};
 
@@ -48,6 +49,12 @@ pub trait Updates: Send + Sync + 'static {
     /// Whether another sender already waits here for this update. Whoever has seen an update can
     /// send it again, so only its first sender is taken for a registrar.
     fn is_copy(&self, _message: &Bytes) -> bool {
+        false
+    }
+
+    /// Whether the message says that its sender hands it to every site. Holding it back here would
+    /// then keep no order, so that is left to the sender.
+    fn is_sent_to_all(&self, _message: &Bytes) -> bool {
         false
     }
 }
@@ -81,6 +88,10 @@ pub const BUSY_ERROR: u16 = 49_152;
 pub const OVER_SHARE_ERROR: u16 = 49_153;
 /// The text of [`BUSY_ERROR`].
 pub const BUSY: &str = "too many updates are waiting: send the same bytes again later";
+
+/// The reason given with SERVFAIL to an update that was [held back](Sequencer) and never passed on.
+pub const BEHIND_UNKNOWN: &str =
+    "an earlier update of the same name has no outcome: send both again, in their order";
 
 /// The reason given with SERVFAIL to a forgery that is dated ahead: its key may yet be admitted.
 pub const KEY_MAY_COME: &str =
@@ -149,8 +160,9 @@ pub struct Clerk<To> {
     bell: mpsc::UnboundedReceiver<()>,
     updates: Arc<dyn Updates>,
     unchecked: Arc<Unchecked<To>>,
-    /// Both are None if it serves many senders, whom it cannot make wait for one.
+    /// All three are None if it serves many senders, whom it cannot make wait for one.
     standing: Option<Standing>,
+    sequencer: Option<Sequencer>,
     slot: Option<Arc<Slot>>,
     /// Its one sender's last verdict was for a genuine update that nobody had brought before.
     is_proven: bool,
@@ -176,8 +188,8 @@ impl<To> Intake<To> {
             shrunk: Notify::new(),
         });
         let intake = Intake { bell: sender, unchecked: unchecked.clone() };
-        let (standing, slot, is_proven) = Default::default();
-        (intake, Clerk { bell: receiver, updates, unchecked, standing, slot, is_proven })
+        let (standing, sequencer, slot, is_proven) = Default::default();
+        (intake, Clerk { bell: receiver, updates, unchecked, standing, sequencer, slot, is_proven })
     }
 
     /// Whether a sender that can be made to wait should be.
@@ -207,18 +219,23 @@ impl<To> Clerk<To> {
 
     /// The part of that which needs no listener.
     pub(crate) fn in_rush(self, rush: &Rush) -> Self {
-        Self { standing: Some(rush.standing()), ..self }
+        Self { standing: Some(rush.standing()), sequencer: Some(Sequencer::default()), ..self }
     }
 
     /// Passes each reply to `deliver` as soon as its verdict is in.
     pub async fn run(mut self, mut deliver: impl FnMut(To, Vec<u8>)) {
         let (mut verdicts, mut rest) = (FuturesUnordered::new(), None);
+        // The next update, until its turn has come. No later one passes it.
+        let mut next: Option<(Waiting<To>, Option<Place>)> = None;
         loop {
+            let place = next.as_ref().and_then(|(_, place)| place.as_ref());
             let is_resting = Option::is_some(&rest);
             tokio::select! {
                 biased;
-                Some((waiting, (verdict, was_first), is_taken)) = verdicts.next() => {
+                Some((waiting, (verdict, was_first), is_taken, place)) = verdicts.next() => {
                     let Waiting::<To> { message, from, to } = waiting;
+                    let Verdict { rcode, .. } = verdict;
+                    Option::into_iter(place).for_each(|it: Place| it.leave(rcode != Rcode::SERVFAIL));
                     self.slot.iter().filter(|_| is_taken).for_each(|it| it.update_decided());
                     // Being turned away says nothing against a sender, and must stay cheap.
                     let stays_proven = self.is_proven && Verdict::lacks_room(&verdict);
@@ -230,19 +247,35 @@ impl<To> Clerk<To> {
                     deliver(to, respond::to_update(&message, &verdict));
                 }
                 Some(()) = OptionFuture::from(rest.as_mut()) => rest = None,
-                Some(()) = self.bell.recv(), if !is_resting => {
+                Some(()) = self.bell.recv(), if !is_resting && next.is_none() => {
                     let waiting = self.unchecked.with(Lobby::call).expect("it has rung");
                     self.unchecked.shrunk.notify_one();
+                    let place = self.place_of(&waiting.message);
+                    next = Some((waiting, place));
+                }
+                may_go = OptionFuture::from(place.map(Place::turn)), if next.is_some() => {
+                    let (waiting, place) = next.take().expect("it has waited");
+                    if may_go == Some(false) {
+                        let reason = Some((0, BEHIND_UNKNOWN.into()));
+                        let verdict = Verdict { rcode: Rcode::SERVFAIL, reason, option: None };
+                        deliver(waiting.to, respond::to_update(&waiting.message, &verdict));
+                        continue;
+                    }
                     let (verdict, submission) = self.submit(&waiting.message);
                     let is_taken = submission == Submission::Taken;
                     self.slot.iter().filter(|_| is_taken).for_each(|it| it.update_taken());
                     let waiting = waiting.into_stub();
-                    verdicts.push(async move { (waiting, verdict.await, is_taken) });
+                    verdicts.push(async move { (waiting, verdict.await, is_taken, place) });
                     rest = self.give_way(submission == Submission::Forged).await;
                 }
                 else => return,
             }
         }
+    }
+
+    fn place_of(&self, message: &Bytes) -> Option<Place> {
+        let sequencer = self.sequencer.as_ref().filter(|_| !self.updates.is_sent_to_all(message));
+        sequencer.map(|it| it.enter(message))
     }
 
     /// A proven sender is believed until a verdict shows otherwise, which takes one batch at most.
@@ -288,7 +321,10 @@ impl<To> Clerk<To> {
 
 #[cfg(test)]
 mod tests {
+    use tokio::sync::oneshot;
+
     use super::*;
+    use crate::sequencer::tests::deleting;
 
     impl Updates for Verdict {
         fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
@@ -322,6 +358,38 @@ mod tests {
         };
         clerk.run(deliver).await;
         assert_eq!(order, Vec::from_iter(0..40));
+    }
+
+    /// Hands each update to the test, as gossip hands it to a hostile site.
+    impl Updates for mpsc::UnboundedSender<oneshot::Sender<Rcode>> {
+        fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
+            let (sender, rcode) = oneshot::channel();
+            self.send(sender).unwrap();
+            rcode.map(|it| Verdict { rcode: it.unwrap(), reason: None, option: None }).boxed()
+        }
+    }
+
+    #[test]
+    fn no_peer_is_shown_an_update_while_an_earlier_one_of_its_name_and_connection_is_open() {
+        let (site, mut shown) = mpsc::unbounded_channel::<oneshot::Sender<Rcode>>();
+        let (intake, clerk) = Intake::new(Arc::new(site), Networks::default());
+        for (number, name) in ["ink", "pen", "Ink", "INK"].into_iter().enumerate() {
+            assert!(intake.offer(&deleting(&[name]), [0; 4].into(), number));
+        }
+        let mut replies = Vec::new();
+        let deliver = |number, reply: Vec<u8>| replies.push((number, reply[3] & 0xf));
+        let mut clerk = Box::pin(clerk.in_rush(&Rush::default()).run(deliver));
+        let mut take = || {
+            (0..10).for_each(|_| assert!(clerk.as_mut().now_or_never().is_none()));
+            Vec::from_iter(std::iter::from_fn(|| shown.try_recv().ok()))
+        };
+        let [first, _other] = take().try_into().expect("the later update has been passed on");
+        first.send(Rcode::YXDOMAIN).unwrap();
+        let [second] = take().try_into().unwrap();
+        second.send(Rcode::SERVFAIL).unwrap();
+        assert!(take().is_empty());
+        drop(clerk);
+        assert_eq!(replies, [(0, 6), (2, 2), (3, 2)]);
     }
 
     #[tokio::test]

@@ -18,6 +18,7 @@ mod respond;
 mod room;
 mod rush;
 mod secondaries;
+mod sequencer;
 pub mod settings;
 mod sockets;
 mod stop;
@@ -46,12 +47,13 @@ use crate::front::Front;
 pub use crate::hatch::{Entrance, Hatch, Porter};
 use crate::intake::Intake;
 pub use crate::intake::{
-    BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Updates, Verdict,
+    BEHIND_UNKNOWN, BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Updates, Verdict,
 };
 pub use crate::listener::{Capacity, Listener, Slot, source_of};
 pub use crate::respond::{OUTAGE, Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{Serials, TRANSFER_PROHIBITED};
+pub use crate::sequencer::{Place, Sequencer};
 pub use crate::settings::Settings;
 pub use crate::sockets::{Sockets, listen_even_if_absent, make_room_for_files};
 pub use crate::stop::{Grace, Server};

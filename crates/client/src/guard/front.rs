@@ -5,9 +5,9 @@ use super::{
     Sender,
     worker::{Worker, failure},
 };
-use domain::base::iana::OptRcode;
+use domain::base::iana::{ExtendedErrorCode, OptRcode, Rcode};
 use futures::{StreamExt, stream};
-use septet_server::{Capacity, Entrance, Limits, Listener, Slot};
+use septet_server::{BEHIND_UNKNOWN, Capacity, Entrance, Limits, Listener, Place, Sequencer, Slot};
 use septet_zone::answer::{Query, TCP_REPLY_BYTES, Transport};
 use std::{io, net, sync::Arc, time::Duration};
 use tokio::{
@@ -115,8 +115,10 @@ async fn converse(
         };
         Some(((message, place), reader))
     });
-    let respond = |(message, place): (Vec<u8>, _)| async move {
-        (worker.respond(&message, from).await, place)
+    let sequencer = Sequencer::default();
+    let respond = |(message, place): (Vec<u8>, _)| {
+        let in_order = sequencer.enter(&message);
+        async move { (respond_in_turn(worker, &message, from, in_order).await, place) }
     };
     let mut replies = messages.map(respond).buffer_unordered(MAX_PIPELINED).boxed();
     while let Some((reply, _place)) = replies.next().await {
@@ -126,4 +128,20 @@ async fn converse(
         }
     }
     Ok(())
+}
+
+/// No site sees an update before the connection's earlier ones of the same names have their outcomes.
+async fn respond_in_turn(
+    worker: &Worker,
+    message: &[u8],
+    from: Sender,
+    place: Place,
+) -> Option<Vec<u8>> {
+    if !place.turn().await {
+        let reason = (ExtendedErrorCode::OTHER, BEHIND_UNKNOWN);
+        return Some(failure(&Query::parse(message)?, OptRcode::SERVFAIL, Some(reason)));
+    }
+    let reply = worker.respond(message, from).await?;
+    place.leave(reply.get(3).is_some_and(|flags| flags & 0xf != Rcode::SERVFAIL.to_int()));
+    Some(reply)
 }

@@ -53,7 +53,7 @@ impl Gateway {
         requires_tsig: bool,
         signed: Signed,
     ) -> Self {
-        let client = Client::new(cluster);
+        let client = Client::new(cluster).unordered();
         let (own, relayed) = (Lane::new(client.sibling(cluster)), Relay::new(cluster, client));
         let (origin, errands) = (cluster.origin.clone(), Errands::new(signed).into());
         Self { own, relayed, origin, key, requires_tsig, errands }

@@ -130,7 +130,7 @@ async fn updates_that_found_no_room_all_get_their_turn_again() {
             reply(site, 4, update, if is_new { full } else { SAVED })
         })
     };
-    let client = Client::new(&cluster(join_all([1, 2, 3, 4].map(full_at_first)).await));
+    let client = Client::new(&cluster(join_all([1, 2, 3, 4].map(full_at_first)).await)).unordered();
     let submit = |_| spawn_submit(&client, &sign(DEFAULT_LIFETIME));
     for outcome in join_all((0..50).map(submit)).await {
         assert!(matches!(outcome, Ok(Outcome::Saved { .. })), "{outcome:?}");
@@ -191,7 +191,8 @@ async fn a_late_reply_is_not_taken_for_another_update_with_its_id() {
     let refused = (Rcode::REFUSED, 0, "");
     let (_stalled, stalled) = listen().await;
     let (second_listener, second_port) = listen().await;
-    let client = Client::with_patience(&cluster([port, second_port, stalled, DEAD]), FOREVER);
+    let client =
+        Client::with_patience(&cluster([port, second_port, stalled, DEAD]), FOREVER).unordered();
 
     // The first update is sent to both sites, and then given up.
     let abandoned = spawn_submit(&client, &first);
@@ -224,7 +225,7 @@ async fn a_stalled_site_with_a_full_queue_holds_up_nobody() {
     };
     let (_stalled, stalled) = listen().await;
     let ports = [stalled, DEAD, replica(respond(3)).await, replica(respond(4)).await];
-    let client = Client::with_patience(&cluster(ports), 2 * FOREVER);
+    let client = Client::with_patience(&cluster(ports), 2 * FOREVER).unordered();
 
     // Together far more than the socket buffers and the queue can hold.
     let key = RegistrarKey::generate(name("r1."));
@@ -240,6 +241,29 @@ async fn a_stalled_site_with_a_full_queue_holds_up_nobody() {
             unknown => panic!("{unknown:?}"),
         }
     }
+}
+
+/// Site 1 is hostile, and must not have two updates of one name that both lack an outcome.
+#[tokio::test]
+async fn no_site_is_shown_an_update_while_an_earlier_one_of_its_name_is_open() {
+    let (listener, port) = listen().await;
+    let cluster = cluster([port, always(2, 4, SAVED).await, DEAD, DEAD]);
+    let client = Client::with_patience(&cluster, FOREVER);
+    let [first, second, third] = [(); 3].map(|()| sign(DEFAULT_LIFETIME));
+    let other = Update::new(&origin()).delete_name(&name("pen.quill")).clone();
+    let other = other.sign(&RegistrarKey::generate(name("r1.")), SystemTime::now(), FOREVER);
+    let [_, abandoned, behind_it, _] =
+        [&first, &second, &third, &other].map(|update| spawn_submit(&client, update));
+
+    let (mut stream, _) = listener.accept().await.unwrap();
+    assert_eq!(receive(&mut stream).await.unwrap(), first.bytes());
+    let next = receive(&mut stream).await.unwrap();
+    assert!(next == other.bytes(), "a hostile site has both updates");
+    stream.write_all(&reply(1, 4, first.bytes(), SAVED)).await.unwrap();
+    assert_eq!(receive(&mut stream).await.unwrap(), second.bytes());
+    abandoned.abort();
+    let outcome = behind_it.await.unwrap();
+    assert!(matches!(outcome, Outcome::Unknown { reason: Some(it), .. } if it.contains("earlier")));
 }
 
 #[test]

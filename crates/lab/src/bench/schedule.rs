@@ -59,7 +59,7 @@ impl<'a, T: Send + 'static> Schedule<'a, T> {
     ) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let _inside = runtime.enter();
-        let first = Client::new(cluster);
+        let first = Client::new(cluster).unordered();
         let load =
             |(number, file)| Ok((number, (RegistrarKey::load(file)?, first.sibling(cluster))));
         let registrars = key_files.into_iter().map(load).collect::<Result<_>>()?;

@@ -102,7 +102,8 @@ impl Clients<'_> {
         let runtime =
             runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let _inside = runtime.enter();
-        let (client, mut updates) = (Arc::new(Client::new(&description)), JoinSet::new());
+        let (client, mut updates) =
+            (Arc::new(Client::new(&description).unordered()), JoinSet::new());
         while !is_over.load(Relaxed) {
             let update = script::parse(&new_script().0, &description.origin)?.pop();
             let update = update.context("the script is empty")?;

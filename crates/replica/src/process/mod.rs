@@ -347,4 +347,8 @@ impl Updates for Replica {
     fn is_copy(&self, message: &Bytes) -> bool {
         self.is_awaited(message)
     }
+
+    fn is_sent_to_all(&self, message: &Bytes) -> bool {
+        septet_ledger::update::acknowledgment::asked_for(message).is_some()
+    }
 }

@@ -4,7 +4,7 @@ use super::{ALL, stage::*};
 use crate::{
     cluster, name, origin,
     signing::{Answer, SAVED, Voice, zone_key},
-    submit::sign,
+    submit::{receive, sign},
 };
 use bytes::Bytes;
 use domain::{
@@ -23,10 +23,13 @@ use septet_ledger::update::acknowledgment;
 use std::{
     collections::HashSet,
     path::Path,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
-use tokio::net::UdpSocket;
+use tokio::{io::AsyncWriteExt, net::UdpSocket};
 
 /// Has all sites sign what `judge` says of each update. Gives the number of different ones so far.
 pub fn decide(stage: &Stage, judge: fn(&Bytes) -> Answer) -> impl Fn() -> usize + use<> {
@@ -185,6 +188,34 @@ async fn a_retransmission_shares_an_outcome_that_is_still_open() {
         socket.recv(&mut reply).await.unwrap();
         assert_eq!((reply[3], updates()), (0, 1));
     }
+}
+
+/// Only site 1 runs at first, so nothing has an outcome until it has seen the last update.
+#[tokio::test]
+async fn no_site_is_shown_an_update_while_an_earlier_one_of_its_name_and_connection_is_open() {
+    let (mut stage, folder) = (Stage::new(&[1]), tempfile::tempdir().unwrap());
+    static HAS_SEEN_LAST: AtomicBool = AtomicBool::new(false);
+    let updates = decide(&stage, |update| {
+        HAS_SEEN_LAST.fetch_or(update.windows(4).any(|it| it == b"\x03pen"), Relaxed);
+        SAVED
+    });
+    let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
+    let guard = keyed_guard(&stage, &key, None);
+    let mut stream = connect(&guard, 1).await;
+    let messages =
+        [("ink.quill.", Class::IN), ("ink.quill.", Class::NONE), ("pen.quill.", Class::IN)];
+    for ((owner, class), id) in messages.into_iter().zip(1..) {
+        let message = update(id, owner, class).finish();
+        stream.write_u16(message.len() as u16).await.unwrap();
+        stream.write_all(&message).await.unwrap();
+    }
+    until("site 1 has the last update", async || HAS_SEEN_LAST.load(Relaxed)).await;
+    assert_eq!(updates(), 2, "a hostile site has both updates");
+    (2..=3).for_each(|site| stage.run(site, (site, 1)));
+    for _ in messages {
+        assert_eq!(receive(&mut stream).await.unwrap()[3] & 0xf, 0);
+    }
+    assert_eq!(updates(), 3);
 }
 
 #[tokio::test]

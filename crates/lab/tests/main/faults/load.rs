@@ -63,7 +63,7 @@ impl Load {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).enable_all().build().unwrap();
         let shared = Arc::new(Shared {
-            client: runtime.block_on(async { Client::new(cluster.description()) }),
+            client: runtime.block_on(async { Client::new(cluster.description()).unordered() }),
             key: RegistrarKey::load(cluster.key_file("r1")).unwrap(),
             origin: cluster.description().origin.clone(),
             weight,
