@@ -21,3 +21,6 @@ a signature for each earlier key.
 both have one id. Those bytes were refused until the genuine update was saved, and were then told "saved", since one of the registrar's keys had signed them. A key that was admitted later did the same.
 An outcome now records which of the registrar's keys it is for, and is told to no other's signature. That takes four more bytes for each outcome, and changes the stored format, and so the digest in `a_whole_history_is_pinned`.
 `bytes_that_were_refused_are_never_told_the_outcome_of_another_keys_signature` and `an_update_that_waits_under_an_old_key_is_not_told_the_outcome_of_the_new_keys_signature` failed without it.
+
+A second reviewer read that mend as a registrar with past, present and future keys, with keys that return, and with updates that enclose others. The same bytes got two verdicts in only one way, which needs the log's date to be taken back:
+a refusal of an unknown key under a date that was ahead, and that key's admission afterwards. That is bug 98.

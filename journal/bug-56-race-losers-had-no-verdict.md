@@ -26,15 +26,14 @@ Fewer attempts were sent before the fix, because the clients stop at 8,000 that 
 **The cost.** Each attempt is again ordered, executed and remembered, and counts against its registrar's quota of outcomes. A race that is larger than
 the machines is an overload like any other. The benchmark's report has lost the field `hopeless`.
 
-**An attempt to break it.** A reviewer who had not written the fix found a second cause of delay, in [the rush](rush.md). Beyond 256 refused connections, each rested for 64 times its wait for a turn,
-even while the threads had nothing to do. With 400 connections and ten attempts each, which were 0.2 s of work for one thread, the last attempt was read after 1.1 to 1.2 s.
-That alone is not over 2 s, and no such race was made to be, but it leaves ordering and faults less than half of their time.
-Those that rest now queue for 16 seats, and a seat ends the rest, so the same race takes 0.23 s. No rest is longer than it was, and other connections wait behind at most 16 more racers.
-`no_attempt_in_a_race_of_400_waits_while_the_thread_has_nothing_to_do` failed without the seats, and `a_connection_outside_the_rush_waits_behind_few_of_it` holds the other side.
-Neither `race-late`, with its 400 racers on real processes, nor the benchmark's `--storm` has been run since, for lack of quiet cores. So what the seats cost the others in a real overload is not measured.
+**A second cause: the rests.** Beyond 256 refused connections, each rested for 64 times its wait for a turn ([the rush](rush.md)), even while the threads had nothing to do. With 400 connections and ten attempts each, which were 0.2 s of work,
+the last attempt was read after 1.2 s. Sixteen seats that ended a rest cured that, but a hostile registrar with many busy connections could keep them all.
 
-One part is open. A seat is kept until its connection has had two turns, and the turns of a source that keeps many connections busy come seldom. A hostile registrar can so keep all seats,
-and the racers then rest as they did before. Seats for each source would cure that, and were not tried.
-`known_bug_56_racers_rest_in_vain_while_connections_whose_turns_come_seldom_have_all_seats` shows it.
+Rests and seats are now gone. The rush has a fair queue of its own among the sources, which gets every third turn and all that others leave. So no thread idles, one source gets one share of the rush, and the others wait behind one racer for every two turns of their own.
+`racers_get_their_turns_beside_connections_whose_turns_come_seldom` failed with the seats, where the hostile source had 31,000 turns during 4,000 attempts. `no_attempt_in_a_race_of_400_waits_while_the_thread_has_nothing_to_do`
+failed with the bare rests, and `a_connection_outside_the_rush_waits_behind_few_of_it` holds the other side. A racer is no longer sure to be read once a second when the cores are too few for the race.
+
+**An attempt to break the first fix** by reading, as a hostile registrar and as a hostile site, found no way to SERVFAIL for what an update asks. It did find that hostile leaders could keep the leaders' window full, and so keep racers and all others out:
+see [bug 57](bug-57-costly-blocks.md).
 
 The tests that were removed pinned the shortcuts. Their successors ask for more: a final verdict for every loser, and a client that never gives up.

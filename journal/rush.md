@@ -59,5 +59,5 @@ ordinary updates fell from 6.5 s to 0.5 s, and beside 9,000 it was 0.4 s. Each i
 
 ## A rest that nobody gained from
 
-Racers also rested while the threads had nothing to do. A rest now ends as soon as one of 16 seats is free: see [bug 56](bug-56-race-losers-had-no-verdict.md).
+Racers also rested while the threads had nothing to do. The rests are gone, and the rush has a fair queue of its own, with every third turn: see [bug 56](bug-56-race-losers-had-no-verdict.md).
 The figures above are from before that.

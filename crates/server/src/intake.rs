@@ -15,9 +15,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use septet_zone::answer::Query;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use crate::listener::{end_turn, end_turn_if_long};
+use crate::listener::{end_turn, end_turn_if_long, end_turn_in_rush};
 use crate::lobby::Lobby;
 use crate::rush::{Rush, Standing};
 use crate::sequencer::{Place, Sequencer};
@@ -211,7 +211,7 @@ impl<To> Intake<To> {
 }
 
 impl<To> Clerk<To> {
-    /// For a clerk of one sender, which rests after a forgery and in a rush. It tells `slot` of
+    /// For a clerk of one sender, which rests after a forgery and gives way in a rush. It tells `slot` of
     /// the sender's genuine updates.
     pub fn of_connection(self, rush: &Rush, slot: Arc<Slot>) -> Self {
         Self { slot: Some(slot), ..self.in_rush(rush) }
@@ -242,7 +242,6 @@ impl<To> Clerk<To> {
                     self.is_proven = stays_proven || (was_first && self.slot.is_some());
                     if was_first {
                         self.note(from, &verdict);
-                        rest = rest.filter(|_| verdict.rcode != Rcode::NOERROR);
                     }
                     deliver(to, respond::to_update(&message, &verdict));
                 }
@@ -304,24 +303,21 @@ impl<To> Clerk<To> {
 
     /// After a signature check, since queries share this thread. Gives the rest that is due besides.
     async fn give_way(&self, was_forged: bool) -> Option<BoxFuture<'static, ()>> {
-        let since = Instant::now();
-        // A connection in a rush must wait for a turn, to learn how far behind the threads are.
-        if self.is_proven && !self.standing.as_ref().is_some_and(Standing::is_in_rush) {
+        if self.standing.as_ref().is_some_and(Standing::is_in_rush) {
+            end_turn_in_rush().await
+        } else if self.is_proven {
             end_turn_if_long().await
         } else {
             end_turn().await
         }
-        let standing = self.standing.as_ref()?;
-        match was_forged {
-            true => Some(sleep(REST_AFTER_FORGERY).boxed()),
-            false => standing.pause(since.elapsed()),
-        }
+        (was_forged && self.standing.is_some()).then(|| sleep(REST_AFTER_FORGERY).boxed())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use tokio::sync::oneshot;
+    use tokio::time::Instant;
 
     use super::*;
     use crate::sequencer::tests::deleting;

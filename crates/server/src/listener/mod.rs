@@ -25,8 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use self::slots::Slots;
-use self::turns::Turns;
-pub(crate) use self::turns::{end_turn, end_turn_if_long};
+pub(crate) use self::turns::{Turns, end_turn, end_turn_if_long, end_turn_in_rush};
 use crate::Entrance;
 use crate::hatch::is_shortage;
 

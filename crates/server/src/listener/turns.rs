@@ -22,8 +22,12 @@ const TURN: Duration = Duration::from_micros(200);
 /// A turn that seems longer has most likely had interrupts or the hypervisor counted in. During a
 /// flood it would take its source seconds to work that off.
 const MAX_CHARGE: Duration = Duration::from_micros(500);
+/// While others wait, a [rush](crate::rush) gets one of so many turns.
+const TURNS_PER_RUSH: u8 = 3;
 
 thread_local! {
+    /// The task that has just run wants its next turn as one of the rush.
+    static JOINS_RUSH: Cell<bool> = const { Cell::new(false) };
     static TURN_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
@@ -40,6 +44,12 @@ pub async fn end_turn() {
     .await
 }
 
+/// As [`end_turn`], but the task then waits in the queue of the rush.
+pub async fn end_turn_in_rush() {
+    JOINS_RUSH.set(true);
+    end_turn().await
+}
+
 /// For a loop that may always find more to do.
 pub async fn end_turn_if_long() {
     if TURN_BEGAN.get().is_some_and(|began| began.elapsed() >= TURN) {
@@ -47,8 +57,31 @@ pub async fn end_turn_if_long() {
     }
 }
 
-/// The queue of one listener, and how many more tasks the runtime may be given.
-pub struct Turns(Mutex<(FairQueue<Arc<Task>>, usize)>);
+/// The queues of one listener, and how many more tasks the runtime may be given.
+pub struct Turns(Mutex<(Queues, usize)>);
+
+struct Queues {
+    /// The usual one, and then that of the rush. Each has its own accounts of the sources.
+    fair: [FairQueue<Arc<Task>>; 2],
+    count: u8,
+}
+
+/// Of which queue and which of its classes a turn is.
+type Kind = (usize, usize);
+
+impl Queues {
+    fn push(&mut self, task: &Arc<Task>, is_in_rush: bool) {
+        self.fair[usize::from(is_in_rush)].push(task.source, task.is_listed, task.clone());
+    }
+
+    fn pop(&mut self) -> Option<(Arc<Task>, Kind)> {
+        let first = usize::from(self.count == 0);
+        let pop = |queue: usize| self.fair[queue].pop().map(|(task, class)| (task, (queue, class)));
+        let next = [first, first ^ 1].into_iter().find_map(pop)?;
+        self.count = (self.count + 1) % TURNS_PER_RUSH;
+        Some(next)
+    }
+}
 
 /// It stands in for the runtime's waker, so that a task that is woken waits for its turn.
 struct Task {
@@ -63,8 +96,8 @@ struct Task {
 enum State {
     Asleep,
     Queued,
-    /// The runtime has been told to poll it, for a turn of this class.
-    Called(usize),
+    /// The runtime has been told to poll it, for a turn of this kind.
+    Called(Kind),
     Running {
         was_woken: bool,
     },
@@ -82,7 +115,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Turns {
     pub fn new(running_tasks: usize) -> Arc<Self> {
-        Arc::new(Self(Mutex::new((FairQueue::new(), running_tasks))))
+        let queues = Queues { fair: [FairQueue::new(), FairQueue::new()], count: 0 };
+        Arc::new(Self(Mutex::new((queues, running_tasks))))
     }
 
     /// Must be the whole of a task of the runtime.
@@ -99,20 +133,20 @@ impl Turns {
 
     /// `source` has brought a registrar's update.
     pub fn credit(&self, source: IpAddr) {
-        lock(&self.0).0.credit(source);
+        lock(&self.0).0.fair[0].credit(source);
     }
 
     /// Makes a change that frees one turn or queues one task, and so calls one task at most.
-    fn change(&self, change: impl FnOnce(&mut FairQueue<Arc<Task>>, &mut usize)) {
+    fn change(&self, change: impl FnOnce(&mut Queues, &mut usize)) {
         let mut guard = lock(&self.0);
-        let (queue, free) = &mut *guard;
-        change(queue, free);
+        let (queues, free) = &mut *guard;
+        change(queues, free);
         while *free > 0
-            && let Some((task, class)) = queue.pop()
+            && let Some((task, kind)) = queues.pop()
         {
             let mut state = lock(&task.state);
             if let (State::Queued, Some(waker)) = state.clone() {
-                (state.0, *free) = (State::Called(class), *free - 1);
+                (state.0, *free) = (State::Called(kind), *free - 1);
                 drop((state, guard));
                 return waker.wake();
             }
@@ -129,7 +163,7 @@ impl Wake for Task {
             State::Queued | State::Called(_) | State::Ended => return,
         }
         drop(state);
-        self.turns.change(|queue, _| queue.push(self.source, self.is_listed, self.clone()));
+        self.turns.change(|queues, _| queues.push(&self, false));
     }
 }
 
@@ -146,7 +180,7 @@ impl<F: Future> Future for InTurns<F> {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<F::Output> {
         let Self { task, waker, work } = &mut *self;
         let mut state = lock(&task.state);
-        let State::Called(class) = state.0 else {
+        let State::Called((queue, class)) = state.0 else {
             state.1 = Some(context.waker().clone());
             drop(state);
             waker.wake_by_ref();
@@ -156,17 +190,18 @@ impl<F: Future> Future for InTurns<F> {
         drop(state);
 
         let began = cpu_time();
+        JOINS_RUSH.set(false);
         TURN_BEGAN.set(Some(Instant::now()));
         let outcome = work.as_mut().poll(&mut Context::from_waker(waker));
         let time = cpu_time().saturating_sub(began).min(MAX_CHARGE);
-        task.turns.change(|queue, free| {
-            queue.charge(task.source, class, time);
+        task.turns.change(|queues, free| {
+            queues.fair[queue].charge(task.source, class, time);
             *free += 1;
             let state = &mut lock(&task.state).0;
             let has_more = outcome.is_pending() && *state == State::Running { was_woken: true };
             *state = if has_more { State::Queued } else { State::Asleep };
             if has_more {
-                queue.push(task.source, task.is_listed, task.clone());
+                queues.push(task, JOINS_RUSH.get());
             }
         });
         outcome
