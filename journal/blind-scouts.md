@@ -45,6 +45,8 @@ None of the four runs above needed the pause in the end. The test `a_replica_tha
 
 ## What is left
 
+The threads have since been bounded, and a scout that finds no port has both processes kept down: see [bug 41](bug-41-thief-holds-on.md).
+
 - Between pauses, spinning threads slow the warden and the scout in proportion to their number, and the warden may still wait for a candidate that gets no core to die on.
   With 4,000 threads on one core the thief was replaced after 135 s, with no pause. We tried no more, since other processes' flushes stalled meanwhile.
   The cure would be a cgroup for each incarnation, which needs a delegated subtree that an ordinary user may not have.

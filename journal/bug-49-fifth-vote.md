@@ -4,19 +4,24 @@
 
 **Cause.** The warden acted first and looked afterwards. Its scout took a log that moved at three other sites for one that could do without this site, and a candidate without room needed no scout at all.
 
-**Fix.** One rule now covers every suspension, loan and restart until the recovery is overdue: the warden takes no vote from a cluster that saves updates and has none to spare. The scout that watched for a standstill during a
-suspension now watches throughout a slow recovery. The replica is suspended only when five other sites show new seals, and is not restarted while only three or four do. A finding expires after 3 s, so starving the scout does not keep a replica from being restarted.
+**Fix.** One rule now covers every suspension, loan and restart until the recovery is overdue: the warden acts only when a scout has seen that the log does not depend on the replica's running on. A scout watches throughout a slow recovery.
+The replica is suspended only when five other sites show new seals. It is restarted only then, or when four other sites have answered every call for 10 s and have sealed nothing, as when it withholds the fifth vote.
+So it is not restarted in an outage, which may end at any moment, nor in the first 10 s after one.
 
-**Tests.** warden: `no_replica_is_suspended_until_a_scout_has_seen_that_its_vote_is_spare` and `a_replica_whose_vote_is_needed_runs_on_until_...` fail without the rule. septet: `a_replica_whose_vote_is_needed_is_not_suspended_...` fails at `91a8ce8`.
-The scout's counting has unit tests, and the warden's model has the scout's finding as one more step.
+**Tests.** warden: `no_replica_is_suspended_until_a_scout_has_seen_that_its_vote_is_spare` and `a_replica_whose_vote_is_needed_runs_on_until_...` fail without the rule, and `a_replica_is_not_restarted_just_as_its_quorum_returns` failed as a known bug at `53f28cc`.
+septet: `a_replica_whose_vote_is_needed_is_not_suspended_...` fails at `91a8ce8`. The scout's counting has unit tests. The warden's model checks the rule, and finds the mutant `restarts-in-outage`.
 
-**Cost.** A candidate without room waits up to 3 s longer for its share. With two other sites down, a recovery that needs a suspension waits until it is overdue. `septet replica --standstill` is now `--watch`, and has two more reports.
+**Cost.** A candidate without room waits up to 3 s longer for its share. With two other sites down, a recovery that needs a suspension waits until it is overdue. A thief that starves the scout, or is at one of the survivors of an outage, is restarted when
+its recovery is overdue, and not 20 s after the ticket. `septet replica --standstill` is now `--watch`, and has five more reports.
 
-**Still open.** While the log stands still, the warden restarts its replica 20 s after a ticket and once a period, in case it withholds its vote. If the quorum returns just then, updates wait for one load of the zone. Until the first
-new seal the two cases look the same from the site, and we found no way to tell them apart. `known_bug_49_a_replica_is_restarted_just_as_its_quorum_returns` shows it. A second site that fails during a suspension also
-stops updates for up to 5 s and one load, but that is three faults.
+**What cannot be fixed.** An overdue recovery ends its replica once a period, whatever a scout sees. `known_bug_49_an_overdue_recovery_takes_a_vote_that_is_needed` shows it.
 
-An overdue recovery takes the vote all the same, because of [bug 69](bug-69-silent-sites.md). `known_bug_49_an_overdue_recovery_takes_a_vote_that_is_needed` shows it.
+Take two sites that do not vote, and a third whose recovery does not end, say on a full disk. Its replica votes, so updates are saved. That replica may be correct, or it may be a thief that has filled the disk and votes as a correct one would.
+The warden, the scout and every other site see exactly the same in both cases, so the warden must do the same in both. If it spares the replica, the thief stays for as long as the two sites stay away, which they choose if they are its accomplices. If it
+ends the replica, four voters are left until a new process has loaded the zone. So either a thief is gone within a bound, or the fifth vote is never taken. [Bug 69](bug-69-silent-sites.md) chose the first. The same holds for an
+outage: a restart that comes once a period may come just as the quorum returns. Only a second process of the same incarnation that had loaded the zone in advance could bring the gap under 2 s, at the price of memory for three zones. That was not tried.
+
+A second site that fails during a suspension also stops updates for up to 5 s and one load, but that is three faults.
 
 ## An attempt to break it
 

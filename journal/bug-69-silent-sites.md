@@ -16,3 +16,9 @@ The warden's model now lets a thief's vote seem needed.
 
 **Cost.** With two sites down and a recovery that is overdue at a third, updates wait twice in each period, as they did before bug 49 was fixed: for one load of the zone, and
 for 5 s and another load. In one run with a small zone on a nearly full disk, the longest wait was 7 s, and the recovery then went through. That is less bad than a thief who stays.
+
+## An attempt to break it
+
+A reviewer who had not written the fix looked, as a thief inside the sandbox, for another finding or report that spares an overdue replica. The restart depends on none, except on a disk on which nothing could start, which a replica cannot feign.
+The suspension that follows, which a thief whose files break in again must also avoid, had two gaps: a scout that cannot work, and a token that times out. Both were found by reading, and are closed under [bug 41](bug-41-thief-holds-on.md).
+Two sites that stop voting whenever the replica is away end each suspension, but then no quorum is left to replace it either.

@@ -10,3 +10,8 @@ in place of the pinned one, with the problem `release-rejected`. So a crash coul
 **Test.** septet: `a_peer_port_that_is_still_taken_does_not_set_the_pinned_executable_aside` fails without the fix.
 
 **Cost.** None.
+
+## An attempt to break it
+
+A reviewer who had not written the fix read all that a replica does before its first report, for something that a thief's leftovers could make fail: its sockets, its limits, and the sandbox's rules for the other data folders. None was found.
+A missing `images` or `steps`, or a plain file in its place, is passed over, and the thief's threads and descriptors end with its warden.

@@ -49,7 +49,7 @@ pub enum Report {
     Fetching(f64),
     /// The encoding of the [`crate::Charter`] of its stored version.
     Chartered(#[serde(with = "hex")] Vec<u8>),
-    /// The encoding of a [`crate::RosterProof`] in which a site has moved to another machine.
+    /// The encoding of a [`crate::RosterProof`] in which a site has moved to another machine, or is to.
     Moved(#[serde(with = "hex")] Vec<u8>),
     /// It has stored a sealed version of the whole zone, or as a scout has seen such a seal.
     Sealed,
@@ -88,6 +88,12 @@ pub enum Report {
     VoteIsSpare,
     /// From a scout: more than f other sites have, but no quorum.
     VoteIsNeeded,
+    /// From a scout: the log has long stood still, and enough other sites answer for a quorum with this one.
+    VoteIsMissed,
+    /// From a scout: it works, and has no other finding.
+    VoteIsUndecided,
+    /// From a scout: it hears too few sites, and this machine has had no port or memory for a call.
+    Obstructed,
     /// From a scout: no site has sealed a new version for some seconds.
     LogStands,
     /// From a scout: more than f sites have signed that a version has at least so many bytes.

@@ -64,7 +64,12 @@ mod warden {
         for &mutant in Mutant::value_variants() {
             let scenario = match mutant {
                 Mutant::WaitsForHandover => scenario(1, 0, 1),
-                Mutant::IgnoresScout | Mutant::BelievesCandidate => scenario(1, 0, 2),
+                Mutant::IgnoresScout | Mutant::BelievesCandidate | Mutant::ToleratesBlindScout => {
+                    scenario(1, 0, 2)
+                }
+                Mutant::StaysCold => {
+                    Scenario { is_lockstep: true, has_backups: true, ..scenario(1, 1, 0) }
+                }
                 _ => Scenario { is_lockstep: true, ..scenario(1, 2, 0) },
             };
             let broken = Warden::search(Scenario { mutant: Some(mutant), ..scenario }, 1).broken;

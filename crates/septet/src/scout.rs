@@ -8,6 +8,7 @@
 mod watch;
 
 use anyhow::{Context, Result, ensure};
+use nix::errno::Errno;
 use septet_ledger::{
     Cluster, SizeClaim,
     handover::{Order, Report},
@@ -16,8 +17,11 @@ use septet_replica::wire::{Reply, Request};
 use septet_warden::{Handout, machine::HANDOVER_TIMEOUT};
 use std::{
     io::{self, Read, Write},
-    net::{SocketAddr, TcpStream},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, UdpSocket},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -26,6 +30,9 @@ use std::{
 const INTERVAL: Duration = Duration::from_secs(5);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPLY_BYTES: usize = 256 << 10;
+
+/// When a call last failed before it had left this machine.
+static OBSTRUCTED_AT: Mutex<Option<Instant>> = Mutex::new(None);
 
 /// It stays until its warden ends it, which would take no report from a scout that it has found dead.
 pub(crate) fn run(keeps_watch: bool) -> Result<()> {
@@ -56,6 +63,9 @@ fn scout(keeps_watch: bool) -> Result<()> {
             wait_until_alone()?;
             look = Look::at(cluster, &sites);
             report(&Report::Looked(!look.is_blind(cluster.faults(), newest)))?;
+            if look.is_blind(cluster.faults(), newest) && is_obstructed() {
+                report(&Report::Obstructed)?;
+            }
         }
         report(if look.is_founded { &Report::Sealed } else { &Report::TooEarly })?;
         if let Some(bytes) = look.state_bytes {
@@ -151,10 +161,37 @@ fn size_claim(cluster: &Cluster, port: SocketAddr) -> Option<SizeClaim> {
     Some(*claim)
 }
 
+fn is_obstructed() -> bool {
+    let at = *OBSTRUCTED_AT.lock().expect("a panic ends the process");
+    at.is_some_and(|at| at.elapsed() < INTERVAL)
+}
+
+/// Whether a call to `port` has failed for lack of something that a replica can use up.
+fn is_shortage(error: &io::Error, port: SocketAddr) -> bool {
+    // A machine that has no address to call from gives the same error as one without a free port.
+    let has_no_address = || {
+        let any: IpAddr = if port.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        UdpSocket::bind((any, 0)).is_ok_and(|socket| socket.connect(port).is_err())
+    };
+    match error.raw_os_error().map(Errno::from_raw) {
+        Some(Errno::EADDRNOTAVAIL) => !has_no_address(),
+        Some(Errno::ENOBUFS | Errno::ENOMEM | Errno::ENFILE) => true,
+        _ => false,
+    }
+}
+
 /// A peer that drips its reply gains no time.
 fn ask(cluster: &Cluster, port: SocketAddr, request: Request) -> Result<Reply> {
     let deadline = Instant::now() + REPLY_TIMEOUT;
-    let mut stream = TcpStream::connect_timeout(&port, REPLY_TIMEOUT)?;
+    let mut stream = TcpStream::connect_timeout(&port, REPLY_TIMEOUT).inspect_err(|error| {
+        if is_shortage(error, port) {
+            *OBSTRUCTED_AT.lock().expect("a panic ends the process") = Some(Instant::now());
+        }
+    })?;
     let request = borsh::to_vec(&(cluster.id, request))?;
     let request = [&u32::try_from(request.len())?.to_be_bytes()[..], &request].concat();
     // A peer that has no place for the connection has sent its newest seal, and closed it already.

@@ -2,9 +2,10 @@
 
 use super::{
     Promise, Scenario,
+    log::Peers,
     site::{Conduct, Process, Secrets, Site},
 };
-use septet_warden::machine::{Action, Event, Exit, Machine};
+use septet_warden::machine::{Action, Event, Exit, Machine, Vote};
 use std::time::Duration;
 
 /// A hostile process must be gone after a refresh period and this much for the recovery: 5 s for
@@ -82,7 +83,18 @@ impl<'a> Driver<'a> {
     pub fn wait(&mut self) {
         let time = self.timeout().expect("a timer runs");
         let is_loading = self.site.processes.values().any(|it| !it.is_loaded && !it.is_ending);
+        let (active, log) = (self.site.machine.active(), &self.site.log);
+        let may_be_fifth = log.peers != Peers::Five
+            && active == log.sealed.number
+            && self.site.votes(log.sealed)
+            && !self.site.history.had_fault
+            && !self.scenario.policy.stop_first
+            // The scout's view may be older than the outage.
+            && !matches!(self.site.machine.vote(), Vote::Spare | Vote::Missed);
         self.send(Event::Elapsed(time));
+        let runs_on = self.site.processes.get(&active).is_some_and(|it| !it.is_ending);
+        let is_kept = !may_be_fifth || runs_on || self.site.machine.is_overdue();
+        self.site.check(Promise::FifthVoteIsKept, is_kept);
         self.site.history.had_slow_load |=
             self.scenario.budget.lies > 0 && is_loading && self.site.machine.is_overdue();
         let Some(exposure) = &mut self.site.exposure else { return };

@@ -67,6 +67,8 @@ pub enum Lie {
     BreakIn(u64, Duration),
     /// It leaves files that break into each later process of its incarnation.
     Infect(u64),
+    /// As [`Self::Infect`], and each of those processes keeps the scouts from working.
+    InfectAndBlind(u64),
     /// The hostile process says this.
     Report(u64, Report),
     /// It ends like this.
@@ -217,7 +219,8 @@ impl Driver<'_> {
             reports.extend((number == liar).then_some(Report::Active));
         }
         // An infected site is one of the faults for good, so five others must be sound.
-        let infection = (site.log.peers == Peers::Five).then_some(Lie::Infect(liar));
+        let infections = [Lie::Infect(liar), Lie::InfectAndBlind(liar)];
+        let infection = infections.into_iter().filter(|_| site.log.peers == Peers::Five);
         let reports = reports.into_iter().map(|report| Lie::Report(liar, report));
         // Only an operator kills a process, and so may leave an infected incarnation down.
         let is_infected = site.exposure.is_some_and(|exposure| exposure.infected.is_some());
@@ -234,11 +237,18 @@ impl Driver<'_> {
         match lie {
             Lie::BreakIn(number, turn_in) => {
                 self.set_conduct(number, Conduct::Hostile);
-                self.site.exposure =
-                    Some(Exposure { age: Duration::ZERO, turn_in, infected: None });
+                self.site.exposure = Some(Exposure {
+                    age: Duration::ZERO,
+                    turn_in,
+                    infected: None,
+                    blinds_scouts: false,
+                });
             }
-            Lie::Infect(number) => {
-                self.site.exposure.iter_mut().for_each(|it| it.infected = Some(number));
+            Lie::Infect(number) | Lie::InfectAndBlind(number) => {
+                for exposure in &mut self.site.exposure.iter_mut() {
+                    exposure.infected = Some(number);
+                    exposure.blinds_scouts = lie == Lie::InfectAndBlind(number);
+                }
             }
             Lie::Report(number, report) => self.send(Event::Report(number, report)),
             Lie::Exit(number, exit) => self.exit(number, exit),

@@ -60,6 +60,8 @@ pub enum Promise {
     ActionsArePossible,
     /// A site with no fault of its own answers without a break, through outages and recoveries.
     AnswersThroughOutages,
+    /// Until a recovery is overdue, a replica that may be the fifth voter is not restarted for a handover.
+    FifthVoteIsKept,
     /// A hostile process is ended within a refresh period and a recovery, and so is an incarnation
     /// whose files break into it again.
     LiarIsEnded,
@@ -219,10 +221,7 @@ impl Model for Warden {
             let frozen = site.processes.iter().filter(|(_, it)| it.conduct == Conduct::Frozen);
             kinds.extend(frozen.map(|(number, _)| Kind::Thaw(*number)));
             if left.requests > 0 && site.exposure.is_none() {
-                // If all sites run stale incarnations, and none may read its disk, none can learn.
-                let may_be_cold = !(self.scenario.is_lockstep && self.scenario.has_backups);
-                let is_allowed = |it: &Event| may_be_cold || *it != Event::Recover { cold: true };
-                kinds.extend(REQUESTS.into_iter().filter(is_allowed).map(Kind::Request));
+                kinds.extend(REQUESTS.map(Kind::Request));
             } else if site.is_stopped {
                 kinds.push(Kind::Request(Event::Start));
             }

@@ -2,7 +2,7 @@
 //! The model must find them all, or its silence about the real one would mean nothing.
 
 use super::{Promise, site::Site};
-use septet_warden::machine::{Action, Event, Exit, Report};
+use septet_warden::machine::{Action, Event, Exit, Report, Vote};
 
 /// One bug.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -33,6 +33,12 @@ pub enum Mutant {
     IgnoresScout,
     /// Takes a hostile candidate's word that it is in force.
     BelievesCandidate,
+    /// Takes a scout that cannot work for one that sees an outage.
+    ToleratesBlindScout,
+    /// Restarts its replica for a handover in an outage, whose end may come at any moment.
+    RestartsInOutage,
+    /// Lets no candidate of a cold recovery read the disk, even if no peer has a version.
+    StaysCold,
 }
 
 impl Mutant {
@@ -43,13 +49,18 @@ impl Mutant {
                 Promise::SecretsAreKept
             }
             Self::DeletesDataEarly => Promise::NewestVersionIsKept,
-            Self::PutsOffTimers | Self::ForgetsParkedCandidate => Promise::Settles,
+            Self::RestartsInOutage => Promise::FifthVoteIsKept,
+            Self::PutsOffTimers | Self::ForgetsParkedCandidate | Self::StaysCold => {
+                Promise::Settles
+            }
             Self::RestartsWithoutCover => Promise::AnswersThroughOutages,
             Self::SaysAloneEarly => Promise::AloneIsTrue,
             Self::DoesNotWaitForExit => Promise::PortsAreNotShared,
             Self::ServesTwice => Promise::OneHasTheSockets,
             Self::LeavesFailedReplicaDown => Promise::VotesSoon,
-            Self::WaitsForHandover | Self::IgnoresScout => Promise::LiarIsEnded,
+            Self::WaitsForHandover | Self::IgnoresScout | Self::ToleratesBlindScout => {
+                Promise::LiarIsEnded
+            }
         }
     }
 
@@ -60,6 +71,33 @@ impl Mutant {
             (Self::PutsOffTimers, Event::Elapsed(_)) if !has_quorum => return Vec::new(),
             (Self::WaitsForHandover, Event::Elapsed(_)) if !site.log.tickets.is_empty() => {
                 return Vec::new();
+            }
+            // The machine must seem to have heard the scout, and does not act on it.
+            (Self::ToleratesBlindScout, Event::Vote(Vote::Unknown) | Event::Elapsed(_))
+                if site.exposure.is_some_and(|it| it.blinds_scouts) =>
+            {
+                let finding =
+                    if let Event::Vote(vote) = event { vote } else { site.machine.vote() };
+                site.machine.step(Event::Vote(Vote::Undecided));
+                let time = if let Event::Elapsed(time) = event { time } else { Default::default() };
+                let actions = site.machine.step(Event::Elapsed(time));
+                let unheeded =
+                    [Event::CannotStart(true), Event::Vote(finding), Event::CannotStart(false)];
+                unheeded.into_iter().for_each(|event| drop(site.machine.step(event)));
+                return actions;
+            }
+            (Self::RestartsInOutage, Event::Elapsed(_))
+                if site.machine.vote() == Vote::Undecided =>
+            {
+                site.machine.step(Event::Vote(Vote::Missed));
+                event
+            }
+            (Self::StaysCold, Event::Report(number, Report::NoSource))
+                if site.processes[&number].is_cold =>
+            {
+                let actions = site.machine.step(event);
+                site.machine.step(Event::Report(number, Report::Fetching));
+                return actions;
             }
             (Self::IgnoresScout, Event::LogMoves { .. }) => return Vec::new(),
             (Self::BelievesCandidate, Event::Report(number, Report::Established))

@@ -47,10 +47,15 @@ impl Driver<'_> {
         site.log.steps(|who| site.votes(who), |who| site.follows(who), &mut of_log);
         let of_processes = site.processes.iter().filter_map(|(n, it)| self.next_of(*n, it));
         let steps: Vec<_> = of_processes.chain(of_log.into_iter().map(Progress::Log)).collect();
+        let is_hostile = |it: &Process| it.conduct == Conduct::Hostile;
+        let is_blinded = site.exposure.is_some_and(|it| it.blinds_scouts)
+            && site.processes.values().any(is_hostile);
         let vote = match site.log.peers {
+            _ if is_blinded => Vote::Unknown,
             Peers::Five => Vote::Spare,
             Peers::Four if site.votes(site.log.sealed) => Vote::Needed,
-            _ => Vote::Unknown,
+            Peers::Four => Vote::Missed,
+            _ => Vote::Undecided,
         };
         match vote {
             _ if !steps.is_empty() => steps,

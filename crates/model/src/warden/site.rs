@@ -122,6 +122,8 @@ pub struct Exposure {
     pub turn_in: Duration,
     /// The files of this incarnation break into each of its processes, until they are erased.
     pub infected: Option<u64>,
+    /// No scout can work while one of those processes runs.
+    pub blinds_scouts: bool,
 }
 
 /// One site and the log.

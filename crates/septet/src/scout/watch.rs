@@ -14,6 +14,8 @@ use std::{
 /// Updates must be saved again within twice this time. A log that moves is sealed every 2 s even
 /// without updates, and hostile leaders can delay that by less than 2 s.
 const STANDSTILL: Duration = Duration::from_secs(5);
+/// Five sound sites that reach each other seal something within this time, whatever came before.
+const MISSED_AFTER: Duration = Duration::from_secs(10);
 const INTERVAL: Duration = Duration::from_millis(500);
 
 /// Reports until the warden is gone. Each port has a thread of its own, since a site that is down
@@ -37,8 +39,16 @@ pub(super) fn report(
             });
         }
         loop {
-            let finding = seen().finding(began.elapsed(), cluster.faults(), cluster.quorum());
-            if finding.is_some_and(|finding| super::report(&finding).is_err()) {
+            let now = began.elapsed();
+            let finding = seen().finding(now, cluster.faults(), cluster.quorum());
+            let finding = match finding {
+                Some(found @ (Report::VoteIsSpare | Report::VoteIsNeeded)) => found,
+                _ if super::is_obstructed() && !seen().is_outage(now, cluster.faults()) => {
+                    Report::Obstructed
+                }
+                found => found.unwrap_or(Report::VoteIsUndecided),
+            };
+            if super::report(&finding).is_err() {
                 std::process::exit(0);
             }
             thread::sleep(INTERVAL / 2);
@@ -51,6 +61,8 @@ struct Seen {
     /// What each port has shown at the last call.
     heights: Vec<Option<u64>>,
     has_answered: Vec<bool>,
+    /// For each port: its first and last answer since a call has failed, or the highest seal has risen.
+    standing: Vec<Option<(Duration, Duration)>>,
     /// A seal is new only above this. A port's first seal may be of any age.
     old_height: u64,
     /// When the highest seal has risen within [`STANDSTILL`], and to what.
@@ -60,18 +72,36 @@ struct Seen {
 impl Seen {
     fn new(sites: usize) -> Self {
         let (heights, has_answered) = (vec![None; 2 * sites], vec![false; 2 * sites]);
-        Self { heights, has_answered, old_height: 0, rises: [(Duration::ZERO, 0)].into() }
+        let (standing, rises) = (vec![None; 2 * sites], [(Duration::ZERO, 0)].into());
+        Self { heights, has_answered, standing, old_height: 0, rises }
     }
 
     fn note(&mut self, now: Duration, port: usize, height: Option<u64>) {
         self.heights[port] = height;
+        let since = self.standing[port].map_or(now, |(first, _)| first);
+        self.standing[port] = height.map(|_| (since, now));
         let Some(height) = height else { return };
         if height > self.rises.back().map_or(self.old_height, |(_, newest)| *newest) {
             self.rises.push_back((now, height));
+            self.standing.iter_mut().flatten().for_each(|it| *it = (now, now));
         }
         if !std::mem::replace(&mut self.has_answered[port], true) {
             self.old_height = height.max(self.old_height);
         }
+    }
+
+    /// The sites that have answered every call for so long, and until just now, with no new seal.
+    fn standing_for(&self, time: Duration, now: Duration) -> usize {
+        let stands = |(first, last): &(Duration, Duration)| {
+            *first + time <= *last && now <= *last + super::REPLY_TIMEOUT + INTERVAL
+        };
+        self.standing.chunks(2).filter(|ports| ports.iter().flatten().any(stands)).count()
+    }
+
+    /// Whether so many sites stand still as serve an outage together with this one. A thief that
+    /// only hides sites cannot feign that.
+    fn is_outage(&self, now: Duration, faults: usize) -> bool {
+        self.standing_for(STANDSTILL, now) >= faults
     }
 
     fn finding(&mut self, now: Duration, faults: usize, quorum: usize) -> Option<Report> {
@@ -81,6 +111,7 @@ impl Seen {
         }
         let is_new = |height: &Option<u64>| *height > Some(self.old_height);
         match self.heights.chunks(2).filter(|ports| ports.iter().any(is_new)).count() {
+            _ if self.standing_for(MISSED_AFTER, now) + 1 >= quorum => Some(Report::VoteIsMissed),
             _ if self.rises.is_empty() => Some(Report::LogStands),
             moving if moving >= quorum => Some(Report::VoteIsSpare),
             moving => (moving > faults).then_some(Report::VoteIsNeeded),
@@ -109,5 +140,26 @@ mod tests {
         assert_eq!(finding(7, [9, 0, 11, 11, 11, 11]), Some(Report::VoteIsNeeded));
         assert_eq!(finding(8, [11; 6]), Some(Report::LogStands));
         assert_eq!(finding(9, [12; 6]), Some(Report::VoteIsSpare));
+    }
+
+    #[test]
+    fn a_vote_is_missed_only_when_four_other_sites_have_stood_still_for_ten_seconds() {
+        let mut seen = Seen::new(6);
+        let mut after = |seconds: std::ops::Range<u64>, sites: usize, height| {
+            let at = |now| {
+                (0..12).for_each(|port| seen.note(now, port, (port < 2 * sites).then_some(height)));
+                (seen.finding(now, 2, 5), seen.is_outage(now, 2))
+            };
+            seconds.map(Duration::from_secs).map(at).fold(None, |_, last| Some(last)).unwrap()
+        };
+        assert_eq!(after(0..30, 1, 9), (Some(Report::LogStands), false));
+        assert_eq!(after(30..60, 3, 9), (Some(Report::LogStands), true));
+        assert_eq!(
+            after(60..70, 4, 9),
+            (Some(Report::LogStands), true),
+            "it has only just returned"
+        );
+        assert_eq!(after(70..71, 4, 9), (Some(Report::VoteIsMissed), true));
+        assert_eq!(after(71..72, 4, 10), (Some(Report::VoteIsNeeded), false));
     }
 }

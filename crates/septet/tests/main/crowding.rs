@@ -109,3 +109,22 @@ fn a_replica_that_keeps_its_site_from_hearing_any_peer_is_paused_for_the_scout()
     tell_peers(Signal::SIGCONT);
     wait_for("its replacement", || (!machine.path("c/site-1/secrets/1").exists()).then_some(()));
 }
+
+/// In a network namespace of its own, all local ports are reserved, as if a thief had used them up.
+#[test]
+fn a_scout_tells_a_machine_without_local_ports_from_a_site_that_is_cut_off() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let mut up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
+    up.stop(Signal::SIGTERM);
+    machine
+        .write("handout", &Handout::load(&Folder::new(machine.path("c/site-1"))).unwrap().line());
+    let reserve = "echo 1-65535 >/proc/sys/net/ipv4/ip_local_reserved_ports";
+    for (thief, finding) in [(":", "log-stands"), (reserve, "obstructed")] {
+        machine.write("net.sh", &format!("ip link set lo up; {thief}; exec \"$@\" <handout"));
+        let wrappers = "unshare --map-root-user --net sh -e net.sh";
+        let line = "replica --scout --watch --dir c/site-1 --incarnation 0";
+        let scout = machine.spawn_under(wrappers, line);
+        wait_for(finding, || scout.stdout().contains(finding).then_some(()));
+        assert_eq!(scout.stdout().contains("obstructed"), thief == reserve);
+    }
+}

@@ -18,12 +18,18 @@ use tracing::{info, warn};
 const TEST_INTERVAL: Duration = Duration::from_secs(30);
 /// The pause after a failure.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// No token's `timeout_s` is shorter.
+const SLOW_USE: Duration = Duration::from_secs(1);
 
 /// One use of the site key is under way at most.
 pub(super) struct Signer {
     /// When the next use begins. `None` while one is under way.
     due_at: Option<Instant>,
     problem: Option<Problem>,
+    /// When the last use began.
+    began_at: Instant,
+    /// A use has failed slowly since the last one that worked.
+    was_slow: bool,
 }
 
 /// The keys and the signature of a ticket, or `None` after a mere test.
@@ -31,7 +37,12 @@ pub(super) type Signed = Result<Option<(Candidacy, [u8; 64])>>;
 
 impl Signer {
     pub fn new() -> Self {
-        Self { due_at: Some(Instant::now()), problem: None }
+        Self {
+            due_at: Some(Instant::now()),
+            problem: None,
+            began_at: Instant::now(),
+            was_slow: false,
+        }
     }
 
     pub fn due_at(&self) -> Option<Instant> {
@@ -42,7 +53,13 @@ impl Signer {
         self.problem.clone()
     }
 
+    /// Rule: a token that only times out is no excuse, since a replica that takes all cores does that.
+    pub fn is_to_blame(&self) -> bool {
+        self.problem.is_some() && !self.was_slow
+    }
+
     fn set_problem(&mut self, problem: Option<Problem>) {
+        self.was_slow = problem.is_some() && (self.was_slow || self.began_at.elapsed() >= SLOW_USE);
         match &problem {
             _ if problem == self.problem => {}
             Some(problem) => warn!(problem = %problem.kind, "{}", problem.text),
@@ -85,7 +102,7 @@ impl Warden {
         let messages = self.messages.clone();
         let report = move || drop(messages.send(Message::Signed(work().into())));
         if thread::Builder::new().spawn(report).is_ok() {
-            self.signer.due_at = None;
+            (self.signer.due_at, self.signer.began_at) = (None, Instant::now());
         }
     }
 
@@ -128,5 +145,25 @@ impl Warden {
         self.tickets.on_signed(&member, self.machine.active());
         info!(incarnation = number, "recovery: ticket signed");
         child.order(&Order::Ticket(ticket));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_that_times_out_keeps_no_replica_in_place() {
+        let mut signer = Signer::new();
+        let mut is_to_blame_after = |fails: bool, is_slow: bool| {
+            let second = Duration::from_secs(1);
+            signer.began_at =
+                if is_slow { Instant::now() - second } else { Instant::now() + 60 * second };
+            let problem = Problem { kind: ProblemKind::TokenUnavailable, text: String::new() };
+            signer.set_problem(fails.then_some(problem));
+            signer.is_to_blame()
+        };
+        assert!(!is_to_blame_after(true, true) && !is_to_blame_after(true, false));
+        assert!(!is_to_blame_after(false, false) && is_to_blame_after(true, false));
     }
 }

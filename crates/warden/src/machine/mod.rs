@@ -14,7 +14,7 @@
 //! |------------|---------|
 //! | `replica`  | when a process is started and restarted, and which one answers queries |
 //! | `recovery` | when a candidate is begun, given up or handed the site |
-//! | `suspension` | when the active replica is kept down for a candidate |
+//! | `suspension` | when the active replica is kept down for a candidate, and both for a scout |
 //! | `overdue`  | what is done about a recovery that takes too long |
 //! | `folders`  | what is deleted. Nothing else deletes anything |
 //! | `schedule` | when it is the site's turn |
@@ -247,7 +247,7 @@ impl Machine {
             ending: BTreeSet::new(),
             is_stopped: true,
             cannot_start: false,
-            vote: Vote::Unknown,
+            vote: Vote::Undecided,
             actions: Vec::new(),
         }
     }
@@ -342,7 +342,10 @@ impl Machine {
         let Some(run) = sender.and_then(|replica| replica.run.as_mut()) else { return };
         let (was_alone, was_loaded) = (run.is_alone, run.is_loaded);
         run.is_loaded |= report == Report::Loaded;
-        run.has_read_disk |= matches!(report, Report::Loaded | Report::NoSource | Report::Fetching);
+        if matches!(report, Report::Loaded | Report::NoSource | Report::Fetching) {
+            (run.has_read_disk, run.has_no_source) =
+                (true, report == Report::NoSource && !is_active);
+        }
         match report {
             Report::Loaded if !is_active && !was_loaded => self.on_candidate_loaded(),
             Report::NoSource if !is_active => self.on_no_source(),
@@ -351,7 +354,7 @@ impl Machine {
             Report::Ready if !is_active => self.grant_ticket(),
             Report::Active if is_active => self.mark_active(),
             Report::Active => self.hand_over(),
-            Report::ActiveIs(named) => self.follow_roster(number, named),
+            Report::ActiveIs(named) => self.on_roster_shown(number, named),
             Report::Superseded(newest) => self.on_superseded(is_active, newest),
             Report::OutOfRange(newest) if !is_active => self.on_out_of_range(newest),
             Report::Established if was_alone => self.on_established(),

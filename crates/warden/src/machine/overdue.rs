@@ -7,11 +7,12 @@
 //!
 //! A large zone is no reason for any of that. So each time limit grows by the time to get the zone.
 
-use super::{Action, Machine, recovery::Candidate};
+use super::{Action, Machine, Vote, recovery::Candidate, suspension::Quarantine};
 use std::time::Duration;
 
 /// A recovery is overdue after a refresh period, within these bounds, and again after each such
-/// time. If a process was still loading, the next time is twice as long.
+/// time. If a process was still loading, the next time is twice as long, but a replica whose vote
+/// is spare is restarted after each period all the same.
 const MIN_OVERDUE: Duration = Duration::from_secs(60);
 const MAX_OVERDUE: Duration = Duration::from_secs(600);
 const MAX_OVERDUE_DOUBLINGS: u8 = 3;
@@ -51,19 +52,24 @@ impl Machine {
         let doublings = if is_loading { MAX_OVERDUE_DOUBLINGS.min(doublings + 1) } else { 0 };
         (recovery.doublings, recovery.overdue_in) =
             (Some(doublings), self.overdue_after(doublings));
+        recovery.period_in = is_loading.then(|| self.overdue_after(0));
         if self.cannot_start {
             self.recovery = Some(recovery);
             return;
         }
-        recovery.suspension = None;
+        (recovery.suspension, recovery.quarantine) = (None, Quarantine::Unused);
         self.recovery = Some(recovery);
         self.actions.push(Action::Scout);
+        let may_look = !recovery.has_looked && self.folders.after(self.active.number).count() > 1;
         if let Some(new) = &mut self.candidate {
             // A warm one may be reading files without end, which the active replica has laid out.
             let is_reading = new.replica.run.is_some_and(|run| !run.has_read_disk);
             let (replica, hangs) = (new.replica, is_reading && new.is_fresh && !new.is_cold);
             // A cold one may be waiting for a version that only this site's disk has.
-            new.is_cold = new.request.is_cold;
+            // Or a parked incarnation is in force, and only the disk can show that.
+            let has_no_source = new.replica.run.is_some_and(|run| run.has_no_source);
+            let looks = new.only_looks() || (has_no_source && may_look && new.is_fresh);
+            new.is_cold = new.request.is_cold && !looks;
             // A candidate that has the zone answers until the active replica is back or fails.
             new.replica.run.iter_mut().for_each(|run| run.is_overdue = true);
             if !replica.is_loaded() && (replica.exits > 0 || hangs) {
@@ -72,8 +78,20 @@ impl Machine {
                 self.end(Action::Retire, replica.number);
             }
         }
+        self.quarantine_if_due();
         self.suspend_if_starved();
         if !self.is_suspended() {
+            self.restart_active();
+        }
+    }
+
+    /// Rule: a replica that the cluster can do without gains no time by a slow loading, its own or
+    /// its candidate's.
+    pub(super) fn elapse_in_period(&mut self, time: Duration) {
+        let Some(left) = self.recovery.and_then(|it| it.period_in) else { return };
+        let next = if left > time { left - time } else { self.overdue_after(0) };
+        self.recovery.iter_mut().for_each(|recovery| recovery.period_in = Some(next));
+        if left <= time && self.vote == Vote::Spare && !self.is_suspended() && !self.cannot_start {
             self.restart_active();
         }
     }

@@ -8,6 +8,7 @@ use super::{
     Action, Exit, Machine, Stage,
     folders::share_ports,
     replica::{MAX_EXITS, Replica, backoff},
+    suspension::Quarantine,
 };
 use std::time::Duration;
 use tracing::{info, warn};
@@ -16,7 +17,7 @@ use tracing::{info, warn};
 pub const MAX_NUMBER_JUMP: u64 = septet_ledger::MAX_INCARNATION_STEP;
 
 /// With a ticket and a quorum, a handover takes a few seconds. After this long the active replica
-/// is restarted, since it may be withholding the one vote that is missing.
+/// is restarted, if a scout's finding allows it, since it may be withholding the one vote that is missing.
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
 /// As [`HANDOVER_TIMEOUT`], where the active replica was stopped and its vote is surely missing.
 /// It runs from when the candidate has loaded the zone.
@@ -72,6 +73,8 @@ pub(super) struct Recovery {
     pub failures: u8,
     /// The last one failed on what it may have read from this site's disk.
     distrusts_disk: bool,
+    /// A candidate that [only looks](Candidate::only_looks) has shown a roster.
+    pub has_looked: bool,
     /// How often its time limit has been doubled, once it is overdue.
     pub doublings: Option<u8>,
     pub next_candidate_in: Duration,
@@ -82,6 +85,9 @@ pub(super) struct Recovery {
     pub handover_in: Option<Duration>,
     /// How much longer the active replica is suspended. It stays zero until the recovery is overdue.
     pub suspension: Option<Duration>,
+    pub quarantine: Quarantine,
+    /// While its time limit is doubled: when the active replica has had another period.
+    pub period_in: Option<Duration>,
 }
 
 impl Candidate {
@@ -92,6 +98,11 @@ impl Candidate {
         Self { replica, is_fresh, is_cold, request, has_asked, lacks_room, has_lacked_room: false }
     }
 
+    /// An operator has asked for a cold one, and it reads the disk only to show who is in force.
+    pub fn only_looks(&self) -> bool {
+        self.is_fresh && self.request.is_cold && !self.is_cold
+    }
+
     pub fn stage(&self) -> Stage {
         let stage = if self.has_asked { Stage::Ticketed } else { Stage::CatchingUp };
         stage(self.replica.number)
@@ -100,10 +111,10 @@ impl Candidate {
 
 impl Recovery {
     pub fn timeouts(&self) -> impl Iterator<Item = Duration> {
-        [self.next_candidate_in, self.overdue_in]
-            .into_iter()
-            .chain(self.handover_in)
-            .chain(self.suspension)
+        // The limits stand still during a quarantine.
+        let limits = [Some(self.overdue_in), self.handover_in, self.period_in];
+        let limits = limits.map(|limit| limit.filter(|_| self.quarantine != Quarantine::UnderWay));
+        limits.into_iter().flatten().chain([self.next_candidate_in]).chain(self.suspension)
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -140,12 +151,15 @@ impl Machine {
                 named: None,
                 failures: 0,
                 distrusts_disk: false,
+                has_looked: false,
                 doublings: None,
                 next_candidate_in: Duration::ZERO,
                 overdue_in,
                 loading_time: Duration::ZERO,
                 handover_in: None,
                 suspension: None,
+                quarantine: Quarantine::Unused,
+                period_in: None,
             }
         });
         if recovery.reason != reason {
@@ -232,6 +246,9 @@ impl Machine {
     }
 
     pub(super) fn grant_ticket(&mut self) {
+        if self.candidate.is_some_and(|new| new.only_looks()) {
+            return self.drop_candidate();
+        }
         let (Some(new), Some(recovery)) = (&mut self.candidate, &mut self.recovery) else { return };
         let is_first = !std::mem::replace(&mut new.has_asked, true);
         new.is_fresh = false;
@@ -294,8 +311,18 @@ impl Machine {
         }
     }
 
+    /// A candidate that only looks has done its work, and a cold one takes its place.
+    pub(super) fn on_roster_shown(&mut self, reporter: u64, named: u64) {
+        let has_looked = |new: Candidate| new.replica.number == reporter && new.only_looks();
+        if self.candidate.is_some_and(has_looked) {
+            self.recovery.iter_mut().for_each(|recovery| recovery.has_looked = true);
+            self.drop_candidate();
+        }
+        self.follow_roster(reporter, named);
+    }
+
     /// The `reporter` has found `named` in the roster. If that one is parked, it must run again.
-    pub(super) fn follow_roster(&mut self, reporter: u64, named: u64) {
+    fn follow_roster(&mut self, reporter: u64, named: u64) {
         let active = self.active;
         if reporter == active.number {
             self.recover(Reason::Repair, "the roster does not name this incarnation");
@@ -433,10 +460,14 @@ impl Machine {
     pub(super) fn elapse_in_recovery(&mut self, time: Duration) {
         let Some(recovery) = &mut self.recovery else { return };
         recovery.next_candidate_in = recovery.next_candidate_in.saturating_sub(time);
+        if recovery.quarantine == Quarantine::UnderWay {
+            return self.elapse_in_suspension(time);
+        }
         recovery.overdue_in = recovery.overdue_in.saturating_sub(time);
         if recovery.overdue_in.is_zero() {
             return self.on_overdue();
         }
+        self.elapse_in_period(time);
         if self.is_suspended() {
             return self.elapse_in_suspension(time);
         }
@@ -449,7 +480,7 @@ impl Machine {
     }
 
     fn restart_active_once(&mut self) {
-        let is_spared = (self.cannot_start && self.active.is_coming()) || self.is_vote_needed();
+        let is_spared = (self.cannot_start && self.active.is_coming()) || self.may_vote_be_needed();
         let Some(recovery) = self.recovery.as_mut().filter(|it| !it.has_restarted_active()) else {
             return;
         };

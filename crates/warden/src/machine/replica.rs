@@ -32,6 +32,8 @@ pub(super) struct Replica {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Run {
     pub has_read_disk: bool,
+    /// It has last said that no peer offers a version.
+    pub has_no_source: bool,
     pub is_loaded: bool,
     pub is_alone: bool,
     /// Its restart is due, and waits only for the active replica to load.
@@ -109,8 +111,9 @@ impl Replica {
     fn begin_run(&mut self) {
         let has_past = self.exits > 0 || self.is_unfit;
         let steady_in = if has_past { STEADY_AFTER } else { Duration::ZERO };
-        let (has_read_disk, is_loaded, is_alone, is_overdue) = Default::default();
-        self.run = Some(Run { has_read_disk, is_loaded, is_alone, is_overdue, steady_in });
+        let (has_read_disk, has_no_source, is_loaded, is_alone, is_overdue) = Default::default();
+        self.run =
+            Some(Run { has_read_disk, has_no_source, is_loaded, is_alone, is_overdue, steady_in });
     }
 }
 
@@ -168,6 +171,7 @@ impl Machine {
             |other: &u64| self.policy.stop_first || share_ports(*other, replica.number);
         replica.run.is_none()
             && replica.start_in == Some(Duration::ZERO)
+            && !self.is_in_quarantine()
             && !self.ending.iter().any(is_in_the_way)
     }
 

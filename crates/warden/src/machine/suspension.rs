@@ -8,25 +8,43 @@
 //! when a scout sees the log move at a quorum of other sites, or at f + 1 if the recovery is overdue.
 //! It ends when the log stands still. There is at most one until the recovery is next overdue, or a
 //! scout has seen the log move for long.
+//!
+//! The two processes may also keep the scouts from working. An overdue recovery then has a
+//! *quarantine*: a suspension in which the candidate stays down too, until a scout has seen either.
 
 use super::{
-    Machine,
+    Action, Machine,
     recovery::{HANDOVER_TIMEOUT_IF_STOPPED, Recovery, SUSPICIOUS_FAILURES},
 };
 use std::time::Duration;
 
 /// A suspended replica waits for a candidate to load for one part in so many of a refresh period.
 const LOADING_RATIO: u32 = 4;
+/// A connection keeps its port for a minute after its process has ended. A scout then needs up to 40 s.
+const MAX_QUARANTINE: Duration = Duration::from_secs(120);
 
 /// Whether the cluster can do without this site. No replica has a say in that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Vote {
-    /// No scout watches, or it sees no new seals.
+    /// No scout can work on this machine: it says nothing, or finds no local port for its calls.
+    /// Neither an outage nor a site that is cut off looks like that.
     Unknown,
+    /// No scout watches yet, or it sees none of the following, as in an outage.
+    Undecided,
     /// A quorum of other sites show new seals.
     Spare,
     /// The log moves, and fewer other sites than that take part.
     Needed,
+    /// The log has stood still for long, although enough other sites answer to make a quorum with this one.
+    Missed,
+}
+
+/// There is one at most until the recovery is next overdue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Quarantine {
+    Unused,
+    UnderWay,
+    Over,
 }
 
 impl Machine {
@@ -63,14 +81,36 @@ impl Machine {
 
     pub(super) fn on_vote(&mut self, vote: Vote) {
         if std::mem::replace(&mut self.vote, vote) != vote {
+            self.quarantine_if_due();
             self.suspend_if_starved();
         }
     }
 
-    /// Rule: until a recovery is overdue, the warden takes no vote from a cluster that saves updates
-    /// and has none to spare.
-    pub(super) fn is_vote_needed(&self) -> bool {
-        self.vote == Vote::Needed && self.active.is_loaded()
+    /// Rule: until a recovery is overdue, the warden ends no replica that may be voting, unless a
+    /// scout has seen that the log does not depend on that. In an outage it may at any moment.
+    pub(super) fn may_vote_be_needed(&self) -> bool {
+        !matches!(self.vote, Vote::Spare | Vote::Missed) && self.active.is_loaded()
+    }
+
+    pub(super) fn is_in_quarantine(&self) -> bool {
+        self.recovery.is_some_and(|it| it.quarantine == Quarantine::UnderWay)
+    }
+
+    /// Rule: a thief gains nothing by keeping the scouts from working. They then get the whole machine.
+    pub(super) fn quarantine_if_due(&mut self) {
+        let is_blind = self.vote == Vote::Unknown && !self.cannot_start;
+        let is_due = |it: &&mut Recovery| it.is_overdue() && it.quarantine == Quarantine::Unused;
+        let Some(recovery) = self.recovery.as_mut().filter(is_due).filter(|_| is_blind) else {
+            return;
+        };
+        tracing::warn!("no scout can work, so both processes stay down until one has");
+        (recovery.quarantine, recovery.suspension) = (Quarantine::UnderWay, Some(MAX_QUARANTINE));
+        if let Some(new) = self.candidate {
+            self.end(Action::Retire, new.replica.number);
+        }
+        self.end_active();
+        self.active.stay_down();
+        self.actions.push(Action::Scout);
     }
 
     pub(super) fn suspend_if_starved(&mut self) {
@@ -113,6 +153,11 @@ impl Machine {
     }
 
     pub(super) fn end_suspension(&mut self) {
+        if let Some(recovery) = self.recovery.as_mut()
+            && recovery.quarantine == Quarantine::UnderWay
+        {
+            recovery.quarantine = Quarantine::Over;
+        }
         if self.is_suspended() {
             self.limit_suspension(Duration::ZERO);
             self.active.revive();

@@ -510,8 +510,7 @@ fn known_bug_49_an_overdue_recovery_takes_a_vote_that_is_needed() {
 /// Incarnation 2 is in force, but the mark names 1, whose folders have come back. That is so at all
 /// sites, so no peer has a version to give to a cold candidate.
 #[test]
-#[should_panic(expected = "no process reads the newest version")]
-fn known_bug_53_a_cold_recovery_of_all_sites_with_old_marks_never_settles() {
+fn a_cold_recovery_of_all_sites_with_old_marks_reads_the_newest_version() {
     let (mut site, _) = Site::with(POLICY, &[1, 2], 1);
     site.on(Event::Vote(Vote::Unknown));
     site.on(Event::Recover { cold: true });
@@ -526,13 +525,36 @@ fn known_bug_53_a_cold_recovery_of_all_sites_with_old_marks_never_settles() {
 
 /// Until the first new seal, a quorum that has just returned looks like a vote that is withheld.
 #[test]
-#[should_panic(expected = "the fifth voter is restarted")]
-fn known_bug_49_a_replica_is_restarted_just_as_its_quorum_returns() {
+fn a_replica_is_not_restarted_just_as_its_quorum_returns() {
     let mut site = Site::ticketed();
     site.on(Event::Vote(Vote::Unknown));
     assert_eq!(site.wait_s(19), []);
     // Four other sites are back now, and the scout will see a seal in 2 s.
     assert!(!site.wait_s(2).contains(&Retire(1)), "the fifth voter is restarted");
+}
+
+#[test]
+fn before_it_is_overdue_a_replica_is_restarted_only_if_its_vote_is_spare_or_missed() {
+    use Vote::*;
+    for vote in [Unknown, Undecided, Needed, Spare, Missed] {
+        let mut site = Site::ticketed();
+        site.on(Event::Vote(vote));
+        assert_eq!(site.wait_s(59).contains(&Retire(1)), matches!(vote, Spare | Missed));
+    }
+}
+
+#[test]
+fn a_candidate_that_has_read_the_disk_for_a_cold_recovery_gets_no_ticket() {
+    for shown in [1, 2] {
+        let (mut site, _) = Site::with(POLICY, &[1, 2], 1);
+        site.on(Event::Recover { cold: true });
+        site.hear(4, &[NoSource]);
+        assert!(site.wait_s(60).contains(&begin(4, false)));
+        let actions = [site.hear(4, &[Loaded, ActiveIs(shown), Ready]), site.wait_s(1)].concat();
+        assert!(!actions.contains(&Ticket(4)) && actions.contains(&DeleteData(4)));
+        assert!(actions.iter().any(|it| matches!(it, Start { is_new: true, is_cold: true, .. })));
+        assert_eq!(site.0.active(), shown);
+    }
 }
 
 #[test]
@@ -613,17 +635,15 @@ fn known_bug_41_three_hostile_candidates_with_tickets_hold_a_recovery_up() {
 
 /// Both processes keep from the warden that they have loaded the zone.
 #[test]
-#[should_panic(expected = "it has run for more than a period")]
-fn known_bug_41_a_process_that_never_loads_is_restarted_only_after_eight_periods() {
+fn a_replica_that_never_loads_is_restarted_after_each_period() {
     let mut site = Site::ticketed();
     site.wait_s(60 + 120 + 240);
     assert!(site.wait_s(61).contains(&Retire(1)), "it has run for more than a period");
 }
 
-/// A scout that hears too few sites never says that the log moves.
+/// A scout that cannot work never says that the log moves.
 #[test]
-#[should_panic(expected = "it is never kept down")]
-fn known_bug_41_a_replica_that_blinds_the_scout_keeps_its_candidate_out() {
+fn a_replica_that_blinds_the_scout_is_kept_down() {
     let mut site = Site::serving(POLICY);
     site.on(Event::Vote(Vote::Unknown));
     site.on(Event::Turn);
@@ -634,6 +654,37 @@ fn known_bug_41_a_replica_that_blinds_the_scout_keeps_its_candidate_out() {
         site.0.is_suspended()
     };
     assert!((0..10_000).any(&mut is_suspended), "it is never kept down");
+}
+
+/// Incarnations 1 and 2 have kept the scouts from working since the recovery became overdue.
+fn in_quarantine() -> Site {
+    let mut site = Site::ticketed();
+    site.wait_s(70);
+    site.hear(2, &[Loaded]);
+    let actions = site.on(Event::Vote(Vote::Unknown));
+    assert_eq!(actions, [Retire(2), Retire(1)]);
+    site
+}
+
+#[test]
+fn neither_process_runs_until_the_scout_that_they_have_blinded_has_seen_the_log() {
+    let mut site = in_quarantine();
+    assert_eq!([site.wait_s(60), site.on(Event::Vote(Vote::Spare)), site.wait_s(30)].concat(), []);
+    let clean = Start { number: 4, is_new: true, is_cold: false, serve: true };
+    assert_eq!(site.on(LOG_MOVES), [clean]);
+    let erased = deletions(&site.hear(4, &[Loaded, ActiveIs(1), Ready, Active]));
+    assert_eq!(erased, [EraseSecrets(1), EraseSecrets(2)]);
+}
+
+#[test]
+fn a_quarantine_ends_in_an_outage_and_after_two_minutes_and_is_not_repeated_at_once() {
+    let stands = |site: &mut Site| site.on(Event::LogStands);
+    for end in [stands, |site: &mut Site| site.wait_s(120)] {
+        let mut site = in_quarantine();
+        assert_eq!(end(&mut site), [start(1, true), start(2, false), Alone(1)]);
+        site.on(Event::Vote(Vote::Undecided));
+        assert_eq!([site.on(Event::Vote(Vote::Unknown)), site.wait_s(45)].concat(), []);
+    }
 }
 
 #[test]

@@ -24,6 +24,11 @@ const MAX_OPEN_FILES: u64 = 10_000;
 /// The allocator and the threads' stacks reserve about so much address space that they never use.
 const UNUSED_BYTES: u64 = 3 << 29;
 
+/// Spinning threads slow the warden and its scouts by their number for each core. So a quarter of
+/// the site's threads is at most so many for each core, and at least four cores are counted.
+const MAX_THREADS_PER_CORE: u64 = 512;
+const MIN_CORES: u64 = 4;
+
 /// Limits this whole process for good.
 pub fn limit_resources(config: &Config) -> Result<()> {
     limit(config, Threads::of_user()?.for_replica())
@@ -71,17 +76,22 @@ struct Threads {
     others: u64,
     /// Of what the site can have.
     quarter: u64,
+    cores: u64,
 }
 
 impl Threads {
+    fn quarter(&self) -> u64 {
+        self.quarter.min(MAX_THREADS_PER_CORE * self.cores.max(MIN_CORES))
+    }
+
     /// A replica may add a quarter, and whatever its siblings hold, a quarter is left.
     fn for_replica(&self) -> u64 {
-        self.others + (self.siblings + self.quarter).min(3 * self.quarter)
+        self.others + (self.siblings + self.quarter()).min(3 * self.quarter())
     }
 
     /// The scouts share that last quarter with the warden.
     fn for_scout(&self) -> u64 {
-        self.others + 3 * self.quarter + self.quarter / 2
+        self.others + 3 * self.quarter() + self.quarter() / 2
     }
 
     fn of_user() -> Result<Self> {
@@ -102,7 +112,8 @@ impl Threads {
             .map(|name| number_in(&Path::new("/proc/sys/kernel").join(name)));
         let of_user = getrlimit(Resource::RLIMIT_NPROC)?.0.saturating_sub(others);
         let quarter = of_kernel.into_iter().fold(of_user.min(of_cgroup("pids.max")), u64::min) / 4;
-        Ok(Self { siblings, others, quarter })
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+        Ok(Self { siblings, others, quarter, cores })
     }
 }
 
@@ -123,17 +134,16 @@ fn number_in(file: &Path) -> u64 {
 mod tests {
     use super::*;
 
-    /// A machine whose kernel allows 500,000 threads, without the shipped unit's `TasksMax`.
+    /// A machine with one core whose kernel allows 500,000 threads, without the shipped unit's `TasksMax`.
     #[test]
-    #[should_panic(expected = "it can keep its warden from the cores")]
-    fn known_bug_41_a_replica_may_spin_in_any_number_of_threads() {
-        let most = Threads { siblings: 0, others: 0, quarter: 125_000 }.for_replica();
+    fn a_replica_cannot_spin_in_any_number_of_threads() {
+        let most = Threads { siblings: 0, others: 0, quarter: 125_000, cores: 1 }.for_replica();
         assert!(most <= 4000, "it can keep its warden from the cores");
     }
 
     #[test]
     fn replicas_leave_threads_for_a_scout_and_scouts_for_the_warden() {
-        let beside = |siblings| Threads { siblings, others: 10, quarter: 100 };
+        let beside = |siblings| Threads { siblings, others: 10, quarter: 100, cores: 1 };
         let most = (0..400).map(|siblings| beside(siblings).for_replica()).max().unwrap();
         assert_eq!([most, beside(0).for_scout(), beside(300).for_scout()], [310, 360, 360]);
     }

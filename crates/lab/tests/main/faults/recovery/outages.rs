@@ -48,7 +48,7 @@ fn four_of_seven_candidates_crash_just_before_the_roster_names_them() {
     crash_candidates_before_the_seal(7, 1..=4);
 }
 
-/// The outage outlasts both deadlines at which a warden restarts its replica.
+/// The recovery becomes overdue twice in the outage. It takes two minutes, mostly idle.
 #[test]
 fn survivors_answer_every_query_while_their_replicas_are_restarted() {
     let cluster = small_cluster_with(["--refresh", "30s"]).start();

@@ -76,7 +76,9 @@ impl<'a> Resolver<'a> {
         }
         let (lost, marked) = (queries.len() - answered.len(), answered.len() - unmarked.len());
         println!("site {site}: of {} queries, {lost} lost and {marked} marked", queries.len());
-        assert!(lost <= MAX_LOST, "site {site} lost {lost} queries");
+        let rcodes = queries.iter().map(|(_, reply)| reply.as_ref().map(|reply| reply.rcode));
+        let losses = Vec::from_iter(rcodes.enumerate().filter(|it| it.1 != Some(Rcode::NOERROR)));
+        assert!(lost <= MAX_LOST, "site {site} lost {lost} queries: {losses:?}");
         assert!(!queries.last().unwrap().1.as_ref().unwrap().marked);
     }
 }
