@@ -2,6 +2,7 @@
 //!
 //! Rule: no replica ever holds a listener, so none can spoil one for its successors. A thread of
 //! the warden accepts each connection and passes it on unread, over a pair of local sockets.
+//! Those that a process has not taken when it ends go to the next process of its incarnation.
 
 use std::io::{self, IoSlice, IoSliceMut, PipeReader, PipeWriter};
 use std::mem::MaybeUninit;
@@ -42,7 +43,13 @@ pub struct Porter {
     stopped: PipeReader,
     /// Disconnects when all of them have ended.
     ended: Option<mpsc::Receiver<()>>,
+    /// The replica's end of each hatch, so that the connections in it outlast the replica.
+    far_ends: Vec<OwnedFd>,
 }
+
+/// For each hatch, the connections that a process has left in it.
+#[derive(Debug)]
+pub struct Unserved(Vec<Vec<net::TcpStream>>);
 
 /// The work of one thread.
 #[derive(Debug)]
@@ -50,12 +57,15 @@ struct Round {
     listeners: Vec<net::TcpListener>,
     hatch: Socket,
     stopped: PipeReader,
+    /// These are passed first.
+    unserved: Vec<net::TcpStream>,
 }
 
 impl Porter {
     pub(crate) fn new() -> io::Result<Porter> {
         let (stopped, going_on) = io::pipe()?;
-        Ok(Porter { rounds: Vec::new(), going_on: Some(going_on), stopped, ended: None })
+        let (rounds, far_ends) = Default::default();
+        Ok(Porter { rounds, going_on: Some(going_on), stopped, ended: None, far_ends })
     }
 
     /// A hatch for the connections of `listeners`.
@@ -65,8 +75,27 @@ impl Porter {
         hatch.shutdown(Shutdown::Read)?;
         listeners.iter().try_for_each(|listener| listener.set_nonblocking(true))?;
         let listeners = listeners.iter().map(|each| each.try_clone()).collect::<Result<_, _>>()?;
-        self.rounds.push(Round { listeners, hatch, stopped: self.stopped.try_clone()? });
+        let stopped = self.stopped.try_clone()?;
+        self.far_ends.push(theirs.try_clone()?.into());
+        self.rounds.push(Round { listeners, hatch, stopped, unserved: Vec::new() });
         Ok(Hatch(theirs.into()))
+    }
+
+    /// Stops, and gives what its replica, which has ended, had not taken.
+    pub fn take_back(mut self) -> Unserved {
+        self.stop();
+        let left_in = |end: &OwnedFd| std::iter::from_fn(|| receive(end).ok()?).collect();
+        Unserved(self.far_ends.iter().map(left_in).collect())
+    }
+
+    /// Passes these before all others, if it has not been started yet.
+    pub fn begin_with(&mut self, Unserved(of_hatches): Unserved) {
+        self.rounds.iter_mut().zip(of_hatches).for_each(|(round, left)| round.unserved = left);
+    }
+
+    fn stop(&mut self) {
+        self.going_on = None;
+        let _ = self.ended.take().map(|ended| ended.recv_timeout(STOP_LIMIT));
     }
 
     /// Begins to accept, unless it has already.
@@ -86,14 +115,15 @@ impl Porter {
 
 impl Drop for Porter {
     fn drop(&mut self) {
-        self.going_on = None;
-        let _ = self.ended.take().map(|ended| ended.recv_timeout(STOP_LIMIT));
+        self.far_ends.clear();
+        self.stop();
     }
 }
 
 impl Round {
-    /// Ends when it is stopped, or the replica is gone.
-    fn run(self) {
+    /// Ends when it is stopped, or the replica has shut its hatch.
+    fn run(mut self) {
+        std::mem::take(&mut self.unserved).into_iter().for_each(|stream| drop(self.pass(&stream)));
         let ends = [self.stopped.as_fd(), self.hatch.as_fd()];
         let ends = ends.map(|end| PollFd::new(end, PollFlags::empty()));
         let listeners = self.listeners.iter().map(|l| PollFd::new(l.as_fd(), PollFlags::POLLIN));
@@ -184,9 +214,16 @@ impl Entrance {
 
 /// None if the porter has stopped.
 fn take(hatch: &UnixStream) -> io::Result<Option<TcpStream>> {
+    let Some(stream) = receive(hatch)? else { return Ok(None) };
+    stream.set_nonblocking(true)?;
+    TcpStream::from_std(stream).map(Some)
+}
+
+/// Never waits.
+fn receive(hatch: impl AsFd) -> io::Result<Option<net::TcpStream>> {
     let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
     let mut control = RecvAncillaryBuffer::new(&mut space);
-    let flags = RecvFlags::CMSG_CLOEXEC;
+    let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
     if recvmsg(hatch, &mut [IoSliceMut::new(&mut [0])], &mut control, flags)?.bytes == 0 {
         return Ok(None);
     }
@@ -195,7 +232,5 @@ fn take(hatch: &UnixStream) -> io::Result<Option<TcpStream>> {
         _ => None,
     });
     // The kernel leaves out a descriptor for which this process has no room.
-    let stream = net::TcpStream::from(passed.ok_or(Errno::MFILE)?);
-    stream.set_nonblocking(true)?;
-    TcpStream::from_std(stream).map(Some)
+    Ok(Some(passed.ok_or(Errno::MFILE)?.into()))
 }

@@ -44,7 +44,7 @@ pub use crate::counts::{Counts, counts};
 pub use crate::exposed::Exposed;
 pub use crate::fences::Fences;
 use crate::front::Front;
-pub use crate::hatch::{Entrance, Hatch, Porter};
+pub use crate::hatch::{Entrance, Hatch, Porter, Unserved};
 use crate::intake::Intake;
 pub use crate::intake::{
     BEHIND_UNKNOWN, BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Updates, Verdict,

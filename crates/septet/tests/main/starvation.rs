@@ -9,8 +9,8 @@ use septet_ledger::handover::Report;
 use septet_warden::machine::HANDOVER_TIMEOUT;
 use std::{
     fs::{self, File},
-    io::{self, Write},
-    net::UdpSocket,
+    io::{self, Read, Write},
+    net::{TcpStream, UdpSocket},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::Duration,
@@ -199,10 +199,33 @@ fn a_replica_that_fills_a_disk_of_100_mb_is_replaced_all_the_same() {
     assert!(site.recover().wait().success());
 }
 
+const QUERY: &[u8] = b"\0\0\0\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x02\0\x01";
+
+/// A replica that ends for its disk's sake takes no more connections for its last moments.
+#[test]
+fn a_connection_that_a_replica_has_not_taken_when_it_ends_is_served_by_its_next_process() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let _up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
+    let replica = machine.pid_in("c/site-1/replica.pid").unwrap();
+    signal(replica, Signal::SIGSTOP);
+    let is_stopped = |task: io::Result<fs::DirEntry>| {
+        fs::read_to_string(task.unwrap().path().join("status"))
+            .is_ok_and(|it| it.contains("T (stopped)"))
+    };
+    let tasks = || fs::read_dir(format!("/proc/{replica}/task")).unwrap();
+    wait_for("it to stop", || tasks().all(is_stopped).then_some(()));
+    let mut client = TcpStream::connect(("127.0.0.1", ports.base + 1)).unwrap();
+    client.write_all(&[&[0, QUERY.len() as u8], QUERY].concat()).unwrap();
+    // For the warden to pass it on.
+    thread::sleep(Duration::from_millis(300));
+    signal(replica, Signal::SIGKILL);
+    client.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    client.read_exact(&mut [0; 14]).expect("a query is lost");
+}
+
 /// Fails if a query to site 1 gets no reply during `scene`. Each client sends its next query when it
 /// has the last reply, so no queue overflows however busy the machine is.
 fn assert_replies_to_every_query(site: &SmallDisk, scene: impl FnOnce() + Send) {
-    const QUERY: &[u8] = b"\0\0\0\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x02\0\x01";
     let is_over = AtomicBool::new(false);
     let ask = || {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();

@@ -10,7 +10,7 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use septet_ledger::handover::Order;
-use septet_server::{Porter, Sockets};
+use septet_server::{Porter, Sockets, Unserved};
 use std::{process::Command, sync::Arc};
 use tracing::warn;
 
@@ -21,6 +21,8 @@ pub(super) struct PublicSockets {
     listeners: Option<Listeners>,
     /// The only incarnation that may be given the UDP sockets that are bound now.
     holder: Option<u64>,
+    /// The connections that the last process of that incarnation has not taken.
+    unserved: Option<Unserved>,
     /// The settings by which they were last opened.
     opened_by: Option<Arc<Release>>,
 }
@@ -31,7 +33,14 @@ impl PublicSockets {
     }
 
     pub fn close(&mut self) {
-        self.listeners = None;
+        (self.listeners, self.unserved) = (None, None);
+    }
+
+    /// The process of incarnation `number` has ended unasked.
+    pub fn take_back_from(&mut self, number: u64, child: &mut Child) {
+        if child.serves && self.holder == Some(number) {
+            self.unserved = child.connections.take().map(Porter::take_back);
+        }
     }
 
     /// Returns the UDP sockets if they are new. An incarnation that is to `serve` at once gets back
@@ -58,6 +67,8 @@ impl PublicSockets {
         child: &mut Child,
         mut previous: Option<&mut Child>,
     ) -> Result<()> {
+        let unserved = self.unserved.take().filter(|_| self.holder == Some(number));
+        child.connections.iter_mut().zip(unserved).for_each(|(it, left)| it.begin_with(left));
         let has_previous = previous.is_some();
         let begin = |child: &mut Child| match has_previous {
             true => child.begin_serving(),
@@ -101,6 +112,7 @@ impl Warden {
                     self.sockets = PublicSockets {
                         listeners: Some(listeners),
                         holder,
+                        unserved: None,
                         opened_by: Some(release),
                     };
                 }
