@@ -3,6 +3,9 @@
 //! Incarnations use two of the ports in turn, so such a cluster is founded without trouble, and
 //! stalls at its first recoveries. Where nothing listens, an open port refuses the connection, and
 //! a filtered one stays silent or is unreachable. So the other sites need not run.
+//!
+//! A firewall that rejects connections looks like a port on which nothing listens. It shows only at
+//! a site that runs, and only at the two ports of its present incarnation.
 
 use septet_ledger::SiteCard;
 use std::{
@@ -15,32 +18,56 @@ use std::{
 /// Long enough for a lost SYN to be sent again.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// One warning for each filtered port of a peer. A peer that is silent on all may be switched off.
+#[derive(Clone, Copy, PartialEq)]
+enum Port {
+    Accepts,
+    Refuses,
+    Filtered,
+}
+
+/// One warning for each closed port of a peer. A peer that is silent on all may be switched off.
 pub(crate) fn check<'a>(peers: impl Iterator<Item = &'a SiteCard>) -> Vec<String> {
     thread::scope(|scope| {
-        let probe = |address| scope.spawn(move || is_filtered(address).then_some(address));
-        let probe_all = |peer: &SiteCard| {
-            let addresses = [0, 1].map(|it| [peer.link_address(it), peer.transfer_address(it)]);
-            (peer.id, Vec::from_iter(addresses.into_iter().flatten().map(probe)))
-        };
-        let mut warnings = Vec::new();
-        for (site, probes) in Vec::from_iter(peers.map(probe_all)) {
-            let ports = probes.len();
-            let found = probes.into_iter().map(|it| it.join().expect("a panic ends the process"));
-            let filtered = Vec::from_iter(found.flatten());
-            if filtered.len() < ports {
-                warnings.extend(filtered.iter().map(|address| {
-                    format!("a firewall blocks {address}: open all four peer ports of site {site}")
-                }));
-            }
-        }
-        warnings
+        let checks = Vec::from_iter(peers.map(|peer| scope.spawn(|| check_peer(peer))));
+        checks.into_iter().flat_map(|it| it.join().expect("a panic ends the process")).collect()
     })
 }
 
-fn is_filtered(address: SocketAddr) -> bool {
-    TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)
-        .is_err_and(|error| error.kind() != ErrorKind::ConnectionRefused)
+fn check_peer(peer: &SiteCard) -> Vec<String> {
+    let [links, transfers] = [SiteCard::link_address, SiteCard::transfer_address]
+        .map(|address| [0, 1].map(|incarnation| address(peer, incarnation)));
+    let addresses =
+        [links[0], links[1], transfers[0], transfers[1], (peer.host, peer.dns_port).into()];
+    let found = thread::scope(|scope| {
+        let probes = addresses.map(|address| scope.spawn(move || probe(address)));
+        probes.map(|it| it.join().expect("a panic ends the process"))
+    });
+    let (peer_ports, runs) = (&found[..4], found.contains(&Port::Accepts));
+    let is_off = peer_ports.iter().all(|port| *port == Port::Filtered);
+    // An incarnation opens its transfer port first, and its link port when it has the zone.
+    let is_closed = |index: &usize| match found[*index] {
+        Port::Filtered => !is_off,
+        Port::Refuses => *index >= 2 && found[index - 2] == Port::Accepts,
+        Port::Accepts => false,
+    };
+    let advice = format!("open all four peer ports of site {}", peer.id);
+    let blocks = |index: usize| format!("a firewall blocks {}: {advice}", addresses[index]);
+    let mut warnings = Vec::from_iter((0..4).filter(is_closed).map(blocks));
+    if runs && found[..2] == [Port::Refuses; 2] {
+        let [first, second] = links;
+        warnings.push(format!(
+            "both {first} and {second} refuse: unless that site is still loading the zone, {advice}"
+        ));
+    }
+    warnings
+}
+
+fn probe(address: SocketAddr) -> Port {
+    match TcpStream::connect_timeout(&address, CONNECT_TIMEOUT) {
+        Ok(_) => Port::Accepts,
+        Err(error) if error.kind() == ErrorKind::ConnectionRefused => Port::Refuses,
+        Err(_) => Port::Filtered,
+    }
 }
 
 #[cfg(test)]
@@ -48,12 +75,20 @@ mod tests {
     use super::*;
     use std::{iter, net::TcpListener};
 
+    /// A site at `host` that listens on its peer ports with these indices.
+    fn site(host: &str, open: &[u16]) -> (SiteCard, Vec<TcpListener>) {
+        let card = septet_ledger::testing::Log::new(1, 0).cluster.genesis.sites[0].clone();
+        let card =
+            SiteCard { host: host.parse().unwrap(), dns_port: 5319, peer_port: 5320, ..card };
+        let listen = |index: &u16| TcpListener::bind((card.host, card.peer_port + index)).unwrap();
+        let listeners = open.iter().map(listen).collect();
+        (card, listeners)
+    }
+
     #[test]
     fn a_port_that_drops_connections_is_named_and_one_that_refuses_them_is_not() {
-        let listener = TcpListener::bind("127.0.8.1:0").unwrap();
-        let address = listener.local_addr().unwrap();
-        let card = septet_ledger::testing::Log::new(1, 0).cluster.genesis.sites[0].clone();
-        let card = SiteCard { host: address.ip(), peer_port: address.port() - 1, ..card };
+        let (card, _listeners) = site("127.0.8.1", &[0, 1]);
+        let address = card.transfer_address(0);
         assert_eq!(check([&card].into_iter()), [""; 0]);
 
         // The kernel drops every SYN once the queue of connections is full.
@@ -65,13 +100,24 @@ mod tests {
 
     /// A firewall that rejects a connection sends the same reset as a port without a listener.
     #[test]
-    #[should_panic(expected = "the closed port is not named")]
-    fn known_bug_53_a_port_that_a_firewall_refuses_passes_the_check() {
+    fn a_port_that_a_firewall_refuses_is_named() {
+        let warnings = |open: &[u16]| {
+            let (card, _listeners) = site("127.0.8.2", open);
+            check([&card].into_iter()).concat()
+        };
         // The incarnation's link port answers, and its transfer port, which is the next, refuses.
-        let listener = TcpListener::bind("127.0.8.2:0").unwrap();
-        let address = listener.local_addr().unwrap();
-        let card = septet_ledger::testing::Log::new(1, 0).cluster.genesis.sites[0].clone();
-        let card = SiteCard { host: address.ip(), peer_port: address.port(), ..card };
-        assert!(!check([&card].into_iter()).is_empty(), "the closed port is not named");
+        assert!(warnings(&[0]).contains("127.0.8.2:5321"), "the closed port is not named");
+        assert!(warnings(&[3]).contains("127.0.8.2:5322"));
+        assert_eq!(warnings(&[]) + &warnings(&[0, 1, 3]), "", "it is off, or has a new candidate");
+        let _dns = TcpListener::bind("127.0.8.2:5319").unwrap();
+        assert!(warnings(&[]).contains("127.0.8.2:5320"));
+    }
+
+    /// A sound site looks the same, since nothing listens there until its next recovery.
+    #[test]
+    #[should_panic(expected = "the closed ports are not named")]
+    fn known_bug_53_idle_ports_that_a_firewall_refuses_pass_the_check() {
+        let (card, _listeners) = site("127.0.8.3", &[0, 1]);
+        assert!(!check([&card].into_iter()).is_empty(), "the closed ports are not named");
     }
 }
