@@ -189,14 +189,16 @@ impl Replica {
 }
 
 /// Shows the warden each stored roster that has other machines than the last, so that a successor
-/// with no state finds its peers.
+/// with no state finds its peers, and may call one that is pending.
 async fn report_moves(shared: &Shared, report: &impl Fn(Report)) {
     let machines = |cards: &[SiteCard]| Vec::from_iter(cards.iter().map(|card| card.site_key));
     let (mut height, mut told) = (0, machines(&shared.cluster.genesis.sites));
     loop {
         let version = shared.stored.after(height).await;
         height = version.height();
-        let now = machines(&version.state().affairs.roster.sites);
+        let roster = &version.state().affairs.roster;
+        let mut now = machines(&roster.sites);
+        now.extend(roster.pending.as_ref().map(|pending| pending.card.site_key));
         if now != told {
             report(Report::Moved(crate::encode(&RosterProof::of(&version)).into()));
             told = now;

@@ -38,6 +38,9 @@ pub struct Options {
     /// Another data folder of the site, from which it may inherit a version
     #[arg(long = "source")]
     pub sources: Vec<PathBuf>,
+    /// The only TCP ports that it may call
+    #[arg(long, value_delimiter = ',')]
+    pub calls: Option<Vec<u16>>,
     /// The date and the uptime at which the warden was started with `--confirm-date`
     #[arg(long, value_name = "MS@MS")]
     pub confirmed: Option<septet_replica::Confirmation>,
@@ -68,7 +71,8 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     if !options.unconfined {
         septet_warden::limit_resources(&config)?;
         let (sources, listeners) = (&options.sources, peer_ports.descriptors());
-        for gap in septet_warden::confine(&folder, options.incarnation, sources, &listeners)? {
+        let (number, calls) = (options.incarnation, options.calls.as_deref());
+        for gap in septet_warden::confine_with_calls(&folder, number, sources, &listeners, calls)? {
             tracing::warn!("{}", gap.warning());
         }
     }

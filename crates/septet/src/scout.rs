@@ -46,10 +46,11 @@ pub(crate) fn run(keeps_watch: bool) -> Result<()> {
 fn scout(keeps_watch: bool) -> Result<()> {
     let handout = Handout::receive(io::stdin().lock())?;
     septet_warden::limit_scouts_resources(&handout.config)?;
-    septet_warden::confine_to_network()?;
     let cluster = &handout.cluster()?;
     let peers = handout.cards().filter(|card| card.id != handout.config.id);
     let sites = Vec::from_iter(peers.map(|card| [0, 1].map(|it| card.transfer_address(it))));
+    let ports = Vec::from_iter(sites.as_flattened().iter().map(SocketAddr::port));
+    septet_warden::confine_to_network(&ports)?;
     if keeps_watch {
         let sealed_height = |port: &_| Some(newest_seal(cluster, *port)?.0);
         return watch::report(cluster, &sites, sealed_height);

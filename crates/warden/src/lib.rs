@@ -34,7 +34,7 @@ pub use listeners::{Listeners, retry_while_replica_dies};
 pub use log::{Log, LogFormat};
 pub use routes::check as check_routes;
 pub use sandbox::{
-    Gap, confine, confine_to, confine_to_network, confine_to_reading,
+    Gap, confine, confine_to, confine_to_network, confine_to_reading, confine_with_calls,
     limits::{limit_resources, limit_scouts_resources, memory_bytes},
 };
 pub use site_dir::Folder;

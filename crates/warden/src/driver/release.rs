@@ -5,7 +5,7 @@
 //! warden goes back to the last ones that worked, which it also keeps on the disk.
 
 use super::Binary;
-use crate::{Config, Folder, Handout, SiteKey};
+use crate::{Config, Folder, Handout, SiteKey, token::TokenKey};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
     Charter, Cluster, Member, Problem, ProblemKind, RosterProof, Site, SiteCard, Tenure,
@@ -13,6 +13,7 @@ use septet_ledger::{
 };
 use septet_zone::ZoneKey;
 use std::{
+    collections::BTreeSet,
     sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
@@ -53,6 +54,10 @@ pub(super) struct Releases {
     findings: Vec<Problem>,
     key_problem: Option<Problem>,
     repaired: Option<(Instant, Problem)>,
+    /// The site key has been in a token during this run, even if its folder is away now.
+    has_token: bool,
+    /// The peer ports of the machines in the rosters that replicas have shown, pending ones included.
+    shown_ports: BTreeSet<u16>,
 }
 
 impl Releases {
@@ -94,6 +99,8 @@ impl Releases {
             findings: Vec::new(),
             key_problem: None,
             repaired: None,
+            has_token: false,
+            shown_ports: BTreeSet::new(),
         };
         releases.reload(folder, None);
         Ok(releases)
@@ -213,10 +220,25 @@ impl Releases {
         kept.unwrap_or_else(|error| warn!("{error:#}"));
     }
 
+    /// The only TCP ports that a replica may call, if they are limited.
+    ///
+    /// Rule: no replica reaches a token on the network, which anyone can lock with wrong PINs.
+    pub fn calls(&mut self, folder: &Folder) -> Option<BTreeSet<u16>> {
+        self.has_token |= TokenKey::file(folder).exists();
+        let known = self.good.cards().chain(&self.good.genesis.sites).flat_map(peer_ports);
+        self.has_token.then(|| known.chain(self.shown_ports.iter().copied()).collect())
+    }
+
     /// Keeps a sealed roster that a replica shows, if it is newer and a site has moved in it.
     pub fn learn_cards(&mut self, folder: &Folder, proof: &[u8]) -> Result<()> {
         let proof: RosterProof = borsh::from_slice(proof).context("a malformed roster")?;
         let roster = proof.verify(&self.cluster).context("a replica has shown a forged roster")?;
+        let pending = roster.pending.as_ref().map(|pending| &pending.card);
+        self.shown_ports.extend(roster.sites.iter().chain(pending).flat_map(peer_ports));
+        let is_founder = |card: &SiteCard| roster.tenure(&card.site_key) == Tenure::InForce;
+        if self.good.genesis.sites.iter().all(is_founder) {
+            return Ok(());
+        }
         let is_news = folder.roster(&self.cluster).ok().flatten().is_none_or(|(known, height)| {
             let is_known = |card: &SiteCard| known.tenure(&card.site_key) == Tenure::InForce;
             height < proof.height() && !roster.sites.iter().all(is_known)
@@ -366,6 +388,11 @@ impl Releases {
         self.saved = Some(self.good.clone());
         Ok(())
     }
+}
+
+fn peer_ports(card: &SiteCard) -> impl Iterator<Item = u16> {
+    let addresses = [0, 1].map(|it| [card.link_address(it), card.transfer_address(it)]);
+    addresses.into_iter().flatten().map(|address| address.port())
 }
 
 fn rejection(kind: ProblemKind, why: &str) -> Problem {

@@ -4,6 +4,8 @@
 //! a successor of the attacker's own. The two run as one user, so the replica gives up its rights
 //! before it reads anything that a stranger or its predecessor wrote. That cannot be undone.
 //! It also puts a [token](crate::token) out of reach: its PIN, files, devices and Unix sockets.
+//! A token on the network is out of reach too, since a replica of a site that has a token can call
+//! only the TCP ports of its peers.
 //!
 //! Landlock limits the files that it opens and the processes that it reaches, and lets it bind no
 //! TCP port. A seccomp filter limits it to the system calls in [`syscalls`]. Its memory, threads and
@@ -15,7 +17,7 @@ mod syscalls;
 use crate::Folder;
 use anyhow::{Context, Result};
 use landlock::{
-    ABI, Access, AccessFs, AccessNet, BitFlags, LandlockStatus, Ruleset, RulesetAttr,
+    ABI, Access, AccessFs, AccessNet, BitFlags, LandlockStatus, NetPort, Ruleset, RulesetAttr,
     RulesetCreatedAttr, Scope, make_bitflags, path_beneath_rules,
 };
 use std::{os::fd::RawFd, path::PathBuf};
@@ -36,7 +38,7 @@ pub enum Gap {
     Files,
     /// A file that may only be read can still be truncated.
     Truncation,
-    /// Any TCP port can be bound.
+    /// Any TCP port can be bound, and called.
     Ports,
     /// Other processes can be sent signals.
     Signals,
@@ -72,6 +74,17 @@ pub fn confine(
     sources: &[PathBuf],
     listeners: &[RawFd],
 ) -> Result<Vec<Gap>> {
+    confine_with_calls(folder, incarnation, sources, listeners, None)
+}
+
+/// As [`confine`]. If `calls` are given, it can call no other TCP ports, at any address.
+pub fn confine_with_calls(
+    folder: &Folder,
+    incarnation: u64,
+    sources: &[PathBuf],
+    listeners: &[RawFd],
+    calls: Option<&[u16]>,
+) -> Result<Vec<Gap>> {
     let own = [folder.data_of(incarnation), folder.secrets_of(incarnation)];
     // To flush the entries of its own two.
     let mut parents = vec![folder.data_dir(), folder.secrets_dir()];
@@ -81,30 +94,35 @@ pub fn confine(
         sources.iter().flat_map(|it| [it.join("images"), it.join("steps")]).collect();
     let grants =
         [(&own[..], READ_AND_WRITE), (&parents, AccessFs::ReadDir.into()), (&versions, READ)];
-    enter(&grants, &[], listeners)
+    enter(&grants, &[], listeners, calls)
 }
 
 /// As [`confine`], for a process that only reads what lies under `public`.
 pub fn confine_to_reading(public: PathBuf) -> Result<Vec<Gap>> {
-    enter(&[(&[public], AccessFs::ReadFile.into())], &[], &[])
+    enter(&[(&[public], AccessFs::ReadFile.into())], &[], &[], None)
 }
 
-/// As [`confine`], for a process that needs no file.
-pub fn confine_to_network() -> Result<Vec<Gap>> {
-    enter(&[], &[], &[])
+/// As [`confine`], for a process that needs no file, and only `calls` these TCP ports.
+pub fn confine_to_network(calls: &[u16]) -> Result<Vec<Gap>> {
+    enter(&[], &[], &[], Some(calls))
 }
 
 /// As [`confine`], for a command that parses what replicas or other sites have written.
 pub fn confine_to(writable: &[PathBuf], readable: &[PathBuf]) -> Result<Vec<Gap>> {
     let grants = [(writable, READ_AND_WRITE), (readable, AccessFs::ReadFile.into())];
-    enter(&grants, syscalls::TO_WRITE_AS_OWNER, &[])
+    enter(&grants, syscalls::TO_WRITE_AS_OWNER, &[], None)
 }
 
 /// Some folders, and what may be done under them.
 type Grant<'a> = (&'a [PathBuf], BitFlags<AccessFs>);
 
-fn enter(grants: &[Grant], more_calls: &[i64], listeners: &[RawFd]) -> Result<Vec<Gap>> {
-    let abi = apply_landlock(grants).context("cannot apply Landlock")?;
+fn enter(
+    grants: &[Grant],
+    more_calls: &[i64],
+    listeners: &[RawFd],
+    ports: Option<&[u16]>,
+) -> Result<Vec<Gap>> {
+    let abi = apply_landlock(grants, ports).context("cannot apply Landlock")?;
     let is_filtered =
         syscalls::filter(more_calls, listeners).context("cannot filter system calls")?;
     let gaps = [
@@ -120,13 +138,17 @@ fn enter(grants: &[Grant], more_calls: &[i64], listeners: &[RawFd]) -> Result<Ve
 
 /// Landlock also denies the memory and the descriptors of other processes, in /proc too. Returns
 /// the version that the kernel has.
-fn apply_landlock(grants: &[Grant]) -> Result<ABI> {
+fn apply_landlock(grants: &[Grant], calls: Option<&[u16]>) -> Result<ABI> {
+    let limited = calls.map_or(AccessNet::BindTcp.into(), |_| AccessNet::from_all(LANDLOCK));
+    let call =
+        |port: &u16| Ok::<_, landlock::RulesetError>(NetPort::new(*port, AccessNet::ConnectTcp));
     let status = Ruleset::default()
         .handle_access(AccessFs::from_all(LANDLOCK))?
-        .handle_access(AccessNet::BindTcp)?
+        .handle_access(limited)?
         .scope(Scope::from_all(LANDLOCK))?
         .create()?
         .add_rules(grants.iter().flat_map(|(paths, access)| path_beneath_rules(*paths, *access)))?
+        .add_rules(calls.unwrap_or_default().iter().map(call))?
         // To count its cores.
         .add_rules(path_beneath_rules(["/proc", "/sys"], READ))?
         .restrict_self()?;
@@ -138,18 +160,34 @@ fn apply_landlock(grants: &[Grant]) -> Result<ABI> {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{TcpListener, TcpStream};
+    use super::Gap;
+    use nix::{libc::MSG_FASTOPEN, sys::socket::*};
+    use std::{
+        io::IoSlice,
+        net::{TcpListener, TcpStream},
+        os::fd::AsRawFd,
+    };
 
     /// A token on the network locks itself after a few wrong PINs, from whoever they come.
     #[test]
-    #[should_panic(expected = "a replica reaches the token")]
-    fn known_bug_42_a_replica_can_call_a_token_on_the_network() {
-        let (token, dir) =
-            (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
-        let (address, folder) = (token.local_addr().unwrap(), crate::Folder::new(dir.path()));
+    fn a_replica_cannot_call_a_token_on_the_network() {
+        let [token, peer] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [address, peer] = [&token, &peer].map(|it| it.local_addr().unwrap());
+        let dir = tempfile::tempdir().unwrap();
+        let folder = crate::Folder::new(dir.path());
         let replica = std::thread::spawn(move || {
-            super::confine(&folder, 1, &[], &[]).unwrap();
-            TcpStream::connect(address).is_ok()
+            let gaps = super::confine_with_calls(&folder, 1, &[], &[], Some(&[peer.port()]));
+            assert!(TcpStream::connect(peer).is_ok());
+            // TCP Fast Open connects without `connect`, which is all that Landlock sees.
+            let open = || socket(AddressFamily::Inet, SockType::Stream, SockFlag::empty(), None);
+            let [first, second] = [(); 2].map(|()| open().unwrap());
+            let (to, flags) =
+                (SockaddrStorage::from(address), MsgFlags::from_bits_retain(MSG_FASTOPEN));
+            let is_reached = TcpStream::connect(address).is_ok()
+                || sendto(first.as_raw_fd(), b"1234", &to, flags).is_ok()
+                || sendmsg(second.as_raw_fd(), &[IoSlice::new(b"1234")], &[], flags, Some(&to))
+                    .is_ok();
+            is_reached && !gaps.unwrap().contains(&Gap::Ports)
         });
         assert!(!replica.join().unwrap(), "a replica reaches the token");
     }

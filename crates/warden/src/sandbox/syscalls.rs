@@ -59,8 +59,7 @@ const WITH_ANY_ARGUMENTS: &[i64] = &[
     SYS_io_submit, SYS_io_getevents, SYS_io_cancel, SYS_io_destroy,
     // Sockets.
     SYS_bind, SYS_accept, SYS_accept4, SYS_connect, SYS_shutdown, SYS_getsockname,
-    SYS_getpeername, SYS_getsockopt, SYS_sendto, SYS_sendmsg, SYS_sendmmsg, SYS_recvfrom,
-    SYS_recvmsg, SYS_recvmmsg,
+    SYS_getpeername, SYS_getsockopt, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg,
 ];
 
 /// Mostly the older forms of the calls above.
@@ -111,6 +110,10 @@ fn with_some_arguments(listeners: &[RawFd]) -> Vec<(i64, Vec<Test>)> {
         // A pair for datagrams could send to any local address, and so park a socket there.
         (SYS_socketpair, vec![(0, Eq, AF_UNIX), (1, TYPE, SOCK_STREAM)]),
     ];
+    // TCP Fast Open would connect without asking Landlock.
+    for (call, flags) in [(SYS_sendto, 3), (SYS_sendmsg, 2), (SYS_sendmmsg, 3)] {
+        calls.push((call, vec![(flags, MaskedEq(MSG_FASTOPEN as u64), 0)]));
+    }
     calls.extend(listeners.iter().map(|socket| (SYS_listen, vec![(0, Eq, *socket)])));
     let spares_listeners = |index| {
         // An entry needs at least one test.

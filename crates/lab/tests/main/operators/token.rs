@@ -237,6 +237,35 @@ fn a_key_that_was_made_in_a_token_takes_a_site_over_and_signs_its_testimony() {
     survivors[1].succeed(&step(RENEW, "rescue settle"));
 }
 
+/// Site 2 moves to a machine with other ports, and site 1 must then reach it.
+#[test]
+fn a_site_with_a_token_lets_its_replica_call_only_peers_and_follows_one_that_moves() {
+    let (cluster, token, first) = cluster_with_token();
+    first.succeed(&step(RUNBOOK, "site recover"));
+    let calls = || {
+        let pid = fs::read_to_string(cluster.site_dir(1).join("replica.pid")).ok()?;
+        let line = fs::read_to_string(format!("/proc/{}/cmdline", pid.split_whitespace().next()?));
+        let line = line.ok()?;
+        Some(line.split('\0').skip_while(|it| *it != "--calls").nth(1)?.split(',').count())
+    };
+    let before = calls().expect("its calls are not limited");
+
+    let (shell, ports) = (first.at(2), Ports::reserve().unwrap());
+    let new = shell.with("N", 2).with("DIR", "new-2");
+    let new = new.with("ADMINISTRATOR", "administrators/site-2.administrator");
+    new.init(&step(REPLACE, "site init"), 2, &ports);
+    shell.copy("new-2/card.json", "card.json");
+    new.succeed(&step(REPLACE, "operator propose"));
+    let approve = step(REPLACE, "operator approve");
+    ["o1", "o2"].iter().for_each(|operator| new.approve(&approve, operator));
+    new.approve_for_sites(&approve, &[1, 2, 3]);
+    new.succeed(&replace::submit());
+    wait_until("its replica may call the new machine", || calls() == Some(before + 4));
+    let _warden = replace::move_in(&new, 2);
+    cluster.stop(4);
+    first.succeed(&step(RUNBOOK, "site recover"));
+}
+
 #[test]
 fn another_sites_token_file_costs_no_key_and_no_withdrawal() {
     let (mut cluster, token, first) = cluster_with_token();
