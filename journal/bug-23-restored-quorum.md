@@ -3,38 +3,47 @@
 **How it showed.** Five or more sites that are restored from snapshots are a quorum. They began a second history at once, also while another
 site, in reach, held the updates that they had lost. That site's copy could then be erased by a recovery that its own warden had made cold.
 
-**Cause.** The restored sites vouched for each other before the others had answered. The others kept their marks in memory only, and
-had none of an incarnation that had been replaced since. A higher seal counted only if f + 1 sites offered it. And a warden whose
-candidate died while loading began a cold one, whatever history was on the disk.
+**Cause.** The restored sites vouched for each other before the others had answered. The others kept their marks in memory only, had none of an
+incarnation that had been replaced since, and answered nobody while they loaded their zone. A mark is up to a second old, so a shorter restore left no trace. A higher seal counted only if f + 1 sites offered it.
+And a warden whose candidate died while loading began a cold one, whatever history was on the disk.
 
-**Fix.** [A replica now waits for all its peers, and they store its marks](bug-10-old-disk-believed.md). Each answer also has the peer's newest seal
-and the height of its highest block. A replica does not vote while it lacks a version that any one peer has proven, unless f + 1 sites have kept that
-block. If no disk has gone back, f + 1 correct sites have, so a hostile site gains nothing by showing a seal and withholding its version. A forked replica
-shows its warden two seals that disagree, and the warden then starts no cold candidate unless an operator [asks for one](bug-05-cold-recovery.md).
+**Fix.** Before a replica votes, [every peer has had the time to tell it](bug-10-old-disk-believed.md) what that peer knows of the past, and one peer's proof is enough.
 
-**Tests.** On real processes, in `lab/tests/main/faults/forks.rs`: `a_restored_quorum_does_not_go_on_while_a_site_in_reach_has_what_it_has_lost`,
-`nor_does_one_from_an_earlier_key_period_whose_marks_nobody_keeps` and `a_candidate_that_dies_while_it_loads_does_not_cost_the_only_copy_of_a_history`.
-In `replica/src/fitness/tests.rs`: `a_seal_whose_block_a_quorum_has_forgotten_keeps_a_replica_from_voting`. All four failed without the fix.
+- The peer shows the replica's own highest mark, which convicts a disk that has gone back by a second or more.
+- It shows its newest seal. The replica does not vote while it lacks that version, unless f + 1 sites have kept the block. If no disk has gone back, f + 1 correct sites have,
+  so a hostile site gains nothing by showing a seal and withholding its version. Once it has the version, it executes only blocks that go on from it.
+- It shows its newest finalizations, and the replica's Simplex engine starts from the highest that is genuine (`consensus/floor.rs`). After a restore that no mark shows, the five
+  therefore go on from the blocks that they had forgotten, sealed or not. If the peer has the version and no finalization, they stop.
+- A peer shows all three before it has loaded its zone. It keeps the marks and a seal with its secrets, and reads the finalizations from its vote journal. Such an answer is evidence, but is not one of the four that a replica needs.
+- A replica whose date has leapt by over 5 s asks all peers again before its next vote for a block, since its machine may have been restored with its memory.
 
-**Where nothing can help.** Let five sites be restored, and no other answer them. All that they can see is also what they would see after a power cut
-at the moment of the snapshot, which the other two have not survived. Then they must go on, since two faults may not stop the cluster. So they go on
-in both cases. `known_bug_23_a_restored_quorum_that_reaches_no_other_site_has_every_saved_update` shows it, and `restore-snapshot.py`, which restores all
-seven, is such a case. A site that comes later keeps its history, and reports `forked`.
+A forked replica shows its warden two seals that disagree, also before it has loaded its zone. The warden notes that in `warden/forked`, ends a candidate that has begun cold and has no ticket, and starts no other cold one unless an operator [asks for it](bug-05-cold-recovery.md).
 
-**Short of that line, and not reached.**
+**Tests.** Each of these failed without its part of the fix. On real processes, in `lab/tests/main/faults/forks.rs`: `a_restored_quorum_does_not_go_on_while_a_site_in_reach_has_what_it_has_lost`,
+`nor_does_one_from_an_earlier_key_period_whose_marks_nobody_keeps`, `a_quorum_whose_restore_no_mark_shows_goes_on_from_what_a_site_in_reach_has`, `a_candidate_that_dies_while_it_loads_does_not_cost_the_only_copy_of_a_history`,
+`nor_does_it_after_the_warden_has_restarted` and `a_cold_candidate_is_ended_when_the_replica_finds_a_fork`.
+In `replica/src/fitness/tests.rs`: `a_seal_whose_block_a_quorum_has_forgotten_keeps_a_replica_from_voting`, `a_restored_quorum_waits_for_a_sound_site_that_is_still_loading`, `it_also_waits_for_the_version_that_such_a_site_is_loading`,
+`a_replica_shows_its_warden_a_fork_before_it_has_loaded`, `a_restore_of_under_a_second_leads_to_no_vote_against_what_a_peer_has` and `a_replica_that_is_restored_with_its_memory_and_sees_the_date_leap_votes_for_no_block`.
 
-- A site that is still loading its zone does not answer, and so is not in reach: `known_bug_23_a_restored_quorum_waits_for_a_sound_site_that_is_still_loading`.
-  It could answer marks before it loads, since they are stored with its secrets.
-- Marks are up to a second old. Five disks that go back by less than that, within one key period, fetch the newest version of a site in reach, but are not convicted:
-  `known_bug_23_a_restore_of_under_a_second_is_found_out`. Showing a peer the latest certificate that it has signed would close the gap. So might casting no vote up to the view of the fetched version.
-- A machine that is restored with its memory votes until its next exchange of marks, for up to half a second: `known_bug_23_a_replica_that_is_restored_with_its_memory_casts_no_vote`.
-- The warden knows of a fork only once a replica has shown it since the warden's start.
+**Where nothing can help.** Five sites must go on without the other two, since two faults may not stop the cluster. So they go on whenever all that they can see is what they would see without a restore.
 
-**Cost.** As for bug 10, and a new report to the warden. Five restored sites beside one or two sound ones now stop until the operators choose a history.
+- No other site answers them. It is then as after a power cut at the moment of the snapshot, which the other two have not survived.
+  `known_bug_23_a_restored_quorum_that_reaches_no_other_site_has_every_saved_update` shows it, and `restore-snapshot.py`, which restores all seven, is such a case. A site that comes later keeps its history, and reports `forked`.
+- The five machines are restored with their memory, and their clocks go on from the snapshot. Each is then in the very state in which it voted without waiting for the other two, and does so again.
+  Only a wait for all seven sites before every vote would prevent that. A site in reach convicts them at their next exchange of marks, within half a second, and keeps its history.
+  `known_bug_23_a_replica_that_is_restored_with_its_memory_casts_no_vote` shows that half second.
+
+**Short of that line, and not reached.** No mark convicts machines that are restored with their memory to less than a second before they stopped, and an engine that runs is given no new floor:
+`known_bug_23_a_replica_that_is_restored_with_its_memory_by_under_a_second_casts_no_vote`. After a leap of the date, a finalization with the replica's own signature could convict it, if it has no such vote. A mistake in that rule would
+convict all sites at any step of the clocks, so it wants a simulation first. And only a replica that has its secrets and is not stopped finds a fork before loading. Without one, a warm candidate must live to load the zone.
+
+**Cost.** As for bug 10. There is a new report to the warden and a new reply at the transfer port, and the answer to a mark and the file `mark` have new formats. A replica reads its vote journal once more at its start.
+After a pause or a step of the date of over 5 s, it votes for no block until all peers have answered, or for 200 ms and eight delays if one is silent.
+Five sites that are restored by a second or more, beside one or two sound ones, stop until the operators choose a history.
 
 ## An attempt to break it
 
-An independent reviewer tried to stop a sound cluster with a withheld seal, and to hide a restore. Two things did not hold, and are mended. Each test failed without its fix.
+An independent reviewer tried to stop a sound cluster with a withheld seal, and to hide a restore, before the finalizations, the answers while loading and the leap of the date were added. Two things did not hold, and are mended. Each test failed without its fix.
 
 - A replica that had once reached a site's candidate went on asking that one, which has neither the site's marks nor its blocks. After a power cut, a hostile site's withheld seal
   then kept it from voting for as long as the candidate ran. Until it votes, it now tries the site's usual port first every time: `a_candidate_that_is_up_sooner_does_not_go_on_speaking_for_its_site`.

@@ -93,7 +93,7 @@ fn reply(reply: Reply) -> bool {
         }
         Reply::Steps(steps, _) => steps.iter().all(|it| decode(it).is_some_and(|it| follow(&it))),
         Reply::Outline(it) => outline(&it, Prefix::ALL, &newest().state().zone),
-        Reply::Mark(answer) => answer.mark.is_genuine(),
+        Reply::Mark(answer) | Reply::Loading(answer) => answer.mark.is_genuine(),
         _ => true,
     }
 }

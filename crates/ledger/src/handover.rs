@@ -72,7 +72,8 @@ pub enum Report {
     Voting,
     /// More than f peers hold another history than it does. The encoding of a [`crate::ForkProof`].
     Forked(#[serde(with = "hex")] Vec<u8>),
-    /// Its files are gone. It stays, because its memory may hold the only copy of the zone.
+    /// Its files are gone, or some of its votes. It stays, because its memory may hold the only copy
+    /// of the zone, or no quorum is left without it.
     FilesLost,
     /// The disk has no room for it. One that has loaded a version waits for room, and then ends.
     NoRoom,

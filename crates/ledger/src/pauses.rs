@@ -150,6 +150,11 @@ impl ForkProof {
         Some(Self { charter: own.summary().charter, seals: [PausesProof::of(own)?, theirs] })
     }
 
+    /// For two seals that disagree, under the key that `charter` names.
+    pub fn between(charter: crate::Charter, seals: [PausesProof; 2]) -> Self {
+        Self { charter, seals }
+    }
+
     /// Whether it is genuine.
     pub fn verify(self, cluster: &crate::Cluster) -> bool {
         let Some(key) = self.charter.verify(cluster) else { return false };

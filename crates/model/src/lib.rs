@@ -2,6 +2,7 @@
 #![cfg(feature = "check")]
 
 pub mod key;
+pub mod rejoin;
 pub mod warden;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model};

@@ -28,6 +28,8 @@ enum Which {
     Warden(WardenOptions),
     /// The Rules for the key, against a thief who moves.
     Key(KeyOptions),
+    /// The Rules by which replicas that have lost their votes vote again.
+    Rejoin(septet_model::rejoin::Scenario),
 }
 
 #[derive(clap::Args)]
@@ -111,6 +113,7 @@ fn main() -> ExitCode {
     let Outcome { states, reached, broken } = match command.model {
         Which::Warden(options) => Warden::search(options.scenario(), threads).map(|it| it.1),
         Which::Key(options) => options.scenario().search(threads),
+        Which::Rejoin(scenario) => scenario.search(threads),
     };
     println!("{states} states in {:.1?}, among them: {}", began.elapsed(), reached.join("; "));
     let Some(story) = broken else { return ExitCode::SUCCESS };

@@ -151,3 +151,42 @@ mod key {
         assert!(finds_attack(&[Fix::ErasesOnlyWhenSealed], &[Promise::AnyQuorumRecovers]));
     }
 }
+
+mod rejoin {
+    use clap::ValueEnum;
+    use septet_model::rejoin::{Mutant, Scenario};
+
+    const THREADS: usize = 4;
+    const BESIDE_A_LIAR: Scenario = Scenario {
+        faults: 1,
+        hostile: 1,
+        lost: 1,
+        again: false,
+        newcomers: 1,
+        views: 2,
+        mutant: None,
+    };
+
+    #[test]
+    fn no_view_is_decided_twice_while_the_lost_and_the_hostile_are_no_quorum() {
+        let outcome = BESIDE_A_LIAR.search(THREADS);
+        assert_eq!((outcome.broken, outcome.reached.len()), (None, 1));
+        let two_lost = Scenario { hostile: 0, lost: 2, views: 1, ..BESIDE_A_LIAR };
+        assert_eq!(two_lost.search(THREADS).broken, None);
+    }
+
+    #[test]
+    fn each_mutant_is_found() {
+        for &mutant in Mutant::value_variants() {
+            let scenario = Scenario { mutant: Some(mutant), ..BESIDE_A_LIAR };
+            assert!(scenario.search(THREADS).broken.is_some(), "{mutant:?}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "is decided twice")]
+    fn known_bug_24_the_lost_and_the_hostile_may_be_a_quorum() {
+        let scenario = Scenario { lost: 2, newcomers: 0, views: 1, ..BESIDE_A_LIAR };
+        assert_eq!(scenario.search(THREADS).broken, None);
+    }
+}

@@ -11,7 +11,11 @@
 //!
 //! Rule: a replica votes only when a quorum has answered its mark, the other peers have had the time
 //! to, and it lacks no version that one of them has proven and a quorum may have forgotten. So
-//! sites that were restored together do not outvote one that remembers what came after.
+//! sites that were restored together do not outvote one that remembers what came after. A peer
+//! that is still loading its zone shows what it remembers too.
+//!
+//! Rule: a replica whose date has leapt votes for no block until its peers have had the time to
+//! answer again. Its machine may have been restored with its memory.
 
 pub mod rejoin;
 
@@ -25,14 +29,24 @@ use crate::{
     watched::Watched,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use septet_ledger::{CannotVote, PausesProof, ProblemKind, SealedPauses, Site};
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
-/// A disk that goes back by less than this, and no more, is not found out.
+/// A disk that goes back by less than this is not found out, and is left to [`Finalizations`].
+///
+/// [`Finalizations`]: crate::consensus::Finalizations
 pub const MARK_INTERVAL: Duration = Duration::from_millis(500);
+/// No machine is restored faster, and a running replica looks at the date ten times as often.
+const LEAP_MS: u64 = 5_000;
 /// A genuine mark has under half of this. A hostile peer's must not fill the disk.
 const MAX_MARK_BYTES: usize = 2 << 10;
 
@@ -63,7 +77,7 @@ impl<T> OrUnfit<T> for anyhow::Result<T> {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub struct Mark {
-    epoch: u64,
+    pub epoch: u64,
     view: u64,
     pub height: u64,
 }
@@ -139,14 +153,26 @@ pub struct Recollection {
     seal: Option<PausesProof>,
     /// The height of the highest block that the peer has kept.
     block_height: u64,
+    /// The newest that the peer knows.
+    finalizations: Vec<Bytes>,
 }
 
 impl Recollection {
     /// Keeps a peer's `mark`, and answers it.
     pub(crate) fn of(shared: &Shared, mark: SignedMark) -> Self {
         let seal = shared.sealed.get().and_then(|version| PausesProof::of(&version));
-        let block_height = *shared.highest_block.lock();
-        Self { mark: shared.peers_marks.keep(shared, mark), seal, block_height }
+        let (block_height, finalizations) =
+            (*shared.highest_block.lock(), shared.finalizations.show());
+        Self { mark: shared.peers_marks.keep(shared, mark), seal, block_height, finalizations }
+    }
+
+    /// Answers a peer's `mark` from what is stored beside the zone.
+    pub(crate) fn kept(shared: &Shared, keyring: &Keyring, mark: SignedMark) -> Self {
+        let is_askers = |kept: &&SignedMark| kept.identity == mark.identity;
+        let kept = shared.peers_marks.0.lock().values().find(is_askers).cloned();
+        let (seal, finalizations) =
+            (keyring.stored_seal.lock().clone(), shared.finalizations.show());
+        Self { mark: kept.unwrap_or(mark), seal, block_height: 0, finalizations }
     }
 }
 
@@ -160,6 +186,8 @@ pub struct Marks {
     highest_heard: Mark,
     /// The peers that have answered, each with the height of its highest block.
     block_heights: BTreeMap<Site, u64>,
+    /// The ports at which a peer has answered while it was loading.
+    loading: BTreeSet<(Site, bool)>,
     /// Among the first genuine seal of each.
     highest_seal: u64,
 }
@@ -170,7 +198,24 @@ impl Marks {
     }
 
     pub fn hear(&mut self, shared: &Shared, site: Site, answer: Recollection) {
-        let Recollection { mark: theirs, seal, block_height } = answer;
+        let is_first = self.block_heights.insert(site, answer.block_height).is_none();
+        self.weigh(shared, answer, is_first);
+    }
+
+    /// Such a peer does not count as having answered, since it may find more in its files.
+    pub fn hear_while_loading(
+        &mut self,
+        shared: &Shared,
+        port: (Site, bool),
+        answer: Recollection,
+    ) {
+        let is_first = self.loading.insert(port);
+        self.weigh(shared, answer, is_first);
+    }
+
+    /// Only a first answer says how far the log has got, or a hostile peer could keep it waiting.
+    fn weigh(&mut self, shared: &Shared, answer: Recollection, is_first: bool) {
+        let Recollection { mark: theirs, seal, finalizations, .. } = answer;
         let highest = self.highest_heard.and(theirs.mark);
         // One of this run that it has not made yet shows that its memory was restored too.
         let is_forgotten = theirs.run != self.own.run || theirs.mark > self.own.mark;
@@ -182,12 +227,11 @@ impl Marks {
         {
             self.highest_heard = highest;
         }
-        if self.block_heights.insert(site, block_height).is_none()
-            && let Some((proof, own)) = seal.zip(shared.sealed.get())
-            && let Some(sealed) = proof.verify(&shared.cluster.origin, &own.key())
-            && shared.agrees_with(&sealed)
-        {
-            self.highest_seal = self.highest_seal.max(sealed.height());
+        let seal = seal.filter(|_| is_first).zip(shared.sealed.get());
+        let sealed = seal.and_then(|(proof, own)| proof.verify(&shared.cluster.origin, &own.key()));
+        if is_first && sealed.as_ref().is_none_or(|sealed| shared.agrees_with(sealed)) {
+            self.highest_seal = self.highest_seal.max(sealed.map_or(0, |sealed| sealed.height()));
+            shared.finalizations.hear(finalizations, shared.cluster.genesis.sites.len());
         }
     }
 
@@ -202,13 +246,43 @@ impl Marks {
     }
 }
 
-/// Checks the disk, says when the replica may vote, and keeps the marks up to date. Ends only with
-/// an error.
-pub async fn run(
+impl Shared {
+    /// Returns at once, unless the date has leapt since the replica last knew of no mark against it.
+    pub async fn wait_after_leap(&self) {
+        if self.has_leapt_since(self.vouched_at_ms.get()) {
+            // This wakes the task that asks the peers.
+            self.vouched_at_ms.update(|_| {});
+            self.vouched_at_ms.until(|at_ms| !self.has_leapt_since(*at_ms)).await;
+        }
+    }
+
+    fn has_leapt_since(&self, date_ms: Option<u64>) -> bool {
+        let most_ms = LEAP_MS + self.timing.exchange.as_millis() as u64;
+        date_ms.is_some_and(|date_ms| self.date_ms().abs_diff(date_ms) > most_ms)
+    }
+}
+
+/// As [`run`], but a replica that is found out before it has voted stays to [`rejoin`]. If no quorum
+/// is left to replace it, the zone would be dark without its pledge.
+pub async fn run_or_rejoin(
     ctx: impl Runtime,
     shared: Arc<Shared>,
     keyring: Arc<Keyring>,
 ) -> anyhow::Result<()> {
+    let was_known = rejoin::has_lost_votes(&ctx).await?;
+    let Err(finding) = run(ctx.child("check"), shared.clone(), keyring.clone()).await else {
+        return Ok(());
+    };
+    if was_known || shared.may_vote.get() || !rejoin::has_lost_votes(&ctx).await? {
+        return Err(finding);
+    }
+    tracing::warn!("{}", finding.root_cause());
+    run(ctx.child("rejoin"), shared, keyring).await
+}
+
+/// Checks the disk, says when the replica may vote, and keeps the marks up to date. Ends only with
+/// an error.
+async fn run(ctx: impl Runtime, shared: Arc<Shared>, keyring: Arc<Keyring>) -> anyhow::Result<()> {
     let kept = keyring.mark().or_unfit()?;
     let has_lost_votes = rejoin::has_lost_votes(&ctx).await?;
     if !has_lost_votes {
@@ -216,8 +290,8 @@ pub async fn run(
     }
     let run = shared.date_ms();
     let own = SignedMark::new(kept, run, &shared, keyring.identity());
-    let (first, block_heights) = (own.clone(), BTreeMap::new());
-    let marks = Marks { first, own, highest_heard: kept, block_heights, highest_seal: 0 };
+    let (first, (block_heights, loading)) = (own.clone(), Default::default());
+    let marks = Marks { first, own, highest_heard: kept, block_heights, loading, highest_seal: 0 };
     let marks = Watched::new(marks);
     let fitness = Fitness { ctx: &ctx, shared: &shared, keyring: &keyring, marks: &marks };
     let vouch_and_mark = async {
@@ -235,7 +309,7 @@ pub async fn run(
 
 struct Fitness<'a, E> {
     ctx: &'a E,
-    shared: &'a Shared,
+    shared: &'a Arc<Shared>,
     keyring: &'a Keyring,
     marks: &'a Watched<Marks>,
 }
@@ -299,23 +373,34 @@ impl<E: Runtime> Fitness<'_, E> {
                 && !has_rejoined
         };
         loop {
+            let date_ms = shared.date_ms();
+            if shared.has_leapt_since(shared.vouched_at_ms.get()) {
+                select! {
+                    _ = sync::exchange_marks_once(ctx, shared, marks) => {},
+                    _ = ctx.sleep(shared.timing.exchange) => {},
+                }
+            }
             let heard = marks.with(|marks| marks.highest_heard);
             if is_loss(heard) {
                 keyring.set_mark(heard.and(marks.with(|marks| marks.own.mark)))?;
                 let finding = loss(heard, "a peer that has answered late shows");
                 return Err(rejoin::convict(ctx, finding.context(Unfit)).await);
             }
+            shared.vouched_at_ms.set(Some(date_ms));
             if !shared.may_vote.get() {
                 shared.may_vote.set(true);
             }
             select! {
                 _ = marks.until(|marks| is_loss(marks.highest_heard)) => continue,
+                _ = shared.vouched_at_ms.until(|at_ms| shared.has_leapt_since(*at_ms)) => continue,
                 _ = ctx.sleep(MARK_INTERVAL) => {},
             }
             let ((epoch, view), own) =
                 (*shared.journaled_view.lock(), marks.with(|it| it.own.mark));
             let mark = own.and(Mark { epoch, view, height: shared.stored.height() });
             if mark != own {
+                *keyring.stored_seal.lock() =
+                    shared.stored.get().and_then(|it| PausesProof::of(&it));
                 keyring.set_mark(mark)?;
                 self.publish(mark);
             }

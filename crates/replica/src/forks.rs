@@ -6,8 +6,14 @@
 //! A peer counts as forked only on the evidence of a seal, and is the only one that is cut off for
 //! it. So a hostile site gains nothing by showing a seal of a lost history.
 
-use crate::shared::{Identity, Shared};
-use septet_ledger::{PausesProof, SealedPauses, Site};
+use crate::{
+    Runtime,
+    shared::{Identity, Shared},
+    sync::{Reply, Request, Source, snapshot::part_limit},
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use septet_ledger::{ForkProof, PausesProof, SealedPauses, Site};
+use std::sync::Arc;
 
 /// A peer has shown a genuine seal of another history.
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +55,24 @@ impl Shared {
     pub fn is_forked(&self) -> bool {
         self.forked.lock().len() > self.cluster.faults()
     }
+}
+
+/// Compares `own`, the seal of a version that is not loaded yet, with the peers'. Gives a proof if more
+/// than f disagree. The warden must know of a fork even if no process lives to load that version.
+pub async fn compare(
+    ctx: &impl Runtime,
+    shared: &Arc<Shared>,
+    own: &PausesProof,
+) -> Option<ForkProof> {
+    let ask = |site| async move {
+        let mut source = Source::new(ctx.child("compare"), shared.clone(), site);
+        let reply = source.ask_either_port(|| Request::Newest, part_limit(shared)).await;
+        let Ok(Reply::Newest(summary, theirs)) = reply else { return None };
+        let proof = ForkProof::between(summary.charter, [own.clone(), *theirs]);
+        proof.clone().verify(&shared.cluster).then_some(proof)
+    };
+    let answers = FuturesUnordered::from_iter(shared.peers().map(ask));
+    answers.filter_map(std::future::ready).skip(shared.cluster.faults()).next().await
 }
 
 /// The newest versions of two logs that went on after different pauses. The second is the higher.

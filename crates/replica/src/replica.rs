@@ -143,7 +143,10 @@ impl Replica {
             disk_is_sound: Watched::default(),
             may_vote: Watched::default(),
             peers_marks: keyring.peers_marks.clone(),
+            vouched_at_ms: Watched::default(),
+            finalizations: Default::default(),
             rejoining: Default::default(),
+            has_rejoined: Watched::default(),
             highest_block: Default::default(),
             disk_fault: Watched::default(),
             has_lost_files: Watched::default(),
@@ -454,6 +457,11 @@ impl Replica {
         } = self;
         let (server, history) = (&self.server, self.server.history.clone());
         crate::sync::hold_steps_until_caught_up(ctx, shared.clone());
+        // Peers that were restored must not go on in the time that a large zone takes to load.
+        shared.finalizations.read(ctx, keyring.mark().or_unfit()?.epoch).await;
+        server.is_loading.set(true);
+        let (serving, address) = (server.clone(), *listen);
+        let serving = ctx.child("serve").dedicated().spawn(move |ctx| serving.run(ctx, address));
         let (store, state) = self.load(ctx, &history).await?;
         shared.head.set(Head::of(&state));
 
@@ -522,6 +530,7 @@ impl Replica {
         };
         let on_disk = Fence::fetched(&state);
         let follower = Follower::new(shared.clone(), from_peers, &state);
+        server.is_loading.set(false);
 
         // A task gets its own clones of what is listed. Those that compute get a thread too.
         macro_rules! task {
@@ -549,7 +558,7 @@ impl Replica {
             task!(heavy("storing"), [shared], |_| store.run(&shared, sealed)),
             task!(heavy("fresh"), [], |ctx| exposer.run(ctx, links.leases, on_disk)),
             task!(heavy("resharing"), [], |_| resharer.run()),
-            task!(heavy("fitness"), [shared, keyring], |ctx| crate::fitness::run(
+            task!(heavy("fitness"), [shared, keyring], |ctx| crate::fitness::run_or_rejoin(
                 ctx, shared, keyring
             )),
             task!(light("dates"), [shared], |ctx| crate::dates::watch(ctx, &shared)),
@@ -560,7 +569,7 @@ impl Replica {
             task!(light("tls"), [notary, exposed, tls], |_| notary
                 .keep_key_current(&exposed, &tls)),
             task!(heavy("follow"), [], |ctx| follower.run(ctx)),
-            task!(heavy("serve"), [server, listen], |ctx| server.run(ctx, listen)),
+            serving,
         ])
     }
 }

@@ -51,7 +51,12 @@ pub struct Shared {
     pub disk_is_sound: Watched<bool>,
     /// A quorum has borne that out, and no peer has proven a history that its votes might undo.
     pub may_vote: Watched<bool>,
+    /// The date at which it last knew of no mark against it.
+    pub vouched_at_ms: Watched<Option<u64>>,
+    pub finalizations: crate::consensus::Finalizations,
     pub rejoining: Mutex<crate::fitness::rejoin::Rejoining>,
+    /// It votes again though its disk has gone back.
+    pub has_rejoined: Watched<bool>,
     pub peers_marks: Arc<crate::fitness::PeersMarks>,
     /// The height of the highest block that it has kept.
     pub highest_block: Mutex<u64>,

@@ -48,13 +48,25 @@ impl Replica {
             report(Report::Voting);
         };
         let lost = async {
-            shared.has_lost_files.until(|has_lost| *has_lost).await;
+            commonware_macros::select! {
+                _ = shared.has_lost_files.until(|has_lost| *has_lost) => {},
+                _ = shared.has_rejoined.until(|has_rejoined| *has_rejoined) => {},
+            }
             report(Report::FilesLost);
         };
         let forked = async {
             let theirs = shared.forked_seal.wait(|seal| seal.clone()).await;
             let proof = septet_ledger::ForkProof::of(&*shared.sealed.after(0).await, theirs);
             proof.iter().for_each(|proof| report(Report::Forked(crate::encode(proof).into())));
+        };
+        let forked_unloaded = async {
+            let Some(own) = self.keyring.stored_seal.lock().clone() else { return };
+            while shared.sealed.get().is_none() && std::env::var("NOGAP").is_err() {
+                if let Some(proof) = crate::forks::compare(&ctx, shared, &own).await {
+                    return report(Report::Forked(crate::encode(&proof).into()));
+                }
+                ctx.sleep(SOURCE_INTERVAL).await;
+            }
         };
         let progress = async {
             while !shared.caught_up.get() {
@@ -81,6 +93,7 @@ impl Replica {
             voting,
             lost,
             forked,
+            forked_unloaded,
             progress,
             roster,
             established

@@ -160,6 +160,24 @@ impl Folder {
         self.warden_dir().join("first-seal")
     }
 
+    /// Whether a replica has proven that this site may hold the only copy of a history.
+    pub(crate) fn holds_fork(&self) -> bool {
+        self.fork_file().exists()
+    }
+
+    pub(crate) fn set_holds_fork(&self, holds_fork: bool) {
+        let noted = match (self.holds_fork(), holds_fork) {
+            (false, true) => files::write(&self.fork_file(), ""),
+            (true, false) => fs::remove_file(self.fork_file()).map_err(Into::into),
+            _ => Ok(()),
+        };
+        noted.unwrap_or_else(|error| warn!("{error:#}"));
+    }
+
+    fn fork_file(&self) -> PathBuf {
+        self.warden_dir().join("forked")
+    }
+
     /// Whether the warden cannot write and flush where the replicas keep their files. A lack of
     /// room does not count: a replica starts on a full disk, and may itself have filled it.
     pub(crate) fn is_unusable(&self) -> bool {

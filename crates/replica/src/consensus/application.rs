@@ -302,10 +302,12 @@ impl<E: Runtime> Inner<E> {
         (1..=height).contains(&self.shared.sealed.height()).then_some(height)
     }
 
+    /// Every vote for a block waits here.
     async fn wait_for_signers(&self, round: Round) {
         if let Some(height) = self.awaited_seal(round) {
             self.shared.sealed.after(height).await;
         }
+        self.shared.wait_after_leap().await;
     }
 }
 
@@ -369,6 +371,7 @@ impl<E: Runtime> Reporter for Voter<E> {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
                 timer.view_finalized(round.view().get());
+                self.0.shared.finalizations.note(finalization);
             }
             Activity::Notarization(votes) => self.0.view_ended(votes.round(), true),
             Activity::Certification(votes) => timer.view_ended(votes.view().get(), true),

@@ -10,6 +10,7 @@ mod application;
 mod attendance;
 mod backoff;
 mod blocks;
+mod floor;
 mod laggards;
 mod leaders;
 mod monitor;
@@ -23,6 +24,7 @@ mod vote_journal;
 mod votes;
 
 pub use blocks::{Blocks, Held, Message as BlockMessage, RETAINED_BLOCKS};
+pub use floor::Finalizations;
 pub use monitor::Proposal;
 pub use returns::Returns;
 pub use scheme::Scheme;
@@ -40,10 +42,10 @@ use anyhow::{Context as _, bail};
 use application::Voter;
 use backoff::Backoff;
 use commonware_consensus::{
-    simplex::{Config, Engine, Floor, ForwardPolicy, SkipPolicy},
+    simplex::{Config, Engine, ForwardPolicy, SkipPolicy},
     types::{Epoch, ViewDelta},
 };
-use commonware_cryptography::{certificate::Scheme as _, ed25519::PublicKey, sha256::Digest};
+use commonware_cryptography::{certificate::Scheme as _, ed25519::PublicKey};
 use commonware_macros::select;
 use commonware_p2p::utils::mux::{MuxHandle, Muxer, SubReceiver, SubSender};
 use commonware_parallel::Sequential;
@@ -107,7 +109,7 @@ impl<E: Runtime> Order<E> {
                 };
                 // The first votes of the next epoch come from peers that get there sooner.
                 ahead = Some((epoch + 1, open(&mut muxes, epoch + 1).await?));
-                if let Some(scheme) = self.scheme(epoch, &affairs)? {
+                if let Some(scheme) = self.scheme(&progress, &affairs)? {
                     let alarm = Alarm::default();
                     let sections = self.open_journal(epoch, &alarm).await?;
                     let state = (&progress, &affairs);
@@ -177,7 +179,7 @@ impl<E: Runtime> Order<E> {
     /// What this incarnation votes with in `epoch`, if it votes there.
     fn scheme(
         &self,
-        epoch: u64,
+        &Progress { epoch, anchor, .. }: &Progress,
         Affairs { roster, .. }: &Affairs,
     ) -> anyhow::Result<Option<Scheme>> {
         let Shared { cluster, site, identity, .. } = &*self.shared;
@@ -186,7 +188,8 @@ impl<E: Runtime> Order<E> {
         };
         match self.keyring.voting_key(&card.member.voting_key) {
             Ok(key) => {
-                let rejoined = self.shared.rejoining.lock().view_in(epoch);
+                let anchor = self.blocks.get(&anchor).map(|it| (it.block.epoch, it.block.view));
+                let rejoined = self.shared.rejoining.lock().view_in(epoch, anchor)?;
                 let scheme = Scheme::signer(&cluster.id, roster, *site, key);
                 Ok(scheme.map(|scheme| scheme.rejoined_in(rejoined)))
             }
@@ -223,6 +226,7 @@ impl<E: Runtime> Order<E> {
                 laggards: timer.laggards.clone(),
             },
         );
+        let floor = self.shared.finalizations.floor(&mut ctx.child("floor"), progress, &scheme);
         let config = Config {
             scheme,
             elector: leaders,
@@ -235,7 +239,7 @@ impl<E: Runtime> Order<E> {
             partition: journal_of(epoch),
             mailbox_size: NZUsize!(1024),
             epoch: Epoch::new(epoch),
-            floor: Floor::Genesis(Digest(progress.anchor)),
+            floor,
             replay_buffer: vote_journal::BUFFER_BYTES,
             write_buffer: vote_journal::BUFFER_BYTES,
             page_cache: vote_journal::page_cache(),

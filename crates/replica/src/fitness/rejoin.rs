@@ -1,17 +1,20 @@
 //! Lets a replica that has lost votes, and still has its keys, vote again if nothing else can help.
 //!
 //! Such a replica is normally replaced, but with more than f of them no quorum is left to do that.
-//! So when its warden tries it again, it asks all other sites where they stand.
+//! So until it sees the log move, it follows the zone and asks all other sites where they stand.
 //!
 //! Rule: it rejoins only if *every* other site has either lost its votes too, or has given up one
 //! and the same view and got no further, and more than f have done that. Every certificate needs one
 //! of those. So that view was never finalized, no later one has a certificate, and the lost votes
-//! were cast in the next view at the latest, or in the first view of the next epoch, since it may have
-//! been the only one to see this epoch end. In those views it only votes to nullify.
+//! of this epoch were cast in the next view at the latest. In those two views it only votes to nullify.
+//!
+//! Rule: it votes in a later epoch only if this one has ended in that view or after it. Otherwise
+//! the next may have begun long ago, with newcomers whose sites' old replicas know nothing of it.
 //!
 //! No silent site is passed over, since f hostile sites and the lost votes could be most of a quorum
 //! with it. So this is safe beside f hostile sites, unless they and the lost sites are a whole quorum.
 //! Such a quorum may have gone on alone, so it never rejoins if one of its own marks says that it has.
+//! `septet-model rejoin` checks this argument.
 
 use super::{Mark, Marks, Unfit};
 use crate::{
@@ -52,20 +55,24 @@ pub struct Rejoining {
     pub may_lack_saved_updates: bool,
     /// The latest view that it has voted to nullify.
     pub given_up: Option<Round>,
-    /// The view in which it has rejoined.
+    /// The view in which it has rejoined, until that epoch has ended.
     rejoined: Option<Round>,
 }
 
 impl Rejoining {
-    /// Whether it votes again though its disk has gone back.
-    pub fn has_rejoined(&self) -> bool {
-        self.rejoined.is_some()
-    }
-
-    /// The view of `epoch` in which, and in the one after which, it may have cast votes that are lost.
-    pub fn view_in(&self, epoch: u64) -> Option<u64> {
-        let (rejoined_epoch, view) = self.rejoined?;
-        (epoch <= rejoined_epoch + 1).then_some(if epoch == rejoined_epoch { view } else { 0 })
+    /// The view of `epoch` in which, and in the one after which, it may have cast votes that are
+    /// lost. `anchor` is where the block was proposed that ended the epoch before, if that is known.
+    pub fn view_in(&mut self, epoch: u64, anchor: Option<Round>) -> anyhow::Result<Option<u64>> {
+        match self.rejoined {
+            Some((rejoined_epoch, view)) if rejoined_epoch == epoch => return Ok(Some(view)),
+            Some(round) if anchor.is_none_or(|it| it.0 != round.0 || it < round) => {
+                let finding =
+                    format!("its disk has gone back, and epoch {epoch} may have begun before that");
+                return Err(anyhow::anyhow!(finding).context(Unfit));
+            }
+            _ => self.rejoined = None,
+        }
+        Ok(None)
     }
 }
 
@@ -99,7 +106,7 @@ pub(super) async fn has_lost_votes(ctx: &impl Runtime) -> anyhow::Result<bool> {
     }
 }
 
-/// Notes for its next run that it has lost votes, and gives the error with which this run ends.
+/// Notes for its next run that it has lost votes, and gives the error with which this check ends.
 pub(super) async fn convict(ctx: &impl Runtime, finding: anyhow::Error) -> anyhow::Error {
     if let Err(error) = Writer::create(ctx, LOST_VOTES, 0).await {
         tracing::warn!("{error:#}");
@@ -134,7 +141,7 @@ pub(super) async fn wait(
             }
             let heard = Vec::from_iter(standings.lock().values().copied());
             if let Some(round) = stuck_in(shared, &heard)
-                && is_heard
+                && !shared.rejoining.lock().may_lack_saved_updates
                 && fits(marks.with(|it| it.highest_heard), round)
             {
                 return round;
@@ -150,8 +157,8 @@ pub(super) async fn wait(
         _ = sync::ask_standings(ctx, shared, nonce, hear) => unreachable!("it has peers"),
     };
     tracing::warn!(epoch, view, "no quorum is left without lost votes, so it votes again");
-    let own = &mut *shared.rejoining.lock();
-    (own.is_waiting, own.rejoined) = (false, Some(round));
+    *shared.rejoining.lock() = Rejoining { rejoined: Some(round), ..Default::default() };
+    shared.has_rejoined.set(true);
     shared.problems.clear(ProblemKind::Unfit);
     Ok(())
 }
@@ -169,7 +176,7 @@ fn stuck_in(shared: &Shared, standings: &[Standing]) -> Option<Round> {
     is_known.then(|| rounds[0])
 }
 
-/// Whether `mark` is from no later than where the Rule puts its lost votes.
+/// Whether `mark` leaves it possible that no quorum has gone on without those that stand still.
 fn fits(mark: Mark, (epoch, view): Round) -> bool {
     (mark.epoch, mark.view) <= (epoch, view.saturating_add(1))
         || mark.epoch == epoch + 1 && mark.view <= 1

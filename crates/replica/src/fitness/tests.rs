@@ -1,9 +1,19 @@
 //! The check of a disk, against peers that the test plays.
 
 use super::*;
-use crate::{process::open_secrets_on, secrets};
+use crate::{consensus::Scheme, process::open_secrets_on, secrets};
+use commonware_consensus::{
+    simplex::{
+        Floor,
+        types::{Finalization, Finalize, Notarize, Proposal},
+    },
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::{Signer as _, ed25519::PrivateKey, sha256::Digest};
+use commonware_parallel::Sequential;
 use commonware_runtime::{Clock, Listener, Network, Runner, Spawner, Supervisor, deterministic};
-use septet_ledger::{Version, testing::Log};
+use commonware_utils::iter::NonEmpty;
+use septet_ledger::{Roster, Version, handover::Report, testing::Log};
 
 type Context = deterministic::Context;
 
@@ -113,7 +123,8 @@ fn a_file_that_cannot_be_read_is_no_loss_but_a_missing_one_is() {
 }
 
 fn recalls(mark: SignedMark) -> sync::Reply {
-    sync::Reply::Mark(Recollection { mark, seal: None, block_height: 0 }.into())
+    let answer = Recollection { mark, seal: None, block_height: 0, finalizations: Vec::new() };
+    sync::Reply::Mark(answer.into())
 }
 
 /// Has `site` answer marks as a replica with the state `peer` does.
@@ -124,14 +135,17 @@ async fn play(ctx: &Context, site: Site, peer: Arc<Shared>) {
 async fn play_incarnation(ctx: &Context, site: Site, number: u64, peer: Arc<Shared>) {
     let address = peer.head.get().affairs.roster.card(site).unwrap().transfer_address(number);
     let mut listener = ctx.bind(address).await.unwrap();
-    ctx.child("peer").spawn(move |_| async move {
+    ctx.child("peer").spawn(move |ctx| async move {
         while let Ok((_, mut sink, mut stream)) = listener.accept().await {
-            while let Ok((_, sync::Request::Mark(mark))) =
-                sync::receive::<([u8; 32], sync::Request)>(&mut stream, 1 << 20).await
-            {
-                let reply = sync::Reply::Mark(Recollection::of(&peer, mark).into());
-                let _closed = sync::send(&mut sink, &reply).await;
-            }
+            let peer = peer.clone();
+            ctx.child("caller").spawn(move |_| async move {
+                while let Ok((_, sync::Request::Mark(mark))) =
+                    sync::receive::<([u8; 32], sync::Request)>(&mut stream, 1 << 20).await
+                {
+                    let reply = sync::Reply::Mark(Recollection::of(&peer, mark).into());
+                    let _closed = sync::send(&mut sink, &reply).await;
+                }
+            });
         }
     });
 }
@@ -308,6 +322,7 @@ fn a_replica_that_is_restored_with_its_memory_is_convicted_by_its_next_exchange(
     });
 }
 
+/// Its clocks have gone back with it, so nothing tells it of the restore.
 #[test]
 #[should_panic(expected = "it votes until its next exchange")]
 fn known_bug_23_a_replica_that_is_restored_with_its_memory_casts_no_vote() {
@@ -317,44 +332,212 @@ fn known_bug_23_a_replica_that_is_restored_with_its_memory_casts_no_vote() {
     });
 }
 
-/// Five sites go back by less than the age of a mark. Site 5 has the version that they have lost,
-/// and hands it over, but none of them has its block or the votes for it.
+/// Its date is set right when it wakes, and it is then asked for a vote.
 #[test]
-#[should_panic(expected = "it votes from a journal that has lost votes")]
-fn known_bug_23_a_restore_of_under_a_second_is_found_out() {
+fn a_replica_that_is_restored_with_its_memory_and_sees_the_date_leap_votes_for_no_block() {
+    for is_restored in [true, false] {
+        with_replica(|ctx, mut shared, keyring| async move {
+            let date = Arc::new(Mutex::new(std::time::UNIX_EPOCH));
+            let shown = date.clone();
+            Arc::get_mut(&mut shared).unwrap().date = Arc::new(move || *shown.lock());
+            let peers = [(); 6].map(|()| peer_of(&shared));
+            for (site, peer) in (1..).zip(&peers) {
+                play(&ctx, site, peer.clone()).await;
+            }
+            let wake = async {
+                ctx.sleep(Duration::from_secs(1)).await;
+                let mark = Mark { epoch: 0, view: if is_restored { 9 } else { 0 }, height: 0 };
+                Recollection::of(&peers[0], SignedMark::new(mark, 0, &shared, keyring.identity()));
+                *date.lock() += Duration::from_secs(60);
+                select! {
+                    _ = shared.wait_after_leap() => true,
+                    _ = ctx.sleep(shared.timing.exchange) => false,
+                }
+            };
+            let (failure, votes) = futures::join!(start(&ctx, &shared, &keyring), wake);
+            assert_eq!((failure.is_some(), votes), (is_restored, !is_restored));
+        });
+    }
+}
+
+/// Its roster, with each site's voting key made from the site's number.
+fn with_voting_keys(shared: &Shared) -> Roster {
+    let mut roster = Roster::clone(&shared.head.get().affairs.roster);
+    for card in &mut roster.sites {
+        let key = PrivateKey::from_seed(card.id.into());
+        card.member.voting_key.copy_from_slice(&key.public_key());
+    }
+    roster
+}
+
+/// The finalization of `view` in epoch 0, by sites 3 to 7 with the keys of `signers`.
+fn finalization(roster: &Roster, view: u64, signers: [Site; 5]) -> Finalization<Scheme, Digest> {
+    let round = Round::new(Epoch::new(0), View::new(view));
+    let vote = |(site, signer): (Site, Site)| {
+        let key = PrivateKey::from_seed(signer.into());
+        let scheme = Scheme::signer(&[0; 32], roster, site, key.into()).unwrap();
+        Finalize::sign(&scheme, Proposal::new(round, View::zero(), Digest([1; 32]))).unwrap()
+    };
+    let votes = Vec::from_iter((3..).zip(signers).map(vote));
+    let votes = NonEmpty::try_new(votes.iter()).unwrap();
+    Finalization::from_finalizes(&Scheme::verifier(&[0; 32], roster), votes, &Sequential).unwrap()
+}
+
+/// Five sites go back by less than the age of a mark. Site 5 has the version that they have lost,
+/// and hands it over, but none of them has its block or the votes for it. Site 4 forges.
+#[test]
+fn a_restore_of_under_a_second_leads_to_no_vote_against_what_a_peer_has() {
     let [old, new] = two_versions();
-    with_replica(|ctx, shared, keyring| async move {
+    with_replica(|mut ctx, shared, keyring| async move {
+        let roster = with_voting_keys(&shared);
         shared.sealed.set(Some(old.clone()));
         for site in 1..=5 {
             let version = if site == 5 { &new } else { &old };
-            play(&ctx, site, peer_with(&shared, version, version)).await;
+            let peer = peer_with(&shared, version, version);
+            peer.finalizations.note(match site {
+                5 => finalization(&roster, 20, [3, 4, 5, 6, 7]),
+                4 => finalization(&roster, 30, [4; 5]),
+                _ => finalization(&roster, 10, [3, 4, 5, 6, 7]),
+            });
+            play(&ctx, site, peer).await;
         }
         let fetch = async {
             ctx.sleep(Duration::from_secs(2)).await;
             assert!(!shared.may_vote.get());
-            shared.sealed.set(Some(new));
+            shared.sealed.set(Some(new.clone()));
         };
         futures::join!(start(&ctx, &shared, &keyring), fetch);
-        assert!(!shared.may_vote.get(), "it votes from a journal that has lost votes");
+        let (scheme, progress) = (Scheme::verifier(&[0; 32], &roster), shared.head.get().progress);
+        let floor = shared.finalizations.floor(&mut ctx, &progress, &scheme);
+        let is_past_them =
+            matches!(floor, Floor::Finalized(it) if it.proposal.round.view().get() == 20);
+        assert!(is_past_them, "it votes from a journal that has lost votes");
     });
 }
 
-/// Site 5 is the only one that was not restored. Its transfer port opens when it has loaded its zone.
+/// It has lost a vote that is too young for any mark. Its engine runs, and so has no new floor.
 #[test]
-#[should_panic(expected = "it has voted before that site has loaded")]
-fn known_bug_23_a_restored_quorum_waits_for_a_sound_site_that_is_still_loading() {
+#[should_panic(expected = "it votes in a view that a peer knows to be finalized")]
+fn known_bug_23_a_replica_that_is_restored_with_its_memory_by_under_a_second_casts_no_vote() {
+    with_replica(|ctx, mut shared, keyring| async move {
+        let date = Arc::new(Mutex::new(std::time::UNIX_EPOCH));
+        let shown = date.clone();
+        Arc::get_mut(&mut shared).unwrap().date = Arc::new(move || *shown.lock());
+        let peers = [(); 6].map(|()| peer_of(&shared));
+        for (site, peer) in (1..).zip(&peers) {
+            play(&ctx, site, peer.clone()).await;
+        }
+        let wake = async {
+            ctx.sleep(Duration::from_secs(1)).await;
+            let roster = with_voting_keys(&shared);
+            shared.head.with(|head| head.affairs.roster = roster.clone().into());
+            peers[0].finalizations.note(finalization(&roster, 3, [3, 4, 5, 6, 7]));
+            *date.lock() += Duration::from_secs(60);
+            select! {
+                _ = shared.wait_after_leap() => true,
+                _ = ctx.sleep(shared.timing.exchange) => false,
+            }
+        };
+        let (_, votes) = futures::join!(start(&ctx, &shared, &keyring), wake);
+        assert!(!votes, "it votes in a view that a peer knows to be finalized");
+    });
+}
+
+/// Its process may die before it has loaded the version, and the next candidate would be cold.
+#[test]
+fn a_replica_shows_its_warden_a_fork_before_it_has_loaded() {
+    for (others, is_shown) in [(2, false), (3, true)] {
+        let [own, other] = crate::forks::two_histories(0);
+        deterministic::Runner::default().start(|ctx| async move {
+            let (replica, shown) = (crate::Replica::for_test(0), std::cell::Cell::new(false));
+            *replica.keyring.stored_seal.lock() = PausesProof::of(&own);
+            for card in &own.state().affairs.roster.sites[..6] {
+                let version = if card.id <= others { &other } else { &own }.clone();
+                let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
+                ctx.child("peer").spawn(move |_| async move {
+                    let mut callers = Vec::new();
+                    while let Ok((_, mut sink, stream)) = listener.accept().await {
+                        let _closed =
+                            sync::send(&mut sink, &sync::Reply::newest(&version).unwrap()).await;
+                        callers.push((sink, stream));
+                    }
+                });
+            }
+            let hear = |report| shown.set(shown.get() || matches!(report, Report::Forked(_)));
+            select! {
+                _ = replica.report_to(ctx.child("reports"), hear) => {},
+                _ = ctx.sleep(Duration::from_secs(1)) => {},
+            }
+            assert_eq!(shown.get(), is_shown);
+        });
+    }
+}
+
+/// Runs a real replica of site 5 that does not get to the end of loading. An earlier run has stored `kept`.
+fn keep_loading(ctx: &Context, own: &Shared, kept: impl FnOnce(&Keyring)) -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    secrets::create(dir.path(), 1).unwrap();
+    let vault = Arc::new(secrets::Folder::open(dir.path(), 1).unwrap());
+    let earlier = Keyring::open(vault.clone()).unwrap();
+    kept(&earlier);
+    earlier.set_mark(Mark::default()).unwrap();
+    let (clock, mut cards) = (ctx.child("uptime"), own.cluster.genesis.sites.clone());
+    let config = crate::Config {
+        cluster: own.cluster.clone(),
+        site: 5,
+        incarnation: 1,
+        is_new: false,
+        vault,
+        sources: Vec::new(),
+        store_limits: Default::default(),
+        room: crate::Room::unknown(),
+        listen: cards[4].host,
+        conduct: Arc::new(crate::Honest),
+        policy: Default::default(),
+        serials: Default::default(),
+        uptime: Arc::new(move || clock.current().duration_since(std::time::UNIX_EPOCH).unwrap()),
+        date: own.date.clone(),
+    };
+    let replica = Arc::new(crate::Replica::new(config).unwrap());
+    // All callers have this address.
+    cards[5].host = [127, 0, 0, 1].into();
+    replica.use_cards(&cards);
+    ctx.child("loading").spawn(move |ctx| replica.run(ctx));
+    dir
+}
+
+/// Site 5 is the only one that was not restored.
+#[test]
+fn a_restored_quorum_waits_for_a_sound_site_that_is_still_loading() {
     with_replica(|ctx, shared, keyring| async move {
         for site in 1..=4 {
             play(&ctx, site, peer_of(&shared)).await;
         }
-        let load = async {
-            ctx.sleep(Duration::from_secs(3)).await;
-            play(&ctx, 5, witness(&shared, &keyring)).await;
-        };
-        let (failure, ()) = futures::join!(start(&ctx, &shared, &keyring), load);
-        assert!(failure.is_some_and(|it| it.is::<Unfit>()));
+        let marks = witness(&shared, &keyring).peers_marks.0.lock().clone();
+        let _secrets = keep_loading(&ctx, &shared, |kept| *kept.peers_marks.0.lock() = marks);
+        let failure = start(&ctx, &shared, &keyring).await;
         assert!(!shared.may_vote.get(), "it has voted before that site has loaded");
+        assert!(failure.is_some_and(|it| it.is::<Unfit>()));
     });
+}
+
+/// Site 5 has no mark of this incarnation, whose successor it has known. A seal of another history
+/// holds nobody back.
+#[test]
+fn it_also_waits_for_the_version_that_such_a_site_is_loading() {
+    for ([own, theirs], votes) in [(two_versions(), false), (crate::forks::two_histories(0), true)]
+    {
+        with_replica(|ctx, shared, keyring| async move {
+            shared.sealed.set(Some(own.clone()));
+            for site in 1..=4 {
+                play(&ctx, site, peer_with(&shared, &own, &own)).await;
+            }
+            let seal = PausesProof::of(&theirs);
+            let _secrets = keep_loading(&ctx, &shared, |kept| *kept.stored_seal.lock() = seal);
+            assert!(start(&ctx, &shared, &keyring).await.is_none());
+            assert_eq!(shared.may_vote.get(), votes);
+        });
+    }
 }
 
 /// Gives this replica a disk that is known to have lost votes, and six peers that have given up
@@ -434,27 +617,30 @@ fn known_bug_24_three_restored_sites_do_not_rejoin_on_the_word_of_two_hostile_on
     });
 }
 
-/// Hostile sites may have shown it alone the finalization that ended the epoch, and then a proposal.
+/// Hostile sites may have shown it alone the finalization that ended the epoch. With them and two
+/// newcomers it was then a quorum of the next, for any number of views.
 #[test]
-fn a_replica_that_has_rejoined_does_not_vote_for_a_block_in_the_next_epochs_first_view() {
-    use commonware_consensus::{
-        simplex::types::{Notarize, Proposal},
-        types::{Epoch, Round, View},
-    };
-    use commonware_cryptography::{Signer as _, ed25519::PrivateKey, sha256::Digest};
-    with_replica(|ctx, shared, keyring| async move {
-        stand_still(&ctx, &shared).await;
-        assert!(start(&ctx, &shared, &keyring).await.is_none() && shared.may_vote.get());
-        let notarizes = |(epoch, view)| {
-            let (roster, key) = (shared.head.get().affairs.roster, PrivateKey::from_seed(1));
-            let scheme = crate::consensus::Scheme::signer(&[0; 32], &roster, 7, key.into());
-            let scheme = scheme.unwrap().rejoined_in(shared.rejoining.lock().view_in(epoch));
-            let round = Round::new(Epoch::new(epoch), View::new(view));
-            Notarize::sign(&scheme, Proposal::new(round, View::zero(), Digest([1; 32]))).is_some()
-        };
-        let rounds = [(0, 10), (0, 11), (1, 1), (1, 2), (2, 1)];
-        assert_eq!(rounds.map(notarizes), [false, true, false, true, true]);
-    });
+fn a_replica_that_has_rejoined_does_not_vote_in_an_epoch_that_may_have_begun_before() {
+    let uncertain = [(1, Some((0, 8))), (1, None), (2, Some((1, 30)))].map(|it| (it, false));
+    for ((epoch, anchor), votes) in uncertain.into_iter().chain([((1, Some((0, 9))), true)]) {
+        with_replica(|ctx, shared, keyring| async move {
+            stand_still(&ctx, &shared).await;
+            assert!(start(&ctx, &shared, &keyring).await.is_none() && shared.may_vote.get());
+            let notarizes = |epoch, anchor, view| {
+                let Ok(rejoined) = shared.rejoining.lock().view_in(epoch, anchor) else {
+                    return false;
+                };
+                let (roster, key) = (shared.head.get().affairs.roster, PrivateKey::from_seed(1));
+                let scheme = Scheme::signer(&[0; 32], &roster, 7, key.into()).unwrap();
+                let round = Round::new(Epoch::new(epoch), View::new(view));
+                let proposal = Proposal::new(round, View::zero(), Digest([1; 32]));
+                Notarize::sign(&scheme.rejoined_in(rejoined), proposal).is_some()
+            };
+            assert_eq!([10, 11].map(|view| notarizes(0, None, view)), [false, true]);
+            assert_eq!([1, 2].map(|view| notarizes(epoch, anchor, view)), [votes; 2]);
+            assert_eq!(notarizes(3, None, 1), votes);
+        });
+    }
 }
 
 /// It restarts from a version of epoch 0, and replays that epoch's last vote to nullify.

@@ -21,7 +21,7 @@ use commonware_utils::{sync::Mutex, sys_rng};
 use ed25519_dalek::SigningKey;
 use grant_keys::GrantKeys;
 use rand_core::CryptoRng;
-use septet_ledger::{Affairs, Member, Period, PeriodKeys, Roster, Site, Tenure};
+use septet_ledger::{Affairs, Member, PausesProof, Period, PeriodKeys, Roster, Site, Tenure};
 use septet_threshold::{OneTimeKey, OneTimeSecret, Share, Summands, with_clean_stack};
 use series::{Series, VotingSecret};
 use std::{collections::BTreeMap, path::Path, sync::Arc};
@@ -30,7 +30,7 @@ use zeroize::Zeroizing;
 const IDENTITY: &str = "identity";
 /// Followed by the key period.
 const SUMMANDS: &str = "summands-";
-/// Its own and its peers'. They are no secret, but must not go back with the data.
+/// Its own and its peers', and a seal. They are no secret, but must not go back with the data.
 const MARK: &str = "mark";
 
 /// Makes a new incarnation's keys under `secrets_dir`, and gives their public halves.
@@ -84,6 +84,8 @@ pub struct Keyring {
     periods: Mutex<BTreeMap<u64, Option<Arc<Share>>>>,
     /// As read at the start. They are written with each mark of its own.
     pub(crate) peers_marks: Arc<PeersMarks>,
+    /// So is the seal of its stored version, which it shows while it loads that version.
+    pub(crate) stored_seal: Mutex<Option<PausesProof>>,
 }
 
 impl Keyring {
@@ -94,9 +96,20 @@ impl Keyring {
         let periods = numbered(&*vault, SUMMANDS)?.into_iter().map(|period| (period, None));
         let (periods, grant_keys) = (Mutex::new(periods.collect()), GrantKeys::default());
         // An error is reported when its own mark is read.
-        let marks = vault.read(MARK).ok().and_then(|it| borsh::from_slice::<(Mark, _)>(&it).ok());
-        let peers_marks = Arc::new(PeersMarks(Mutex::new(marks.unwrap_or_default().1)));
-        Ok(Self { identity, grant_keys, vault, one_time, voting, periods, peers_marks })
+        let kept = vault.read(MARK).ok().and_then(|it| borsh::from_slice(&it).ok());
+        let (_, marks, seal): (Mark, _, _) = kept.unwrap_or_default();
+        let (peers_marks, stored_seal) =
+            (Arc::new(PeersMarks(Mutex::new(marks))), Mutex::new(seal));
+        Ok(Self {
+            identity,
+            grant_keys,
+            vault,
+            one_time,
+            voting,
+            periods,
+            peers_marks,
+            stored_seal,
+        })
     }
 
     /// The key of its links and notices.
@@ -127,7 +140,7 @@ impl Keyring {
 
     /// Takes no lock that signing needs, since it waits for the disk.
     pub(crate) fn set_mark(&self, mark: Mark) -> anyhow::Result<()> {
-        let marks = crate::encode(&(mark, &*self.peers_marks.0.lock()));
+        let marks = crate::encode(&(mark, &*self.peers_marks.0.lock(), &*self.stored_seal.lock()));
         self.vault.write(MARK, &marks)
     }
 

@@ -64,7 +64,7 @@ impl<E: Runtime> Source<E> {
             _ = timeout => Err(anyhow::anyhow!("no answer within {limit:?}")),
         };
         let has_no_news = matches!(&reply, Ok(Reply::Steps(steps, _)) if steps.is_empty());
-        if matches!(reply, Err(_) | Ok(Reply::Lacking)) {
+        if matches!(reply, Err(_) | Ok(Reply::Lacking | Reply::Loading(_))) {
             (self.connection, self.other_port) = (None, !self.other_port);
         } else if has_no_news {
             let usual = self.address(false);

@@ -17,6 +17,8 @@ const HELD_STEP_BYTES: RangeInclusive<usize> = 64 << 20..=1 << 30;
 /// How long after its last request a peer counts as catching up.
 pub const HOLD_MS: u64 = 8_000;
 const REPLY_BYTES: usize = 1 << 20;
+/// A larger one might not fit into a reply behind others, and its version is fetched instead.
+const MAX_SERVED_STEP_BYTES: usize = super::MAX_REPLY_BYTES - 2 * REPLY_BYTES;
 /// A version must last from when a peer hears of it until it asks for its first part.
 const VERSION_AGE_MS: u64 = 2_000;
 const MIN_VERSIONS: usize = 4;
@@ -115,7 +117,7 @@ impl History {
         let first = recent.steps.binary_search_by_key(&height, |step| step.0).ok()?;
         let (mut steps, mut bytes) = (Vec::new(), 0);
         for (_, step) in recent.steps.range(first..) {
-            if bytes > REPLY_BYTES || step.len() > super::MAX_REPLY_BYTES / 2 {
+            if bytes > REPLY_BYTES || step.len() > MAX_SERVED_STEP_BYTES {
                 return (!steps.is_empty()).then_some((steps, true));
             }
             bytes += step.len();
@@ -132,8 +134,7 @@ mod tests {
 
     /// Two updates make such a step, if their new names follow another registrar's large ones.
     #[test]
-    #[should_panic(expected = "no peer gets this step")]
-    fn known_bug_48_a_step_of_9_mb_is_handed_out() {
+    fn a_step_of_9_mb_is_handed_out() {
         let history = History::default();
         history.push_step(1, &vec![0; 9 << 20]);
         assert!(history.steps_after(1).is_some(), "no peer gets this step");

@@ -23,7 +23,9 @@ pub use allowance::Allowance;
 pub use client::Source;
 pub use history::History;
 pub use mirror::{Mirror, ask as ask_blocking};
-pub use peer_rpc::{ask_standings, exchange_marks, is_reached_by_quorum, present};
+pub use peer_rpc::{
+    ask_standings, exchange_marks, exchange_marks_once, is_reached_by_quorum, present,
+};
 
 use crate::{
     Runtime, encode,
@@ -122,6 +124,8 @@ pub enum Reply {
     /// The positions of the asker's entries that are gone or changed, and a chunk of those it lacks.
     Patch(Vec<u32>, Bytes),
     Standing(rejoin::SignedStanding),
+    /// The answer to a mark from a replica that has not loaded its version yet.
+    Loading(Box<Recollection>),
 }
 
 impl Reply {

@@ -32,33 +32,18 @@ pub async fn hold_steps(ctx: &impl Runtime, shared: &Arc<Shared>) {
 pub async fn exchange_marks(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Watched<Marks>) {
     let exchange = |site| async move {
         let mut source = Source::new(ctx.child("errand"), shared.clone(), site);
-        let request = || Request::Mark(marks.with(|marks| marks.for_peer(site)));
         loop {
             // Its vote waits for the answers, so a call that hangs is given up when a link comes up.
             let links = shared.links_made.with(|made| made.get(&site).copied());
             let is_back =
                 |made: &BTreeMap<_, _>| !shared.may_vote.get() && made.get(&site).copied() != links;
-            let reply = commonware_macros::select! {
-                reply = source.ask_either_port(request, part_limit(shared)) => reply.ok(),
+            commonware_macros::select! {
+                _ = exchange_mark(&mut source, shared, marks) => {},
                 _ = shared.links_made.until(is_back) => {
                     source = Source::new(ctx.child("errand"), shared.clone(), site);
                     ctx.sleep(shared.timing.pace).await;
                     continue;
                 },
-            };
-            match reply {
-                Some(Reply::Mark(answer)) => {
-                    shared.note_fork(site, None);
-                    marks.update(|marks| marks.hear(shared, site, *answer));
-                }
-                Some(Reply::Forked(identity, proof)) => {
-                    let is_fork = shared.is_fork(*proof.clone());
-                    shared.note_fork(site, is_fork.then_some(identity));
-                    if is_fork && shared.is_forked() {
-                        shared.forked_seal.set(Some(*proof));
-                    }
-                }
-                _ => {}
             }
             let is_awaited = !shared.may_vote.get();
             // A candidate that was up sooner has neither the marks nor the blocks of its site.
@@ -69,6 +54,43 @@ pub async fn exchange_marks(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Wa
         }
     };
     join_all(shared.peers().map(exchange)).await;
+}
+
+/// Exchanges marks with each peer once, on new connections.
+pub async fn exchange_marks_once(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Watched<Marks>) {
+    let exchange = |site| async move {
+        let mut source = Source::new(ctx.child("errand"), shared.clone(), site);
+        exchange_mark(&mut source, shared, marks).await;
+    };
+    join_all(shared.peers().map(exchange)).await;
+}
+
+/// With whichever of the site's two incarnations has loaded.
+async fn exchange_mark(source: &mut Source<impl Runtime>, shared: &Shared, marks: &Watched<Marks>) {
+    let site = source.site;
+    for _port in 0..2 {
+        let request = Request::Mark(marks.with(|marks| marks.for_peer(site)));
+        match source.ask(request, part_limit(shared)).await {
+            Ok(Reply::Mark(answer)) => {
+                shared.note_fork(site, None);
+                return marks.update(|marks| marks.hear(shared, site, *answer));
+            }
+            Ok(Reply::Forked(identity, proof)) => {
+                let is_fork = shared.is_fork(*proof.clone());
+                shared.note_fork(site, is_fork.then_some(identity));
+                if is_fork && shared.is_forked() {
+                    shared.forked_seal.set(Some(*proof));
+                }
+                return;
+            }
+            Ok(Reply::Loading(answer)) => {
+                let port = (site, source.is_on_other_port());
+                marks.update(|marks| marks.hear_while_loading(shared, port, *answer));
+            }
+            Err(_) | Ok(Reply::Lacking) => {}
+            Ok(_) => return,
+        }
+    }
 }
 
 /// Keeps asking the peers where they stand. Never ends.

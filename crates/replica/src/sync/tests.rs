@@ -243,6 +243,23 @@ fn a_follower_finds_the_only_holder_on_its_sites_other_port() {
     });
 }
 
+/// So it is with a step that is too large for a reply. Two sites could be lying.
+#[test]
+fn a_follower_fetches_the_version_at_once_when_f_plus_one_sites_lack_its_step() {
+    for sources in [2, 3] {
+        let all = versions();
+        Runner::timed(Duration::from_secs(10)).start(|ctx| async move {
+            let cast = Vec::from_iter((1..=sources).map(|site| (site, 1, Play::Ahead)));
+            let (pipeline, mut fetched) = tokio::sync::mpsc::channel(1);
+            let follower = Follower::new(stage(&ctx, &all, &cast).await, pipeline, all[0].state());
+            ctx.child("follow").spawn(|ctx| async move { follower.run(ctx).await });
+            assert!(matches!(fetched.recv().await, Some(Fetched::Whole(_))));
+            let took = ctx.current().duration_since(UNIX_EPOCH).unwrap();
+            assert_eq!(took < Duration::from_millis(500), sources == 3, "it took {took:?}");
+        });
+    }
+}
+
 /// Only this replica's vote may be able to seal that version again.
 #[test]
 fn a_follower_stops_waiting_for_a_version_that_its_peers_have_lost() {

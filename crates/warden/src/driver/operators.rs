@@ -55,7 +55,7 @@ impl Warden {
             return call.reply(Err(anyhow!("{problem}")));
         }
         self.calls.push((u64::MAX, call));
-        self.holds_fork = cold.then_some(false).or(self.holds_fork);
+        self.set_holds_fork(cold.then_some(false).or(self.holds_fork));
         self.step(Event::Recover { cold });
         let before = self.machine.last_number_before_request();
         self.calls.last_mut().into_iter().for_each(|(number, _)| *number = before);

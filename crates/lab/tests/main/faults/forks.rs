@@ -1,6 +1,7 @@
 //! A whole cluster is rolled back, and a folder with the earlier history then meets the new one.
 
 use super::*;
+use septet_lab::cluster::{PATIENCE, Process, poll};
 use septet_ledger::CannotVote;
 use std::process::{Command, Stdio};
 
@@ -239,7 +240,7 @@ fn three_sites_rejoin(harm: [&str; 3], patience: Duration) -> bool {
 fn three_sites_with_old_or_empty_data_rejoin_four_sound_ones() {
     let old = "rm -r data secrets; mv data.aside data; mv secrets.aside secrets";
     let harm = [old, "rm -r data; mv data.aside data", "rm -r data/*"];
-    assert!(three_sites_rejoin(harm, septet_lab::cluster::PATIENCE.max(Duration::from_secs(90))));
+    assert!(three_sites_rejoin(harm, PATIENCE.max(Duration::from_secs(90))));
 }
 
 #[test]
@@ -249,18 +250,18 @@ fn known_bug_24_three_sites_that_have_lost_their_keys_rejoin_four_sound_ones() {
     assert!(three_sites_rejoin(harm, Duration::from_secs(30)), "only a rescue helps");
 }
 
-/// Their candidates have the zone at once, but cannot pledge, and one site is too few for an outage.
-/// The wardens run the old replicas again only 20 s after the tickets.
+/// One site is too few for an outage, so the old replicas of the three must stay to pledge. A warden
+/// that has to start one again does so only after 20 s.
 #[test]
-#[should_panic(expected = "no site serves the zone")]
-fn known_bug_71_a_restored_quorum_beside_a_sound_site_leaves_the_zone_dark() {
+fn a_restored_quorum_beside_a_sound_site_does_not_leave_the_zone_dark() {
     let cluster = small_cluster().sites(4).start();
     for site in 1..=3 {
         cluster.stop(site);
         shell(&cluster, site, "cp -a data data.aside; cp -a secrets secrets.aside");
         cluster.start(site);
     }
-    for _ in 0..2 {
+    add(&cluster, SAVED);
+    for _ in 0..3 {
         let height = status(&cluster, 4).height;
         wait_until("all have stored idle versions", || {
             cluster.sites().all(|site| status(&cluster, site).height > height + 5)
@@ -273,11 +274,43 @@ fn known_bug_71_a_restored_quorum_beside_a_sound_site_leaves_the_zone_dark() {
             scope.spawn(move || start.output().unwrap());
         }
     });
-    wait_until("their candidates have caught up", || {
-        (1..=3).all(|site| cluster.log(site).contains("ticket signed"))
+    wait_until("they know of their loss", || {
+        (1..=3).all(|site| cluster.log(site).contains("its disk has gone back"))
     });
-    thread::sleep(Duration::from_secs(2));
-    assert!(!cluster.sites().all(|site| refuses(&cluster, site)), "no site serves the zone");
+    wait_until("all serve the zone", || cluster.sites().all(|site| has(&cluster, site, SAVED)));
+    let was_dark = |site| cluster.log(site).contains("recovery is held up");
+    assert!(!(1..=3).any(was_dark), "no site serves the zone");
+}
+
+/// Site 4's marks are as old as the snapshots, as after a restore of under a second. It is kept from
+/// voting, or its certificates might win the race with the votes of the other three, which are a quorum.
+#[test]
+fn a_quorum_whose_restore_no_mark_shows_goes_on_from_what_a_site_in_reach_has() {
+    let cluster = small_cluster().sites(4).start();
+    for site in cluster.sites() {
+        let last_key = cluster.site_dir(site).join("secrets/1/voting-key-3");
+        wait_until("it has made its keys for the next periods", || last_key.exists());
+    }
+    cluster.sites().for_each(|site| cluster.stop(site));
+    for site in cluster.sites() {
+        shell(&cluster, site, "cp -a data data.aside; cp -a secrets secrets.aside");
+    }
+    cluster.sites().for_each(|site| cluster.start(site));
+    add(&cluster, SAVED);
+    let height = cluster.sites().map(|site| status(&cluster, site).height).max().unwrap();
+    wait_until("it has stored the update", || status(&cluster, 4).height > height + 5);
+    cluster.sites().for_each(|site| cluster.stop(site));
+    (1..=3).for_each(|site| swap(&cluster, site));
+    shell(&cluster, 4, "cp secrets.aside/1/mark secrets/1/; mkdir data/1/lost-votes");
+    cluster.start(4);
+    wait_until("it has loaded", || status(&cluster, 4).height > 0);
+    (1..=3).for_each(|site| cluster.start(site));
+    add(&cluster, NEWER);
+    for site in cluster.sites() {
+        wait_until("it has both names", || {
+            has(&cluster, site, SAVED) && has(&cluster, site, NEWER)
+        });
+    }
 }
 
 /// The three are a quorum, and to them this looks just like a power cut that site 4 has not survived.
@@ -288,15 +321,10 @@ fn known_bug_23_a_restored_quorum_that_reaches_no_other_site_has_every_saved_upd
     assert!(has(&cluster, 1, SAVED), "a saved name is missing");
 }
 
-/// The warden suspects the disk of having killed the first candidate, and would begin a cold one.
-#[test]
-fn a_candidate_that_dies_while_it_loads_does_not_cost_the_only_copy_of_a_history() {
-    let cluster = roll_back(&[1, 2, 3]);
-    cluster.start(4);
-    expect_forked(&cluster, 4);
-    let mut warm = cluster.site_command("recover", 4).stderr(Stdio::null()).spawn().unwrap();
+/// Kills site 4's candidates until its warden wants a cold one, and gives the number of that.
+fn kill_warm_candidates(cluster: &Cluster) -> String {
     let (began, mut killed) = (std::time::Instant::now(), None);
-    let candidate = loop {
+    loop {
         let pid = fs::read_to_string(cluster.site_dir(4).join("candidate.pid")).ok();
         let log = cluster.log(4);
         if let Some(line) = log.lines().find(|line| line.contains("cold=true")) {
@@ -306,9 +334,19 @@ fn a_candidate_that_dies_while_it_loads_does_not_cost_the_only_copy_of_a_history
             let _ended = nix::sys::signal::kill(number, nix::sys::signal::SIGKILL);
             killed = Some(pid);
         }
-        assert!(began.elapsed() < septet_lab::cluster::PATIENCE, "no candidate was to be cold");
+        assert!(began.elapsed() < PATIENCE, "no candidate was to be cold");
         thread::sleep(Duration::from_millis(1));
-    };
+    }
+}
+
+/// The warden suspects the disk of having killed the first candidate, and would begin a cold one.
+#[test]
+fn a_candidate_that_dies_while_it_loads_does_not_cost_the_only_copy_of_a_history() {
+    let cluster = roll_back(&[1, 2, 3]);
+    cluster.start(4);
+    expect_forked(&cluster, 4);
+    let mut warm = cluster.site_command("recover", 4).stderr(Stdio::null()).spawn().unwrap();
+    let candidate = kill_warm_candidates(&cluster);
     let says = |text| {
         let log = cluster.log(4);
         log.lines().any(|line| line.starts_with(&format!("[{candidate}]")) && line.contains(text))
@@ -317,4 +355,51 @@ fn a_candidate_that_dies_while_it_loads_does_not_cost_the_only_copy_of_a_history
     assert!(says("another history"), "it fetches the other history");
     expect_forked(&cluster, 4);
     warm.kill().and_then(|()| warm.wait()).unwrap();
+}
+
+/// The process of site 4's candidate `number`, and whether it reads the site's other folders.
+fn process_of(cluster: &Cluster, number: &str) -> (Process, bool) {
+    let find = || {
+        let process = cluster.candidate(4)?;
+        let command = fs::read_to_string(format!("/proc/{}/cmdline", process.pid())).ok()?;
+        let is_it = command.contains(&format!("--incarnation\0{number}\0"));
+        is_it.then_some((process, command.contains("--source")))
+    };
+    poll(PATIENCE, find).expect("the candidate runs")
+}
+
+/// No other site is up, so no replica can show the fork to the next warden.
+#[test]
+fn nor_does_it_after_the_warden_has_restarted() {
+    let mut cluster = roll_back(&[1, 2, 3]);
+    cluster.start(4);
+    expect_forked(&cluster, 4);
+    cluster.terminate();
+    let mut run = cluster.septet();
+    run.args(["site", "run", "--refresh", "off", "--dir"]).arg(cluster.site_dir(4));
+    septet_warden::tether::tie(&mut run);
+    let mut warden = run.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("it runs", || cluster.site_command("start", 4).output().unwrap().status.success());
+    let mut warm = cluster.site_command("recover", 4).stderr(Stdio::null()).spawn().unwrap();
+    let (_, is_warm) = process_of(&cluster, &kill_warm_candidates(&cluster));
+    warm.kill().and_then(|()| warm.wait()).unwrap();
+    warden.kill().and_then(|()| warden.wait()).unwrap();
+    assert!(is_warm, "it would join the other history");
+}
+
+#[test]
+fn a_cold_candidate_is_ended_when_the_replica_finds_a_fork() {
+    let cluster = roll_back(&[1, 2, 3]);
+    (1..=3).for_each(|site| cluster.stop(site));
+    cluster.start(4);
+    let mut warm = cluster.site_command("recover", 4).stderr(Stdio::null()).spawn().unwrap();
+    let (cold, is_warm) = process_of(&cluster, &kill_warm_candidates(&cluster));
+    assert!(!is_warm);
+    // So does a large zone hold it up.
+    cold.signal(nix::sys::signal::SIGSTOP).unwrap();
+    (1..=3).for_each(|site| cluster.start(site));
+    expect_forked(&cluster, 4);
+    let has_ended = poll(Duration::from_secs(10), || (!cold.is_alive()).then_some(())).is_some();
+    warm.kill().and_then(|()| warm.wait()).unwrap();
+    assert!(has_ended, "it would join the other history");
 }

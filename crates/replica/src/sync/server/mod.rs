@@ -12,6 +12,7 @@ use crate::{
     fitness::{Recollection, rejoin::SignedStanding},
     mempool::Intake,
     shared::{Identity, Shared},
+    watched::Watched,
 };
 use anyhow::{Context as _, ensure};
 use commonware_macros::select;
@@ -42,6 +43,8 @@ const PARTS_STRETCH: Duration = Duration::from_millis(HOLD_MS / 4);
 pub struct Server {
     shared: Arc<Shared>,
     pub history: Arc<History>,
+    /// Until the replica has loaded its version it answers only marks.
+    pub is_loading: Watched<bool>,
     intake: Arc<Intake>,
     chunk_bytes: usize,
     shares: Mutex<BTreeMap<IpAddr, Share>>,
@@ -67,6 +70,7 @@ impl Server {
         Self {
             shared,
             history: Default::default(),
+            is_loading: Default::default(),
             intake,
             chunk_bytes,
             shares: Default::default(),
@@ -195,6 +199,10 @@ impl Server {
                     && self.intake.post(*ticket);
                 taken.then_some(Reply::Noted)
             }
+            Request::Mark(mark) if self.is_loading.get() => {
+                let kept = Recollection::kept(&self.shared, &self.intake.notary.keyring, mark);
+                Some(Reply::Loading(kept.into()))
+            }
             Request::Mark(mark) if mark.is_forked(&self.shared) => {
                 Some(Reply::Forked(self.shared.identity, PausesProof::of(&*sealed.get()?)?.into()))
             }
@@ -265,6 +273,8 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
         let (cluster, request): Envelope =
             super::receive(&mut self.stream, MAX_REQUEST_BYTES).await?;
         ensure!(cluster == self.server.shared.cluster.id, "it belongs to another cluster");
+        let is_mark = matches!(request, Request::Mark(_));
+        ensure!(is_mark || !self.server.is_loading.get(), "this replica is still loading");
         Ok(request)
     }
 
