@@ -1,45 +1,53 @@
 # Bug 43: long timeouts and pauses outlasted their cause
 
-**Partly fixed.** They now end when any absent site returns, however it was absent. They still run their course if no site was absent.
+**Partly fixed.** A long timeout now ends when an absent site returns, or when a slow disk or link is well again. A pause leaves time for the 2 s during the first
+quarter of an hour of an attack.
 
 ## How it showed
 
 - In `septet-lab sim --seed 133295`, a one-way cut healed, and a third site whose vote was needed sat out a timeout of over 5 s.
-- One site's disk hung for 20 to 35 s beside two hostile sites. When it was well again, no update was saved for up to 5 s more.
+- One site's disk hung or was slow beside two hostile sites. When it was well again, no update was saved for up to 12 s more.
+- After a minute in which no view was finalized and no site was away, ordering stayed paused for seconds, and after hours for ten minutes.
 
 ## The cause
 
-Only a site's return took the back-off back, and a return was read from lease messages. A site sends those also while its disk hangs,
-and while it hears nobody.
+Only a site's return took the back-off back, and a return was read from lease messages. A site sends those also while its disk hangs or is slow, and while it hears nobody.
+A view whose leader is hostile shows nothing about the others. And the [pauses](unfinalized-views.md) began to grow after a few seconds, although a few thousand views take little memory.
 
 ## The fix
 
-Votes now count too (`consensus/attendance.rs`).
-
-- A site that votes in a current view, after a whole lap of views without such a vote, has returned. The limit of four returns for each
-  site between finalizations holds as before. Votes in old views do not count: a site that catches up casts those, and at first they hid its absence.
-- Nothing is added to the timeout of a view that f + 1 sites have given up, since it cannot be finalized.
+- **Votes count as presence** (`consensus/attendance.rs`). A site that votes in a current view, after a whole lap without such a vote, has returned. Nothing is added to the timeout of a view that f + 1 sites have given up.
+- **Slowness is measured beside the views** (`consensus/slowness.rs`). Leases give the round trips. While its timeouts are lengthened, a replica times a small write ten times a second, and says in its lease messages
+  whether that is slow. When a site that was slow has been well for 300 ms, and so has a quorum, the back-off is taken back. As with returns, that counts four times for each site between finalizations.
+- **A pause is the 2 s less the bound for an update** (`consensus/throttle.rs`), about 1 s at the default delays, and comes in every fourth view. It grows only after 4,096 views.
+- **A stalled transfer connection is made anew with its link** (`sync/client.rs`). It used to be waited for until its limit of 5 s, and a site that had missed a seal refused queries meanwhile.
+- **A replica waits 1.25 s at most for steps that f + 1 sources lack** (`sync/deltas.rs`), before it fetches a whole version. Between continents it waited for over 5 s.
 
 ## The tests
 
-Seed 133295 is among the fixed seeds, and `a_disk_that_is_well_again_ends_the_long_timeouts_that_its_hang_has_caused` plays six hangs. In three of them
-the hostile sites also stop voting to give views up, so that only the first rule can help. Both tests were seen to fail without the two rules, the second in all six hangs.
+| Test | Seen to fail without the fix |
+|---|---|
+| Seed 133295, among the fixed seeds, and `a_disk_that_is_well_again_ends_the_long_timeouts_that_its_hang_has_caused` | Yes |
+| `no_leader_can_use_up_the_long_timeouts_of_a_slowness_that_has_ended` | Yes, with the slow disk. Its scene with slow links passes without the fix too |
+| `no_pause_outlasts_an_attack_in_which_no_site_was_away` | Yes, as an expected failure |
+| `a_connection_that_has_stalled_with_its_link_is_made_anew_with_it` | No. The [rough seed](rough-seeds.md) 35000000038 failed without the fix, and passes with it |
+
+The shorter wait for steps has no test of its own. It showed in the scenario `world-far` of the promise check, which was not run again.
 
 ## What is still open
 
-- **A pause runs its course, up to ten minutes,** if views were not finalized for a long time and no site was absent, or if one has returned four times
-  in vain. That takes more than two faults at first. Only another view can show that the cause has gone, and Simplex keeps each view in memory until one is
-  finalized, so [time and memory cannot both be bounded](unfinalized-views.md) unless it learns to drop views. Restarting the sites ends a pause.
-  `known_bug_43_a_pause_outlasts_an_attack_in_which_no_site_was_away` shows it.
-- **One view can last 12 s** just after three sites were slow, but not absent, if its leader is hostile or dies after naming its block. Nothing in that view
-  shows that the slowness is over. Sites could report the times of their flushes, which was not tried.
-  `known_bug_43_a_leader_can_use_up_a_long_timeout_whose_cause_has_gone` shows it.
+- **After about twenty minutes of an attack with more than two faults, pauses grow again,** up to ten minutes, and run their course if no site was absent or if one has returned four times in vain. Restarting the sites ends a pause.
+  No timer can mend that. An attacker who controls the network can leave every probe alone and spoil only real views, so nothing but a view shows that it has gone. The 2 s would need a view every second for as long as the attack lasts,
+  and Simplex keeps each until one is finalized. It would take an engine that can drop views. `known_bug_43_a_pause_outlasts_an_attack_of_an_hour_in_which_no_site_was_away` shows it.
+- **One view can last 12 s** after a slowness that neither round trips nor disks show, such as links too thin for the blocks, if its leader is hostile or dies after naming its block. The same holds if one site has been slow and well four times
+  with no finalization. Probes of bandwidth were not tried. `known_bug_43_a_leader_can_use_up_a_long_timeout_whose_unseen_cause_has_gone` shows it.
 
 ## The cost
 
-None was measured. No format or message has changed.
+A lease message has one more byte. A day without a finalization leaves about 5,000 views in place of 2,000, and a site that returns then has that many more blocks to fetch.
+Both figures are arithmetic: no attack of over 136 s was played. A replica whose timeouts are lengthened makes and removes a small file ten times a second.
 
 ## An attempt to break it
 
-An independent reviewer tried the two rules by reading, and both held. Simplex reports only votes of the next few views, from their own signers, so no vote far ahead can hide another site's absence.
+An independent reviewer tried the rules about votes by reading, and they held. Simplex reports only votes of the next few views, from their own signers, so no vote far ahead can hide another site's absence.
 Two hostile sites that give every view up lack the third, and a view that an honest site gives up beside them could not have been finalized without them. It still counts as overrun, so timeouts still grow.

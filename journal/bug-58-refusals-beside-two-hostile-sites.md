@@ -1,11 +1,19 @@
 # Bug 58: honest sites refuse or hold answers beside two hostile ones, or at a handover (open)
 
-**How it shows.** Beside two hostile sites every link between the five honest ones is needed. If one of the longest stalls, its ends lose their leases
-for about half a second. They used to mark their answers meanwhile. Since [bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md) they refuse them, so the fault
-costs time and no right answer. Marks beside two flooding sites, and queries that are held at a handover, were seen only on starved machines.
+**How it shows.** Beside two hostile sites that sign nothing, a seal needs every link between the five honest ones. If one of the longest stalls, which is a third fault, no version is sealed for about 2.5 s.
+The sites keep their leases. But for about a second all five refuse the queries that wait for a seal or a signature: those for the SOA, and for names that have just changed. On the map of `deploy/world.csv`
+that was 146 of 1,600 queries, and none for a name that no update changes. The fault costs time and no right answer. Marks beside two flooding sites, and queries that are held at a handover, were seen only on starved machines.
 
-**Cause.** Noticing a silent link and making a new one take twelve delays, and a query waits for eight ([no-marks](no-marks.md#a-link-that-stalls)). The causes on starved machines are not known.
+**Cause.** A signer answers in round 2 only when it has heard the others' round 1 itself. Noticing a silent link takes six delays and making a new one six more, and a query waits for eight
+([no-marks](no-marks.md#a-link-that-stalls)). The causes on starved machines are not known.
 
-**Not fixed.** A longer wait would outlast the patience of resolvers, which get their answer sooner from another site. The two findings on starved machines were not reached.
+**Not fixed.** These cures were weighed, and none was built.
+
+| Option | Against it |
+|---|---|
+| A longer wait | It would outlast the patience of resolvers |
+| Notice the silence after one round trip, or dial a spare connection then | That gains 0.65 s, and about 1 s is needed. The first would also close a link for each lost packet |
+| Keep a spare connection open | What stalls one connection on a path is likely to stall the other, as it does the two that a link has now |
+| Let a third site relay the packets of signing | This would remove the cause. But a link is all that says whose packet it is, so each would need a signature of its own |
 
 **Test.** `known_bug_58_the_longest_link_that_stalls_beside_two_hostile_sites_is_remade_too_late` is the scene that the test of a stalled link had left out.

@@ -8,6 +8,8 @@ the real replicas of a whole cluster in one thread, on simulated time, and a see
     septet-lab sim --seed 30 --log septet=debug       # one run again, with its log
     septet-lab sim --seed 1 --measure --log off --delays deploy/world.csv --kill 6@3   # times a steady load
 
+The [rough seeds](rough-seeds.md) add distance, lossy links, orders and more hostile behaviours.
+
 ## What is real
 
 | Real | Simulated |

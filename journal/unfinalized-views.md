@@ -17,9 +17,9 @@ restarted as honest sites, none served: a start opens every file again.
 | Close idle files | Blocks, files and Simplex's own state still grow at full speed, by up to 2 MB for each hostile view |
 | Pause in every eighth view, for longer and longer | Updates resume only when the present pause has ended |
 
-We took the last. The first 128 views are free. The pause then starts at 250 ms, doubles every 64 views, and stays at ten minutes.
-By that arithmetic an hour leaves about 800 views, a day fewer than 2,000, and each further day 1,150. A pause is at most an eighth of
-the time for which the attack has lasted. A replica does not pause in the view that it starts in, so restarting the sites ends a pause. So does a
+We took the last. The first 128 views are free. At first the pause began at 250 ms, and doubled every 64 views. [Now](bug-43-long-timeouts.md) it is in every fourth view, lasts about 1 s until there are
+4,096, then doubles every 32, and stays at ten minutes. By that arithmetic a day leaves under 5,000 views, and each further day 580.
+A replica does not pause in the view that it starts in, so restarting the sites ends a pause. So does a
 new seal, because views also fail while the voters wait for the signers.
 
 The same run on real processes then had 413 files after 135 s, and all seven served after the restart.
@@ -44,7 +44,7 @@ The test has the attack last 136 s, with both hostile sites returning 16 times. 
 **What remains.** An attacker who controls the network can make every attempt fail, and each attempt is a view that Simplex keeps. So there is no bound on
 both the views and the time to resume, unless Simplex learns to prune views that are not final.
 
-- Views still grow in memory, by 1,150 a day. A restart forgets which returns have counted, and with one every ten minutes hostile sites can make that about 20,000.
+- Views still grow in memory, by 580 a day. A restart forgets which returns have counted, and with one every ten minutes hostile sites can make that about 20,000.
   That is arithmetic, and the memory for each view was not measured.
-- A pause runs its course, ten minutes at most, if the attack ends with no site having been silent, or if the honest site has been let back four times in vain.
+- A pause runs its course, ten minutes at most, if an attack of over twenty minutes ends with no site having been silent, or if the honest site has been let back four times in vain.
   Restarting the sites ends it.

@@ -135,7 +135,7 @@ impl<E: Runtime> Resharer<E> {
         let Shared { site, identity, problems, .. } = &*self.shared;
         let Some(member) = affairs.member(*site, identity) else { return Ok(()) };
         // One that has rejoined is being replaced already, and its vote is needed for that.
-        if !self.shared.has_rejoined.get() || std::env::var("NOMEND").is_ok() {
+        if !self.shared.has_rejoined.get() {
             self.keyring.check_upcoming(member, affairs)?;
         }
         let (queue, identity) = (affairs.roster.key_queue(member), *identity);

@@ -1,5 +1,5 @@
-//! The round trips to the other sites, as the renewals of leases measure them. They are only
-//! shown: no timeout follows them, since a hostile site can make its own look as it likes.
+//! The round trips to the other sites, as the renewals of leases measure them. A hostile site can
+//! make its own look as it likes, so leases follow only what f + 1 sites show.
 
 use crate::Timing;
 use septet_ledger::{Delays, Settings, Site};
@@ -10,6 +10,8 @@ use std::{
 
 /// Of 5 s of renewals.
 const SAMPLES: usize = 100;
+/// A route has grown only if that shows for a second.
+const MIN_SAMPLES: usize = 20;
 
 /// The latest samples for each site that is heard.
 #[derive(Default)]
@@ -27,6 +29,18 @@ impl RoundTrips {
         }
     }
 
+    /// By how much the routes from `me` to f + 1 sites have outgrown the table, unless the slack
+    /// covers that.
+    pub fn growth(&self, me: Site, timing: &Timing, faults: usize) -> Duration {
+        let is_lasting = |(site, _): &(Site, u16)| self.0[site].len() >= MIN_SAMPLES;
+        let growth = |(site, ms): (Site, u16)| {
+            Duration::from_millis(ms.into()).saturating_sub(timing.delays.round_trip(me, site))
+        };
+        let mut all = Vec::from_iter(self.medians_ms().into_iter().filter(is_lasting).map(growth));
+        all.sort_unstable();
+        all.into_iter().nth_back(faults).filter(|it| *it > timing.slack / 2).unwrap_or_default()
+    }
+
     /// The median for each site.
     pub fn medians_ms(&self) -> BTreeMap<Site, u16> {
         let median_ms = |samples: &VecDeque<Duration>| {
@@ -41,4 +55,20 @@ impl RoundTrips {
 /// [`Timing::bound`] for a cluster with these `settings`, if its sites were `delays` apart.
 pub fn bound_ms(settings: &Settings, delays: Delays, faults: usize) -> u64 {
     Timing::new(&Settings { delays, ..*settings }).bound(faults).as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_sites_cannot_make_routes_look_longer_and_nor_can_a_moment() {
+        let growth_ms = |slow_sites: Site, samples| {
+            let (mut round_trips, ms) = (RoundTrips::default(), Duration::from_millis);
+            let of = |site| (site, if site <= slow_sites { ms(320) } else { ms(60) });
+            (0..samples).for_each(|_| round_trips.note((1..=6).map(of)));
+            round_trips.growth(7, &Timing::new(&Default::default()), 2).as_millis()
+        };
+        assert_eq!([growth_ms(2, 100), growth_ms(3, 10), growth_ms(3, 100)], [0, 0, 270]);
+    }
 }

@@ -72,6 +72,8 @@ pub struct Shared {
     pub released: Watched<u64>,
     /// What it pledges and serves while it has no lease.
     pub outage: crate::outage::Standing,
+    /// By site: the address from which that has seen its calls come, if that is not its card's.
+    pub seen_as: Watched<BTreeMap<Site, std::net::IpAddr>>,
     /// What its transfers may use.
     pub allowance: crate::sync::Allowance,
     /// How far a transfer has come, while it has no version or f + 1 sites offer a newer one.
@@ -80,6 +82,7 @@ pub struct Shared {
     pub silent: Mutex<Vec<Site>>,
     /// Those that have come back.
     pub returns: Mutex<crate::consensus::Returns>,
+    pub slowness: Mutex<crate::consensus::Slowness>,
     pub round_trips: Mutex<crate::round_trips::RoundTrips>,
     /// The sites whose last answer proved another history, and the incarnation that gave it.
     pub forked: Mutex<BTreeMap<Site, Identity>>,

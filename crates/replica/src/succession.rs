@@ -61,7 +61,7 @@ impl Replica {
         };
         let forked_unloaded = async {
             let Some(own) = self.keyring.stored_seal.lock().clone() else { return };
-            while shared.sealed.get().is_none() && std::env::var("NOGAP").is_err() {
+            while shared.sealed.get().is_none() {
                 if let Some(proof) = crate::forks::compare(&ctx, shared, &own).await {
                     return report(Report::Forked(crate::encode(&proof).into()));
                 }

@@ -21,6 +21,10 @@ pub(crate) const MAX_EXTRA_SILENCE: Duration = Duration::from_secs(4);
 pub(crate) const PAUSES_END_AFTER_RETURN: [Duration; 2] =
     [Duration::from_millis(250), Duration::from_secs(5)];
 
+/// The most by which a lease is stretched for routes that have outgrown the table of delays. With
+/// the default table that covers a round trip of 390 ms.
+pub(crate) const MAX_STRETCH: Duration = Duration::from_millis(340);
+
 /// Updates are passed on to peers in batches, this often.
 pub(crate) const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
 /// A registrar's oldest updates are passed on again after this long.
@@ -157,6 +161,11 @@ impl Timing {
         2 * self.delay + self.renewal + self.slack
     }
 
+    /// No grant lasts longer, however it was stretched. A restarted replica waits for so long.
+    pub fn longest_grant(&self) -> Duration {
+        self.longest_lease() + MAX_STRETCH
+    }
+
     /// How long site `me` waits for a proposal, beyond the leader's own wait for updates. The leader
     /// enters the view at most one delay after `me`, and its proposal takes the same way back.
     pub fn proposal_timeout(&self, me: Site, leader: Site) -> Duration {
@@ -202,6 +211,11 @@ impl Timing {
         let (missed_view, ordering, publishing) = (2 * self.delay, 3 * self.delay, 3 * self.delay);
         let hostile_views = faults as u32 * self.longest_view(self.idle);
         missed_view + hostile_views + ordering + publishing + self.pace + 3 * self.slack
+    }
+
+    /// How long ordering may pause with an update still saved within 2 s, as far as the delays allow.
+    pub(crate) fn short_pause(&self, faults: usize) -> Duration {
+        Duration::from_secs(2).saturating_sub(self.bound(faults)).max(Duration::from_millis(250))
     }
 
     /// When something was sent that came at `came_at`. Its date is of another site's clock, so it

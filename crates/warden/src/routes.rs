@@ -1,7 +1,7 @@
 //! Finds a machine that calls its peers from another address than the one on its card.
 //!
-//! The transfer ports know a site only by that address, and links accept any. So such a site takes
-//! part in a founding and serves, but it can never fetch what it has missed, nor finish a recovery.
+//! The peer ports take any other address for a stranger's until they have called back, and let only
+//! a few strangers in. So a flood could keep such a site from fetching what it has missed.
 
 use anyhow::{Result, bail};
 use septet_ledger::{Site, SiteCard};

@@ -21,6 +21,7 @@ impl Behaviour for FalseLease {
             fenced: Heights::MAX,
             released: Heights::MAX,
             conditional: None,
+            disk_is_slow: false,
             ask,
             grant,
             tags: tags.clone(),

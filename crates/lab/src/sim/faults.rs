@@ -24,7 +24,7 @@ use septet_ledger::{MAX_CLOCK_SKEW_MS, Site};
 use std::{collections::BTreeSet, time::Duration};
 
 /// A run whose founding takes longer goes on, and fails at its end.
-const FOUNDING_LIMIT: Duration = Duration::from_secs(30);
+pub const FOUNDING_LIMIT: Duration = Duration::from_secs(30);
 /// How long after putting back an old disk an operator asks for a recovery.
 const OPERATOR: Duration = Duration::from_secs(1);
 

@@ -5,7 +5,7 @@
 //! delegation. The usual writers and all checks run beside them.
 
 use super::{
-    check::{Promise, Violation},
+    check::Violation,
     clients,
     faults::{self, take_over},
     machine::Crash,
@@ -79,6 +79,9 @@ pub struct Trial {
     /// Lose this share of the packets between sites. TCP sends each again after two round trips
     #[arg(long, value_name = "PERCENT", default_value_t = 0.0, value_parser = percent)]
     pub loss: f64,
+    /// From 5 s before the load the links take this long one way, whatever the cluster's setting
+    #[arg(long, value_name = "ONE_WAY", requires = "measure")]
+    pub route_ms: Option<u64>,
     /// What a connection between sites carries in one delay, in KiB [default: 256]
     #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u32).range(1..))]
     pub window_kib: Option<u32>,
@@ -150,6 +153,7 @@ impl Default for Trial {
             slow_disk,
             stall,
             loss,
+            route_ms: None,
             window_kib,
             client_at,
             only_honest_count,
@@ -316,8 +320,7 @@ pub(super) fn script(trial: &Trial) -> Script {
 pub(super) async fn run(world: &World, trial: &Trial, plan: &Plan) -> Result<(), Violation> {
     prepare(world).await?;
     time_load(world, trial, plan).await?;
-    let lateness = world.checkers.borrow_mut().live.lateness.take();
-    lateness.map_or(Ok(()), |problem| Err(Violation { promise: Promise::Live, problem }))
+    world.checkers.borrow_mut().live.deferred_lateness()
 }
 
 /// Returns when the cluster is ready for the load.
@@ -332,6 +335,10 @@ pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Resu
     each_link(world, |from, to| world.network.link(from, to, |l| l.loss = trial.loss / 100.0));
     let window_bytes = trial.window_kib.map(|kib| kib as usize * 1024);
     each_link(world, |from, to| world.network.link(from, to, |l| l.window_bytes = window_bytes));
+    if let Some(delay) = trial.route_ms.map(Duration::from_millis) {
+        each_link(world, |from, to| world.network.link(from, to, |link| link.delay = delay));
+        world.time.sleep(Duration::from_secs(5)).await;
+    }
     tracing::info!("the load begins");
     plan.0.iter().for_each(|role| take_over(world, role.site, role.attacks.clone()));
     let honest = world.sites().filter(|site| !plan.gang().contains(site));

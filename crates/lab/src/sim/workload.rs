@@ -81,6 +81,10 @@ pub fn operator_key(number: u8) -> SigningKey {
     SigningKey::from_bytes(&[100 + number; 32])
 }
 
+pub fn administrator_key(site: u8) -> SigningKey {
+    SigningKey::from_bytes(&[150 + site; 32])
+}
+
 pub fn operators() -> Vec<Operator> {
     let public_key = |number| operator_key(number).verifying_key().to_bytes();
     (1..=3).map(|k| Operator { name: format!("o{k}"), public_key: public_key(k) }).collect()

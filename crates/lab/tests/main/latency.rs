@@ -122,6 +122,15 @@ fn known_bug_58_the_longest_link_that_stalls_beside_two_hostile_sites_is_remade_
     assert!(outcome.figures.marked == 0, "{} queries were refused", outcome.figures.marked);
 }
 
+/// The genesis has 25 ms. A query that waits for no update waits only if its site has no lease.
+#[test]
+fn sites_hold_leases_once_their_routes_have_outgrown_the_genesis() {
+    let trial = Trial { route_ms: Some(160), updates: 20, seconds: 4, ..Trial::default() };
+    let figures = sim::measure(1, apart(25), trial, Plan::default()).figures;
+    assert!(figures.queries > 500 && figures.untouched_query_max_ms == 0, "{figures:?}");
+    assert!(figures.marked + figures.unsaved == 0 && figures.saved_max_ms <= 2_000, "{figures:?}");
+}
+
 #[test]
 fn with_no_fault_an_update_takes_six_delays() {
     let figures = measure(apart(100), "", Trial::default());

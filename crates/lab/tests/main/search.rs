@@ -36,6 +36,22 @@ fn the_worst_plans_keep_to_the_bounds_and_mark_no_answer() {
     }
 }
 
+/// It goes on passing until no plan is late any more.
+#[test]
+#[should_panic(expected = "updates are late")]
+fn known_bug_54_the_worst_plans_break_the_two_seconds_between_continents() {
+    let slowest_ms = |(options, plan): (String, String)| {
+        let (_, output) = sim(&options, ["--plan", &plan]);
+        let figures: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+        assert!(figures["unsaved"] == 0 && figures["marked"] == 0, "{plan}\n{output}");
+        let ms = figures["saved_max_ms"].as_u64().unwrap();
+        assert!(ms <= 2_600, "it is beyond the bound for the map: {plan}\n{output}");
+        ms
+    };
+    let slowest_ms = Vec::from_iter(plans("late").into_iter().map(slowest_ms));
+    assert!(slowest_ms.iter().all(|ms| *ms <= 2_000), "updates are late: {slowest_ms:?}");
+}
+
 #[test]
 fn the_plans_for_planted_bugs_break_the_bounds_only_with_those_bugs() {
     for (options, plan) in plans("planted") {

@@ -81,9 +81,6 @@ impl Finalizations {
         scheme: &Scheme,
     ) -> Floor<Scheme, Digest> {
         let mut shown = self.shown.lock().clone();
-        if std::env::var("NOFLOOR").is_ok() {
-            shown.clear();
-        }
         shown.retain(|it| it.epoch().get() == progress.epoch && !it.view().is_zero());
         shown.sort_by_key(|it| Reverse(it.view()));
         let genuine = shown.into_iter().find(|it| it.verify(rng, scheme, &Sequential));

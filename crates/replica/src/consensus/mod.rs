@@ -18,6 +18,7 @@ mod observer;
 mod returns;
 mod scheme;
 mod simplex;
+mod slowness;
 mod throttle;
 mod timer;
 mod vote_journal;
@@ -28,6 +29,7 @@ pub use floor::Finalizations;
 pub use monitor::Proposal;
 pub use returns::Returns;
 pub use scheme::Scheme;
+pub use slowness::Slowness;
 pub use vote_journal::{StoredVotes, journal_of};
 
 use crate::{
@@ -94,6 +96,10 @@ impl<E: Runtime> Order<E> {
 
         let Shared { cluster, timing, site, .. } = &*self.shared;
         let backoff = Arc::new(Mutex::new(Backoff::new(cluster.genesis.sites.len())));
+        let probed = (self.shared.clone(), backoff.clone());
+        self.ctx.child("probe").spawn(move |ctx| async move {
+            slowness::probe_disk(ctx, &probed.0, &probed.1).await;
+        });
         let monitor = Arc::new(Mutex::new(LeaderMonitor::new(*timing, *site, cluster.faults())));
         let mut engines: BTreeMap<u64, (Handle<()>, Alarm)> = BTreeMap::new();
         let mut ahead: Option<(u64, EpochChannels<E>)> = None;

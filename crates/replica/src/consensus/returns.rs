@@ -15,7 +15,7 @@ use crate::timing::PAUSES_END_AFTER_RETURN;
 use septet_ledger::Site;
 use std::time::Duration;
 
-const MAX_RETURNS: usize = 4;
+pub(super) const MAX_RETURNS: usize = 4;
 
 /// The returns that have counted since ordering last kept up.
 #[derive(Default)]

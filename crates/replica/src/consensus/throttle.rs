@@ -4,10 +4,12 @@
 //! sites that vote for blocks and never finalize them can keep views going at full speed while one
 //! honest site is cut off. Views cannot simply stop, since only a new one can be finalized.
 //!
-//! **Rule:** after many views without a finalization, a replica abstains in every eighth view, and
-//! gives it up only after a pause that grows exponentially. All choose the same views, so a quorum
-//! must wait. The other views keep their timeouts, so a site that returns need not know of the pauses.
-//! Its [return](super::returns) ends the pause.
+//! **Rule:** after many views without a finalization, a replica abstains in every fourth view, and
+//! gives it up only after a pause. All choose the same views, so a quorum must wait. The other views
+//! keep their timeouts, so a site that returns need not know of the pauses.
+//!
+//! **Rule:** a pause is short enough for an update to be saved in time after it, until thousands of
+//! views have piled up. Only then does it grow, exponentially. A site's [return](super::returns) ends it.
 //!
 //! **Rule:** a block that is so many views after the last finalization must be small.
 
@@ -17,9 +19,12 @@ use std::{collections::BTreeSet, time::Duration};
 /// So many views without a finalization are not slowed down.
 const FREE_VIEWS: usize = 128;
 /// The views in between have honest leaders, whoever is hostile.
-const PERIOD: u64 = 8;
-const FIRST_PAUSE: Duration = Duration::from_millis(250);
-const VIEWS_PER_DOUBLING: usize = 64;
+const PERIOD: u64 = 4;
+/// With so many views the pauses begin to grow. That takes about twenty minutes.
+const PROMPT_VIEWS: usize = 4_096;
+const VIEWS_PER_DOUBLING: usize = 32;
+/// With fewer views since the last finalization, ordering keeps up.
+const RECENT_VIEWS: usize = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(600);
 /// There is room for the mandate that confirms a date, without which no block may be finalized.
 const SMALL_BLOCK_BYTES: usize = 8 << 10;
@@ -42,13 +47,17 @@ pub fn fit(block: &mut Block, finalized_view: u64) {
 }
 
 /// What one epoch's engine has not been able to prune.
-#[derive(Default)]
 pub struct Throttle {
+    short_pause: Duration,
     /// Only those that it has been through: one that was away keeps nothing for the others.
     unfinalized_views: BTreeSet<u64>,
 }
 
 impl Throttle {
+    pub fn new(short_pause: Duration) -> Self {
+        Self { short_pause, unfinalized_views: BTreeSet::new() }
+    }
+
     pub fn view_ended(&mut self, view: u64) {
         self.unfinalized_views.insert(view);
     }
@@ -60,14 +69,15 @@ impl Throttle {
 
     /// Whether the last finalization is of one of the last few views.
     pub fn keeps_up(&self) -> bool {
-        self.unfinalized_views.len() < PERIOD as usize
+        self.unfinalized_views.len() < RECENT_VIEWS
     }
 
     /// How long this replica waits in `view`, if it abstains there.
     pub fn pause(&self, view: u64) -> Option<Duration> {
-        let doublings = self.unfinalized_views.len().checked_sub(FREE_VIEWS)? / VIEWS_PER_DOUBLING;
-        let pause = FIRST_PAUSE.saturating_mul(2_u32.saturating_pow(doublings as u32));
-        view.is_multiple_of(PERIOD).then_some(pause.min(MAX_PAUSE))
+        let views = self.unfinalized_views.len();
+        let doublings = views.saturating_sub(PROMPT_VIEWS) / VIEWS_PER_DOUBLING;
+        let pause = self.short_pause.saturating_mul(2_u32.saturating_pow(doublings as u32));
+        (views >= FREE_VIEWS && view.is_multiple_of(PERIOD)).then_some(pause.min(MAX_PAUSE))
     }
 }
 
@@ -86,17 +96,43 @@ mod tests {
         assert!(block.updates.is_empty());
     }
 
-    #[test]
-    fn a_day_without_a_finalization_leaves_two_thousand_views_and_a_late_one_excuses_few() {
-        let (mut throttle, mut elapsed) = (Throttle::default(), Duration::ZERO);
-        for view in 1..=2_000 {
+    /// At the default delays, after pauses of this `length` in all. Also gives the next paused view.
+    fn throttled_for(length: Duration) -> (Throttle, u64) {
+        let mut throttle = Throttle::new(crate::Timing::new(&Default::default()).short_pause(2));
+        let (mut elapsed, mut view) = (Duration::ZERO, 1);
+        while elapsed < length || !u64::is_multiple_of(view, PERIOD) {
             elapsed += throttle.pause(view).unwrap_or_default();
             throttle.view_ended(view);
+            view += 1;
         }
-        assert!(elapsed > Duration::from_secs(86_400), "{elapsed:?}");
+        (throttle, view)
+    }
+
+    #[test]
+    fn a_day_without_a_finalization_leaves_five_thousand_views_and_a_late_one_excuses_few() {
+        let (mut throttle, view) = throttled_for(Duration::from_secs(86_400));
+        assert!(view < 5_000, "{view}");
         throttle.finalized(10);
-        assert_eq!([2_008, 2_009].map(|view| throttle.pause(view)), [Some(MAX_PAUSE), None]);
-        throttle.finalized(1_990);
-        assert_eq!(throttle.pause(2_008), None);
+        assert_eq!([view, view + 1].map(|view| throttle.pause(view)), [Some(MAX_PAUSE), None]);
+        throttle.finalized(view - 10);
+        assert_eq!(throttle.pause(view), None);
+    }
+
+    fn expect_a_short_pause_after(minutes: u64) {
+        let (throttle, view) = throttled_for(Duration::from_secs(60 * minutes));
+        let bound = crate::Timing::new(&Default::default()).bound(2);
+        let wait = throttle.pause(view).unwrap() + bound;
+        assert!(wait <= Duration::from_secs(2), "an update waits {wait:?}");
+    }
+
+    #[test]
+    fn a_quarter_of_an_hour_without_a_finalization_leaves_time_for_an_update() {
+        expect_a_short_pause_after(15);
+    }
+
+    #[test]
+    #[should_panic(expected = "an update waits")]
+    fn known_bug_43_a_pause_outlasts_an_attack_of_an_hour_in_which_no_site_was_away() {
+        expect_a_short_pause_after(60);
     }
 }

@@ -12,8 +12,9 @@
 //! 6. After many views without a finalization, the [`Throttle`] makes some of them last long.
 //! 7. While f other sites are silent or behind, the leader is honest, and so is given more time.
 //!
-//! The [return](super::returns) of a site takes back what the fourth and the sixth have added. And
-//! nothing is added to a view that f + 1 sites have given up, since it cannot be finalized.
+//! The [return](super::returns) of a site takes back what the fourth and the sixth have added, and the
+//! end of a [slowness](super::slowness) what the fourth has. Nothing is added to a view that f + 1 sites have
+//! given up, since it cannot be finalized.
 
 use super::{
     attendance::Attendance, backoff::Backoff, laggards::Laggards, leaders::Leaders,
@@ -29,6 +30,7 @@ use commonware_consensus::types::Participant;
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 use std::{
+    cmp::Ordering,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -77,13 +79,15 @@ struct Timed {
 
 impl ViewTimer {
     pub fn new(shared: Arc<Shared>, leaders: Leaders, backoff: Arc<Mutex<Backoff>>) -> Self {
+        let throttle =
+            Mutex::new(Throttle::new(shared.timing.short_pause(shared.cluster.faults())));
         Self {
             shared,
             leaders,
             backoff,
             current: Mutex::new((1, None)),
             busy_view: Watched::new(0),
-            throttle: Mutex::default(),
+            throttle,
             attendance: Mutex::default(),
             laggards: Arc::default(),
             first_view: OnceLock::new(),
@@ -118,6 +122,7 @@ impl ViewTimer {
         throttle.finalized(view);
         if throttle.keeps_up() {
             self.shared.returns.lock().renew();
+            self.shared.slowness.lock().renew();
         }
     }
 
@@ -218,7 +223,8 @@ impl ViewTimer {
     fn patience(&self, timed: &Timed) -> Duration {
         let Shared { timing, budgets, cluster, site: me, .. } = &*self.shared;
         let extra = self.extra().min(timed.extra);
-        if self.attendance.lock().given_up(timed.view) > cluster.faults() {
+        let given_up = self.attendance.lock().given_up(timed.view);
+        if given_up > cluster.faults() {
             return Duration::ZERO;
         }
         let is_away = |Peer { site, identity }: &Peer| {
@@ -226,10 +232,16 @@ impl ViewTimer {
             site != me
                 && (budgets.silence(identity) > allowance || self.is_behind(identity, allowance))
         };
-        let away = self.leaders.members().iter().filter(|(peer, _)| is_away(peer)).count();
-        match away >= cluster.faults() && !is_away(&timed.leader) {
-            true => extra.max(timing.retry),
-            false => extra,
+        // A lost packet can make the leader seem away too.
+        let others = self.leaders.members().iter().filter(|it| it.0.site != timed.leader.site);
+        let away = others.filter(|(peer, _)| is_away(peer)).count();
+        // Every other site's vote is needed. One that is still in an earlier view, as after a
+        // restart, may learn of this one only when this replica gives it up.
+        let is_hopeful = given_up == 0 && self.first_view.get() != Some(&timed.view);
+        match away.cmp(&cluster.faults()) {
+            Ordering::Less => extra,
+            Ordering::Equal if is_hopeful => extra.max(timing.exchange),
+            _ => extra.max(timing.retry),
         }
     }
 
@@ -252,8 +264,12 @@ impl ViewTimer {
     /// What the back-off adds now.
     fn extra(&self) -> Duration {
         let mut backoff = self.backoff.lock();
-        if self.shared.returns.lock().take_news() {
-            backoff.limit(self.shared.timing.slack);
+        let Shared { timing, returns, slowness, meter, .. } = &*self.shared;
+        // A lost packet looks like a short slowness, and what is kept for those stays.
+        let is_long = backoff.extra() > 2 * timing.overrun_once_on_time();
+        let is_over = is_long && slowness.lock().has_just_ended(meter.now());
+        if returns.lock().take_news() || is_over {
+            backoff.limit(timing.slack);
         }
         backoff.extra()
     }
@@ -300,6 +316,7 @@ mod tests {
             let leaders = Leaders::new(&shared, 0, &affairs, &members);
             let backoff = Arc::new(Mutex::new(Backoff::new(7)));
             let timer = Arc::new(ViewTimer::new(shared.clone(), leaders, backoff));
+            timer.first_view.get_or_init(|| view - 1);
             timer.view_ended(view - 1, true);
             before(&timer);
             timer.expiry(Arc::new(ctx), awaited).await;
@@ -334,13 +351,29 @@ mod tests {
                 timer.shared.budgets.charge(timer.leaders.of(view), 1, Duration::from_secs(1));
             }
         };
-        assert_eq!(wait_ms(3, Awaited::Votes, silence_sites_2_and_6), 160 + 125);
+        assert_eq!(wait_ms(3, Awaited::Votes, silence_sites_2_and_6), 160 + 400);
         assert_eq!(wait_ms(2, Awaited::Votes, silence_sites_2_and_6), 160);
     }
 
     #[test]
+    fn beside_two_silent_sites_a_leader_whose_packet_is_lost_is_waited_for() {
+        let only_the_leaders_certificate_is_late = |timer: &ViewTimer| {
+            timer.laggards.lock().view_ended(2, Duration::ZERO);
+            for peer in [1, 3, 4, 5].map(|view| timer.leaders.of(view)) {
+                timer.shared.budgets.charge(peer, 1, Duration::from_secs(1));
+                timer
+                    .laggards
+                    .lock()
+                    .note_certificate(peer.identity, 2 - u64::from(peer.site == 3));
+            }
+        };
+        assert_eq!(wait_ms(3, Awaited::Proposal, only_the_leaders_certificate_is_late), 135 + 400);
+    }
+
+    /// Thin links, say, which no round trip and no probe of a disk shows.
+    #[test]
     #[should_panic(expected = "the view lasts")]
-    fn known_bug_43_a_leader_can_use_up_a_long_timeout_whose_cause_has_gone() {
+    fn known_bug_43_a_leader_can_use_up_a_long_timeout_whose_unseen_cause_has_gone() {
         let were_slow = |timer: &ViewTimer| {
             (1..=7).for_each(|site| timer.backoff.lock().record(site, Duration::from_secs(6)));
         };

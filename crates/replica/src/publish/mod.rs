@@ -192,6 +192,9 @@ impl Exposer {
                 renew_at = now + timing.renewal;
                 leases.renew(outbox.linked(), now);
                 self.note_silence(&leases);
+                self.note_slowness(&leases, now);
+                let faults = shared.cluster.faults();
+                leases.stretch_by(shared.round_trips.lock().growth(shared.site, &timing, faults));
             }
             // The first goes out at once: with f sites down, all leases hang on its return.
             if let Some(hello) = hello.filter(|_| is_renewing || !has_said_hello) {
@@ -206,7 +209,9 @@ impl Exposer {
             shared.released.set(released);
             self.acknowledge(released, &mut unexposed.unacknowledged);
             // Only now that queries see the fences may peers hear of them.
+            let disk_is_slow = shared.slowness.lock().own_disk_is_slow;
             for (to, message) in leases.take_messages() {
+                let message = Message { disk_is_slow, ..message };
                 match to {
                     Some(peer) => {
                         let tags = message.grant.map(|grant| self.keyring.tag_grant(&peer, &grant));
@@ -317,6 +322,13 @@ impl Exposer {
         self.shared.round_trips.lock().note(leases.round_trips().filter(|it| is_peer(it.0)));
     }
 
+    fn note_slowness(&self, leases: &Leases, now: Duration) {
+        let mut slowness = self.shared.slowness.lock();
+        let own = (self.shared.site, slowness.own_disk_is_slow);
+        let heard = Vec::from_iter(leases.paces(now).chain([own]));
+        slowness.note(&heard, self.shared.cluster.quorum(), now);
+    }
+
     fn publish(
         &self,
         leases: &mut Leases,
@@ -363,6 +375,7 @@ impl Exposer {
             self.freshness.0.with(|news| news.seal_age.is_roster_old((self.uptime)()));
         let published = gist(view);
         view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
+        unexposed.stall.allow_for(leases.is_network_slow());
         let is_stalled =
             unexposed.stall.observe(view.fenced, unexposed.exposed_height, (self.uptime)());
         let was_cut_off = self.exposed.view().cut_off && self.exposed.view().exposed.is_some();

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 pub struct Stall {
     timing: Timing,
+    limit: Duration,
     /// Counts only the time for which this replica has run: a pause is no stall.
     waited: Duration,
     looked_at: Duration,
@@ -20,7 +21,21 @@ pub struct Stall {
 impl Stall {
     pub fn new(timing: Timing) -> Self {
         let (waited, looked_at, exposed, was_waiting, steady_at) = Default::default();
-        Self { timing, waited, looked_at, exposed, was_waiting, steady_at }
+        Self {
+            timing,
+            limit: timing.query_wait,
+            waited,
+            looked_at,
+            exposed,
+            was_waiting,
+            steady_at,
+        }
+    }
+
+    /// Where the network is slow, queries wait longer, and so must this.
+    pub fn allow_for(&mut self, is_network_slow: bool) {
+        let Timing { query_wait, slow_query_wait, .. } = self.timing;
+        self.limit = if is_network_slow { slow_query_wait } else { query_wait };
     }
 
     /// Whether it has waited for the next version for longer than hostile sites alone can make it.
@@ -29,7 +44,7 @@ impl Stall {
         let is_stuck = self.was_waiting && exposed == self.exposed;
         self.waited = if is_stuck { self.waited + elapsed } else { Duration::ZERO };
         (self.looked_at, self.exposed, self.was_waiting) = (now, exposed, fenced > exposed);
-        self.waited >= self.timing.query_wait
+        self.waited >= self.limit
     }
 
     /// Whether it has lately been cut off, as of the last observation.

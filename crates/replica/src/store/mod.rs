@@ -111,6 +111,16 @@ pub async fn probe(storage: &impl Storage) -> anyhow::Result<()> {
     write.await.and(storage.remove(PROBE, None).await.context("cannot remove the probe"))
 }
 
+/// Makes, flushes and removes a small file, for a caller that times that.
+pub async fn probe_small(storage: &impl Storage) -> anyhow::Result<()> {
+    const PARTITION: &str = "small-probe";
+    let write = async {
+        let mut file = records::Writer::create(storage, PARTITION, 0).await?;
+        file.append([&vec![1].into()]).await
+    };
+    write.await.and(storage.remove(PARTITION, None).await.context("cannot remove the probe"))
+}
+
 /// Whether no image is left in the folder. One that has ever held a version always has one.
 pub async fn is_gone(storage: &impl Storage) -> bool {
     records::list(storage, image::PARTITION).await.is_ok_and(|images| images.is_empty())

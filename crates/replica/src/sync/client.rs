@@ -6,7 +6,7 @@ use anyhow::{Context as _, bail, ensure};
 use commonware_macros::select;
 use commonware_runtime::{SinkOf, StreamOf};
 use septet_ledger::{Affairs, Site, Summary};
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 pub struct Source<E: Runtime> {
     pub site: Site,
@@ -23,6 +23,8 @@ struct Connection<E: Runtime> {
     stream: StreamOf<E>,
     /// Requests that have been sent, and whose replies have not been read.
     unanswered: usize,
+    /// How many links to the site had been made when it first had a reply.
+    links_made: Option<u64>,
 }
 
 impl<E: Runtime> Source<E> {
@@ -87,10 +89,23 @@ impl<E: Runtime> Source<E> {
     /// same port is dialled once more. Every request may be repeated.
     async fn exchange(&mut self, requests: &[Request]) -> anyhow::Result<Reply> {
         let was_kept = self.connection.is_some();
-        match self.exchange_once(requests).await {
+        let reply = match self.exchange_once(requests).await {
             Err(_) if was_kept => self.exchange_once(requests).await,
             reply => reply,
-        }
+        };
+        let Ok(Reply::Stranger(address)) = reply else { return reply };
+        let (source, Shared { site, incarnation, .. }) = (self.site, &*self.shared);
+        let claim = Request::Claim { site: *site, incarnation: *incarnation };
+        self.shared.seen_as.update(|seen_as| seen_as.insert(source, address));
+        self.connection = None;
+        self.exchange_once(&[claim]).await?;
+        self.connection = None;
+        let reply = self.exchange_once(requests).await?;
+        ensure!(
+            !matches!(reply, Reply::Stranger(_)),
+            "it takes {address} for a stranger's address"
+        );
+        Ok(reply)
     }
 
     async fn exchange_once(&mut self, requests: &[Request]) -> anyhow::Result<Reply> {
@@ -100,7 +115,7 @@ impl<E: Runtime> Source<E> {
             None => {
                 let address = self.address(self.other_port).context("no such site")?;
                 let (sink, stream) = self.ctx.dial(self.shared.conduct.route(address)).await?;
-                Connection { address, sink, stream, unanswered: 0 }
+                Connection { address, sink, stream, unanswered: 0, links_made: None }
             }
         };
         for request in &requests[connection.unanswered..] {
@@ -108,7 +123,16 @@ impl<E: Runtime> Source<E> {
             let _closed =
                 super::send(&mut connection.sink, &(self.shared.cluster.id, request)).await;
         }
-        let reply: Reply = super::receive(&mut connection.stream, MAX_REPLY_BYTES).await?;
+        let length = select! {
+            length = super::receive_length(&mut connection.stream, MAX_REPLY_BYTES) => length?,
+            _ = suspect_a_stall(&self.ctx, &self.shared, self.site, connection.links_made) => {
+                bail!("it is silent, and older than a link")
+            },
+        };
+        let reply: Reply = super::receive_body(&mut connection.stream, length).await?;
+        connection
+            .links_made
+            .get_or_insert_with(|| links_made(&self.shared.links_made.get(), self.site));
         let is_unasked =
             matches!(reply, Reply::Newest(..)) && !matches!(requests[0], Request::Newest);
         ensure!(!is_unasked, "it has no place for this connection");
@@ -142,6 +166,17 @@ impl<E: Runtime> Source<E> {
     }
 }
 
+fn links_made(by_site: &BTreeMap<Site, u64>, site: Site) -> u64 {
+    by_site.get(&site).copied().unwrap_or(0)
+}
+
+/// What has stalled a link may have stalled this connection too, and it has no heartbeats to show
+/// that. So once a link to `site` is newer than it, it gets only a short time to begin each reply.
+async fn suspect_a_stall(ctx: &impl Runtime, shared: &Shared, site: Site, known: Option<u64>) {
+    shared.links_made.until(|made| known.is_some_and(|known| links_made(made, site) > known)).await;
+    ctx.sleep(shared.timing.exchange).await;
+}
+
 #[cfg(test)]
 mod tests {
     use super::{super::*, *};
@@ -168,6 +203,26 @@ mod tests {
             Ok(Reply::Steps(steps, _)) => Some(steps.len()),
             _ => None,
         }
+    }
+
+    #[test]
+    fn a_connection_that_has_stalled_with_its_link_is_made_anew_with_it() {
+        deterministic::Runner::default().start(|ctx| async move {
+            let shared = Shared::for_test();
+            let card = shared.head.get().affairs.roster.card(1).unwrap().clone();
+            let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
+            ctx.child("port").spawn(move |_| async move {
+                let mut stalled = Vec::new();
+                while let Ok((_, mut sink, stream)) = listener.accept().await {
+                    send(&mut sink, &Reply::Steps(Vec::new(), false)).await.unwrap();
+                    stalled.push((sink, stream));
+                }
+            });
+            let mut source = Source::new(ctx.child("source"), shared.clone(), 1);
+            assert_eq!(steps(&mut source).await, Some(0));
+            shared.links_made.update(|made| made.insert(1, 1));
+            assert_eq!(steps(&mut source).await, Some(0));
+        });
     }
 
     /// The versions just before and after incarnation 2 of site 1 takes over.

@@ -224,7 +224,7 @@ impl Follower {
             // With f + 1 the outcome is known, and at a handover queries wait for the version.
             commonware_macros::select! {
                 _ = ctx.sleep(shared.timing.retry * (PAUSES_BETWEEN_POLLS + 2)) => {},
-                _ = self.lacking.until(|sites| sites.len() > shared.cluster.faults() && std::env::var("NOGAP").is_err()) => {},
+                _ = self.lacking.until(|sites| sites.len() > shared.cluster.faults()) => {},
             }
             let (height, lacking) = (shared.sealed.height(), self.lacking.with(std::mem::take));
             let is_stuck = height == before && !lacking.is_empty();

@@ -8,6 +8,7 @@
 mod allowance;
 mod client;
 pub mod deltas;
+pub mod gateways;
 mod history;
 mod mirror;
 mod peer_rpc;
@@ -36,9 +37,9 @@ use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 use commonware_runtime::{Sink, Stream};
-use septet_ledger::{Notice, PausesProof, Summary, Version};
+use septet_ledger::{Notice, PausesProof, Site, Summary, Version};
 use septet_zone::trie::{Hash, Outline, Prefix, Trie};
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
 /// What a source aims for. Smaller chunks cost more round trips, and larger ones reuse less.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -86,6 +87,10 @@ pub enum Request {
     Patch { height: u64, table: Table, prefix: Prefix, digests: Vec<u64> },
     /// Say whether you have lost votes, or which view you have given up.
     Standing(rejoin::Nonce),
+    /// The asker, whom the source takes for a stranger, is this incarnation: see [`gateways`].
+    Claim { site: Site, incarnation: u64 },
+    /// Say from which address this site has seen your calls come.
+    Address { told_by: Site },
 }
 
 impl Request {
@@ -126,6 +131,9 @@ pub enum Reply {
     Standing(rejoin::SignedStanding),
     /// The answer to a mark from a replica that has not loaded its version yet.
     Loading(Box<Recollection>),
+    /// The call comes from this address, which is no site's.
+    Stranger(IpAddr),
+    Address(IpAddr),
 }
 
 impl Reply {
@@ -186,7 +194,19 @@ pub(crate) async fn receive<T: BorshDeserialize>(
     stream: &mut impl Stream,
     max_bytes: usize,
 ) -> anyhow::Result<T> {
+    let length = receive_length(stream, max_bytes).await?;
+    receive_body(stream, length).await
+}
+
+async fn receive_length(stream: &mut impl Stream, max_bytes: usize) -> anyhow::Result<usize> {
     let length = stream.recv(4).await?.get_u32() as usize;
     ensure!(length <= max_bytes, "a message of {length} bytes is too long");
+    Ok(length)
+}
+
+async fn receive_body<T: BorshDeserialize>(
+    stream: &mut impl Stream,
+    length: usize,
+) -> anyhow::Result<T> {
     Ok(borsh::from_slice(stream.recv(length).await?.coalesce().as_ref())?)
 }

@@ -22,6 +22,8 @@ const ROBBED: [u8; 2] = [2, 3];
 const NAMES: u8 = 3;
 const STEP: Duration = Duration::from_millis(20);
 const STEPS: u32 = 600;
+/// From this seed on, leases are as long as they can be.
+const STRETCHED: u64 = 1 << 32;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Mutant {
@@ -93,6 +95,8 @@ struct World {
     dice: Dice,
     mutant: Option<Mutant>,
     timing: Timing,
+    /// What every replica adds to its leases, as if its routes had grown.
+    stretch: Duration,
     now: Duration,
     events: BTreeMap<(Duration, u64), (usize, Event)>,
     /// Numbers events and runs.
@@ -126,6 +130,7 @@ impl World {
             dice: Dice::seed_from_u64(seed),
             mutant,
             timing: Timing::new(&Default::default()),
+            stretch: if seed < STRETCHED { Duration::ZERO } else { Duration::MAX },
             now: Duration::from_secs(100),
             events: BTreeMap::new(),
             count: 0,
@@ -199,6 +204,7 @@ impl World {
         let quorum = if self.is(Mutant::QuorumOfFour) { 4 } else { 5 };
         let mut leases = Leases::new(me, run, quorum, self.timing, self.fence(me, on_disk, false));
         leases.begin_asking();
+        leases.stretch_by(self.stretch);
         Replica {
             me,
             run,
@@ -447,6 +453,36 @@ impl World {
     fn last_touch(&self, name: u8, up_to: u64) -> u64 {
         self.touched[..=up_to as usize].iter().rposition(|of| *of == name).unwrap_or(0) as u64
     }
+}
+
+#[test]
+fn no_answer_is_stale_with_stretched_leases() {
+    let mut answers = 0;
+    for seed in STRETCHED..STRETCHED + 300 {
+        let world = World::play(seed, None);
+        assert_eq!(world.stale_answers, 0, "seed {seed}");
+        answers += world.answers;
+    }
+    assert!(answers > 100_000, "{answers}");
+}
+
+/// The holder of a stretched grant may be cut off, and the new run has measured no route yet.
+#[test]
+fn a_restarted_replica_waits_out_the_longest_grant_of_its_last_run() {
+    let (timing, now, me) =
+        (Timing::new(&Default::default()), Duration::from_secs(100), peer(1, 0));
+    let roster: Vec<_> = (1..=7).map(|site| peer(site, 0).identity).collect();
+    let fence = Fence { height: 1, roster, is_next: true, ..Fence::default() };
+    let [mut old, mut new] = [1, 2].map(|run| Leases::new(me, [run; 16], 5, timing, fence.clone()));
+    old.on_start_confirmed();
+    old.stretch_by(Duration::MAX);
+    old.receive(peer(2, 0), Message { ask: Some(0), ..Message::default() }, now);
+    old.renew([peer(2, 0).identity], now);
+    let length = Duration::from_micros(old.take_messages()[0].1.grant.unwrap().length_us);
+    assert!(length > timing.longest_lease());
+    new.on_alone(now);
+    new.settle(now + length);
+    assert!(new.take_messages().iter().all(|(_, message)| message.released == Heights::default()));
 }
 
 #[test]

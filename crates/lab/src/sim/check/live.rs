@@ -81,6 +81,12 @@ impl Live {
         }
     }
 
+    /// Fails if an update has missed the 2 s while that did not end the run.
+    pub fn deferred_lateness(&mut self) -> Result<(), super::Violation> {
+        let late = |problem| super::Violation { promise: super::Promise::Live, problem };
+        self.lateness.take().map(late).map_or(Ok(()), Err)
+    }
+
     /// These sites have lost touch with each other for a moment.
     pub fn disturb(&mut self, sites: &[Site]) {
         for Quorum { members, standing, .. } in &mut self.quorums {

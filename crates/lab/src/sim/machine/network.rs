@@ -49,6 +49,8 @@ pub struct Link {
     /// A sender waits while this much is unread, as it would for a socket's buffers. So the link
     /// carries this much in each delay. The default is [`WINDOW_BYTES`].
     pub window_bytes: Option<usize>,
+    /// Calls come from a gateway's address, and not from that on the site's card.
+    pub has_gateway: bool,
     /// Until then nothing gets through.
     pub cut_until: Duration,
     /// Until then a message takes up to `lag` more.
@@ -147,7 +149,9 @@ impl runtime::Network for Host {
         let listener = listener.ok_or(Error::ConnectionFailed)?;
         let place = listener.try_reserve().map_err(|_| Error::ConnectionFailed)?;
         let (there, back) = (network.pipe((from, to)), network.pipe((to, from)));
-        place.send(((Network::host_of(from), 0).into(), back.0, there.1));
+        let has_gateway = network.link(from, to, |link| link.has_gateway);
+        let caller = if has_gateway { [198, 51, 100, from].into() } else { Network::host_of(from) };
+        place.send(((caller, 0).into(), back.0, there.1));
         Ok((there.0, back.1))
     }
 }

@@ -45,6 +45,7 @@ struct Shared {
     /// Each writer's last saved count.
     saved: Mutex<Vec<u64>>,
     refusals: Mutex<Vec<String>>,
+    longest_wait: Mutex<Duration>,
 }
 
 impl Load {
@@ -71,6 +72,7 @@ impl Load {
             stop: AtomicBool::new(false),
             saved: Mutex::new(vec![0; writers]),
             refusals: Mutex::default(),
+            longest_wait: Mutex::default(),
         });
         let writers = (0..writers).map(|id| runtime.spawn(shared.clone().write(id))).collect();
         Self { runtime, writers, shared }
@@ -88,6 +90,11 @@ impl Load {
         wait_until("every writer has got further", || {
             self.counts().iter().zip(&before).all(|(now, before)| *now >= before + rounds)
         });
+    }
+
+    /// The longest time that an update took, of those saved since the last call.
+    pub fn take_longest_wait(&self) -> Duration {
+        std::mem::take(&mut self.shared.longest_wait.lock().unwrap())
     }
 
     /// Each writer's last saved count.
@@ -137,11 +144,13 @@ impl Shared {
     async fn write(self: Arc<Self>, writer: usize) {
         for count in 1.. {
             let update = self.update(writer, count);
-            let mut in_doubt = false;
+            let (mut in_doubt, sent_at) = (false, Instant::now());
             loop {
                 let signed = update.sign(&self.key, SystemTime::now(), self.lifetime);
                 match self.client.submit(&signed, Instant::now() + self.lifetime).await {
                     Outcome::Saved { .. } => {
+                        let mut longest_wait = self.longest_wait.lock().unwrap();
+                        *longest_wait = sent_at.elapsed().max(*longest_wait);
                         self.saved.lock().unwrap()[writer] = count;
                         if self.stop.load(Ordering::Relaxed) {
                             return;

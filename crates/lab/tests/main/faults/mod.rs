@@ -9,6 +9,7 @@ mod kills;
 pub mod load;
 mod outages;
 mod recovery;
+mod stalls;
 
 use load::{Load, Weight};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};

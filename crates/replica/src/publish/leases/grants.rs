@@ -152,21 +152,3 @@ impl Received {
         self.latest.map(|latest| latest.round_trip)
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::timing::Timing;
-
-    /// A lease's length follows from the genesis alone, which has 25 ms. The route has grown to 160 ms.
-    #[test]
-    #[should_panic(expected = "the grant has expired when it arrives")]
-    fn known_bug_53_no_site_holds_a_lease_once_a_route_has_outgrown_the_genesis() {
-        let (lease, ms) = (Timing::new(&Default::default()).lease(1, 2), Duration::from_millis);
-        let (mut given, mut received) = (Given::default(), Received::default());
-        given.hear(&Message { ask: Some(0), ..Default::default() }, ms(160));
-        received.add(given.grant(Heights::default(), lease, ms(160)).unwrap(), lease, ms(320));
-        received.reach(Heights::default());
-        assert!(received.until() > ms(320), "the grant has expired when it arrives");
-    }
-}

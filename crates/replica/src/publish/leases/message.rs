@@ -22,6 +22,8 @@ pub struct Message {
     pub ask: Option<u64>,
     /// Answers the recipient's latest ask.
     pub grant: Option<Grant>,
+    /// The sender's disk is slow. That bears on no lease, only on the timeouts of views.
+    pub disk_is_slow: bool,
     /// The grant's MACs, one under each voting key that the sender has.
     pub tags: Vec<Tag>,
 }

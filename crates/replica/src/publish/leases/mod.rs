@@ -39,7 +39,11 @@ pub use fence::{Fence, MAX_ROSTER_AGE};
 pub use heights::Heights;
 pub use message::{ConditionalRelease, Grant, Message, Run};
 
-use crate::{links::Peer, shared::Identity, timing::Timing};
+use crate::{
+    links::Peer,
+    shared::Identity,
+    timing::{MAX_STRETCH, Timing},
+};
 use deferred::Deferred;
 pub(crate) use grants::with_drift;
 use grants::{Given, Received};
@@ -57,6 +61,8 @@ pub struct Leases {
     run: Run,
     quorum: usize,
     timing: Timing,
+    /// See [`Self::stretch_by`].
+    stretch: Duration,
     /// The newest.
     fence: Fence,
     deferred: Deferred,
@@ -95,6 +101,7 @@ struct PeerState {
     released: Heights,
     conditional: Option<ConditionalRelease>,
     heard_at: Duration,
+    disk_is_slow: bool,
     given: Given,
     lateness: Lateness,
     received: Received,
@@ -108,6 +115,7 @@ impl Leases {
             run,
             quorum,
             timing,
+            stretch: Duration::ZERO,
             in_force_until: on_disk.roster.iter().map(|it| (*it, on_disk.height)).collect(),
             named_at: on_disk.roster.contains(&me.identity).then_some(on_disk.height),
             fence: on_disk,
@@ -137,7 +145,7 @@ impl Leases {
 
     /// Rule: once the site's earlier runs have ended, a replica releases nothing for one lease...
     pub fn on_alone(&mut self, now: Duration) {
-        self.forgotten_until.get_or_insert(now + with_drift(self.timing.longest_lease()));
+        self.forgotten_until.get_or_insert(now + with_drift(self.timing.longest_grant()));
     }
 
     /// ...and grants nothing until it has fenced a block proposed since, as it now has.
@@ -188,6 +196,12 @@ impl Leases {
         self.ceiling = ceiling;
     }
 
+    /// Routes are so much longer than the table says, so leases must be too. A grantor keeps each
+    /// promise for the length that it has said, so this bears on safety only by its limit.
+    pub fn stretch_by(&mut self, stretch: Duration) {
+        self.stretch = stretch.min(MAX_STRETCH);
+    }
+
     /// Queries are answered from the version at `height`, so that its fences hold none up.
     pub fn on_published(&mut self, height: u64) {
         self.deferred.fence(height);
@@ -235,9 +249,10 @@ impl Leases {
         }
         // What its earlier runs hold up counts too.
         let fenced = peer.given.limit().into_iter().fold(peer.report.1, Heights::lower);
-        let allowance = self.timing.fence_allowance(self.me.site, peer.site);
+        let allowance = self.timing.fence_allowance(self.me.site, peer.site) + self.stretch;
         peer.lateness.count_renewal(self.quorum_fences.is_overdue(fenced, allowance, now));
-        let length = if peer.lateness.is_excessive() { Duration::ZERO } else { lease };
+        let length =
+            if peer.lateness.is_excessive() { Duration::ZERO } else { lease + self.stretch };
         // A near holder's lease is short, and would end before far sites' signature shares came.
         let patience = self.timing.longest_lease().saturating_sub(lease);
         let nsec3 = self.deferred.due(self.fence.height, patience, now);
@@ -256,12 +271,14 @@ impl Leases {
         (peer.site, peer.heard_at) = (from.site, now);
         peer.released = peer.released.higher(message.released);
         peer.report = (message.run, message.fenced);
+        peer.disk_is_slow = message.disk_is_slow;
         peer.given.hear(&message, now);
         if message.conditional.is_some() {
             peer.conditional = message.conditional;
         }
         if let Some(grant) = message.grant.filter(|grant| grant.to == self.run) {
-            peer.received.add(grant, self.timing.lease(self.me.site, from.site), now);
+            let longest = self.timing.lease(self.me.site, from.site) + self.stretch;
+            peer.received.add(grant, longest, now);
         }
     }
 
@@ -288,7 +305,8 @@ impl Leases {
         }
         let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
         let fenced = Heights::kth_greatest(in_force.map(|peer| peer.report.1), self.quorum);
-        self.quorum_fences.note(fenced.lower(self.fenced()), self.timing.longest_lease(), now);
+        let longest_allowance = self.timing.longest_lease() + self.stretch;
+        self.quorum_fences.note(fenced.lower(self.fenced()), longest_allowance, now);
         self.partition.observe(self.lease_until, now);
         let status = self.status();
         if self.told != (status.fenced, status.released) {
@@ -406,12 +424,27 @@ impl Leases {
     pub fn is_network_slow(&self) -> bool {
         let round_trips = self.grantors().filter_map(Received::round_trip);
         kth_greatest(round_trips, self.quorum.div_ceil(2)) > self.timing.slow_round_trip
+            || !self.stretch.is_zero()
     }
 
     /// The latest measured round trip to each site in force that has given it a grant.
     pub fn round_trips(&self) -> impl Iterator<Item = (Site, Duration)> {
         let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
         in_force.filter_map(|peer| Some((peer.site, peer.received.round_trip()?)))
+    }
+
+    /// The other sites in force that are heard, each with whether its disk or its link is slow.
+    pub fn paces(&self, now: Duration) -> impl Iterator<Item = (Site, bool)> {
+        let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
+        in_force.filter(|peer| peer.site != self.me.site).map(move |peer| {
+            let allowance = self.timing.longest_silence(self.me.site, peer.site);
+            let lag = peer
+                .received
+                .round_trip()
+                .unwrap_or_default()
+                .max(now.saturating_sub(peer.heard_at));
+            (peer.site, peer.disk_is_slow || lag > allowance)
+        })
     }
 
     /// What a quorum has released.

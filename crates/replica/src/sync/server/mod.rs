@@ -4,8 +4,11 @@
 //! overdue recovery depends on that, and calls from the address of the replica that is to go.
 
 use super::{
-    Allowance, Envelope, History, MAX_REQUEST_BYTES, Reply, Request, history::HOLD_MS,
-    places::Places, work::Place,
+    Allowance, Envelope, History, MAX_REQUEST_BYTES, Reply, Request,
+    gateways::{self, Gateways, STRANGERS_TIME},
+    history::HOLD_MS,
+    places::Places,
+    work::Place,
 };
 use crate::{
     Runtime,
@@ -43,11 +46,12 @@ const PARTS_STRETCH: Duration = Duration::from_millis(HOLD_MS / 4);
 pub struct Server {
     shared: Arc<Shared>,
     pub history: Arc<History>,
-    /// Until the replica has loaded its version it answers only marks.
+    /// Until the replica has loaded its version it answers only marks, and from where it calls.
     pub is_loading: Watched<bool>,
     intake: Arc<Intake>,
     chunk_bytes: usize,
     shares: Mutex<BTreeMap<IpAddr, Share>>,
+    gateways: Gateways,
 }
 
 /// What the sites at one address may use.
@@ -74,6 +78,7 @@ impl Server {
             intake,
             chunk_bytes,
             shares: Default::default(),
+            gateways: Default::default(),
         }
     }
 
@@ -103,7 +108,15 @@ impl Server {
         mut sink: impl Sink,
         stream: impl Stream,
     ) {
-        let Some(Share { places, bytes }) = self.share(from.ip()) else { return };
+        let address = from.ip().to_canonical();
+        let behind = || self.gateways.hosts_behind(address, ctx.current()).into_iter();
+        let share = self.share(address).or_else(|| behind().find_map(|host| self.share(host)));
+        let Some(Share { places, bytes }) = share else {
+            return select! {
+                _ = self.attend_stranger(ctx, address, sink, stream) => {},
+                _ = ctx.sleep(STRANGERS_TIME) => {},
+            };
+        };
         let place = places.lock().take(ctx.current());
         let ended = match place {
             Some(place) => select! {
@@ -117,9 +130,30 @@ impl Server {
         });
     }
 
+    /// It gets one reply, with nothing that is not public. That is all that a scout needs.
+    async fn attend_stranger(
+        &self,
+        ctx: &impl Runtime,
+        from: IpAddr,
+        mut sink: impl Sink,
+        mut stream: impl Stream,
+    ) -> anyhow::Result<()> {
+        let (cluster, request): Envelope = super::receive(&mut stream, MAX_REQUEST_BYTES).await?;
+        ensure!(cluster == self.shared.cluster.id, "it belongs to another cluster");
+        let reply = match request {
+            Request::Newest | Request::Size | Request::Claim { .. } | Request::Address { .. } => {
+                self.reply(ctx, request, &mut None).await.unwrap_or(Reply::Lacking)
+            }
+            _ => Reply::Stranger(from),
+        };
+        super::send(&mut sink, &self.shared.conduct.transfer(reply).context("no reply")?).await?;
+        // Closing the connection would reset it, and might lose the reply.
+        Ok(stream.recv(1).await.map(drop)?)
+    }
+
     /// The zone is not for strangers, and one site cannot use up another's connections.
     fn share(&self, from: IpAddr) -> Option<Share> {
-        let (from, roster) = (from.to_canonical(), self.shared.head.get().affairs.roster);
+        let roster = self.shared.head.get().affairs.roster;
         let there = roster.cards().filter(|card| card.host == from).count();
         // On one machine a site may call from any loopback address.
         let is_local = from.is_loopback() && roster.sites.iter().any(|c| c.host.is_loopback());
@@ -216,6 +250,11 @@ impl Server {
                 SignedStanding::of(&self.shared, &self.intake.notary.keyring, nonce)
                     .map(Reply::Standing)
             }
+            Request::Claim { site, incarnation } => select! {
+                _ = self.gateways.ask(ctx, &self.shared, site, incarnation) => Some(Reply::Noted),
+                _ = ctx.sleep(STRANGERS_TIME) => None,
+            },
+            Request::Address { told_by } => gateways::address_told_by(&self.shared, told_by),
             Request::Identify => Some(Reply::Identity(self.shared.identity)),
             Request::CallBack { incarnation } => select! {
                 identity = self.call_back(ctx, incarnation) => identity.map(Reply::Identity),
@@ -273,8 +312,8 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
         let (cluster, request): Envelope =
             super::receive(&mut self.stream, MAX_REQUEST_BYTES).await?;
         ensure!(cluster == self.server.shared.cluster.id, "it belongs to another cluster");
-        let is_mark = matches!(request, Request::Mark(_));
-        ensure!(is_mark || !self.server.is_loading.get(), "this replica is still loading");
+        let needs_no_zone = matches!(request, Request::Mark(_) | Request::Address { .. });
+        ensure!(needs_no_zone || !self.server.is_loading.get(), "this replica is still loading");
         Ok(request)
     }
 

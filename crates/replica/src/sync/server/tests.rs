@@ -74,19 +74,50 @@ fn others_at_the_address_cannot_make_the_seal_wait_and_leave_no_debt() {
     });
 }
 
+/// Moves every card away from the address that all calls come from. The server also listens there.
+async fn move_cards(ctx: &Context, server: &Arc<Server>) {
+    let elsewhere = |card: &mut septet_ledger::SiteCard| card.host = [192, 0, 2, card.id].into();
+    let (head, site) = (&server.shared.head, server.shared.site);
+    head.update(|it| Arc::make_mut(&mut it.affairs.roster).sites.iter_mut().for_each(elsewhere));
+    let running = server.clone();
+    ctx.child("moved").spawn(move |ctx| running.run(ctx, [192, 0, 2, site].into()));
+    ctx.sleep(Duration::from_millis(10)).await;
+}
+
 #[test]
-#[should_panic(expected = "it can neither catch up nor recover")]
-fn known_bug_53_a_site_that_calls_from_another_address_than_its_cards_is_turned_away() {
+fn a_site_that_calls_from_another_address_than_its_cards_is_served() {
     deterministic::Runner::default().start(|ctx| async move {
         let (server, mut source) = serve(&ctx).await;
         assert!(source.newest(LIMIT).await.is_ok());
-        let elsewhere =
-            |card: &mut septet_ledger::SiteCard| card.host = [192, 0, 2, card.id].into();
-        let head = &server.shared.head;
-        head.update(|it| {
-            Arc::make_mut(&mut it.affairs.roster).sites.iter_mut().for_each(elsewhere)
-        });
+        move_cards(&ctx, &server).await;
         let mut source = Source::new(ctx.child("again"), server.shared.clone(), server.shared.site);
         assert!(source.newest(LIMIT).await.is_ok(), "it can neither catch up nor recover");
+        let steps = source.ask(Request::Steps { after: u64::MAX, wait: false }, LIMIT).await;
+        assert!(matches!(steps, Ok(Reply::Steps(..))), "it can neither catch up nor recover");
+    });
+}
+
+#[test]
+fn a_stranger_gains_nothing_by_a_claim_and_a_named_address_counts_only_for_a_while() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, _) = serve(&ctx).await;
+        move_cards(&ctx, &server).await;
+        let shared = &server.shared;
+        let ask = async |request: Request| {
+            let (mut sink, mut stream) = ctx.dial(shared.card().transfer_address(1)).await.unwrap();
+            super::super::send(&mut sink, &(shared.cluster.id, request)).await.unwrap();
+            super::super::receive::<Reply>(&mut stream, 1 << 20).await.unwrap()
+        };
+        let is_served_if_site_names = async |address: Option<[u8; 4]>| {
+            shared.seen_as.set(address.map(|it| (shared.site, it.into())).into_iter().collect());
+            ctx.sleep(Duration::from_secs(1)).await;
+            ask(Request::Claim { site: shared.site, incarnation: 1 }).await;
+            !matches!(ask(Request::Hold).await, Reply::Stranger(_))
+        };
+        assert!(!is_served_if_site_names(None).await);
+        assert!(!is_served_if_site_names(Some([203, 0, 113, 1])).await);
+        assert!(is_served_if_site_names(Some([127, 0, 0, 1])).await);
+        ctx.sleep(Duration::from_secs(60)).await;
+        assert!(!is_served_if_site_names(None).await);
     });
 }
