@@ -240,7 +240,7 @@ fn a_key_that_was_made_in_a_token_takes_a_site_over_and_signs_its_testimony() {
 /// Site 2 moves to a machine with other ports, and site 1 must then reach it.
 #[test]
 fn a_site_with_a_token_lets_its_replica_call_only_peers_and_follows_one_that_moves() {
-    let (cluster, token, first) = cluster_with_token();
+    let (cluster, _token, first) = cluster_with_token();
     first.succeed(&step(RUNBOOK, "site recover"));
     let calls = || {
         let pid = fs::read_to_string(cluster.site_dir(1).join("replica.pid")).ok()?;
