@@ -25,5 +25,7 @@ The two of those that were printed came over TCP, which led to the fourth cause.
 
 ## An attempt to break it
 
+The end of the pair that the warden keeps let a thief stop it, which is [bug 110](bug-110-lingering-connection.md). A connection goes to no other incarnation, by reading.
+
 An independent reviewer read the restart of the candidate. One that fails on purpose stretches a suspension only while the log moves, and no longer than until the recovery is overdue.
 The test of a disk that stays full now allows the refusal that the rules for serving ask for, and fails on a query without a reply, so it is as strict.

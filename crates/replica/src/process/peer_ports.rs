@@ -29,7 +29,7 @@ use std::{
     io,
     net::{IpAddr, Shutdown, SocketAddr},
     ops::RangeInclusive,
-    os::fd::{AsRawFd, RawFd},
+    os::fd::{AsFd, AsRawFd, OwnedFd, RawFd},
     sync::{Arc, LazyLock},
     thread::{self, JoinHandle},
     time::{Duration, Instant, SystemTime},
@@ -75,6 +75,8 @@ impl PeerPorts {
         let bind = |address: SocketAddr| -> io::Result<_> {
             let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
             socket.set_reuse_address(true)?;
+            // Its connections inherit this, and so are reset when they are closed.
+            socket.set_linger(Some(Duration::ZERO))?;
             socket.bind(&address.into()).map(|()| (address, socket))
         };
         let addresses = ports.iter().map(|port| SocketAddr::new(host, *port));
@@ -141,9 +143,8 @@ impl Gate {
                 thread::sleep(ACCEPT_AGAIN);
                 continue;
             };
-            match from.as_socket().filter(|from| self.admits(from.ip().to_canonical())) {
-                Some(from) => drop(admit.blocking_send((connection, from))),
-                None => drop(connection.set_linger(Some(Duration::ZERO))),
+            if let Some(from) = from.as_socket().filter(|it| self.admits(it.ip().to_canonical())) {
+                let _closed = admit.blocking_send((connection, from));
             }
         }
     }
@@ -192,7 +193,7 @@ impl runtime::Listener for Listener {
         let _inside = self.reactor.enter();
         let connection =
             connection.set_nonblocking(true).and_then(|()| TcpStream::from_std(connection.into()));
-        let (sink, stream) = split(connection.map_err(|_| Error::ConnectionFailed)?);
+        let (sink, stream) = split(connection.map_err(|_| Error::ConnectionFailed)?, None);
         Ok((from, sink, stream))
     }
 
@@ -213,20 +214,32 @@ async fn first_of<F: Future>(attempt: impl Fn() -> F) -> F::Output {
     }
 }
 
-/// Closing the connection resets it, so that nothing of it lingers.
-fn split(connection: TcpStream) -> (Sink, Stream) {
-    let _already_gone = connection.set_nodelay(true).and_then(|()| connection.set_zero_linger());
+/// Resets a dialled connection when both its halves are closed, so that nothing of it lingers. The
+/// sandbox does not allow `SO_LINGER`.
+struct Reset(OwnedFd);
+
+impl Drop for Reset {
+    fn drop(&mut self) {
+        let _already_gone = rustix::net::connect_unspec(&self.0);
+    }
+}
+
+type Half<T> = Option<(T, Option<Arc<Reset>>)>;
+
+fn split(connection: TcpStream, reset: Option<Arc<Reset>>) -> (Sink, Stream) {
+    let _already_gone = connection.set_nodelay(true);
     let (reader, writer) = connection.into_split();
-    (Sink(Some(writer)), Stream(Some(BufReader::with_capacity(READ_BUFFER_BYTES, reader))))
+    let reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
+    (Sink(Some((writer, reset.clone()))), Stream(Some((reader, reset))))
 }
 
 /// A call that fails or is cancelled may have sent part of a message, and so closes this half.
-pub struct Sink(Option<tcp::OwnedWriteHalf>);
+pub struct Sink(Half<tcp::OwnedWriteHalf>);
 
 impl runtime::Sink for Sink {
     async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let (mut writer, mut bytes) = (self.0.take().ok_or(Error::Closed)?, bytes.into());
-        let sent = timeout(DEAD_CONNECTION, writer.write_all_buf(&mut bytes)).await;
+        let sent = timeout(DEAD_CONNECTION, writer.0.write_all_buf(&mut bytes)).await;
         sent.map_err(|_| Error::Timeout)?.map_err(|_| Error::SendFailed)?;
         self.0 = Some(writer);
         Ok(())
@@ -234,19 +247,19 @@ impl runtime::Sink for Sink {
 }
 
 /// A call that fails or is cancelled may have taken part of a message, and so closes this half.
-pub struct Stream(Option<BufReader<tcp::OwnedReadHalf>>);
+pub struct Stream(Half<BufReader<tcp::OwnedReadHalf>>);
 
 impl runtime::Stream for Stream {
     async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
         let (mut reader, mut bytes) = (self.0.take().ok_or(Error::Closed)?, vec![0; len]);
-        let received = timeout(DEAD_CONNECTION, reader.read_exact(&mut bytes)).await;
+        let received = timeout(DEAD_CONNECTION, reader.0.read_exact(&mut bytes)).await;
         received.map_err(|_| Error::Timeout)?.map_err(|_| Error::RecvFailed)?;
         self.0 = Some(reader);
         Ok(bytes::Bytes::from(bytes).into())
     }
 
     fn peek(&self, max_len: usize) -> &[u8] {
-        let arrived = self.0.as_ref().map_or(&[][..], BufReader::buffer);
+        let arrived = self.0.as_ref().map_or(&[][..], |(reader, _)| reader.buffer());
         &arrived[..max_len.min(arrived.len())]
     }
 }
@@ -266,7 +279,10 @@ impl<E: Send + Sync + 'static> runtime::Network for OnPeerPorts<E> {
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
         let connected = timeout(CONNECT_TIMEOUT, first_of(|| TcpStream::connect(address))).await;
-        connected.map_err(|_| Error::Timeout)?.map(split).map_err(|_| Error::ConnectionFailed)
+        let connection =
+            connected.map_err(|_| Error::Timeout)?.map_err(|_| Error::ConnectionFailed)?;
+        let reset = connection.as_fd().try_clone_to_owned().ok().map(|it| Arc::new(Reset(it)));
+        Ok(split(connection, reset))
     }
 }
 
@@ -335,6 +351,25 @@ mod tests {
                 }
             };
             assert_eq!(first_of(attempt).await, answered);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_either_end_closes_is_reset() {
+        let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let ports = PeerPorts::bind(address.ip(), &[address.port()]).unwrap();
+        let mut listener = ports.listen(address).unwrap();
+        let accepted = TcpStream::connect(address).await.unwrap();
+        drop(runtime::Listener::accept(&mut listener).await.unwrap());
+
+        let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let runtime = OnPeerPorts { inner: (), ports };
+        let halves = runtime::Network::dial(&runtime, peer.local_addr().unwrap()).await.unwrap();
+        let (dialled, _) = peer.accept().await.unwrap();
+        drop(halves);
+        for other_end in [accepted, dialled] {
+            let is_reset = timeout(DEAD_CONNECTION, other_end.ready(tokio::io::Interest::ERROR));
+            assert!(is_reset.await.is_ok());
         }
     }
 

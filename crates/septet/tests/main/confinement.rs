@@ -2,7 +2,7 @@
 
 use crate::{
     deploy::init,
-    harness::{Machine, Ports, wait_for},
+    harness::{Machine, Ports, stop_all_threads, wait_for},
 };
 use nix::{
     errno::Errno,
@@ -29,6 +29,7 @@ use std::{
     },
     process::Command,
     thread,
+    time::Duration,
 };
 use tokio::net::TcpSocket;
 
@@ -179,6 +180,8 @@ fn a_replica_makes_no_call_that_outlasts_it_or_feigns_an_operator() {
         ("type at a terminal", SYS_ioctl, &[-1, TIOCSTI as i32]),
         ("bind a port by MPTCP", SYS_socket, &[AF_INET, SOCK_STREAM, IPPROTO_MPTCP]),
         ("share a port", SYS_setsockopt, &[-1, SOL_SOCKET, SO_REUSEPORT]),
+        ("have a close wait", SYS_setsockopt, &[-1, SOL_SOCKET, SO_LINGER]),
+        ("do so by the kernel's TLS", SYS_setsockopt, &[-1, IPPROTO_TCP, TCP_ULP]),
         ("talk to the kernel", SYS_socket, &[AF_NETLINK, SOCK_DGRAM]),
     ];
     as_replica(&Machine::new(), |_| {
@@ -210,6 +213,43 @@ fn a_replica_binds_no_port_and_leaves_no_connection_that_keeps_one_taken() {
             None
         })
     });
+}
+
+/// The thief peeks at a connection that waits for it, so the warden is the last to close that one.
+#[test]
+fn a_connection_that_a_replica_leaves_in_its_hatch_does_not_hold_its_warden_up() {
+    use rustix::{net::*, process};
+    if !nix::unistd::geteuid().is_root() {
+        return eprintln!("skipped: only root can take a replica's descriptors");
+    }
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let _up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
+    let replica = machine.pid_in("c/site-1/replica.pid").unwrap();
+    stop_all_threads(replica);
+    let process = process::Pid::from_raw(replica).unwrap();
+    let process = process::pidfd_open(process, process::PidfdFlags::empty()).unwrap();
+    let take = |number| process::pidfd_getfd(&process, number, process::PidfdGetfdFlags::empty());
+    let is_hatch = |it: &_| sockopt::socket_type(it) == Ok(SocketType::SEQPACKET);
+    let hatches = Vec::from_iter((0..100).flat_map(take).filter(is_hatch));
+    // It reads nothing.
+    let _accomplice = TcpStream::connect(("127.0.0.1", ports.base + 1)).unwrap();
+    as_replica(&Machine::new(), move |_| {
+        let peek = |hatch| {
+            let mut space = [std::mem::MaybeUninit::uninit(); 64];
+            let mut control = RecvAncillaryBuffer::new(&mut space);
+            let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+            recvmsg(hatch, &mut [std::io::IoSliceMut::new(&mut [0])], &mut control, flags).ok()?;
+            control.drain().find_map(|message| match message {
+                RecvAncillaryMessage::ScmRights(mut connections) => connections.next(),
+                _ => None,
+            })
+        };
+        let connection = wait_for("the connection", || hatches.iter().find_map(peek));
+        let _ = sockopt::set_socket_linger(&connection, Some(Duration::from_secs(86_400)));
+        while send(&connection, &[0; 1 << 16], SendFlags::DONTWAIT).is_ok() {}
+    });
+    machine.succeed("site stop 1 --dir c");
+    machine.succeed("site recover 1 --dir c");
 }
 
 /// A socket that listens without a port is given a free one. Each connection to it then keeps that

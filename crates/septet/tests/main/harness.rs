@@ -221,6 +221,16 @@ pub fn signal(pid: i32, signal: Signal) {
 }
 
 /// The parent of a process that has not ended.
+pub fn stop_all_threads(pid: i32) {
+    signal(pid, Signal::SIGSTOP);
+    let is_stopped = |task: std::io::Result<fs::DirEntry>| {
+        fs::read_to_string(task.unwrap().path().join("status"))
+            .is_ok_and(|it| it.contains("T (stopped)"))
+    };
+    let tasks = || fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+    wait_for("it to stop", || tasks().all(is_stopped).then_some(()));
+}
+
 pub fn parent(pid: i32) -> Option<i32> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let mut fields = stat.rsplit_once(')')?.1.split_whitespace();

@@ -1,7 +1,9 @@
 //! A replica that is broken into takes what its warden and its successor need. The test acts for it.
 
 use crate::{
-    harness::{Machine, Ports, Running, dig, parent, signal, wait_for, wait_for_answer},
+    harness::{
+        Machine, Ports, Running, dig, parent, signal, stop_all_threads, wait_for, wait_for_answer,
+    },
     liars::{process_of, ready_with_other_keys, take_over},
 };
 use nix::sys::signal::Signal;
@@ -207,13 +209,7 @@ fn a_connection_that_a_replica_has_not_taken_when_it_ends_is_served_by_its_next_
     let (ports, machine) = (Ports::claim(), Machine::new());
     let _up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
     let replica = machine.pid_in("c/site-1/replica.pid").unwrap();
-    signal(replica, Signal::SIGSTOP);
-    let is_stopped = |task: io::Result<fs::DirEntry>| {
-        fs::read_to_string(task.unwrap().path().join("status"))
-            .is_ok_and(|it| it.contains("T (stopped)"))
-    };
-    let tasks = || fs::read_dir(format!("/proc/{replica}/task")).unwrap();
-    wait_for("it to stop", || tasks().all(is_stopped).then_some(()));
+    stop_all_threads(replica);
     let mut client = TcpStream::connect(("127.0.0.1", ports.base + 1)).unwrap();
     client.write_all(&[&[0, QUERY.len() as u8], QUERY].concat()).unwrap();
     // For the warden to pass it on.

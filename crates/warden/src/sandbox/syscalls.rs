@@ -16,6 +16,8 @@
 //! - `listen`, except on the sockets that were bound before. On any other it takes a free port,
 //!   which a connection then keeps from the whole machine. No other socket can get the descriptor
 //!   of one of those, since they cannot be closed or replaced.
+//! - `SO_LINGER` and `TCP_ULP`. Whoever closes such a connection last would wait for its other end,
+//!   and that may be the warden or the kernel's collector.
 //! - `io_uring` and `clone3`, whose arguments no filter can see. On `ENOSYS` the C library falls
 //!   back to `clone`.
 
@@ -134,12 +136,14 @@ fn with_some_arguments(listeners: &[RawFd]) -> Vec<(i64, Vec<Test>)> {
     }
     // A connection that lacks the first option keeps all others from its port, and outlives the process.
     // With the second, new sockets could join those of the successor, and split their group.
-    let tests = vec![(1, Eq, SOL_SOCKET), (2, Ne, SO_REUSEADDR), (2, Ne, SO_REUSEPORT)];
+    let tests =
+        vec![(1, Eq, SOL_SOCKET), (2, Ne, SO_REUSEADDR), (2, Ne, SO_REUSEPORT), (2, Ne, SO_LINGER)];
     calls.push((SYS_setsockopt, tests));
+    calls.push((SYS_setsockopt, vec![(1, Eq, IPPROTO_TCP), (2, Ne, TCP_ULP)]));
     let mut one_of = |call, index, values: &[c_int]| {
         calls.extend(values.iter().map(|value| (call, vec![(index, Eq, *value)])));
     };
-    one_of(SYS_setsockopt, 1, &[IPPROTO_TCP, IPPROTO_UDP]);
+    one_of(SYS_setsockopt, 1, &[IPPROTO_UDP]);
     one_of(SYS_fcntl, 1, &[F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_DUPFD, F_DUPFD_CLOEXEC]);
     let requests = [FIONBIO, FIONREAD, FIOCLEX, TIOCOUTQ, TCGETS, TCGETS2, TIOCGWINSZ];
     one_of(SYS_ioctl, 1, &requests.map(|request| request as c_int));
