@@ -9,7 +9,7 @@ sites moved to machines with longer uptimes, or one beside two liars, the log ex
 leader's uptime counts, and uptimes of two boots are not compared. An uptime that would make its own block's date a day too early is ignored in any case.
 
 A site needs no confirmation for a date that its own uptime since its last block bears out, to within ten minutes. A confirmation is also what stops sites that were restored from old snapshots, so the site must have been awake
-all the while. Its warden and its replica look at the uptime every few seconds, and a gap of five minutes or a `septet site stop` begins that count anew. The warden passes it to each replica that it starts.
+all the while. Its warden and its replica look at the uptime every few seconds, and a gap of five minutes, a stop of the site or [a change of its folders](bug-112-awake-through-a-restore.md) begins that count anew. The warden passes it to each replica that it starts.
 
 **The tests.** `an_order_that_takes_the_date_back_passes_all_others`, `three_sites_that_move_to_machines_with_longer_uptimes_do_not_stop_the_log` and
 `two_liars_and_one_site_that_moves_to_a_machine_with_a_longer_uptime_do_not_stop_the_log`. All three failed without the fixes.

@@ -40,6 +40,35 @@ fn a_dead_replica_is_restarted_behind_open_sockets_and_its_error_is_shown() {
     wait_until_serving(port);
 }
 
+/// A site that has been awake all the while needs no confirmation for a leap of the date.
+#[test]
+fn a_site_whose_files_may_have_been_restored_does_not_count_as_awake_meanwhile() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let options = format!("--sites 4 --no-restart --refresh off --port {}", ports.base);
+    let up = machine.up(&format!("--dir c {options}"));
+    let pid = || machine.pid_in("c/site-1/replica.pid");
+    let awake_since = |pid: i32| {
+        let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+        line.split('\0').find_map(|it| it.strip_prefix("--awake-since=")?.parse::<u64>().ok())
+    };
+    let kill = || {
+        signal(pid().unwrap(), Signal::SIGKILL);
+        wait_for("its end", || up.stderr().contains("it stays down").then_some(()));
+        machine.succeed("site start 1 --dir c");
+    };
+    let exchange = || {
+        crate::harness::stop_all_threads(pid().unwrap());
+        machine.shell("cd c/site-1; cp -a secrets new; mv secrets old; mv new secrets");
+    };
+    let is_counted_anew = [&kill as &dyn Fn(), &exchange].map(|restore| {
+        let old = pid().unwrap();
+        let before = awake_since(old).unwrap();
+        restore();
+        wait_for("a restart", || pid().filter(|new| *new != old).and_then(awake_since)) > before
+    });
+    assert_eq!(is_counted_anew, [true; 2]);
+}
+
 #[test]
 fn start_and_stop_can_be_repeated_and_are_done_when_they_return() {
     let (ports, machine) = (Ports::claim(), Machine::new());

@@ -190,6 +190,7 @@ impl Warden {
         let why = &format!("{cause} while the warden ran");
         warn!("{why}, so it starts again from the folders that are there now");
         self.children.clear();
+        self.vigil = super::new_vigil();
         self.folder.remove_pid_files();
         self.fail_calls(why);
         self.events.clear();

@@ -39,7 +39,6 @@ impl Warden {
     pub(super) fn stop(&mut self) -> String {
         let has_run = !self.children.is_empty();
         self.step(Event::Stop);
-        self.vigil = super::new_vigil();
         // Its open files would keep the volumes from being unmounted.
         self.reserve.give_up();
         self.folder.remove_pid_files();
