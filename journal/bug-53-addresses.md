@@ -9,8 +9,10 @@ Its four parts were found [by playing an operator's mistakes](operators-mistakes
   The cost is two new requests, and six more round trips once a minute for such a site. A gateway must keep to one address for each peer. The commands that copy the zone by hand do not claim, and `site check` still refuses a wrong route.
 - **A firewall that refuses a peer port: fixed for the ports in use.** To `site check` it looked like a port on which nothing listens, as two of the four always are. But an incarnation opens its transfer port before its link port, and a site that runs has one link port
   open once it has the zone. So the check now names a transfer port that refuses beside an open link port, and a site that answers anywhere and refuses at both link ports. warden: `a_port_that_a_firewall_refuses_is_named` failed as a known bug at `53f28cc`.
-  The cost is a warning about a peer that is still loading, which says so. A firewall that rejects only the two idle ports sends exactly what a sound site sends, so no probe can find it before a recovery uses them. The warden would have to listen there,
-  which was not tried. `known_bug_53_idle_ports_that_a_firewall_refuses_pass_the_check` shows it.
+  The cost is a warning about a peer that is still loading, which says so. A plain `reject` sends an ICMP error, which the check now reads from the socket's queue of errors, so it names all four ports, also at a site that does not run.
+  septet: `site_check_names_the_idle_ports_that_a_firewall_rejects` uses nftables. The program of `53f28cc` gave no warning in that scene.
+  Only a rule that rejects the two idle ports *with a reset* sends exactly what a sound site sends. The warden would have to listen there, which was not tried, since every peer would then meet a port that accepts and does not answer.
+  `known_bug_53_idle_ports_that_a_firewall_resets_pass_the_check` shows it.
 - **A cold recovery of all sites while all have an old mark: fixed.** The incarnation in force was parked for a cold candidate, which no peer could help, and so no process ever read the newest roster. When such a candidate is overdue and has no source, it now reads the disk
   once, shows the roster, and is deleted without a ticket. The warden then runs the incarnation in force, and begins another cold candidate. warden: `a_cold_recovery_of_all_sites_with_old_marks_reads_the_newest_version` failed as a known bug at `53f28cc`.
   The model no longer leaves the case out, and finds the mutant `stays-cold`. The cost is one more load of the zone in such a recovery.

@@ -4,13 +4,22 @@
 //! stalls at its first recoveries. Where nothing listens, an open port refuses the connection, and
 //! a filtered one stays silent or is unreachable. So the other sites need not run.
 //!
-//! A firewall that rejects connections looks like a port on which nothing listens. It shows only at
-//! a site that runs, and only at the two ports of its present incarnation.
+//! A firewall that rejects a connection with an ICMP error is found in the same way. One that sends
+//! a reset looks like a port on which nothing listens. It shows only at a site that runs, and only
+//! at the two ports of its present incarnation.
 
+use nix::{
+    errno::Errno,
+    poll::{PollFd, PollFlags, poll},
+    sys::socket::{
+        AddressFamily, MsgFlags, SockFlag, SockType, SockaddrStorage, connect, getsockopt, recv,
+        setsockopt, socket, sockopt,
+    },
+};
 use septet_ledger::SiteCard;
 use std::{
-    io::ErrorKind,
-    net::{SocketAddr, TcpStream},
+    net::SocketAddr,
+    os::fd::{AsFd, AsRawFd},
     thread,
     time::Duration,
 };
@@ -43,7 +52,7 @@ fn check_peer(peer: &SiteCard) -> Vec<String> {
         probes.map(|it| it.join().expect("a panic ends the process"))
     });
     let (peer_ports, runs) = (&found[..4], found.contains(&Port::Accepts));
-    let is_off = peer_ports.iter().all(|port| *port == Port::Filtered);
+    let is_off = !runs && peer_ports.iter().all(|port| *port == Port::Filtered);
     // An incarnation opens its transfer port first, and its link port when it has the zone.
     let is_closed = |index: &usize| match found[*index] {
         Port::Filtered => !is_off,
@@ -63,17 +72,42 @@ fn check_peer(peer: &SiteCard) -> Vec<String> {
 }
 
 fn probe(address: SocketAddr) -> Port {
-    match TcpStream::connect_timeout(&address, CONNECT_TIMEOUT) {
-        Ok(_) => Port::Accepts,
-        Err(error) if error.kind() == ErrorKind::ConnectionRefused => Port::Refuses,
-        Err(_) => Port::Filtered,
+    try_probe(address).unwrap_or(Port::Filtered)
+}
+
+/// A reset and "port unreachable" give the same error. Only the second is also queued.
+fn try_probe(address: SocketAddr) -> nix::Result<Port> {
+    let family = if address.is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 };
+    let flags = SockFlag::SOCK_NONBLOCK | SockFlag::SOCK_CLOEXEC;
+    let call = socket(family, SockType::Stream, flags, None)?;
+    match address {
+        SocketAddr::V4(_) => setsockopt(&call, sockopt::Ipv4RecvErr, &true)?,
+        SocketAddr::V6(_) => setsockopt(&call, sockopt::Ipv6RecvErr, &true)?,
+    }
+    let mut outcome = connect(call.as_raw_fd(), &SockaddrStorage::from(address));
+    let timeout = CONNECT_TIMEOUT.as_millis() as u16;
+    if outcome == Err(Errno::EINPROGRESS)
+        && poll(&mut [PollFd::new(call.as_fd(), PollFlags::POLLOUT)], timeout)? > 0
+    {
+        outcome = match getsockopt(&call, sockopt::SocketError)? {
+            0 => Ok(()),
+            error => Err(Errno::from_raw(error)),
+        };
+    }
+    let is_rejected = || recv(call.as_raw_fd(), &mut [], MsgFlags::MSG_ERRQUEUE).is_ok();
+    match outcome {
+        Err(Errno::ECONNREFUSED) if !is_rejected() => Ok(Port::Refuses),
+        outcome => outcome.map(|()| Port::Accepts),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::{iter, net::TcpListener};
+    use std::{
+        iter,
+        net::{TcpListener, TcpStream},
+    };
 
     /// A site at `host` that listens on its peer ports with these indices.
     fn site(host: &str, open: &[u16]) -> (SiteCard, Vec<TcpListener>) {
@@ -98,7 +132,7 @@ mod tests {
         assert!(warnings.len() == 1 && warnings[0].contains(&address.to_string()), "{warnings:?}");
     }
 
-    /// A firewall that rejects a connection sends the same reset as a port without a listener.
+    /// A firewall may send the same reset as a port without a listener.
     #[test]
     fn a_port_that_a_firewall_refuses_is_named() {
         let warnings = |open: &[u16]| {
@@ -116,7 +150,7 @@ mod tests {
     /// A sound site looks the same, since nothing listens there until its next recovery.
     #[test]
     #[should_panic(expected = "the closed ports are not named")]
-    fn known_bug_53_idle_ports_that_a_firewall_refuses_pass_the_check() {
+    fn known_bug_53_idle_ports_that_a_firewall_resets_pass_the_check() {
         let (card, _listeners) = site("127.0.8.3", &[0, 1]);
         assert!(!check([&card].into_iter()).is_empty(), "the closed ports are not named");
     }

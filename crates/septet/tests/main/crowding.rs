@@ -110,6 +110,28 @@ fn a_replica_that_keeps_its_site_from_hearing_any_peer_is_paused_for_the_scout()
     wait_for("its replacement", || (!machine.path("c/site-1/secrets/1").exists()).then_some(()));
 }
 
+/// A firewall's plain `reject`, in a network namespace of its own. No site runs there.
+#[test]
+fn site_check_names_the_idle_ports_that_a_firewall_rejects() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    machine.up(&format!("--dir c --sites 4 --port {}", ports.base)).stop(Signal::SIGTERM);
+    let peer = Folder::new(machine.path("c/site-1")).genesis().unwrap().sites[1].clone();
+    let idle = [peer.link_address(2), peer.transfer_address(2)];
+    let [link, transfer] = idle.map(|address| address.port());
+    let script = format!(
+        "ip link set lo up; nft add table inet t
+        nft add chain inet t c '{{ type filter hook input priority 0; }}'
+        nft add rule inet t c tcp dport '{{ {link}, {transfer} }}' reject; exec \"$@\""
+    );
+    machine.write("net.sh", &script);
+    let wrappers = "unshare --map-root-user --net sh -e net.sh";
+    let mut check = machine.spawn_under(wrappers, "site check --dir c/site-1");
+    check.wait();
+    let said = check.stdout() + &check.stderr();
+    assert!(idle.iter().all(|it| said.contains(&format!("a firewall blocks {it}"))), "{said}");
+    assert_eq!(said.matches("a firewall blocks").count(), 2, "{said}");
+}
+
 /// In a network namespace of its own, all local ports are reserved, as if a thief had used them up.
 #[test]
 fn a_scout_tells_a_machine_without_local_ports_from_a_site_that_is_cut_off() {
