@@ -2,7 +2,7 @@
 
 use super::*;
 use septet_lab::cluster::{PATIENCE, Process, poll};
-use septet_ledger::CannotVote;
+use septet_ledger::{CannotVote, PausesProof, handover::Report};
 use std::process::{Command, Stdio};
 
 const SAVED: &str = "saved.quill.";
@@ -402,4 +402,63 @@ fn a_cold_candidate_is_ended_when_the_replica_finds_a_fork() {
     let has_ended = poll(Duration::from_secs(10), || (!cold.is_alive()).then_some(())).is_some();
     warm.kill().and_then(|()| warm.wait()).unwrap();
     assert!(has_ended, "it would join the other history");
+}
+
+/// What `site` shows to anyone at its transfer port.
+fn newest_seal(cluster: &Cluster, site: Site) -> (septet_ledger::Charter, PausesProof) {
+    use septet_replica::wire::{Reply, Request};
+    use std::io::{Read, Write};
+    let about = septet_warden::Folder::new(cluster.site_dir(site)).cluster().unwrap();
+    let address = about.genesis.sites[usize::from(site) - 1].transfer_address(1);
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    let request = borsh::to_vec(&(about.id, Request::Newest)).unwrap();
+    stream.write_all(&[&(request.len() as u32).to_be_bytes()[..], &request].concat()).unwrap();
+    let mut length = [0; 4];
+    stream.read_exact(&mut length).unwrap();
+    let reply = borsh::from_reader(&mut stream.take(u32::from_be_bytes(length).into()));
+    let Ok(Reply::Newest(summary, seal)) = reply else { panic!("site {site} shows no seal") };
+    (summary.charter, *seal)
+}
+
+/// Site 4 holds the earlier history. Anyone can then make the report that proves the fork.
+fn fork_with_proof() -> (Cluster, Report) {
+    let cluster = roll_back(&[1, 2, 3]);
+    cluster.start(4);
+    expect_forked(&cluster, 4);
+    let [(charter, lost), (_, newer)] = [4, 1].map(|site| newest_seal(&cluster, site));
+    let proof = septet_ledger::ForkProof::between(charter, [lost, newer]);
+    (cluster, Report::Forked(borsh::to_vec(&proof).unwrap()))
+}
+
+/// Writes to the warden in the name of the replica of `site`, and waits until it has read all.
+fn report_as_thief(cluster: &Cluster, site: Site, reports: &[Report]) {
+    let reports = reports.iter().chain([const { &Report::Moved(Vec::new()) }]);
+    let lines = String::from_iter(reports.map(|it| serde_json::to_string(it).unwrap() + "\n"));
+    fs::write(format!("/proc/{}/fd/1", cluster.replica(site).unwrap().pid()), lines).unwrap();
+    wait_until("its warden has heard it", || cluster.log(site).contains("a malformed roster"));
+}
+
+/// A warm candidate would read the thief's files.
+#[test]
+fn a_thief_with_the_proof_of_a_fork_cannot_undo_an_operators_cold_recovery() {
+    let (cluster, forked) = fork_with_proof();
+    (1..=3).for_each(|site| cluster.pause(site));
+    let mut command = cluster.site_command("recover", 4);
+    let mut cold = command.args(["--cold", "--erase-fork"]).stderr(Stdio::null()).spawn().unwrap();
+    let (candidate, is_warm) = process_of(&cluster, "2");
+    report_as_thief(&cluster, 4, &[Report::Established, forked]);
+    let stays_cold = !is_warm && candidate.is_alive();
+    (1..=3).for_each(|site| cluster.resume(site));
+    assert!(stays_cold, "the cold candidate is ended for a warm one");
+    assert!(cold.wait().unwrap().success());
+}
+
+/// Site 1 has the history that goes on. Its warden then begins no cold candidate by itself.
+#[test]
+#[should_panic(expected = "the warden takes its site for the forked one")]
+fn known_bug_111_a_thief_shows_its_warden_the_fork_of_another_site() {
+    let (cluster, forked) = fork_with_proof();
+    report_as_thief(&cluster, 1, &[forked]);
+    let is_believed = cluster.site_dir(1).join("warden/forked").exists();
+    assert!(!is_believed, "the warden takes its site for the forked one");
 }
