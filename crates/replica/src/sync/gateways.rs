@@ -5,12 +5,17 @@
 //! 2. The caller remembers that, and claims to be some site's incarnation.
 //! 3. The source calls that incarnation at the address on its card, and asks what it was told.
 //!
-//! **Rule:** an address counts as a site's only on the word of who answers at the site's card, and
-//! it then uses that site's share. So a claim gives a stranger nothing, and a hostile site no more.
+//! **Rule:** an address counts only while who answers at some site's card names it. So a claim gives
+//! a stranger nothing, and a thief's accomplice is put out with the thief.
+//!
+//! **Rule:** such an address has a share of its own. A hostile site can name another's gateway, and
+//! must not decide whose share that uses. It gains two shares, since each port has one name at a time.
 
 use super::{MAX_REQUEST_BYTES, Reply, Request};
-use crate::{Runtime, shared::Shared};
+use crate::{Runtime, shared::Shared, watched::Watched};
+use commonware_macros::select;
 use commonware_utils::sync::Mutex;
+use futures::future::join_all;
 use septet_ledger::Site;
 use std::{
     collections::BTreeMap,
@@ -18,44 +23,90 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-/// What a hostile incarnation has named soon counts no more. A sound one claims again.
-const LIFETIME: Duration = Duration::from_secs(60);
+/// For so long a name counts, and cannot be changed. While it is in use it is confirmed at half time.
+const LIFETIME: Duration = Duration::from_secs(20);
 /// Strangers can cause one call to each port in this time. It serves the true site just as well.
 const CALL_INTERVAL: Duration = Duration::from_millis(500);
-/// For a stranger's connection in all.
-pub const STRANGERS_TIME: Duration = Duration::from_secs(3);
+const CALL_LIMIT: Duration = Duration::from_secs(3);
 
 /// The source's side. Both tables are by the transfer address on a card.
 #[derive(Default)]
 pub struct Gateways {
     /// With the time until which each counts.
-    named: Mutex<BTreeMap<SocketAddr, (IpAddr, SystemTime)>>,
+    named: Watched<BTreeMap<SocketAddr, (IpAddr, SystemTime)>>,
     called_at: Mutex<BTreeMap<SocketAddr, SystemTime>>,
 }
 
 impl Gateways {
-    /// The hosts on the cards of the sites that have named `from`.
-    pub fn hosts_behind(&self, from: IpAddr, now: SystemTime) -> Vec<IpAddr> {
-        let mut named = self.named.lock();
-        named.retain(|_, (_, until)| now < *until);
-        named.iter().filter(|(_, it)| it.0 == from).map(|(port, _)| port.ip()).collect()
+    /// Whether some site names `address`.
+    pub fn has(&self, address: IpAddr, now: SystemTime) -> bool {
+        !self.ports_naming(address, now).is_empty()
     }
 
-    /// Asks that incarnation of `site` from where it calls.
-    pub async fn ask(&self, ctx: &impl Runtime, shared: &Shared, site: Site, incarnation: u64) {
+    /// Each with the time until which that counts.
+    fn ports_naming(&self, address: IpAddr, now: SystemTime) -> Vec<(SocketAddr, SystemTime)> {
+        self.named.with(|named| {
+            named.retain(|_, (_, until)| now < *until);
+            named.iter().filter(|(_, it)| it.0 == address).map(|(port, it)| (*port, it.1)).collect()
+        })
+    }
+
+    /// A caller at `from` claims to be that incarnation of `site`. This must not be cancelled, or a
+    /// stranger could waste every turn for a call.
+    pub async fn check_claim(
+        &self,
+        ctx: &impl Runtime,
+        shared: &Shared,
+        from: IpAddr,
+        (site, incarnation): (Site, u64),
+    ) {
+        let check = async |port| match self.take_turn(port, ctx.current()) {
+            true => self.call(ctx, shared, port).await,
+            // Another's call may be under way.
+            false => select! {
+                _ = self.named.until(|named| named.values().any(|it| it.0 == from)) => {},
+                _ = ctx.sleep(CALL_INTERVAL) => {},
+            },
+        };
         let roster = shared.head.get().affairs.roster;
         let cards = roster.cards().filter(|card| card.id == site);
-        let ask = async |port: SocketAddr| {
-            self.take_turn(port, ctx.current()).then_some(())?;
+        let ports = Vec::from_iter(cards.map(|card| card.transfer_address(incarnation)));
+        join_all(ports.into_iter().map(&check)).await;
+    }
+
+    /// Returns when no site names `address` any more.
+    pub async fn lapse(&self, ctx: &impl Runtime, shared: &Shared, address: IpAddr) {
+        while self.has(address, ctx.current()) {
+            let (now, roster) = (ctx.current(), shared.head.get().affairs.roster);
+            let mut due = self.ports_naming(address, now);
+            due.retain(|(port, until)| {
+                *until < now + LIFETIME / 2
+                    && roster.cards().any(|card| card.host == port.ip())
+                    && self.take_turn(*port, now)
+            });
+            join_all(due.into_iter().map(|(port, _)| self.call(ctx, shared, port))).await;
+            ctx.sleep(CALL_INTERVAL).await;
+        }
+    }
+
+    /// Asks who answers at `port` from where it calls.
+    async fn call(&self, ctx: &impl Runtime, shared: &Shared, port: SocketAddr) {
+        let exchange = async {
             let (mut sink, mut stream) = ctx.dial(shared.conduct.route(port)).await.ok()?;
             let request = Request::Address { told_by: shared.site };
             super::send(&mut sink, &(shared.cluster.id, request)).await.ok()?;
-            let reply = super::receive(&mut stream, MAX_REQUEST_BYTES).await.ok()?;
-            let Reply::Address(address) = reply else { return None };
-            self.named.lock().insert(port, (address, ctx.current() + LIFETIME))
+            super::receive(&mut stream, MAX_REQUEST_BYTES).await.ok()
         };
-        let ports = Vec::from_iter(cards.map(|card| card.transfer_address(incarnation)));
-        futures::future::join_all(ports.into_iter().map(&ask)).await;
+        let reply = select! {
+            reply = exchange => reply,
+            _ = ctx.sleep(CALL_LIMIT) => None,
+        };
+        let (Some(Reply::Address(address)), now) = (reply, ctx.current()) else { return };
+        self.named.update(|named| {
+            if named.get(&port).is_none_or(|(old, until)| *old == address || *until <= now) {
+                named.insert(port, (address, now + LIFETIME));
+            }
+        });
     }
 
     fn take_turn(&self, port: SocketAddr, now: SystemTime) -> bool {

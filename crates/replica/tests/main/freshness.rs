@@ -22,7 +22,7 @@ const ROBBED: [u8; 2] = [2, 3];
 const NAMES: u8 = 3;
 const STEP: Duration = Duration::from_millis(20);
 const STEPS: u32 = 600;
-/// From this seed on, leases are as long as they can be.
+/// From this seed on, the attacker also chooses by how much each replica stretches its leases.
 const STRETCHED: u64 = 1 << 32;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -32,6 +32,7 @@ enum Mutant {
     NoFloor,
     FloorIsWhatWasReleased,
     NoWaitAfterStart,
+    WaitLeavesOutTheStretch,
     NoRunName,
     LeaseFromReceipt,
     NoHold,
@@ -95,8 +96,7 @@ struct World {
     dice: Dice,
     mutant: Option<Mutant>,
     timing: Timing,
-    /// What every replica adds to its leases, as if its routes had grown.
-    stretch: Duration,
+    is_stretched: bool,
     now: Duration,
     events: BTreeMap<(Duration, u64), (usize, Event)>,
     /// Numbers events and runs.
@@ -130,7 +130,7 @@ impl World {
             dice: Dice::seed_from_u64(seed),
             mutant,
             timing: Timing::new(&Default::default()),
-            stretch: if seed < STRETCHED { Duration::ZERO } else { Duration::MAX },
+            is_stretched: seed >= STRETCHED,
             now: Duration::from_secs(100),
             events: BTreeMap::new(),
             count: 0,
@@ -204,7 +204,6 @@ impl World {
         let quorum = if self.is(Mutant::QuorumOfFour) { 4 } else { 5 };
         let mut leases = Leases::new(me, run, quorum, self.timing, self.fence(me, on_disk, false));
         leases.begin_asking();
-        leases.stretch_by(self.stretch);
         Replica {
             me,
             run,
@@ -220,10 +219,12 @@ impl World {
 
     fn tell_alone(&mut self, replica: &mut Replica) {
         let now = self.now.mul_f64(replica.rate);
-        replica.leases.on_alone(if self.is(Mutant::NoWaitAfterStart) {
-            Duration::ZERO
-        } else {
-            now
+        replica.leases.on_alone(match self.mutant {
+            Some(Mutant::NoWaitAfterStart) => Duration::ZERO,
+            Some(Mutant::WaitLeavesOutTheStretch) => {
+                now + self.timing.longest_lease() - self.timing.longest_grant()
+            }
+            _ => now,
         });
         replica.start_block = replica.start_block.min(self.touched.len() as u64);
     }
@@ -324,6 +325,10 @@ impl World {
         match event {
             Event::Receive(from, message) => self.receive(replica, from, *message, clock),
             Event::Renew => {
+                if self.is_stretched && self.dice.random_ratio(1, 5) {
+                    let ms = [0, 100, u64::MAX, u64::MAX].choose(&mut self.dice).unwrap();
+                    replica.leases.stretch_by(Duration::from_millis(*ms));
+                }
                 let roster = (1..).zip(*self.rosters.last().unwrap());
                 let linked = roster.flat_map(|(site, number)| {
                     (number.saturating_sub(1)..=number + 1).map(move |it| peer(site, it).identity)
@@ -464,6 +469,11 @@ fn no_answer_is_stale_with_stretched_leases() {
         answers += world.answers;
     }
     assert!(answers > 100_000, "{answers}");
+    let mutant = Some(Mutant::WaitLeavesOutTheStretch);
+    let caught =
+        (STRETCHED..).take(2_000).find(|seed| World::play(*seed, mutant).stale_answers > 0);
+    println!("the mutant is caught at {caught:?}");
+    assert!(caught.is_some());
 }
 
 /// The holder of a stretched grant may be cut off, and the new run has measured no route yet.

@@ -5,7 +5,7 @@
 
 use super::{
     Allowance, Envelope, History, MAX_REQUEST_BYTES, Reply, Request,
-    gateways::{self, Gateways, STRANGERS_TIME},
+    gateways::{self, Gateways},
     history::HOLD_MS,
     places::Places,
     work::Place,
@@ -26,8 +26,8 @@ use septet_ledger::{PausesProof, Version};
 use std::{
     collections::BTreeMap,
     net::{IpAddr, SocketAddr},
-    sync::Arc,
-    time::Duration,
+    sync::{Arc, Weak},
+    time::{Duration, SystemTime},
 };
 
 /// For each site at an address: two incarnations, each following and fetching.
@@ -40,6 +40,10 @@ const BYTES_PER_REQUEST: usize = 16 << 10;
 pub const WAIT_FOR_STEP: Duration = Duration::from_millis(500);
 /// A connection that is quiet for this long is closed, and lets go of its version.
 const IDLE: Duration = Duration::from_secs(10);
+/// A stranger has so long to send its request, and again to take the reply.
+const STRANGERS_TIME: Duration = Duration::from_secs(3);
+/// The peer ports let in fewer within that time, unless their addresses are listed.
+const MAX_STRANGERS: usize = 256;
 /// For how long one thread serves parts, before the hold on the history is renewed.
 const PARTS_STRETCH: Duration = Duration::from_millis(HOLD_MS / 4);
 
@@ -52,6 +56,8 @@ pub struct Server {
     chunk_bytes: usize,
     shares: Mutex<BTreeMap<IpAddr, Share>>,
     gateways: Gateways,
+    /// The address of each stranger's connection, for as long as that lasts.
+    strangers: Mutex<Vec<Weak<IpAddr>>>,
 }
 
 /// What the sites at one address may use.
@@ -79,6 +85,7 @@ impl Server {
             chunk_bytes,
             shares: Default::default(),
             gateways: Default::default(),
+            strangers: Default::default(),
         }
     }
 
@@ -109,25 +116,48 @@ impl Server {
         stream: impl Stream,
     ) {
         let address = from.ip().to_canonical();
-        let behind = || self.gateways.hosts_behind(address, ctx.current()).into_iter();
-        let share = self.share(address).or_else(|| behind().find_map(|host| self.share(host)));
-        let Some(Share { places, bytes }) = share else {
-            return select! {
-                _ = self.attend_stranger(ctx, address, sink, stream) => {},
-                _ = ctx.sleep(STRANGERS_TIME) => {},
-            };
+        let sites = self.sites_at(address);
+        let ended = if sites > 0 {
+            self.attend_site(ctx, self.share(address, sites, ctx.current()), sink, stream).await
+        } else if self.gateways.has(address, ctx.current()) {
+            let share = self.share(address, 1, ctx.current());
+            select! {
+                ended = self.attend_site(ctx, share, sink, stream) => ended,
+                _ = self.gateways.lapse(ctx, &self.shared, address) => Ok(()),
+            }
+        } else if let Some(_place) = self.place_for_stranger(address) {
+            self.attend_stranger(ctx, address, sink, stream).await
+        } else {
+            self.turn_away(&mut sink).await
         };
+        ended.unwrap_or_else(|error| {
+            tracing::trace!(%from, "a transfer connection ended: {error:#}");
+        });
+    }
+
+    async fn attend_site(
+        self: &Arc<Self>,
+        ctx: &impl Runtime,
+        Share { places, bytes }: Share,
+        mut sink: impl Sink,
+        stream: impl Stream,
+    ) -> anyhow::Result<()> {
         let place = places.lock().take(ctx.current());
-        let ended = match place {
+        match place {
             Some(place) => select! {
                 ended = self.clone().converse(ctx, bytes, sink, stream) => ended,
                 _ = place => Err(anyhow::anyhow!("another has taken its place")),
             },
             None => self.turn_away(&mut sink).await,
-        };
-        ended.unwrap_or_else(|error| {
-            tracing::trace!(%from, "a transfer connection ended: {error:#}");
-        });
+        }
+    }
+
+    fn place_for_stranger(&self, from: IpAddr) -> Option<Arc<IpAddr>> {
+        let mut strangers = self.strangers.lock();
+        strangers.retain(|it| it.strong_count() > 0);
+        let there = strangers.iter().filter_map(Weak::upgrade).filter(|it| **it == from).count();
+        let has_room = there < CONNECTIONS_PER_SITE && strangers.len() < MAX_STRANGERS;
+        has_room.then(|| Arc::new(from)).inspect(|place| strangers.push(Arc::downgrade(place)))
     }
 
     /// It gets one reply, with nothing that is not public. That is all that a scout needs.
@@ -138,28 +168,45 @@ impl Server {
         mut sink: impl Sink,
         mut stream: impl Stream,
     ) -> anyhow::Result<()> {
-        let (cluster, request): Envelope = super::receive(&mut stream, MAX_REQUEST_BYTES).await?;
+        let request = super::receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES);
+        let (cluster, request) = within(ctx, STRANGERS_TIME, request).await?;
         ensure!(cluster == self.shared.cluster.id, "it belongs to another cluster");
         let reply = match request {
-            Request::Newest | Request::Size | Request::Claim { .. } | Request::Address { .. } => {
+            Request::Claim { site, incarnation } => {
+                self.gateways.check_claim(ctx, &self.shared, from, (site, incarnation)).await;
+                Reply::Noted
+            }
+            Request::Newest | Request::Size | Request::Address { .. } => {
                 self.reply(ctx, request, &mut None).await.unwrap_or(Reply::Lacking)
             }
             _ => Reply::Stranger(from),
         };
-        super::send(&mut sink, &self.shared.conduct.transfer(reply).context("no reply")?).await?;
-        // Closing the connection would reset it, and might lose the reply.
-        Ok(stream.recv(1).await.map(drop)?)
+        let reply = self.shared.conduct.transfer(reply).context("no reply")?;
+        let farewell = async {
+            super::send(&mut sink, &reply).await?;
+            // Closing the connection would reset it, and might lose the reply.
+            Ok(stream.recv(1).await.map(drop)?)
+        };
+        within(ctx, STRANGERS_TIME, farewell).await
     }
 
-    /// The zone is not for strangers, and one site cannot use up another's connections.
-    fn share(&self, from: IpAddr) -> Option<Share> {
+    /// How many sites have `address` on their cards. The zone is not for strangers.
+    fn sites_at(&self, address: IpAddr) -> usize {
         let roster = self.shared.head.get().affairs.roster;
-        let there = roster.cards().filter(|card| card.host == from).count();
+        let there = roster.cards().filter(|card| card.host == address).count();
         // On one machine a site may call from any loopback address.
-        let is_local = from.is_loopback() && roster.sites.iter().any(|c| c.host.is_loopback());
-        let sites = there.max(is_local.into());
-        let new = || Share::of(sites);
-        (sites > 0).then(|| self.shares.lock().entry(from).or_insert_with(new).clone())
+        let is_local = address.is_loopback() && roster.sites.iter().any(|c| c.host.is_loopback());
+        there.max(is_local.into())
+    }
+
+    /// One address cannot use up another's connections.
+    fn share(&self, from: IpAddr, sites: usize, now: SystemTime) -> Share {
+        let mut shares = self.shares.lock();
+        if !shares.contains_key(&from) {
+            let counts = |address| self.sites_at(address) > 0 || self.gateways.has(address, now);
+            shares.retain(|address, it| Arc::strong_count(&it.places) > 1 || counts(*address));
+        }
+        shares.entry(from).or_insert_with(|| Share::of(sites)).clone()
     }
 
     /// The reply fits into the socket's buffer, so the caller cannot make this wait.
@@ -180,16 +227,16 @@ impl Server {
     ) -> anyhow::Result<()> {
         let mut talk =
             Conversation { server: self, allowance, sink, stream, pinned: None, is_new: true };
-        let mut request = unless_idle(ctx, talk.receive()).await?;
+        let mut request = within(ctx, IDLE, talk.receive()).await?;
         loop {
             while !talk.pin_for(&request) {
-                request = unless_idle(ctx, talk.answer(ctx, request)).await?;
+                request = within(ctx, IDLE, talk.answer(ctx, request)).await?;
             }
             let until = ctx.current() + PARTS_STRETCH;
             let parts = ctx.child("parts").dedicated().spawn(move |ctx| async move {
                 talk.server.shared.allowance.give_way();
                 while talk.has_pinned_for(&request) && ctx.current() < until {
-                    request = unless_idle(&ctx, talk.answer(&ctx, request)).await?;
+                    request = within(&ctx, IDLE, talk.answer(&ctx, request)).await?;
                 }
                 anyhow::Ok((talk, request))
             });
@@ -250,10 +297,8 @@ impl Server {
                 SignedStanding::of(&self.shared, &self.intake.notary.keyring, nonce)
                     .map(Reply::Standing)
             }
-            Request::Claim { site, incarnation } => select! {
-                _ = self.gateways.ask(ctx, &self.shared, site, incarnation) => Some(Reply::Noted),
-                _ = ctx.sleep(STRANGERS_TIME) => None,
-            },
+            // Only a stranger has anything to claim.
+            Request::Claim { .. } => Some(Reply::Noted),
             Request::Address { told_by } => gateways::address_told_by(&self.shared, told_by),
             Request::Identify => Some(Reply::Identity(self.shared.identity)),
             Request::CallBack { incarnation } => select! {
@@ -354,13 +399,14 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
     }
 }
 
-async fn unless_idle<T>(
+async fn within<T>(
     ctx: &impl Runtime,
+    limit: Duration,
     exchange: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<T> {
     select! {
         done = exchange => done,
-        _ = ctx.sleep(IDLE) => anyhow::bail!("it is idle"),
+        _ = ctx.sleep(limit) => anyhow::bail!("it is idle"),
     }
 }
 

@@ -5,9 +5,10 @@ use super::{
     *,
 };
 use commonware_runtime::{
-    Clock, Network, Runner, SinkOf, Spawner, StreamOf, Supervisor, deterministic,
+    Clock, Network, Runner, SinkOf, Spawner, StreamOf, Supervisor, deterministic, mocks,
 };
-use septet_ledger::testing::Log;
+use futures::FutureExt as _;
+use septet_ledger::{Site, testing::Log};
 
 type Context = deterministic::Context;
 
@@ -116,8 +117,170 @@ fn a_stranger_gains_nothing_by_a_claim_and_a_named_address_counts_only_for_a_whi
         };
         assert!(!is_served_if_site_names(None).await);
         assert!(!is_served_if_site_names(Some([203, 0, 113, 1])).await);
+        ctx.sleep(Duration::from_secs(20)).await;
         assert!(is_served_if_site_names(Some([127, 0, 0, 1])).await);
-        ctx.sleep(Duration::from_secs(60)).await;
+        ctx.sleep(Duration::from_secs(20)).await;
         assert!(!is_served_if_site_names(None).await);
+    });
+}
+
+const GATEWAY: [u8; 4] = [198, 51, 100, 1];
+const HOSTILE: Site = 2;
+const HONEST: Site = 3;
+
+/// A server whose callers can have any address.
+struct Port {
+    ctx: Context,
+    server: Arc<Server>,
+}
+
+type Call = (mocks::Sink, mocks::Stream);
+
+impl Port {
+    async fn new(ctx: Context) -> Self {
+        let (server, _) = serve(&ctx).await;
+        move_cards(&ctx, &server).await;
+        Self { ctx, server }
+    }
+
+    /// From now on the first incarnation of `site` answers, a little late, with the address returned.
+    async fn answer_at(&self, site: Site, address: [u8; 4]) -> Arc<Mutex<[u8; 4]>> {
+        let card = self.server.shared.head.get().affairs.roster.card(site).unwrap().clone();
+        let mut listener = self.ctx.bind(card.transfer_address(1)).await.unwrap();
+        let address = Arc::new(Mutex::new(address));
+        let named = address.clone();
+        self.ctx.child("site").spawn(move |ctx| async move {
+            while let Ok((_, mut sink, _stream)) = listener.accept().await {
+                ctx.sleep(LIMIT / 5).await;
+                let reply = Reply::Address((*named.lock()).into());
+                let _closed = super::super::send(&mut sink, &reply).await;
+                ctx.sleep(LIMIT / 5).await;
+            }
+        });
+        address
+    }
+
+    fn call(&self, from: [u8; 4]) -> Call {
+        let (there, back) = (mocks::Channel::init(), mocks::Channel::init());
+        let server = self.server.clone();
+        self.ctx.child("call").spawn(move |ctx| async move {
+            server.attend(&ctx, (from, 1).into(), back.0, there.1).await;
+        });
+        (there.0, back.1)
+    }
+
+    async fn ask(&self, (sink, stream): &mut Call, request: Request) -> Option<Reply> {
+        let _closed = super::super::send(sink, &(self.server.shared.cluster.id, request)).await;
+        super::super::receive(stream, 1 << 20).await.ok()
+    }
+
+    async fn claim(&self, from: [u8; 4], site: Site) {
+        self.ask(&mut self.call(from), Request::Claim { site, incarnation: 1 }).await;
+    }
+
+    async fn serves(&self, call: &mut Call) -> bool {
+        matches!(self.ask(call, Request::Hold).await, Some(Reply::Noted))
+    }
+}
+
+/// The honest site could otherwise get no pledge, and would take all honest sites for absent.
+#[test]
+fn a_hostile_site_that_names_anothers_gateway_cannot_take_its_places() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let port = Port::new(ctx).await;
+        for site in [HOSTILE, HONEST] {
+            port.answer_at(site, GATEWAY).await;
+            port.claim([203, 0, 113, 1], site).await;
+        }
+        let _crowd = [(); CONNECTIONS_PER_SITE].map(|()| port.call([192, 0, 2, HOSTILE]));
+        port.ctx.sleep(LIMIT).await;
+        assert!(port.serves(&mut port.call(GATEWAY)).await);
+    });
+}
+
+#[test]
+fn a_stranger_that_claims_at_its_last_moment_wastes_no_call() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let port = Port::new(ctx).await;
+        port.answer_at(HONEST, GATEWAY).await;
+        let mut stranger = port.call([203, 0, 113, 1]);
+        port.ctx.sleep(STRANGERS_TIME - LIMIT / 10).await;
+        port.ask(&mut stranger, Request::Claim { site: HONEST, incarnation: 1 }).await;
+        port.claim(GATEWAY, HONEST).await;
+        assert!(port.serves(&mut port.call(GATEWAY)).await);
+    });
+}
+
+#[test]
+fn two_claims_at_once_are_both_answered_only_when_the_address_counts() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let port = Port::new(ctx).await;
+        port.answer_at(HONEST, GATEWAY).await;
+        let is_served = async || {
+            port.claim(GATEWAY, HONEST).await;
+            port.serves(&mut port.call(GATEWAY)).await
+        };
+        assert_eq!(futures::join!(is_served(), is_served()), (true, true));
+    });
+}
+
+/// A thief's accomplice would otherwise be sent every version, long after the thief was put out.
+#[test]
+fn a_connection_from_a_gateway_lasts_just_as_long_as_a_site_names_that() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let port = Port::new(ctx).await;
+        let named = port.answer_at(HOSTILE, GATEWAY).await;
+        port.claim(GATEWAY, HOSTILE).await;
+        let mut call = port.call(GATEWAY);
+        let mut seconds_served = async || {
+            let mut seconds = 0;
+            while seconds < 200 && port.serves(&mut call).await {
+                port.ctx.sleep(Duration::from_secs(1)).await;
+                seconds += 1;
+            }
+            seconds
+        };
+        assert_eq!(seconds_served().await, 200);
+        *named.lock() = [203, 0, 113, 1];
+        assert!(seconds_served().await <= 21);
+    });
+}
+
+#[test]
+fn a_site_that_names_ever_new_addresses_gets_no_more_shares() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let port = Port::new(ctx).await;
+        let named = port.answer_at(HOSTILE, GATEWAY).await;
+        let mut served = 0;
+        for address in (1..=200).map(|last| [203, 0, 113, last]) {
+            *named.lock() = address;
+            port.claim(address, HOSTILE).await;
+            served += usize::from(port.serves(&mut port.call(address)).await);
+            port.ctx.sleep(LIMIT).await;
+        }
+        assert!((2..=10).contains(&served), "{served}");
+        assert!(port.server.shares.lock().len() <= 2);
+    });
+}
+
+/// The peer ports let in the calls of a listed client at any rate.
+#[test]
+fn strangers_hold_few_connections_and_one_of_them_keeps_no_other_out() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let port = Port::new(ctx).await;
+        let open_of = async |mut calls: Vec<Call>| {
+            port.ctx.sleep(LIMIT).await;
+            calls.retain_mut(|call| call.1.recv(1).now_or_never().is_none());
+            calls
+        };
+        let first = open_of(Vec::from_iter((0..1_000).map(|_| port.call(GATEWAY)))).await;
+        assert!(first.len() <= 24, "{}", first.len());
+        let other = port.ask(&mut port.call([203, 0, 113, 1]), Request::Hold).await;
+        assert!(matches!(other, Some(Reply::Stranger(_))));
+        let calls = (0..1_000).map(|number| port.call([203, 0, 113, number as u8]));
+        let rest = open_of(calls.collect()).await;
+        assert!(rest.len() <= 256, "{}", rest.len());
+        let scout = port.ask(&mut port.call(GATEWAY), Request::Newest).await;
+        assert!(matches!(scout, Some(Reply::Newest(..))));
     });
 }
