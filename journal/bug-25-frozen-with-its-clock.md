@@ -1,6 +1,6 @@
 # Bug 25: a machine that is frozen with its clock wakes with its lease (open)
 
-**How it shows.** A hypervisor can stop a machine together with all its clocks. The machine wakes with what was left of its lease, 160 ms at most by default.
+**How it shows.** A hypervisor can stop a machine together with all its clocks. The machine wakes with what was left of its lease, 160 ms at most by default, or 500 ms if it was [stretched](bug-53-addresses.md).
 Until that has passed it answers unmarked from its old version. A process that is stopped,
 or a machine that sleeps, is not affected, since `CLOCK_BOOTTIME` goes on.
 
