@@ -7,7 +7,7 @@ When the warden next ended that replica, its one deciding thread hung, and `sept
 The thread that passes connections on could be caught in the same way, by a race.
 
 **Fix.** The sandbox refuses `SO_LINGER`, and `TCP_ULP`, since the kernel's TLS also sends when it closes. A correct replica used the first only to reset its peers' connections. Those that it accepts now inherit that from their listener,
-which is made before the sandbox, and it disconnects those that it has dialled.
+which is made before the sandbox, and it disconnects the links and transfers that it has dialled. Its other calls are short, and the site that is called resets them.
 
 **Tests.** septet: `a_connection_that_a_replica_leaves_in_its_hatch_does_not_hold_its_warden_up` and `a_replica_makes_no_call_that_outlasts_it_...` were seen to fail while `SO_LINGER` was allowed. The first runs only as root.
 replica: `a_connection_that_either_end_closes_is_reset` holds the behaviour that was to stay.

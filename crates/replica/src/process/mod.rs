@@ -330,6 +330,8 @@ pub(crate) fn runner(folder: &Path) -> runtime::Runner {
     let config = runtime::Config::new()
         .with_worker_threads(CONSENSUS_THREADS)
         .with_tcp_nodelay(Some(true))
+        // The sandbox refuses it. The site that is called resets the connection.
+        .with_zero_linger(false)
         .with_read_write_timeout(DEAD_CONNECTION)
         .with_storage_directory(folder);
     runtime::Runner::new(config)

@@ -250,6 +250,8 @@ fn a_connection_that_a_replica_leaves_in_its_hatch_does_not_hold_its_warden_up()
     });
     machine.succeed("site stop 1 --dir c");
     machine.succeed("site recover 1 --dir c");
+    let log = machine.read("c/site-1/site.log");
+    assert!(!log.contains("SO_LINGER"), "a correct replica needs the option: {log}");
 }
 
 /// A socket that listens without a port is given a free one. Each connection to it then keeps that
