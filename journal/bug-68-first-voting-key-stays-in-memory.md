@@ -11,4 +11,7 @@ A signal saves the registers too, so any other secret could have gone the same w
 
 **Tests.** threshold: `a_signal_finds_no_secret_in_the_registers`, which was seen to fail without the fix. The search of a replica's memory had passed over this key for a while, and no longer does. It then passed nine runs of nine.
 
+**An attempt to break it.** A reviewer read every use of a voting key, a one-time key and a share, and found each inside `with_clean_stack`, on the caller's thread. The search of a replica's memory now also looks for both halves and the scalar
+of each expanded voting key, and for every summand of the chosen dealings. threshold's `no_nonce_is_left_in_memory_...` looks for nonces. Neither found anything. The general registers are not cleared, and each can hold 8 bytes of a secret until it is next used.
+
 **Cost.** 17 instructions for each calculation with a secret, and a few lines of `unsafe` code.

@@ -60,3 +60,50 @@ fn sites_with_and_without_simd_make_the_same_signatures() {
     let [first, second, third] = batches.each_ref().map(|batch| batch.signatures().unwrap());
     assert!(first == second && first == third);
 }
+
+/// Whether the writable memory of this process holds any half of the `inverted` secrets.
+fn is_in_memory(inverted: &[[u8; 32]]) -> bool {
+    use std::os::unix::fs::FileExt as _;
+    let halves = Vec::from_iter(inverted.as_flattened().as_chunks::<16>().0.iter());
+    let (memory, mut buffer) = (std::fs::File::open("/proc/self/mem").unwrap(), vec![0; 1 << 16]);
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+    let ranges = maps.lines().filter_map(|line| line.split_once(" rw")?.0.split_once('-'));
+    let address = |text| u64::from_str_radix(text, 16).unwrap();
+    ranges.flat_map(|(start, end)| (address(start)..address(end)).step_by(1 << 15)).any(|at| {
+        let read = memory.read_at(&mut buffer, at).unwrap_or(0);
+        let is_half =
+            |word: &[u8]| halves.iter().any(|it| it.iter().zip(word).all(|(a, b)| !a == *b));
+        buffer[..read].windows(16).step_by(8).any(is_half)
+    })
+}
+
+/// A nonce and the share of the signature that was sent with it give the share of the key.
+#[test]
+fn no_nonce_is_left_in_memory_once_its_signature_share_is_made() {
+    let shares = with_clean_stack(|| {
+        three_sites([None; 3]).map(|batch| match batch.state {
+            State::Signing(signing) => signing.share,
+            _ => panic!("it has finished"),
+        })
+    });
+    for count in [1, 2, 11] {
+        let messages = Vec::from_iter((0..count).map(|number| vec![number, count]));
+        let inverted = with_clean_stack(|| {
+            let invert = |input| shares[0].nonce(input).to_bytes().map(|byte| !byte);
+            Vec::from_iter(shares[0].nonce_inputs(&messages).iter().map(invert))
+        });
+        let start =
+            |share: &Arc<Share>| Batch::start(share.clone(), messages.clone(), &mut rand::rng());
+        let [second, third, mut batch] = [&shares[1], &shares[2], &shares[0]].map(start);
+        batch.receive(2, second.packets_for(1).remove(0));
+        batch.receive(3, third.packets_for(1).remove(0));
+        batch.commit(Committed::by_finalized_block());
+        assert_eq!(batch.rounds_ready(), 2);
+        assert!(!is_in_memory(&inverted), "a nonce of a batch of {count} is left");
+    }
+    let _batch = Batch::start(shares[0].clone(), vec![vec![9]], &mut rand::rng());
+    let nonce = with_clean_stack(|| {
+        shares[0].nonce(&shares[0].nonce_inputs(&[vec![9]])[0]).to_bytes().map(|byte| !byte)
+    });
+    assert!(is_in_memory(&[nonce]), "the search finds no nonce that is in use");
+}

@@ -111,6 +111,12 @@ fn find(
         let point = Some(EdwardsPoint::mul_base(&scalar).compress().0);
         let opened = log.iter().filter(|period| period.sharing.share_point(SITE) == point);
         found.extend(opened.map(|period| format!("share-{}", period.number)));
+        // Also those that it has dealt, and was not dealt itself.
+        let is_dealt_in = |period: &&Period| {
+            let mut pieces = period.dealings.iter().flat_map(|(_, dealing)| &dealing.pieces);
+            pieces.any(|piece| Some(piece.point) == point)
+        };
+        found.extend(log.iter().filter(is_dealt_in).map(|it| format!("summands-{}", it.number)));
     }
     found
 }
@@ -160,6 +166,12 @@ fn what_a_replica_has_erased_is_gone_from_its_memory() {
     in_use.extend(Vec::from_iter(in_use.iter().filter_map(grants_of)));
     let in_use: BTreeSet<_> =
         in_use.into_keys().chain(["share-5".into(), "seeds-5".into()]).collect();
+    for (_, key) in secrets.iter_mut().filter(|(name, _)| name.starts_with("voting-key-")) {
+        // Either half of the expanded key is enough to sign.
+        let expanded = <sha2::Sha512 as sha2::Digest>::digest(key[0]);
+        key.push(SigningKey::from_bytes(&key[0]).to_scalar().to_bytes());
+        key.extend(expanded.as_chunks::<32>().0);
+    }
     let mut found = find(&steal(pid), &secrets, &log);
     found.remove("summands-5");
     assert_eq!(found, in_use);
