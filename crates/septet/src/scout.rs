@@ -40,7 +40,7 @@ pub(crate) fn run(keeps_watch: bool) -> Result<()> {
     Ok(io::copy(&mut io::stdin(), &mut io::sink()).map(drop)?)
 }
 
-/// Returns when every look for [`HANDOVER_TIMEOUT`] has found a newer seal at f + 1 sites.
+/// Returns when every look for [`HANDOVER_TIMEOUT`] has found f + 1 sites each with a newer seal than it had.
 ///
 /// Rule: it waits for no quorum, or two sites could keep a thief in place by their silence.
 fn scout(keeps_watch: bool) -> Result<()> {
@@ -55,16 +55,16 @@ fn scout(keeps_watch: bool) -> Result<()> {
         let sealed_height = |port: &_| Some(newest_seal(cluster, *port)?.0);
         return watch::report(cluster, &sites, sealed_height);
     }
-    let (mut newest, mut moving_since) = (None, None);
+    let (mut before, mut moving_since) = (vec![None; sites.len()], None);
     loop {
         let mut look = Look::at(cluster, &sites);
         // Rule: the replicas may be why few sites are heard, so the warden may pause them.
-        if look.is_blind(cluster.faults(), newest) {
+        if look.is_blind(cluster.faults(), &before) {
             report(&Report::Blind)?;
             wait_until_alone()?;
             look = Look::at(cluster, &sites);
-            report(&Report::Looked(!look.is_blind(cluster.faults(), newest)))?;
-            if look.is_blind(cluster.faults(), newest) && is_obstructed() {
+            report(&Report::Looked(!look.is_blind(cluster.faults(), &before)))?;
+            if look.is_blind(cluster.faults(), &before) && is_obstructed() {
                 report(&Report::Obstructed)?;
             }
         }
@@ -72,8 +72,8 @@ fn scout(keeps_watch: bool) -> Result<()> {
         if let Some(bytes) = look.state_bytes {
             report(&Report::StateBytes(bytes))?;
         }
-        let has_moved = look.has_moved(cluster.faults(), newest);
-        newest = newest.max(look.height(cluster.faults()));
+        let has_moved = look.has_moved(cluster.faults(), &before);
+        before.iter_mut().zip(look.heights).for_each(|(old, new)| *old = new.max(*old));
         moving_since = has_moved.then(|| moving_since.unwrap_or_else(Instant::now));
         if moving_since.is_some_and(|since| since.elapsed() >= HANDOVER_TIMEOUT) {
             return report(&Report::LogMoves);
@@ -84,8 +84,8 @@ fn scout(keeps_watch: bool) -> Result<()> {
 
 /// What the other sites have said.
 struct Look {
-    /// One for each that has answered, highest first.
-    heights: Vec<u64>,
+    /// For each site, if it has answered.
+    heights: Vec<Option<u64>>,
     state_bytes: Option<u64>,
     /// One of them has shown a seal of the whole zone.
     is_founded: bool,
@@ -110,19 +110,22 @@ impl Look {
         })
     }
 
-    /// What f + 1 sites have reached. Fewer could feign a move, by showing old seals in turn.
-    fn height(&self, faults: usize) -> Option<u64> {
-        self.heights.get(faults).copied()
+    /// Whether f + 1 sites are each beyond what they have shown `before`.
+    ///
+    /// Rule: each is compared with itself alone, so one that has risen is correct. A hostile site
+    /// can show old seals in turn, and so raise any rank among sites that stand still.
+    fn has_risen(&self, faults: usize, before: &[Option<u64>]) -> bool {
+        self.heights.iter().zip(before).filter(|(now, before)| now > before).count() > faults
     }
 
-    /// Whether f + 1 sites are beyond `newest`, which is from the looks before.
-    fn has_moved(&self, faults: usize, newest: Option<u64>) -> bool {
-        newest.is_some() && self.height(faults) > newest
+    /// A site's first seal may be of any age.
+    fn has_moved(&self, faults: usize, before: &[Option<u64>]) -> bool {
+        before.iter().flatten().count() > faults && self.has_risen(faults, before)
     }
 
-    /// It shows neither a move beyond `newest`, nor f + 1 correct sites that have not moved.
-    fn is_blind(&self, faults: usize, newest: Option<u64>) -> bool {
-        self.height(faults) <= newest && self.heights.len() <= 2 * faults
+    /// It shows neither a move, nor f + 1 correct sites that have not moved.
+    fn is_blind(&self, faults: usize, before: &[Option<u64>]) -> bool {
+        !self.has_risen(faults, before) && self.heights.iter().flatten().count() <= 2 * faults
     }
 }
 
@@ -136,19 +139,20 @@ pub(crate) fn report(report: &Report) -> Result<()> {
     Ok(writeln!(io::stdout(), "{}", serde_json::to_string(report)?)?)
 }
 
-/// Asks both ports of all `sites` at once. Gives one number for each that answers, highest first.
-fn survey(sites: &[[SocketAddr; 2]], ask: impl Fn(SocketAddr) -> Option<u64> + Sync) -> Vec<u64> {
+/// Asks both ports of all `sites` at once. Gives the higher number of each.
+fn survey(
+    sites: &[[SocketAddr; 2]],
+    ask: impl Fn(SocketAddr) -> Option<u64> + Sync,
+) -> Vec<Option<u64>> {
     let ask = &ask;
-    let mut numbers: Vec<_> = thread::scope(|scope| {
+    thread::scope(|scope| {
         let ask_site = |ports: &[_; 2]| ports.map(|port| scope.spawn(move || ask(port)));
         let replies = Vec::from_iter(sites.iter().map(ask_site));
         let highest = |both: [thread::ScopedJoinHandle<_>; 2]| {
             both.into_iter().filter_map(|reply| reply.join().ok()?).max()
         };
-        replies.into_iter().filter_map(highest).collect()
-    });
-    numbers.sort_by(|one, other| other.cmp(one));
-    numbers
+        replies.into_iter().map(highest).collect()
+    })
 }
 
 /// The height of the newest seal at `port`, checked, and whether it covers the whole zone.
@@ -258,22 +262,30 @@ mod tests {
         assert_eq!(size_believed(&log, &all), Some(1000));
     }
 
+    fn look(heights: &[u64]) -> Look {
+        let heights = heights.iter().copied().map(Some).collect();
+        Look { heights, state_bytes: None, is_founded: true }
+    }
+
+    /// The survivors would all be suspended, and their candidates given up.
+    #[test]
+    fn old_seals_that_hostile_sites_show_in_turn_make_no_outage_look_like_a_move() {
+        for hostile in [1, 2] {
+            let shown = |old| look(&[&[90, 90][hostile - 1..], &vec![old; hostile]].concat());
+            assert!(!shown(2).has_moved(2, &shown(1).heights));
+        }
+    }
+
     #[test]
     fn a_scout_is_blind_only_if_it_sees_no_move_and_hears_too_few_sites() {
-        let is_blind = |heights: &[u64], newest| {
-            Look { heights: heights.into(), state_bytes: None, is_founded: true }
-                .is_blind(2, newest)
-        };
+        let is_blind = |heights: &[u64], before| look(heights).is_blind(2, &[before; 6]);
         assert!(is_blind(&[], None) && is_blind(&[9, 9], None) && is_blind(&[9, 9, 5, 5], Some(5)));
         assert!(!is_blind(&[9, 9, 9], Some(5)) && !is_blind(&[5; 5], Some(5)));
     }
 
     #[test]
     fn three_sites_show_that_the_log_moves_and_two_do_not() {
-        let has_moved = |heights: &[u64]| {
-            Look { heights: heights.into(), state_bytes: None, is_founded: true }
-                .has_moved(2, Some(5))
-        };
+        let has_moved = |heights: &[u64]| look(heights).has_moved(2, &[Some(5); 6]);
         assert!(has_moved(&[9; 3]) && has_moved(&[9, 9, 9, 9, 5, 5]));
         assert!(!has_moved(&[9; 2]) && !has_moved(&[9, 9, 5, 5, 5, 5]));
     }
@@ -283,6 +295,6 @@ mod tests {
         let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
         let sites = [[1, 2], [90, 91], [0, 3], [0, 0]].map(|ports| ports.map(address));
         let number = |at: SocketAddr| (at.port() > 0).then_some(at.port().into());
-        assert_eq!(survey(&sites, number), [91, 3, 2]);
+        assert_eq!(survey(&sites, number), [Some(2), Some(91), Some(3), None]);
     }
 }

@@ -60,8 +60,9 @@ pub(super) fn report(
 struct Seen {
     /// What each port has shown at the last call.
     heights: Vec<Option<u64>>,
-    has_answered: Vec<bool>,
-    /// For each port: its first and last answer since a call has failed, or the highest seal has risen.
+    /// The highest that each has shown, and when it has last risen.
+    highest: Vec<(Option<u64>, Option<Duration>)>,
+    /// For each port: its first and last answer since a call has failed, or its own or the highest seal has risen.
     standing: Vec<Option<(Duration, Duration)>>,
     /// A seal is new only above this. A port's first seal may be of any age.
     old_height: u64,
@@ -71,9 +72,9 @@ struct Seen {
 
 impl Seen {
     fn new(sites: usize) -> Self {
-        let (heights, has_answered) = (vec![None; 2 * sites], vec![false; 2 * sites]);
+        let (heights, highest) = (vec![None; 2 * sites], vec![(None, None); 2 * sites]);
         let (standing, rises) = (vec![None; 2 * sites], [(Duration::ZERO, 0)].into());
-        Self { heights, has_answered, standing, old_height: 0, rises }
+        Self { heights, highest, standing, old_height: 0, rises }
     }
 
     fn note(&mut self, now: Duration, port: usize, height: Option<u64>) {
@@ -85,9 +86,24 @@ impl Seen {
             self.rises.push_back((now, height));
             self.standing.iter_mut().flatten().for_each(|it| *it = (now, now));
         }
-        if !std::mem::replace(&mut self.has_answered[port], true) {
-            self.old_height = height.max(self.old_height);
+        let (highest, risen_at) = &mut self.highest[port];
+        match *highest {
+            None => self.old_height = height.max(self.old_height),
+            Some(before) if before < height => {
+                (*risen_at, self.standing[port]) = (Some(now), Some((now, now)));
+            }
+            Some(_) => {}
         }
+        *highest = Some(height).max(*highest);
+    }
+
+    /// The sites whose own seals have risen within [`STANDSTILL`].
+    ///
+    /// Rule: f + 1 of them outweigh a higher seal, which may be of a history that was rolled back.
+    fn rising(&self, now: Duration) -> usize {
+        let has_risen =
+            |(_, at): &(_, Option<Duration>)| at.is_some_and(|at| now < at + STANDSTILL);
+        self.highest.chunks(2).filter(|ports| ports.iter().any(has_risen)).count()
     }
 
     /// The sites that have answered every call for so long, and until just now, with no new seal.
@@ -112,7 +128,7 @@ impl Seen {
         let is_new = |height: &Option<u64>| *height > Some(self.old_height);
         match self.heights.chunks(2).filter(|ports| ports.iter().any(is_new)).count() {
             _ if self.standing_for(MISSED_AFTER, now) + 1 >= quorum => Some(Report::VoteIsMissed),
-            _ if self.rises.is_empty() => Some(Report::LogStands),
+            _ if self.rises.is_empty() && self.rising(now) <= faults => Some(Report::LogStands),
             moving if moving >= quorum => Some(Report::VoteIsSpare),
             moving => (moving > faults).then_some(Report::VoteIsNeeded),
         }
@@ -140,6 +156,31 @@ mod tests {
         assert_eq!(finding(7, [9, 0, 11, 11, 11, 11]), Some(Report::VoteIsNeeded));
         assert_eq!(finding(8, [11; 6]), Some(Report::LogStands));
         assert_eq!(finding(9, [12; 6]), Some(Report::VoteIsSpare));
+    }
+
+    /// A standstill would end each suspension of a thief, and a missed vote restarts the replica.
+    #[test]
+    fn one_sites_higher_seal_from_a_lost_history_makes_no_standstill() {
+        let mut seen = Seen::new(6);
+        for second in 0..30 {
+            let now = Duration::from_secs(second);
+            let height = |port| if port < 2 { 1000 } else { 10 + second / 2 };
+            (0..12).for_each(|port| seen.note(now, port, Some(height(port))));
+            let finding = seen.finding(now, 2, 5);
+            assert!(!matches!(finding, Some(Report::LogStands | Report::VoteIsMissed)), "{second}");
+            assert!(!seen.is_outage(now, 2));
+        }
+    }
+
+    #[test]
+    fn two_sites_that_show_old_seals_in_turn_hide_no_standstill() {
+        let mut seen = Seen::new(6);
+        let mut at = |second| {
+            let now = Duration::from_secs(second);
+            (0..8).for_each(|port| seen.note(now, port, Some(if port < 4 { 90 } else { second })));
+            (seen.finding(now, 2, 5), seen.is_outage(now, 2))
+        };
+        assert_eq!(Vec::from_iter((0..=5).map(&mut at))[5], (Some(Report::LogStands), true));
     }
 
     #[test]
