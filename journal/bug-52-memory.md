@@ -14,5 +14,6 @@ For the same reason one or two sites with less memory than all others cannot sto
 
 **Tests.** septet: `sites_whose_zone_has_reached_their_memory_take_no_updates_say_why_and_go_on_answering` fails at `91a8ce8`, and `one_site_cannot_grow_the_zone_beyond_the_memory_of_the_others` fails at `53f28cc`. In both the update is saved there.
 The second also recovers two sites while the fourth's blocks keep failing. No test lets a replica run out of memory.
+A reviewer has seen the second fail with only the voters' rule switched off, and found [bug 104](bug-104-full-sites-stop-the-log.md).
 
 **Cost.** Deletions are refused too, since their outcomes would grow the state. A site at its limit counts as one of the two faults for updates, a little before it would have ended. Status has one more code. No format has changed.

@@ -236,6 +236,11 @@ impl Replica {
         Ok(())
     }
 
+    /// From this size of the state on, it has no part in ordering updates. Only the first call counts.
+    pub fn limit_state(&self, bytes: u64) {
+        self.intake.limit_state(bytes);
+    }
+
     /// What queries see.
     pub fn exposed(&self) -> &Exposed {
         &self.exposed

@@ -152,6 +152,11 @@ impl<E: Runtime> Inner<E> {
         }
         let finalized_view = self.blocks.finalized_view(block.epoch);
         throttle::fit(&mut block, finalized_view);
+        // Sites that are short of memory vote for no updates, and may have lost their own turns.
+        // Their cure is a recovery, which needs the log.
+        if block.view.saturating_sub(view.parent.0.get()) > self.leaders.members().len() as u64 {
+            block.updates.clear();
+        }
         self.shared.stamp(&mut block, parent_time_ms);
         self.shared.conduct.propose(&mut block);
         let held = Held::new(Arc::new(block));

@@ -18,7 +18,7 @@ const INTERVAL: Duration = Duration::from_millis(250);
 
 /// Call it before `replica` runs. What it returns reports the problem, and never ends.
 pub fn limit(replica: Arc<Replica>, memory_bytes: u64) -> impl Future<Output = ()> {
-    replica.intake.limit_state(memory_bytes / PEAK_PERCENT * 100);
+    replica.limit_state(memory_bytes / PEAK_PERCENT * 100);
     async move {
         let mut told = None;
         loop {
