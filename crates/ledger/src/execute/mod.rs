@@ -265,10 +265,12 @@ impl Ledger {
         let mut results = updates::Results::default();
         if whole {
             changed |= self.run_mandates(&block.mandates);
-            let Self { cluster, zone, books, progress, .. } = self;
-            results = updates::run(&cluster.origin, zone, books, progress, &block.updates, checked);
-            // Leaders take deferred updates for proposed until a version follows them.
-            let updates::Results { decided, deferred, crowded_out } = &results;
+            let Self { cluster, zone, books, progress, written, .. } = self;
+            let dates = [progress, &written.0];
+            results = updates::run(&cluster.origin, zone, books, dates, &block.updates, checked);
+            // Until a version follows an update, leaders take it for work in flight.
+            let updates::Results { decided, deferred, crowded_out, has_overdue } = &results;
+            changed |= has_overdue;
             changed |= !(decided.is_empty() && deferred.is_empty() && crowded_out.is_empty());
         } else if block.sign_more {
             self.progress.renewal.sign_first(&mut self.zone, self.progress.clock.signing_ms);
@@ -284,7 +286,7 @@ impl Ledger {
             let gap_ms = steady_ms.saturating_sub(self.written.0.clock.steady_ms);
             self.progress.renewal.renew(&mut self.zone, settings, time_ms, block.sign_more, gap_ms);
         }
-        let updates::Results { decided, deferred, crowded_out } = results;
+        let updates::Results { decided, deferred, crowded_out, .. } = results;
         history::drop_oldest_pages(&mut self.books);
         outcomes::forget_expired(&mut self.books, &self.progress, decided.len());
         Some(Executed {

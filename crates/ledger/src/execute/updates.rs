@@ -27,6 +27,8 @@ struct Run<'a> {
     zone: &'a mut Draft,
     books: &'a mut Overlay,
     progress: &'a Progress,
+    /// That of the last version.
+    last: &'a Progress,
     is_frozen: bool,
     pool: Pool,
     results: Results,
@@ -38,6 +40,8 @@ pub(super) struct Results {
     pub decided: Vec<Decided>,
     pub deferred: Vec<Decided>,
     pub crowded_out: Vec<Decided>,
+    /// An update has expired since the last version, so that an honest leader may have proposed it.
+    pub has_overdue: bool,
 }
 
 /// An update, and its check if it has had one.
@@ -47,7 +51,7 @@ pub(super) fn run(
     origin: &Name,
     zone: &mut Draft,
     books: &mut Overlay,
-    progress: &Progress,
+    [progress, last]: [&Progress; 2],
     updates: &[Bytes],
     checked: impl Fn(usize) -> Option<Verified>,
 ) -> Results {
@@ -60,7 +64,7 @@ pub(super) fn run(
     let parsed: Vec<Parsed> = updates.iter().enumerate().filter_map(parse).collect();
     let is_frozen = books.get(&books::FROZEN).is_some();
     let pool = Pool::of(|key| books.get(key));
-    let mut run = Run { zone, books, progress, is_frozen, pool, results: Results::default() };
+    let mut run = Run { zone, books, progress, last, is_frozen, pool, results: Results::default() };
     let mut senders = BTreeMap::new();
     for group in parsed.chunks(PREFETCH_KEYS) {
         run.prefetch(group, origin);
@@ -105,8 +109,10 @@ impl Run<'_> {
     /// bear on that only through the pool behind the default quotas.
     fn update(&mut self, (request, checked): &Parsed, sender: &mut Sender) -> Option<()> {
         let Sender { account, floors, budget, .. } = sender;
+        let is_untimely = self.progress.doubts_validity_of(request);
+        self.results.has_overdue |= is_untimely && !self.last.doubts_validity_of(request);
         if request.is_too_long_lived(self.progress.time_ms)
-            || self.progress.doubts_validity_of(request)
+            || is_untimely
             || account.postdates(request)
             || outcomes::is_replay(self.books, floors, request)
             || budget.barred(&self.pool, account).is_some()

@@ -74,6 +74,17 @@ fn verified(update: &Bytes) -> Option<Verified> {
     request(update).verify(registrar_key().verifying_key().as_bytes()).ok()
 }
 
+/// Only a seal gives the room back that it has taken in the window, and of its leader's unsealed work.
+#[test]
+fn an_update_that_expires_on_its_way_into_a_block_makes_a_version() {
+    let mut log = Log::serving(1, 1);
+    log.idle(5_500 - log.time_ms % 1_000);
+    let update = signed(message("new", true, 0), validity(&log, -10, 0));
+    log.time_ms += 600;
+    assert!(run(&mut log, &[&update]), "it keeps its room until the next seal is due");
+    assert!(!exists(&log, "new"));
+}
+
 #[test]
 fn an_update_applies_once_and_is_forgotten_only_when_it_has_expired() {
     let mut log = Log::serving(1, 3);

@@ -26,6 +26,9 @@ const SPOT_CHECKS: usize = 8;
 /// While a leader has less than this unsealed, it takes the updates of registrars with little waiting
 /// even if the window is full. Hostile leaders could otherwise keep it full, and all others out.
 const RESERVED_US: u32 = 100_000;
+/// The same for registrars with more waiting and little in flight. The costliest update, if it is
+/// taken just below this, leaves some of the above.
+const RESERVED_FOR_BACKLOGS_US: u32 = 20_000;
 
 impl Intake {
     /// Fills `block` with what is waiting and not among the `proposed`, which its unpublished
@@ -179,7 +182,13 @@ impl Pool {
         let (mut chosen, mut passed_over) = (Vec::new(), BTreeSet::new());
         for due in self.queue.due(signers.now) {
             let pending = &self.pending[&due.arrival];
-            let is_reserved = limits.cost_us() < RESERVED_US && due.queue_us < QUANTUM_US;
+            let is_reserved = match due.queue_us < QUANTUM_US {
+                true => limits.cost_us() < RESERVED_US,
+                false => {
+                    limits.cost_us() < RESERVED_FOR_BACKLOGS_US
+                        && in_flight.of(pending.owner) < QUANTUM_US
+                }
+            };
             if proposed.contains(&pending.fingerprint)
                 || !(is_reserved || in_flight.has_room(pending.owner))
                 || passed_over.contains(&pending.owner)

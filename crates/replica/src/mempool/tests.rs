@@ -363,6 +363,23 @@ fn hostile_leaders_that_keep_the_window_full_keep_no_small_update_out() {
 }
 
 #[test]
+fn hostile_leaders_that_keep_the_window_full_keep_no_large_update_and_no_backlog_out() {
+    let log = Log::serving(1, 1);
+    let backlog = Vec::from_iter((0..100).map(|id| ordinary(&log, 2, id)));
+    for waiting in [vec![padded(&log, (2, 0), 60, 16_000)], backlog] {
+        let mut pool = Pool::default();
+        let (id, cost_us) = (request(&ordinary(&log, 99, 0)).id(), Block::MAX_SIGNER_COST_US);
+        let stuffing = |owner| Decided { id, owner: Owner(owner), cost_us, is_saved: true };
+        (1..=2).for_each(|height| pool.executed(height, &[11, 12, 13].map(stuffing), START));
+        waiting.iter().for_each(|update| wait_from(&mut pool, 2, update, START));
+        let small = wait(&mut pool, 3, ordinary(&log, 3, 0));
+        let chosen = choose(&mut pool, &log, &[], 400);
+        assert!(chosen.contains(&waiting[0]), "it is kept out for as long as they like");
+        assert!(chosen.contains(&small));
+    }
+}
+
+#[test]
 fn a_voter_lets_a_few_forgeries_pass_and_not_hundreds() {
     let mut log = Log::serving(1, 1);
     let genuine = Vec::from_iter((0..300).map(|id| padded(&log, (1, id), 60, 0)));
