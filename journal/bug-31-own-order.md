@@ -10,24 +10,29 @@ Now a connection has one queue, and an update that is passed on takes along its 
 **The cause with a hostile site.** Nothing in a signed update says what came before it, and the site had both.
 
 **The fix.** It does not get both. An update is shown to no site that may be hostile until the earlier ones that it *overlaps* have their outcomes. Two updates overlap if a name in one is at or below a name in the other, prerequisites included.
+An address that is added overlaps its whole delegation, since that has room for only 52. And at a site, an update that may not fit its registrar's quota, beside the connection's other open ones, overlaps all.
 One module, `server/src/sequencer.rs`, applies that rule at each place that the sender can trust:
 
 - **The client library**, for all updates of one `Client`. `septet update` has always waited for each outcome.
 - **A guard**, for each TCP connection. That covers stock clients with SIG(0), with TSIG or with neither.
 - **A site**, for each TCP connection, unless the update asks for a signed verdict and so says that it goes to all sites. A client that sends to one honest site is so safe from the other six.
 
-If the earlier update ends without an outcome, one that is waiting for it is not sent, and gets SERVFAIL too. A signed sequence number would cost less time, but stock clients cannot add one, and a guard cannot add one to their SIG(0).
+If the earlier update ends without an outcome, one that overlaps it is not sent, and gets SERVFAIL too ([bug 103](bug-103-passed-after-servfail.md)). A signed sequence number would cost less time, but stock clients cannot add one, and a guard cannot add one to their SIG(0).
 
 **What cannot be had.** A sender that itself hands a hostile site two open updates, whose bytes carry no order, cannot be protected. Let it send A and then B to all sites, and let site 7 have them first. Site 7 passes on only B.
 The other sites now see exactly what they would if site 7 were honest, and a stock client had sent it B alone. That B must be saved, and nothing bounds how late A reaches them. So voters that refused what contradicts the order they saw would not help either.
-Such a sender must wait for the first outcome, or go through a guard. `known_bug_31_a_hostile_leader_can_reverse_two_updates_that_are_under_way_together` and `known_bug_31_a_hostile_site_need_not_lead_to_reverse_two_updates` show it.
+That argument holds for a stock update, which may have been sent to one site. One that asks for a signed verdict says that it goes to all, so voters could demand that three sites have had it from its sender, with nothing open before it.
+That would cost every update another round, and was not tried. Such a sender must wait for the first outcome, or go through a guard. `known_bug_31_a_hostile_leader_can_reverse_two_updates_that_are_under_way_together` and `known_bug_31_a_hostile_site_need_not_lead_to_reverse_two_updates` show it.
 
-**What else is left.** Updates that do not overlap can still change places. They then give the same zone and the same verdicts, unless one makes room for the other in a full quota or among a delegation's 52 glue records.
-Closing that would allow a connection one update in each round of ordering. `known_bug_31_an_update_that_needs_the_room_of_another_name_does_not_wait_for_it` shows it.
-And an update that was answered SERVFAIL has lost its place: those that were not yet waiting for it can pass it.
+**What else is left.** Updates that do not overlap can still change places, and one can take effect while an earlier one has no outcome. They give the same zone and the same verdicts in any order, with two exceptions.
+A guard and the client library do not know how full a quota is, so there a hostile site can choose which update it refuses. And an update that reads 256 kB of large delegations can be refused or not for a few bytes of another's.
+Holding all updates back would allow a connection seven a second at 25 ms, where 2,000 are promised. Giving no verdict at a full quota would still let the later of two additions take the last room.
+What remains to try is a signed word in each verdict that the quota is far from full. `known_bug_31_an_update_that_needs_the_quota_of_another_name_does_not_wait_for_it` shows the first exception.
 
 **The tests.** For honest sites: `a_connections_updates_keep_their_order_when_its_first_is_saved` and `gossip_lets_no_update_pass_an_earlier_one_of_its_registrar`.
-For hostile ones: `no_peer_is_shown_an_update_while_...` in the server, and `no_site_is_shown_an_update_while_...` for the client and for the guard. Each failed without its fix.
+For hostile ones: `no_peer_is_shown_an_update_while_...` in the server, and `no_site_is_shown_an_update_while_...` for the client and for the guard. Each failed without its fix, and a reviewer has seen those three fail again.
+`an_update_that_adds_glue_keeps_its_order_with_all_others_of_its_delegation` and `an_update_that_may_not_fit_its_quota_keeps_its_order_with_those_of_all_names` failed without their rules too.
 
-**The cost.** Updates that overlap take one round of ordering each, which is 20 to 30 ms between near sites and about 150 ms at 25 ms. The 2 s count from an update's turn. At a site the rest of the connection waits behind it.
+**The cost.** Updates that overlap take one round of ordering each, which is 20 to 30 ms between near sites and about 150 ms at 25 ms. The 2 s count from an update's turn, which is [bug 102](bug-102-one-name-one-round.md). At a site the rest of the connection waits behind it.
+A site allows some 13 kB of the quota for each ordinary update that is open, so a connection slows to one update a round as its quota fills. Below a label such as `co`, glue that is added without its NS waits for all others below that label.
 `own-order.py` sends chains of 1,000 such updates, and each now takes a minute on a busy machine. Three of its 120 rounds were run, and kept their order. No format has changed.

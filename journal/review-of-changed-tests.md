@@ -45,3 +45,17 @@ Each of the twelve has a successor.
 | `it_takes_five_sites_to_make_the_client_give_up_an_attempt_in_a_race` | `no_number_of_sites_that_say_servfail_makes_the_client_give_up` | Stricter. The old one pinned bug 56. |
 | `the_losers_of_a_race_stay_out_of_the_log_and_get_no_receipt`, `while_the_signers_are_behind_only_hopeless_attempts_are_turned_away`, `an_attempt_waits_for_the_deletion_of_its_name_but_not_for_long_nor_against_a_peer` | `every_loser_of_a_race_is_refused_for_good_even_while_the_signers_are_behind`, `in_a_race_beside_paused_sites_…` | As strict. The old ones pinned the shortcuts of bug 56, which are gone. |
 | `updates_beyond_the_budget_get_servfail_until_there_is_room` | `waiting_updates_keep_no_message_and_take_no_room_from_another_connection`, `registrars_that_fill_the_pool_together_…` | As strict. The shared budget was bug 44. |
+
+## Tests that the later fixes of bugs 31, 52, 56 and 57 changed
+
+A second reviewer, who wrote none of those changes, read these and ran them. The exceptions are the lab's loads, which were only read.
+
+| Test | Verdict |
+|---|---|
+| `one_site_cannot_grow_the_zone_beyond_the_memory_of_the_others` | It tries 5 times, where the expected failure tried 20. It still fails within 4 s without the voters' rule, and asks for two recoveries besides. |
+| `one_lap_in_small_versions_makes_up_for_any_outage` | As strict. Its blocks are now 250 ms apart, which gives the largest steps, and its limits are the same. |
+| `an_overload_makes_blocks_small_and_then_the_queue_short_until_it_is_over` | As strict. A full block has 15 updates in place of 30, and the counts are still exact. |
+| `voters_accept_no_more_work_…`, `updates_do_not_wait_long_behind_…` | As strict. They are the expected failures with the same assertions. |
+| Three tests of the client and five loads of the lab that now send `unordered` | As strict, since that keeps their load as it was. But no load then meets the holding back, which hid [bug 102](bug-102-one-name-one-round.md). |
+| `a_connection_outside_the_rush_waits_behind_few_of_it` | **Weaker by accident.** Its limit now binds every wait, but with no queue for the rush it still passed 5 times in 15. *Since mended by a second test.* |
+| `racers_get_their_turns_…`, `no_attempt_in_a_race_of_400_…`, `only_the_refused_are_in_a_rush_…` | As strict for what is left. Their assertions on rests and seats went with those. In the first the thread is never idle, so only its count of turns can fail. |

@@ -39,7 +39,8 @@ const SIGN_AGAIN: Duration = Duration::from_millis(750);
 ///
 /// Updates of the same name, or of names above and below each other, take effect in the order in which
 /// their submissions were first polled: the later is sent only when the earlier has its outcome.
-/// If that stays unknown, the later is not sent, and its outcome is unknown too.
+/// If that stays unknown, the later is not sent, and its outcome is unknown too. A submission that
+/// begins after the earlier one has returned is not held back.
 #[derive(Clone)]
 pub struct Client {
     links: Arc<[(Site, Link)]>,

@@ -28,6 +28,8 @@ use crate::{Slot, respond};
 const OVERHEAD_BYTES: usize = 1024;
 /// A connection is not read while its unchecked updates cost this much.
 const MAX_UNCHECKED_BYTES: usize = 48 << 10;
+/// More of one connection get SERVFAIL. Pausing instead would make queries wait behind them.
+const MAX_WAITING_UPDATES: usize = 16_384;
 /// After a wrong signature, so that a few connections cannot waste a core.
 const REST_AFTER_FORGERY: Duration = Duration::from_millis(50);
 
@@ -57,6 +59,20 @@ pub trait Updates: Send + Sync + 'static {
     fn is_sent_to_all(&self, _message: &Bytes) -> bool {
         false
     }
+
+    /// What it may take of the quota of the registrar that it names. Nothing if it names none.
+    fn growth(&self, _message: &Bytes) -> Option<Growth> {
+        None
+    }
+}
+
+/// Updates that may not all fit a quota get verdicts that depend on their order, whatever their names.
+#[derive(Clone, Copy)]
+pub struct Growth {
+    /// What an update can add at most.
+    pub most_bytes: i64,
+    /// What is left of the quota, after all updates whose verdicts have been given.
+    pub left_bytes: i64,
 }
 
 /// For a server that only answers queries. It gives this reason.
@@ -91,7 +107,7 @@ pub const BUSY: &str = "too many updates are waiting: send the same bytes again 
 
 /// The reason given with SERVFAIL to an update that was [held back](Sequencer) and never passed on.
 pub const BEHIND_UNKNOWN: &str =
-    "an earlier update of the same name has no outcome: send both again, in their order";
+    "an earlier update that it must follow has no outcome: send both again, in their order";
 
 /// The reason given with SERVFAIL to a forgery that is dated ahead: its key may yet be admitted.
 pub const KEY_MAY_COME: &str =
@@ -136,6 +152,7 @@ pub struct Intake<To> {
     /// Rung once for each update in the lobby, which bounds it.
     bell: mpsc::UnboundedSender<()>,
     unchecked: Arc<Unchecked<To>>,
+    sequencer: Sequencer,
 }
 
 /// What is in a queue.
@@ -160,13 +177,19 @@ pub struct Clerk<To> {
     bell: mpsc::UnboundedReceiver<()>,
     updates: Arc<dyn Updates>,
     unchecked: Arc<Unchecked<To>>,
-    /// All three are None if it serves many senders, whom it cannot make wait for one.
+    /// Both are None if it serves many senders, whom it cannot make wait for one.
     standing: Option<Standing>,
-    sequencer: Option<Sequencer>,
     slot: Option<Arc<Slot>>,
+    /// Unused in that case.
+    sequencer: Sequencer,
+    /// What the updates that have a place in it can add to the zone at most.
+    open_growth_bytes: i64,
     /// Its one sender's last verdict was for a genuine update that nobody had brought before.
     is_proven: bool,
 }
+
+/// An update's place, and what the update can add to the zone at most.
+type InOrder = (Place, i64);
 
 /// What is known of an update as soon as it has been submitted.
 #[derive(PartialEq)]
@@ -187,9 +210,28 @@ impl<To> Intake<To> {
             bytes: AtomicUsize::new(0),
             shrunk: Notify::new(),
         });
-        let intake = Intake { bell: sender, unchecked: unchecked.clone() };
-        let (standing, sequencer, slot, is_proven) = Default::default();
-        (intake, Clerk { bell: receiver, updates, unchecked, standing, sequencer, slot, is_proven })
+        let (sequencer, bell) = (Sequencer::of_connection(), receiver);
+        let intake =
+            Intake { bell: sender, unchecked: unchecked.clone(), sequencer: sequencer.clone() };
+        let (standing, slot, open_growth_bytes, is_proven) = Default::default();
+        (
+            intake,
+            Clerk {
+                bell,
+                updates,
+                unchecked,
+                standing,
+                slot,
+                sequencer,
+                open_growth_bytes,
+                is_proven,
+            },
+        )
+    }
+
+    /// See [`Sequencer::is_spent`]. It changes only just before a reply is delivered.
+    pub fn is_spent(&self) -> bool {
+        self.sequencer.is_spent()
     }
 
     /// Whether a sender that can be made to wait should be.
@@ -219,23 +261,23 @@ impl<To> Clerk<To> {
 
     /// The part of that which needs no listener.
     pub(crate) fn in_rush(self, rush: &Rush) -> Self {
-        Self { standing: Some(rush.standing()), sequencer: Some(Sequencer::default()), ..self }
+        Self { standing: Some(rush.standing()), ..self }
     }
 
     /// Passes each reply to `deliver` as soon as its verdict is in.
     pub async fn run(mut self, mut deliver: impl FnMut(To, Vec<u8>)) {
         let (mut verdicts, mut rest) = (FuturesUnordered::new(), None);
         // The next update, until its turn has come. No later one passes it.
-        let mut next: Option<(Waiting<To>, Option<Place>)> = None;
+        let mut next: Option<(Waiting<To>, Option<InOrder>)> = None;
         loop {
-            let place = next.as_ref().and_then(|(_, place)| place.as_ref());
+            let place = next.as_ref().and_then(|(_, place)| place.as_ref()).map(|it| &it.0);
             let is_resting = Option::is_some(&rest);
             tokio::select! {
                 biased;
                 Some((waiting, (verdict, was_first), is_taken, place)) = verdicts.next() => {
                     let Waiting::<To> { message, from, to } = waiting;
                     let Verdict { rcode, .. } = verdict;
-                    Option::into_iter(place).for_each(|it: Place| it.leave(rcode != Rcode::SERVFAIL));
+                    self.leave(place, rcode != Rcode::SERVFAIL);
                     self.slot.iter().filter(|_| is_taken).for_each(|it| it.update_decided());
                     // Being turned away says nothing against a sender, and must stay cheap.
                     let stays_proven = self.is_proven && Verdict::lacks_room(&verdict);
@@ -254,10 +296,14 @@ impl<To> Clerk<To> {
                 }
                 may_go = OptionFuture::from(place.map(Place::turn)), if next.is_some() => {
                     let (waiting, place) = next.take().expect("it has waited");
-                    if may_go == Some(false) {
-                        let reason = Some((0, BEHIND_UNKNOWN.into()));
+                    let is_full = self.standing.is_some() && verdicts.len() >= MAX_WAITING_UPDATES;
+                    if may_go == Some(false) || is_full {
+                        self.leave(place, false);
+                        let (code, why) = if is_full { (BUSY_ERROR, BUSY) } else { (0, BEHIND_UNKNOWN) };
+                        let reason = Some((code, why.into()));
                         let verdict = Verdict { rcode: Rcode::SERVFAIL, reason, option: None };
                         deliver(waiting.to, respond::to_update(&waiting.message, &verdict));
+                        end_turn_if_long().await;
                         continue;
                     }
                     let (verdict, submission) = self.submit(&waiting.message);
@@ -272,9 +318,23 @@ impl<To> Clerk<To> {
         }
     }
 
-    fn place_of(&self, message: &Bytes) -> Option<Place> {
-        let sequencer = self.sequencer.as_ref().filter(|_| !self.updates.is_sent_to_all(message));
-        sequencer.map(|it| it.enter(message))
+    /// An update that may not fit its quota goes alone.
+    fn place_of(&mut self, message: &Bytes) -> Option<InOrder> {
+        (self.standing.is_some() && !self.updates.is_sent_to_all(message)).then_some(())?;
+        let growth = self.updates.growth(message);
+        let most_bytes = growth.map_or(0, |it| it.most_bytes);
+        self.open_growth_bytes += most_bytes;
+        match growth.is_some_and(|it| it.left_bytes < self.open_growth_bytes) {
+            true => Some((self.sequencer.enter_alone(message), most_bytes)),
+            false => Some((self.sequencer.enter(message), most_bytes)),
+        }
+    }
+
+    fn leave(&mut self, place: Option<InOrder>, has_outcome: bool) {
+        if let Some((place, most_bytes)) = place {
+            self.open_growth_bytes -= most_bytes;
+            place.leave(has_outcome);
+        }
     }
 
     /// A proven sender is believed until a verdict shows otherwise, which takes one batch at most.
@@ -363,13 +423,34 @@ mod tests {
             self.send(sender).unwrap();
             rcode.map(|it| Verdict { rcode: it.unwrap(), reason: None, option: None }).boxed()
         }
+
+        /// The quota has room for three small updates.
+        fn growth(&self, _: &Bytes) -> Option<Growth> {
+            Some(Growth { most_bytes: 1, left_bytes: 3 })
+        }
+    }
+
+    #[test]
+    fn an_update_that_may_not_fit_its_quota_keeps_its_order_with_those_of_all_names() {
+        let (site, mut shown) = mpsc::unbounded_channel::<oneshot::Sender<Rcode>>();
+        let (intake, clerk) = Intake::new(Arc::new(site), Networks::default());
+        for name in ["a", "b", "c", "d", "e", "f"] {
+            assert!(intake.offer(&deleting(&[name]), [0; 4].into(), ()));
+        }
+        let mut clerk = Box::pin(clerk.in_rush(&Rush::default()).run(|(), _| ()));
+        let round = |()| {
+            (0..10).for_each(|_| assert!(clerk.as_mut().now_or_never().is_none()));
+            let open = std::iter::from_fn(|| shown.try_recv().ok());
+            open.map(|it| it.send(Rcode::NOERROR).unwrap()).count()
+        };
+        assert_eq!([(); 3].map(round), [3, 1, 2]);
     }
 
     #[test]
     fn no_peer_is_shown_an_update_while_an_earlier_one_of_its_name_and_connection_is_open() {
         let (site, mut shown) = mpsc::unbounded_channel::<oneshot::Sender<Rcode>>();
         let (intake, clerk) = Intake::new(Arc::new(site), Networks::default());
-        for (number, name) in ["ink", "pen", "Ink", "INK"].into_iter().enumerate() {
+        for (number, name) in ["ink", "pen", "Ink", "INK", "iNK"].into_iter().enumerate() {
             assert!(intake.offer(&deleting(&[name]), [0; 4].into(), number));
         }
         let mut replies = Vec::new();
@@ -383,9 +464,9 @@ mod tests {
         first.send(Rcode::YXDOMAIN).unwrap();
         let [second] = take().try_into().unwrap();
         second.send(Rcode::SERVFAIL).unwrap();
-        assert!(take().is_empty());
+        assert!(take().is_empty(), "an update has passed two that have no outcome");
         drop(clerk);
-        assert_eq!(replies, [(0, 6), (2, 2), (3, 2)]);
+        assert_eq!(replies, [(0, 6), (2, 2), (3, 2), (4, 2)]);
     }
 
     #[tokio::test]

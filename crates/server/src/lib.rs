@@ -47,7 +47,8 @@ use crate::front::Front;
 pub use crate::hatch::{Entrance, Hatch, Porter, Unserved};
 use crate::intake::Intake;
 pub use crate::intake::{
-    BEHIND_UNKNOWN, BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Updates, Verdict,
+    BEHIND_UNKNOWN, BUSY, BUSY_ERROR, Growth, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Updates,
+    Verdict,
 };
 pub use crate::listener::{Capacity, Listener, Slot, source_of};
 pub use crate::respond::{OUTAGE, Response, Wait};

@@ -141,6 +141,17 @@ mod tests {
 
     #[tokio::test]
     async fn a_connection_outside_the_rush_waits_behind_few_of_it() {
+        expect_short_waits(0).await;
+    }
+
+    /// In one fair queue with the racers, it would wait for all of them after each turn.
+    #[tokio::test]
+    async fn a_connection_with_real_work_waits_behind_few_of_the_rush() {
+        expect_short_waits(4).await;
+    }
+
+    /// For a connection that checks so many `signatures` in each turn, beside 2,000 racers.
+    async fn expect_short_waits(signatures: usize) {
         let (rush, turns, attempts) =
             (Rush::default(), Turns::new(2), Arc::new(AtomicUsize::new(0)));
         for source in 1..=2_000 {
@@ -154,6 +165,7 @@ mod tests {
         let other = async move {
             let mut waits = Vec::new();
             for _ in 0..100 {
+                (0..signatures).for_each(|_| drop(Refuser.submit(Bytes::new())));
                 end_turn().await;
                 waits.push(attempts.swap(0, Relaxed));
             }

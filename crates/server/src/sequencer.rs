@@ -3,11 +3,18 @@
 //! A signed update does not say what came before it, so a site that has two can have either executed
 //! first. **Rule:** an update is shown to no site that may be hostile until the earlier ones that it
 //! *overlaps* have their outcomes. Two overlap if a name in one is at or below a name in the other.
+//! An address that is added also overlaps all of its delegation, whose glue is limited.
+//!
+//! The sender at the far end of a connection may have sent more before it learns that an update has
+//! no outcome. So such an update keeps its names until the same bytes come again. **Rule:** a
+//! connection that has refused an update for that is [spent](Sequencer::is_spent), and is closed.
+//! So nothing is held back for good, even behind an update that has expired.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
+use domain::base::iana::{Class, Rtype};
 use tokio::sync::SetOnce;
 
 /// Deeper names count as their ancestor at this depth below the zone, which only costs time.
@@ -16,6 +23,8 @@ const DEPTH: usize = 4;
 const MAX_RECORDS: usize = 1024;
 const MAX_STEPS: usize = 32 * 1024;
 const HEADER_BYTES: usize = 12;
+/// A connection is also spent when its updates without an outcome keep more names than this.
+const MAX_KEPT_NAMES: usize = 1024;
 
 /// Hashes of a name's labels from the zone down, and then zeros. So those below it follow it.
 type Path = [u32; DEPTH];
@@ -36,6 +45,11 @@ struct Table {
     /// By a hash of the whole message.
     by_message: HashMap<u64, Weak<Entry>>,
     count: u64,
+    /// The numbers and names of the updates that ended without an outcome, by the same hash. None
+    /// if the sender learns of that at once.
+    kept: Option<HashMap<u64, (u64, Vec<Path>)>>,
+    kept_names: usize,
+    has_refused: bool,
 }
 
 /// One update's place in that order, which its copies share. Dropping the last says that its outcome
@@ -52,17 +66,40 @@ struct Entry {
 }
 
 impl Sequencer {
+    /// For a sender at the far end of a connection.
+    pub fn of_connection() -> Self {
+        let table = Table { kept: Some(HashMap::new()), ..Table::default() };
+        Self { table: Arc::new(Mutex::new(table)), ..Self::default() }
+    }
+
+    /// Whether the connection should be read no more, and closed once all that was read is answered.
+    pub fn is_spent(&self) -> bool {
+        let table = lock(&self.table);
+        table.has_refused || table.kept_names > MAX_KEPT_NAMES
+    }
+
     /// Puts `message` behind all so far. Anything but a well-framed UPDATE overlaps nothing.
     pub fn enter(&self, message: &[u8]) -> Place {
-        let Some(mut paths) = self.paths(message).filter(|paths| !paths.is_empty()) else {
-            return Place(None);
-        };
+        let paths = self.paths(message).filter(|paths| !paths.is_empty());
+        paths.map_or(Place(None), |paths| self.enter_at(message, paths))
+    }
+
+    /// The same for an update that overlaps all others.
+    pub(crate) fn enter_alone(&self, message: &[u8]) -> Place {
+        self.enter_at(message, vec![Path::default()])
+    }
+
+    fn enter_at(&self, message: &[u8], mut paths: Vec<Path>) -> Place {
         paths.sort_unstable();
         paths.dedup();
         let (message, end) = (self.hasher.hash_one(message), End::default());
         let table = &mut *lock(&self.table);
         if let Some(original) = table.by_message.get(&message).and_then(Weak::upgrade) {
             return Place(Some(original));
+        }
+        if let Some((number, paths)) = table.kept.as_mut().and_then(|it| it.remove(&message)) {
+            table.kept_names -= paths.len();
+            table.close(number, &paths);
         }
         let mut earlier = Vec::from_iter(paths.iter().flat_map(|it| table.last_overlapping(*it)));
         earlier.sort_unstable_by_key(Arc::as_ptr);
@@ -85,15 +122,31 @@ impl Sequencer {
         let (mut labels, mut steps_left) = (Vec::new(), MAX_STEPS);
         let mut at = read_name(message, HEADER_BYTES, &mut labels, &mut steps_left)? + 4;
         let zone_labels = labels.len();
-        let path = |_| {
-            at = read_name(message, at, &mut labels, &mut steps_left)? + 10;
-            at += usize::from(u16_at(at - 2)?);
+        let (mut paths, mut cuts, mut glue) = (Vec::new(), BTreeSet::new(), Vec::new());
+        for index in 0..records {
+            at = read_name(message, at, &mut labels, &mut steps_left)?;
+            let (rtype, class) = (Rtype::from_int(u16_at(at)?), Class::from_int(u16_at(at + 2)?));
+            at += 10 + usize::from(u16_at(at + 8)?);
             let below_zone = labels.iter().rev().skip(zone_labels);
             let mut hashes = below_zone.map(|it| self.hasher.hash_one(it.to_ascii_lowercase()));
-            Some(std::array::from_fn(|_| hashes.next().map_or(0, |hash| (hash as u32).max(1))))
-        };
-        (0..records).map(path).collect()
+            let path = std::array::from_fn(|_| hashes.next().map_or(0, |it| (it as u32).max(1)));
+            match (index >= u16_at(6)?.into() && class == Class::IN).then_some(rtype) {
+                Some(Rtype::NS) => drop(cuts.insert(path)),
+                Some(Rtype::A | Rtype::AAAA) => glue.push(path),
+                _ => {}
+            }
+            paths.push(path);
+        }
+        // Unless the update shows where the delegation begins, that may be just below the zone.
+        glue.retain(|path| !(1..=DEPTH).any(|depth| cuts.contains(&cut(*path, depth, 0))));
+        paths.extend(glue.into_iter().map(|path| cut(path, 1, 0)));
+        Some(paths)
     }
+}
+
+/// The first labels of `path`, and then `fill`.
+fn cut(path: Path, depth: usize, fill: u32) -> Path {
+    std::array::from_fn(|k| if k < depth { path[k] } else { fill })
 }
 
 /// Reads the name at `at` into `labels`, and gives the offset at which it ends.
@@ -126,13 +179,16 @@ impl Table {
     /// The last update for each name at, above or below `path`. It waits for the others in turn.
     fn last_overlapping(&self, path: Path) -> impl Iterator<Item = End> {
         let depth = path.iter().take_while(|label| **label != 0).count();
-        let cut =
-            move |depth, fill| std::array::from_fn(|k| if k < depth { path[k] } else { fill });
+        let cut = move |depth, fill| cut(path, depth, fill);
         let last = |from: Path, to: (Path, u64)| self.open.range((from, 0)..to).next_back();
         let above = (0..depth).filter_map(move |it| last(cut(it, 0), (cut(it, 0), u64::MAX)));
         let lowest = last(path, (cut(depth, u32::MAX), u64::MAX));
         let below = std::iter::successors(lowest, move |((name, _), _)| last(path, (*name, 0)));
         above.chain(below).map(|(_, end)| end.clone())
+    }
+
+    fn close(&mut self, number: u64, paths: &[Path]) {
+        paths.iter().for_each(|path| drop(self.open.remove(&(*path, number))));
     }
 }
 
@@ -140,8 +196,10 @@ impl Place {
     /// Waits until the update may be sent. False if it may not, because it could pass an earlier
     /// one whose outcome has stayed unknown.
     pub async fn turn(&self) -> bool {
-        for end in self.0.iter().flat_map(|entry| &entry.earlier) {
+        let Some(entry) = &self.0 else { return true };
+        for end in &entry.earlier {
             if !*end.wait().await {
+                lock(&entry.table).has_refused = true;
                 return false;
             }
         }
@@ -157,9 +215,15 @@ impl Place {
 impl Drop for Entry {
     fn drop(&mut self) {
         let table = &mut *lock(&self.table);
-        self.paths.iter().for_each(|path| drop(table.open.remove(&(*path, self.number))));
         table.by_message.remove(&self.message);
-        let _has_an_outcome = self.end.set(false);
+        let lacks_outcome = self.end.set(false).is_ok();
+        match table.kept.as_mut().filter(|_| lacks_outcome) {
+            Some(kept) => {
+                table.kept_names += self.paths.len();
+                kept.insert(self.message, (self.number, std::mem::take(&mut self.paths)));
+            }
+            None => table.close(self.number, &self.paths),
+        }
     }
 }
 
@@ -225,15 +289,79 @@ pub(crate) mod tests {
         assert_eq!(last.turn().now_or_never(), Some(false));
     }
 
-    /// With 52 glue records under `ink`, a hostile site that has both can have the second refused.
+    /// The same, but it adds records of these types.
+    fn adding(records: &[(&str, Rtype)]) -> Vec<u8> {
+        let mut message = deleting(&[]);
+        message[9] = records.len() as u8;
+        for (name, rtype) in records {
+            let record = deleting(&[name]).split_off(deleting(&[]).len());
+            message.extend(&record[..record.len() - 10]);
+            message.extend([rtype.to_int(), 1, 0, 60, 0].map(u16::to_be_bytes).as_flattened());
+        }
+        message
+    }
+
+    fn overlap(one: &[u8], other: &[u8]) -> bool {
+        let sequencer = Sequencer::default();
+        let [_first, second] = [one, other].map(|it| sequencer.enter(it));
+        second.turn().now_or_never().is_none()
+    }
+
+    /// With 52 glue records under `ink`, a hostile site that had both could have the wrong one refused.
+    #[test]
+    fn an_update_that_adds_glue_keeps_its_order_with_all_others_of_its_delegation() {
+        let glue = adding(&[("a.ns2.ink", Rtype::A)]);
+        for other in [deleting(&["ns1.ink"]), adding(&[("ns3.ink", Rtype::AAAA)])] {
+            assert!(overlap(&other, &glue) && overlap(&glue, &other), "a hostile site has both");
+        }
+        assert!(!overlap(&glue, &deleting(&["ns1.pen"])));
+        let whole = adding(&[("ns.ink.co", Rtype::A), ("ink.co", Rtype::NS)]);
+        assert!(overlap(&whole, &deleting(&["ns2.ink.co"])));
+        assert!(!overlap(&whole, &deleting(&["pen.co"])));
+    }
+
+    /// A guard and the client library use it in this way, since they do not know how full a quota is.
     #[test]
     #[should_panic(expected = "a hostile site can have both")]
-    fn known_bug_31_an_update_that_needs_the_room_of_another_name_does_not_wait_for_it() {
-        let sequencer = Sequencer::default();
-        let mut adding = deleting(&["ns2.ink"]);
-        adding.splice(adding.len() - 10.., *b"\0\x01\0\x01\0\0\0\x3c\0\x04\xc0\0\x02\x01");
-        let [_first, second] = [deleting(&["ns1.ink"]), adding].map(|it| sequencer.enter(&it));
-        assert!(second.turn().now_or_never().is_none(), "a hostile site can have both");
+    fn known_bug_31_an_update_that_needs_the_quota_of_another_name_does_not_wait_for_it() {
+        let is_held = overlap(&deleting(&["ink"]), &adding(&[("pen", Rtype::NS)]));
+        assert!(is_held, "a hostile site can have both");
+    }
+
+    /// A round of ordering takes 150 ms between sites that are 25 ms apart.
+    #[test]
+    #[should_panic(expected = "the last attempt takes")]
+    fn known_bug_102_attempts_of_one_sender_on_one_name_take_a_round_each() {
+        let (sequencer, mut rounds) = (Sequencer::default(), 0);
+        let attempt = |id: u8| sequencer.enter(&[&[id], &deleting(&["ink"])[1..]].concat());
+        let mut open = Vec::from_iter((0..20).map(attempt));
+        while !open.is_empty() {
+            let going = open.extract_if(.., |it| it.turn().now_or_never().is_some());
+            Vec::from_iter(going).into_iter().for_each(|it| it.leave(true));
+            rounds += 1;
+        }
+        assert!(150 * rounds <= 2_000, "the last attempt takes {rounds} rounds");
+    }
+
+    #[test]
+    fn an_update_without_an_outcome_keeps_its_names_until_it_comes_again() {
+        let sequencer = Sequencer::of_connection();
+        let play = |name, has_outcome| {
+            let place = sequencer.enter(&deleting(&[name]));
+            let may_go = place.turn().now_or_never().unwrap();
+            place.leave(may_go && has_outcome);
+            may_go
+        };
+        assert!(play("ink", false) && play("pen", true) && play("ink", true) && play("Ink", false));
+        assert!(!sequencer.is_spent());
+        assert!(!play("INK", true) && sequencer.is_spent());
+
+        let sequencer = Sequencer::of_connection();
+        for number in 0..=MAX_KEPT_NAMES {
+            assert!(!sequencer.is_spent());
+            drop(sequencer.enter(&deleting(&[&number.to_string()])));
+        }
+        assert!(sequencer.is_spent());
     }
 
     #[test]

@@ -25,6 +25,8 @@ const SPARE_TCP_PLACES: usize = 1_024;
 const MAX_PIPELINED: usize = 32;
 /// For a whole message to come in, or to go out (RFC 7766 section 6.2.3).
 const TCP_IDLE: Duration = Duration::from_secs(10);
+/// How long a client has to take its last replies and close.
+const LINGER: Duration = Duration::from_millis(100);
 /// After the system has run out of something.
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -100,8 +102,8 @@ async fn converse(
     spare: &Arc<Semaphore>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let ((reader, mut writer), own) = (stream.into_split(), &Arc::new(Semaphore::new(1)));
-    let messages = stream::unfold(BufReader::new(reader), move |mut reader| async move {
+    let ((mut reader, mut writer), own) = (stream.into_split(), &Arc::new(Semaphore::new(1)));
+    let messages = stream::unfold(BufReader::new(&mut reader), move |mut reader| async move {
         let read = async {
             let mut message = vec![0; reader.read_u16().await?.into()];
             reader.read_exact(&mut message).await.map(|_| message)
@@ -115,7 +117,8 @@ async fn converse(
         };
         Some(((message, place), reader))
     });
-    let sequencer = Sequencer::default();
+    let ((messages, reading), sequencer) =
+        (stream::abortable(messages), Sequencer::of_connection());
     let respond = |(message, place): (Vec<u8>, _)| {
         let in_order = sequencer.enter(&message);
         async move { (respond_in_turn(worker, &message, from, in_order).await, place) }
@@ -126,8 +129,13 @@ async fn converse(
             let frame = [&(reply.len() as u16).to_be_bytes(), &reply[..]].concat();
             timeout(TCP_IDLE, writer.write_all(&frame)).await??;
         }
+        if sequencer.is_spent() {
+            reading.abort();
+        }
     }
-    Ok(())
+    // Closing with input unread would reset the connection, and replies on their way could be lost.
+    drop((replies, writer));
+    timeout(LINGER, tokio::io::copy(&mut reader, &mut tokio::io::sink())).await?.map(drop)
 }
 
 /// No site sees an update before the connection's earlier ones of the same names have their outcomes.

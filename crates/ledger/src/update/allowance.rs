@@ -47,3 +47,9 @@ pub(crate) fn held_bytes(cut: &[u8], origin: &[u8], records_bytes: usize) -> i64
     let leaves: usize = below(cut, origin).map(|name| LEAF_BYTES + name.len()).sum();
     (leaves + records_bytes) as i64
 }
+
+/// A bound on what a message adds to [`held_bytes`]. Each of its `labels`, counted with compression
+/// undone, has up to 64 bytes and may begin the name of a leaf.
+pub(super) fn most_growth_bytes(message_bytes: usize, labels: usize) -> i64 {
+    (message_bytes + labels * (64 + LEAF_BYTES + 255)) as i64
+}

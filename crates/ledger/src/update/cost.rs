@@ -28,14 +28,15 @@ const NAME_US: usize = 200;
 const MAX_NAME_BYTES: usize = 255;
 
 /// The cost of a message of `message_bytes`, whose framing has been checked. `body` is the part
-/// before its SIG(0), and its prerequisites start at `records_start`.
+/// before its SIG(0), and its prerequisites start at `records_start`. Also gives the labels and pointers
+/// in its names.
 pub(super) fn cost_us(
     body: &[u8],
     records_start: usize,
     counts: HeaderCounts,
     message_bytes: usize,
     origin: &Name,
-) -> Result<u32, Refusal> {
+) -> Result<(u32, usize), Refusal> {
     let prerequisites = usize::from(counts.prcount());
     let records = prerequisites + usize::from(counts.upcount());
     let (mut reader, mut names) = (Reader::from_ref(body), Names { body, steps: 0 });
@@ -63,7 +64,7 @@ pub(super) fn cost_us(
         + records * RECORD_US
         + names.steps / LABELS_PER_US
         + changed_names.min(MAX_NAMES) * NAME_US;
-    Ok(cost_us.max(message_bytes * MIN_US_PER_BYTE) as u32)
+    Ok((cost_us.max(message_bytes * MIN_US_PER_BYTE) as u32, names.steps))
 }
 
 /// Follows the names of one message, for at most [`MAX_LABELS`] labels and pointers in all.

@@ -1,7 +1,7 @@
 //! From a stranger's bytes to an update whose signature has been checked.
 
 use super::{
-    Allowance, Refusal,
+    Allowance, Refusal, allowance,
     changes::{self, Edit},
     cost, held_bytes,
     limits::{MAX_MESSAGE_BYTES, MAX_RECORDS},
@@ -52,6 +52,7 @@ struct Parsed {
     sig0: Sig0,
     id: UpdateId,
     cost_us: u32,
+    labels: usize,
 }
 
 impl Request {
@@ -75,9 +76,9 @@ impl Request {
         Refusal::TooLarge.unless(records <= MAX_RECORDS)?;
         Refusal::Unsigned.unless(sig_start.is_some())?;
         let sig0 = Sig0::parse(record)?;
-        let cost_us = cost::cost_us(body, records_start, counts, bytes.len(), origin)?;
+        let (cost_us, labels) = cost::cost_us(body, records_start, counts, bytes.len(), origin)?;
         let id = UpdateId(blake3::derive_key("septet 1 update", &sig0::covered(body, record)));
-        Ok(Self(Arc::new(Parsed { body_bytes: body.len(), bytes, sig0, id, cost_us })))
+        Ok(Self(Arc::new(Parsed { body_bytes: body.len(), bytes, sig0, id, cost_us, labels })))
     }
 
     /// The same for every copy of this update.
@@ -89,6 +90,11 @@ impl Request {
     /// delegations.
     pub fn cost_us(&self) -> u32 {
         self.0.cost_us
+    }
+
+    /// What it can add to its registrar's quota at most.
+    pub fn most_growth_bytes(&self) -> i64 {
+        allowance::most_growth_bytes(self.0.bytes.len(), self.0.labels)
     }
 
     /// The whole message, as it was received.

@@ -353,4 +353,8 @@ impl Updates for Replica {
     fn is_sent_to_all(&self, message: &Bytes) -> bool {
         septet_ledger::update::acknowledgment::asked_for(message).is_some()
     }
+
+    fn growth(&self, message: &Bytes) -> Option<septet_server::Growth> {
+        self.intake.growth(message)
+    }
 }

@@ -28,8 +28,6 @@ pub const READ_BYTES: usize = 4 << 10;
 const PAUSE_OUTPUT_BYTES: usize = 32 << 10;
 /// Verdicts go on arriving during such a pause. A client that leaves this much unread is dropped.
 const MAX_OUTPUT_BYTES: usize = 1 << 20;
-/// More get SERVFAIL. Pausing instead would make queries wait behind them.
-const MAX_WAITING_UPDATES: usize = 16_384;
 /// A connection has this part again of the memory for waiting queries, for when strangers have
 /// filled what all share. By default that is about 50 queries, or 13,000 at a listed address.
 const RESERVE_DIVISOR: usize = 2_048;
@@ -58,7 +56,7 @@ pub async fn serve(
     service: &Service,
     slot: &Arc<Slot>,
 ) -> io::Result<()> {
-    // Bounded by MAX_WAITING_UPDATES.
+    // The clerk bounds the updates that wait for one.
     let (sender, mut verdicts) = mpsc::unbounded_channel();
     let (intake, clerk) = Intake::new(service.updates.clone(), Default::default());
     // A task of its own, so that queries do not wait for signature checks. It ends with this one.
@@ -201,7 +199,7 @@ impl<'a> Connection<'a> {
     /// A server that is stopping reads only the rest of a message, or a connection's first.
     fn wanted_bytes(&self, phase: Phase) -> u64 {
         match phase {
-            _ if !self.more_input => 0,
+            _ if !self.more_input || self.intake.is_spent() => 0,
             Phase::Serving => u64::MAX,
             Phase::Draining if !self.input.is_empty() || !self.had_message => {
                 let length = self.input.first_chunk().map_or(0, |bytes| u16::from_be_bytes(*bytes));
@@ -287,9 +285,7 @@ impl<'a> Connection<'a> {
             Response::Reply(length) => self.output.put(&self.reply[..length]),
             Response::Wait => self.hold(incoming, wait, view, now),
             Response::Update => {
-                if self.waiting_updates < MAX_WAITING_UPDATES
-                    && self.intake.offer(message, self.client, ())
-                {
+                if self.intake.offer(message, self.client, ()) {
                     self.waiting_updates += 1;
                 } else {
                     self.output.put(&intake::busy_reply(message));

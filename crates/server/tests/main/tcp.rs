@@ -30,6 +30,28 @@ fn queries_overtake_thousands_of_updates_and_a_half_closed_client_gets_every_ver
     client.expect_closed();
 }
 
+/// The client sent the second before the first's SERVFAIL reached it, but the second comes later.
+#[test]
+fn no_update_passes_one_of_its_connection_that_has_no_outcome_and_a_new_connection_is_free() {
+    let deleting = |id| {
+        let mut message = update(id);
+        message[9] = 1;
+        [&message, &b"\x03ink\xc0\x0c\0\xff\0\xff\0\0\0\0\0\0"[..]].concat()
+    };
+    let server = Fixture::new(patient());
+    let client = Tcp::to(server.address);
+    client.send(&deleting(1));
+    server.next_update().decide(Rcode::SERVFAIL);
+    assert_eq!(id_and_rcode(&client.receive()), (1, Rcode::SERVFAIL));
+    assert_eq!(id_and_rcode(&client.ask(&deleting(2))), (2, Rcode::SERVFAIL));
+    client.expect_closed();
+
+    let client = Tcp::to(server.address);
+    client.send(&deleting(2));
+    server.next_update().decide(Rcode::NOERROR);
+    assert_eq!(id_and_rcode(&client.receive()), (2, Rcode::NOERROR));
+}
+
 #[test]
 fn a_client_that_closes_long_after_its_update_is_not_waited_for() {
     let server = Fixture::new(patient());

@@ -218,6 +218,27 @@ async fn no_site_is_shown_an_update_while_an_earlier_one_of_its_name_and_connect
     assert_eq!(updates(), 3);
 }
 
+/// The first has expired, and so gets SERVFAIL before the guard has read the second.
+#[tokio::test]
+async fn no_update_passes_one_of_its_connection_that_has_no_outcome_and_a_new_connection_is_free() {
+    let stage = Stage::new(&ALL);
+    let (updates, guard) = (
+        decide(&stage, |_| SAVED),
+        start_guard(stage.ports().collect(), Mode::Fresh, in_memory(&stage)),
+    );
+    let (expired, later) = (sign(Duration::ZERO), sign(Duration::from_secs(60)));
+    let ask = async |stream: &mut tokio::net::TcpStream, update: &[u8]| {
+        stream.write_all(&[&(update.len() as u16).to_be_bytes(), update].concat()).await.unwrap();
+        receive(stream).await.unwrap()[3] & 0xf
+    };
+    let mut stream = connect(&guard, 1).await;
+    assert_eq!(ask(&mut stream, expired.bytes()).await, 2);
+    assert_eq!((ask(&mut stream, later.bytes()).await, updates()), (2, 0), "it has passed");
+    let end = tokio::time::timeout(Duration::from_secs(5), receive(&mut stream));
+    assert_eq!(end.await, Ok(None));
+    assert_eq!(ask(&mut connect(&guard, 1).await, later.bytes()).await, 0);
+}
+
 #[tokio::test]
 async fn an_update_that_is_signed_for_a_few_seconds_is_relayed() {
     let stage = Stage::new(&ALL);

@@ -1,0 +1,12 @@
+# Bug 102: one sender's updates of one name take a round each
+
+**This is open. It is the price of [bug 31](bug-31-own-order.md)'s fix, and no cure was tried.**
+
+**How it shows.** A registrar sends twenty attempts on one name at once, through one `Client`, or on one connection to a guard or a site. At 25 ms between sites the last has its verdict after 3 s, and 2 s are promised for every attempt in a race.
+Nobody else waits, and no verdict is wrong.
+
+**Cause.** A hostile site that has two of them can reverse them, so each is held back until the one before has its outcome. The race tests do not show it, since their registrars send unordered.
+
+**What protects you.** Attempts whose order does not matter can go on several connections, or through `Client::unordered`. A cure would put the order on the log before the updates are shown, which is a new protocol.
+
+**Test.** server: `known_bug_102_attempts_of_one_sender_on_one_name_take_a_round_each`, which is expected to fail. It counts the rounds.
