@@ -35,7 +35,7 @@ that a saved update needs, and so lists it or holds it back. That argument uses 
 | A pledge allows the release of all that it lists | "I release nothing more" would keep three stalled sites stalled for good |
 | Blocks are executed, and not only read for names | A registrar could otherwise darken any name in the next outage, by sending updates for it that are refused. Each is executed once, and one with a date that no voter could accept is passed over |
 | While the serial is in doubt, a denial goes without its SOA | The old serial would break P3, and under load the serial is in doubt in almost every outage. Refusing would fail the DS query of every unsigned delegation |
-| The serial is shown once as many pledges have it sealed | One of any five sites has then fenced it, so no lease yields a lower one. Whether it was released is forgotten in a crash |
+| The serial is shown once as many pledges have had it sealed [for half a second](bug-90-serial-falls-after-an-outage-shows-it.md) | One of any five sites has then fenced it, and its earlier grants have run out, so no lease yields a lower one. Whether it was released is forgotten in a crash |
 
 ## A feigned outage
 
@@ -50,22 +50,26 @@ An independent reviewer read the first rule with two hostile sites in mind, and 
 and that a backlog was executed again for each new block (`each_unsealed_block_is_executed_once_and_changes_what_it_did_in_the_log`, which counted 215 executions of 26 blocks before).
 Nothing was found in pledges across a restart or a handover, in the serial after crashes, or in the memory that a liar can take, which is a few lists of 4 MB for each site.
 
+Another reviewer read the present rule, as two hostile sites that also control timing and as a failing disk. That found [bug 90](bug-90-serial-falls-after-an-outage-shows-it.md) and
+[bug 91](bug-91-pledge-of-a-replaced-machine.md), and a measurement found [bug 92](bug-92-refusals-at-the-end-of-an-outage.md). Reading found nothing in a site that keeps up in memory, nor in stretched leases: a pledge is never stretched,
+and a restarted replica is silent for the longest grant.
+
 ## Tests
 
 - The model `outages.rs` runs the real leases, pledges and tally, and has twelve mutants. In its scene `Feigned` two sites lie, and the honest ones abstain, lose their leases and answer as late as they may.
   It catches the two mistakes of the first rule, as `AbstentionIsSilence` and `HalfThePatience`.
-- In the simulator, `two_hostile_sites_feign_no_outage_to_one_that_has_lost_its_lease` plays the scene above, which failed before this rule, and
-  `two_hostile_sites_feign_no_outage_while_the_answers_of_the_honest_ones_are_late` has hostile sites that pledge falsely. No checker of the lab excuses a marked answer any more.
+- In the simulator, `two_hostile_sites_feign_no_outage_to_one_that_has_lost_its_lease` plays the scene above. One seed of it failed under the first rule, but it depends on timing, and passes
+  if three pledges are again made enough. `two_hostile_sites_feign_no_outage_while_the_answers_of_the_honest_ones_are_late` has hostile sites that pledge falsely, and was seen to fail then. No checker of the lab excuses a marked answer any more.
   The simulator requires three honest sites in reach to serve within 3 s, also if their disks have failed, and catches four planted bugs: `marks-when-cut-off`, `no-doubts`, `sure-serial` and `dark-outage`.
 - On real processes: `unbound_gets_no_stale_answer_from_two_sites_that_are_cut_off_or_come_back`, `unbound_resolves_from_four_sites_or_three_and_from_two_only_once_they_are_told_to_serve`,
-  `sites_whose_disks_have_failed_serve_in_an_outage`, and `a_site_whose_disk_failed_before_the_last_update_serves_in_an_outage`, which failed until such a site kept up.
+  `sites_whose_disks_have_failed_serve_in_an_outage`, and `a_site_whose_disk_failed_before_the_last_update_serves_in_an_outage`, which was seen to fail if such a site does not keep up.
 
 ## Cost
 
 [docs/performance.md](../docs/performance.md) has the measurements of speed.
 
 - **When three or more sites fail at once, the others refuse all queries for a little over 2 s**, and fail `/healthz` meanwhile. With the first rule that was about 0.3 s. The same follows the failure of a further site whose pledge was needed.
-  A replica that is restarted in an outage takes the queries back from its candidate only after that time, but a process that begins to stand in refuses for as long. The promise check therefore allows refusals for 3 s after each fault beyond the second.
+  A replica that is restarted in an outage takes the queries back from its candidate only after that time, but a process that begins to stand in refuses for as long. The promise check therefore allows refusals for 3 s after each fault beyond the second. That is [bug 120](bug-120-refusals-when-an-outage-begins.md).
 - One or two sites that hear nobody refuse all queries, even if they are the last. No rule can serve those and keep P2 for sites that are cut off.
 - A site with a failing disk, a process that stands in, and a site that is short of cores refuse where they gave marked answers. If all are so short of cores that leases and pledges
   both come too late, all queries are refused ([bug 70](bug-70-dark-under-overload.md)).
@@ -80,9 +84,10 @@ Nothing was found in pledges across a restart or a handover, in the serial after
 Two stolen identities that it last knew do as well as two hostile sites.
 
 The third fault can also be a crash, while a second honest site is behind too (`known_bug_09_two_liars_and_a_crash_deceive_two_sites_that_are_behind`). Two honest sites then do object, but four survivors beside two liars
-would hear the same. Heeding a single objection would let one hostile site keep the zone dark through every outage, so the rule is as strict as P5 allows.
+would hear the same. Heeding a single objection would let one hostile site keep the zone dark through every outage, as long as an objection is only a word.
+An objection that showed a newer seal could not be invented. But a liar may hold a seal whose version it withholds, so a site would have to get the block from a pledger in order to serve again. That was not tried.
 
-An old disk that [nothing finds out](../docs/recovery.md) can pledge without the block that matters, and so counts as a hostile site here.
+An old disk that [nothing finds out](../docs/recovery.md) can pledge without the block that matters, and so counts as a hostile site here. So can a journal of blocks whose end is damaged.
 
 **A process that stands in gives no pledge**, nor does a replica that fails before it has opened its journal of blocks. With fewer than three other replicas the zone is dark until the switch is set
 (`known_bug_09_a_site_that_only_stands_in_counts_for_an_outage`). In general it has to be so: the journal that it cannot read may hold a saved update which the other two survivors have missed.

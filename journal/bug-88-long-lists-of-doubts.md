@@ -15,4 +15,4 @@ A pledge lasts 160 ms, so two liars could keep the honest ones from being renewe
 **What remains.** Each list is still received, hashed and decoded, which was not measured. A liar's list is sorted if its pledge is needed, and then it can darken the zone anyway, by withholding it.
 
 **An attempt to break it** found nothing, by reading alone. A long list cannot pass for a short one, since lists are ranked by the very facts that are then sorted, and repeats are counted.
-Its size is bounded before it is decoded. Two liars that invent rosters can have the honest lists weighed three times, and no oftener.
+Its size is bounded before it is decoded. Two liars that invent rosters and [moves](bug-91-pledge-of-a-replaced-machine.md) can have the honest lists weighed a few times, and no oftener.

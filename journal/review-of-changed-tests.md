@@ -29,6 +29,21 @@ The others are reviewed in the bugs' own files, under "An attempt to break it". 
 | `registrars_that_fill_the_pool_together_…` | Stricter, by an upper bound. |
 | Setups that were moved to functions in `starvation`, `warden`, `clock`, `fitness` and `mempool` | As strict. |
 
+## The tests that the second rule for outages changed
+
+A reviewer who had not written them read the changes of the commits 0e8aac3, 19437f3 and 1146a9a.
+
+| Test or checker | Verdict |
+|---|---|
+| The promise check: `Windows::may_refuse`, and `survivors_answer_every_query_while_their_replicas_are_restarted` | **Weaker.** The check excuses any refusal for 3 s after a fault beyond the second, and the test waits until the site knows of the outage. That is the cost of the rule, and now [bug 120](bug-120-refusals-when-an-outage-begins.md). The rest of the test is unchanged. |
+| The scene `split` | Stricter on answers, since a mark no longer excuses one. Weaker on refusals: the victim may refuse while the scene keeps all blocks from it. It used to give stale answers then. |
+| `expect_light` | Stricter: it has no exception for epochs, and covers sites whose disks have failed. |
+| The lab's model of answers, and `an_update_may_show_once_sent_and_must_show_once_saved` | Stricter: a marked answer that lacks a saved update is stale. |
+| The model `outages.rs` | As strict, with one more scene and two more mutants. Its liars now pledge the asker's own version, which is stronger. The mutant `NoContradiction` now takes a vouching site for a silent one, since an abstention no longer helps an outage. |
+| `three_pledges_do_not_outvote_three_sites_that_know_of_a_saved_update` | As strict. While a seventh site has yet to answer, it requires that the saved name is refused, and no longer that all are. |
+| `a_pledge_does_not_count_under_a_roster_…`, and the known bugs 9 and 66 that became tests | As strict. The first pinned bug 66 in part, and its successor still requires that a replaced giver does not count. |
+| `known_bug_09_a_site_that_only_stands_in_counts_for_an_outage` | **It could no longer have passed,** since it waited only the 2 s in which sites now refuse anyway. *Since mended: it waits 5 s.* |
+
 ## Tests of 91a8ce8 that are gone
 
 Each of the twelve has a successor.

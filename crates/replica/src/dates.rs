@@ -60,6 +60,21 @@ impl FromStr for Confirmation {
     }
 }
 
+/// The date of a site's `own` block, as far as its uptime since it last led bears that out.
+fn date_by_own_uptime(clock: &Clock, own: &Block) -> u64 {
+    clock.expected_by_leader(own).map_or(0, |(_, expected_ms)| expected_ms.min(own.time_ms))
+}
+
+/// As [`Shared::believed_date_ms`], for a process that hears no peer's date. `own` has its clocks.
+pub fn date_believed_alone(clock: &Clock, own: &Block, confirmation: Option<Confirmation>) -> u64 {
+    let is_confirmed = confirmation.is_some_and(|it| it.allows(clock, own.time_ms, own.uptime_ms));
+    match clock.range_of(own.time_ms) {
+        DateRange::Plausible => own.time_ms,
+        DateRange::TooLate if is_confirmed => own.time_ms,
+        DateRange::TooLate | DateRange::TooEarly => date_by_own_uptime(clock, own),
+    }
+}
+
 /// What one run of a replica knows of dates, besides the log's clock.
 #[derive(Default)]
 pub struct Dates {
@@ -202,8 +217,8 @@ impl Shared {
     /// The latest date of which it is sure enough to withhold what has expired by then, if the newest
     /// seal is of `sealed_ms`.
     ///
-    /// Rule: that is its wall clock's only if the next seal would have that date too. So it must be
-    /// one that this site would vote for, and most of the sites in reach must share it.
+    /// Rule: that is its wall clock's only if its uptime bears that out, or if the next seal would have
+    /// that date too: this site would vote for it, and most of the sites in reach share it.
     pub fn believed_date_ms(&self, sealed_ms: u64) -> u64 {
         let (date_ms, now_ms) = (self.date_ms(), self.uptime_ms());
         let last_new_block = *self.dates.last_new_block.lock();
@@ -217,7 +232,9 @@ impl Shared {
             && self.may_follow(date_ms, &[])
             && self.date_objection().is_none()
             && (far == 0 || near > far);
-        by_uptime.max(if is_believed { date_ms } else { sealed_ms })
+        let clock = self.head.with(|head| head.progress.clock);
+        let borne_out_ms = date_by_own_uptime(&clock, &self.own_block(date_ms)).max(sealed_ms);
+        by_uptime.max(if is_believed { date_ms } else { borne_out_ms })
     }
 
     /// If so, its clock is not to blame for a block's date. That block has come late, as after an outage.
@@ -351,6 +368,27 @@ mod tests {
         let (shared, sealed_s) = after_a_stop(0);
         *shared.dates.last_new_block.lock() = Some((1_000 * u64::from(sealed_s), 0));
         assert_eq!(shared.expiry_time_s(), Some(sealed_s + UPTIME.as_secs() as u32));
+    }
+
+    #[test]
+    fn after_a_long_stop_without_a_reboot_signatures_expire_by_the_uptime() {
+        const STOP_MS: u64 = 30 * DAY_MS;
+        let days_believed = |boot_id: u32, uptime_ms: u64| {
+            let uptime = Duration::from_millis(DAY_MS + uptime_ms);
+            let (shared, mut log) = (crate::Replica::for_test_at(0, uptime).shared, Log::new(1, 1));
+            log.time_ms = shared.date_ms() - STOP_MS;
+            log.make_key();
+            for leader in 1..=7 {
+                log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true));
+                log.time_ms += 2_000 * u64::from(leader == 6);
+            }
+            shared.head.set(crate::shared::Head::of(log.state()));
+            shared.dates.boot_id.get_or_init(|| boot_id);
+            (shared.believed_date_ms(log.time_ms) - log.time_ms + DAY_MS / 2) / DAY_MS
+        };
+        assert_eq!(days_believed(0, STOP_MS), 30);
+        assert_eq!(days_believed(0, 2 * DAY_MS), 2, "the wall clock was stepped");
+        assert_eq!(days_believed(1, STOP_MS), 0, "the machine was rebooted");
     }
 
     /// The site cannot tell this stop from a step forward, in which the same signatures are good.

@@ -10,6 +10,7 @@ use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
 use septet_ledger::Site;
 use septet_server::{TRANSFER_PROHIBITED, uptime};
 use septet_zone::{
+    Claim,
     answer::{Kind, Query, Reply, Shows, TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES},
     seal::SEAL_LABEL,
 };
@@ -18,7 +19,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use tokio::{
     sync::{Mutex, Notify, mpsc},
@@ -185,7 +186,11 @@ impl Worker {
         }
         let newest = self.core.trust.newest().map(|roster| roster.sealed.seal.claim);
         let newer = newest.filter(|claim| claim.height > proof.seal().claim.height);
-        reply.set_newest_seal_time(newer.map(|claim| claim.time_s()));
+        // A guard needs a right clock anyway, and the validator behind it goes by the same.
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let claim = newer.unwrap_or(proof.seal().claim);
+        let time_ms = claim.time_ms.max(now.as_millis() as u64);
+        reply.set_newest_seal_time(Some(Claim { time_ms, ..claim }.time_s()));
         proof.answer(&mut reply);
         let length = reply.finish();
         buffer.truncate(length);

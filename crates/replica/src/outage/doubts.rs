@@ -25,6 +25,8 @@ pub struct Doubts {
     pub position: Position,
     /// The identities that are in force in that epoch.
     pub roster: Vec<Identity>,
+    /// The incarnation whose site an open resharing moves to another machine.
+    pub leaving: Option<Identity>,
     /// The versions that may follow it.
     pub changes: Vec<Change>,
 }

@@ -1,7 +1,7 @@
 //! What follows from the words of the sites.
 
 use super::{Change, Doubts};
-use crate::{Policy, Timing, served, shared::Identity};
+use crate::{Policy, Timing, leases::with_drift, served, shared::Identity};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Cluster, Roster, Site, Version};
 use septet_server::{Fences, Outage};
@@ -76,8 +76,10 @@ pub enum Finding {
 pub struct Pledged {
     /// So many must leave a fact in no doubt.
     needed: usize,
-    /// They must all be of one of these sets. There are several only if they differ on the roster.
+    /// They must all be of one of these sets. There are several only if they differ on a handover.
     sets: Vec<Vec<Arc<Doubts>>>,
+    /// As many have had the site's serial for longer than any grant or pledge of a lower one lasts.
+    is_serial_settled: bool,
 }
 
 /// One site's pledge, and until when it lasts.
@@ -94,6 +96,8 @@ pub struct Tally {
     /// See [`Self::note_executed`].
     executed: u64,
     words: BTreeMap<Site, (Duration, Word)>,
+    /// The serial of each site's last pledge, and when that was first heard.
+    serials: BTreeMap<Site, (u32, Duration)>,
     /// The time for which it has run and asked, and when that was last added to.
     listened: (Duration, Duration),
     /// For each site that owes an answer: how long this one had listened when it first asked.
@@ -104,8 +108,18 @@ impl Tally {
     /// For a site that begins to ask `now`.
     pub fn new(timing: Timing, roster: Vec<Identity>, now: Duration) -> Self {
         let (faults, listened) = ((roster.len() - 1) / 3, (Duration::ZERO, now));
-        let (executed, words, unanswered) = Default::default();
-        Self { timing, roster, faults, begun_at: now, executed, words, listened, unanswered }
+        let (executed, words, serials, unanswered) = Default::default();
+        Self {
+            timing,
+            roster,
+            faults,
+            begun_at: now,
+            executed,
+            words,
+            serials,
+            listened,
+            unanswered,
+        }
     }
 
     /// For a site that has vouched meanwhile, and has gone on asking only those that owe an answer.
@@ -129,6 +143,11 @@ impl Tally {
         self.listen(now);
         if !matches!(word, Word::Nothing) {
             self.unanswered.remove(&site);
+        }
+        if let Word::Pledges(_, doubts) = &word
+            && self.serials.get(&site).is_none_or(|it| it.0 != doubts.position.serial)
+        {
+            self.serials.insert(site, (doubts.position.serial, now));
         }
         self.words.insert(site, (now, word));
     }
@@ -183,7 +202,14 @@ impl Tally {
         let rosters: BTreeSet<_> = pledges.iter().map(roster_of).collect();
         let under =
             |roster: &Vec<_>| pledges.iter().filter(|it| fits(it, roster)).copied().collect();
-        rosters.into_iter().map(under).collect()
+        rosters.into_iter().map(under).flat_map(by_move).collect()
+    }
+
+    /// Rule: a site may have granted or pledged just before it sealed a serial. Until that has run
+    /// out, another site can still show a lower one.
+    fn is_settled(&self, serial: u32, needed: usize, now: Duration) -> bool {
+        let longest = with_drift(self.timing.longest_grant());
+        self.serials.values().filter(|it| it.0 == serial && it.1 + longest <= now).count() >= needed
     }
 
     /// For a site at `own`.
@@ -218,7 +244,8 @@ impl Tally {
         let until = end.min(now + self.timing.renewal);
         sets.iter_mut().for_each(|set| set.retain(|pledge| pledge.1 >= until));
         let sets = sets.iter().filter(|set| set.len() >= needed).map(|set| doubts_of(set));
-        Finding::Outage(until, Pledged { needed, sets: sets.collect() })
+        let is_serial_settled = self.is_settled(own.serial, needed, now);
+        Finding::Outage(until, Pledged { needed, sets: sets.collect(), is_serial_settled })
     }
 
     /// For a site that is told to serve: it heeds only those that pledge or know better.
@@ -226,8 +253,22 @@ impl Tally {
         let (knowing_better, pledges) = self.sort(own, now);
         let least = if pledges.len() > self.faults { self.faults + 1 } else { 0 };
         let needed = (pledges.len() + knowing_better).saturating_sub(self.faults).max(least);
-        Pledged { needed, sets: vec![doubts_of(&pledges)] }
+        let is_serial_settled = self.is_settled(own.serial, needed, now);
+        Pledged { needed, sets: vec![doubts_of(&pledges)], is_serial_settled }
     }
+}
+
+/// Rule: a site's new machine cannot end the old one, and so does not wait for that one's pledges to
+/// run out. They count with none whose giver knows of the move, which a quorum releases beforehand.
+fn by_move(pledges: Vec<Pledge>) -> Vec<Vec<Pledge>> {
+    let fits = |Pledge(site, _, doubts): &Pledge, leaving: Option<Identity>| {
+        let giver = doubts.roster.get(usize::from(*site) - 1);
+        doubts.leaving.is_none_or(|it| Some(it) == leaving)
+            && leaving.is_none_or(|it| Some(&it) != giver)
+    };
+    let moves = BTreeSet::from_iter(pledges.iter().map(|pledge| pledge.2.leaving));
+    let under = |leaving| pledges.iter().filter(|it| fits(it, leaving)).copied().collect();
+    moves.into_iter().map(under).collect()
 }
 
 fn doubts_of(pledges: &[Pledge]) -> Vec<Arc<Doubts>> {
@@ -245,12 +286,13 @@ impl Pledged {
         let agrees =
             |it: &Arc<Doubts>| it.position.serial == position.serial && !position.may_be_passed(it);
         let is_agreed = |set: &Vec<_>| set.iter().filter(|it| agrees(it)).count() >= self.needed;
-        (facts.into_iter().collect(), own.is_none_or(agrees) && self.sets.iter().any(is_agreed))
+        let is_sure = own.is_none_or(agrees) && self.sets.iter().any(is_agreed);
+        (facts.into_iter().collect(), is_sure && self.is_serial_settled)
     }
 
     fn is_same_as(&self, other: &Self) -> bool {
         let pointers = |set: &Vec<Arc<Doubts>>| Vec::from_iter(set.iter().map(Arc::as_ptr));
-        self.needed == other.needed
+        (self.needed, self.is_serial_settled) == (other.needed, other.is_serial_settled)
             && self.sets.iter().map(pointers).eq(other.sets.iter().map(pointers))
     }
 }
@@ -306,13 +348,15 @@ pub struct Inquiry {
     pub tally: Tally,
     /// The last outage, with what it was worked out from, which seldom changes.
     last: Option<(Pledged, Option<Arc<Doubts>>, Outage)>,
+    /// Until then the outage may have only just ended.
+    is_ending_until: Duration,
 }
 
 impl Inquiry {
     /// For a site that begins to ask the incarnations of `roster` now.
     pub fn new(cluster: Arc<Cluster>, policy: Policy, roster: &Roster, now: Duration) -> Self {
         let tally = Tally::new(Timing::new(&cluster.genesis.settings), roster.identities(), now);
-        Self { tally, cluster, policy, last: None }
+        Self { tally, cluster, policy, last: None, is_ending_until: Duration::ZERO }
     }
 
     /// What may be served of `sealed`, by a site that has doubts of its `own` about that version.
@@ -325,11 +369,18 @@ impl Inquiry {
     ) -> Conclusion {
         let position = Position::of(sealed, epoch);
         let (until, pledged) = match self.tally.find(position, now) {
-            Finding::Outage(until, pledged) => (until, pledged),
+            Finding::Outage(until, pledged) => {
+                self.is_ending_until = now + self.tally.timing.silence;
+                (until, pledged)
+            }
             Finding::TooFewPledges | Finding::Unconfirmed if self.policy.serve_stale => {
                 (Duration::MAX, self.tally.without_the_others(position, now))
             }
             Finding::Pending | Finding::Unconfirmed => return Conclusion::default(),
+            // Sites that wake from a pause still vouch, and this one's lease is about to follow.
+            Finding::OthersKnowBetter if now < self.is_ending_until => {
+                return Conclusion::default();
+            }
             Finding::TooFewPledges | Finding::OthersKnowBetter => {
                 return Conclusion { outage: None, awaits_pledges: false };
             }

@@ -17,7 +17,7 @@
 //! | from before the pledges | 2f + 1 sites had its block on disk before they voted to finalize it |
 //! | from while they last | 2f + 1 sites have released it, and a pledge allows that only for what it lists |
 //! | that a later run has released | a restarted replica releases nothing for the length of a lease |
-//! | that a successor has released | pledges count together only if none of their givers knows another to be replaced |
+//! | that a successor has released | pledges count together only if none of their givers knows another to be replaced, or to be moving |
 //!
 //! So hostile sites can feign an outage only if they and the absent ones are more than f.
 //!

@@ -304,8 +304,12 @@ impl Replica {
         {
             let mut rehearsed = own.take().map(|own| own.rehearsed).unwrap_or_default();
             let changes = branches.changes(&self.shared.cluster, sealed, &mut rehearsed);
-            let doubts =
-                Arc::new(Doubts { position, roster: head.affairs.roster.identities(), changes });
+            // After a restart it may have yet to execute again the block that it has released.
+            let later = rehearsed.values().filter(|it| it.progress().height > head.progress.height);
+            let affairs = [&head.affairs].into_iter().chain(later.map(|it| it.affairs()));
+            let leaving = affairs.filter_map(|it| it.moving()).map(|[old, _]| old).next();
+            let roster = head.affairs.roster.identities();
+            let doubts = Arc::new(Doubts { position, roster, leaving, changes });
             *own = Some(Own { blocks: digests, rehearsed, encoded: Encoded::of(&doubts), doubts });
         }
         branches.missing

@@ -8,11 +8,13 @@
 
 use super::{Setup, UPDATE_GRACE, client_threads, http, warden};
 use crate::{
-    Policy, Timing,
+    Confirmation, Policy, Timing,
+    dates::date_believed_alone,
     outage::{Conclusion, Inquiry, Witness},
     served::served,
     store::{self, DataFolder, FolderOnDisk, Room},
     sync::{self, Mirror, Reply, Request},
+    timing::as_ms,
 };
 use anyhow::{Context as _, Result, bail};
 use commonware_macros::select;
@@ -20,10 +22,11 @@ use commonware_runtime::{Storage, tokio as runtime};
 use commonware_utils::sync::Mutex;
 use rustix::{fs::OFlags, io::Errno};
 use septet_ledger::{
-    CannotVote, Cluster, Phase, Roster, Site, Status, Version,
+    Block, CannotVote, Cluster, Phase, Roster, Site, Status, Version,
     handover::{Order, Report},
 };
 use septet_server::{Exposed, Grace, NoUpdates, Options, View, uptime};
+use septet_zone::Claim;
 use std::{
     fs::File,
     io::Write as _,
@@ -31,7 +34,7 @@ use std::{
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -141,17 +144,43 @@ struct Shown {
     status: Mutex<Status>,
     /// Its version, and what its peers say.
     known: Mutex<(Option<Arc<Version>>, Inquiry)>,
+    /// The uptime at which it got that version.
+    got_at: Mutex<Duration>,
+    boot_id: u32,
+    confirmation: Option<Confirmation>,
 }
 
 impl Shown {
-    fn new(cluster: Arc<Cluster>, policy: Policy, status: Status) -> Self {
+    fn new(
+        cluster: Arc<Cluster>,
+        policy: Policy,
+        confirmation: Option<Confirmation>,
+        status: Status,
+    ) -> Self {
         let (exposed, timing) = (Exposed::default(), Timing::new(&cluster.genesis.settings));
         exposed.publish(View { cut_off: true, ..View::default() });
         let signature_lifetime_s = cluster.genesis.settings.signature_lifetime_s;
         let status = Mutex::new(Status { state: Phase::CutOff, signature_lifetime_s, ..status });
         let founders = Roster::at_genesis(&cluster.genesis);
         let known = Mutex::new((None, Inquiry::new(cluster.clone(), policy, &founders, uptime())));
-        Self { cluster, timing, policy, exposed, status, known }
+        let (got_at, boot_id) = (Mutex::default(), super::boot_id().unwrap_or_default());
+        Self { cluster, timing, policy, exposed, status, known, got_at, boot_id, confirmation }
+    }
+
+    /// The time by which it judges whether a signature of `version` has expired.
+    fn expiry_time_s(&self, version: &Version) -> u32 {
+        let (claim, now) = (version.seal().claim, uptime());
+        let own = Block {
+            leader: self.status.lock().id,
+            time_ms: as_ms(SystemTime::now()),
+            uptime_ms: now.as_millis() as u64,
+            boot_id: self.boot_id,
+            ..Block::default()
+        };
+        let believed_ms =
+            date_believed_alone(&version.state().progress.clock, &own, self.confirmation);
+        let held_ms = now.saturating_sub(*self.got_at.lock()).as_millis() as u64;
+        Claim { time_ms: believed_ms.max(claim.time_ms + held_ms), ..claim }.time_s()
     }
 
     /// Publishes what follows from all that it knows.
@@ -164,7 +193,7 @@ impl Shown {
             outage,
             awaits_pledges,
             fallback: served(&self.cluster, version),
-            newest_seal_s: Some(version.seal().claim.time_s()),
+            newest_seal_s: Some(self.expiry_time_s(version)),
             cut_off: true,
             wait_limit: self.timing.query_wait,
             ..View::default()
@@ -216,6 +245,7 @@ impl Shown {
     fn show(&self, version: Arc<Version>) {
         let mut known = self.known.lock();
         let before = known.0.replace(version.clone());
+        *self.got_at.lock() = uptime();
         // Rule: a replaced incarnation's pledge does not bind its successor.
         if epoch_of(&before) != epoch_of(&known.0) {
             known.1 = Inquiry::new(
@@ -264,7 +294,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
     let reason = if stands_in { CannotVote::FoldersAway } else { CannotVote::DiskFailing };
     let status = Status { id: site, incarnation, cannot_vote: Some(reason), ..Status::default() };
     let cluster = Arc::new(setup.cluster);
-    let shown = Arc::new(Shown::new(cluster.clone(), setup.policy, status));
+    let shown = Arc::new(Shown::new(cluster.clone(), setup.policy, setup.confirmation, status));
     version.iter().for_each(|version| shown.show(version.clone()));
     for card in &cluster.genesis.sites {
         let (shown, site) = (shown.clone(), card.id);
@@ -320,4 +350,32 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
         }
         Ok(())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::testing::Log;
+
+    #[test]
+    fn signatures_expire_by_a_date_that_is_within_a_day_of_the_logs_or_is_confirmed() {
+        const HOUR_MS: u64 = 3_600_000;
+        let hours_believed = |hours: u64, is_confirmed: bool| {
+            let (date_ms, uptime_ms) = (as_ms(SystemTime::now()), uptime().as_millis() as u64);
+            let mut log = Log::new(1, 1);
+            log.time_ms = date_ms - hours * HOUR_MS;
+            log.make_key();
+            log.append(|block| block.sign_more = true);
+            let version = Arc::new(log.versions.pop().unwrap().0);
+            let confirmation = is_confirmed.then_some(Confirmation { date_ms, uptime_ms });
+            let status = Status { id: 7, ..Status::default() };
+            let shown = Shown::new(log.cluster, Policy::default(), confirmation, status);
+            shown.show(version.clone());
+            let since_s =
+                shown.exposed.view().newest_seal_s.unwrap() - version.seal().claim.time_s();
+            (since_s + 1_800) / 3_600
+        };
+        assert_eq!([(20, false), (720, true)].map(|it| hours_believed(it.0, it.1)), [20, 720]);
+        assert_eq!(hours_believed(720, false), 0, "a wrong date must not darken the zone");
+    }
 }

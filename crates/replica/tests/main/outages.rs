@@ -102,6 +102,9 @@ struct World {
     answers: u64,
     refusals: u64,
     stale_answers: u64,
+    /// The highest serial that a site has shown in an outage, and how often one has been lower since.
+    shown_serial: u64,
+    fallen_serials: u64,
 }
 
 fn peer(index: usize) -> Peer {
@@ -113,7 +116,7 @@ fn roster() -> Vec<[u8; 32]> {
 }
 
 fn doubts(position: Position, changes: Vec<Change>) -> Arc<Doubts> {
-    Doubts { position, roster: roster(), changes }.into()
+    Doubts { position, roster: roster(), leaving: None, changes }.into()
 }
 
 fn fence(height: u64) -> Fence {
@@ -143,6 +146,8 @@ impl World {
             answers: 0,
             refusals: 0,
             stale_answers: 0,
+            shown_serial: 0,
+            fallen_serials: 0,
         };
         world.timing.absence = match (scene, mutant) {
             (Scene::Crashes | Scene::Beyond, _) | (_, Some(Mutant::NoPatience)) => Duration::ZERO,
@@ -165,6 +170,7 @@ impl World {
             }
             world.now = end;
             (0..honest).for_each(|who| world.judge(who));
+            world.judge_serials();
         }
         world
     }
@@ -409,6 +415,16 @@ impl World {
             Some((until, sealed, facts, is_sure || mutant == Some(Mutant::SerialIsAlwaysSure)));
     }
 
+    /// A site with a lease waits for what it has fenced, and then shows that.
+    fn judge_serials(&mut self) {
+        let in_outage = self.replicas.iter().filter_map(|it| it.outage.as_ref());
+        let in_outage = in_outage.filter(|it| self.now <= it.0 && it.3).map(|it| it.1);
+        let leased = self.replicas.iter().filter(|it| self.now <= it.leases.lease_until());
+        let lowest = in_outage.clone().chain(leased.map(|it| it.leases.fenced().records)).min();
+        self.fallen_serials += u64::from(lowest.is_some_and(|it| it < self.shown_serial));
+        self.shown_serial = in_outage.fold(self.shown_serial, u64::max);
+    }
+
     fn judge(&mut self, who: usize) {
         let replica = &self.replicas[who];
         let Some((until, version, doubts, shows_serial)) = &replica.outage else { return };
@@ -438,6 +454,7 @@ fn no_answer_in_an_outage_is_stale() {
         let (mut answers, mut refusals) = (0, 0);
         for seed in 0..100 {
             let world = World::play(seed, scene, None);
+            assert!(world.fallen_serials == 0 || scene == Scene::Beyond, "{scene:?}, seed {seed}");
             assert_eq!(world.stale_answers, 0, "{scene:?}, seed {seed}");
             (answers, refusals) = (answers + world.answers, refusals + world.refusals);
         }
@@ -446,6 +463,42 @@ fn no_answer_in_an_outage_is_stale() {
         );
         assert!(answers >= least_answers && refusals >= least_answers / 10, "{scene:?}");
     }
+}
+
+/// Site 4 has its lease from sites 1 and 2 and the liars, and hears of no new block. Sites 1 to 3 have
+/// no lease. They seal version 10 just after a renewal, and they and the liars pledge it.
+#[test]
+fn no_serial_is_shown_in_an_outage_while_a_lease_yields_a_lower_one() {
+    let (timing, mut now) = (Timing::new(&Default::default()), Duration::from_secs(100));
+    let [mut one, mut two, mut holder] = [0, 1, 3].map(|who| {
+        let mut leases = Leases::new(peer(who), [who as u8; 16], QUORUM, timing, fence(9));
+        leases.on_first_run();
+        leases.begin_asking();
+        leases.stretch_by(Duration::MAX);
+        leases
+    });
+    let pass = |from, giver: &mut Leases, to, taker: &mut Leases, now| {
+        giver.renew([peer(to).identity], now);
+        giver.take_messages().into_iter().for_each(|it| taker.receive(peer(from), it.1, now));
+    };
+    let (mut tally, mut serials) = (Tally::new(timing, roster(), now), Vec::new());
+    for round in 0..20 {
+        for (who, grantor) in [(0, &mut one), (1, &mut two)] {
+            pass(3, &mut holder, who, grantor, now);
+            pass(who, grantor, 3, &mut holder, now);
+            grantor.fence(fence(10), now);
+        }
+        let grant = Grant { to: [3; 16], asked_at_us: u64::MAX, ..Grant::default() };
+        let lie = Message { grant: Some(grant), ..Message::default() };
+        (QUORUM..SITES).for_each(|liar| holder.receive(peer(liar), lie.clone(), now));
+        holder.settle(now);
+        [1, 2, 3, 6, 7].into_iter().for_each(|site| tally.hear(site, pledge(10, &[]), now));
+        let Finding::Outage(_, pledged) = tally.find(at(10), now) else { panic!("{round}") };
+        serials.extend(pledged.weigh(at(10), None).1.then_some(10));
+        serials.extend((now <= holder.lease_until()).then_some(holder.fenced().records));
+        now += timing.renewal;
+    }
+    assert!(serials.is_sorted() && serials.contains(&9) && serials.contains(&10), "{serials:?}");
 }
 
 #[test]
@@ -520,7 +573,7 @@ fn a_site_is_absent_only_after_two_seconds_in_which_the_asker_ran() {
     assert_eq!(served_at(until_ms(2_000), &words, 9), EVERYTHING);
     let paused = until_ms(500).chain([Duration::from_secs(60)]);
     assert_eq!(served_at(paused, &words, 9), None);
-    assert_eq!(served_at(until_ms(0), &vec![pledge(9, &[]); 5], 9), EVERYTHING);
+    assert_eq!(served_at(until_ms(0), &vec![pledge(9, &[]); 5], 9), Some((Vec::new(), false)));
 }
 
 #[test]
@@ -567,6 +620,32 @@ fn a_pledge_does_not_count_with_one_whose_giver_knows_it_to_be_replaced() {
         served_on(&[pledge(9, &[]), pledge(9, &[]), after_handover(pledge(9, &[]), &[replaced])], 9)
     };
     assert_eq!([7, 2].map(beside), [EVERYTHING, None]);
+}
+
+/// Site 1 knows that the machine of site 3 is about to be replaced.
+fn knowing_of_a_move() -> Word {
+    let doubts = Doubts { leaving: Some(peer(2).identity), ..(*doubts(at(9), Vec::new())).clone() };
+    Word::Pledges(Duration::MAX, doubts.into())
+}
+
+/// The new machine saves updates with sites 4 and 5 and the liars, as `moved_site.rs` shows, while
+/// nothing from those three reaches sites 1 and 2 and the old machine for a second.
+#[test]
+fn the_pledge_of_a_machine_that_is_being_replaced_feigns_no_outage() {
+    let [aware, unaware, late] = [knowing_of_a_move(), pledge(9, &[]), Word::Nothing];
+    let words = [&aware, &unaware, &unaware, &late, &late, &unaware, &unaware].map(Word::clone);
+    assert_eq!(served_at(until_ms(1_000), &words, 9), None);
+    let others = [&aware, &unaware, &unaware, &unaware].map(Word::clone);
+    assert_eq!(served_on(&others, 9), EVERYTHING);
+    let liars = [&unaware, &unaware, &unaware, &aware, &aware].map(Word::clone);
+    assert_eq!(served_on(&liars, 9), EVERYTHING, "an invented move darkens nothing");
+}
+
+#[test]
+#[should_panic(expected = "three survivors refuse")]
+fn known_bug_91_a_machine_that_is_being_replaced_counts_among_three_survivors() {
+    let words = [knowing_of_a_move(), pledge(9, &[]), pledge(9, &[])];
+    assert_eq!(served_on(&words, 9), EVERYTHING, "three survivors refuse");
 }
 
 /// Version 10 was saved while the site was down. It and two liars pledge first, and the liars keep the

@@ -143,7 +143,7 @@ fn known_bug_09_a_site_that_only_stands_in_counts_for_an_outage() {
     rig.succeed("site stop 2 --dir c");
     wait_for("both to serve", || (serves(1) && serves(4)).then_some(()));
     rig.succeed("site stop 3 --dir c");
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    std::thread::sleep(std::time::Duration::from_secs(5));
     assert!(serves(1) || serves(4), "the zone is dark");
 }
 

@@ -4,7 +4,7 @@ use super::{
     ALL, NEAREST, answering, rewriting,
     stage::{Seen::*, *},
 };
-use domain::base::{Rtype, iana::Rcode};
+use domain::base::{MessageBuilder, Rtype, iana::Rcode, message_builder::OptBuilder};
 use septet_client::guard::{Excuse, Guard, Mode};
 use septet_server::{Fences, Outage, Served, View};
 use std::time::Duration;
@@ -46,6 +46,26 @@ async fn in_an_outage_marked_data_is_passed_on_also_without_edns() {
         }
         let without_edns = exchange(&guard, &question("ink.quill.", Rtype::NS)).await;
         assert_eq!(without_edns.header().rcode(), Rcode::NOERROR);
+    }
+}
+
+#[tokio::test]
+async fn no_signature_is_passed_on_that_has_expired_since_the_last_seal() {
+    const DAY_S: u32 = 86_400;
+    let mut query = MessageBuilder::new_vec().question();
+    query.push((crate::origin(), Rtype::NS)).unwrap();
+    let mut query = query.additional();
+    let wants_signatures = |opt: &mut OptBuilder<_>| {
+        opt.set_dnssec_ok(true);
+        Ok(())
+    };
+    query.opt(wants_signatures).unwrap();
+    for (age_s, rcode) in [(13 * DAY_S, Rcode::NOERROR), (15 * DAY_S, Rcode::SERVFAIL)] {
+        let stage = Stage::new(&[1, 2, 3]);
+        (1..=3).for_each(|site| stage.show(site, in_outage(aged_version(age_s, 14 * DAY_S), true)));
+        let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+        assert_eq!(exchange(&guard, query.as_slice()).await.header().rcode(), rcode);
+        assert_eq!(serial(&guard).await, Marked(10));
     }
 }
 

@@ -73,8 +73,26 @@ pub fn version_of(
         "quill. 60 IN SOA ns.example. op.example. {height} 1 1 1 1\nquill. 60 IN NS ns.example.\n\
          {records}"
     );
-    let signer = LocalSigner::new(Validity { inception: 0, expiration: u32::MAX });
-    let trie = signer.sign_zone(&origin(), &text);
+    sealed_zone(&text, u32::MAX, pauses, (height, roster), edit)
+}
+
+/// Version 10, as it was sealed `age_s` ago with signatures for `lifetime_s`.
+pub fn aged_version(age_s: u32, lifetime_s: u32) -> Served {
+    let text = "quill. 60 IN SOA ns.example. op.example. 10 1 1 1 1\nquill. 60 IN NS ns.example.\n";
+    let expiration = (now_ms() / 1000) as u32 - age_s + lifetime_s;
+    let aged = |claim: &mut Claim| claim.time_ms -= 1000 * u64::from(age_s);
+    sealed_zone(text, expiration, &Pauses::default(), (10, &FIRST), aged)
+}
+
+fn sealed_zone(
+    text: &str,
+    expiration: u32,
+    pauses: &Pauses,
+    (height, roster): (u64, &[u8]),
+    edit: impl Fn(&mut Claim),
+) -> Served {
+    let signer = LocalSigner::new(Validity { inception: 0, expiration });
+    let trie = signer.sign_zone(&origin(), text);
     let metadata = Trie::from_sorted([(Pauses::KEY, borsh::to_vec(pauses).unwrap())]);
     let root = septet_zone::seal::root(&trie.root(), &metadata.root());
     let mut claim =

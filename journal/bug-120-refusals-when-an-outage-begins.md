@@ -1,0 +1,14 @@
+# Bug 120: the survivors refuse all queries for 2 s when an outage begins
+
+**Open.** It came with [the fix of bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md), and breaks B16 of [the list of promises](../docs/promise-list.md). No answer is wrong.
+
+**How it showed.** In the scenarios `still` and `split` of [the promise check](promise-check.md), three sites failed at once, and the others refused every query from 0.15 s to 2.1 s later.
+The simulator gives the same, or up to 2.4 s after a partition (`known_bug_120_the_survivors_refuse_no_query_when_an_outage_begins`).
+
+**Cause.** A site counts as absent only once it has been asked for 2 s in vain. Until then five pledges are needed, and four survivors have only four.
+
+**Why it stays.** For those 2 s a survivor hears just what a site does whose links to the honest sites have stalled, while two hostile ones save updates with those and pledge that nothing has changed.
+To answer in both runs gives stale answers with two faults, which is the worse bug. With three pledges enough, `two_hostile_sites_feign_no_outage_while_the_answers_of_the_honest_ones_are_late` fails.
+To hold the queries until it knows would break the promise that none waits for over 500 ms. A shorter time than 2 s would let a shorter stall deceive it.
+
+A site whose process has ended refuses connections, which no delay can feign, so it could count as absent sooner. That was not tried. The runtime does not tell a refusal from the caller's own failure to dial.
