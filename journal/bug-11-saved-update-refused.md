@@ -18,4 +18,4 @@ has signed is refused below that floor. The present key's floor comes down only 
 ## An attempt to break it
 
 An independent reviewer read the floors against keys that are changed and changed back, steps both ways, and `take-date-back`, and found no second verdict and no second execution. A second one found that a saved update which had been forgotten was in the end refused as expired. [That refusal is gone](bug-26-valid-update-refused.md).
-The opposite, a refused update that is saved later, is [bug 98](bug-98-refused-under-a-date-ahead.md).
+The opposite, a refused update that is saved later, was [bug 98](bug-98-refused-under-a-date-ahead.md).

@@ -15,7 +15,7 @@ A final verdict rested on a date. Every date that the log knows comes from wall 
 **No update is refused for its time.** One that seems to be outside its time by the [log's dates](bug-27-expired-takes-effect.md#the-rule) gets SERVFAIL and no outcome, and can be sent again. The refusal "expired" was never worth much:
 it was also given to updates that had been saved and forgotten, as a second verdict, so clients had to take it for "unknown" anyway.
 
-The refusal of an update that is older than its key rests on a date too. It is now given only if the update is within its time by the log's dates, and the date has not been taken back to before the key's start.
+The refusal of an update that is older than its key rests on a date too. It is now given only if the update is within its time by the log's dates, and not for a date that has been [taken back](bug-98-refused-under-a-date-ahead.md).
 
 Two leaders also gained some seconds for the reckoned date at each stall during a step, since the step was measured anew on their blocks. It is now measured only when five sites have led since the date jumped.
 By then the uptimes have shown the stall, and the old measure stands.
@@ -35,12 +35,17 @@ The simulator's seeds from 26,000,000,000 on draw power cuts of hours, steps tha
 ## The cost
 
 - An update that has expired gets SERVFAIL for ever, with a text that says so, and no longer NOTAUTH. A registrar whose clock is wrong must read that text.
+  `septet update` and the guard stop at the expiry by their own clocks, and report the outcome as unknown. A true refusal is possible only above the replay floor, which for a busy registrar is within seconds of the date,
+  and only by a date that cannot be wrong, which the log does not have.
 - Once the log has stood still for over a minute, a new update gets SERVFAIL at once, and no longer waits for the log.
 - The refusals with the numbers 15 and 16 are retired.
 
 ## What remains
 
-No update is refused, but some must wait. If the reckoned date is ahead of the true one, updates that expire before it get SERVFAIL until the
+One refusal still rests on the date. If a key is admitted while the reckoned date is ahead, its first updates are refused as older than it, for as much longer as the date is ahead, unless they have expired by that date.
+That refusal is true, since such an update can never be saved: a site that is behind may have refused it for its unknown key. It must be signed again later.
+
+Other updates must wait. If the reckoned date is ahead of the true one, updates that expire before it get SERVFAIL until the
 operators order `take-date-back`, as status tells them to. That takes a founding, a confirmation or a return from a power cut under a date that is ahead, a step forward that lasts a week,
 or clocks that creep ahead with no jump. A step of under 30 s wears off by itself, in 64 times its size.
 

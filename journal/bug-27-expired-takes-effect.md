@@ -29,16 +29,18 @@ One of the three is honest, so two leaders cannot hide a power cut. The jump goe
 `ledger/src/reckoning.rs` has this.
 
 **A stall that the date hides stops execution.** The log learns of a stall from the third site's uptime. Until then a site whose own uptime shows it proposes only empty blocks, and votes only for
-empty blocks whose leader shows it too. Those [make no seal](bug-29-dates-spoil-signatures.md).
+empty blocks whose leader shows it too. Those [make no seal](bug-29-dates-spoil-signatures.md). [Bug 100](bug-100-steps-beside-stalls.md) mended five flaws in this.
 
 **An order to take the date back ages by the log's odometer,** which is the presumed date plus all that orders have taken back. `septet operator propose` asks the sites for its reading, and writes
-that into the order beside the operators' date. The order sets no earlier date than follows from the two, and is void once that date is past its expiry.
+that into the order beside the operators' date. The order does nothing in a block that is [over 30 s earlier](bug-99-order-puts-the-date-ahead.md) than follows from the two, and is void once that date is past its expiry.
+One that is executed voids all that were proposed before it, since the odometer stands still while the log waits for it.
 
 ## The tests
 
 In `ledger/tests/main/dates.rs`, these were seen to fail without their fix: `a_step_back_gives_no_effect_to_what_has_expired`, `an_outage_in_which_the_date_stands_still_gives_no_effect_to_what_has_expired`,
 `a_step_back_soon_after_a_power_cut_gives_no_effect_to_what_has_expired` and `a_step_back_revives_no_unused_order_to_take_the_date_back`.
-`an_order_to_take_the_date_back_ages_through_power_cuts_and_other_such_orders` has the harder cases of the last. In `clock.rs`, `two_leaders_can_neither_hide_a_power_cut_nor_pass_a_step_off_as_one` draws 4,000
+`an_order_to_take_the_date_back_ages_through_power_cuts_and_other_such_orders` has the harder cases of the last. A reviewer added `an_order_that_takes_the_date_back_voids_those_that_were_proposed_before`, and saw it fail.
+In `clock.rs`, `two_leaders_can_neither_hide_a_power_cut_nor_pass_a_step_off_as_one` draws 4,000
 cuts, stalls and steps beside two liars. The voters' part is in `after_a_stall_that_the_date_hides_a_site_proposes_and_votes_only_for_blocks_that_show_it`.
 
 `void-order-applies.py` ends with "neither took effect".
@@ -54,10 +56,11 @@ cuts, stalls and steps beside two liars. The voters' part is in `after_a_stall_t
 
 ## What remains
 
-**Clocks that fall behind where no uptime can show it.** If five sites' clocks come back from a power cut behind the true date, what has expired since the date that they show can take effect.
+**Clocks that fall behind where no uptime can show it.** If five sites' clocks come back from a power cut behind the true date, or are [stepped back at that moment](bug-100-steps-beside-stalls.md), what has expired since the date that they show can take effect.
 No fix is possible: after a cut of three hours with clocks that are an hour behind, the log, every site and every update look just as they do after a cut of two hours with right clocks. One could only make
 every power cut wait for people. `known_bug_27_clocks_that_come_back_behind_from_a_power_cut_give_effect_to_what_has_expired` shows it. When such clocks are set right, that looks like a step forward, and for a week a step back to
 the old error looks like its end. Status reports the jump, and `take-date-back` ends that week at once. Uptimes are trusted only to 30 s and a 32nd of a stall, and a step back can give effect to what has expired within that.
+While a log that is over a day ahead waits for its order, it counts no time either: a step back then revives an unused order of that kind, and what has expired since.
 
 **"It may take effect until T" was false,** with right clocks too (`after-until.py`). A block that five sites voted for before T is final, also if an outage keeps
 it from showing until after T. It cannot be dropped then, since the sites that remain do not know whether others have acknowledged it.

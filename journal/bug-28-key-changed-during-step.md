@@ -15,4 +15,4 @@ the replicas refuse an unknown key. The expected date would not do, since it gai
 
 An independent reviewer read the fix, and found that the start of a new key and the limit for refusing unknown ones cannot part. But both follow the reckoned date, which two leaders could put
 ahead ([bug 65](bug-65-time-counted-twice.md), fixed). A second one found that a key which is changed under a confirmed date that is ahead still had valid updates refused as older than it. They now get SERVFAIL
-(`a_key_that_is_changed_under_a_date_ahead_has_no_valid_update_refused`). The start and the limit do part at `take-date-back`, which is [bug 98](bug-98-refused-under-a-date-ahead.md).
+(`a_key_that_is_changed_under_a_date_ahead_has_no_valid_update_refused`). The start and the limit did part at `take-date-back`, which was [bug 98](bug-98-refused-under-a-date-ahead.md).

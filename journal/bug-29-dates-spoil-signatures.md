@@ -10,7 +10,7 @@ date, which follows a wrong one in the end. And the log believes a stall only wh
 **The fixes.** If the estate's date is after the renewal, the seal is dated an hour before the renewal, which no client takes for recent. A signature starts
 at least an hour before the [earliest date](bug-27-expired-takes-effect.md#the-rule), and ends at least a lifetime after the reckoned one.
 
-An empty block makes no seal if its leader's uptime shows a stall that the log has missed. A site whose own uptime shows one votes for no other block, and every quorum has such a site until three have led.
+An empty block makes no seal if its leader's uptime shows a stall that the log has missed. A site whose own uptime shows one votes for no other block, and every quorum has such a site until three have shown it ([bug 100](bug-100-steps-beside-stalls.md)).
 One leader's word thus lengthens no signature, and all that a hostile leader can hold up by it is the seal of its own empty block. With right clocks the rule never applies.
 
 **The tests.** `a_renewal_is_valid_by_its_own_seal_even_if_the_estate_has_a_date_in_the_future`, `steps_that_add_up_over_weeks_spoil_no_signature` and `no_seal_is_made_expired_after_a_long_stall_and_a_step_back`.

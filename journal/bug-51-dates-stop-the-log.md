@@ -17,7 +17,8 @@ all the while. Its warden and its replica look at the uptime every few seconds, 
 
 **The cost.** A block is 4 bytes longer, and `septet replica` has another option.
 
-**Who still asks.** A site that was down, or that had a handover and has not led since, has nothing to go by. So has every site for some days after a long power cut, whose length the expected date takes in slowly.
+**Who still asks.** A site that was down, or that had a handover and has not led since, has nothing to go by. So has every site for some days after a long power cut, whose length the expected date takes in slowly,
+and during a step. A reviewer found that the expected date follows a long step, and that a stall then made the stepped date the reckoned one (`after_a_long_step_no_site_takes_the_stepped_date_for_one_that_its_uptime_bears_out`, seen to fail).
 If fewer than five can do without, the others' administrators confirm the date, as after a stop of the whole cluster.
 
 ## An attempt to break it

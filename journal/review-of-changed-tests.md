@@ -44,6 +44,20 @@ A reviewer who had not written them read the changes of the commits 0e8aac3, 194
 | `a_pledge_does_not_count_under_a_roster_…`, and the known bugs 9 and 66 that became tests | As strict. The first pinned bug 66 in part, and its successor still requires that a replaced giver does not count. |
 | `known_bug_09_a_site_that_only_stands_in_counts_for_an_outage` | **It could no longer have passed,** since it waited only the 2 s in which sites now refuse anyway. *Since mended: it waits 5 s.* |
 
+## The tests of dates
+
+Another reviewer read what the second fixes of bugs 21, 26, 27, 29 and 51 changed, and ran these tests.
+
+| Test | Verdict |
+|---|---|
+| Those that required NOTAUTH for an expired update (`what_no_registrar_signed_…`, `a_signature_counts_only_…`, `a_step_forward_forgets_no_outcome_…`, two of the mempool) | As strict, for the new rule: they require no verdict, and still no effect. The promise of a refusal is [given up](bug-26-valid-update-refused.md#the-cost). |
+| The simulator's `doubt` seeds | Stricter: "expired" is no longer excused. |
+| The simulator's seeds for dates | **Weaker,** by the recorded [cost](bug-27-expired-takes-effect.md#the-cost): operators now order `take-date-back` where clocks were ahead across a power cut. Before, updates had to resume alone. |
+| `uptimes_that_ran_fast_through_an_outage_…` | Weaker by one block, since three sites must refute a step. Its uptimes no longer go back, which is right. |
+| The quota test of outcomes that expire in one second | As strict. It made its outcomes from expired updates, which now get none. |
+| The expected failures that became tests | As strict. That of bug 51 was replaced by a test of the voter, which is where the fix is. |
+| `signatures_on_expired_are_no_receipt_…`, `refusals_keep_their_numbers_and_codes` | As strict. |
+
 ## Tests of 91a8ce8 that are gone
 
 Each of the twelve has a successor.

@@ -4,7 +4,8 @@
 //! the zone, they are sealed, stored and transferred by the same code.
 
 use crate::{
-    Affairs, Clock, Registrar, Renewal, operators::Proposal, update::Refusal, update::Request,
+    Affairs, Clock, Registrar, Renewal, Spans, operators::Proposal, update::Refusal,
+    update::Request,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -73,8 +74,8 @@ pub struct Account {
     pub owner: Owner,
     /// Its name and key.
     pub registrar: Registrar,
-    /// Its key counts only for signatures whose inception is this Unix time or later.
-    pub first_inception_s: u64,
+    /// The [dates that the log had had](Clock::dates_had) when its key came into force.
+    pub dates_before_key: Spans,
     /// The keys that it has had before, oldest first. They sign nothing new, but what one of
     /// them has signed is still told its outcome.
     pub earlier_keys: Vec<[u8; 32]>,
@@ -90,9 +91,10 @@ impl Account {
             .then(|| borsh::from_slice(&entry.value).ok())?
     }
 
-    /// Whether `request` dates from before its key. No later key can take such an update either.
+    /// Whether `request` is valid at a date that the log had before its key. It may have been
+    /// refused then, so neither this key nor a later one can take it.
     pub fn postdates(&self, request: &Request) -> bool {
-        u64::from(request.validity().inception) < self.first_inception_s
+        request.is_valid_within(&self.dates_before_key)
     }
 }
 

@@ -6,7 +6,8 @@
 //! `journal/wrong-dates.md` has the reasons.
 
 use crate::{
-    Block, Reckoning, Settings, Site,
+    Block, Reckoning, Settings, Site, Spans,
+    operators::Mandate,
     reckoning::{Evidence, MAX_JITTER_MS},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -42,8 +43,12 @@ pub struct Clock {
     pub signing_ms: u64,
     /// The date to which the administrators' confirmations last moved the log, or zero.
     pub confirmed_ms: u64,
-    /// By how much people have taken the reckoned date back, in all.
+    /// How far the odometer is ahead of the date that it counts by.
     taken_back_ms: u64,
+    /// The date that people last gave.
+    given_ms: u64,
+    /// The [dates that it had](Self::dates_had) before that.
+    earlier_dates: Spans,
     /// By site, for those that have led.
     readings: [Option<Reading>; MAX_SITES],
 }
@@ -59,8 +64,10 @@ struct Reading {
     steady_ms: u64,
     /// The reckoned date by this site's word alone.
     date_ms: u64,
-    /// The reckoned date by the word of f + 1 sites.
+    /// As much of that as the site still insists on.
     reckoned_ms: u64,
+    /// That is more than the log has accepted.
+    insists: bool,
     /// The date of that block.
     log_ms: u64,
 }
@@ -69,6 +76,12 @@ impl Reading {
     /// How far the uptime has gone on since, if the machine has not been rebooted.
     fn elapsed_ms(&self, block: &Block) -> Option<u64> {
         block.uptime_ms.checked_sub(self.uptime_ms).filter(|_| self.boot_id == block.boot_id)
+    }
+
+    /// The date that its site insists on at `block`, or zero.
+    fn claimed_ms(&self, block: &Block) -> u64 {
+        let elapsed_ms = self.elapsed_ms(block).filter(|_| !self.is_void);
+        elapsed_ms.map_or(0, |ms| self.reckoned_ms.saturating_add(Reckoning::passed_ms([0, ms])))
     }
 }
 
@@ -85,9 +98,25 @@ pub enum DateRange {
 }
 
 impl Clock {
-    /// The clock of a cluster before its first block.
-    pub(crate) fn starting_at(steady_ms: u64) -> Self {
-        Self { steady_ms, ..Self::default() }
+    /// The clock of a cluster before its first block, which goes on from that of any predecessor.
+    pub(crate) fn starting_at(steady_ms: u64, earlier_dates: Spans) -> Self {
+        Self { steady_ms, earlier_dates, ..Self::default() }
+    }
+
+    /// All settled dates that the log has had, right or wrong, and the skew beyond each.
+    ///
+    /// Rule: a refusal is final. Replicas refuse what no known key has signed without asking the
+    /// log, if it is valid at one of these. So a new key takes only what is valid at none of them.
+    pub fn dates_had(&self) -> Spans {
+        match self.expected_ms {
+            0 => self.earlier_dates,
+            _ => self.earlier_dates.with(unix_time(self.given_ms), self.last_date_had_s()),
+        }
+    }
+
+    /// The end of the span among them that is still growing.
+    pub fn last_date_had_s(&self) -> u32 {
+        unix_time(self.reckoning.settled_ms() + MAX_CLOCK_SKEW_MS)
     }
 
     /// Judges the date of a block that is to come. The first block may have any.
@@ -116,7 +145,7 @@ impl Clock {
     /// Counts the time that passes, power cuts too, and no order takes it back. So it tells the age
     /// of an order which says that all of the log's dates are wrong.
     pub fn odometer_s(&self) -> u64 {
-        (self.presumed_ms() + self.taken_back_ms) / 1000
+        (self.reckoning.counted_ms() + self.taken_back_ms) / 1000
     }
 
     /// Whether the uptime of the leader of `block` shows a stall that neither the block's date nor
@@ -124,19 +153,22 @@ impl Clock {
     ///
     /// Rule: until f + 1 sites have shown such a stall, nothing is executed or signed by the date.
     pub fn has_missed_stall(&self, block: &Block) -> bool {
-        let shown_ms = block.time_ms.max(self.presumed_ms());
+        self.reading(block.leader).is_some_and(|last| self.misses(last.claimed_ms(block), block))
+    }
+
+    /// Whether `claimed_ms` is later than both the date of `block` and the reckoned one. The presumed
+    /// date would not do, since that very block may refute it.
+    fn misses(&self, claimed_ms: u64, block: &Block) -> bool {
         self.range_of(block.time_ms) == DateRange::Plausible
-            && self.reading(block.leader).is_some_and(|last| {
-                let passed_ms = Reckoning::passed_ms([0, last.elapsed_ms(block).unwrap_or(0)]);
-                !last.is_void
-                    && last.reckoned_ms.saturating_add(passed_ms) > shown_ms + MAX_JITTER_MS
-            })
+            && claimed_ms > block.time_ms.max(self.reckoning.date_ms) + MAX_JITTER_MS
     }
 
     /// The uptime at which the leader of `block` last led, and the expected date by that site's word
-    /// alone, if its machine has not been rebooted since.
+    /// alone, if its machine has not been rebooted since. That date follows a step in the end, so
+    /// there is none during one.
     pub fn expected_by_leader(&self, block: &Block) -> Option<(u64, u64)> {
         let last = self.reading(block.leader).filter(|last| !last.is_void)?;
+        (self.reckoning.lead_ms == 0).then_some(())?;
         let steady_ms = last.steady_ms.saturating_add(last.elapsed_ms(block)?);
         let missed_ms = steady_ms.saturating_sub(self.steady_ms);
         Some((last.uptime_ms, self.expected_ms.saturating_add(missed_ms)))
@@ -152,7 +184,8 @@ impl Clock {
             self.confirmed_ms = date_ms;
             self.set_date(date_ms);
         } else {
-            let latest_ms = self.reading(block.leader).and_then(|last| {
+            let last = self.reading(block.leader);
+            let latest_ms = last.and_then(|last| {
                 Some(Reckoning::latest_after(last.date_ms, last.elapsed_ms(block)?))
             });
             self.read_uptime(block);
@@ -168,6 +201,7 @@ impl Clock {
                 steady_ms: [self.steady_ms, self.steady_ms + elapsed_ms],
             };
             self.reckon(&evidence, faults);
+            self.insist(last, block);
             self.pass(elapsed_ms, date_ms);
         }
     }
@@ -180,12 +214,23 @@ impl Clock {
     }
 
     /// Takes `date_ms` for the true date, on the word of people.
-    pub(crate) fn set_date(&mut self, date_ms: u64) {
+    fn set_date(&mut self, date_ms: u64) {
+        (self.earlier_dates, self.given_ms) = (self.dates_had(), date_ms);
         (self.expected_ms, self.signing_ms) = (date_ms, date_ms);
-        self.taken_back_ms += self.presumed_ms().saturating_sub(date_ms);
+        self.taken_back_ms += self.reckoning.counted_ms().saturating_sub(date_ms);
         self.reckoning = Reckoning::at(date_ms);
         // The date already includes any stop that the next uptimes would show.
         (1..=MAX_SITES as Site).for_each(|site| self.forget_uptime(site));
+    }
+
+    /// Carries out an order to take the date back, whose operators vouch for `not_before_s`.
+    pub(crate) fn take_date_back(&mut self, date_ms: u64, not_before_s: u32) {
+        self.set_date(date_ms);
+        // They vouch for no later date, and the clocks may be ahead at this moment.
+        self.reckoning.earliest_ms = self.reckoning.earliest_ms.min(1000 * u64::from(not_before_s));
+        // The log may have stood still until now, unseen by the odometer. So this voids all earlier
+        // orders of the kind.
+        self.taken_back_ms += 1000 * Mandate::MAX_LIFETIME_S;
     }
 
     /// Rule: what a replaced replica said of its uptime is void, or an attacker who moves from site
@@ -234,9 +279,17 @@ impl Clock {
             }
         }
         let (uptime_ms, boot_id) = (block.uptime_ms, block.boot_id);
-        let is_void = false;
-        *reading =
-            Some(Reading { uptime_ms, boot_id, is_void, steady_ms, date_ms, reckoned_ms, log_ms });
+        let (is_void, insists) = (false, false);
+        *reading = Some(Reading {
+            uptime_ms,
+            boot_id,
+            is_void,
+            steady_ms,
+            date_ms,
+            reckoned_ms,
+            insists,
+            log_ms,
+        });
     }
 
     /// The `time` that f + 1 sites have reached, if so many have led. One of them is honest,
@@ -249,16 +302,30 @@ impl Clock {
 
     fn reckon(&mut self, evidence: &Evidence, faults: usize) {
         let believers = self.reckoning.advance(evidence, faults);
-        let reckoned_ms = self.reckoning.date_ms;
-        if let Some(Some(reading)) = self.reading_of(evidence.leader) {
-            reading.reckoned_ms = reckoned_ms;
-        }
-        // The dates of their blocks have proved true, so their uptimes count on from those.
+        // The dates of their blocks have proved true, so their uptimes count on from those. Unless
+        // the log has stood still since: the end of a step may hide in that.
+        let (date_ms, [_, steady_ms]) = (self.reckoning.date_ms, evidence.steady_ms);
         for site in (1..=MAX_SITES as Site).filter(|site| believers >> site & 1 == 1) {
             if let Some(Some(reading)) = self.reading_of(site) {
-                reading.date_ms = reading.date_ms.max(reading.log_ms);
-                reading.reckoned_ms = reading.reckoned_ms.max(reading.log_ms);
+                let since_ms = steady_ms.saturating_sub(reading.steady_ms);
+                let then_ms = reading.log_ms.min(date_ms.saturating_sub(since_ms));
+                reading.date_ms = reading.date_ms.max(then_ms);
+                reading.reckoned_ms = reading.reckoned_ms.max(then_ms);
             }
+        }
+    }
+
+    /// Rule: a site that has shown a missed stall insists on it for one more turn of its own. That
+    /// gives the others time to show it too, and a site that stays alone holds up nothing for long.
+    fn insist(&mut self, last: Option<Reading>, block: &Block) {
+        let reckoned_ms = self.reckoning.date_ms;
+        let gives_up = |last: &Reading| last.insists && last.reckoned_ms > reckoned_ms;
+        let claimed_ms = last.filter(|last| !gives_up(last)).map(|last| last.claimed_ms(block));
+        let claimed_ms = claimed_ms.filter(|ms| self.misses(*ms, block));
+        if let Some(Some(reading)) = self.reading_of(block.leader) {
+            reading.insists = claimed_ms.is_some();
+            let insisted_ms = claimed_ms.unwrap_or(block.time_ms);
+            reading.reckoned_ms = reckoned_ms.max(reading.date_ms.min(insisted_ms));
         }
     }
 
@@ -278,6 +345,10 @@ impl Clock {
         }
         self.signing_ms = self.signing_ms.max(latest_ms);
     }
+}
+
+fn unix_time(date_ms: u64) -> u32 {
+    (date_ms / 1000).try_into().unwrap_or(u32::MAX)
 }
 
 /// That of a signature made at the Unix time `now_s`.
@@ -333,14 +404,18 @@ mod tests {
             self.boot_ids[1..=sites].iter_mut().for_each(|id| *id += 1);
         }
 
-        fn lead(&mut self, leader: Site, error_ms: i64) {
-            let block = Block {
+        fn block_of(&self, leader: Site, error_ms: i64) -> Block {
+            Block {
                 time_ms: self.true_ms.saturating_add_signed(error_ms),
                 uptime_ms: self.true_ms - self.booted_ms[usize::from(leader)],
                 boot_id: self.boot_ids[usize::from(leader)],
                 leader,
                 ..Block::default()
-            };
+            }
+        }
+
+        fn lead(&mut self, leader: Site, error_ms: i64) {
+            let block = self.block_of(leader, error_ms);
             assert_eq!(self.clock.range_of(block.time_ms), DateRange::Plausible);
             self.clock.advance(&block, 2);
             assert!(self.clock.reckoning.earliest_ms <= self.true_ms, "a signature starts late");
@@ -408,6 +483,66 @@ mod tests {
         (1..=7).for_each(|site| sites.clock.forget_uptime(site));
         sites.run(1, HOUR_MS);
         assert!(!sites.is_ahead());
+    }
+
+    /// Steps and stalls follow each other within a few blocks, beside one handover or reboot.
+    /// Sites 6 and 7 lie, and vote for all. Sites 1 to 5 vote as `replica/src/dates.rs` has it.
+    #[test]
+    fn steps_and_stalls_in_quick_succession_revive_nothing_and_hold_up_nothing_afterwards() {
+        for seed in 0..50_000 {
+            let (mut sites, mut rng) = (Sites::unfounded(), ChaCha8Rng::seed_from_u64(seed));
+            let mut draw = |below: u64| rng.next_u64() % below;
+            (1..=7).chain(1..=7).for_each(|site| sites.lead(site, 0));
+            let (lie, odd_one_at) = (draw(4), draw(8));
+            let (mut leader, mut error_ms, mut slack_ms) = (7, 0, 2 * MAX_JITTER_MS);
+            for fault in 0..=5 {
+                let size_ms = 20_000 + [draw(200_000), draw(3 * HOUR_MS as u64)][draw(2) as usize];
+                let (site, mut turns) =
+                    (1 + draw(5) as usize, [0, draw(5), draw(20)][draw(3) as usize]);
+                match draw(4) {
+                    _ if fault == 5 => (error_ms, turns) = (0, 21),
+                    0 | 1 if fault == odd_one_at => sites.clock.forget_uptime(site as Site),
+                    _ if fault == odd_one_at => sites.boot_ids[site] += 1,
+                    0 => {
+                        (sites.true_ms, slack_ms) =
+                            (sites.true_ms + size_ms, slack_ms + size_ms / 32)
+                    }
+                    way => error_ms = (way as i64 - 2) * size_ms as i64,
+                }
+                for turn in 0..turns {
+                    (sites.true_ms, leader) = (sites.true_ms + 300, leader % 7 + 1);
+                    let at = usize::from(leader);
+                    match lie {
+                        0 if leader >= 6 => sites.boot_ids[at] += 1,
+                        1 if leader >= 6 => sites.booted_ms[at] = sites.true_ms,
+                        2 if leader >= 6 => sites.booted_ms[at] -= draw(5 * HOUR_MS as u64),
+                        _ => {}
+                    }
+                    let knows =
+                        |site| sites.clock.has_missed_stall(&sites.block_of(site, error_ms));
+                    let has_votes = (1..=5).filter(|site| !knows(*site)).count() >= 3;
+                    let executes = has_votes && (leader >= 6 || !knows(leader));
+                    assert!(
+                        executes || fault < 5 || turn < 14,
+                        "seed {seed}: the log stands still"
+                    );
+                    if executes || knows(leader) {
+                        sites.lead(leader, error_ms);
+                    }
+                    let (clock, true_ms) = (sites.clock, sites.true_ms);
+                    let is_late = clock.presumed_ms().max(sites.last.time_ms) + slack_ms < true_ms;
+                    assert!(!(executes && is_late), "seed {seed}: what has expired takes effect");
+                    assert!(
+                        clock.reckoning.date_ms < true_ms + slack_ms,
+                        "seed {seed}: it is ahead"
+                    );
+                }
+            }
+            assert!(
+                sites.clock.presumed_ms() < sites.true_ms + slack_ms,
+                "seed {seed}: updates wait"
+            );
+        }
     }
 
     /// Power cuts and stalls end with right clocks, and steps come while the machines run. Sites 6

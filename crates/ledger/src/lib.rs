@@ -32,6 +32,7 @@ mod roster_proof;
 mod rotation;
 mod schedule;
 mod size_claim;
+mod spans;
 mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -61,6 +62,7 @@ pub use roster::{Member, Roster, Site};
 pub use roster_proof::RosterProof;
 pub use schedule::{Gravity, Schedule};
 pub use size_claim::SizeClaim;
+pub use spans::Spans;
 pub use status::{Phase, Status, Traffic};
 pub use tickets::MAX_INCARNATION_STEP;
 pub use version::{Signed, State, Step, Summary, Unsealed, Unsound, Version};

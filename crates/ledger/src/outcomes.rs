@@ -8,7 +8,7 @@
 //! update that expires at or before it is executed or refused, since it may have been saved.
 
 use crate::{
-    Account, MAX_CLOCK_SKEW_MS, Outcome, Progress, State, Usage,
+    Account, MAX_CLOCK_SKEW_MS, Outcome, Progress, Spans, State, Usage,
     books::{self, FORGETTING, OUTCOMES, REPLAY_FLOORS},
     quota::{Budget, Pool},
     update::Request,
@@ -43,9 +43,9 @@ struct Entry {
 pub(crate) struct Floors {
     /// For its present key.
     present_s: u32,
-    /// The first and the last expiry among that key's outcomes that were forgotten ahead of the
-    /// settled date. Updates that expire before these are not kept out for them.
-    ahead_s: Option<(u32, u32)>,
+    /// The expiries of that key's outcomes that were forgotten ahead of the settled date. Updates
+    /// that expire before or between these are not kept out for them.
+    ahead: Spans,
     /// For all keys that it has had. Rule: this one never goes down.
     all_s: u32,
 }
@@ -57,20 +57,18 @@ impl Floors {
 
     /// Whether an update of the present key that expires at `expiration` may have been forgotten.
     fn cover(&self, expiration: u32) -> bool {
-        expiration <= self.present_s
-            || self.ahead_s.is_some_and(|(first, last)| (first..=last).contains(&expiration))
+        expiration <= self.present_s || self.ahead.touch(expiration, expiration)
     }
 
     /// Takes in an outcome that is forgotten while the settled date is `settled_s`.
     fn raise(&mut self, expiration: u32, settled_s: u32) {
-        if let Some((_, last)) = self.ahead_s.take_if(|(_, last)| *last < settled_s) {
+        while let Some(last) = self.ahead.take_before(settled_s) {
             self.present_s = self.present_s.max(last);
         }
         if expiration < settled_s {
             self.present_s = self.present_s.max(expiration);
-        } else {
-            let (first, last) = self.ahead_s.unwrap_or((expiration, expiration));
-            self.ahead_s = Some((first.min(expiration), last.max(expiration)));
+        } else if !self.cover(expiration) {
+            self.ahead = self.ahead.with(expiration, expiration);
         }
         self.all_s = self.all_s.max(expiration);
     }
@@ -152,11 +150,16 @@ pub(crate) fn change_key(books: &mut Overlay, progress: &Progress, owner: Owner,
     let date_s = (progress.clock.reckoning.settled_ms() / 1000).saturating_sub(1) as u32;
     Floors::change(books, owner, |floors| {
         floors.present_s = if is_new { floors.all_s.min(date_s) } else { floors.all_s };
-        floors.ahead_s = None;
+        floors.ahead = Spans::default();
     });
 }
 
 impl Request {
+    /// Whether its signature is valid at one of these `dates`.
+    pub fn is_valid_within(&self, dates: &Spans) -> bool {
+        dates.touch(self.validity().inception, self.validity().expiration)
+    }
+
     /// Whether its signature outlives [`MAX_UPDATE_LIFETIME_S`] from `date_ms`.
     pub fn is_too_long_lived(&self, date_ms: u64) -> bool {
         u64::from(self.validity().expiration) > date_ms / 1000 + MAX_UPDATE_LIFETIME_S
@@ -168,12 +171,6 @@ impl Progress {
     /// not executed.
     pub fn latest_date_s(&self) -> u64 {
         self.time_ms.max(self.clock.presumed_ms()) / 1000
-    }
-
-    /// Rule: a refusal is final. Replicas refuse what no known key has signed without asking the
-    /// log, if its inception is before this Unix time. So a new key takes only what begins later.
-    pub fn next_key_inception_s(&self) -> u64 {
-        (self.clock.reckoning.settled_ms() + MAX_CLOCK_SKEW_MS) / 1000 + 1
     }
 
     /// Whether `request` seems to be outside its validity. It is neither executed nor refused.

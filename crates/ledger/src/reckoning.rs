@@ -88,13 +88,20 @@ impl Reckoning {
         self.date_ms.max(open.map_or(0, |it| it.peak_ms))
     }
 
+    /// As [`Self::presumed_ms`], but a step that was refuted stays out of it. One leader that feigns a
+    /// reboot brings that step into the presumed date again.
+    pub(crate) fn counted_ms(&self) -> u64 {
+        self.date_ms.max(self.presumed_ms().saturating_add_signed(-self.lead_ms.max(0)))
+    }
+
     /// The reckoned date without the last week's power cuts, from which the clocks may have come
     /// back ahead. Whatever no order could undo goes by this one: the start of a key, and a floor.
     pub(crate) fn settled_ms(&self) -> u64 {
         self.date_ms - self.unproven_ms
     }
 
-    /// Moves on to a block. If that has a jump believed, it gives the sites that have led since.
+    /// Moves on to a block. If that has a jump believed, it gives the sites that have led since
+    /// without refuting it.
     ///
     /// Rule: the steady time alone never pushes the reckoned date on. It may be taking in time late
     /// that the wall clocks have already shown, and hostile leaders can choose that moment.
@@ -113,7 +120,7 @@ impl Reckoning {
                 (self.unproven_ms, self.jumped_at_ms) = (self.unproven_ms + cut_ms, now_ms);
             }
             least_ms += cut_ms;
-            believed.heard
+            believed.heard & !believed.refuters
         });
 
         // A stall looks like a jump until the uptimes are in. Measuring the lead anew for each would
@@ -146,9 +153,11 @@ impl Reckoning {
         if log_ms > inquiry.last_ms + MAX_JITTER_MS {
             (inquiry.heard, inquiry.refuters) = (0, 0);
         }
-        // Two liars can keep it open for as long as an honest site does not lead.
-        if log_ms + MAX_JITTER_MS < inquiry.peak_ms {
-            inquiry.peak_ms += Self::passed_ms(steady_ms);
+        // Two liars can keep it open for as long as an honest site does not lead. A leap of the
+        // steady time is left out, since it may be the very stall that the peak has shown.
+        let passed_ms = Self::passed_ms(steady_ms);
+        if log_ms + MAX_JITTER_MS < inquiry.peak_ms && passed_ms <= MAX_JITTER_MS {
+            inquiry.peak_ms += passed_ms;
         }
         (inquiry.peak_ms, inquiry.last_ms) = (inquiry.peak_ms.max(log_ms), log_ms);
         inquiry.heard |= site;

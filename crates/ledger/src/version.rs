@@ -118,10 +118,11 @@ impl State {
     /// The books before the first block, given those that are `carried` over, if any.
     pub fn books_at_genesis(cluster: &Cluster, carried: &Trie) -> Trie {
         let heritage = cluster.genesis.heritage.as_ref();
-        let (height, steady_ms) = heritage.map_or((0, 0), |it| (it.height, it.steady_ms));
+        let (height, steady_ms, dates_had) =
+            heritage.map(|it| (it.height, it.steady_ms, it.dates_had)).unwrap_or_default();
         let progress = Progress {
             height,
-            clock: Clock::starting_at(steady_ms),
+            clock: Clock::starting_at(steady_ms, dates_had),
             digest: cluster.id,
             anchor: cluster.id,
             ..Progress::default()
@@ -133,7 +134,7 @@ impl State {
             let account = Account {
                 owner: Owner(number),
                 registrar: registrar.clone(),
-                first_inception_s: 0,
+                dates_before_key: Default::default(),
                 earlier_keys: Vec::new(),
                 suspended: false,
             };

@@ -109,9 +109,8 @@ pub const BUSY: &str = "too many updates are waiting: send the same bytes again 
 pub const BEHIND_UNKNOWN: &str =
     "an earlier update that it must follow has no outcome: send both again, in their order";
 
-/// The reason given with SERVFAIL to a forgery that is dated ahead: its key may yet be admitted.
-pub const KEY_MAY_COME: &str =
-    "no known key signed it, and its date is too late to rule out a new one";
+/// The reason given with SERVFAIL to a forgery that is outside its time: its key may yet be admitted.
+pub const KEY_MAY_COME: &str = "no known key signed it, and its dates do not rule out a new one";
 
 impl Verdict {
     fn lacks_room(&self) -> bool {

@@ -9,6 +9,7 @@ use crate::{
     Affairs, Block, Cluster, Finalized, Pauses, Period, Progress, Roster, State, books, history,
     operators::{Mandate, Office},
     outcomes,
+    reckoning::MAX_JITTER_MS,
     update::{UpdateId, Verified},
 };
 use septet_zone::{
@@ -227,11 +228,13 @@ impl Ledger {
         let parent_ms = std::mem::replace(&mut self.progress.time_ms, block.time_ms);
         let has_missed_stall = self.progress.clock.advance_and_check(block, self.cluster.faults());
         Pauses::note_in(&mut self.books, block.height, block.time_ms.abs_diff(parent_ms));
-        if has_missed_stall && block.is_idle() {
+        let steady_ms = self.progress.clock.steady_ms;
+        let gap_ms = steady_ms.saturating_sub(self.written.0.clock.steady_ms);
+        // In a log of very slow blocks each looks like a stall, and the steady time keeps up with them.
+        if has_missed_stall && block.is_idle() && gap_ms <= MAX_JITTER_MS {
             // Whatever else it changed would have to be sealed, with a date that is too early.
             return None;
         }
-        let steady_ms = self.progress.clock.steady_ms;
 
         for notice in &block.notices {
             self.affairs.take_notice(&self.cluster, notice, block.height, steady_ms);
@@ -283,7 +286,6 @@ impl Ledger {
         if whole {
             let settings = &self.cluster.genesis.settings;
             let time_ms = self.progress.clock.signing_ms;
-            let gap_ms = steady_ms.saturating_sub(self.written.0.clock.steady_ms);
             self.progress.renewal.renew(&mut self.zone, settings, time_ms, block.sign_more, gap_ms);
         }
         let updates::Results { decided, deferred, crowded_out, .. } = results;

@@ -25,11 +25,14 @@ impl Office<'_> {
     /// True if `mandate` was decided now. One that is void or known changes nothing.
     pub fn take(&mut self, mandate: &Mandate) -> bool {
         let key = books::decision_key(&mandate.proposal);
-        // An order that takes the date back says that the reckoned date is wrong.
-        let taken_back_ms = mandate.date_taken_back(&self.progress.clock, self.time_ms);
-        let now_s = taken_back_ms.map_or(self.progress.latest_date_s(), |ms| ms / 1000);
-        let is_due = self.books.get(&key).is_none()
-            && mandate.check(self.cluster, &self.affairs.roster, now_s).is_ok();
+        let is_in_time = match mandate.proposal.action {
+            // Such an order says that the reckoned date is wrong.
+            Action::TakeDateBack { .. } => self.date_taken_back(mandate).is_some(),
+            _ => mandate.check_time(self.progress.latest_date_s()).is_ok(),
+        };
+        let is_due = is_in_time
+            && self.books.get(&key).is_none()
+            && mandate.check_approvals(self.cluster, &self.affairs.roster).is_ok();
         if is_due {
             let decision = self.act(mandate);
             self.books.put(key, Some(books::encode(&decision)));
@@ -93,13 +96,13 @@ impl Office<'_> {
         Ok(())
     }
 
+    fn date_taken_back(&self, mandate: &Mandate) -> Option<u64> {
+        mandate.date_taken_back(&self.progress.clock, self.time_ms)
+    }
+
     fn take_date_back(&mut self, mandate: &Mandate, not_before_s: u32) -> Decision {
-        let date_ms = mandate.date_taken_back(&self.progress.clock, self.time_ms);
-        let date_ms = date_ms.ok_or(Objection::Invalid)?;
-        self.progress.clock.set_date(date_ms);
-        // The operators vouch for no later date, and the clocks may be ahead at this moment.
-        let earliest_ms = &mut self.progress.clock.reckoning.earliest_ms;
-        *earliest_ms = (1000 * u64::from(not_before_s)).min(*earliest_ms);
+        let date_ms = self.date_taken_back(mandate).expect("it is in time");
+        self.progress.clock.take_date_back(date_ms, not_before_s);
         self.progress.renewal.start_over(&self.cluster.genesis.settings, date_ms);
         Ok(())
     }
@@ -124,9 +127,9 @@ impl Office<'_> {
         Objection::RegistrarExists.unless(is_new && self.account(&new.name).is_err())?;
         // No account is ever removed, so no number is used twice.
         let owner = Owner(self.accounts().count() as u32 + 1);
-        let first_inception_s = self.progress.next_key_inception_s();
+        let dates_before_key = self.progress.clock.dates_had();
         let (registrar, earlier_keys) = (new.clone(), Vec::new());
-        self.write(Account { owner, registrar, first_inception_s, earlier_keys, suspended: false });
+        self.write(Account { owner, registrar, dates_before_key, earlier_keys, suspended: false });
         Ok(())
     }
 
@@ -135,11 +138,11 @@ impl Office<'_> {
         let keeps_name = old.registrar.sig0_name == new.sig0_name;
         Objection::Invalid.unless(keeps_name && is_key(&new.public_key))?;
         Objection::KeyInUse.unless(old.registrar.public_key != new.public_key)?;
-        let first_inception_s = self.progress.next_key_inception_s();
+        let dates_before_key = self.progress.clock.dates_had();
         let is_new = !old.earlier_keys.contains(&new.public_key);
         outcomes::change_key(self.books, self.progress, old.owner, is_new);
         let earlier_keys = [&old.earlier_keys[..], &[old.registrar.public_key]].concat();
-        self.write(Account { registrar: new.clone(), first_inception_s, earlier_keys, ..old });
+        self.write(Account { registrar: new.clone(), dates_before_key, earlier_keys, ..old });
         Ok(())
     }
 

@@ -265,7 +265,8 @@ impl Mandate {
     /// The date that it sets in a block of `date_ms`, if it is an order to take the date back and is
     /// in force then.
     ///
-    /// Rule: such an order ages by the odometer of `clock` too, so no step back revives it.
+    /// Rule: such an order ages by the odometer of `clock` too, so no step back revives it. It does
+    /// nothing in a block whose date is earlier than its age allows, since the age may be wrong.
     pub fn date_taken_back(&self, clock: &Clock, date_ms: u64) -> Option<u64> {
         let Action::TakeDateBack { not_before_s, odometer_s } = self.proposal.action else {
             return None;
@@ -273,8 +274,8 @@ impl Mandate {
         let (not_before_s, age_s) =
             (u64::from(not_before_s), clock.odometer_s().saturating_sub(odometer_s));
         let new_ms = date_ms.max(1000 * (not_before_s + age_s));
-        let has_begun = (date_ms + crate::MAX_CLOCK_SKEW_MS) / 1000 >= not_before_s;
-        (has_begun && self.check_time(new_ms / 1000).is_ok()).then_some(new_ms)
+        let is_near = new_ms - date_ms <= crate::reckoning::MAX_JITTER_MS;
+        (is_near && self.check_time(new_ms / 1000).is_ok()).then_some(new_ms)
     }
 
     /// Whether enough of the operators and administrators in `roster` have approved it.

@@ -9,7 +9,7 @@ use super::{
     Estate,
     estate::{advanced, carried},
 };
-use crate::{Cluster, Genesis, InvalidGenesis, Period, Site, SiteCard, operators::Operator};
+use crate::{Cluster, Genesis, InvalidGenesis, Period, Site, SiteCard, Spans, operators::Operator};
 use borsh::BorshSerialize;
 use septet_threshold::{Dealing, OneTimeKey, Resharing, Sharing};
 use septet_zone::{
@@ -35,6 +35,9 @@ pub struct Heritage {
     /// The steady time goes on from this. The date is not carried over, since it may be wrong: the
     /// replay floors in the books keep forgotten updates from coming to life again.
     pub steady_ms: u64,
+    /// See [`Clock::dates_had`](crate::Clock::dates_had).
+    #[serde(with = "crate::encoded")]
+    pub dates_had: Spans,
     /// The root of the books that are carried over.
     #[serde(with = "hex")]
     pub books_digest: Hash,
@@ -58,6 +61,7 @@ impl Estate {
             step,
             height: state.height() + u64::from(step),
             steady_ms: state.progress.clock.steady_ms,
+            dates_had: state.progress.clock.dates_had(),
             books_digest: carried(&state.books).root(),
             period: period.number,
             sharing: period.sharing.clone(),

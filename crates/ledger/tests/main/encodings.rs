@@ -71,5 +71,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "34b2af24961ded05b1cd3e5a002d332e");
+    assert_eq!(&digest.to_hex()[..32], "81834a6dcd83c651d55cc894728570a2");
 }

@@ -77,6 +77,16 @@ fn a_renewal_is_valid_by_its_own_seal_even_if_the_estate_has_a_date_in_the_futur
     }
 }
 
+/// A successor may have an earlier date, and must admit no key for what its predecessor refused.
+#[test]
+fn a_successor_knows_the_dates_that_its_predecessor_had() {
+    let log = Log::serving(1, 1);
+    let (estate, _) = settle(&log, &log.versions.last().unwrap().0, &[], &[]);
+    let draft = estate.draft(1, log.cluster.genesis.sites.clone(), Vec::new());
+    let now_s = (log.time_ms / 1000) as u32;
+    assert!(draft.heritage.unwrap().dates_had.touch(now_s, now_s));
+}
+
 #[test]
 fn the_highest_view_wins_over_a_longer_fork_and_a_missing_block_matters_only_if_final() {
     let mut log = Log::serving(1, 1);

@@ -27,6 +27,8 @@ pub enum Unknown {
     DateInDoubt,
     /// It expires at or before its registrar's replay floor, which is ahead of the date.
     BelowFloor,
+    /// The log had a date of its validity by mistake, before its key came into force.
+    DateUsedUp,
     KeyMayCome,
     NoQuorum,
 }
@@ -94,20 +96,23 @@ pub fn judge_under_earlier_key(
     }
 }
 
-/// The answer to an update that begins before the key of `account` does. That key's start came
-/// from the log's date, so nothing is refused by it where that date may have been ahead.
+/// The answer to an update that is valid at a date which the log had before the key of `account`.
+/// Nothing is refused for a date that has turned out to be wrong, or that may be.
 pub fn judge_before_key(exposed: &State, account: &Account, request: &Request) -> Answer {
-    let has_gone_back = account.first_inception_s > exposed.progress.next_key_inception_s();
-    match has_gone_back || exposed.progress.doubts_validity_of(request) {
-        true => Err(Unknown::DateInDoubt),
-        false => judge_unsigned(exposed, request, Refusal::BeforeKey),
+    let to_come_s = exposed.progress.clock.last_date_had_s().saturating_add(1);
+    if exposed.progress.doubts_validity_of(request) {
+        Err(Unknown::DateInDoubt)
+    } else if account.dates_before_key.touch(to_come_s, request.validity().expiration) {
+        Err(Unknown::DateUsedUp)
+    } else {
+        Ok(Err(Refusal::BeforeKey))
     }
 }
 
 /// The answer to an update that no registrar's present key has signed. Operators may yet admit
-/// the key that did, but only for updates that become valid after that.
+/// the key that did, but only for updates that are valid at no date which the log has had by then.
 pub fn judge_unsigned(exposed: &State, request: &Request, refusal: Refusal) -> Answer {
-    match u64::from(request.validity().inception) < exposed.progress.next_key_inception_s() {
+    match request.is_valid_within(&exposed.progress.clock.dates_had()) {
         true => Ok(Err(refusal)),
         false => Err(Unknown::KeyMayCome),
     }
@@ -167,6 +172,10 @@ pub fn verdict(answer: Answer) -> Verdict {
             0,
             "it expires before a forgotten update that had a later date: sign for a longer time, \
              or have the key changed",
+        ),
+        Err(Unknown::DateUsedUp) => unknown(
+            0,
+            "the log once had this date by mistake, before it had this key: sign it again later",
         ),
         Err(Unknown::KeyMayCome) => unknown(0, septet_server::KEY_MAY_COME),
         Err(Unknown::NoQuorum) => unknown(0, "not decided in time: send the same bytes again"),

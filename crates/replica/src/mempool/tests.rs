@@ -524,6 +524,7 @@ fn answer_of(log: &Log, update: &Bytes) -> Option<Answer> {
 #[test]
 fn a_key_that_is_changed_under_a_date_ahead_has_no_valid_update_refused() {
     let mut log = Log::serving(1, 1);
+    log.time_ms += 60_000;
     let valid = signed_again(&ordinary(&log, 1, 0), &site_key(1));
     let true_ms = log.time_ms;
     log.idle(30 * 86_400_000);
@@ -533,30 +534,71 @@ fn a_key_that_is_changed_under_a_date_ahead_has_no_valid_update_refused() {
     log.time_ms = true_ms;
     let order = log.take_date_back();
     log.append(|block| block.mandates.push(order));
-    assert_eq!(answer_of(&log, &valid), Some(Err(Unknown::DateInDoubt)));
+    log.append(|block| block.updates.push(valid.clone()));
+    assert_eq!(answer_of(&log, &valid), Some(Ok(Ok(()))));
 }
 
-/// Its sender shares a date that five administrators have wrongly confirmed.
-#[test]
-#[should_panic(expected = "a refused update took effect")]
-fn known_bug_98_an_update_that_was_refused_under_a_date_ahead_is_saved_when_that_date_comes() {
+/// Five administrators confirm a date 30 days ahead. It is taken back an hour later, and then
+/// registrar 1 gets another key. Gives what that key signed and was refused meanwhile, and the date.
+fn after_a_wrong_date_and_a_new_key() -> (Log, Bytes, u64) {
     let mut log = Log::serving(1, 1);
     let true_ms = log.time_ms;
     log.idle(30 * 86_400_000);
     let (early, ahead_ms) = (signed_again(&ordinary(&log, 1, 0), &site_key(1)), log.time_ms);
-    let answer = answer_of(&log, &early);
+    assert_eq!(answer_of(&log, &early), Some(Ok(Err(Refusal::BadSignature))));
+    log.idle(3_600_000);
 
-    log.time_ms = true_ms;
+    log.time_ms = true_ms + 3_600_000;
     let order = log.take_date_back();
     log.append(|block| block.mandates.push(order));
     change_key(&mut log, site_key(1));
+    (log, early, ahead_ms)
+}
+
+/// The answer to an update that is signed now with that key, after a leader has proposed it.
+fn answer_under_new_key(log: &mut Log) -> Option<Answer> {
+    let update = signed_again(&ordinary(log, 1, 1), &site_key(1));
+    log.append(|block| block.updates.push(update.clone()));
+    answer_of(log, &update)
+}
+
+#[test]
+fn an_update_that_was_refused_under_a_date_ahead_is_not_saved_when_that_date_comes() {
+    let (mut log, early, ahead_ms) = after_a_wrong_date_and_a_new_key();
+    assert_eq!(answer_under_new_key(&mut log), Some(Ok(Ok(()))));
     log.idle(ahead_ms - log.time_ms);
     log.append(|block| block.updates.push(early.clone()));
-    let is_refused = matches!(answer, Some(Ok(Err(_))));
-    assert!(
-        !is_refused || answer_of(&log, &early) != Some(Ok(Ok(()))),
-        "a refused update took effect"
-    );
+    assert_eq!(log.state().outcome(&request(&early)), None, "a refused update took effect");
+    assert_eq!(answer_under_new_key(&mut log), Some(Err(Unknown::DateUsedUp)));
+    log.idle(3_612_000);
+    assert_eq!(answer_under_new_key(&mut log), Some(Ok(Ok(()))));
+}
+
+/// Its updates then look just like those that may have been refused.
+#[test]
+#[should_panic(expected = "the key is shut out")]
+fn known_bug_98_a_key_is_shut_out_when_a_wrong_date_comes_that_the_log_had_before_it() {
+    let (mut log, _, ahead_ms) = after_a_wrong_date_and_a_new_key();
+    log.idle(ahead_ms - log.time_ms);
+    assert_eq!(answer_under_new_key(&mut log), Some(Ok(Ok(()))), "the key is shut out");
+}
+
+/// The true date lies between those that the log has had, so the key may yet be admitted for it.
+#[test]
+fn under_a_date_ahead_an_update_of_an_unknown_key_is_not_refused_and_is_saved_afterwards() {
+    let mut log = Log::serving(1, 1);
+    let true_ms = log.time_ms + 60_000;
+    log.time_ms = true_ms + 30_000;
+    let update = signed_again(&ordinary(&log, 1, 0), &site_key(1));
+    log.idle(30 * 86_400_000);
+    assert_eq!(answer_of(&log, &update), Some(Err(Unknown::KeyMayCome)));
+
+    log.time_ms = true_ms;
+    let orders = vec![log.take_date_back(), key_order(&log, &site_key(1))];
+    log.append(|block| block.mandates = orders);
+    log.idle(30_000);
+    log.append(|block| block.updates.push(update.clone()));
+    assert_eq!(answer_of(&log, &update), Some(Ok(Ok(()))));
 }
 
 /// The same update with the signature of `key`. Its key tag stays, and so its id does.
