@@ -128,6 +128,11 @@ impl PausesProof {
         Some(Self { seal: version.seal().clone(), roots, entry })
     }
 
+    /// The height of its version, if it is genuine.
+    pub fn claimed_height(&self) -> u64 {
+        self.seal.claim.height
+    }
+
     /// None unless `key` sealed it.
     pub fn verify(self, origin: &Name, key: &ZoneKey) -> Option<SealedPauses> {
         let Self { seal, roots: [zone, metadata], entry } = self;

@@ -284,7 +284,7 @@ impl Scenario {
             (Step::Rejoin, Health::Asking(_)) => {
                 let silent = count(|it| it.health == Health::Sound && !it.has_answered);
                 silent <= usize::from(self.is(Mutant::PassesOverSilentSite))
-                    && count(|it| it.has_answered) + self.hostile > self.faults
+                    && count(|it| it.has_answered) + self.hostile >= 2 * self.faults
             }
             _ => false,
         }

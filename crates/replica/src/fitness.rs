@@ -15,7 +15,8 @@
 //! that is still loading its zone shows what it remembers too.
 //!
 //! Rule: a replica whose date has leapt votes for no block until its peers have had the time to
-//! answer again. Its machine may have been restored with its memory.
+//! answer again, and it treats their answers as it does at its start. Its machine may have been
+//! restored with its memory.
 
 pub mod rejoin;
 
@@ -37,6 +38,7 @@ use septet_ledger::{CannotVote, PausesProof, ProblemKind, SealedPauses, Site};
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -184,22 +186,25 @@ pub struct Marks {
     own: SignedMark,
     /// Among the marks that it does not remember having made.
     highest_heard: Mark,
-    /// The peers that have answered, each with the height of its highest block.
-    block_heights: BTreeMap<Site, u64>,
+    /// The peers that have answered, each with the heights whose blocks it says that it has kept,
+    /// and for which it has no version.
+    unsealed: BTreeMap<Site, RangeInclusive<u64>>,
     /// The ports at which a peer has answered while it was loading.
     loading: BTreeSet<(Site, bool)>,
-    /// Among the first genuine seal of each.
-    highest_seal: u64,
+    /// The heights of the genuine seals in the peers' first answers.
+    seals: BTreeSet<u64>,
 }
 
 impl Marks {
     pub fn for_peer(&self, site: Site) -> SignedMark {
-        if self.block_heights.contains_key(&site) { &self.own } else { &self.first }.clone()
+        if self.unsealed.contains_key(&site) { &self.own } else { &self.first }.clone()
     }
 
-    pub fn hear(&mut self, shared: &Shared, site: Site, answer: Recollection) {
-        let is_first = self.block_heights.insert(site, answer.block_height).is_none();
-        self.weigh(shared, answer, is_first);
+    pub fn hear(&mut self, shared: &Shared, site: Site, answer: Recollection, after_leap: bool) {
+        let sealed = answer.seal.as_ref().map_or(0, PausesProof::claimed_height);
+        let unsealed = sealed.saturating_add(1)..=answer.block_height;
+        let is_first = self.unsealed.insert(site, unsealed).is_none();
+        self.weigh(shared, answer, is_first || after_leap);
     }
 
     /// Such a peer does not count as having answered, since it may find more in its files.
@@ -208,9 +213,10 @@ impl Marks {
         shared: &Shared,
         port: (Site, bool),
         answer: Recollection,
+        after_leap: bool,
     ) {
         let is_first = self.loading.insert(port);
-        self.weigh(shared, answer, is_first);
+        self.weigh(shared, answer, is_first || after_leap);
     }
 
     /// Only a first answer says how far the log has got, or a hostile peer could keep it waiting.
@@ -230,7 +236,7 @@ impl Marks {
         let seal = seal.filter(|_| is_first).zip(shared.sealed.get());
         let sealed = seal.and_then(|(proof, own)| proof.verify(&shared.cluster.origin, &own.key()));
         if is_first && sealed.as_ref().is_none_or(|sealed| shared.agrees_with(sealed)) {
-            self.highest_seal = self.highest_seal.max(sealed.map_or(0, |sealed| sealed.height()));
+            self.seals.extend(sealed.map(|sealed| sealed.height()));
             shared.finalizations.hear(finalizations, shared.cluster.genesis.sites.len());
         }
     }
@@ -238,21 +244,28 @@ impl Marks {
     /// Whether a peer has proven a version that this replica lacks, and that its votes might undo.
     ///
     /// A hostile site may withhold a version, and this replica's vote may be needed to seal it again.
-    /// But then f + 1 correct sites have kept its block, unless their disks have gone back.
+    /// But then f + 1 correct sites have kept its block, unless their disks have gone back. One that
+    /// has the version does not count: it hands that over, and f liars would make f + 1 with it.
     fn lacks_forgotten_version(&self, shared: &Shared) -> bool {
-        let heights = self.block_heights.values().copied().chain([*shared.highest_block.lock()]);
-        let holders = heights.filter(|height| *height >= self.highest_seal).count();
-        shared.sealed.height() < self.highest_seal && holders <= shared.cluster.faults()
+        let own = shared.sealed.height() + 1..=*shared.highest_block.lock();
+        self.seals.range(own.start()..).any(|height| {
+            let holders = self.unsealed.values().chain([&own]).filter(|it| it.contains(height));
+            holders.count() <= shared.cluster.faults()
+        })
     }
 }
 
 impl Shared {
     /// Returns at once, unless the date has leapt since the replica last knew of no mark against it.
-    pub async fn wait_after_leap(&self) {
+    /// Never returns if a vote to go on from view `parent` would undo what a peer has shown.
+    pub async fn wait_after_leap(&self, epoch: u64, parent: u64) {
         if self.has_leapt_since(self.vouched_at_ms.get()) {
             // This wakes the task that asks the peers.
             self.vouched_at_ms.update(|_| {});
             self.vouched_at_ms.until(|at_ms| !self.has_leapt_since(*at_ms)).await;
+        }
+        if self.finalizations.is_undone(epoch, parent) {
+            std::future::pending().await
         }
     }
 
@@ -290,8 +303,8 @@ async fn run(ctx: impl Runtime, shared: Arc<Shared>, keyring: Arc<Keyring>) -> a
     }
     let run = shared.date_ms();
     let own = SignedMark::new(kept, run, &shared, keyring.identity());
-    let (first, (block_heights, loading)) = (own.clone(), Default::default());
-    let marks = Marks { first, own, highest_heard: kept, block_heights, loading, highest_seal: 0 };
+    let (first, (unsealed, loading, seals)) = (own.clone(), Default::default());
+    let marks = Marks { first, own, highest_heard: kept, unsealed, loading, seals };
     let marks = Watched::new(marks);
     let fitness = Fitness { ctx: &ctx, shared: &shared, keyring: &keyring, marks: &marks };
     let vouch_and_mark = async {
@@ -317,7 +330,7 @@ struct Fitness<'a, E> {
 impl<E: Runtime> Fitness<'_, E> {
     async fn vouch(&self) -> anyhow::Result<()> {
         let Self { ctx, shared, marks, .. } = *self;
-        let answered = |sites: usize| marks.until(move |it| it.block_heights.len() + 1 >= sites);
+        let answered = |sites: usize| marks.until(move |it| it.unsealed.len() + 1 >= sites);
         let answered_in_time = |sites| async move {
             select! {
                 _ = answered(sites) => {},
@@ -375,9 +388,16 @@ impl<E: Runtime> Fitness<'_, E> {
         loop {
             let date_ms = shared.date_ms();
             if shared.has_leapt_since(shared.vouched_at_ms.get()) {
+                marks.with(|marks| marks.seals.clear());
                 select! {
-                    _ = sync::exchange_marks_once(ctx, shared, marks) => {},
+                    _ = sync::exchange_marks_after_leap(ctx, shared, marks) => {},
                     _ = ctx.sleep(shared.timing.exchange) => {},
+                }
+                shared.finalizations.prove_for_head(&mut ctx.child("floor"), shared);
+                while marks
+                    .with(|it| it.lacks_forgotten_version(shared) && !is_loss(it.highest_heard))
+                {
+                    ctx.sleep(shared.timing.pace).await;
                 }
             }
             let heard = marks.with(|marks| marks.highest_heard);

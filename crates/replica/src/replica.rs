@@ -471,6 +471,7 @@ impl Replica {
         let serving = ctx.child("serve").dedicated().spawn(move |ctx| serving.run(ctx, address));
         let (store, state) = self.load(ctx, &history).await?;
         shared.head.set(Head::of(&state));
+        server.is_loading.set(false);
 
         let card = shared.card();
         let link_address = (*listen, card.link_address(shared.incarnation).port()).into();
@@ -537,7 +538,6 @@ impl Replica {
         };
         let on_disk = Fence::fetched(&state);
         let follower = Follower::new(shared.clone(), from_peers, &state);
-        server.is_loading.set(false);
 
         // A task gets its own clones of what is listed. Those that compute get a thread too.
         macro_rules! task {

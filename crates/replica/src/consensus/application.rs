@@ -107,7 +107,7 @@ impl<E: Runtime> Inner<E> {
         let parent = view.parent.1.0;
         let mut time_is_up = pin!(self.timer.proposal_time(&self.ctx, view.round.view().get()));
         self.timer.permit(view.round.view().get()).await;
-        self.wait_for_signers(view.round).await;
+        self.wait_to_vote(view.round, view.parent.0.get()).await;
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
         let parent_at = self.proposed_at(self.blocks.get(&parent).as_deref(), parent_time_ms);
         let since_parent = self.shared.meter.now().saturating_sub(parent_at);
@@ -222,7 +222,7 @@ impl<E: Runtime> Inner<E> {
             self.backoff.lock().limit(MAX_OVERRUN_IF_DATES_DIFFER);
             self.ctx.sleep(self.shared.timing.exchange).await;
         }
-        self.wait_for_signers(view.round).await;
+        self.wait_to_vote(view.round, view.parent.0.get()).await;
         // An honest leader may have seen a seal a little sooner.
         let mut sealed = self.shared.sealed.height();
         while !self.intake.has_room_for(&held, self.ancestors(parent, sealed)) {
@@ -255,7 +255,8 @@ impl<E: Runtime> Inner<E> {
     async fn certify(self: Arc<Self>, round: Round, digest: Hash) -> bool {
         let sealed = self.shared.sealed.get();
         if sealed.is_none_or(|version| version.state().progress.digest != digest) {
-            self.wait_for_signers(round).await;
+            // What a vote to finalize decides is what a child of the block would go on from.
+            self.wait_to_vote(round, round.view().get()).await;
             let held = self.blocks.obtain(&self.ctx, digest, Duration::ZERO).await;
             self.blocks.certify(&held);
             if !held.block.updates.is_empty() {
@@ -307,12 +308,12 @@ impl<E: Runtime> Inner<E> {
         (1..=height).contains(&self.shared.sealed.height()).then_some(height)
     }
 
-    /// Every vote for a block waits here.
-    async fn wait_for_signers(&self, round: Round) {
+    /// Every vote for a block waits here. It is a vote to go on from the block of view `parent`.
+    async fn wait_to_vote(&self, round: Round, parent: u64) {
         if let Some(height) = self.awaited_seal(round) {
             self.shared.sealed.after(height).await;
         }
-        self.shared.wait_after_leap().await;
+        self.shared.wait_after_leap(round.epoch().get(), parent).await;
     }
 }
 

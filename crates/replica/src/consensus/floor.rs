@@ -1,26 +1,31 @@
-//! Keeps a replica that starts from voting in a view that a peer knows to be decided.
+//! Keeps a replica that starts, or wakes, from voting in a view that a peer knows to be decided.
 //!
 //! Rule: an engine starts from the newest genuine finalization that any peer has shown. A disk can
 //! go back by too little for a [mark](crate::fitness) to show it. If a quorum's disks have, they then
 //! go on from the blocks that they have forgotten, and cannot finalize others in their place.
+//!
+//! Rule: an engine that runs while the date leaps is handed such a finalization as a certificate, and
+//! votes for no block that would undo it. Its machine may have been restored with its memory.
 
 use super::{Scheme, StoredVotes};
-use crate::Runtime;
+use crate::{Runtime, links::public_key, shared::Shared, watched::Watched};
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode};
 use commonware_consensus::{
     Epochable, Viewable,
     simplex::{
         Floor,
-        types::{self, Artifact},
+        types::{self, Artifact, Certificate},
     },
 };
-use commonware_cryptography::sha256::Digest;
+use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
+use commonware_macros::select;
+use commonware_p2p::{Message, Receiver};
 use commonware_parallel::Sequential;
 use commonware_utils::sync::Mutex;
 use rand_core::CryptoRng;
 use septet_ledger::Progress;
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, fmt, num::NonZeroUsize, sync::Arc};
 
 type Finalization = types::Finalization<Scheme, Digest>;
 
@@ -34,6 +39,8 @@ pub struct Finalizations {
     own: Mutex<BTreeMap<u64, Finalization>>,
     /// They can be verified only by the roster of their epoch, which it may not have yet.
     shown: Mutex<Vec<Finalization>>,
+    /// The newest of those that has been verified.
+    proven: Watched<Option<Finalization>>,
 }
 
 impl Finalizations {
@@ -80,10 +87,78 @@ impl Finalizations {
         progress: &Progress,
         scheme: &Scheme,
     ) -> Floor<Scheme, Digest> {
-        let mut shown = self.shown.lock().clone();
-        shown.retain(|it| it.epoch().get() == progress.epoch && !it.view().is_zero());
+        let newest = self.prove(rng, progress.epoch, scheme);
+        newest.map_or(Floor::Genesis(Digest(progress.anchor)), Floor::Finalized)
+    }
+
+    /// Takes what the peers have shown into account in the engine that runs.
+    pub fn prove_for_head(&self, rng: &mut impl CryptoRng, shared: &Shared) {
+        let head = shared.head.get();
+        let scheme = Scheme::verifier(&shared.cluster.id, &head.affairs.roster);
+        self.prove(rng, head.progress.epoch, &scheme);
+    }
+
+    /// Whether a block of `epoch` whose parent is from view `parent` would undo a finalized one.
+    pub fn is_undone(&self, epoch: u64, parent: u64) -> bool {
+        self.proven
+            .with(|proven| of_epoch(proven, epoch).is_some_and(|it| it.view().get() > parent))
+    }
+
+    /// Waits for one of `epoch` that is later than `view`.
+    async fn proven_after(&self, epoch: u64, view: u64) -> Finalization {
+        let is_later = |it: &&Finalization| it.view().get() > view;
+        self.proven.wait(|proven| of_epoch(proven, epoch).filter(is_later).cloned()).await
+    }
+
+    /// Gives the newest genuine one of `epoch`, and forgets the others up to that epoch.
+    fn prove(&self, rng: &mut impl CryptoRng, epoch: u64, scheme: &Scheme) -> Option<Finalization> {
+        let is_due = |it: &mut Finalization| it.epoch().get() <= epoch;
+        let mut shown = Vec::from_iter(self.shown.lock().extract_if(.., is_due));
+        shown.retain(|it| it.epoch().get() == epoch && !it.view().is_zero());
         shown.sort_by_key(|it| Reverse(it.view()));
         let genuine = shown.into_iter().find(|it| it.verify(rng, scheme, &Sequential));
-        genuine.map_or(Floor::Genesis(Digest(progress.anchor)), Floor::Finalized)
+        self.proven.update(|proven| {
+            *proven = proven.take().into_iter().chain(genuine).max_by_key(|it| it.round());
+            of_epoch(proven, epoch).cloned()
+        })
+    }
+}
+
+fn of_epoch(finalization: &Option<Finalization>, epoch: u64) -> Option<&Finalization> {
+    finalization.as_ref().filter(|it| it.epoch().get() == epoch)
+}
+
+/// An engine's channel for certificates, which also brings the finalizations that peers have shown.
+pub struct Reminder<R> {
+    pub inner: R,
+    pub shared: Arc<Shared>,
+    pub epoch: u64,
+    /// The view of the last that it has brought.
+    pub view: u64,
+}
+
+impl<R: Receiver<PublicKey = PublicKey>> Receiver for Reminder<R> {
+    type Error = R::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
+        select! {
+            shown = self.shared.finalizations.proven_after(self.epoch, self.view) => {
+                self.view = shown.view().get();
+                let bytes = Certificate::Finalization(shown).encode();
+                Ok((public_key(&self.shared.identity), bytes.into()))
+            },
+            message = self.inner.recv() => message,
+        }
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.inner.capacity()
+    }
+}
+
+impl<R: fmt::Debug> fmt::Debug for Reminder<R> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.fmt(f)
     }
 }

@@ -25,7 +25,7 @@ mod vote_journal;
 mod votes;
 
 pub use blocks::{Blocks, Held, Message as BlockMessage, RETAINED_BLOCKS};
-pub use floor::Finalizations;
+pub use floor::{Finalizations, Reminder};
 pub use monitor::Proposal;
 pub use returns::Returns;
 pub use scheme::Scheme;
@@ -233,6 +233,8 @@ impl<E: Runtime> Order<E> {
             },
         );
         let floor = self.shared.finalizations.floor(&mut ctx.child("floor"), progress, &scheme);
+        let (inner, shared) = (certificates.1, self.shared.clone());
+        let certificates = (certificates.0, Reminder { inner, shared, epoch, view: 0 });
         let config = Config {
             scheme,
             elector: leaders,

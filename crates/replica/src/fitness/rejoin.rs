@@ -4,7 +4,7 @@
 //! So until it sees the log move, it follows the zone and asks all other sites where they stand.
 //!
 //! Rule: it rejoins only if *every* other site has either lost its votes too, or has given up one
-//! and the same view and got no further, and more than f have done that. Every certificate needs one
+//! and the same view and got no further, and 2f have done that. Every certificate needs one
 //! of those. So that view was never finalized, no later one has a certificate, and the lost votes
 //! of this epoch were cast in the next view at the latest. In those two views it only votes to nullify.
 //!
@@ -12,8 +12,9 @@
 //! the next may have begun long ago, with newcomers whose sites' old replicas know nothing of it.
 //!
 //! No silent site is passed over, since f hostile sites and the lost votes could be most of a quorum
-//! with it. So this is safe beside f hostile sites, unless they and the lost sites are a whole quorum.
-//! Such a quorum may have gone on alone, so it never rejoins if one of its own marks says that it has.
+//! with it. So this is safe unless the hostile and the lost sites are a whole quorum, which takes all f
+//! hostile ones, since no more than f + 1 may be lost. Such a quorum may have gone on alone, so it
+//! never rejoins if one of its own marks says that it has.
 //! `septet-model rejoin` checks this argument.
 
 use super::{Mark, Marks, Unfit};
@@ -135,8 +136,9 @@ pub(super) async fn wait(
     let stuck = async {
         loop {
             ctx.sleep(shared.timing.retry).await;
-            let is_heard = marks.with(|it| it.block_heights.len() == shared.peers().count());
-            if is_heard && marks.with(|it| it.highest_seal) <= shared.sealed.height() {
+            let is_heard = marks.with(|it| it.unsealed.len() == shared.peers().count());
+            if is_heard && marks.with(|it| it.seals.last().copied()) <= Some(shared.sealed.height())
+            {
                 shared.rejoining.lock().may_lack_saved_updates = false;
             }
             let heard = Vec::from_iter(standings.lock().values().copied());
@@ -171,7 +173,7 @@ fn stuck_in(shared: &Shared, standings: &[Standing]) -> Option<Round> {
     });
     let (rounds, epoch) = (Vec::from_iter(given_up), shared.head.with(|it| it.progress.epoch));
     let is_known = standings.len() == shared.peers().count()
-        && rounds.len() > shared.cluster.faults()
+        && rounds.len() >= 2 * shared.cluster.faults()
         && rounds.iter().all(|round| *round == rounds[0] && round.0 == epoch);
     is_known.then(|| rounds[0])
 }
@@ -187,11 +189,12 @@ mod tests {
     use super::{Standing::*, *};
 
     #[test]
-    fn it_rejoins_only_when_all_sites_are_heard_and_f_plus_one_stand_in_one_view() {
+    fn it_rejoins_only_when_all_sites_are_heard_and_2f_stand_in_one_view() {
         let (shared, lost, at) = (Shared::for_test(), HasLostVotes, |view| HasGivenUp((0, view)));
         let stuck = |standings: &[Standing]| stuck_in(&shared, standings);
         assert_eq!(stuck(&[at(9), at(9), at(9), at(9), lost, lost]), Some((0, 9)));
-        assert_eq!(stuck(&[at(9), at(9), at(9), lost, lost, lost]), Some((0, 9)));
+        // Four lost sites and one liar may have been a quorum.
+        assert_eq!(stuck(&[at(9), at(9), at(9), lost, lost, lost]), None);
         assert_eq!(stuck(&[at(9), at(9), lost, lost, lost, lost]), None);
         assert_eq!(stuck(&[at(9), at(9), at(9), at(9), lost]), None);
         assert_eq!(stuck(&[at(9), at(9), at(9), at(10), lost, lost]), None);

@@ -1,15 +1,25 @@
 //! The check of a disk, against peers that the test plays.
 
 use super::*;
-use crate::{consensus::Scheme, process::open_secrets_on, secrets};
+use crate::{
+    consensus::{Reminder, Scheme},
+    process::open_secrets_on,
+    secrets,
+};
+use commonware_codec::Encode;
 use commonware_consensus::{
     simplex::{
         Floor,
-        types::{Finalization, Finalize, Notarize, Proposal},
+        types::{Certificate, Finalization, Finalize, Notarize, Proposal},
     },
     types::{Epoch, Round, View},
 };
-use commonware_cryptography::{Signer as _, ed25519::PrivateKey, sha256::Digest};
+use commonware_cryptography::{
+    Signer as _,
+    ed25519::{PrivateKey, PublicKey},
+    sha256::Digest,
+};
+use commonware_p2p::{Message, Receiver};
 use commonware_parallel::Sequential;
 use commonware_runtime::{Clock, Listener, Network, Runner, Spawner, Supervisor, deterministic};
 use commonware_utils::iter::NonEmpty;
@@ -234,8 +244,8 @@ fn a_peers_mark_outlasts_a_restart() {
 /// block, it is a hostile one's trick. If none has, they were all restored.
 #[test]
 fn a_seal_whose_block_a_quorum_has_forgotten_keeps_a_replica_from_voting() {
-    let [old, new] = two_versions();
-    for holders in [1, 2] {
+    let [old, new] = versions();
+    for holders in [1, 2, 3] {
         let (old, new) = (old.clone(), new.clone());
         with_replica(|ctx, shared, keyring| async move {
             shared.sealed.set(Some(old.clone()));
@@ -246,14 +256,36 @@ fn a_seal_whose_block_a_quorum_has_forgotten_keeps_a_replica_from_voting() {
                 play(&ctx, site, peer).await;
             }
             assert!(start(&ctx, &shared, &keyring).await.is_none());
-            assert_eq!(shared.may_vote.get(), holders == 2);
+            assert_eq!(shared.may_vote.get(), holders == 3);
         });
     }
 }
 
-fn two_versions() -> [Arc<Version>; 2] {
+/// It and sites 1 and 2 were restored to incarnations whose marks nobody keeps. Hostile sites 3 and 4
+/// say that they have every block. Sites 5 and 6 are sound, and it has yet to fetch their versions.
+#[test]
+fn two_liars_and_the_sound_sites_do_not_pass_for_a_quorum_that_has_kept_a_block() {
+    let [old, new, newer] = versions();
+    for sound in [&[&new][..], &[&new, &new], &[&new, &newer]] {
+        with_replica(|ctx, shared, keyring| {
+            let (old, newer) = (&old, &newer);
+            async move {
+                shared.sealed.set(Some(old.clone()));
+                let others = [(old, old), (old, old), (old, newer), (old, newer)].into_iter();
+                let peers = others.chain(sound.iter().map(|version| (*version, newer)));
+                for (site, (version, block)) in (1..).zip(peers) {
+                    play(&ctx, site, peer_with(&shared, version, block)).await;
+                }
+                assert!(start(&ctx, &shared, &keyring).await.is_none());
+                assert!(!shared.may_vote.get(), "it votes without what a site in reach has");
+            }
+        });
+    }
+}
+
+fn versions<const N: usize>() -> [Arc<Version>; N] {
     let mut log = Log::serving(1, 0);
-    [(); 2].map(|()| {
+    [(); N].map(|()| {
         while log.idle(500).is_none() {}
         Arc::new(log.versions.last().unwrap().0.clone())
     })
@@ -270,7 +302,7 @@ fn peer_with(own: &Shared, version: &Arc<Version>, block: &Version) -> Arc<Share
 /// After a power cut, hostile site 5 withholds a version whose block this replica and sites 1 and 2 have.
 #[test]
 fn a_candidate_that_is_up_sooner_does_not_go_on_speaking_for_its_site() {
-    let [old, new] = two_versions();
+    let [old, new] = versions();
     with_replica(|ctx, shared, keyring| async move {
         shared.sealed.set(Some(old.clone()));
         *shared.highest_block.lock() = new.height();
@@ -350,7 +382,7 @@ fn a_replica_that_is_restored_with_its_memory_and_sees_the_date_leap_votes_for_n
                 Recollection::of(&peers[0], SignedMark::new(mark, 0, &shared, keyring.identity()));
                 *date.lock() += Duration::from_secs(60);
                 select! {
-                    _ = shared.wait_after_leap() => true,
+                    _ = shared.wait_after_leap(0, 0) => true,
                     _ = ctx.sleep(shared.timing.exchange) => false,
                 }
             };
@@ -371,23 +403,24 @@ fn with_voting_keys(shared: &Shared) -> Roster {
 }
 
 /// The finalization of `view` in epoch 0, by sites 3 to 7 with the keys of `signers`.
-fn finalization(roster: &Roster, view: u64, signers: [Site; 5]) -> Finalization<Scheme, Digest> {
+fn finalization(shared: &Shared, view: u64, signers: [Site; 5]) -> Finalization<Scheme, Digest> {
+    let (cluster, roster) = (&shared.cluster.id, &with_voting_keys(shared));
     let round = Round::new(Epoch::new(0), View::new(view));
     let vote = |(site, signer): (Site, Site)| {
         let key = PrivateKey::from_seed(signer.into());
-        let scheme = Scheme::signer(&[0; 32], roster, site, key.into()).unwrap();
+        let scheme = Scheme::signer(cluster, roster, site, key.into()).unwrap();
         Finalize::sign(&scheme, Proposal::new(round, View::zero(), Digest([1; 32]))).unwrap()
     };
     let votes = Vec::from_iter((3..).zip(signers).map(vote));
     let votes = NonEmpty::try_new(votes.iter()).unwrap();
-    Finalization::from_finalizes(&Scheme::verifier(&[0; 32], roster), votes, &Sequential).unwrap()
+    Finalization::from_finalizes(&Scheme::verifier(cluster, roster), votes, &Sequential).unwrap()
 }
 
 /// Five sites go back by less than the age of a mark. Site 5 has the version that they have lost,
 /// and hands it over, but none of them has its block or the votes for it. Site 4 forges.
 #[test]
 fn a_restore_of_under_a_second_leads_to_no_vote_against_what_a_peer_has() {
-    let [old, new] = two_versions();
+    let [old, new] = versions();
     with_replica(|mut ctx, shared, keyring| async move {
         let roster = with_voting_keys(&shared);
         shared.sealed.set(Some(old.clone()));
@@ -395,9 +428,9 @@ fn a_restore_of_under_a_second_leads_to_no_vote_against_what_a_peer_has() {
             let version = if site == 5 { &new } else { &old };
             let peer = peer_with(&shared, version, version);
             peer.finalizations.note(match site {
-                5 => finalization(&roster, 20, [3, 4, 5, 6, 7]),
-                4 => finalization(&roster, 30, [4; 5]),
-                _ => finalization(&roster, 10, [3, 4, 5, 6, 7]),
+                5 => finalization(&shared, 20, [3, 4, 5, 6, 7]),
+                4 => finalization(&shared, 30, [4; 5]),
+                _ => finalization(&shared, 10, [3, 4, 5, 6, 7]),
             });
             play(&ctx, site, peer).await;
         }
@@ -407,7 +440,8 @@ fn a_restore_of_under_a_second_leads_to_no_vote_against_what_a_peer_has() {
             shared.sealed.set(Some(new.clone()));
         };
         futures::join!(start(&ctx, &shared, &keyring), fetch);
-        let (scheme, progress) = (Scheme::verifier(&[0; 32], &roster), shared.head.get().progress);
+        let (scheme, progress) =
+            (Scheme::verifier(&shared.cluster.id, &roster), shared.head.get().progress);
         let floor = shared.finalizations.floor(&mut ctx, &progress, &scheme);
         let is_past_them =
             matches!(floor, Floor::Finalized(it) if it.proposal.round.view().get() == 20);
@@ -415,31 +449,88 @@ fn a_restore_of_under_a_second_leads_to_no_vote_against_what_a_peer_has() {
     });
 }
 
-/// It has lost a vote that is too young for any mark. Its engine runs, and so has no new floor.
-#[test]
-#[should_panic(expected = "it votes in a view that a peer knows to be finalized")]
-fn known_bug_23_a_replica_that_is_restored_with_its_memory_by_under_a_second_casts_no_vote() {
+/// A channel on which nothing comes.
+#[derive(Debug)]
+struct Silence;
+
+impl Receiver for Silence {
+    type Error = io::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> io::Result<Message<PublicKey>> {
+        std::future::pending().await
+    }
+
+    fn capacity(&self) -> std::num::NonZeroUsize {
+        std::num::NonZeroUsize::MIN
+    }
+}
+
+/// Runs `scene` with the six peers of a replica that has `version` and votes, and whose date has just
+/// leapt. It has lost nothing that is old enough for a mark.
+fn wake_with(
+    version: &Arc<Version>,
+    scene: impl AsyncFnOnce(&Context, &Arc<Shared>, &[Arc<Shared>]),
+) {
     with_replica(|ctx, mut shared, keyring| async move {
         let date = Arc::new(Mutex::new(std::time::UNIX_EPOCH));
         let shown = date.clone();
         Arc::get_mut(&mut shared).unwrap().date = Arc::new(move || *shown.lock());
-        let peers = [(); 6].map(|()| peer_of(&shared));
+        shared.sealed.set(Some(version.clone()));
+        let roster = with_voting_keys(&shared);
+        shared.head.with(|head| head.affairs.roster = roster.into());
+        let peers = [(); 6].map(|()| peer_with(&shared, version, version));
         for (site, peer) in (1..).zip(&peers) {
             play(&ctx, site, peer.clone()).await;
         }
         let wake = async {
             ctx.sleep(Duration::from_secs(1)).await;
-            let roster = with_voting_keys(&shared);
-            shared.head.with(|head| head.affairs.roster = roster.clone().into());
-            peers[0].finalizations.note(finalization(&roster, 3, [3, 4, 5, 6, 7]));
+            assert!(goes_on_from(&ctx, &shared, 0).await && shared.may_vote.get());
             *date.lock() += Duration::from_secs(60);
-            select! {
-                _ = shared.wait_after_leap() => true,
-                _ = ctx.sleep(shared.timing.exchange) => false,
-            }
+            scene(&ctx, &shared, &peers).await;
         };
-        let (_, votes) = futures::join!(start(&ctx, &shared, &keyring), wake);
-        assert!(!votes, "it votes in a view that a peer knows to be finalized");
+        assert!(futures::join!(start(&ctx, &shared, &keyring), wake).0.is_none());
+    });
+}
+
+/// Whether it votes for a block whose parent is from this `view`.
+async fn goes_on_from(ctx: &Context, shared: &Shared, view: u64) -> bool {
+    select! {
+        _ = shared.wait_after_leap(0, view) => true,
+        _ = ctx.sleep(Duration::from_secs(1)) => false,
+    }
+}
+
+/// Site 1 is sound, and site 2 forges.
+#[test]
+fn a_replica_that_is_restored_with_its_memory_by_under_a_second_goes_on_from_a_peers_finalization()
+{
+    let [version] = versions();
+    wake_with(&version, async |ctx, shared, peers| {
+        let genuine = finalization(shared, 3, [3, 4, 5, 6, 7]);
+        peers[0].finalizations.note(genuine.clone());
+        peers[1].finalizations.note(finalization(shared, 9, [2; 5]));
+        let undoes = goes_on_from(ctx, shared, 2).await;
+        assert!(!undoes, "it votes in a view that a peer knows to be finalized");
+        assert!(goes_on_from(ctx, shared, 3).await);
+
+        let mut channel = Reminder { inner: Silence, shared: shared.clone(), epoch: 0, view: 0 };
+        let mut next = || futures::FutureExt::now_or_never(channel.recv());
+        let expected = Certificate::Finalization(genuine).encode();
+        assert_eq!(next().unwrap().unwrap().1.as_ref(), &expected[..]);
+        assert!(next().is_none());
+    });
+}
+
+/// Site 1 has fetched the version, and so has no finalization for it.
+#[test]
+fn such_a_replica_also_waits_for_a_peers_version() {
+    let [old, new] = versions();
+    wake_with(&old, async |ctx, shared, peers| {
+        peers[0].sealed.set(Some(new.clone()));
+        assert!(!goes_on_from(ctx, shared, 0).await, "it votes without what a site in reach has");
+        shared.sealed.set(Some(new.clone()));
+        assert!(goes_on_from(ctx, shared, 0).await);
     });
 }
 
@@ -525,8 +616,7 @@ fn a_restored_quorum_waits_for_a_sound_site_that_is_still_loading() {
 /// holds nobody back.
 #[test]
 fn it_also_waits_for_the_version_that_such_a_site_is_loading() {
-    for ([own, theirs], votes) in [(two_versions(), false), (crate::forks::two_histories(0), true)]
-    {
+    for ([own, theirs], votes) in [(versions(), false), (crate::forks::two_histories(0), true)] {
         with_replica(|ctx, shared, keyring| async move {
             shared.sealed.set(Some(own.clone()));
             for site in 1..=4 {
@@ -666,7 +756,7 @@ fn a_site_that_has_voted_in_the_next_epoch_does_not_say_that_it_stands_in_this_o
 /// It has lost the blocks from which it would work out its doubts. Only site 6 has what they saved.
 #[test]
 fn a_replica_that_has_lost_votes_gives_no_pledge_before_it_has_every_peers_version() {
-    let [old, new] = two_versions();
+    let [old, new] = versions();
     with_replica(|ctx, _, keyring| async move {
         let replica = crate::Replica::for_test(0);
         let (shared, outbox) = (&replica.shared, crate::links::Outbox::without_links());

@@ -25,7 +25,7 @@ pub use client::Source;
 pub use history::History;
 pub use mirror::{Mirror, ask as ask_blocking};
 pub use peer_rpc::{
-    ask_standings, exchange_marks, exchange_marks_once, is_reached_by_quorum, present,
+    ask_standings, exchange_marks, exchange_marks_after_leap, is_reached_by_quorum, present,
 };
 
 use crate::{

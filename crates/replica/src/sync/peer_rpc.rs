@@ -38,7 +38,7 @@ pub async fn exchange_marks(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Wa
             let is_back =
                 |made: &BTreeMap<_, _>| !shared.may_vote.get() && made.get(&site).copied() != links;
             commonware_macros::select! {
-                _ = exchange_mark(&mut source, shared, marks) => {},
+                _ = exchange_mark(&mut source, shared, marks, false) => {},
                 _ = shared.links_made.until(is_back) => {
                     source = Source::new(ctx.child("errand"), shared.clone(), site);
                     ctx.sleep(shared.timing.pace).await;
@@ -56,24 +56,33 @@ pub async fn exchange_marks(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Wa
     join_all(shared.peers().map(exchange)).await;
 }
 
-/// Exchanges marks with each peer once, on new connections.
-pub async fn exchange_marks_once(ctx: &impl Runtime, shared: &Arc<Shared>, marks: &Watched<Marks>) {
+/// Exchanges marks with each peer once, on new connections, since an old one may hold an old answer.
+pub async fn exchange_marks_after_leap(
+    ctx: &impl Runtime,
+    shared: &Arc<Shared>,
+    marks: &Watched<Marks>,
+) {
     let exchange = |site| async move {
         let mut source = Source::new(ctx.child("errand"), shared.clone(), site);
-        exchange_mark(&mut source, shared, marks).await;
+        exchange_mark(&mut source, shared, marks, true).await;
     };
     join_all(shared.peers().map(exchange)).await;
 }
 
 /// With whichever of the site's two incarnations has loaded.
-async fn exchange_mark(source: &mut Source<impl Runtime>, shared: &Shared, marks: &Watched<Marks>) {
+async fn exchange_mark(
+    source: &mut Source<impl Runtime>,
+    shared: &Shared,
+    marks: &Watched<Marks>,
+    after_leap: bool,
+) {
     let site = source.site;
     for _port in 0..2 {
         let request = Request::Mark(marks.with(|marks| marks.for_peer(site)));
         match source.ask(request, part_limit(shared)).await {
             Ok(Reply::Mark(answer)) => {
                 shared.note_fork(site, None);
-                return marks.update(|marks| marks.hear(shared, site, *answer));
+                return marks.update(|marks| marks.hear(shared, site, *answer, after_leap));
             }
             Ok(Reply::Forked(identity, proof)) => {
                 let is_fork = shared.is_fork(*proof.clone());
@@ -85,7 +94,7 @@ async fn exchange_mark(source: &mut Source<impl Runtime>, shared: &Shared, marks
             }
             Ok(Reply::Loading(answer)) => {
                 let port = (site, source.is_on_other_port());
-                marks.update(|marks| marks.hear_while_loading(shared, port, *answer));
+                marks.update(|marks| marks.hear_while_loading(shared, port, *answer, after_leap));
             }
             Err(_) | Ok(Reply::Lacking) => {}
             Ok(_) => return,

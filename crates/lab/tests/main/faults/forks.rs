@@ -196,8 +196,8 @@ fn nor_does_one_from_an_earlier_key_period_whose_marks_nobody_keeps() {
 }
 
 /// Of seven sites, three come back after `harm` to their folders. Says whether they get the
-/// cluster going again, with the name that was saved after their snapshots.
-fn three_sites_rejoin(harm: [&str; 3], patience: Duration) -> bool {
+/// cluster going again, with the name that was saved after their snapshots and after `recoveries`.
+fn three_sites_rejoin(harm: [&str; 3], recoveries: &[Site], patience: Duration) -> bool {
     let cluster = small_cluster().start();
     for site in 1..=3 {
         let last_key = cluster.site_dir(site).join("secrets/1/voting-key-3");
@@ -205,6 +205,9 @@ fn three_sites_rejoin(harm: [&str; 3], patience: Duration) -> bool {
         cluster.stop(site);
         shell(&cluster, site, "cp -a data data.aside; cp -a secrets secrets.aside");
         cluster.start(site);
+    }
+    for site in recoveries {
+        assert!(cluster.site_command("recover", *site).output().unwrap().status.success());
     }
     add(&cluster, SAVED);
     for _ in 0..2 {
@@ -240,14 +243,20 @@ fn three_sites_rejoin(harm: [&str; 3], patience: Duration) -> bool {
 fn three_sites_with_old_or_empty_data_rejoin_four_sound_ones() {
     let old = "rm -r data secrets; mv data.aside data; mv secrets.aside secrets";
     let harm = [old, "rm -r data; mv data.aside data", "rm -r data/*"];
-    assert!(three_sites_rejoin(harm, PATIENCE.max(Duration::from_secs(90))));
+    assert!(three_sites_rejoin(harm, &[], PATIENCE.max(Duration::from_secs(90))));
+}
+
+#[test]
+fn three_sites_with_snapshots_from_before_the_last_recovery_rejoin_too() {
+    let old = "rm -r data secrets; mv data.aside data; mv secrets.aside secrets";
+    assert!(three_sites_rejoin([old; 3], &[4, 5], PATIENCE.max(Duration::from_secs(90))));
 }
 
 #[test]
 #[should_panic(expected = "only a rescue helps")]
 fn known_bug_24_three_sites_that_have_lost_their_keys_rejoin_four_sound_ones() {
     let harm = ["rm -r data/* secrets/*"; 3];
-    assert!(three_sites_rejoin(harm, Duration::from_secs(30)), "only a rescue helps");
+    assert!(three_sites_rejoin(harm, &[], Duration::from_secs(30)), "only a rescue helps");
 }
 
 /// One site is too few for an outage, so the old replicas of the three must stay to pledge. A warden
