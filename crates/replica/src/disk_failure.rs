@@ -40,6 +40,9 @@ impl Replica {
         failure: &anyhow::Error,
     ) {
         let (shared, mut transfers, mut following) = (&self.shared, None, None);
+        if !failure.is::<Unfit>() {
+            shared.rejoining.lock().end_check();
+        }
         let replica = self.clone();
         ctx.child("views").spawn(move |ctx| async move {
             loop {

@@ -12,7 +12,8 @@
 //! Rule: a replica votes only when a quorum has answered its mark, the other peers have had the time
 //! to, and it lacks no version that one of them has proven and a quorum may have forgotten. So
 //! sites that were restored together do not outvote one that remembers what came after. A peer
-//! that is still loading its zone shows what it remembers too.
+//! that is still loading its zone shows what it remembers too. Until then it gives no pledge either,
+//! unless no quorum answers, since a restored quorum would serve its old zone on its own pledges.
 //!
 //! Rule: a replica whose date has leapt votes for no block until its peers have had the time to
 //! answer again, and it treats their answers as it does at its start. Its machine may have been
@@ -296,6 +297,7 @@ pub async fn run_or_rejoin(
 /// Checks the disk, says when the replica may vote, and keeps the marks up to date. Ends only with
 /// an error.
 async fn run(ctx: impl Runtime, shared: Arc<Shared>, keyring: Arc<Keyring>) -> anyhow::Result<()> {
+    shared.rejoining.lock().may_lack_saved_updates = true;
     let kept = keyring.mark().or_unfit()?;
     let has_lost_votes = rejoin::has_lost_votes(&ctx).await?;
     if !has_lost_votes {
@@ -341,13 +343,20 @@ impl<E: Runtime> Fitness<'_, E> {
         self.check_what_was_heard().await?;
         shared.disk_is_sound.set(true);
 
-        answered(shared.cluster.quorum()).await;
+        // With so few sites it must pledge without them, or a withheld seal would darken the zone.
+        if marks.with(|it| it.unsealed.len() + 1 < shared.cluster.quorum()) {
+            shared.rejoining.lock().may_lack_saved_updates = false;
+            answered(shared.cluster.quorum()).await;
+            shared.rejoining.lock().may_lack_saved_updates = true;
+        }
         answered_in_time(shared.cluster.genesis.sites.len()).await;
         self.check_what_was_heard().await?;
         while marks.with(|marks| marks.lacks_forgotten_version(shared)) {
             ctx.sleep(shared.timing.pace).await;
         }
-        self.check_what_was_heard().await
+        self.check_what_was_heard().await?;
+        shared.rejoining.lock().may_lack_saved_updates = false;
+        Ok(())
     }
 
     /// Returns when its disk has all that the peers have so far shown it to have had.

@@ -52,7 +52,7 @@ pub struct SignedStanding(Standing, [u8; 64]);
 #[derive(Default)]
 pub struct Rejoining {
     is_waiting: bool,
-    /// Its disk has gone back, and it does not yet hold the newest seal of every peer.
+    /// Its disk may have gone back, and it has yet to hear its peers and to fetch what they show.
     pub may_lack_saved_updates: bool,
     /// The latest view that it has voted to nullify.
     pub given_up: Option<Round>,
@@ -61,6 +61,11 @@ pub struct Rejoining {
 }
 
 impl Rejoining {
+    /// The disk has failed, and that has ended its check. Only what was found until then counts.
+    pub fn end_check(&mut self) {
+        self.may_lack_saved_updates &= self.is_waiting;
+    }
+
     /// The view of `epoch` in which, and in the one after which, it may have cast votes that are
     /// lost. `anchor` is where the block was proposed that ended the epoch before, if that is known.
     pub fn view_in(&mut self, epoch: u64, anchor: Option<Round>) -> anyhow::Result<Option<u64>> {
@@ -133,12 +138,18 @@ pub(super) async fn wait(
     let hear = |site, signed: SignedStanding| {
         standings.lock().extend(signed.verify(shared, site, nonce).map(|it| (site, it)));
     };
+    let at_start = shared.sealed.height();
     let stuck = async {
         loop {
             ctx.sleep(shared.timing.retry).await;
-            let is_heard = marks.with(|it| it.unsealed.len() == shared.peers().count());
-            if is_heard && marks.with(|it| it.seals.last().copied()) <= Some(shared.sealed.height())
-            {
+            // To catch up with a peer that stands still is not to see the log move.
+            let (shown, heard) =
+                marks.with(|it| (it.seals.last().map_or(0, |it| *it), it.unsealed.len()));
+            if shared.sealed.height() > at_start.max(shown) + MOVING_BLOCKS {
+                let finding = "its disk has gone back, and the others can admit a new incarnation";
+                return Err(anyhow::anyhow!(finding).context(Unfit));
+            }
+            if heard == shared.peers().count() && shown <= shared.sealed.height() {
                 shared.rejoining.lock().may_lack_saved_updates = false;
             }
             let heard = Vec::from_iter(standings.lock().values().copied());
@@ -146,16 +157,12 @@ pub(super) async fn wait(
                 && !shared.rejoining.lock().may_lack_saved_updates
                 && fits(marks.with(|it| it.highest_heard), round)
             {
-                return round;
+                return Ok(round);
             }
         }
     };
     let round @ (epoch, view) = select! {
-        round = stuck => round,
-        _ = shared.sealed.after(shared.sealed.height() + MOVING_BLOCKS) => {
-            let finding = "its disk has gone back, and the others can admit a new incarnation";
-            return Err(anyhow::anyhow!(finding).context(Unfit));
-        },
+        round = stuck => round?,
         _ = sync::ask_standings(ctx, shared, nonce, hear) => unreachable!("it has peers"),
     };
     tracing::warn!(epoch, view, "no quorum is left without lost votes, so it votes again");

@@ -784,3 +784,51 @@ fn a_replica_that_has_lost_votes_gives_no_pledge_before_it_has_every_peers_versi
         assert!(futures::join!(start(&ctx, shared, &keyring), scene).0.is_none());
     });
 }
+
+/// It and sites 1 to 4 were restored to incarnations whose marks nobody keeps, and site 5 is sound.
+/// Beside fewer sites it is an outage like any other.
+#[test]
+fn a_restored_quorum_gives_no_pledge_while_it_lacks_what_a_site_in_reach_has() {
+    for (first_site, is_quorum) in [(1, true), (3, false)] {
+        let [old, new] = versions();
+        with_replica(|ctx, shared, keyring| async move {
+            shared.sealed.set(Some(old.clone()));
+            for site in first_site..=5 {
+                let version = if site == 5 { &new } else { &old };
+                play(&ctx, site, peer_with(&shared, version, version)).await;
+            }
+            let pledges = || !shared.rejoining.lock().may_lack_saved_updates;
+            let scene = async {
+                assert!(!pledges(), "it pledges before it has heard anyone");
+                ctx.sleep(Duration::from_secs(2)).await;
+                assert_eq!(pledges(), !is_quorum, "it pledges without the saved updates");
+                shared.sealed.set(Some(new));
+                ctx.sleep(Duration::from_secs(1)).await;
+                assert!(pledges());
+            };
+            assert!(futures::join!(start(&ctx, &shared, &keyring), scene).0.is_none());
+        });
+    }
+}
+
+/// Two sound sites are too few to count as ahead, so it fetches their version after it has "caught up".
+#[test]
+fn a_replica_that_has_lost_votes_does_not_take_its_own_catching_up_for_a_log_that_moves() {
+    let [old, .., new] = versions::<40>();
+    with_replica(|ctx, shared, keyring| async move {
+        shared.sealed.set(Some(old.clone()));
+        rejoin::convict(&ctx, anyhow::anyhow!("its disk has gone back")).await;
+        shared.caught_up.set(true);
+        for site in 1..=6 {
+            let version = if site > 4 { &new } else { &old };
+            play(&ctx, site, peer_with(&shared, version, version)).await;
+        }
+        let fetch = async {
+            ctx.sleep(Duration::from_secs(1)).await;
+            shared.sealed.set(Some(new.clone()));
+        };
+        let (failure, ()) = futures::join!(start(&ctx, &shared, &keyring), fetch);
+        assert!(failure.is_none(), "it ends, and the zone is dark without its pledge");
+        assert!(!shared.rejoining.lock().may_lack_saved_updates);
+    });
+}

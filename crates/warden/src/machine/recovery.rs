@@ -252,7 +252,10 @@ impl Machine {
         let (Some(new), Some(recovery)) = (&mut self.candidate, &mut self.recovery) else { return };
         let is_first = !std::mem::replace(&mut new.has_asked, true);
         new.is_fresh = false;
-        recovery.handover_in.get_or_insert(HANDOVER_TIMEOUT);
+        // If most sites are unfit, the zone is dark until their old replicas are back to pledge.
+        let is_out = self.active.is_unfit && !self.active.is_coming();
+        let timeout = if is_out { HANDOVER_TIMEOUT_IF_STOPPED } else { HANDOVER_TIMEOUT };
+        recovery.handover_in.get_or_insert(timeout);
         self.actions.push(Action::Ticket(new.replica.number));
         if is_first {
             self.limit_suspension(HANDOVER_TIMEOUT_IF_STOPPED);

@@ -207,6 +207,15 @@ fn an_overdue_candidate_is_restarted_even_if_the_active_replica_does_not_come_ba
 }
 
 #[test]
+fn an_unfit_replica_is_tried_again_after_5_s_if_its_successor_is_not_admitted() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Exited(1, Exit::Unfit));
+    assert!(site.hear(2, &[Loaded, ActiveIs(1), Ready]).contains(&Ticket(2)));
+    let is_tried = |it: &[Action]| it.iter().any(|it| matches!(it, Start { number: 1, .. }));
+    assert_eq!([4, 1].map(|seconds| is_tried(&site.wait_s(seconds))), [false, true]);
+}
+
+#[test]
 fn a_long_outage_does_not_lengthen_the_life_of_a_process_that_has_loaded() {
     let mut site = Site::ticketed();
     for _ in 0..10 {

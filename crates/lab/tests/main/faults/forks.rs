@@ -219,8 +219,10 @@ fn three_sites_rejoin(harm: [&str; 3], recoveries: &[Site], patience: Duration) 
     (1..=3).for_each(|site| cluster.stop(site));
     for (site, harm) in (1..).zip(harm) {
         shell(&cluster, site, harm);
-        // As in a snapshot from just after a founding or a recovery.
-        shell(&cluster, site, "rm -f secrets/1/*-key-3");
+        if recoveries.is_empty() {
+            // As in a snapshot from just after a founding or a recovery.
+            shell(&cluster, site, "rm -f secrets/1/*-key-3");
+        }
         cluster.site_command("start", site).output().unwrap();
     }
     let began = std::time::Instant::now();
@@ -246,10 +248,11 @@ fn three_sites_with_old_or_empty_data_rejoin_four_sound_ones() {
     assert!(three_sites_rejoin(harm, &[], PATIENCE.max(Duration::from_secs(90))));
 }
 
+/// A replica makes its keys three periods ahead.
 #[test]
-fn three_sites_with_snapshots_from_before_the_last_recovery_rejoin_too() {
+fn three_sites_with_snapshots_from_before_three_recoveries_of_others_rejoin_too() {
     let old = "rm -r data secrets; mv data.aside data; mv secrets.aside secrets";
-    assert!(three_sites_rejoin([old; 3], &[4, 5], PATIENCE.max(Duration::from_secs(90))));
+    assert!(three_sites_rejoin([old; 3], &[4, 5, 6], PATIENCE.max(Duration::from_secs(90))));
 }
 
 #[test]
