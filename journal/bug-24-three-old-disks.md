@@ -6,20 +6,22 @@
 
 **Fix.** A replica that finds such a loss notes that in its data folder, and follows the zone without a vote. If the log moves, it ends and is replaced. One whose folder is empty ends at once, and the warden tries it again if its successor is not admitted.
 Meanwhile it asks all six other sites where they stand, and they sign their answers over its nonce. It rejoins if each of them has either lost
-its votes too, or has voted to nullify one and the same view and got no further, and at least three have done that. Every certificate needs one of those
-three. So that view was never finalized, and the lost votes of this epoch were cast in the next view at the latest. In those two views the replica only votes to nullify,
+its votes too, or has voted to nullify one and the same view and got no further, and at least four have done that. Every certificate needs two of those
+four. So that view was never finalized, and the lost votes of this epoch were cast in the next view at the latest. In those two views the replica only votes to nullify,
 and in earlier ones not at all. The log then moves, and admits the three successors.
 
+- Three sites that have given up would be enough beside honest ones. But then four lost sites and a single liar, who are a quorum, could rejoin without what they had saved.
 - It must hear all six. Four sound sites would do if none were hostile, but then one old disk, two hostile sites and a partition could fork the log.
 - It does not rejoin if one of its own marks is from a later view, or before it holds every peer's newest seal. Until it holds those it gives no pledge either, since it has lost the blocks that a pledge must list.
 - It votes in the next epoch only if the block that ends this one is from the view of its rejoin or a later one. Otherwise it ends, and must rejoin anew.
 - It does not end for want of a later period's key, which a snapshot from the first second after a founding or a recovery lacks. It has its warden replace it instead.
 
 **Tests.** `three_sites_with_old_or_empty_data_rejoin_four_sound_ones` on real processes. On the binaries from before the fix it was stopped after 200 s, and without the last point above all three replicas ended as unfit and it failed.
-`it_rejoins_only_when_all_sites_are_heard_and_f_plus_one_stand_in_one_view`, and `a_replica_that_has_rejoined_only_nullifies_where_it_may_have_voted_before`, which failed with its rule taken out.
+`three_sites_with_snapshots_from_before_three_recoveries_of_others_rejoin_too` shows how old a snapshot may be.
+`it_rejoins_only_when_all_sites_are_heard_and_2f_stand_in_one_view` failed while three sites were enough, and `a_replica_that_has_rejoined_only_nullifies_where_it_may_have_voted_before` with its rule taken out.
 [A model](../docs/models.md#the-rejoin) checks the argument. In `three-old-disks` every update gets its outcome.
 
-**Cost.** Updates stop for a few seconds, or for about 25 s if folders are empty. A new request and reply at the transfer port, and a folder `lost-votes`. If an epoch was just ending, the rejoin waits for the warden's next try.
+**Cost.** Updates stop for a few seconds, or for about 10 s if folders are empty. Four old disks still need a rescue. A new request and reply at the transfer port, and a folder `lost-votes`. If an epoch was just ending, the rejoin waits for the warden's next try.
 While a site is down, those that have lost votes do not count towards the pledges of an outage.
 
 ## Where nothing can help
@@ -27,16 +29,20 @@ While a site is down, those that have lost votes do not count towards the pledge
 Let three sites and two hostile ones save updates while the other two are cut off. Then let the three be restored, secrets and all, to a moment just before the cut, and let the cut end.
 The two sound sites stand in the view of the cut, and have marks of the three up to that view. The two hostile ones say just the same. That is, message for message, what five correct sites see when three old disks come back beside
 four sound sites, and no correct site has a trace of the updates. So any rule that lets the three rejoin in the one case does so in the other. Before the rejoin existed the cluster stopped in both, and the rescue that followed lost the same updates, since the hostile sites need not testify to them.
-What is lost is that an operator was asked first. A guard, or `septet status`, that has seen those updates reports the rollback.
+What is lost is that an operator was asked first, who might still have had the folders from before the restore.
+
+Refusing in both cases is possible, and is this bug: any three old disks then need a rescue. Nor would it end the loss. If the snapshots are from just *after* the cut, no correct site has a mark against them,
+the three look as they would after a power cut, and they go on without any rejoin, as they always did ([bug 23](bug-23-restored-quorum.md)). So the rejoin is kept, and allowed only where a loss needs a fault at each of the seven sites. A guard, or `septet status`, that has seen those updates reports the rollback.
 `known_bug_24_three_restored_sites_do_not_rejoin_on_the_word_of_two_hostile_ones` shows it on the real code. The model finds a fork when the lost and the hostile sites are a quorum (`known_bug_24_the_lost_and_the_hostile_may_be_a_quorum`), and none otherwise.
 
 ## Still open: lost keys
 
 Three sites that have lost the *keys* of the present period cannot sign a vote that anyone accepts. That is so if `secrets/` is gone, or
-a snapshot is from before the last recovery at any site, which with the default period is every 86 s. No update is lost, and a rescue keeps them all.
+a snapshot is from before that site's own last recovery, or before four recoveries of others, since [three pairs of keys](period-keys.md#keys-in-advance) are made in advance. With the default period there is a recovery every 86 s. No update is lost, and a rescue keeps them all.
 `known_bug_24_three_sites_that_have_lost_their_keys_rejoin_four_sound_ones` shows it.
 
-No change to the rejoin can mend that. Only four valid keys are left, a certificate needs five, and only a certificate can name new keys. So the cure must name them outside the log, on the word of four sites and three site keys.
+If one of the three still has its keys, its vote would be enough. But it must know that the other two have lost theirs and are not merely cut off, and they have no key in the roster to say so with.
+Their wardens could, with the site keys. That was not built. If none has, no change to the rejoin can mend it. Only four valid keys are left, a certificate needs five, and only a certificate can name new keys. So the cure must name them outside the log, on the word of four sites and three site keys.
 Every party that believes a roster only by its seal would need a second rule, and the three new incarnations would be dealt shares, which together are the zone key, by a resharing that five sites never agreed on.
 That is a rescue without its operators. It is not impossible, but it would put the key at risk to save time, and was not built.
 

@@ -88,3 +88,16 @@ A second reviewer, who wrote none of those changes, read these and ran them. The
 | Three tests of the client and five loads of the lab that now send `unordered` | As strict, since that keeps their load as it was. But no load then meets the holding back, which hid [bug 102](bug-102-one-name-one-round.md). |
 | `a_connection_outside_the_rush_waits_behind_few_of_it` | **Weaker by accident.** Its limit now binds every wait, but with no queue for the rush it still passed 5 times in 15. *Since mended by a second test.* |
 | `racers_get_their_turns_…`, `no_attempt_in_a_race_of_400_…`, `only_the_refused_are_in_a_rush_…` | As strict for what is left. Their assertions on rests and seats went with those. In the first the thread is never idle, so only its count of turns can fail. |
+||||||| parent of 6aae057 (docs: what restored sites wait for, and how old a snapshot may be for a rejoin)
+
+## The tests that changed with the finalizations and the loading site
+
+A developer who did not write those changes ([bug 23](bug-23-restored-quorum.md), [24](bug-24-three-old-disks.md), [48](bug-48-dear-steps.md) and [71](bug-71-dark-after-a-restored-quorum.md)) read them, and saw each successor fail without its fix.
+
+| Gone | Successor | Verdict |
+|---|---|---|
+| `known_bug_23_a_restore_of_under_a_second_is_found_out` | `a_restore_of_under_a_second_leads_to_no_vote_against_what_a_peer_has` | It asks for less: the replica may vote, from the peer's finalization. That loses nothing, as `a_quorum_whose_restore_no_mark_shows_…` shows on real processes. |
+| `known_bug_23_a_restored_quorum_waits_for_a_sound_site_that_is_still_loading` | The same, expected to pass | As strict. The loading site is now a real replica, and never ends its loading. |
+| `a_replica_that_has_rejoined_does_not_vote_for_a_block_in_the_next_epochs_first_view` | `…_does_not_vote_in_an_epoch_that_may_have_begun_before` | Stricter where the epoch may have begun before. Elsewhere it allows the first view, as the model does. |
+| `known_bug_48_a_step_of_9_mb_is_handed_out` | The same, expected to pass | As strict. |
+| `known_bug_71_a_restored_quorum_beside_a_sound_site_leaves_the_zone_dark` | `…_does_not_leave_the_zone_dark` | **Weaker than the bug required.** It asks for the saved name at all sites, but its disks are too young to show what was left of the bug. *Since mended by a second test.* |
