@@ -125,7 +125,7 @@ impl RollbackDetector {
 
     /// Takes a verified seal that `site` has shown. If that is its newest, `asked_at_height` is what
     /// [`Self::stored_height`] was before it was asked: a reply may have been overtaken since.
-    pub(crate) fn observe_reply(
+    pub fn observe_reply(
         &self,
         site: Site,
         sealed: &SealedPauses,

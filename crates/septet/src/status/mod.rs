@@ -42,10 +42,13 @@ pub fn run(options: Options) -> Result<ExitCode> {
             return Ok(UNKNOWN.into());
         }
     };
+    // A guard may add to this memory. What it adds after the sites were asked, they can rightly lack.
+    let (earlier, opened) = options.rollback.open(&cluster);
     // The date comes first, since a silent site delays the end of the survey.
     let now_s = now_s();
     let (Survey { reports, seals, without_dns, .. }, moved) = Survey::following_moves(&mut cluster);
-    let (rollback, mut remarks) = check_for_rollback(&options.rollback, &cluster, seals);
+    let (rollback, mut remarks) =
+        check_for_rollback(&options.rollback, &cluster, (earlier.stored_height(), opened), seals);
     if !moved.is_empty() {
         let advice = format!(
             "{} is out of date, since sites {} have moved to the addresses above: write it anew with \
@@ -70,17 +73,18 @@ pub fn run(options: Options) -> Result<ExitCode> {
 fn check_for_rollback(
     options: &crate::rollback::Options,
     cluster: &Cluster,
+    (asked_at_height, first_opened): (u64, Result<()>),
     seals: Vec<(Site, SealedPauses)>,
 ) -> (Option<Rollback>, Vec<(Health, String)>) {
     let (detector, opened) = options.open(cluster);
     for (site, sealed) in seals {
-        detector.observe(site, sealed);
+        detector.observe_reply(site, &sealed, Some(asked_at_height), true);
     }
     let mut remarks = Vec::from_iter(options.accept(&detector).map(|text| (Health::Ok, text)));
     // A monitor's user often has no home to write to, and that is no fault of the cluster.
     let saved = detector.save();
     let health = if saved.is_ok() || options.is_chosen() { Health::Warning } else { Health::Ok };
-    if let Err(error) = saved.map_err(Into::into).and(opened) {
+    if let Err(error) = saved.map_err(Into::into).and(first_opened).and(opened) {
         let advice = "Check that file, or choose another folder with --state-dir.";
         remarks.insert(0, (health, format!("A rollback could be missed: {error}. {advice}")));
     }

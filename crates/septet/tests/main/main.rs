@@ -13,6 +13,7 @@ mod long_stop;
 mod monitoring;
 mod panic;
 mod restore;
+mod rollback;
 mod starvation;
 mod status;
 mod up;
