@@ -1,7 +1,7 @@
 # Bug 107: a guard failed a query that the sites had refused for only a moment
 
 **How it showed.** On real processes, guards gave SERVFAIL after 1.5 s at the beginning of an outage, though the sites served again after 0.3 s.
-`it_follows_the_roster_while_sites_are_replaced` also failed once on busy cores. No log of that run was kept, and this is the likeliest cause.
+`it_follows_the_roster_while_sites_are_replaced` also failed once on busy cores. No log of that run was kept. This is one possible cause, and [bug 150](bug-150-guard-dials-too-late.md) is another.
 
 **Cause.** A site refuses while it has neither a lease nor the pledges of an outage. The guard then waited out its 1.5 s, and asked such a site again only on a new connection.
 

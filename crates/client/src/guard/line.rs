@@ -208,7 +208,9 @@ impl Line {
             self.hang_up();
             core.sites.set_height(self.site, 0);
             self.tried.send_replace(true);
-            if may_have_new_key || began.elapsed() > OVERDUE {
+            // Queries are waiting for a site that has just been lost, so the pauses do not yet grow.
+            if may_have_new_key || self.lost_at().elapsed() < PATIENCE || began.elapsed() > OVERDUE
+            {
                 backoff = Backoff::default();
             }
             if !may_have_new_key {

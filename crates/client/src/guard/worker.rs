@@ -276,6 +276,10 @@ impl Worker {
                 laggards.into_iter().flatten().for_each(|site| self.demote(site));
                 return Some(finding);
             }
+            // Whoever has come into reach is asked before anything less is settled for.
+            if is_hedged || inquiry.awaited().next().is_none() {
+                self.admit_sites(&mut inquiry, &roster);
+            }
             while let Some((site, ask)) = inquiry.next_ask() {
                 if !self.line(site).ask(core, ask, query, &ear) {
                     inquiry.hear(site, Default::default(), None);
@@ -301,7 +305,6 @@ impl Worker {
                 Some(heard) = replies.recv() => {
                     inquiry.hear(heard.site, heard.voting_key, core.hear(&heard, query));
                     laggards.iter_mut().for_each(|sites| sites.retain(|&site| site != heard.site));
-                    continue;
                 }
                 () = sleep_until(hedge_at.min(deadline)) => {
                     laggards.get_or_insert_with(|| inquiry.awaited().collect());
@@ -311,7 +314,6 @@ impl Worker {
                 }
                 () = self.probed.notified(), if is_idle || is_hedged => {}
             }
-            self.admit_sites(&mut inquiry, &*core.trust.newest()?);
         }
     }
 

@@ -591,3 +591,39 @@ async fn every_answer_is_proven_in_a_zone_of_the_largest_names() {
         assert_eq!(exchange_on(&mut stream, &query).await.header().rcode(), rcode, "{owner}");
     }
 }
+
+/// At a handover a site can for a moment have no key, or not the one in the guard's roster.
+#[tokio::test]
+async fn a_site_that_has_just_been_lost_is_dialled_again_without_growing_pauses() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    stage.rekey(1, 2);
+    let began = std::time::Instant::now();
+    until("it has been dialled ten times", async || guard.excuses(1, Excuse::Handover) >= 10).await;
+    // Pauses that double take 2.75 s at least.
+    assert!(began.elapsed() < Duration::from_millis(2_750), "{:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn no_type_or_name_in_a_query_gets_an_honest_site_accused() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    let hash = format!("{}.quill.", "v".repeat(32));
+    let names = ["QUILL.", "ink.quill.", "a.ink.quill.", "_seal.quill.", "a._seal.quill."];
+    for owner in names.into_iter().chain(["*.quill.", &hash]) {
+        for rtype in (0..=66).chain(248..=256).map(Rtype::from_int) {
+            let mut query = question(owner, rtype);
+            // Class ANY, and an OPT record with the DO bit and ZONEVERSION.
+            let plain = exchange(&guard, &query).await;
+            query.splice(
+                query.len() - 1..,
+                [255, 0, 0, 41, 4, 208, 0, 0, 0x80, 0, 0, 4, 0, 19, 0, 0],
+            );
+            query[11] = 1;
+            for reply in [plain, exchange(&guard, &query).await] {
+                assert_ne!(reply.header().rcode(), Rcode::SERVFAIL, "{owner} {rtype}");
+            }
+        }
+    }
+    assert_nobody_accused(&guard);
+}

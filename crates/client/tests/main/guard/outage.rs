@@ -198,3 +198,27 @@ async fn an_early_serial_ends_only_the_answers_that_would_show_a_lower_one() {
     assert_eq!((denial.header().rcode(), denial.header_counts().nscount()), (Rcode::NXDOMAIN, 0));
     assert_eq!(serial(&guard).await, Failed);
 }
+
+/// Site 3 is connected again, and has answered no probe yet, when the last liar's reply comes.
+#[tokio::test]
+async fn a_site_that_has_just_come_back_is_asked_before_an_answer_is_marked() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.lenient_guard(Mode::Fresh, &[1, 2, 3]).await;
+    // By then it no longer expects the other four.
+    tokio::time::sleep(Duration::from_millis(1_600)).await;
+    stage.play(1, rewriting(version(11, 10), |_| {}));
+    let probed = rewriting(version(11, 10), |_| {});
+    stage.play(2, move |q, message| (q.qtype() != Rtype::NS).then(|| probed(q, message))?);
+    stage.show(2, View { fenced: 11, fences: Fences::everything(), ..leased(version(10, 10)) });
+    stage.unkey(3);
+    until("its connection has ended", async || guard.in_reach() == [1, 2]).await;
+    stage.show(3, leased(version(12, 12)));
+    stage.play(3, |query, _| (query.qtype() != Rtype::NS).then(Vec::new));
+    let come_back = async {
+        tokio::time::sleep(Duration::from_millis(330)).await;
+        stage.rekey(3, 1);
+        until("it is connected", async || guard.in_reach().contains(&3)).await;
+        stage.show(2, leased(version(11, 10)));
+    };
+    assert_eq!(tokio::join!(ink(&guard), come_back).0, Marked(12));
+}
