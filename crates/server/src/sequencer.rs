@@ -206,6 +206,11 @@ impl Place {
         true
     }
 
+    /// Whether no update is behind it. On entering, that fails only for a copy.
+    pub fn is_last(&self) -> bool {
+        self.0.as_ref().is_none_or(|entry| entry.number == lock(&entry.table).count)
+    }
+
     /// With an outcome, it lets those behind it go.
     pub fn leave(self, has_outcome: bool) {
         let _a_copy_was_first = self.0.filter(|_| has_outcome).map(|entry| entry.end.set(true));

@@ -25,7 +25,7 @@ const MAX_REMEMBERED_BYTES: usize = 128 << 20;
 const OVERHEAD_BYTES: usize = 512;
 const NAME_BYTES: usize = 64;
 const SWEEP_GAP: Duration = Duration::from_secs(1);
-const AMBIGUOUS: &str = "outcome unknown: this repeats an earlier message, which may have taken \
+pub(super) const AMBIGUOUS: &str = "outcome unknown: this repeats an earlier message, which may have taken \
                          effect. Send a new update under another message ID";
 
 /// A local client's message, and what became of it.

@@ -3,9 +3,13 @@
 
 use super::{
     Sender,
+    errands::AMBIGUOUS,
     worker::{Worker, failure},
 };
-use domain::base::iana::{ExtendedErrorCode, OptRcode, Rcode};
+use domain::base::{
+    Header,
+    iana::{ExtendedErrorCode, Opcode, OptRcode, Rcode},
+};
 use futures::{StreamExt, stream};
 use septet_server::{BEHIND_UNKNOWN, Capacity, Entrance, Limits, Listener, Place, Sequencer, Slot};
 use septet_zone::answer::{Query, TCP_REPLY_BYTES, Transport};
@@ -19,6 +23,9 @@ use tokio::{
 
 /// For each worker. A datagram takes one place, and one more for each KiB.
 const UDP_PLACES: usize = 8_192;
+/// Updates can wait for seconds, so they have places of their own. The relay lets strangers keep
+/// 6,144 of them, and each registrar 2,304.
+const UDP_PLACES_FOR_UPDATES: usize = 16_384;
 /// For each worker: messages over TCP besides the one that each connection may always have.
 const SPARE_TCP_PLACES: usize = 1_024;
 /// Messages of one connection that are worked on at once.
@@ -58,12 +65,15 @@ pub(super) fn serve(
 }
 
 async fn receive(worker: Arc<Worker>, socket: Arc<UdpSocket>) {
-    let (places, mut buffer) = (Arc::new(Semaphore::new(UDP_PLACES)), vec![0; TCP_REPLY_BYTES]);
+    let places = [UDP_PLACES, UDP_PLACES_FOR_UPDATES].map(|it| Arc::new(Semaphore::new(it)));
+    let mut buffer = vec![0; TCP_REPLY_BYTES];
     loop {
         let Ok((length, from)) = socket.recv_from(&mut buffer).await else {
             sleep(PAUSE).await;
             continue;
         };
+        let places =
+            &places[usize::from(Header::for_message_slice(&buffer).opcode() == Opcode::UPDATE)];
         let Ok(place) = places.clone().try_acquire_many_owned(1 + length as u32 / 1024) else {
             if let Some(query) = Query::parse(&buffer[..length]) {
                 let _ = socket.try_send_to(&failure(&query, OptRcode::SERVFAIL, None), from);
@@ -121,7 +131,8 @@ async fn converse(
         (stream::abortable(messages), Sequencer::of_connection());
     let respond = |(message, place): (Vec<u8>, _)| {
         let in_order = sequencer.enter(&message);
-        async move { (respond_in_turn(worker, &message, from, in_order).await, place) }
+        let is_late_copy = !in_order.is_last();
+        async move { (respond_in_turn(worker, &message, from, (in_order, is_late_copy)).await, place) }
     };
     let mut replies = messages.map(respond).buffer_unordered(MAX_PIPELINED).boxed();
     while let Some((reply, _place)) = replies.next().await {
@@ -143,11 +154,18 @@ async fn respond_in_turn(
     worker: &Worker,
     message: &[u8],
     from: Sender,
-    place: Place,
+    (place, is_late_copy): (Place, bool),
 ) -> Option<Vec<u8>> {
+    let fail = |text| {
+        let reason = (ExtendedErrorCode::OTHER, text);
+        Some(failure(&Query::parse(message)?, OptRcode::SERVFAIL, Some(reason)))
+    };
+    // It may be meant to take effect again, after an update that the gateway has not yet seen.
+    if is_late_copy {
+        return fail(AMBIGUOUS);
+    }
     if !place.turn().await {
-        let reason = (ExtendedErrorCode::OTHER, BEHIND_UNKNOWN);
-        return Some(failure(&Query::parse(message)?, OptRcode::SERVFAIL, Some(reason)));
+        return fail(BEHIND_UNKNOWN);
     }
     let reply = worker.respond(message, from).await?;
     place.leave(reply.get(3).is_some_and(|flags| flags & 0xf != Rcode::SERVFAIL.to_int()));

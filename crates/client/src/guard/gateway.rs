@@ -24,7 +24,8 @@ use tokio::{sync::Semaphore, time::Instant};
 
 /// `nsupdate` gives up on UDP after twelve seconds.
 const PATIENCE: Duration = Duration::from_secs(8);
-const MAX_IN_FLIGHT: usize = 2_048;
+/// For the updates that wait in one lane, as [`size_kib`] counts them.
+pub(super) const LANE_KIB: usize = 2_048;
 
 /// A reply's code and the text of its Extended DNS Error.
 pub(super) type Verdict = (Rcode, Option<String>);
@@ -41,7 +42,7 @@ pub(super) struct Gateway {
 /// Connections to all sites, and a bound on the updates that wait for them.
 pub(super) struct Lane {
     client: Client,
-    in_flight: Semaphore,
+    room_kib: Semaphore,
 }
 
 impl Gateway {
@@ -54,7 +55,8 @@ impl Gateway {
         signed: Signed,
     ) -> Self {
         let client = Client::new(cluster).unordered();
-        let (own, relayed) = (Lane::new(client.sibling(cluster)), Relay::new(cluster, client));
+        let (own, relayed) =
+            (Lane::new(client.sibling(cluster), LANE_KIB), Relay::new(cluster, client));
         let (origin, errands) = (cluster.origin.clone(), Errands::new(signed).into());
         Self { own, relayed, origin, key, requires_tsig, errands }
     }
@@ -109,12 +111,14 @@ impl Gateway {
 }
 
 impl Lane {
-    pub fn new(client: Client) -> Self {
-        Self { client, in_flight: Semaphore::new(MAX_IN_FLIGHT) }
+    pub fn new(client: Client, room_kib: usize) -> Self {
+        Self { client, room_kib: Semaphore::new(room_kib) }
     }
 
     pub async fn submit(&self, update: &SignedUpdate, deadline: Instant) -> Verdict {
-        let Ok(_place) = self.in_flight.try_acquire() else { return busy() };
+        let Ok(_place) = self.room_kib.try_acquire_many(size_kib(update) as u32) else {
+            return busy();
+        };
         match self.client.submit(update, deadline).await {
             Outcome::Saved { .. } => (Rcode::NOERROR, None),
             Outcome::Refused { rcode, reason, .. } => (rcode, reason),
@@ -127,6 +131,11 @@ impl Lane {
             }
         }
     }
+}
+
+/// An update counts as its length and 1 KiB, rounded down.
+pub(super) fn size_kib(update: &SignedUpdate) -> usize {
+    1 + update.bytes().len() / 1024
 }
 
 pub(super) fn busy() -> Verdict {

@@ -7,7 +7,7 @@
 
 use super::{
     Sender,
-    gateway::{Lane, Verdict, busy},
+    gateway::{LANE_KIB, Lane, Verdict, busy, size_kib},
     signers::{PublicKey, Signers},
 };
 use crate::{Client, Cluster, SignedUpdate};
@@ -37,7 +37,7 @@ const IDLE: Duration = Duration::from_secs(10);
 const TURNS: usize = 4;
 /// The same for registrars that have no connections of their own, and for each of them.
 const REGISTRARS_TURNS: (usize, usize) = (1_024, 16);
-/// For one source's waiting updates, each counted as its length and 1 KiB.
+/// For one source's updates in a queue, and for an address's on connections of its own.
 const SOURCE_KIB: usize = 256;
 /// For all that wait in one queue. Once half is taken, only a source with nothing waiting gets in.
 const QUEUE_KIB: usize = 2_048;
@@ -99,7 +99,7 @@ struct Place<'a> {
 impl Relay {
     pub fn new(cluster: &Cluster, client: Client) -> Self {
         let queue = |(turns, turns_per_source)| Queue {
-            lane: Lane::new(client.sibling(cluster)),
+            lane: Lane::new(client.sibling(cluster), LANE_KIB),
             turns: Semaphore::new(turns),
             turns_per_source,
             lines: Mutex::default(),
@@ -143,7 +143,7 @@ impl Relay {
         queue: &Queue,
         deadline: Instant,
     ) -> Verdict {
-        let Some(place) = queue.enter(source, 1 + update.bytes().len() / 1024) else {
+        let Some(place) = queue.enter(source, size_kib(update)) else {
             return busy();
         };
         let Ok(head) = timeout_at(deadline, place.head.acquire()).await else { return busy() };
@@ -170,7 +170,8 @@ impl Relay {
             [Rcode::NOERROR, Rcode::NXDOMAIN, Rcode::YXDOMAIN, Rcode::NXRRSET, Rcode::YXRRSET];
         let familiar = &mut *lock(&self.familiar);
         if rcode == Rcode::NOTAUTH {
-            familiar.remove(&source);
+            // Connections that are in use stay open, so they must go on counting.
+            familiar.retain(|it, (lane, _)| *it != source || Arc::strong_count(lane) > 1);
         } else if GENUINE.contains(&rcode) && !familiar.contains_key(&source) {
             let has_room = |familiar: &HashMap<Source, _>| {
                 let count = |over| familiar.keys().filter(|it| it.transport() == over).count();
@@ -185,7 +186,8 @@ impl Relay {
                 familiar.retain(|_, (_, used_at)| used_at.elapsed() < IDLE);
             }
             if has_room(familiar) {
-                let lane = Lane::new(self.client.sibling(&self.cluster));
+                let room_kib = source.transport().map_or(LANE_KIB, |_| SOURCE_KIB);
+                let lane = Lane::new(self.client.sibling(&self.cluster), room_kib);
                 familiar.insert(source, (lane.into(), Instant::now()));
             }
         }

@@ -20,7 +20,10 @@ use septet_client::{
     guard::{Guard, Mode},
 };
 use septet_zone::Validity;
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpStream, UdpSocket},
@@ -44,11 +47,14 @@ async fn idle_connections_neither_lock_the_port_nor_displace_another_address() {
 }
 
 /// As a replica does, it rests after each forgery on a connection.
-/// The updates of `pair.` are saved only two at a time.
-async fn serve(site: u8, mut stream: TcpStream) -> Option<()> {
+/// The updates of `pair.` are saved only two at a time, and those of `ahead.` get no verdict.
+async fn serve(site: u8, mut stream: TcpStream, _open: Arc<()>) -> Option<()> {
     let mut single = None;
     loop {
         let message: Bytes = receive(&mut stream).await.filter(|it| it.get(2) == Some(&0x28))?;
+        if has_label(&message, "ahead") {
+            continue;
+        }
         if message.windows(5).any(|bytes| bytes == b"\x04pair") {
             let Some(first) = single.take() else {
                 single = Some(message);
@@ -63,6 +69,10 @@ async fn serve(site: u8, mut stream: TcpStream) -> Option<()> {
             sleep(Duration::from_millis(200)).await;
         }
     }
+}
+
+fn has_label(message: &[u8], label: &str) -> bool {
+    message.windows(label.len()).any(|bytes| bytes == label.as_bytes())
 }
 
 const REGISTRARS: [&str; 3] = ["r1.", "r2.", "pair."];
@@ -85,15 +95,22 @@ async fn list_keys(site: u8, mut stream: TcpStream) -> Option<()> {
 
 /// If it `knows_keys`, it can reach the sites' HTTP ports and has been to them.
 async fn relaying_guard(knows_keys: bool) -> Guard {
+    counted_guard(knows_keys).await.0
+}
+
+/// Also tells how many connections it has open to site 1.
+async fn counted_guard(knows_keys: bool) -> (Guard, impl Fn() -> usize) {
+    let first = Arc::new(());
     let (mut ports, mut http_ports) = (Vec::new(), Vec::new());
     for site in ALL {
         let ((listener, port), (http, http_port)) = (listen().await, listen().await);
         ports.push(port);
         http_ports.push(if knows_keys { http_port } else { DEAD });
+        let open = if site == 1 { first.clone() } else { Arc::new(()) };
         tokio::spawn(async move {
             loop {
                 tokio::select! {
-                    Ok((stream, _)) = listener.accept() => tokio::spawn(serve(site, stream)),
+                    Ok((stream, _)) = listener.accept() => tokio::spawn(serve(site, stream, open.clone())),
                     Ok((stream, _)) = http.accept() => tokio::spawn(list_keys(site, stream)),
                 };
             }
@@ -106,7 +123,7 @@ async fn relaying_guard(knows_keys: bool) -> Guard {
         exchange_on(&mut connect(&guard, 99).await, &signed_by("forger.")).await;
         until("it has the keys", async || guard.known_registrars() == REGISTRARS.len()).await;
     }
-    guard
+    (guard, move || Arc::strong_count(&first) - 2)
 }
 
 fn signed_by(signer: &str) -> Vec<u8> {
@@ -115,13 +132,21 @@ fn signed_by(signer: &str) -> Vec<u8> {
 
 /// An update in the name of `signer`, with the key of `author`. The name of that is in it.
 fn signed_as(signer: &str, author: &str) -> Vec<u8> {
+    signed_with(signer, author, 1)
+}
+
+/// It adds so many records. That of `ahead.` is dated a minute ahead.
+fn signed_with(signer: &str, author: &str, records: usize) -> Vec<u8> {
     let mut update = MessageBuilder::new_vec().question();
     update.header_mut().set_opcode(Opcode::UPDATE);
+    update.header_mut().set_id(rand::random());
     update.push((origin(), Rtype::SOA)).unwrap();
     let mut update = update.authority();
     let owner = name(&format!("{author}n{}.quill.", rand::random::<u64>()));
-    update.push((owner, Class::IN, 60, Ns::new(name("ns.example.")))).unwrap();
-    let now_s = (now_ms() / 1_000) as u32;
+    for _ in 0..records {
+        update.push((&owner, Class::IN, 60, Ns::new(name("ns.example.")))).unwrap();
+    }
+    let now_s = (now_ms() / 1_000) as u32 + if author == "ahead." { 120 } else { 0 };
     let validity = Validity { inception: now_s - 60, expiration: now_s + 120 };
     septet_ledger::update::sign(update.finish(), &name(signer), &key_of(author), validity)
 }
@@ -177,8 +202,18 @@ async fn replays_from_16_true_addresses_leave_room_for_a_registrar() {
 
 #[tokio::test]
 async fn forgeries_do_not_hold_up_the_updates_of_their_own_address() {
+    an_update_passes_forgeries(true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the update has waited for every forgery")]
+async fn known_bug_45_without_the_registrars_keys_forgeries_hold_up_their_own_address() {
+    an_update_passes_forgeries(false).await;
+}
+
+async fn an_update_passes_forgeries(knows_keys: bool) {
     let (guard, socket) =
-        (relaying_guard(true).await, UdpSocket::bind("127.0.0.1:0").await.unwrap());
+        (relaying_guard(knows_keys).await, UdpSocket::bind("127.0.0.1:0").await.unwrap());
     let mut reply = [0; 512];
     for author in ["forger."; 8].into_iter().chain(["r1."]) {
         socket.send_to(&signed_as("r1.", author), guard.address()).await.unwrap();
@@ -190,4 +225,51 @@ async fn forgeries_do_not_hold_up_the_updates_of_their_own_address() {
         }
     }
     panic!("the update has waited for every forgery");
+}
+
+async fn send_from(socket: &UdpSocket, guard: &Guard, message: &[u8]) -> u8 {
+    let mut reply = [0; 512];
+    socket.send_to(message, guard.address()).await.unwrap();
+    while socket.recv(&mut reply).await.is_ok() && reply[..2] != message[..2] {}
+    reply[3]
+}
+
+/// The sites decide only the updates of `r1.`, so all others wait at the guard for its 8 s.
+#[tokio::test]
+async fn updates_that_wait_take_no_room_from_queries_or_from_another_address() {
+    let stage = Stage::new(&ALL);
+    for site in ALL {
+        stage.play(site, move |_, message| {
+            let save = || Voice::new(site, &FIRST, 1).reply(message, SAVED).split_off(2);
+            (message[2] == 0x28)
+                .then(|| has_label(message, "\x02r1\0").then(save).unwrap_or_default())
+        });
+    }
+    let guard = stage.guard(Mode::Fresh, &ALL).await;
+    // Anyone can replay a genuine update, and its address then gets connections of its own.
+    let stranger = UdpSocket::bind("127.0.0.2:0").await.unwrap();
+    assert_eq!(send_from(&stranger, &guard, &signed_by("r1.")).await, 0);
+    let large = (1..).map(|it| signed_with("x.", "x.", 10 * it)).find(|it| it.len() >= 15 << 10);
+    let large = large.unwrap();
+    for _ in 0..1_100 {
+        stranger.send_to(&large, guard.address()).await.unwrap();
+        assert_eq!(ink(&guard).await, Seen::Fresh(10), "the updates have taken all the room");
+    }
+    assert_eq!(exchange(&guard, &signed_by("r1.")).await.header().rcode(), Rcode::NOERROR);
+}
+
+/// A replay gets its address connections, an update without a verdict keeps them open, and a
+/// forgery takes them from the address.
+#[tokio::test]
+async fn a_stranger_cannot_make_a_guard_open_ever_more_connections() {
+    let (guard, connections) = counted_guard(false).await;
+    let (genuine, stranger) = (signed_by("r1."), UdpSocket::bind("127.0.0.2:0").await.unwrap());
+    let others = UdpSocket::bind("127.0.0.2:0").await.unwrap();
+    for _ in 0..15 {
+        send_from(&stranger, &guard, &genuine).await;
+        others.send_to(&signed_by("ahead."), guard.address()).await.unwrap();
+        send_from(&stranger, &guard, &signed_by("forger.")).await;
+    }
+    // One is for queries, three are shared among strangers, and one is that address's own.
+    assert!(connections() <= 8, "it has {} connections to each site", connections());
 }

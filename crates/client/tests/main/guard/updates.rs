@@ -3,7 +3,7 @@
 use super::{ALL, stage::*};
 use crate::{
     cluster, name, origin,
-    signing::{Answer, SAVED, Voice, zone_key},
+    signing::{Answer, SAVED, Voice, framed, zone_key},
     submit::{receive, sign},
 };
 use bytes::Bytes;
@@ -265,4 +265,22 @@ async fn a_seal_in_an_acknowledgment_does_not_decide_whose_answers_count() {
     );
     assert_eq!(exchange(&guard, update.bytes()).await.header().rcode(), Rcode::SERVFAIL);
     assert_eq!(ink(&guard).await, Seen::Fresh(10));
+}
+
+/// The guard holds the deletion back, so it has not signed that when the addition comes again.
+#[tokio::test]
+async fn a_repeated_message_does_not_share_the_outcome_of_one_from_before_a_held_update() {
+    let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
+    let updates = decide(&stage, |_| SAVED);
+    let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
+    let guard = keyed_guard(&stage, &key, None);
+    let messages = [Class::IN, Class::NONE, Class::IN];
+    let frames = messages.map(|class| framed(update(7, "ink.quill.", class).as_slice()));
+    let (mut stream, mut saved) = (connect(&guard, 1).await, 0);
+    stream.write_all(&frames.concat()).await.unwrap();
+    for _ in messages {
+        saved += usize::from(receive(&mut stream).await.unwrap()[3] & 0xf == 0);
+    }
+    assert_eq!(saved, updates(), "the name is deleted, and its second addition is acknowledged");
+    assert!(saved >= 2);
 }
