@@ -19,7 +19,6 @@ own roster. A guard has that from its TLS connection. For `septet status` the si
 The lab has the behaviour `forge-pauses`.
 
 **Reproducer.** `forged-pauses.py` can no longer set its scene, and exits with 2: the guard refuses all 600 questions itself, so the hostile site is never asked. It reports no rollback.
-`replayed-seals.py` is a copy that also puts a proxy before the HTTP ports of seven real sites, which replays five old replies. Status reported a rollback before the signatures, and reports none with them.
 
 **Cost.** A rollback is reported only once enough sites show it under one roster. `/seal?NONCE` is new, and costs a site one signature. A site that has lost the key of its stored version shows status no seal.
 The rest of what status reads is not signed, so someone on its path can still show it sites that are down or unwell.

@@ -101,3 +101,21 @@ A developer who did not write those changes ([bug 23](bug-23-restored-quorum.md)
 | `a_replica_that_has_rejoined_does_not_vote_for_a_block_in_the_next_epochs_first_view` | `…_does_not_vote_in_an_epoch_that_may_have_begun_before` | Stricter where the epoch may have begun before. Elsewhere it allows the first view, as the model does. |
 | `known_bug_48_a_step_of_9_mb_is_handed_out` | The same, expected to pass | As strict. |
 | `known_bug_71_a_restored_quorum_beside_a_sound_site_leaves_the_zone_dark` | `…_does_not_leave_the_zone_dark` | **Weaker than the bug required.** It asks for the saved name at all sites, but its disks are too young to show what was left of the bug. *Since mended by a second test.* |
+||||||| parent of 2503086 (journal: review the guard's changed tests, and say what would end its wait for the seal)
+
+||||||| parent of c29686a (journal: review the guard's changed tests, and say what would end its wait for the seal)
+
+
+## The guard's tests, and those that the limits for proofs changed
+
+These were read by someone who did not write the changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `known_bug_64_…` | Now `an_early_serial_ends_only_the_answers_that_would_show_a_lower_one` | Stricter: the same assertion, and two more. |
+| `known_bug_16_…` | Now `someone_on_the_path_cannot_make_status_report_a_rollback` | Stricter: the same scene, three more kinds of stranger, and a true rollback that must be found. |
+| `known_bug_35_…` | Now `delegations_that_are_too_large_to_prove_are_refused_at_import` and `every_answer_is_proven_in_a_zone_of_the_largest_names` | As strict. The old zone is refused, and the largest that is accepted must be proven. |
+| The two `known_bug_45_…` | Now pass, at a guard that has the registrars' keys | As strict for such a guard. The old scene, without the keys, still fails, and is an expected failure again. |
+| `refusals_keep_their_numbers_and_codes` | Has number 49 | As strict. |
+| The server's tests of large answers | The 10 kB of TXT moved from the apex to `large.quill.` | As strict: the answer is as large. |
+| `large_answers_need_tcp_and_stay_readable_beyond_the_reach_of_pointers` | 320 NS records in place of 500 | As strict: it still asserts that the answer passes 16 KiB. No test has a referral of 27 kB any more, which no zone can hold. |
