@@ -7,6 +7,6 @@ ran without a quorum, the word of two hostile peers was enough, and the only hon
 
 **Fix.** The site leaves itself out.
 
-**Test.** lab: `a_sites_own_replica_is_not_one_of_the_peers_that_have_its_history`.
+**Test.** lab: `a_sites_own_replica_is_not_one_of_the_peers_that_have_its_history`, which was seen to fail without the fix.
 
 **Cost.** None.

@@ -7,6 +7,6 @@ could pair it with any serial, and `septet status` gave that as the zone's.
 
 **Fix.** The serials themselves are ranked, by their distance from the one that is nearest to all others. The third highest then lies between those of two honest sites.
 
-**Test.** septet: `liars_at_a_height_between_the_others_cannot_choose_the_serial`.
+**Test.** septet: `liars_at_a_height_between_the_others_cannot_choose_the_serial`, which was seen to fail without the fix.
 
 **Cost.** None.

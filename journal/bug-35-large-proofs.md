@@ -13,7 +13,7 @@ One function, `proof::check_size`, bounds every leaf, so that the largest proof 
 
 **Tests.** client: `names_whose_answers_read_many_or_large_leaves_are_proven`, all four of whose questions failed before the fix. `delegations_that_are_too_large_to_prove_are_refused_at_import` has the zone
 for which a guard was seen to fail, and `every_answer_is_proven_in_a_zone_of_the_largest_names` searches out the limits and asks a guard at them. ledger: `an_import_beyond_the_limits_cannot_grow_too_large_for_a_proof`
-and `the_largest_delegation_within_the_counts_is_not_too_large_for_a_proof`.
+and `the_largest_delegation_within_the_counts_is_not_too_large_for_a_proof`. The two of a refusal were seen to fail without the bound.
 
 **Reproducer.** `proof-too-large.py` ends with "the guard answered for both".
 
