@@ -85,7 +85,8 @@ Two stolen identities that it last knew do as well as two hostile sites.
 
 The third fault can also be a crash, while a second honest site is behind too (`known_bug_09_two_liars_and_a_crash_deceive_two_sites_that_are_behind`). Two honest sites then do object, but four survivors beside two liars
 would hear the same. Heeding a single objection would let one hostile site keep the zone dark through every outage, as long as an objection is only a word.
-An objection that showed a newer seal could not be invented. But a liar may hold a seal whose version it withholds, so a site would have to get the block from a pledger in order to serve again. That was not tried.
+A seal cannot be invented, so [a site that has seen one far above its own refuses](bug-93-stale-answers-while-catching-up.md). It cannot heed every seal, since a liar may withhold the version of a recent one.
+Nor would that end the bug: the two objections can be up to 2 s late, and so be from before the update.
 
 An old disk that [nothing finds out](../docs/recovery.md) can pledge without the block that matters, and so counts as a hostile site here. So can a journal of blocks whose end is damaged.
 

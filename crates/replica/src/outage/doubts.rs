@@ -14,7 +14,7 @@ use septet_zone::{Fact, trie::Hash};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// Ordering stops 256 blocks ahead of the seals. A replica with far more is catching up.
-const MAX_BLOCKS: usize = 512;
+pub(super) const MAX_BLOCKS: usize = 512;
 /// From 2001 to 2106, in milliseconds. No quorum votes for another date, and execution relies on that.
 const DATES_MS: Range<u64> = 1_000_000_000_000..u32::MAX as u64 * 1000;
 

@@ -1,6 +1,6 @@
 //! What follows from the words of the sites.
 
-use super::{Change, Doubts};
+use super::{Change, Doubts, doubts::MAX_BLOCKS};
 use crate::{Policy, Timing, leases::with_drift, served, shared::Identity};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Cluster, Roster, Site, Version};
@@ -64,6 +64,8 @@ pub enum Finding {
     Pending,
     /// More than f sites can vouch or are ahead of this one, and resolvers had better ask those.
     OthersKnowBetter,
+    /// It has seen a genuine seal of another zone, far above its own version.
+    FarBehind,
     /// This site cannot tell whether the others are down, or out of its reach.
     TooFewPledges,
     /// More than f sites pledge, but more than f others neither do so nor are absent.
@@ -95,6 +97,8 @@ pub struct Tally {
     begun_at: Duration,
     /// See [`Self::note_executed`].
     executed: u64,
+    /// See [`Self::note_seal`].
+    proven: Option<Position>,
     words: BTreeMap<Site, (Duration, Word)>,
     /// The serial of each site's last pledge, and when that was first heard.
     serials: BTreeMap<Site, (u32, Duration)>,
@@ -108,13 +112,14 @@ impl Tally {
     /// For a site that begins to ask `now`.
     pub fn new(timing: Timing, roster: Vec<Identity>, now: Duration) -> Self {
         let (faults, listened) = ((roster.len() - 1) / 3, (Duration::ZERO, now));
-        let (executed, words, serials, unanswered) = Default::default();
+        let (executed, proven, words, serials, unanswered) = Default::default();
         Self {
             timing,
             roster,
             faults,
             begun_at: now,
             executed,
+            proven,
             words,
             serials,
             listened,
@@ -130,6 +135,11 @@ impl Tally {
     /// The site's own doubts cover all that is final up to `height`.
     pub fn note_executed(&mut self, height: u64) {
         self.executed = height;
+    }
+
+    /// The highest genuine seal that a peer has shown is of this version.
+    pub fn note_seal(&mut self, height: u64, serial: u32) {
+        self.proven = Some(Position { height, serial, epoch: 0 });
     }
 
     /// From now on `site` is asked until it answers.
@@ -217,6 +227,12 @@ impl Tally {
         let (knowing_better, pledges) = self.sort(own, now);
         if knowing_better > self.faults {
             return Finding::OthersKnowBetter;
+        }
+        // Rule: no pledge outweighs a seal. A liar may withhold the version of one that is only a little
+        // higher. But one of any f + 1 honest sites has voted for this, and has a version to fetch.
+        let is_far = |it: &Position| it.height > own.height + MAX_BLOCKS as u64;
+        if self.proven.is_some_and(|it| is_far(&it) && own.lacks_the_zone_of(&it)) {
+            return Finding::FarBehind;
         }
         // Rule: a site that is slow, abstains or says anything else may know of a saved update.
         let is_absent = |since: &&Duration| self.listened.0 >= **since + self.timing.absence;
@@ -373,7 +389,9 @@ impl Inquiry {
                 self.is_ending_until = now + self.tally.timing.silence;
                 (until, pledged)
             }
-            Finding::TooFewPledges | Finding::Unconfirmed if self.policy.serve_stale => {
+            Finding::TooFewPledges | Finding::Unconfirmed | Finding::FarBehind
+                if self.policy.serve_stale =>
+            {
                 (Duration::MAX, self.tally.without_the_others(position, now))
             }
             Finding::Pending | Finding::Unconfirmed => return Conclusion::default(),
@@ -381,7 +399,7 @@ impl Inquiry {
             Finding::OthersKnowBetter if now < self.is_ending_until => {
                 return Conclusion::default();
             }
-            Finding::TooFewPledges | Finding::OthersKnowBetter => {
+            Finding::TooFewPledges | Finding::OthersKnowBetter | Finding::FarBehind => {
                 return Conclusion { outage: None, awaits_pledges: false };
             }
         };

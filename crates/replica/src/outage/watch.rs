@@ -271,6 +271,8 @@ impl Replica {
             }
             let is_complete = doubts.is_some() && missing.is_none();
             inquiry.lock().tally.note_executed(if is_complete { head.progress.height } else { 0 });
+            let proven = *shared.peers_seal.lock();
+            proven.inspect(|claim| inquiry.lock().tally.note_seal(claim.height, claim.serial));
             let conclusion = inquiry.lock().conclude(&sealed, *epoch, doubts, now);
             shared.outage.conclude(conclusion);
             // Executing blocks again must not take the time that a busy replica lacks already.

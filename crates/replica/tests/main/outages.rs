@@ -599,6 +599,20 @@ fn known_bug_09_two_liars_and_a_crash_deceive_two_sites_that_are_behind() {
     assert_eq!(served_on(&words, 9), None, "it denies a saved update");
 }
 
+/// The same, but sites 1 and 2 were away for long, and are fetching a version whose seal they have seen.
+#[test]
+fn no_pledges_make_a_site_serve_that_has_seen_a_seal_far_above_its_own() {
+    let serves = |height, serial| {
+        let mut tally = Tally::new(Timing::new(&Default::default()), roster(), STEP);
+        (1..=5).for_each(|site| tally.hear(site, pledge(9, &[]), STEP));
+        tally.note_seal(height, serial);
+        matches!(tally.find(at(9), STEP), Finding::Outage(..))
+    };
+    assert!(!serves(1_000, 10), "it serves a zone that it knows to be old");
+    assert!(serves(1_000, 9), "the zone is the same");
+    assert!(serves(10, 10), "a liar that withholds one version darkens it");
+}
+
 #[test]
 fn a_site_that_has_missed_an_unsealed_handover_serves_in_an_outage() {
     let (unaware, after) =
