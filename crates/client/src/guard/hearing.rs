@@ -76,8 +76,8 @@ impl Core {
             }
             _ => return Err(Lie::Malformed),
         };
-        // The line finds out why a key is not in force, and closes.
-        if !self.is_in_force(heard.site, &heard.voting_key) {
+        // The line finds out why a key is not in force, and closes. In an outage it may not.
+        if !(self.is_in_force(heard.site, &heard.voting_key) || (marked && in_outage)) {
             return Ok(None);
         }
         // An old seal alone is no lie: a site that cannot store or publish may keep its lease.

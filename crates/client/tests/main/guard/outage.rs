@@ -222,3 +222,36 @@ async fn a_site_that_has_just_come_back_is_asked_before_an_answer_is_marked() {
     };
     assert_eq!(tokio::join!(ink(&guard), come_back).0, Marked(12));
 }
+
+/// Only site 1 has the version that ends a key period, so the others still have their old keys.
+#[tokio::test]
+async fn an_early_roster_does_not_end_the_answers_in_an_outage() {
+    let mut stage = Stage::new(&[3, 4, 5]);
+    (3..=5).for_each(|site| stage.show(site, in_outage(version(10, 10), true)));
+    let guard = stage.guard(Mode::Fresh, &[3, 4, 5]).await;
+    assert_eq!(ink(&guard).await, Marked(10));
+    stage.show(1, in_outage(version_with(11, 10, &[2; 7], |_| {}), true));
+    stage.run(1, (1, 2));
+    until("it has heard site 1", async || guard.excuses(1, Excuse::Stale) > 1).await;
+    assert_eq!(ink(&guard).await, Marked(10), "the guard refuses what three sites serve");
+
+    // The old keys vouch for nothing, and two of them are too few.
+    stage.play(3, rewriting(version(10, 10), |_| {}));
+    assert_eq!(ink(&guard).await, Failed);
+}
+
+/// Three sites with the keys of an earlier period cry outage, and the others have gone on.
+#[tokio::test]
+async fn an_earlier_roster_counts_neither_beside_the_newest_nor_below_what_that_has_exposed() {
+    let mut stage = Stage::new(&[1, 2, 3]);
+    (1..=3).for_each(|site| stage.show(site, in_outage(version(10, 10), true)));
+    for site in 4..=7 {
+        stage.show(site, leased(version_with(11, 11, &[2; 7], |_| {})));
+        stage.run(site, (site, 2));
+    }
+    let guard = stage.guard(Mode::Fresh, &[4, 5, 6, 7]).await;
+    assert_eq!(ink(&guard).await, Fresh(11));
+    (4..=7).for_each(|site| stage.stop(site));
+    until("only the three are left", async || guard.in_reach() == [1, 2, 3]).await;
+    assert_eq!(tokio::join!(ink(&guard), serial(&guard)), (Failed, Failed));
+}
