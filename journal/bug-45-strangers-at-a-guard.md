@@ -22,6 +22,6 @@ All failed before their fix. In the last two, two sites list a forger's key. sep
 Until a guard has a registrar's key, which takes the HTTP ports of three sites and up to 13 s after a change, that registrar has only the protection of its address.
 
 **What is left.** A guard that cannot reach those ports never has the keys: `known_bug_45_without_the_registrars_keys_forgeries_hold_up_their_own_address`. Showing the keys at the DNS port would end that, and was not tried.
-And when the TCP port is full, a client loses a connection if its address has as many as any other. A stranger needs the client's own address for that, or more addresses than a worker has places (1,625 of four).
+And when the TCP port is full, a client loses a connection if its address has as many as any other. A stranger needs the client's own address for that, or more addresses than a worker has places: 1,625 with four workers and 10,000 descriptors.
 
 An attempt to break this fix found [bug 148](bug-148-updates-take-a-guards-room.md).
