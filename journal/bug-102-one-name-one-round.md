@@ -3,7 +3,9 @@
 **This is open. It is the price of [bug 31](bug-31-own-order.md)'s fix, and no cure was tried.**
 
 **How it shows.** A registrar sends twenty attempts on one name at once, through one `Client`, or on one connection to a guard or a site. At 25 ms between sites the last has its verdict after 3 s, and 2 s are promised for every attempt in a race.
-Nobody else waits, and no verdict is wrong.
+At a site the rest of that connection waits too. No other sender does, and no verdict is wrong.
+
+The same holds for updates of any names on one connection to a site, once they may not all fit the quota. Of 4,400 that were sent together against a quota of 1 MiB, the last had its verdict after 16 s on a busy machine.
 
 **Cause.** A hostile site that has two of them can reverse them, so each is held back until the one before has its outcome. The race tests do not show it, since their registrars send unordered.
 

@@ -54,25 +54,31 @@ pub trait Updates: Send + Sync + 'static {
         false
     }
 
-    /// Whether the message says that its sender hands it to every site. Holding it back here would
-    /// then keep no order, so that is left to the sender.
-    fn is_sent_to_all(&self, _message: &Bytes) -> bool {
-        false
-    }
-
-    /// What it may take of the quota of the registrar that it names. Nothing if it names none.
-    fn growth(&self, _message: &Bytes) -> Option<Growth> {
-        None
+    /// Asked of each update that comes by a connection, before it is submitted.
+    fn prospect(&self, _message: &Bytes) -> Prospect {
+        Prospect::HARMLESS
     }
 }
 
-/// Updates that may not all fit a quota get verdicts that depend on their order, whatever their names.
-#[derive(Clone, Copy)]
-pub struct Growth {
-    /// What an update can add at most.
-    pub most_bytes: i64,
-    /// What is left of the quota, after all updates whose verdicts have been given.
-    pub left_bytes: i64,
+/// What decides whether an update must [wait for others](Sequencer) of its connection.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Prospect {
+    /// It says that its sender hands it to every site. Holding it back here would keep no order.
+    SentToAll,
+    /// It has its outcome, and so can pass nothing.
+    Decided,
+    /// Updates that may not all fit a quota get verdicts that depend on their order, whatever their names.
+    Open {
+        /// What it can add to its registrar's quota at most.
+        most_bytes: i64,
+        /// What is left of that, after all updates whose verdicts have been given.
+        left_bytes: i64,
+    },
+}
+
+impl Prospect {
+    /// For one that takes of no quota.
+    pub const HARMLESS: Self = Self::Open { most_bytes: 0, left_bytes: i64::MAX };
 }
 
 /// For a server that only answers queries. It gives this reason.
@@ -319,11 +325,17 @@ impl<To> Clerk<To> {
 
     /// An update that may not fit its quota goes alone.
     fn place_of(&mut self, message: &Bytes) -> Option<InOrder> {
-        (self.standing.is_some() && !self.updates.is_sent_to_all(message)).then_some(())?;
-        let growth = self.updates.growth(message);
-        let most_bytes = growth.map_or(0, |it| it.most_bytes);
+        self.standing.as_ref()?;
+        let (most_bytes, left_bytes) = match self.updates.prospect(message) {
+            Prospect::Open { most_bytes, left_bytes } => (most_bytes, left_bytes),
+            Prospect::SentToAll => return None,
+            Prospect::Decided => {
+                self.sequencer.release(message);
+                return None;
+            }
+        };
         self.open_growth_bytes += most_bytes;
-        match growth.is_some_and(|it| it.left_bytes < self.open_growth_bytes) {
+        match left_bytes < self.open_growth_bytes {
             true => Some((self.sequencer.enter_alone(message), most_bytes)),
             false => Some((self.sequencer.enter(message), most_bytes)),
         }
@@ -424,8 +436,8 @@ mod tests {
         }
 
         /// The quota has room for three small updates.
-        fn growth(&self, _: &Bytes) -> Option<Growth> {
-            Some(Growth { most_bytes: 1, left_bytes: 3 })
+        fn prospect(&self, _: &Bytes) -> Prospect {
+            Prospect::Open { most_bytes: 1, left_bytes: 3 }
         }
     }
 

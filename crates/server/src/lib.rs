@@ -47,7 +47,7 @@ use crate::front::Front;
 pub use crate::hatch::{Entrance, Hatch, Porter, Unserved};
 use crate::intake::Intake;
 pub use crate::intake::{
-    BEHIND_UNKNOWN, BUSY, BUSY_ERROR, Growth, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Updates,
+    BEHIND_UNKNOWN, BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Prospect, Updates,
     Verdict,
 };
 pub use crate::listener::{Capacity, Listener, Slot, source_of};

@@ -89,6 +89,11 @@ impl Sequencer {
         self.enter_at(message, vec![Path::default()])
     }
 
+    /// Frees the names that `message` may have kept, since it has got its outcome.
+    pub(crate) fn release(&self, message: &[u8]) {
+        lock(&self.table).release(self.hasher.hash_one(message));
+    }
+
     fn enter_at(&self, message: &[u8], mut paths: Vec<Path>) -> Place {
         paths.sort_unstable();
         paths.dedup();
@@ -97,10 +102,7 @@ impl Sequencer {
         if let Some(original) = table.by_message.get(&message).and_then(Weak::upgrade) {
             return Place(Some(original));
         }
-        if let Some((number, paths)) = table.kept.as_mut().and_then(|it| it.remove(&message)) {
-            table.kept_names -= paths.len();
-            table.close(number, &paths);
-        }
+        table.release(message);
         let mut earlier = Vec::from_iter(paths.iter().flat_map(|it| table.last_overlapping(*it)));
         earlier.sort_unstable_by_key(Arc::as_ptr);
         earlier.dedup_by_key(|end| Arc::as_ptr(end));
@@ -185,6 +187,13 @@ impl Table {
         let lowest = last(path, (cut(depth, u32::MAX), u64::MAX));
         let below = std::iter::successors(lowest, move |((name, _), _)| last(path, (*name, 0)));
         above.chain(below).map(|(_, end)| end.clone())
+    }
+
+    fn release(&mut self, message: u64) {
+        if let Some((number, paths)) = self.kept.as_mut().and_then(|it| it.remove(&message)) {
+            self.kept_names -= paths.len();
+            self.close(number, &paths);
+        }
     }
 
     fn close(&mut self, number: u64, paths: &[Path]) {

@@ -11,7 +11,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use crate::room::Seats;
-use crate::{Updates, Verdict, udp, uptime};
+use crate::{Prospect, Updates, Verdict, udp, uptime};
 
 /// How long the replies to what could not finish have to get out.
 const CLOSING_LIMIT: Duration = Duration::from_millis(200);
@@ -102,6 +102,7 @@ impl UntilClosing {
     }
 }
 
+#[deny(clippy::missing_trait_methods, reason = "a default would hide what it wraps")]
 impl Updates for UntilClosing {
     fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
         self.or_stopping(self.updates.submit(message), |verdict| verdict)
@@ -113,5 +114,9 @@ impl Updates for UntilClosing {
 
     fn is_copy(&self, message: &Bytes) -> bool {
         self.updates.is_copy(message)
+    }
+
+    fn prospect(&self, message: &Bytes) -> Prospect {
+        self.updates.prospect(message)
     }
 }

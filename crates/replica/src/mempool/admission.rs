@@ -20,7 +20,7 @@ use septet_ledger::{
     Account, State,
     update::{Refusal, Request, Verified, acknowledgment},
 };
-use septet_server::Growth;
+use septet_server::Prospect;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
@@ -77,14 +77,23 @@ impl Intake {
         !self.asked_at(&[fingerprint(enclosed.as_ref().unwrap_or(bytes))]).is_empty()
     }
 
-    /// What an update may take of its registrar's own quota. Its signature is not checked.
-    pub fn growth(&self, bytes: &Bytes) -> Option<Growth> {
-        let request = Request::parse(bytes.clone(), &self.shared.cluster.origin).ok()?;
-        let exposed = self.exposed()?;
-        let owner = exposed.account(request.signer())?.owner;
-        let quota_bytes = i64::from(exposed.quota(owner).growth_mib) << 20;
-        let left_bytes = quota_bytes - exposed.usage(owner).growth_bytes;
-        Some(Growth { most_bytes: request.most_growth_bytes(), left_bytes })
+    /// The signature is not checked: a forgery takes no effect in any order.
+    pub fn prospect(&self, bytes: &Bytes) -> Prospect {
+        if acknowledgment::asked_for(bytes).is_some() {
+            return Prospect::SentToAll;
+        }
+        let request = Request::parse(bytes.clone(), &self.shared.cluster.origin).ok();
+        let Some((request, exposed)) = request.zip(self.exposed()) else {
+            return Prospect::HARMLESS;
+        };
+        if exposed.outcome(&request).is_some() {
+            return Prospect::Decided;
+        }
+        exposed.account(request.signer()).map_or(Prospect::HARMLESS, |Account { owner, .. }| {
+            let quota_bytes = i64::from(exposed.quota(owner).growth_mib) << 20;
+            let left_bytes = quota_bytes - exposed.usage(owner).growth_bytes;
+            Prospect::Open { most_bytes: request.most_growth_bytes(), left_bytes }
+        })
     }
 
     /// Admits or answers all updates that wait unchecked.

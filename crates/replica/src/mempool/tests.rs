@@ -380,6 +380,19 @@ fn hostile_leaders_that_keep_the_window_full_keep_no_large_update_and_no_backlog
 }
 
 #[test]
+fn only_an_open_update_that_comes_to_this_site_alone_may_be_held_back() {
+    use septet_server::Prospect;
+    let (mut log, intake) = (Log::serving(1, 1), intake());
+    let [saved, open] = [0, 1].map(|id| ordinary(&log, 1, id));
+    log.append(|block| block.updates.push(saved.clone()));
+    intake.pool.with(|pool| expose(pool, &log));
+    assert_eq!(intake.prospect(&saved), Prospect::Decided);
+    assert_eq!(intake.prospect(&acknowledgment::enclose(&open, 0).into()), Prospect::SentToAll);
+    let prospect = intake.prospect(&open);
+    assert!(matches!(prospect, Prospect::Open { most_bytes: 1.., left_bytes: 0x2000_0000 }));
+}
+
+#[test]
 fn a_voter_lets_a_few_forgeries_pass_and_not_hundreds() {
     let mut log = Log::serving(1, 1);
     let genuine = Vec::from_iter((0..300).map(|id| padded(&log, (1, id), 60, 0)));

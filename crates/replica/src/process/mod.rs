@@ -350,11 +350,7 @@ impl Updates for Replica {
         self.is_awaited(message)
     }
 
-    fn is_sent_to_all(&self, message: &Bytes) -> bool {
-        septet_ledger::update::acknowledgment::asked_for(message).is_some()
-    }
-
-    fn growth(&self, message: &Bytes) -> Option<septet_server::Growth> {
-        self.intake.growth(message)
+    fn prospect(&self, message: &Bytes) -> septet_server::Prospect {
+        self.intake.prospect(message)
     }
 }

@@ -11,7 +11,8 @@ use domain::base::iana::Rcode;
 use domain::base::opt::UnknownOptData;
 use futures::future::BoxFuture;
 use septet_server::{
-    Exposed, Limits, Options, Served, Server, Settings, Sockets, Updates, Verdict, View, serve_with,
+    Exposed, Limits, Options, Prospect, Served, Server, Settings, Sockets, Updates, Verdict, View,
+    serve_with,
 };
 use septet_zone::testing::LocalSigner;
 use septet_zone::{Name, Snapshot, Validity};
@@ -38,7 +39,19 @@ impl Submitted {
 
 struct Desk(mpsc::Sender<Submitted>);
 
+/// The ids from which on the [`Desk`] takes updates for sent to all sites, and for decided.
+pub const SENT_TO_ALL: u16 = 65_000;
+pub const DECIDED: u16 = 65_100;
+
 impl Updates for Desk {
+    fn prospect(&self, message: &Bytes) -> Prospect {
+        match id_and_rcode(message).0 {
+            DECIDED.. => Prospect::Decided,
+            SENT_TO_ALL.. => Prospect::SentToAll,
+            _ => Prospect::HARMLESS,
+        }
+    }
+
     fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
         let (verdict, decided) = oneshot::channel();
         let _ = self.0.send(Submitted { message, verdict });

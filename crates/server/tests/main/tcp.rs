@@ -30,14 +30,29 @@ fn queries_overtake_thousands_of_updates_and_a_half_closed_client_gets_every_ver
     client.expect_closed();
 }
 
+fn deleting(id: u16) -> Vec<u8> {
+    let mut message = update(id);
+    message[9] = 1;
+    [&message, &b"\x03ink\xc0\x0c\0\xff\0\xff\0\0\0\0\0\0"[..]].concat()
+}
+
+#[test]
+fn an_update_that_is_decided_or_sent_to_all_sites_waits_for_none_and_holds_none_up() {
+    let server = Fixture::new(patient());
+    let client = Tcp::to(server.address);
+    client.send(&deleting(1));
+    server.next_update().decide(Rcode::SERVFAIL);
+    assert_eq!(id_and_rcode(&client.receive()), (1, Rcode::SERVFAIL));
+    for id in [SENT_TO_ALL, DECIDED] {
+        client.send(&deleting(id));
+        server.next_update().decide(Rcode::NOERROR);
+        assert_eq!(id_and_rcode(&client.receive()), (id, Rcode::NOERROR));
+    }
+}
+
 /// The client sent the second before the first's SERVFAIL reached it, but the second comes later.
 #[test]
 fn no_update_passes_one_of_its_connection_that_has_no_outcome_and_a_new_connection_is_free() {
-    let deleting = |id| {
-        let mut message = update(id);
-        message[9] = 1;
-        [&message, &b"\x03ink\xc0\x0c\0\xff\0\xff\0\0\0\0\0\0"[..]].concat()
-    };
     let server = Fixture::new(patient());
     let client = Tcp::to(server.address);
     client.send(&deleting(1));
