@@ -106,6 +106,19 @@ fn with_one_percent_loss_a_light_load_is_saved_in_time() {
     assert_eq!((outcome.violation, outcome.figures.marked), (None, 0));
 }
 
+/// Every honest vote is then needed, so each lost packet can cost a view.
+#[test]
+#[should_panic(expected = "updates are late")]
+fn known_bug_22_updates_are_late_with_one_percent_loss_beside_two_hostile_sites() {
+    let slowest_ms = |seed| {
+        let trial = Trial { updates: 20, seconds: 8, loss: 1.0, ..Trial::default() };
+        let outcome = sim::measure(seed, apart(100), trial, "3=withhold 4=withhold".parse().unwrap());
+        assert!(outcome.violation.is_none_or(|it| it.promise == sim::Promise::Live));
+        outcome.figures.saved_max_ms
+    };
+    assert_eq!((1..=4).map(slowest_ms).find(|ms| *ms > 2_000), None, "updates are late");
+}
+
 /// Between the two farthest sites, a new link takes longer than a query may wait.
 #[test]
 #[should_panic(expected = "queries were refused")]
@@ -129,6 +142,13 @@ fn sites_hold_leases_once_their_routes_have_outgrown_the_genesis() {
     let figures = sim::measure(1, apart(25), trial, Plan::default()).figures;
     assert!(figures.queries > 500 && figures.untouched_query_max_ms == 0, "{figures:?}");
     assert!(figures.marked + figures.unsaved == 0 && figures.saved_max_ms <= 2_000, "{figures:?}");
+}
+
+#[test]
+fn routes_that_have_grown_a_little_let_queries_wait_only_a_little_longer() {
+    let trial = Trial { route_ms: Some(45), updates: 20, seconds: 2, ..Trial::default() };
+    let figures = sim::measure(1, apart(25), trial, Plan::default()).figures;
+    assert!((501..700).contains(&figures.lowest_wait_limit_ms.unwrap()), "{figures:?}");
 }
 
 #[test]

@@ -375,7 +375,8 @@ impl Exposer {
             self.freshness.0.with(|news| news.seal_age.is_roster_old((self.uptime)()));
         let published = gist(view);
         view.lease_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
-        unexposed.stall.allow_for(leases.is_network_slow());
+        let query_wait = leases.query_wait();
+        unexposed.stall.allow(query_wait);
         let is_stalled =
             unexposed.stall.observe(view.fenced, unexposed.exposed_height, (self.uptime)());
         let was_cut_off = self.exposed.view().cut_off && self.exposed.view().exposed.is_some();
@@ -391,10 +392,9 @@ impl Exposer {
         // A candidate has no lease until it follows the blocks, and that is no outage.
         let is_outage = view.cut_off && view.exposed.is_some() && shared.is_in_force();
         let is_unsteady = unexposed.stall.is_unsteady(is_outage);
-        view.wait_limit = match () {
-            _ if leases.is_network_slow() => shared.timing.slow_query_wait,
-            _ if is_unsteady => shared.timing.unsteady_query_wait,
-            _ => shared.timing.query_wait,
+        view.wait_limit = match is_unsteady && query_wait == shared.timing.query_wait {
+            true => shared.timing.unsteady_query_wait,
+            false => query_wait,
         };
         view.is_catching_up =
             shared.fetched.lock().is_some() || !(shared.caught_up.get() || view.cut_off);

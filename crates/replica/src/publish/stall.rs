@@ -33,9 +33,8 @@ impl Stall {
     }
 
     /// Where the network is slow, queries wait longer, and so must this.
-    pub fn allow_for(&mut self, is_network_slow: bool) {
-        let Timing { query_wait, slow_query_wait, .. } = self.timing;
-        self.limit = if is_network_slow { slow_query_wait } else { query_wait };
+    pub fn allow(&mut self, query_wait: Duration) {
+        self.limit = query_wait;
     }
 
     /// Whether it has waited for the next version for longer than hostile sites alone can make it.

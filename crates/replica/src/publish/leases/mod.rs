@@ -424,7 +424,15 @@ impl Leases {
     pub fn is_network_slow(&self) -> bool {
         let round_trips = self.grantors().filter_map(Received::round_trip);
         kth_greatest(round_trips, self.quorum.div_ceil(2)) > self.timing.slow_round_trip
-            || !self.stretch.is_zero()
+    }
+
+    /// How long a query may wait. The usual wait is four round trips, and grows as those have.
+    pub fn query_wait(&self) -> Duration {
+        let Timing { query_wait, slow_query_wait, .. } = self.timing;
+        match self.is_network_slow() {
+            true => slow_query_wait,
+            false => (query_wait + 4 * self.stretch).min(slow_query_wait).max(query_wait),
+        }
     }
 
     /// The latest measured round trip to each site in force that has given it a grant.
