@@ -112,7 +112,8 @@ fn with_one_percent_loss_a_light_load_is_saved_in_time() {
 fn known_bug_22_updates_are_late_with_one_percent_loss_beside_two_hostile_sites() {
     let slowest_ms = |seed| {
         let trial = Trial { updates: 20, seconds: 8, loss: 1.0, ..Trial::default() };
-        let outcome = sim::measure(seed, apart(100), trial, "3=withhold 4=withhold".parse().unwrap());
+        let outcome =
+            sim::measure(seed, apart(100), trial, "3=withhold 4=withhold".parse().unwrap());
         assert!(outcome.violation.is_none_or(|it| it.promise == sim::Promise::Live));
         outcome.figures.saved_max_ms
     };

@@ -30,6 +30,7 @@ pub use monitor::Proposal;
 pub use returns::Returns;
 pub use scheme::Scheme;
 pub use slowness::Slowness;
+pub use throttle::SMALL_BLOCK_BYTES;
 pub use vote_journal::{StoredVotes, journal_of};
 
 use crate::{

@@ -27,7 +27,7 @@ const VIEWS_PER_DOUBLING: usize = 32;
 const RECENT_VIEWS: usize = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(600);
 /// There is room for the mandate that confirms a date, without which no block may be finalized.
-const SMALL_BLOCK_BYTES: usize = 8 << 10;
+pub const SMALL_BLOCK_BYTES: usize = 8 << 10;
 const SMALL_MANDATE_BYTES: usize = 1 << 10;
 
 /// The view that must be known to be finalized before `block` may have a vote.

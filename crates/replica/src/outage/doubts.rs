@@ -5,7 +5,7 @@
 
 use super::Position;
 use crate::{
-    consensus::{Blocks, Held},
+    consensus::{Blocks, Held, SMALL_BLOCK_BYTES},
     shared::Identity,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,6 +15,8 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// Ordering stops 256 blocks ahead of the seals. A replica with far more is catching up.
 pub(super) const MAX_BLOCKS: usize = 512;
+/// So many small blocks count as one. Thousands pile up while no view is finalized.
+const SMALL_PER_BLOCK: usize = 32;
 /// From 2001 to 2106, in milliseconds. No quorum votes for another date, and execution relies on that.
 const DATES_MS: Range<u64> = 1_000_000_000_000..u32::MAX as u64 * 1000;
 
@@ -77,14 +79,17 @@ impl Branches {
         // A block of an epoch that has ended is void, unless it is among the head's ancestors.
         wanted.retain(|digest| get(digest).is_none_or(|held| held.block.epoch >= epoch));
         wanted.extend(head);
+        let mut room = MAX_BLOCKS * SMALL_PER_BLOCK;
         while let Some(digest) = wanted.pop() {
-            let Some(held) = get(&digest).filter(|_| found.blocks.len() < MAX_BLOCKS) else {
+            let Some(held) = get(&digest).filter(|_| room > 0) else {
                 found.missing = Some(digest);
                 continue;
             };
             let (height, parent) = (held.block.height, held.block.parent);
-            if found.blocks.insert((height, digest), held).is_none() && height > sealed + 1 {
-                wanted.push(parent);
+            let weight = if held.bytes <= SMALL_BLOCK_BYTES { 1 } else { SMALL_PER_BLOCK };
+            if found.blocks.insert((height, digest), held).is_none() {
+                room = room.saturating_sub(weight);
+                wanted.extend((height > sealed + 1).then_some(parent));
             }
         }
         found
@@ -154,6 +159,32 @@ mod tests {
         let Branches { blocks, missing } =
             Branches::among(get, certified, 10, Some(handover.digest), 1);
         assert_eq!((blocks.len(), missing), (1 + 256, None));
+    }
+
+    /// Whether a site can pledge with so many blocks that are notarized and not final.
+    fn can_pledge_with(large: u64, small: u64) -> bool {
+        let (mut held, mut parent) = (BTreeMap::new(), Hash::default());
+        for height in 1..=large + small {
+            let updates = Vec::from_iter((height <= large).then(|| vec![0; 9_000].into()));
+            let block = Held::new(Block { height, parent, updates, ..Block::default() }.into());
+            parent = block.digest;
+            held.insert(parent, block);
+        }
+        let (get, certified) = (|it: &Hash| held.get(it).cloned(), held.keys().copied().collect());
+        Branches::among(get, certified, 0, None, 0).missing.is_none()
+    }
+
+    /// A week of the throttle's pauses leaves under 9,000 views.
+    #[test]
+    fn the_blocks_of_a_week_without_a_finalization_do_not_keep_a_site_from_pledging() {
+        assert!(can_pledge_with(128, 9_000));
+        assert!(!can_pledge_with(513, 0));
+    }
+
+    #[test]
+    #[should_panic(expected = "the zone is dark")]
+    fn known_bug_116_the_blocks_of_a_month_without_a_finalization_keep_all_from_pledging() {
+        assert!(can_pledge_with(128, 20_000), "the zone is dark");
     }
 
     #[test]
