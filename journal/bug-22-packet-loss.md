@@ -41,6 +41,9 @@ When a connection carries less than the load needs, updates are late for as long
 `known_bug_22_updates_are_late_on_thin_and_lossy_links`. A query that waits for one of them can then run out of time and be refused. No order of sending can mend that. It would take fewer bytes for each update, or more
 connections for each link, and neither was tried. BBR does not slow down for such losses, so [deploy.md](../docs/deploy.md) advises it.
 
+A light load can be late too, when every honest vote is needed: each lost packet can then cost a view. With 1% loss beside two sites that `withhold`, the slowest update took 2.2 to 2.5 s at 100 ms one way,
+and 1.6 to 2.1 s at 80 ms. `known_bug_22_updates_are_late_with_one_percent_loss_beside_two_hostile_sites` shows it, and so do some [rough seeds](rough-seeds.md). Longer timeouts would give hostile leaders the same time.
+
 ## The cost
 
 The link protocol has changed: a caller sends one byte before the handshake, so old and new replicas make no link. A replica has twice as many connections

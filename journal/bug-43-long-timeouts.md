@@ -21,7 +21,7 @@ A view whose leader is hostile shows nothing about the others. And the [pauses](
   whether that is slow. When a site that was slow has been well for 300 ms, and so has a quorum, the back-off is taken back. As with returns, that counts four times for each site between finalizations.
 - **A pause is the 2 s less the bound for an update** (`consensus/throttle.rs`), about 1 s at the default delays, and comes in every fourth view. It grows only after 4,096 views.
 - **A stalled transfer connection is made anew with its link** (`sync/client.rs`). It used to be waited for until its limit of 5 s, and a site that had missed a seal refused queries meanwhile.
-- **A replica waits 1.25 s at most for steps that f + 1 sources lack** (`sync/deltas.rs`), before it fetches a whole version. Between continents it waited for over 5 s.
+- **A replica does not wait for steps that f + 1 sources lack** (`sync/deltas.rs`), but fetches a whole version. Between continents it waited for over 5 s.
 
 ## The tests
 
@@ -30,9 +30,9 @@ A view whose leader is hostile shows nothing about the others. And the [pauses](
 | Seed 133295, among the fixed seeds, and `a_disk_that_is_well_again_ends_the_long_timeouts_that_its_hang_has_caused` | Yes |
 | `no_leader_can_use_up_the_long_timeouts_of_a_slowness_that_has_ended` | Yes, with the slow disk. Its scene with slow links passes without the fix too |
 | `no_pause_outlasts_an_attack_in_which_no_site_was_away` | Yes, as an expected failure |
-| `a_connection_that_has_stalled_with_its_link_is_made_anew_with_it` | No. The [rough seed](rough-seeds.md) 35000000038 failed without the fix, and passes with it |
+| `a_connection_that_has_stalled_with_its_link_is_made_anew_with_it` | Yes. The [rough seed](rough-seeds.md) 35000000038, which is said to have shown it, now passes without the fix too |
 
-The shorter wait for steps has no test of its own. It showed in the scenario `world-far` of the promise check, which was not run again.
+The shorter wait for steps is in `a_follower_fetches_the_version_at_once_when_f_plus_one_sites_lack_its_step`.
 
 ## What is still open
 
@@ -51,3 +51,6 @@ Both figures are arithmetic: no attack of over 136 s was played. A replica whose
 
 An independent reviewer tried the rules about votes by reading, and they held. Simplex reports only votes of the next few views, from their own signers, so no vote far ahead can hide another site's absence.
 Two hostile sites that give every view up lack the third, and a view that an honest site gives up beside them could not have been finalized without them. It still counts as overrun, so timeouts still grow.
+
+A second reviewer attacked the rest. The shorter pauses brought [bug 116](bug-116-dark-without-finalizations.md) on sooner. A feigned slowness ends no pause. It does take the back-off back four times for each hostile site,
+beside their four returns. So a cluster that is slower than its settings may have to lengthen its timeouts sixteen times for one finalization, where it was eight. That is by reading.

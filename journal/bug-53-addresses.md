@@ -17,7 +17,7 @@ Its four parts were found [by playing an operator's mistakes](operators-mistakes
   once, shows the roster, and is deleted without a ticket. The warden then runs the incarnation in force, and begins another cold candidate. warden: `a_cold_recovery_of_all_sites_with_old_marks_reads_the_newest_version` failed as a known bug at `53f28cc`.
   The model no longer leaves the case out, and finds the mutant `stays-cold`. The cost is one more load of the zone in such a recovery.
 - **A route that has outgrown the genesis: fixed up to a round trip of 390 ms at the default table.** A lease's length followed from the genesis alone, so each grant had expired when it arrived, and every query waited for a round trip. A replica now stretches its leases by as much as
-  the median round trips to three sites exceed the table, and by 340 ms at most (`round_trips.rs`). One of the three is honest. Its queries may then wait 1.2 s. A grantor keeps each promise for the length that it has said, so only a restart could forget a long grant,
+  the median round trips to three sites exceed the table, and by 340 ms at most (`round_trips.rs`). One of the three is honest. Its queries may then wait [longer too](bug-117-longer-wait.md). A grantor keeps each promise for the length that it has said, so only a restart could forget a long grant,
   and a restarted replica now waits out the longest that there can be. That is the cost: it releases 350 ms later. `sites_hold_leases_once_their_routes_have_outgrown_the_genesis` takes the routes from 25 to 160 ms in the simulator, and succeeds a unit test
   that failed as a known bug. It fails without the stretch. In `no_answer_is_stale_with_stretched_leases` the attacker chooses every replica's stretch at each moment. That test and
   `a_restarted_replica_waits_out_the_longest_grant_of_its_last_run` both fail if a restarted replica waits only for an unstretched lease. Pledges are not stretched, so in an outage on such routes each query waits for one.

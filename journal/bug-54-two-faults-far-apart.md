@@ -24,7 +24,7 @@ only beside two other faults. Since [bug 22](bug-22-packet-loss.md), votes also 
 `beside_two_silent_sites_a_leader_is_given_more_time` in `timer.rs` was seen to fail without the rule. In one run of `world-far` with its first seed, on busy cores,
 the slowest update beside two dead sites took 1.83 s. In that run the rule covered only silent sites, and 79 updates took up to 2.26 s just as the two came
 back, heard but not yet voting. The rule now covers those too, and `world-late` has since taken 1.78 s.
-`beside_two_silent_sites_a_leader_whose_packet_is_lost_is_waited_for` is from the [rough seed](rough-seeds.md) 35000000001, which failed without that part of the rule.
+`beside_two_silent_sites_a_leader_whose_packet_is_lost_is_waited_for` fails without that part of the rule. The [rough seed](rough-seeds.md) 35000000001, from which it came, no longer does.
 
 ## What is still open
 

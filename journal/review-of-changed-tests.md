@@ -119,3 +119,18 @@ These were read by someone who did not write the changes.
 | `refusals_keep_their_numbers_and_codes` | Has number 49 | As strict. |
 | The server's tests of large answers | The 10 kB of TXT moved from the apex to `large.quill.` | As strict: the answer is as large. |
 | `large_answers_need_tcp_and_stay_readable_beyond_the_reach_of_pointers` | 320 NS records in place of 500 | As strict: it still asserts that the answer passes 16 KiB. No test has a referral of 27 kB any more, which no zone can hold. |
+
+## The tests that changed with the shorter pauses, the gateways and the stretched leases
+
+Their reviewer wrote none of the changes, and ran the first five with the fixes switched off.
+
+| Test | Verdict |
+|---|---|
+| `views_that_are_never_finalized_…` | **Weaker by accident,** though its text was unchanged. With the new pauses it passed without the limit on returns, at 459 views of 540. *Since mended: the limits are 300 and 444, for 227 and 423.* |
+| `known_bug_43_a_pause_outlasts_…`, now `no_pause_outlasts_…` | The same scene. It fails with the old pauses. The longer attack has only a unit test as its expected failure. |
+| `known_bug_53_a_site_that_calls_…`, now `…_is_served` | Stricter: it also asks for steps, and fails if the caller does not claim. |
+| `known_bug_53_no_site_holds_a_lease_…`, now `sites_hold_leases_once_…` | As strict: the same routes, in a whole cluster. It fails without the stretch. |
+| `beside_two_silent_sites_a_leader_is_given_more_time` | As strict. It pins 400 ms in place of 125. No test pins the 125 ms of a first view any more. |
+| `a_day_without_a_finalization_leaves_two_thousand_views_…` | **Weaker:** 5,000 views. That is the recorded cost of bug 43's fix. |
+| `known_bug_43_a_leader_can_use_up_…`, `two_hostile_sites_feign_no_outage_…` | The same. One was renamed, and the other lost a switch for more seeds. |
+| `no_leader_can_use_up_the_long_timeouts_…` (new) | Its scene with slow links passes without the fix. That with the slow disk fails. |

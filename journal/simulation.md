@@ -98,7 +98,7 @@ seeds it gave 1,165,931 answers and none was stale. Each of its nine mutants was
 | bc3e640 | 100,000 to 109,999 | 8 | Seven missed the 2 s just after an outage. In six, a view failed as a site returned, and cost the long timeout that the outage had called for: a site's return now shortens it. In 104027 the check on deletions was wrong. In 103439 the check was wrong: it took two sites for correct that had lost their disks and were not yet handed over, and with two others down only three could vote |
 | 6a3051f | 110,000 to 119,999 | 4 | 111623 and 112009 missed the 2 s, because [a site's return](view-timer.md#a-sites-return) did not count. 119090 is as 103439. In 117146 every date is 23.8 hours ahead, and a valid update is refused for good with NOTAUTH |
 | dbf4f22 | 120,000 to 129,999 | 0 | They simulated 60 hours, in 16 core-hours. [The aimed search](aimed-faults.md) had no failure either |
-| cc62793 | 130,000 to 139,999 | 1 | 133295 missed the 2 s after an outage, and is **still open**. They simulated 60 hours, in 16 core-hours. None of the aimed search's 23,769 cases failed |
+| cc62793 | 130,000 to 139,999 | 1 | 133295 missed the 2 s after an outage, and is [since fixed](bug-43-long-timeouts.md). They simulated 60 hours, in 16 core-hours. None of the aimed search's 23,769 cases failed |
 
 A run ends at its first failure, so it does not show how late those updates are. No run lost a saved update or gave a stale answer.
 

@@ -1,0 +1,18 @@
+# Bug 116: the zone went dark when no view had been finalized for minutes
+
+**Partly fixed.** It now takes an attack of many hours or days.
+
+**How it showed.** In the simulator, two hostile sites voted for every block and finalized none while a third site was cut off, as in [the test of that attack](unfinalized-views.md) but for longer.
+After 205 s the four other sites refused every query, where three sites in reach of each other must serve signed data.
+
+**Cause.** A pledge lists what all blocks that may be final would change, and a site with more than 512 such blocks gave none. The notarized blocks of that attack pile up without a seal.
+The shorter pauses of [bug 43](bug-43-long-timeouts.md) let 512 come in three minutes. By arithmetic it took about half an hour before.
+
+**Fix.** Thirty-two small blocks count as one. After 128 views without a finalization, all blocks are small.
+
+**Tests.** `the_blocks_of_a_week_without_a_finalization_do_not_keep_a_site_from_pledging` fails without the fix. The scene itself takes too long for a test.
+
+**Cost.** A site that cannot vouch goes through all those blocks many times a second, which can take half of a core. One that is far behind may rehearse more small blocks than before.
+
+**What is still open.** Views go on piling up by 580 a day, so the limit is reached after about two weeks. That is arithmetic. It is within a day if each recovery lets hostile sites end more pauses, and sooner if the small blocks change over 200,000 facts. Any one finalization ends that, and so does [the switch](../docs/runbooks/last-sites.md).
+`known_bug_116_the_blocks_of_a_month_without_a_finalization_keep_all_from_pledging` shows it.
