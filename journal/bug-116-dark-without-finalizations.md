@@ -10,7 +10,8 @@ The shorter pauses of [bug 43](bug-43-long-timeouts.md) let 512 come in three mi
 
 **Fix.** Thirty-two small blocks count as one. After 128 views without a finalization, all blocks are small.
 
-**Tests.** `the_blocks_of_a_week_without_a_finalization_do_not_keep_a_site_from_pledging` fails without the fix. The scene itself takes too long for a test.
+**Tests.** `the_blocks_of_a_week_without_a_finalization_do_not_keep_a_site_from_pledging` fails without the fix. The scene itself takes too long for a test. It was played once with the fix, with no updates and with pauses of 10 ms, so that 3,859 views
+piled up in five minutes. The sites served throughout, and all was well 1.9 s after the third site's return.
 
 **Cost.** A site that cannot vouch goes through all those blocks many times a second, which can take half of a core. One that is far behind may rehearse more small blocks than before.
 

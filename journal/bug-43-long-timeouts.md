@@ -45,7 +45,7 @@ The shorter wait for steps is in `a_follower_fetches_the_version_at_once_when_f_
 ## The cost
 
 A lease message has one more byte. A day without a finalization leaves about 5,000 views in place of 2,000, and a site that returns then has that many more blocks to fetch.
-Both figures are arithmetic: no attack of over 136 s was played. A replica whose timeouts are lengthened makes and removes a small file ten times a second.
+Both figures are arithmetic. The longest attack that [was played](bug-116-dark-without-finalizations.md) left 3,859 views, in the simulator. A replica whose timeouts are lengthened makes and removes a small file ten times a second.
 
 ## An attempt to break it
 

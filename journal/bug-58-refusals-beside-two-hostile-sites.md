@@ -17,3 +17,6 @@ that was 146 of 1,600 queries, and none for a name that no update changes. The f
 | Let a third site relay the packets of signing | This would remove the cause. But a link is all that says whose packet it is, so each would need a signature of its own |
 
 **Test.** `known_bug_58_the_longest_link_that_stalls_beside_two_hostile_sites_is_remade_too_late` is the scene that the test of a stalled link had left out.
+
+**Repeated stalls.** Each time that a link is closed, it may be silent for twice as long during the next 30 s, since its peer may only be short of processor time. So even at 25 ms, four stalls of one link in five seconds
+made the sites refuse 473 of 2,484 queries, where one stall made them refuse none. The [rough seed](rough-seeds.md) 35000002100 found that, and `known_bug_58_a_link_that_keeps_stalling_beside_two_hostile_sites_is_remade_too_late` shows it. No cure was tried.

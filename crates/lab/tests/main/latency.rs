@@ -136,6 +136,17 @@ fn known_bug_58_the_longest_link_that_stalls_beside_two_hostile_sites_is_remade_
     assert!(outcome.figures.marked == 0, "{} queries were refused", outcome.figures.marked);
 }
 
+/// Each stall doubles the time for which that link may be silent.
+#[test]
+#[should_panic(expected = "queries were refused")]
+fn known_bug_58_a_link_that_keeps_stalling_beside_two_hostile_sites_is_remade_too_late() {
+    let stall = ["3-1@1", "3-1@2", "3-1@3.5", "3-1@5.5"].map(|it| it.parse().unwrap()).into();
+    let trial = Trial { stall, updates: 20, seconds: 8, ..Trial::default() };
+    let outcome = sim::measure(1, apart(25), trial, "4=withhold 5=withhold".parse().unwrap());
+    assert_eq!((outcome.violation, outcome.figures.unsaved), (None, 0));
+    assert!(outcome.figures.marked == 0, "{} queries were refused", outcome.figures.marked);
+}
+
 /// The genesis has 25 ms. A query that waits for no update waits only if its site has no lease.
 #[test]
 fn sites_hold_leases_once_their_routes_have_outgrown_the_genesis() {
