@@ -473,9 +473,12 @@ fn no_replica_is_suspended_until_a_scout_has_seen_that_its_vote_is_spare() {
             site.on(Event::Exited(number, Exit::Failed));
         }
     };
-    for candidates in [has_no_room, keep_failing] {
+    let votes = [Vote::Unknown, Vote::Undecided, Vote::Needed, Vote::Missed];
+    for (candidates, vote) in
+        votes.into_iter().flat_map(|it| [has_no_room, keep_failing].map(|scene| (scene, it)))
+    {
         let mut site = Site::serving(POLICY);
-        site.on(Event::Vote(Vote::Unknown));
+        site.on(Event::Vote(vote));
         site.on(Event::Turn);
         candidates(&mut site);
         assert!(!site.0.is_suspended() && site.0.serving() == Some(1));
@@ -521,7 +524,7 @@ fn known_bug_49_an_overdue_recovery_takes_a_vote_that_is_needed() {
 #[test]
 fn a_cold_recovery_of_all_sites_with_old_marks_reads_the_newest_version() {
     let (mut site, _) = Site::with(POLICY, &[1, 2], 1);
-    site.on(Event::Vote(Vote::Unknown));
+    site.on(Event::Vote(Vote::Undecided));
     site.on(Event::Recover { cold: true });
     let mut second = |_| {
         let Some(Stage::CatchingUp(candidate)) = site.0.stage() else { return site.wait_s(1) };
@@ -536,7 +539,7 @@ fn a_cold_recovery_of_all_sites_with_old_marks_reads_the_newest_version() {
 #[test]
 fn a_replica_is_not_restarted_just_as_its_quorum_returns() {
     let mut site = Site::ticketed();
-    site.on(Event::Vote(Vote::Unknown));
+    site.on(Event::Vote(Vote::Undecided));
     assert_eq!(site.wait_s(19), []);
     // Four other sites are back now, and the scout will see a seal in 2 s.
     assert!(!site.wait_s(2).contains(&Retire(1)), "the fifth voter is restarted");
