@@ -39,4 +39,5 @@ The last trades a hole for lost data, and the hole needs a thief who can break i
 ## An attempt to break it
 
 An independent reviewer kept a replica in place with two silent sites, which is [bug 69](bug-69-silent-sites.md). The reviewer also found three mended tests as strict as before: that of the filled share, the search of a replica's memory,
-and that of a withdrawal. The quarantine and the three fixes after it have not been attacked yet.
+and that of a withdrawal. A second reviewer played the scene without local ports again, and the replica was replaced after 157 s. That reviewer read the quarantine and the three fixes after it,
+and found no way for a peer to begin a quarantine. But one peer could mislead the scouts in other ways, which is [bug 113](bug-113-scouts-believed-one-site.md).

@@ -15,7 +15,7 @@ Its four parts were found [by playing an operator's mistakes](operators-mistakes
   `known_bug_53_idle_ports_that_a_firewall_resets_pass_the_check` shows it.
 - **A cold recovery of all sites while all have an old mark: fixed.** The incarnation in force was parked for a cold candidate, which no peer could help, and so no process ever read the newest roster. When such a candidate is overdue and has no source, it now reads the disk
   once, shows the roster, and is deleted without a ticket. The warden then runs the incarnation in force, and begins another cold candidate. warden: `a_cold_recovery_of_all_sites_with_old_marks_reads_the_newest_version` failed as a known bug at `53f28cc`.
-  The model no longer leaves the case out, and finds the mutant `stays-cold`. The cost is one more load of the zone in such a recovery.
+  The model no longer leaves the case out, and finds the mutant `stays-cold`. Until then no site votes, which is a refresh period. The cost is one more load of the zone in such a recovery.
 - **A route that has outgrown the genesis: fixed up to a round trip of 390 ms at the default table.** A lease's length followed from the genesis alone, so each grant had expired when it arrived, and every query waited for a round trip. A replica now stretches its leases by as much as
   the median round trips to three sites exceed the table, and by 340 ms at most (`round_trips.rs`). One of the three is honest. Its queries may then wait [longer too](bug-117-longer-wait.md). A grantor keeps each promise for the length that it has said, so only a restart could forget a long grant,
   and a restarted replica now waits out the longest that there can be. That is the cost: it releases 350 ms later. `sites_hold_leases_once_their_routes_have_outgrown_the_genesis` takes the routes from 25 to 160 ms in the simulator, and succeeds a unit test

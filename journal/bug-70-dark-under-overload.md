@@ -19,3 +19,6 @@ at both of its sites in turn. Where threads wait for a core for about as long as
 **Tests.** Computing takes no time in the simulator, so its scene `starved` lets the sites take turns on one core. With pauses of 120 ms no query is refused
 (`sites_that_wait_for_a_core_for_less_than_a_lease_answer`). With 600 ms a fifth are, for a name that never changes (`known_bug_70_sites_that_wait_for_a_core_for_longer_than_a_query_may_answer`).
 No test shows the slow backlog itself.
+
+**At a handover.** `each_of_five_is_replaced_while_two_are_silent` fails for the same cause when it is short of cores: in two of six copies that ran together on three busy cores, where each step of a resharing took half a second.
+With two sites silent every lease needs all of the other five. The warden took 0.8 to 0.9 s to pass the site on, in which the old replica and its peers had no lease, and 74 and 679 queries got SERVFAIL. None went without a reply.

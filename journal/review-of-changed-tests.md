@@ -134,3 +134,22 @@ Their reviewer wrote none of the changes, and ran the first five with the fixes 
 | `a_day_without_a_finalization_leaves_two_thousand_views_…` | **Weaker:** 5,000 views. That is the recorded cost of bug 43's fix. |
 | `known_bug_43_a_leader_can_use_up_…`, `two_hostile_sites_feign_no_outage_…` | The same. One was renamed, and the other lost a switch for more seeds. |
 | `no_leader_can_use_up_the_long_timeouts_…` (new) | Its scene with slow links passes without the fix. That with the slow disk fails. |
+||||||| parent of 505bb3e (model: excuse an old mark and old folders that come from two backups, and review the warden's tests)
+
+||||||| parent of b9034b4 (model: excuse an old mark and old folders that come from two backups, and review the warden's tests)
+
+||||||| parent of 339a8e2 (model: excuse an old mark and old folders that come from two backups, and review the warden's tests)
+
+
+## The warden's tests
+
+A reviewer who wrote none of them read what `d04560d`, `312fa98`, `41da3e3`, `1913517` and `b94f7ea` changed.
+
+| Test or checker | Verdict |
+|---|---|
+| Five known bugs of 41, 49 and 53 in `machine/tests.rs` and `limits.rs` that became plain tests | As strict: they lost only `should_panic`. But `Vote::Unknown` changed its meaning to "no scout can work", so two of them and `no_replica_is_suspended_until_...` no longer played their scenes. *Since mended: they use `Undecided`, and the last tries four findings.* |
+| `a_replica_cannot_call_a_token_on_the_network`, `a_port_that_a_firewall_refuses_is_named` | They follow the fixes: the first now limits the calls, as only a site with a token does, and the second has a site that runs. What is left of the second has a known bug of its own. |
+| `survivors_answer_every_query_while_their_replicas_are_restarted` | As strict. Only its comment changed. Both restarts now come when the recovery is overdue. |
+| `each_of_five_is_replaced_while_two_are_silent` | As strict. It only prints more. |
+| `what_a_replica_has_erased_is_gone_from_its_memory` | Stricter: it no longer passes over the first voting key. |
+| The warden's model | Stricter, by a promise, a lie, three mutants and the cold recovery of all sites. With that last, `--faults 2 --lockstep --backups` failed, in a case that [the models' page](../docs/models.md#the-warden) allows to be slow: the old mark and the old folders came from two backups, and the model excused only one. *Since mended.* |

@@ -179,8 +179,6 @@ impl Driver<'_> {
 
     fn restore(&mut self, backup: Backup) {
         self.site.history.had_restore = true;
-        let is_mark_wrong = matches!(backup, Backup::FoldersAndMark(_));
-        self.site.history.may_be_slow |= is_mark_wrong && self.scenario.is_lockstep;
         let disk = &mut self.site.disk;
         if let Backup::Disk(_) | Backup::Nothing = backup {
             *disk = Default::default();
@@ -191,6 +189,13 @@ impl Driver<'_> {
         if let Backup::Mark(old) | Backup::FoldersAndMark(old) | Backup::Disk(old) = backup {
             disk.mark = Some(old);
         }
+        // The old mark and the old folders may also come from two backups.
+        let is_restored = |mark: u64| {
+            disk.secrets.keys().any(|old| (mark..self.site.log.sealed.number).contains(old))
+        };
+        let is_mark_wrong =
+            matches!(backup, Backup::FoldersAndMark(_)) || disk.mark.is_some_and(is_restored);
+        self.site.history.may_be_slow |= is_mark_wrong && self.scenario.is_lockstep;
     }
 
     /// The bound on a liar's life holds with a quorum in reach and no other fault at the site.
