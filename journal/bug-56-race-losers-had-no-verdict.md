@@ -32,7 +32,7 @@ the last attempt was read after 1.2 s. Sixteen seats that ended a rest cured tha
 Rests and seats are now gone. The rush has a fair queue of its own among the sources, which gets every third turn and all that others leave. So no thread idles, one source gets one share of the rush, and the others wait behind one racer for every two turns of their own.
 `racers_get_their_turns_beside_connections_whose_turns_come_seldom` failed with the seats, where the hostile source had 31,000 turns during 4,000 attempts. `no_attempt_in_a_race_of_400_waits_while_the_thread_has_nothing_to_do`
 failed with the bare rests. With no queue for the rush, `a_connection_outside_the_rush_waits_behind_few_of_it` failed only 10 times in 15, so a reviewer added `a_connection_with_real_work_waits_behind_few_of_the_rush`, which failed every time.
-The race on real processes was not run again with this queue. A racer is no longer sure to be read once a second when the cores are too few for the race.
+The race of 400 on real processes was not run again with this queue. A racer is no longer sure to be read once a second when the cores are too few for the race.
 
 **An attempt to break the first fix** by reading, as a hostile registrar and as a hostile site, found no way to SERVFAIL for what an update asks. It did find that hostile leaders could keep the leaders' window full, and so keep racers and all others out:
 see [bug 57](bug-57-costly-blocks.md). One racer's own attempts on one name now [take a round each](bug-102-one-name-one-round.md).
