@@ -9,7 +9,7 @@ Before 91a8ce8 the documents narrowed several promises after runs had failed. Th
 | The 10 s hold unless hundreds of views have passed | **In part.** It now takes thousands, or about twenty minutes of more than two faults ([43](bug-43-long-timeouts.md)). |
 | The 2 s are for registrars within their share | No. Finite cores need such a limit. An update beyond the share is put off, and never refused. |
 | Shares assume cores to spare | No. A leader's cost is now bounded, but [57](bug-57-costly-blocks.md) is open. |
-| A race adds a second and 7 D, and its losers get no receipt | **Yes,** within what the machines can do: each attempt gets a final verdict ([56](bug-56-race-losers-had-no-verdict.md)). |
+| A race adds a second and 7 D, and its losers get no receipt | In part. Each attempt gets a final verdict ([56](bug-56-race-losers-had-no-verdict.md)), but one sender's attempts on one name can take a round each ([102](bug-102-one-name-one-round.md)). |
 | A default quota is sure only to 1/128 | No ([32](bug-32-pool-of-quotas.md)). An update beyond that is no longer refused for good. |
 | NSEC3 records may lack unacknowledged updates, and guards may wait | No. They hold every saved update, which is all that P2 asks. A guard's wait is part of [57](bug-57-costly-blocks.md). |
 | An exposure reaches back, and cutting a site off prolongs it | No. The README now speaks of key periods, as SECURITY.md does. |
