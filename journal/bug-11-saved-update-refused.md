@@ -11,7 +11,7 @@ has signed is refused below that floor. The present key's floor comes down only 
 
 **The tests.** `a_key_that_is_changed_under_a_wrong_date_turns_no_saved_update_into_a_refusal` in the mempool, which also changes the key after
 `take-date-back`, and `a_leader_that_backdates_a_change_of_key_by_nine_seconds_leaves_a_trace_of_each_saved_update` in the ledger. Both failed without the fix.
-`refusal-of-saved-update.py` now ends with "the saved update has no receipt of a refusal".
+`refusal-of-saved-update.py` now ends with "the saved update has no receipt of a refusal", once its wait for "expired" is changed to expect SERVFAIL.
 
 **The cost.** The floors have another format. An update below a floor gets SERVFAIL.
 

@@ -44,6 +44,7 @@ The simulator's seeds from 26,000,000,000 on draw power cuts of hours, steps tha
 
 One refusal still rests on the date. If a key is admitted while the reckoned date is ahead, its first updates are refused as older than it, for as much longer as the date is ahead, unless they have expired by that date.
 That refusal is true, since such an update can never be saved: a site that is behind may have refused it for its unknown key. It must be signed again later.
+`known_bug_26_a_key_that_is_admitted_under_a_date_ahead_has_its_first_updates_refused` shows it.
 
 Other updates must wait. If the reckoned date is ahead of the true one, updates that expire before it get SERVFAIL until the
 operators order `take-date-back`, as status tells them to. That takes a founding, a confirmation or a return from a power cut under a date that is ahead, a step forward that lasts a week,

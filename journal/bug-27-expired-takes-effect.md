@@ -61,6 +61,7 @@ No fix is possible: after a cut of three hours with clocks that are an hour behi
 every power cut wait for people. `known_bug_27_clocks_that_come_back_behind_from_a_power_cut_give_effect_to_what_has_expired` shows it. When such clocks are set right, that looks like a step forward, and for a week a step back to
 the old error looks like its end. Status reports the jump, and `take-date-back` ends that week at once. Uptimes are trusted only to 30 s and a 32nd of a stall, and a step back can give effect to what has expired within that.
 While a log that is over a day ahead waits for its order, it counts no time either: a step back then revives an unused order of that kind, and what has expired since.
+That looks just like a new order and clocks that have been set right (`known_bug_27_clocks_that_are_set_too_far_back_revive_an_order_for_which_the_log_waits`).
 
 **"It may take effect until T" was false,** with right clocks too (`after-until.py`). A block that five sites voted for before T is final, also if an outage keeps
 it from showing until after T. It cannot be dropped then, since the sites that remain do not know whether others have acknowledged it.

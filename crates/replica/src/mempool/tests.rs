@@ -551,6 +551,22 @@ fn a_key_that_is_changed_under_a_date_ahead_has_no_valid_update_refused() {
     assert_eq!(answer_of(&log, &valid), Some(Ok(Ok(()))));
 }
 
+/// The date is confirmed half a minute ahead. Under a right one this update is older than its key.
+#[test]
+#[should_panic(expected = "a valid update is refused")]
+fn known_bug_26_a_key_that_is_admitted_under_a_date_ahead_has_its_first_updates_refused() {
+    let mut log = Log::serving(1, 1);
+    log.idle(30 * 86_400_000);
+    change_key(&mut log, site_key(1));
+    log.time_ms -= 30_000;
+    let valid = signed_again(&ordinary(&log, 1, 0), &site_key(1));
+    assert_ne!(
+        answer_of(&log, &valid),
+        Some(Ok(Err(Refusal::BeforeKey))),
+        "a valid update is refused"
+    );
+}
+
 /// Five administrators confirm a date 30 days ahead. It is taken back an hour later, and then
 /// registrar 1 gets another key. Gives what that key signed and was refused meanwhile, and the date.
 fn after_a_wrong_date_and_a_new_key() -> (Log, Bytes, u64) {
