@@ -11,6 +11,7 @@ and no site votes while it knows of 256 final blocks above its own seal. So it h
 
 **Test.** `no_pledges_make_a_site_serve_that_has_seen_a_seal_far_above_its_own`, which was seen to fail without the fix.
 
-**Cost.** None within the promises, since such a site could not have counted that survivor's pledge anyway. `serve_stale` overrides the rule.
+**Cost.** Such a site could not have counted that survivor's pledge anyway. The exception is an outage that begins just as [over 512 blocks](bug-116-dark-without-finalizations.md) become final at once:
+a liar that alone keeps their seal can then darken the survivors. `serve_stale` overrides the rule.
 
 **What remains** is in [bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md#what-remains): a site that is less far behind, or only stands in, is not protected.
