@@ -12,5 +12,6 @@ So all updates were held back by their names. An old one that was sent again wai
 `only_an_open_update_that_comes_to_this_site_alone_may_be_held_back` is for the replica's answer.
 
 A smaller race on real processes, of eight registrars at 25 ms on three cores, was run once on each side of the fix. Its slowest attempt took 16.3 s before and 1.0 s after, when all of the check's promises held.
+The two cases that showed it were then run again, once each on a new seed. The slowest of 89,400 attempts took 0.57 s. On the map no update was passed, and the slowest took 1.97 s. That run had refused queries, which this fix does not explain.
 
 **Cost.** None.
