@@ -36,7 +36,7 @@ In `replica/src/fitness/tests.rs`: `a_seal_whose_block_a_quorum_has_forgotten_ke
   Only a wait for all seven sites before every vote would prevent that. A site in reach convicts them at their next exchange of marks, within half a second, and keeps its history. If they went back by under a second, no mark convicts them.
   `known_bug_23_a_replica_that_is_restored_with_its_memory_casts_no_vote` shows that half second.
 
-**Short of that line.** Only a replica that has its secrets and is not stopped finds a fork before loading. Without one, a warm candidate must live to load the zone.
+**Short of that line.** Only a replica that has its secrets and is not stopped finds a fork before loading. Without one, [the warden compares seals itself](bug-94-cold-candidate-erases-a-history.md).
 
 **Cost.** As for bug 10. There is a new report to the warden and a new reply at the transfer port, and the answer to a mark and the file `mark` have new formats. A replica reads its vote journal once more at its start.
 After a pause or a step of the date of over 5 s, it votes for no block until all peers have answered, or for 200 ms and eight delays if one is silent, and until it has their versions.

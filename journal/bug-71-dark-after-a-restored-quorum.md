@@ -12,7 +12,7 @@ It ends when it sees the log move by 32 blocks beyond its peers' first seals, si
 **Test.** lab: `a_restored_quorum_beside_a_sound_site_does_not_leave_the_zone_dark`. Its scene was an expected failure before the fix. It waits until all sites serve the saved name, and requires that no warden has had to start its replica again, so it measures no time.
 
 **A first fix was not enough.** It counted the 32 blocks from the replica's own old version, so catching up with two sound sites looked like a log that moves, and the replica ended all the same. The disks of the test above are too young for that,
-and `five-old` was still dark for 22 s. `a_replica_that_has_lost_votes_does_not_take_its_own_catching_up_for_a_log_that_moves` failed until that was mended.
+and `five-old` was still dark for 22 s. `a_replica_that_has_lost_votes_does_not_take_its_own_catching_up_for_a_log_that_moves` failed until that was mended. The same run of `five-old` is now dark for 2 s, on three busy cores.
 
 **What is left.** A replica whose data folder is empty still ends, and is tried again 5 s after its successor's ticket, where it was 20 s (`an_unfit_replica_is_tried_again_after_5_s_if_its_successor_is_not_admitted`). One that has lost its keys cannot pledge at all, and then only `serve_stale` helps ([the runbook](../docs/runbooks/last-sites.md)).
 

@@ -72,6 +72,8 @@ pub enum Report {
     Voting,
     /// More than f peers hold another history than it does. The encoding of a [`crate::ForkProof`].
     Forked(#[serde(with = "hex")] Vec<u8>),
+    /// Shows the history of its stored version: the encoding of its charter and its [`crate::PausesProof`].
+    History(#[serde(with = "hex")] Vec<u8>),
     /// Its files are gone, or some of its votes. It stays, because its memory may hold the only copy
     /// of the zone, or no quorum is left without it.
     FilesLost,

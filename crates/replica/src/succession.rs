@@ -10,8 +10,8 @@ use crate::{
 };
 use commonware_runtime::Clock;
 use septet_ledger::{
-    Affairs, Candidacy, CannotVote, MAX_INCARNATION_STEP, Member, Notice, ProblemKind, RosterProof,
-    SiteCard, Statement, Tenure,
+    Affairs, Candidacy, CannotVote, MAX_INCARNATION_STEP, Member, Notice, PausesProof, ProblemKind,
+    RosterProof, SiteCard, Statement, Tenure, Version,
     handover::{Report, Standing},
 };
 use std::{sync::Arc, time::Duration};
@@ -19,6 +19,8 @@ use std::{sync::Arc, time::Duration};
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a replica that has no version looks whether any peer has one.
 const SOURCE_INTERVAL: Duration = Duration::from_secs(2);
+/// How often a replica shows its warden a seal. A shorter restore leaves no pause in the log anyway.
+const HISTORY_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a candidate looks again whether it may ask for its ticket.
 const READY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -68,6 +70,16 @@ impl Replica {
                 ctx.sleep(SOURCE_INTERVAL).await;
             }
         };
+        let history = async {
+            let mut height = 0;
+            loop {
+                let version = shared.stored.after(height).await;
+                height = version.height();
+                report(history_of(&version));
+                drop(version);
+                ctx.sleep(HISTORY_INTERVAL).await;
+            }
+        };
         let progress = async {
             while !shared.caught_up.get() {
                 let fetched = *shared.fetched.lock();
@@ -94,6 +106,7 @@ impl Replica {
             lost,
             forked,
             forked_unloaded,
+            history,
             progress,
             roster,
             established
@@ -168,6 +181,7 @@ impl Replica {
                 && is_close_behind(ctx, shared).await
             {
                 let (cluster, identity) = (&shared.cluster.id, self.keyring.identity());
+                report(history_of(&version));
                 report(Report::Ready(Candidacy::sign(
                     cluster,
                     shared.site,
@@ -217,6 +231,10 @@ async fn report_moves(shared: &Shared, report: &impl Fn(Report)) {
             told = now;
         }
     }
+}
+
+fn history_of(version: &Version) -> Report {
+    Report::History(crate::encode(&(version.summary().charter, PausesProof::of(version))).into())
 }
 
 fn is_known(shared: &Shared, affairs: &Affairs) -> bool {

@@ -174,6 +174,11 @@ impl Folder {
         noted.unwrap_or_else(|error| warn!("{error:#}"));
     }
 
+    /// What the active replica has last shown of its history.
+    pub(crate) fn history_file(&self) -> PathBuf {
+        self.warden_dir().join("history")
+    }
+
     fn fork_file(&self) -> PathBuf {
         self.warden_dir().join("forked")
     }

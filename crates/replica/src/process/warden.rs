@@ -6,6 +6,8 @@ use tokio::sync::mpsc;
 
 /// More wait in the pipe.
 const MAX_ORDERS: usize = 4;
+/// A quarter of what a pipe holds.
+const MAX_UNREAD_BYTES: u64 = 16 << 10;
 
 /// The warden's orders. They end when it is gone.
 pub fn orders() -> mpsc::Receiver<Order> {
@@ -22,6 +24,12 @@ pub fn orders() -> mpsc::Receiver<Order> {
 }
 
 pub fn report(report: Report) {
+    // These keep coming while the warden is paused, and a full pipe would stop the thread that votes.
+    let is_behind =
+        || rustix::io::ioctl_fionread(io::stdout()).is_ok_and(|it| it > MAX_UNREAD_BYTES);
+    if matches!(report, Report::History(_)) && is_behind() {
+        return;
+    }
     let line = serde_json::to_string(&report).expect("a report has no map");
     // If the warden is gone, so is this process in a moment.
     let _ = writeln!(io::stdout(), "{line}");

@@ -31,6 +31,11 @@ fn swap(cluster: &Cluster, site: Site) {
 /// Saves a name after a snapshot, and puts the `restored` sites back to that snapshot. They run
 /// until they are past the earlier history. The other sites stay down.
 fn roll_back(restored: &[Site]) -> Cluster {
+    roll_back_after(restored, |_| {})
+}
+
+/// The same, with a `wait` before the earlier history ends.
+fn roll_back_after(restored: &[Site], wait: impl FnOnce(&Cluster)) -> Cluster {
     let cluster = small_cluster().sites(4).start();
     for site in cluster.sites() {
         cluster.stop(site);
@@ -45,6 +50,7 @@ fn roll_back(restored: &[Site]) -> Cluster {
             cluster.sites().all(|site| status(&cluster, site).height > height + 5)
         });
     }
+    wait(&cluster);
     let height = status(&cluster, 4).height;
     cluster.sites().for_each(|site| cluster.stop(site));
     restored.iter().for_each(|site| swap(&cluster, *site));
@@ -414,6 +420,57 @@ fn a_cold_candidate_is_ended_when_the_replica_finds_a_fork() {
     let has_ended = poll(Duration::from_secs(10), || (!cold.is_alive()).then_some(())).is_some();
     warm.kill().and_then(|()| warm.wait()).unwrap();
     assert!(has_ended, "it would join the other history");
+}
+
+/// No replica runs that could find the fork, and the warm candidates die before any peer is up.
+#[test]
+fn a_site_that_has_lost_its_secrets_keeps_its_history_when_its_candidates_die() {
+    let cluster = roll_back_after(&[1, 2, 3], |cluster| {
+        let noted = || fs::read(cluster.site_dir(4).join("warden/history")).ok();
+        let before = noted();
+        wait_until("its warden has noted a later seal", || noted() != before);
+    });
+    (1..=3).for_each(|site| cluster.stop(site));
+    shell(&cluster, 4, "rm -r secrets/*");
+    let mut start = cluster.site_command("start", 4).stderr(Stdio::null()).spawn().unwrap();
+    kill_warm_candidates(&cluster);
+    (1..=3).for_each(|site| cluster.start(site));
+    start.kill().and_then(|()| start.wait()).unwrap();
+    let (history, warden) =
+        (cluster.site_dir(4).join("data/1"), cluster.site_dir(4).join("warden"));
+    wait_until("it is erased or kept", || !history.exists() || warden.join("forked").exists());
+    assert!(history.exists(), "the only copy of a history is erased");
+    wait_until("a warm candidate has found the fork", || {
+        cluster.log(4).contains("it holds another history")
+    });
+    assert!(history.exists() && !has(&cluster, 4, NEWER));
+}
+
+/// The test fills the pipe, as the seals that a replica shows would in 15 s.
+#[test]
+fn a_replica_goes_on_voting_while_its_warden_reads_no_reports() {
+    use nix::sys::signal::{SIGCONT, SIGSTOP, kill};
+    use std::{io::Write, os::unix::fs::OpenOptionsExt};
+    let cluster = small_cluster().sites(4).start();
+    cluster.stop(1);
+    let process = format!("/proc/{}", cluster.replica(4).unwrap().pid());
+    let about = fs::read_to_string(format!("{process}/status")).unwrap();
+    let parent = about.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap();
+    let warden = nix::unistd::Pid::from_raw(parent.trim().parse().unwrap());
+    let mut pipe = fs::OpenOptions::new();
+    let pipe = pipe.write(true).custom_flags(nix::libc::O_NONBLOCK);
+    let mut pipe = pipe.open(format!("{process}/fd/1")).unwrap();
+    add(&cluster, SAVED);
+    kill(warden, SIGSTOP).unwrap();
+    let are_saved = (0..4).all(|number| {
+        thread::sleep(Duration::from_secs(1));
+        // There is room for short reports in the last page.
+        while pipe.write(&[b' '; 3 << 10]).is_ok() {}
+        let update = format!("update add n{number}.quill. 3600 NS ns.example.");
+        cluster.update("r1", &update).status.success()
+    });
+    kill(warden, SIGCONT).unwrap();
+    assert!(are_saved, "its vote is missing");
 }
 
 /// What `site` shows to anyone at its transfer port.
