@@ -97,7 +97,12 @@ impl Rig {
 #[test]
 fn a_volume_that_comes_back_at_once_as_another_device_is_used() {
     let rig = Rig::start(&["data"]);
-    rig.unseen("cp -a volumes/data new; umount -l c/site-1/data; mount --bind new c/site-1/data");
+    // It stays paused, or it would vote on the old volume, and the copy would be an old disk.
+    let (replica, warden) = (rig.replica(), parent(rig.replica()).unwrap());
+    [warden, replica].iter().for_each(|pid| signal(*pid, Signal::SIGSTOP));
+    rig.shell("cp -a volumes/data new; umount -l c/site-1/data; mount --bind new c/site-1/data");
+    signal(warden, Signal::SIGCONT);
+    rig.wait_for_log("mounted again");
     rig.expect_vote_of_first_incarnation();
 }
 
