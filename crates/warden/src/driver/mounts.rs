@@ -96,6 +96,11 @@ impl Mounts {
         Some(Problem { kind: ProblemKind::DamagedFile, text: self.obstacle.clone()? })
     }
 
+    /// Whether the folders are those of the last look.
+    pub fn are_in_place(&self, folder: &Folder) -> bool {
+        Place::all(folder) == self.places
+    }
+
     /// The warden itself has made the folders that were missing.
     pub fn note_made(&mut self, folder: &Folder) {
         for (place, now) in self.places.iter_mut().zip(Place::all(folder)) {
