@@ -153,3 +153,6 @@ A reviewer who wrote none of them read what `d04560d`, `312fa98`, `41da3e3`, `19
 | `each_of_five_is_replaced_while_two_are_silent` | As strict. It only prints more. |
 | `what_a_replica_has_erased_is_gone_from_its_memory` | Stricter: it no longer passes over the first voting key. |
 | The warden's model | Stricter, by a promise, a lie, three mutants and the cold recovery of all sites. With that last, `--faults 2 --lockstep --backups` failed, in a case that [the models' page](../docs/models.md#the-warden) allows to be slow: the old mark and the old folders came from two backups, and the model excused only one. *Since mended.* |
+
+`survivors_answer_every_query_while_their_replicas_are_restarted` failed in five of nine runs on busy cores. It asked for a name that was being updated as the outage began, which the Rules refuse while that update is in doubt.
+It now asks for a name that was sealed before, and still allows no refusal and no loss. In one of five runs that asked for both, the writer's name was refused 3,862 times and the sealed one never.

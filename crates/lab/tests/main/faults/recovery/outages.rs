@@ -52,6 +52,12 @@ fn four_of_seven_candidates_crash_just_before_the_roster_names_them() {
 #[test]
 fn survivors_answer_every_query_while_their_replicas_are_restarted() {
     let cluster = small_cluster_with(["--refresh", "30s"]).start();
+    // A writer's name must be refused if the outage leaves its last update in doubt. This one's is
+    // sealed at each survivor, since a query for the SOA waits for that.
+    cluster.save("r1", "update add saved.quill. 3600 NS ns.example.");
+    for site in 1..=4 {
+        wait_until("it has sealed the name", || cluster.serial(site).is_some());
+    }
     let load = Load::start(&cluster, Weight::Light);
     load.wait_for_rounds(1);
     (5..=7).for_each(|site| cluster.stop(site));
@@ -59,8 +65,7 @@ fn survivors_answer_every_query_while_their_replicas_are_restarted() {
     let request = Request::new(&cluster, 1, &[]);
     // Each query is sent only once, so a single one that is dropped fails the test.
     let answers = || {
-        let reply =
-            dns::ask(cluster.dns_address(1), "writer-0.quill.", Rtype::NS, PATIENCE).unwrap();
+        let reply = dns::ask(cluster.dns_address(1), "saved.quill.", Rtype::NS, PATIENCE).unwrap();
         assert_eq!((reply.rcode, reply.records(Rtype::NS).count()), (Rcode::NOERROR, 1));
     };
     for restarts in 1..=2 {
