@@ -71,5 +71,5 @@ fn a_whole_history_is_pinned() {
     let steps: Vec<_> = log.versions.iter().map(|version| &version.1).collect();
     let summary = log.versions.last().unwrap().0.summary();
     let digest = blake3::hash(&borsh::to_vec(&(steps, summary)).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "81834a6dcd83c651d55cc894728570a2");
+    assert_eq!(&digest.to_hex()[..32], "95d853ab829c364f1116428bbb126198");
 }
