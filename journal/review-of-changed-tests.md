@@ -7,8 +7,8 @@ The others are reviewed in the bugs' own files, under "An attempt to break it". 
 
 | Test or checker | Verdict |
 |---|---|
-| The promise check: refusals beyond two faults | **Weaker than the Rules require.** Only a refusal of the DNSKEY or of an imported name's referral now fails a run. A site may refuse the SOA, every denial and every name that was ever updated, for a whole outage, though no block changes them. Such refusals are still counted and printed. |
-| `crates/check`: `Windows::may_refuse` | **Weaker than the Rules require,** in the same way: beyond two faults it excuses any refusal of a changing name or a serial. It also excuses a site with a failing disk during an outage, where Rule 4 has it serve. |
+| The promise check: refusals beyond two faults | **Weaker than the Rules require.** Only a refusal of the DNSKEY or of an imported name's referral now fails a run. A site may refuse the SOA, every denial and every name that was ever updated, for a whole outage, though no block changes them. Such refusals are still counted and printed. *Since mended: see below.* |
+| `crates/check`: `Windows::may_refuse` | **Weaker than the Rules require,** in the same way: beyond two faults it excuses any refusal of a changing name or a serial. It also excuses a site with a failing disk during an outage, where Rule 4 has it serve. *Since mended: see below.* |
 | The simulator: `expect_light` | **Weaker than its reason requires.** After a test failed, its limit went from 3 s to 10 s for a site that is behind. That site must indeed catch up first, but it keeps the 10 s after it has done so. The check is new since 91a8ce8. *Since mended: it has 3 s once it has caught up.* |
 | `candidates_whose_writes_fail_do_not_get_the_serving_replica_stopped`, `it_follows_the_roster_while_sites_are_replaced` | **Weaker by accident.** Each ends by requiring an answer that is "not marked". What was marked is now SERVFAIL, which has no mark and so passes. *Since mended: both require the SOA.* |
 | The simulator: no 500 ms of refusals | Weaker, as the Rules choose: it binds only the sites of a ready quorum. `expect_light` covers outages, but it looks at a site's state and not at its replies, and leaves out sites with failing disks. |
@@ -57,6 +57,20 @@ Another reviewer read what the second fixes of bugs 21, 26, 27, 29 and 51 change
 | The quota test of outcomes that expire in one second | As strict. It made its outcomes from expired updates, which now get none. |
 | The expected failures that became tests | As strict. That of bug 51 was replaced by a test of the voter, which is where the fix is. |
 | `signatures_on_expired_are_no_receipt_…`, `refusals_keep_their_numbers_and_codes` | As strict. |
+
+||||||| parent of aab0df8 (journal: a review of the later changes to the checkers)
+
+## Later changes to the two checkers
+
+A reviewer who wrote none of them read these as of 112871e, and ran their controls.
+
+| Change | Verdict |
+|---|---|
+| 45c8ae6, the promise check: what is in doubt | **Stricter.** A refusal in an outage now needs an update under way that can change that answer. All that had to be served before still has to be, and guards are now held to it without EDNS too. The old and the new judge were run on one record (`still`, 9440003): the sites' excused refusals fell from 5,716 to 718, and the guards' from 1,257 to 247. No limit or load has changed for an earlier scenario. |
+| 45c8ae6: `still`, `settings`, `robbery`, `forgers` | New. `robbery` has two controls, and both worked: three sites' summands give the key, and the search finds a replica's keys in its memory. It looks only for a secret's own bytes in writable memory and files, so it would miss one that is kept in another form. |
+| 4138cce, `crates/check`: `ServedInOutage` | **Stricter.** It adds a check and removes the excuse for a failing disk in an outage. Its planted test passes, and has cases on both sides. Two things remain loose: a run may pass without one test of it, and while three disks fail every update that waits counts as in doubt. |
+| 0e8aac3, `crates/check`: `FINDING_ABSENT` | **Weaker.** Beyond two faults it excuses every refusal for 3 s after any site has fallen silent. The fix of bug 9 needs about 2.1 s of that, and only when the outage begins: a fourth site that fails in an outage needs none. It hides [bug 120](bug-120-dark-when-an-outage-begins.md), which the promise check still reports. |
+| The promise check's controls | Without fences it found 15,495 stale answers (9440001), and it found all four violations that `doctor` planted in 9440002. |
 
 ## Tests of 91a8ce8 that are gone
 
