@@ -1,245 +1,182 @@
 # The promises, checked again
 
-[The check](../experiments/promise-check/README.md) was run against [the 77 promises](../docs/promise-list.md) while the bugs of commit 91a8ce8 were being fixed, by someone who wrote none
-of the fixes. Each run was made once, on a new seed, with the newest commit that had been built. So **no one commit was checked as a whole**, and what came after a829c26 was not checked at all.
-The verdicts rest on the runs from 5bca6d5 on, the commit with the Rules for serving, unless they name an earlier one: 40 runs, with 514,198 updates, 9,017,189 questions and 1,218 whole zones.
+[The check](../experiments/promise-check/README.md) was run against [the 77 promises](../docs/promise-list.md), by someone who wrote none of Septet's code. [An earlier check](promise-check-earlier.md) covers the commits up to a829c26.
+Each run had a new seed, and all of them are [listed below](#every-run). The check is still under way.
+There were 45 runs from 112871e on, with 994,121 updates, 8,918,119 questions and 1,116 whole zones.
 
-**In those runs no verdict was wrong, and no honest site or guard gave a stale or forged answer within two faults. Saved updates were lost only in `rollback`, which restores all seven sites from copies.**
+**No verdict was wrong, and no honest site or guard gave a stale or forged answer. Saved updates were lost only in `rollback`, which restores all seven sites from copies.**
+The one wrong answer was a guard's expired signature, which is fixed.
 
-**The machine was overloaded.** The runs had 8 of its 32 cores, shared them with compilers and other tests, and often got only five. The check is meant for 10 free ones. At its full load of 300 updates a second,
-91a8ce8 was late here in scenarios that it had passed elsewhere. So times were also judged in *light* runs, with 40 updates a second. Those tell a fault in the protocol from a lack of cores, and do not show the 2 s at full load.
-The machine was quieter for the last five runs. In those, `two`, `many` and `liars` were on time at full load, with 0.35, 1.65 and 0.53 s at most, and bug 70 did not show.
+The runs had 8 cores, or 6 from seed 9440100 on, and the check is meant for 10. Up to 9440015, and in 9440021 and 9440022, other work shared them. The builds had no link-time optimization, and are a little slower than a release.
+The judge was not changed for these runs. [Its last changes were reviewed](review-of-changed-tests.md#later-changes-to-the-two-checkers), and its controls worked.
+
+## What it found
+
+| Bug | Run | What | Now |
+|---|---|---|---|
+| [60](bug-60-expired-signatures-after-a-stop.md) | `renewal`, 9440007 | A guard passed on 40 answers with expired signatures. | Fixed: none in 9440032 |
+| [71](bug-71-dark-after-a-restored-quorum.md) | `five-old`, `six-old`, 9440012 and 9440013 | All sites were dark for 22 s, although the bug had been called fixed. A replica took its own catching up for a log that moves, and ended. | Fixed: 1.5 s in 9440031 |
+| [122](bug-122-held-behind-a-resend.md) | `world-far` and `race`, 9440016 and 9440023 | The fix of bug 31 held up whole connections. Updates took 2.5 s on the map, and 17 s in a race. | Fixed: 1.97 and 0.57 s in 9440030 and 9440029 |
+| [120](bug-120-refusals-when-an-outage-begins.md) | Every outage that begins at once | The sites refuse everything for about 2.1 s, and the guards for about 1 s. That is the cost of the fix of bug 9. | Open |
+| 121 | `long-step`, 9440004 | 747 updates whose signatures ran out during a step of the clocks never got an outcome. None took effect. That is the cost of the fix of bug 26. | Open |
+| [123](bug-123-far-site-returns-late.md) | `world-far`, 9440030 | A far site that returned refused for 5.2 s. At 53f28cc it took 13 s (9440020). | Partly fixed |
+| [124](bug-124-late-answers-when-an-outage-ends.md) | `many`, 9440025, and others | When an outage ends, a few answers take up to 0.9 s. | Open |
+| [45](bug-45-strangers-at-a-guard.md) | `stranger`, 9440035 | A flooded guard lost 159 of 512 queries over TCP, and 156 of 668 updates through it were late. | Open |
+| [70](bug-70-dark-under-overload.md) | `stampede` and `flooders`, 9440036 and 9440024 | With the cores used up, updates were late, and queries were late, refused or lost. | Open |
 
 ## The Rules for serving
 
 They were judged besides the promises, since they choose a right answer over some of those.
 
-| Rule | At 91a8ce8 | Now |
-|---|---|---|
-| 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Broken at every cut and restart | Kept, in 2,041,579 answers |
-| 2. However many sites have crashed, none answers without an update that it has acknowledged | Broken | Kept, in 2,629,725 answers |
-| 3. A denial waits like any answer that shows the serial | Broken with no fault | Kept, in 1,134,902 denials |
-| 4. In an outage, three honest sites in reach of each other serve, also without EDNS, and pass `/healthz` | Broken without EDNS, and for `/healthz` | **Broken** by bugs [70](bug-70-dark-under-overload.md) and [71](bug-71-dark-after-a-restored-quorum.md), and for some seconds on busy cores: when an outage begins or ends, and while links are cut one way. Otherwise kept for all that no block on its way could change. The SOA was refused throughout most outages |
-| 5. One or two sites that hear nobody refuse | They served | Kept, in 57,599 replies. The switch `serve_stale` was not checked |
+| Rule | Verdict |
+|---|---|
+| 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Kept, in 2,820,832 answers |
+| 2. However many sites have crashed, none answers without an update that it has acknowledged | Kept, in 3,220,582 answers |
+| 3. A denial waits like any answer that shows the serial | Kept, in 1,277,917 denials |
+| 4. In an outage, three honest sites in reach of each other serve, also without EDNS, and pass `/healthz` | **Broken** by bug 120 when an outage begins, and for some tenths of a second when it ends. In between, a few queries were refused on busy cores, and otherwise only what an update under way could change |
+| 5. One or two sites that hear nobody refuse | Kept, in 40,836 replies. The switch `serve_stale` was not checked |
 
 ## Verdicts
 
-*Chosen* means that the promise is broken on purpose, by those Rules. *Kept* means that no run broke it. Where an open bug breaks it in a case that no scenario plays, the verdict is *broken*, and says "known".
+*Kept* means that no run broke it, or only through a bug that has since been fixed. *Chosen* means that it is broken on purpose, by those Rules.
+Where an open bug of the README breaks it in a case that no scenario plays, the verdict is *broken*, and says "known".
 
 | | Verdict | Evidence |
 |---|---|---|
-| B1 | **Broken**, bug 40 | A hostile site forged over 9,000 referrals in each run of `liars`. Kept for honest sites, for guards and for all signed records. |
+| B1 | **Broken**, bug 40 | A hostile site forged over 9,000 referrals in `liars`. Kept for honest sites, for guards and for all signed records. |
 | B2 | Kept | No serial had two values, and no verdict was contradicted. |
 | B3 | **Broken**, bug 40 | Kept for honest sites: every whole zone was a prefix. |
 | B4 | Kept | In every final export and transfer, also after `many`, `power` and `rescue`. |
 | B5 | Kept | Also for the SOA in denials. |
 | B6 | **Broken**, bug 25 (known) | Kept in every run, marked answers included. No machine was frozen with its clock. |
-| B7 | **Broken**, bug 40 | Over 700 replayed answers in each run of `liars`. |
+| B7 | **Broken**, bug 40 | Over 700 replayed answers in `liars`. |
 | B8 | Kept | No matching serial fell, in SOA answers or denials. |
-| B9 | Not checked | It takes two sites' secrets. No signature on uncommitted data was seen. |
-| B10 | Not checked | No client's record can show it. |
-| B11 | **Broken**, bugs 70, and 49 (known) | At full load on too few cores (`many`, `split`). On the map with two sites down, 1 of 4,198 updates took 2.05 s (`world`, light). Kept at full load in `two`, `old-disk`, `guard-handover` and the last run of `many`. |
-| B12 | **Broken**, bugs 70, and 43 (known) | Kept in `two` and in the light runs of `many` and `split`. After a one-way cut, 1 of 768 updates took 2.003 s (`one-way`, light). |
-| B13 | **Broken**, bugs 22 and 54 (known) | The one late update of B11, on busy cores. With 1% loss on the map the slowest took 1.31 s (`world`, light). |
-| B14 | **Broken**, bugs 54 and 57 (known) | Kept in `liars` at full load, at 0.93 s. Beside two flooders, light runs took over 70 s (502c0ca) and 14.6 s (93d0ff2), which led to bug 61. But later ones took 1.9 and 0.71 s before its fix, with more of the cores, so that was largely starvation. After its fix one took 0.92 s. |
-| B15 | **Broken**, bug 56 | Every run of `race` and `stampede` with 300 other updates a second was late, also at 91a8ce8. Of two light runs one was on time, and one took 8.3 s while it had under four cores. |
-| B16 | **Broken**: chosen, and bugs 70 and 71 | One or two sites that are alone refuse, and so do all for what a block on its way may change. |
+| B9 | Kept, as far as a run can show | Two sites that tried to have uncommitted data signed got no signature that a client saw (`forgers`). |
+| B10 | Kept, as far as a run can show | In each key period any two sites lacked a summand, and no site's files or memory held the key (`robbery`). |
+| B11 | **Broken**, bugs 70, and 49 and 102 (known) | Kept in `two`, `many` and `world-far`, unless the cores were used up. |
+| B12 | **Broken**, bugs 70, and 43 (known) | Kept in `two`, `many` and `split`. Beside two flooders 23 updates were late, on busy cores. |
+| B13 | **Broken**, bugs 22 and 54 (known) | On the map with two sites down the slowest took 1.97 s (`world-far`). |
+| B14 | **Broken**, bugs 70, and 54 and 57 (known) | Kept in `liars` and `forgers`. Late in `flooders`, whose attackers share the cores. |
+| B15 | **Broken**, bugs 70, and 102 (known) | Kept in `race`, with 1,200 attempts a second. With 5,000 the cores were used up, and the median was 2.7 s (`stampede`). |
+| B16 | **Broken**: chosen, and bug 120 | One or two sites that are alone refuse. So do all for 2 s when an outage begins, and then for what is in doubt. |
 | B17 | Kept | `liars`, at full load. |
-| B18 | **Broken**, bugs 41 and 58 (known) | Kept in the runs: a thief that fills the disk is now replaced (`thief`, at 93d0ff2). |
-| B19 | Not checked | The machine had no room for the full size. |
-| B20 | Not checked | The same. |
-| U1 | **Broken**, bug 25 (known) | Kept in every run. |
-| U2 | **Broken**, bug 23 (known) | Kept for old and empty disks at 1, 2, 3, 5 and 6 sites, beside a sound one. Not if all are restored (`rollback`). |
-| U3 | **Broken**, bugs 23 and 24 (known) | The same. No fork showed in those runs. |
-| U4 | **Broken**, bugs 23, and 24 (known) | In `rollback` all seven are restored, and go on without saved updates. Kept in all other runs. |
+| B18 | **Broken**, bugs 41, 58 and 111 (known) | Kept in the runs, also beside a thief that fills the disk (`thief`). |
+| B19 | Kept in part | With 200,000 delegations in `large`, and beside `bad-chunks` with a small zone in `liars`. The 6 GB were not checked here: see B20. |
+| B20 | Kept, by another's measurement | The check has no room for it. Three runs of `septet-lab larkspur` at 112871e saved every update within 285 ms and lost no query ([the figures](../docs/performance.md)). |
+| U1 | **Broken**, bug 25 (known) | Kept in every run, but for bug 60. |
+| U2 | **Broken**, bug 23 | Kept for old and empty disks at 1, 2, 3, 5 and 6 sites, beside a sound one. Not if all are restored (`rollback`). |
+| U3 | **Broken**, bugs 23, and 24 (known) | The same. No fork showed in those runs. |
+| U4 | **Broken**, bugs 23, and 24 and 94 (known) | In `rollback` all seven are restored, and go on without saved updates. Kept in all other runs. |
 | U5 | Kept | Every signature was by the first key, also after a rescue. |
-| D1 | **Broken**, bug 60 | 379 answers had expired signatures after a long stop (`renewal`). All others validated. |
+| D1 | **Broken**, bug 60 (known) | Every answer of a site validated. No run stopped for a day. |
 | D2 | **Broken**, bug 25 (known) | Kept in every run, also for answers without EDNS in outages. |
 | D3 | Kept | Also beside names that a registrar had ground (`registrars`). |
 | D4 | Kept | Values and serials. |
-| D5 | Kept |  |
+| D5 | Kept | Also beside two liars. |
 | D6 | **Broken**: chosen | Such a site refuses, or in an outage answers without EDNS too, and so with no mark. |
-| D7 | **Broken**, bugs 70 and 58 | Refusals on too few cores, and about a dozen marks or refusals at the guards in each run of `liars`. |
-| D8 | **Broken**, bug 70 | Answers were late in `many` and `split`, and a few in `power`, `renewal` and `liars`, all on busy cores. |
-| D9 | **Broken**: chosen, and bugs 70 and 71 | As B16. No imported name was denied. |
+| D7 | **Broken**, bugs 58, 70 and 123 | Refusals beside two flooders on busy cores, and at a far site just over 5 s after its return. |
+| D8 | **Broken**, bugs 70 and 124 | Up to 0.9 s just after outages, and longer when the cores were used up. |
+| D9 | **Broken**: chosen, and bug 120 | As B16. No imported name was denied. |
 | D10 | Kept | The two settings are gone. By default no denial's SOA trails and no answer is stale, but answers are marked in an outage. |
-| D11 | **Broken**, bug 60 | Signatures of 60 s were renewed in time beside two sites that were down. |
-| D12 | Kept | `ldns-verify-zone` accepted every export. Unbound validated answers and denials in peace, with two sites cut off, and with four and three left. |
-| D13 | Kept |  |
-| D14 | Kept | The open parts of bugs 26 and 27, which concern dates, were not played. |
+| D11 | **Broken**, bug 60 (known) | Kept in the second run of `renewal`, with signatures of 60 s and a stop of 65 s. |
+| D12 | Kept | `ldns-verify-zone` accepted every export. Unbound validated answers and denials in peace, with two sites cut off, and with four and three left (`stock`). |
+| D13 | Kept | No whole zone had half of an update, and no copy brought a value back. |
+| D14 | Kept | No honest site contradicted a verdict. |
 | D15 | **Broken**, bug 31 (known) | Kept in every run. |
-| D16 | Kept | `power`, and 29 cuts by `power-cuts.py` with its controls. |
-| D17 | **Broken**, bug 70 | As B11. The formula was not judged on these cores. |
-| D18 | Kept | `world`, light. |
-| D19 | Kept in part | Every update that was sent again got an outcome once five sites voted, also with 1% loss. Slow disks were played only by `power-cuts.py`, and the 15 s were not judged. |
-| D20 | **Broken**, bug 56 | As B15. Every race had one winner, and the losers now get a refusal. |
-| D21 | **Broken**, bugs 32 and 57 (known) | Beside two hostile registrars no update of another was late or refused (`registrars`). |
+| D16 | Kept | `power`, and 25 cuts by `power-cuts.py` with its controls. |
+| D17 | **Broken**, bugs 70, and 57 and 102 (known) | As B11. The formula was not judged on these cores. |
+| D18 | Kept | No update on the map was late without a fault. |
+| D19 | **Broken**, bugs 121 and 24 | An update that has expired gets SERVFAIL for ever (`long-step`), and so do all after five old disks. Every other update that was sent again got an outcome. |
+| D20 | **Broken**, bug 70 | As B15. Every race had one winner. |
+| D21 | **Broken**, bugs 32 and 57 (known) | Beside two hostile registrars no update of another was refused. Seven were late, on shared cores and before the fix of bug 122 (`registrars`). |
 | D22 | Kept | Every verdict had its signature, also at handovers. |
 | D23 | Kept | Every receipt verified, and no doctored one did. |
-| D24 | Kept | Its exit statuses were right. It was late where all updates were. |
-| D25 | Kept | No update that one site had acknowledged was lost. One stock `nsupdate` in 35 got SERVFAIL at a handover, as at 91a8ce8. |
-| D26 | **Broken**, bug 26 (known) | Kept in `long-step` at 93d0ff2, which had 790 wrong refusals before the fix. |
+| D24 | Kept | Its exit statuses were right. It was late only where all updates were. |
+| D25 | Kept | No update that one site had acknowledged was lost. One stock `nsupdate` in 35 got SERVFAIL, as in the earlier checks. |
+| D26 | **Broken**, bug 26 (known) | Kept in `long-step` and `clocks`: no update got NOTAUTH. |
 | D27 | Kept | Also beside two liars. |
-| D28 | Kept |  |
-| D29 | Kept |  |
-| D30 | Kept |  |
-| D31 | **Broken**: chosen, and bugs 45, 70, 71, and 64 (known) | A guard refuses unless three sites bear the answer out. One that a stranger flooded lost 128 of 420 queries over TCP, and none over UDP (`stranger`). |
-| D32 | Kept | Every verdict was right, and updates that are signed for 9 s are saved (93d0ff2). TSIG was not checked. |
-| D33 | **Broken**, bug 16 (known) | Kept in every run. Nobody was on the path of `septet status`. |
+| D28 | Kept | Also beside two liars. |
+| D29 | Kept | Also beside two liars. |
+| D30 | Kept | Also in outages. |
+| D31 | **Broken**: chosen, and bugs 45 and 120 | A guard refuses unless three sites bear the answer out. One that a stranger flooded lost queries over TCP, and none over UDP. |
+| D32 | Kept | Every verdict was right, and updates that are signed for 9 s are saved. TSIG was not checked. |
+| D33 | Kept | No guard and no status named an honest site or a false rollback. Nobody was on their path. |
 | D34 | Kept | Both guards and status reported it (`rollback`). One guard had been down meanwhile. |
-| D35 | Kept |  |
-| D36 | Kept | No transfer was torn, and Knot caught up. Three final transfers failed on busy cores, and all did while five or six old disks stopped the log. |
-| D37 | **Broken**, bug 58 | On busy cores 1 of 280,147 queries was refused at 30 handovers beside two paused sites (`guard-pause`, light), and none at the guards. Kept in `two` and `guard-handover`. The 0.9 s were not checked. |
-| D38 | **Broken**, bugs 70, and 43 and 53 (known) | Kept in `power`, in `power-cuts.py` and in the light runs of `many`. |
-| D39 | Kept | `two`, `old-disk`, `many`. Three old disks now heal too, in 24 s, and five or six do not. |
-| D40 | **Broken**: chosen, and bug 50 (known) | Such a site refuses. It lost no query, and voted again by itself (`full-disk`). |
-| D41 | **Broken**, bug 71 | No query was lost while the outage lasted. But when two of four survivors were restarted at once, sites refused for a moment (`long-outage`, light, second 37). Twelve queries were lost just after its end. |
-| D42 | Not checked | No scenario changes `site.toml` or the release, and `septet-check` was not run. |
-| D43 | **Broken**, bugs 26 and 29 (known) | Kept in a light run of `clocks`, with steps from -20 hours to a year. |
-| D44 | Kept | `clocks`, light. |
-| D45 | **Broken**, bug 58 | A few refusals beside two flooders or liars, on busy cores. No answer was stale or wrong. |
-| D46 | Kept, but for the guard | None of five connections was closed, and no update to the sites took over 1.6 s (`stranger`). The flooded sites refused some queries. The guard, which was flooded too, was late by up to 10 s (bug 45). |
-| D47 | Not checked | No client's record can show it. The files of old secrets left the disks (`thief`). |
-| D48 | **Broken**, bug 41 (known) | Kept in `thief`. |
-| D49 | Kept in part | It missed no site that was gone, and counted no fault at a routine handover. It counted starved sites as faults. |
-| D50 | Kept | `orders`: too few approvals, a withdrawn key, a void order, and repeats, also after a restart of all. They went through `septet operator submit`, which checks some of that itself. |
-| D51 | **Broken**, bug 53 (known) | Founding worked every time, and a site was replaced while updates went on (`replace`, light). |
+| D35 | Kept | No export was torn, or stale without a warning. |
+| D36 | Kept | No transfer was torn, and Knot caught up. Sites refused transfers while five or six old disks stopped the log. |
+| D37 | **Broken**, bug 58 | Kept in `two`. A site with a wrong clock refused 17 queries at its handover (`clocks`). The 0.9 s were not checked. |
+| D38 | **Broken**, bugs 70, and 43 (known) | Kept in `many`, `power` and `power-cuts.py`. |
+| D39 | Kept | `two`, `old-disk`, `many`. Three old disks heal too, in under 2 s, and five or six do not. |
+| D40 | **Broken**: chosen | Such a site refuses. It lost no query, and voted again by itself (`full-disk`). |
+| D41 | Kept | No survivor lost a query (`three-left`). |
+| D42 | Kept | Four bad `site.toml` and three bad releases stopped nothing (`settings`). |
+| D43 | **Broken**, bugs 21 and 26 (known) | Kept in `clocks`, with steps from -20 hours to a year. |
+| D44 | Kept | `clocks`. |
+| D45 | **Broken**, bugs 58 and 70 | Refusals and late updates beside two flooders, on busy cores. No answer was stale or wrong. |
+| D46 | **Broken** for a guard, bug 45 | At the sites none of five connections was closed, and no update took over 0.5 s (`stranger`). |
+| D47 | Kept | No summand served in two key periods, and no erased secret was in any file or process 10 s later (`robbery`). |
+| D48 | **Broken**, bugs 41 and 111 (known) | Kept in `thief`. |
+| D49 | Kept | It missed no site that was gone, and counted no fault at a routine handover. |
+| D50 | Kept | `orders`: too few approvals, a withdrawn key, a void order, and repeats, also after a restart of all. |
+| D51 | **Broken**, bug 53 (known) | Founding worked every time, and a site was replaced while updates went on (`replace`). |
 | D52 | Kept | `rescue`: four sites lost under load, a renewal, and a new founding with the same key and every saved update. |
 
-## What the Rules cost
+## What the check itself gets wrong
 
-The share of replies that were SERVFAIL, from the start of a fault until 5 s after its end, mostly in one run each. The faults' lengths and the sites differ with the seed. A fifth of the questions ask for ZONEVERSION, a tenth
-for the SOA, and a third for names that have just changed, in a zone of a few thousand names. So far more of them are in doubt in an outage than a resolver's would be.
-
-| Fault | Asked | 91a8ce8 | Now |
-|---|---|--:|--:|
-| Any at two sites (`two`) | The other five | 0% | 0% |
-| Two cut off | Those two | 6% | 55% |
-| Two paused | Those two | 5% | 40% |
-| Two killed | Those two | 26% | 4% |
-| Two replicas crash | Those two | 5% | 2% |
-| Two come back with old disks | Those two | 36% | 76% |
-| Two come back with empty disks | Those two | 5% | 7% |
-| Two down beside two liars (`liars`) | The other three | 5% | 31% |
-| Three and then four down (`stock`) | The others | 8% | 27% |
-| The same | Guards | 7% | 26% |
-| Four lost, until a rescue (`rescue`) | The survivors | 14% | 11% |
-| Three come back with old disks (`three-old`) | The other four | 10% | 0%, and 30% in a run with the serial in doubt |
-| Six do (`six-old`) | All seven | 18% | 99% (bug 71) |
-| Two full disks (`full-disk`) | Those two | 14% | 99% |
-| Three down for 100 s (`long-outage`, now light) | The other four | 10% | 34% |
-| The same | Guards | 10% | 34% |
-
-With no fault, the median answer of a site took 3.5 ms and now 7.2 ms, since denials wait, and its p99 115 and 111 ms. The p99 of updates was 336 and 333 ms. Those are single runs of `old-disk`, at 25 ms, and include its one restart.
-
-## What the check itself got wrong
-
-- In 9410019 and 9410031, `registrars` had made the hostile registrar the owner of the imported names, and blamed the cluster for letting it change them. In 9410009 it gave up on an attack that had taken place.
-- In 9410004 and 9410053, `stock` blamed the sites for records that Unbound had cached for a second. It now asks for a new name each time.
-- In `long-step` it wants an outcome for updates that expired on their way through a guard, which rightly says "unknown". That is the only complaint of 9410048.
-- In 9410057 it counted five sites that were cut off from the other two as gone. In `three-old`, `five-old` and `six-old` it counts the cluster as healthy 10 s after the fault.
-- From 9410054 on, Rule 4 sets the exit status only for answers that no update can change. From 9410049 on the lab's processes, and from 9410057 on the link emulator, get a larger share of the cores.
-
-Not run at all: `septet-check`, `large`, `loss`, `blackhole`, `bridges`, `unplug`, `together`, `status`, `strict`, `world-far`, `world-restart` and `world-hostile`.
-
-The controls worked: without fences the judge found 15,093 stale answers (9410000), and it found all four violations that `doctor` planted in the record of 9410001.
+- In `five-old` and `six-old` it counts the cluster as healthy 10 s after the fault, although the log has stopped for good. It then blames the marks of that outage.
+- `world-cubic` cannot be run, since this kernel refuses CUBIC in a network namespace.
 
 ## Every run
 
-The slowest update is of those sent to all sites with at most two faults. The last column counts the broken tests of each kind, without those that are chosen or beyond DNSSEC.
-`queries` are those that were refused, marked, late or lost. `brief`, `user` and `rule 1` to `rule 3` are stale answers and falling serials. The `safe` complaints from 5bca6d5 on are bug 60 (`renewal`),
-updates that got no outcome (`five-old`, `six-old`), and the check's own error in 9410053. In 9410039 a stalled site's last transfer lacked three acknowledged updates, which the export had.
+The slowest update is of those sent to all sites with at most two faults. The last column counts the broken tests of each kind, without those that are chosen or beyond DNSSEC. One query can count under two kinds.
+"Rule 4, at a change" are refusals within 2 s of the start or end of a fault in an outage, nearly all from bug 120. The two *traced* builds had a log line added, to find bug 122.
 
-| Seed | Commit | Scenario | Slowest update, s | Result |
-|---|---|---|--:|---|
-| 9410000 | 91a8ce8 | `control` | 0.45 | brief 28, other 101, rule 1 16,423, rule 2 2,698, rule 3 1,064, rule 5 826, safe 28,978, user 6,179 |
-| 9410001 | 91a8ce8 | `smoke` | 0.43 | brief 5, other 136, rule 3 172 |
-| 9410002 | 91a8ce8 | `orders` | 1.38 | brief 348, other 357, rule 1 1,136, rule 3 286 |
-| 9410003 | 91a8ce8 | `two` | 0.74 | brief 5,507, other 2,890, queries 29, rule 1 15,708, rule 2 5,444, rule 3 2,576, rule 5 1,810, user 1,873 |
-| 9410004 | 91a8ce8 | `stock` | 0.82 | brief 1,742, other 681, queries 538, rule 1 3,706, rule 2 156, rule 3 278, rule 4 818, rule 5 3,773, safe 24, user 193 |
-| 9410005 | 91a8ce8 | `rescue` | 1.40 | brief 4, other 1,026, queries 1, rule 3 446, rule 4 1,201 |
-| 9410006 | 91a8ce8 | `split` | 38.71 | brief 965, late updates 1,422, other 18,398, queries 15,769, rule 1 1,714, rule 2 6,356, rule 3 81, rule 4 13,457, rule 5 6,059, user 8,812 |
-| 9410007 | 91a8ce8 | `rollback` |  | held |
-| 9410008 | 91a8ce8 | `replace` | 1.72 | brief 559, other 1,125, queries 1,488, rule 1 841, rule 2 43, rule 3 278, rule 4 353, user 134 |
-| 9410009 | 91a8ce8 | `registrars` |  | could not set its scene |
-| 9410010 | 91a8ce8 | `thief` | 0.42 | brief 1, other 252, rule 3 427, safe 3 |
-| 9410011 | 91a8ce8 | `long-outage` | 0.60 | brief 26, other 1,641, queries 8, rule 3 1,469, rule 4 21,589, user 3 |
-| 9410012 | 91a8ce8 | `full-disk` | 2.52 | brief 25,455, late updates 160, other 1,888, queries 746, rule 1 96,406, rule 2 61, rule 3 2,382, rule 4 6, user 428 |
-| 9410013 | 91a8ce8 | `stranger` | 2.39 | brief 519, late updates 99, queries 589, rule 1 925, rule 3 283 |
-| 9410014 | 91a8ce8 | `old-disk` | 0.40 | brief 379, other 258, rule 1 971, rule 2 394, rule 3 280, user 453 |
-| 9410015 | 91a8ce8 | `renewal` | 0.31 | brief 5, other 111, queries 5, rule 1 11, rule 3 221, safe 1,418 |
-| 9410016 | 91a8ce8 | `liars` | 7.05 | brief 11,622, late updates 7,216, other 2,431, queries 38,378, rule 1 18,153, rule 2 2,143, rule 3 603, rule 4 480, rule 5 1,046, user 2,683 |
-| 9410017 | 91a8ce8 | `many` | 1.30 | brief 1,210, late updates 650, other 8,341, queries 2,367, rule 1 1,809, rule 2 3,050, rule 3 984, rule 4 1,056, rule 5 3,673, user 3,438 |
-| 9410018 | 91a8ce8 | `power` | 0.29 | brief 3, other 3,092, rule 2 122, rule 3 1,689, rule 4 18, user 312 |
-| 9410019 | 91a8ce8 | `registrars` | 0.79 | brief 400, other 591, rule 1 649, rule 3 453, safe 8, user 1 |
-| 9410020 | 91a8ce8 | `three-old` | 0.09 | late updates 27, other 153, queries 18,579, rule 2 59, rule 3 122, rule 4 1,673, safe 963, user 95 |
-| 9410021 | 91a8ce8 | `six-old` | 0.08 | brief 3, late updates 30, other 154, queries 18,592, rule 2 83, rule 3 118, rule 4 920, safe 964, user 72 |
-| 9410022 | 91a8ce8 | `split` | 30.11 | brief 809, late updates 2,096, other 2,122, queries 20,506, rule 1 1,147, rule 2 3,304, rule 3 62, rule 4 7,335, rule 5 6,114, user 6,008 |
-| 9410023 | 91a8ce8 | `clocks` | 0.55 | brief 23, other 1,487, queries 1,453, rule 3 2,063 |
-| 9410024 | 91a8ce8 | `race` | 6.07 | brief 8,251, late updates 14,313, other 4,946, queries 13,968, rule 1 12,081, rule 2 406, rule 3 275, rule 4 391, rule 5 3,204, user 777 |
-| 9410025 | 493d16b | `smoke` | 0.61 | other 212 |
-| 9410026 | 493d16b | `split` | 14.41 | brief 69, late updates 1,807, other 1,544, queries 15,744, rule 1 69, rule 2 1,140, rule 4 4,620, rule 5 6,120, user 2,036 |
-| 9410027 | 493d16b | `full-disk` | 0.40 | brief 27,939, other 980, rule 1 121,531 |
-| 9410028 | 493d16b | `thief` | 0.32 | other 146, safe 3 |
-| 9410029 | c5d2e83 | `race` | 11.49 | brief 10,742, late updates 9,149, other 56, queries 19,451, rule 1 17,364, rule 2 1,590, rule 4 1,191, rule 5 5,905, user 2,324 |
-| 9410030 | c5d2e83 | `split-light` | 0.28 | queries 805, rule 2 38, rule 4 2,944, rule 5 6,114, user 41 |
-| 9410031 | c5d2e83 | `registrars` | 1.19 | brief 363, rule 1 582, safe 8, user 2 |
-| 9410032 | c5d2e83 | `stampede` | 13.59 | brief 109, late updates 49,554, other 10, queries 8,102, rule 1 175, user 3 |
-| 9410033 | c5d2e83 | `race` | 4.15 | brief 8,049, late updates 8,383, other 20, queries 10,127, rule 1 12,467, rule 2 576, rule 5 5,238, user 1,592 |
-| 9410034 | c5d2e83 | `race-light` | 0.82 | brief 1,723, rule 1 3,995, rule 2 113, rule 5 3,430, user 11 |
-| 9410035 | 502c0ca | `flooders` | 33.98 | brief 7,955, late updates 5,604, other 68, queries 48,647, rule 1 11,677, rule 2 2,072, rule 4 1,618, rule 5 1,089, user 3,910 |
-| 9410036 | 502c0ca | `liars` | 3.30 | brief 4,895, late updates 1,047, other 11, queries 18,511, rule 1 6,776, rule 2 717, rule 4 449, rule 5 1,039, user 1,060 |
-| 9410037 | 502c0ca | `registrars` | 1.44 | brief 477, queries 1, rule 1 752 |
-| 9410038 | 502c0ca | `slow-leaders` | 4.71 | brief 4,213, late updates 1,573, other 25, queries 12,686, rule 1 4,721, rule 2 416, user 1,072 |
-| 9410039 | 502c0ca | `flooders-light` | no outcome | brief 1,607, late updates 1,554, other 126, queries 50,519, rule 1 2,682, rule 2 670, rule 4 1,885, rule 5 590, safe 910, user 931 |
-| 9410040 | 2ffed07 | `rollback` |  | held |
-| 9410041 | 2ffed07 | `short-signature` | 0.04 | late updates 5, safe 5 |
-| 9410042 | 2ffed07 | `long-step` | 0.06 | late updates 1, safe 820 |
-| 9410043 | 2ffed07 | `liars-light` | 1.38 | brief 3, other 1, queries 488, rule 1 6, rule 2 91, rule 4 438, rule 5 655, user 171 |
-| 9410044 | 2ffed07 | `clocks` | 0.57 | queries 1,527, rule 4 17, user 1 |
-| 9410045 | 93d0ff2 | `thief` | 0.56 | held |
-| 9410046 | 91a8ce8 | `flooders` | 58.57 | brief 10,605, late updates 4,903, other 885, queries 82,695, rule 1 17,766, rule 2 5,287, rule 3 11, rule 4 1,754, rule 5 593, user 4,848 |
-| 9410047 | 93d0ff2 | `short-signature` | 0.06 | held |
-| 9410048 | 93d0ff2 | `long-step` | 0.06 | safe 30 |
-| 9410049 | 93d0ff2 | `flooders-light` | 14.61 | brief 1,097, late updates 851, other 19, queries 23,309, rule 1 1,401, rule 2 451, rule 4 1,472, rule 5 583, user 1,236 |
-| 9410050 | 91a8ce8 | `flooders-light` | 2.05 | brief 102, late updates 7, other 81, queries 1,209, rule 1 82, rule 2 99, rule 3 576, rule 4 865, rule 5 613, user 253 |
-| 9410051 | 5bca6d5 | `split` | 37.08 | late updates 1,948, other 65, queries 49,393, rule 4 44,387 |
-| 9410052 | 5bca6d5 | `two` | 0.45 | held |
-| 9410053 | e7db546 | `stock` | 0.77 | other 1, queries 1,812, rule 4 3,265, safe 22 |
-| 9410054 | e7db546 | `many` | 11.70 | late updates 4,092, other 115, queries 76,395, rule 4 7,430 |
-| 9410055 | 5096f91 | `guard-handover` | 0.80 | held |
-| 9410056 | 0e9f9fc | `many` | 31.48 | late updates 3,851, other 188, queries 87,685, rule 4 3,168 |
-| 9410057 | 0e9f9fc | `many-light` | 0.44 | other 1, queries 11 |
-| 9410058 | 3c94ce1 | `rescue` | 0.94 | held |
-| 9410059 | 3c94ce1 | `rollback` |  | held |
-| 9410060 | 3c94ce1 | `renewal` | 0.88 | queries 4, safe 379 |
-| 9410061 | e752e2c | `power` | 0.91 | other 1, queries 169, rule 4 48 |
-| 9410062 | e752e2c | `three-old` | 0.16 | late updates 35, other 6, queries 19,863, rule 4 47 |
-| 9410063 | e752e2c | `five-old-light` | no outcome | late updates 431, other 164, queries 41,849, rule 4 394, safe 959 |
-| 9410064 | e752e2c | `six-old-light` | no outcome | late updates 433, other 165, queries 42,315, rule 4 205, safe 959 |
-| 9410065 | e752e2c | `liars` | 0.93 | queries 13 |
-| 9410066 | e752e2c | `old-disk` | 0.45 | held |
-| 9410067 | e752e2c | `full-disk` | 1.86 | other 1, queries 1,472 |
-| 9410068 | e752e2c | `power-cuts` |  | held |
-| 9410069 | e752e2c | `clocks-light` | 0.49 | held |
-| 9410070 | e752e2c | `orders` | 0.87 | held |
-| 9410071 | e752e2c | `stock` | 0.57 | other 1, rule 4 12 |
-| 9410072 | e752e2c | `long-outage-light` | 0.56 | queries 781, rule 4 555 |
-| 9410073 | e752e2c | `replace-light` | 0.49 | held |
-| 9410074 | e752e2c | `one-way-light` | 1.39 | late updates 1, queries 153, rule 4 457 |
-| 9410075 | e752e2c | `stranger` | 1.56 | late updates 240, queries 1,153 |
-| 9410076 | e752e2c | `race-light` | 6.06 | late updates 30,231, other 1, queries 2,634 |
-| 9410077 | e752e2c | `guard-pause-light` | 1.10 | queries 4 |
-| 9410078 | e752e2c | `world-light` | 2.05 | late updates 1 |
-| 9410079 | 3da8b06 | `three-left-light` | 1.13 | other 1, queries 834, rule 4 244 |
-| 9410080 | 3da8b06 | `registrars` | 1.50 | queries 592 |
-| 9410081 | 3da8b06 | `flooders-light` | 1.90 | queries 12, rule 4 115 |
-| 9410082 | 768c2e4 | `split-light` | 0.36 | rule 4 17 |
-| 9410083 | 768c2e4 | `many-light` | 0.43 | queries 5, rule 4 23 |
-| 9410084 | 0ec48b1 | `power-far-light` | 0.34 | rule 4 4 |
-| 9410085 | 0ec48b1 | `flooders-light` | 0.71 | rule 4 3 |
-| 9410086 | 364b3db | `two` | 0.35 | held |
-| 9410087 | a76516c | `flooders-light` | 0.92 | queries 5, rule 4 32 |
-| 9410088 | b76c096 | `many` | 0.55 | queries 2, rule 4 66 |
-| 9410089 | a829c26 | `three-old` | 0.08 | late updates 37, other 5, queries 27,277, rule 4 18 |
-| 9410090 | a829c26 | `liars` | 0.53 | queries 12 |
+| Seed | Commit | Scenario | Cores busy | Slowest update, s | Result |
+|---|---|---|--:|--:|---|
+| 9440000 | 112871e | `rollback` |  |  | held |
+| 9440001 | 112871e | `control` | 73% of 8 | 0.38 | rule 1 16,926, rule 2 2,982, rule 3 536, rule 5 838, safe 28,838, user 7,079 |
+| 9440002 | 112871e | `smoke` | 97% of 8 | 0.35 | held |
+| 9440003 | 112871e | `still` | 76% of 8 | 0.24 | rule 4 12, rule 4, at a change 7,055 |
+| 9440004 | 112871e | `long-step` | 83% of 8 | 0.14 | no outcome 747 |
+| 9440005 | 112871e | `robbery` | 90% of 8 | 0.45 | held |
+| 9440006 | 112871e | `short-signature` | 90% of 8 | 0.04 | held |
+| 9440007 | 112871e | `renewal` | 86% of 8 | 0.21 | safe 40 |
+| 9440008 | 112871e | `thief` | 89% of 8 | 0.25 | held |
+| 9440009 | 112871e | `split` | 97% of 8 | 0.39 | rule 4, at a change 1,603 |
+| 9440010 | 112871e | `three-old` | 92% of 8 | 0.20 | rule 4, at a change 72 |
+| 9440011 | 112871e | `orders` | 89% of 8 | 0.43 | held |
+| 9440012 | 112871e | `five-old` | 75% of 8 | 0.24 | late updates 35, marked or refused 21,964, no outcome 964, other 180, refused 21,741, rule 4 1,414, rule 4, at a change 261 |
+| 9440013 | 112871e | `six-old` | 62% of 8 | 0.09 | late updates 36, marked or refused 21,976, no outcome 964, other 187, refused 21,973, rule 4 1,051, rule 4, at a change 308 |
+| 9440014 | 112871e | `rescue` | 85% of 8 | 1.11 | rule 4, at a change 409 |
+| 9440015 | 112871e | `power-cuts` |  |  | held |
+| 9440016 | 112871e | `world-far` | 69% of 8 | 2.47 | late updates 19 |
+| 9440017 | 112871e | `old-disk` | 64% of 8 | 0.50 | held |
+| 9440018 | 112871e | `liars` | 89% of 8 | 0.65 | late answers 6, rule 4, at a change 35 |
+| 9440019 | 112871e | `clocks` | 89% of 8 | 0.65 | rule 4 17 |
+| 9440020 | 53f28cc | `world-far` | 54% of 8 | 1.85 | marked or refused 4,058, other 29, refused 4,058, rule 4, at a change 220 |
+| 9440021 | 112871e | `registrars` | 91% of 8 | 2.32 | late answers 269, late updates 7, marked or refused 1, refused 1 |
+| 9440022 | 112871e | `stock` | 91% of 8 | 1.14 | late answers 105, other 1, rule 4 17, rule 4, at a change 558 |
+| 9440023 | 112871e | `race` | 82% of 8 | 16.61 | late updates 61,129 |
+| 9440024 | 112871e | `flooders` | 91% of 8 | 15.63 | late answers 180, late updates 302, marked or refused 219, refused 217, rule 4 62, rule 4, at a change 51 |
+| 9440025 | 112871e | `many` | 63% of 8 | 0.44 | late answers 83, rule 4, at a change 2,521 |
+| 9440026 | 1042a3f, traced | `world-far` | 50% of 8 | 2.29 | late updates 8 |
+| 9440027 | 1042a3f, traced | `race` | 69% of 8 | 15.67 | late updates 76,240 |
+| 9440028 | 1042a3f | `two` | 86% of 8 | 0.43 | held |
+| 9440029 | ff039a3 | `race` | 60% of 8 | 0.57 | held |
+| 9440030 | ff039a3 | `world-far` | 35% of 8 | 1.97 | marked or refused 85, other 1, refused 85 |
+| 9440031 | ff039a3 | `five-old` | 50% of 8 | 0.05 | late updates 27, marked or refused 14,846, no outcome 964, other 16, refused 1,198 |
+| 9440032 | 55a8385 | `renewal` | 37% of 8 | 0.21 | held |
+| 9440033 | 55a8385 | `full-disk` | 84% of 8 | 0.57 | held |
+| 9440034 | 55a8385 | `forgers` | 80% of 8 | 0.89 | rule 4 2, rule 4, at a change 17 |
+| 9440035 | 55a8385 | `stranger` | 74% of 8 | 0.49 | late answers 34, late updates 156, lost queries 159 |
+| 9440036 | 55a8385 | `stampede` | 91% of 8 | 12.95 | late answers 3,006, late updates 84,181, lost queries 123, other 1 |
+| 9440037 | 55a8385 | `power` | 80% of 8 | 0.28 | rule 4, at a change 105 |
+| 9440038 | 55a8385 | `one-way` | 66% of 8 | 0.53 | rule 4 20, rule 4, at a change 1,266 |
+| 9440100 | 55a8385 | `settings` | 86% of 6 | 0.77 | held |
+| 9440101 | 55a8385 | `three-left` | 58% of 6 | 0.29 | late answers 65, rule 4 1, rule 4, at a change 387 |
+| 9440102 | 55a8385 | `replace` | 87% of 6 | 0.68 | held |
+| 9440103 | 55a8385 | `world-restart` | 86% of 6 | 1.17 | held |
+| 9440104 | 55a8385 | `bridges` | 82% of 6 | 0.57 | late answers 62, rule 4 13, rule 4, at a change 1,175 |
+| 9440105 | 55a8385 | `guard-handover` | 88% of 6 | 0.61 | held |
+| 9440106 | 55a8385 | `together` | 93% of 6 | 0.46 | held |
+| 9440107 | 55a8385 | `status` | 72% of 6 | 0.56 | held |

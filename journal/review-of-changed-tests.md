@@ -58,8 +58,6 @@ Another reviewer read what the second fixes of bugs 21, 26, 27, 29 and 51 change
 | The expected failures that became tests | As strict. That of bug 51 was replaced by a test of the voter, which is where the fix is. |
 | `signatures_on_expired_are_no_receipt_…`, `refusals_keep_their_numbers_and_codes` | As strict. |
 
-||||||| parent of aab0df8 (journal: a review of the later changes to the checkers)
-
 ## Later changes to the two checkers
 
 A reviewer who wrote none of them read these as of 112871e, and ran their controls.
@@ -69,7 +67,7 @@ A reviewer who wrote none of them read these as of 112871e, and ran their contro
 | 45c8ae6, the promise check: what is in doubt | **Stricter.** A refusal in an outage now needs an update under way that can change that answer. All that had to be served before still has to be, and guards are now held to it without EDNS too. The old and the new judge were run on one record (`still`, 9440003): the sites' excused refusals fell from 5,716 to 718, and the guards' from 1,257 to 247. No limit or load has changed for an earlier scenario. |
 | 45c8ae6: `still`, `settings`, `robbery`, `forgers` | New. `robbery` has two controls, and both worked: three sites' summands give the key, and the search finds a replica's keys in its memory. It looks only for a secret's own bytes in writable memory and files, so it would miss one that is kept in another form. |
 | 4138cce, `crates/check`: `ServedInOutage` | **Stricter.** It adds a check and removes the excuse for a failing disk in an outage. Its planted test passes, and has cases on both sides. Two things remain loose: a run may pass without one test of it, and while three disks fail every update that waits counts as in doubt. |
-| 0e8aac3, `crates/check`: `FINDING_ABSENT` | **Weaker.** Beyond two faults it excuses every refusal for 3 s after any site has fallen silent. The fix of bug 9 needs about 2.1 s of that, and only when the outage begins: a fourth site that fails in an outage needs none. It hides [bug 120](bug-120-dark-when-an-outage-begins.md), which the promise check still reports. |
+| 0e8aac3, `crates/check`: `FINDING_ABSENT` | **Weaker.** Beyond two faults it excuses every refusal for 3 s after any site has fallen silent. The fix of bug 9 needs about 2.1 s of that, and only when the outage begins: a fourth site that fails in an outage needs none. It hides [bug 120](bug-120-refusals-when-an-outage-begins.md), which the promise check still reports. |
 | The promise check's controls | Without fences it found 15,495 stale answers (9440001), and it found all four violations that `doctor` planted in 9440002. |
 
 ## Tests of 91a8ce8 that are gone
