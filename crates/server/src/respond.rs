@@ -325,8 +325,11 @@ impl<'a> Out<'a> {
                 self.fail(OptRcode::SERVFAIL, Some(reason))
             }
         };
-        let read_fenced =
-            fences.is_some_and(|set| reading.facts().iter().any(|it| set.contains(it)));
+        // A client takes this as our word for the proofs of all later versions.
+        let read_fenced = fences.is_some_and(|set| {
+            let whole = reading.with_all_hosts(snapshot.answerer(), snapshot, self.query);
+            whole.as_ref().unwrap_or(&reading).facts().iter().any(|it| set.contains(it))
+        });
         Answer { length, read_fenced, shows: reading.shows() }
     }
 

@@ -27,8 +27,28 @@ pub struct Reading<'a> {
 impl<'a> Reading<'a> {
     /// Answers `query` and notes what that reads. None if `leaves` lacks something.
     pub fn of(answerer: &Answerer, leaves: &'a impl Leaves, query: &Query) -> Option<Reading<'a>> {
-        let (read, facts, lacked) = Default::default();
-        let recorder = Recorder { leaves, read, facts, lacked, hosts: Cell::new(usize::MAX) };
+        Self::within(ROOM_FOR_HOSTS_BYTES, answerer, leaves, query)
+    }
+
+    /// If the proof had no room for some hosts, the reading that has them all. A later version's
+    /// proof may have room for them although none of this one's facts has changed.
+    pub fn with_all_hosts(
+        &self,
+        answerer: &Answerer,
+        leaves: &'a impl Leaves,
+        query: &Query,
+    ) -> Option<Reading<'a>> {
+        (self.hosts < usize::MAX).then(|| Self::within(usize::MAX, answerer, leaves, query))?
+    }
+
+    fn within(
+        room_bytes: usize,
+        answerer: &Answerer,
+        leaves: &'a impl Leaves,
+        query: &Query,
+    ) -> Option<Reading<'a>> {
+        let ((read, facts, lacked), hosts) = (Default::default(), Cell::new(usize::MAX));
+        let recorder = Recorder { leaves, read, facts, lacked, room_bytes, hosts };
         let mut reply = Reply::unwritten(query);
         answerer.answer(&recorder, &mut reply);
         let shows = reply.shows();
@@ -93,6 +113,7 @@ struct Recorder<'a, L> {
     read: RefCell<Vec<(&'a Key, &'a [u8])>>,
     facts: RefCell<Vec<Fact>>,
     lacked: Cell<bool>,
+    room_bytes: usize,
     hosts: Cell<usize>,
 }
 
@@ -120,7 +141,7 @@ impl<L: Leaves> Leaves for Recorder<'_, L> {
         read.sort_unstable_by_key(|(key, _)| *key);
         read.dedup_by_key(|(key, _)| *key);
         let bytes: usize = read.iter().map(|(_, value)| value.len() + PATH_BYTES).sum();
-        if bytes > ROOM_FOR_HOSTS_BYTES {
+        if bytes > self.room_bytes {
             self.hosts.set(self.hosts.get().min(index));
         }
         index < self.hosts.get()

@@ -8,7 +8,7 @@ mod updates;
 
 use crate::{
     black_hole::BlackHole,
-    origin,
+    name, origin,
     signing::{now_ms, zone_key},
     submit::sign,
 };
@@ -16,8 +16,9 @@ use domain::base::{Rtype, iana::Rcode};
 use septet_client::guard::{Excuse, Guard, Lie, Mode};
 use septet_server::{Fences, Response, Served, Unsealed, View, Wait};
 use septet_zone::{
-    Owner, Seal, Snapshot,
-    answer::{Query, Reply, Transport},
+    Fact, Owner, Seal, Snapshot,
+    answer::{Leaves, Query, Reply, Transport},
+    nsec3,
     proof::{Body, Evidence, Wants, Witness},
 };
 use stage::{Seen::*, *};
@@ -626,4 +627,50 @@ async fn no_type_or_name_in_a_query_gets_an_honest_site_accused() {
         }
     }
     assert_nobody_accused(&guard);
+}
+
+/// The proof of version 10 is too large for the address of `c.pen.quill.`. Version 11 makes room for
+/// it, though it changes no fact of the answer, and version 12 changes it. All three are saved.
+#[tokio::test]
+async fn no_old_address_is_passed_on_that_an_earlier_proof_had_no_room_for() {
+    let zone = |height, absent: &str| {
+        let mut records = String::new();
+        for (cut, count) in [("large.quill.", 220), ("big.quill.", 280 * usize::from(height == 10))]
+        {
+            records += &format!("{cut} 60 IN NS ns.example.\n{}", with_ds(cut, count));
+        }
+        for host in ["a.large.quill.", &format!("b.{absent}"), "c.pen.quill."] {
+            records += &format!("ink.quill. 60 IN NS {host}\n");
+        }
+        let address = if height < 12 { "192.0.2.11" } else { "192.0.2.12" };
+        records += &format!("pen.quill. 60 IN NS c.pen.quill.\nc.pen.quill. 60 IN A {address}\n");
+        version_of(&records, &Default::default(), height, &FIRST, |_| {})
+    };
+    let (hash, any) = (|owner: &str| nsec3::hash(name(owner).as_slice()), zone(10, "x.quill."));
+    let is_denied_by_big = |owner: &String| {
+        *any.snapshot.at_or_covering(&hash(owner)).unwrap().0 == hash("big.quill.")
+    };
+    let absent = (0..).map(|number| format!("x{number}.quill.")).find(is_denied_by_big).unwrap();
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    (1..=2).for_each(|site| stage.play(site, rewriting(zone(11, &absent), |_| {})));
+    let (big, pen) = (hash("big.quill."), hash("pen.quill."));
+    let fences = Fences::of(&[Fact::Records(big), Fact::Nsec3(big), Fact::Records(pen)]);
+    stage.show(3, View { fenced: 12, fences, ..leased(zone(10, &absent)) });
+
+    let address = async || {
+        let reply = exchange(&guard, &question("ink.quill.", Rtype::NS)).await;
+        reply.as_slice().windows(4).find(|it| it[..3] == [192, 0, 2]).map(|it| it[3])
+    };
+    let twelve = leased(zone(12, &absent));
+    let catch_up = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        stage.show(3, twelve.clone());
+    };
+    assert_ne!(tokio::join!(address(), catch_up).0, Some(11), "the address is stale");
+    for site in 1..=2 {
+        stage.show(site, twelve.clone());
+        stage.play(site, |_, _| None);
+    }
+    assert_eq!(address().await, Some(12));
 }
