@@ -23,5 +23,6 @@ Until a guard has a registrar's key, which takes the HTTP ports of three sites a
 
 **What is left.** A guard that cannot reach those ports never has the keys: `known_bug_45_without_the_registrars_keys_forgeries_hold_up_their_own_address`. Showing the keys at the DNS port would end that, and was not tried.
 And when the TCP port is full, a client loses a connection if its address has as many as any other. A stranger needs the client's own address for that, or more addresses than a worker has places: 1,625 with four workers and 10,000 descriptors.
+`known_bug_45_idle_connections_displace_one_of_their_own_address` shows the first.
 
-An attempt to break this fix found [bug 148](bug-148-updates-take-a-guards-room.md).
+An attempt to break this fix found [bug 148](bug-148-updates-take-a-guards-room.md) and [bug 163](bug-163-guard-keeps-a-removed-key.md).

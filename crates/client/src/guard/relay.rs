@@ -170,6 +170,9 @@ impl Relay {
             [Rcode::NOERROR, Rcode::NXDOMAIN, Rcode::YXDOMAIN, Rcode::NXRRSET, Rcode::YXRRSET];
         let familiar = &mut *lock(&self.familiar);
         if rcode == Rcode::NOTAUTH {
+            if let Source::Registrar(key) = source {
+                self.signers.doubt(key);
+            }
             // Connections that are in use stay open, so they must go on counting.
             familiar.retain(|it, (lane, _)| *it != source || Arc::strong_count(lane) > 1);
         } else if GENUINE.contains(&rcode) && !familiar.contains_key(&source) {

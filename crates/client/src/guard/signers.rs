@@ -34,6 +34,8 @@ pub(super) type PublicKey = [u8; 32];
 #[derive(Default)]
 pub(super) struct Signers {
     keys: Mutex<HashMap<Key, PublicKey>>,
+    /// Those of `keys` for which the sites have since said NOTAUTH.
+    refused: Mutex<HashSet<PublicKey>>,
     is_in_doubt: Notify,
     /// The newer updates, and the older.
     seen: Mutex<[HashSet<UpdateId>; 2]>,
@@ -47,9 +49,23 @@ impl Signers {
             let (cluster, (sender, listed)) = (cluster.clone(), oneshot::channel());
             let _thread = thread::Builder::new().spawn(move || sender.send(listed_keys(&cluster)));
             let listed = listed.await.unwrap_or_default();
-            lock(&self.keys).extend(listed);
+            self.renew(listed);
             sleep(REFRESH_GAP).await;
         }
+    }
+
+    /// Only a key that was refused is dropped, so sites that are silent or list too few do no harm.
+    fn renew(&self, listed: Vec<(Key, PublicKey)>) {
+        let refused = mem::take(&mut *lock(&self.refused));
+        let keys = &mut *lock(&self.keys);
+        keys.retain(|_, key| !refused.contains(key));
+        keys.extend(listed);
+    }
+
+    /// The key is dropped at the next fetch, unless the sites still list it.
+    pub fn doubt(&self, key: PublicKey) {
+        lock(&self.refused).insert(key);
+        self.is_in_doubt.notify_one();
     }
 
     pub fn count(&self) -> usize {

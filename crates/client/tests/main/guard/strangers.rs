@@ -21,6 +21,7 @@ use septet_client::{
 };
 use septet_zone::Validity;
 use std::{
+    mem::take,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -46,6 +47,23 @@ async fn idle_connections_neither_lock_the_port_nor_displace_another_address() {
     }
 }
 
+/// The stranger is behind the same address translation, or on the same machine.
+#[tokio::test]
+#[should_panic(expected = "the client's connection was closed")]
+async fn known_bug_45_idle_connections_displace_one_of_their_own_address() {
+    septet_server::make_room_for_files().unwrap();
+    let stage = Stage::new(&[1, 2, 3]);
+    let (guard, query) = (stage.guard(Mode::Fresh, &[1, 2, 3]).await, question(".", Rtype::NS));
+    let (mut earlier, mut idle) = (connect(&guard, 1).await, Vec::new());
+    exchange_on(&mut earlier, &query).await;
+    for _ in 0..septet_server::Limits::default().tcp_connections_per_source {
+        idle.push(connect(&guard, 1).await);
+    }
+    exchange_on(idle.last_mut().unwrap(), &query).await;
+    let _may_be_reset = earlier.write_all(&framed(&query)).await;
+    assert!(receive(&mut earlier).await.is_some(), "the client's connection was closed");
+}
+
 /// As a replica does, it rests after each forgery on a connection.
 /// The updates of `pair.` are saved only two at a time, and those of `ahead.` get no verdict.
 async fn serve(site: u8, mut stream: TcpStream, _open: Arc<()>) -> Option<()> {
@@ -62,7 +80,7 @@ async fn serve(site: u8, mut stream: TcpStream, _open: Arc<()>) -> Option<()> {
             };
             stream.write_all(&Voice::new(site, &FIRST, 1).reply(&first, SAVED)).await.ok()?;
         }
-        let is_forged = message.windows(6).any(|bytes| bytes == b"forger");
+        let is_forged = has_label(&message, "forger") || has_label(&message, "removed");
         let answer = if is_forged { (Rcode::NOTAUTH, 18, "") } else { SAVED };
         stream.write_all(&Voice::new(site, &FIRST, 1).reply(&message, answer)).await.ok()?;
         if is_forged {
@@ -75,19 +93,21 @@ fn has_label(message: &[u8], label: &str) -> bool {
     message.windows(label.len()).any(|bytes| bytes == label.as_bytes())
 }
 
-const REGISTRARS: [&str; 3] = ["r1.", "r2.", "pair."];
+/// The last is removed once the guard has fetched the keys.
+const REGISTRARS: [&str; 4] = ["r1.", "r2.", "pair.", "removed."];
 
 fn key_of(signer: &str) -> SigningKey {
     SigningKey::from_bytes(blake3::hash(signer.as_bytes()).as_bytes())
 }
 
 /// Two sites are hostile, and list the forger's key for every registrar, and many times.
-async fn list_keys(site: u8, mut stream: TcpStream) -> Option<()> {
+async fn list_keys(site: u8, mut stream: TcpStream, is_first: bool) -> Option<()> {
     let entry = |signer| {
         let key = key_of(if site <= 2 { "forger." } else { signer });
         (septet_ledger::account_key(&name(signer)), key.verifying_key().to_bytes())
     };
-    let body = borsh::to_vec(&REGISTRARS.map(entry).repeat(3)).unwrap();
+    let listed = REGISTRARS.len() - usize::from(!is_first && site > 2);
+    let body = borsh::to_vec(&REGISTRARS.map(entry)[..listed].repeat(3)).unwrap();
     let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len());
     let _request = stream.read(&mut [0; 4096]).await.ok()?;
     stream.write_all(&[head.as_bytes(), &body].concat()).await.ok()
@@ -108,10 +128,11 @@ async fn counted_guard(knows_keys: bool) -> (Guard, impl Fn() -> usize) {
         http_ports.push(if knows_keys { http_port } else { DEAD });
         let open = if site == 1 { first.clone() } else { Arc::new(()) };
         tokio::spawn(async move {
+            let mut is_first = true;
             loop {
                 tokio::select! {
                     Ok((stream, _)) = listener.accept() => tokio::spawn(serve(site, stream, open.clone())),
-                    Ok((stream, _)) = http.accept() => tokio::spawn(list_keys(site, stream)),
+                    Ok((stream, _)) = http.accept() => tokio::spawn(list_keys(site, stream, take(&mut is_first))),
                 };
             }
         });
@@ -202,21 +223,30 @@ async fn replays_from_16_true_addresses_leave_room_for_a_registrar() {
 
 #[tokio::test]
 async fn forgeries_do_not_hold_up_the_updates_of_their_own_address() {
-    an_update_passes_forgeries(true).await;
+    an_update_passes(&relaying_guard(true).await, ("r1.", "forger.")).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "the update has waited for every forgery")]
 async fn known_bug_45_without_the_registrars_keys_forgeries_hold_up_their_own_address() {
-    an_update_passes_forgeries(false).await;
+    an_update_passes(&relaying_guard(false).await, ("r1.", "forger.")).await;
 }
 
-async fn an_update_passes_forgeries(knows_keys: bool) {
-    let (guard, socket) =
-        (relaying_guard(knows_keys).await, UdpSocket::bind("127.0.0.1:0").await.unwrap());
-    let mut reply = [0; 512];
-    for author in ["forger."; 8].into_iter().chain(["r1."]) {
-        socket.send_to(&signed_as("r1.", author), guard.address()).await.unwrap();
+#[tokio::test]
+async fn a_key_that_the_sites_have_removed_holds_up_no_registrar() {
+    let guard = relaying_guard(true).await;
+    assert_eq!(exchange(&guard, &signed_by("removed.")).await.header().rcode(), Rcode::NOTAUTH);
+    // It fetches the keys once in ten seconds at most.
+    let has_dropped_it = async || guard.known_registrars() < REGISTRARS.len();
+    let _fails_below = timeout(Duration::from_secs(40), until("it is gone", has_dropped_it)).await;
+    an_update_passes(&guard, ("removed.", "removed.")).await;
+}
+
+/// Each of the forgeries has this signer and author.
+async fn an_update_passes(guard: &Guard, forgery: (&str, &str)) {
+    let (socket, mut reply) = (UdpSocket::bind("127.0.0.1:0").await.unwrap(), [0; 512]);
+    for (signer, author) in [forgery; 8].into_iter().chain([("r1.", "r1.")]) {
+        socket.send_to(&signed_as(signer, author), guard.address()).await.unwrap();
     }
     for _ in 0..8 {
         socket.recv(&mut reply).await.unwrap();
