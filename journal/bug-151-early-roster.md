@@ -1,13 +1,16 @@
-# Bug 151: an early roster ended a guard's answers for the rest of an outage
+# Bug 151: an early roster ends a guard's answers for the rest of an outage
 
-**How it showed.** It was found in an attempt to break the fix of [bug 64](bug-64-early-seal-raises-a-guards-floor.md), and shown on servers with set views. An outage begins just as a key period ends, and only a hostile site
-has the version with the next roster. It shows that to a guard, which then refused every query, though three honest sites served the version before.
+**This is open.** It is a refusal, and its fix gave a wrong answer.
 
-**Cause.** The guard counted only keys of the newest roster that it had seen, and the survivors still had their old ones.
+**How it shows.** It was found in an attempt to break the fix of [bug 64](bug-64-early-seal-raises-a-guards-floor.md), and shown on servers with set views. An outage begins just as a key period ends, and only a hostile site
+has the version with the next roster. It shows that to a guard, which then refuses every query, though three honest sites serve the version before.
 
-**Fix.** While fewer than f + 1 sites in reach have keys of the newest roster, the guard goes by an earlier one that f + 1 have. Under such keys it hears only the word that there is an outage, so every answer is marked, and both floors hold.
-That trusts no more than a guard that has just started: f + 1 keys of one roster include an honest site's.
+**Cause.** The guard counts only keys of the newest roster that it has seen, and the survivors still have their old ones.
 
-**Tests.** client: `an_early_roster_does_not_end_the_answers_in_an_outage`, which was seen to fail without the fix. `an_earlier_roster_counts_neither_beside_the_newest_nor_below_what_that_has_exposed` pins its limits.
+**What was tried.** While fewer than f + 1 sites in reach had keys of the newest roster, the guard went by an earlier one that f + 1 had, for marked answers only. That was [bug 152](bug-152-old-keys-outvote-a-later-roster.md), and it was undone.
+A narrower rule would not do. A guard that hears a later roster from two sites, and an outage from three with earlier keys, cannot tell whether the two are hostile, or whether the three are a thief and a site that is cut off.
+The survivors would have to take up their next keys, and that was not tried.
 
-**Cost.** In an outage, each probe checks one more signature. With three faults, as in [bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md), a guard that is cut off from the others and has seen only their roster can pass on a marked, stale answer where it refused.
+**Test.** client: `known_bug_151_an_early_roster_does_not_end_the_answers_in_an_outage`.
+
+**What protects you.** The sites themselves go on serving. A guard that is restarted with `--serve-stale` [forgets the roster](bug-162-restart-forgets-the-roster.md), until a site shows it again.

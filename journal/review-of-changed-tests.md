@@ -100,7 +100,6 @@ A second reviewer, who wrote none of those changes, read these and ran them. The
 | Three tests of the client and five loads of the lab that now send `unordered` | As strict, since that keeps their load as it was. But no load then meets the holding back, which hid [bug 102](bug-102-one-name-one-round.md). |
 | `a_connection_outside_the_rush_waits_behind_few_of_it` | **Weaker by accident.** Its limit now binds every wait, but with no queue for the rush it still passed 5 times in 15. *Since mended by a second test.* |
 | `racers_get_their_turns_…`, `no_attempt_in_a_race_of_400_…`, `only_the_refused_are_in_a_rush_…` | As strict for what is left. Their assertions on rests and seats went with those. In the first the thread is never idle, so only its count of turns can fail. |
-||||||| parent of 6aae057 (docs: what restored sites wait for, and how old a snapshot may be for a rejoin)
 
 ## The tests that changed with the finalizations and the loading site
 
@@ -113,10 +112,6 @@ A developer who did not write those changes ([bug 23](bug-23-restored-quorum.md)
 | `a_replica_that_has_rejoined_does_not_vote_for_a_block_in_the_next_epochs_first_view` | `…_does_not_vote_in_an_epoch_that_may_have_begun_before` | Stricter where the epoch may have begun before. Elsewhere it allows the first view, as the model does. |
 | `known_bug_48_a_step_of_9_mb_is_handed_out` | The same, expected to pass | As strict. |
 | `known_bug_71_a_restored_quorum_beside_a_sound_site_leaves_the_zone_dark` | `…_does_not_leave_the_zone_dark` | **Weaker than the bug required.** It asks for the saved name at all sites, but its disks are too young to show what was left of the bug. *Since mended by a second test.* |
-||||||| parent of 2503086 (journal: review the guard's changed tests, and say what would end its wait for the seal)
-
-||||||| parent of c29686a (journal: review the guard's changed tests, and say what would end its wait for the seal)
-
 
 ## The guard's tests, and those that the limits for proofs changed
 
@@ -146,12 +141,6 @@ Their reviewer wrote none of the changes, and ran the first five with the fixes 
 | `a_day_without_a_finalization_leaves_two_thousand_views_…` | **Weaker:** 5,000 views. That is the recorded cost of bug 43's fix. |
 | `known_bug_43_a_leader_can_use_up_…`, `two_hostile_sites_feign_no_outage_…` | The same. One was renamed, and the other lost a switch for more seeds. |
 | `no_leader_can_use_up_the_long_timeouts_…` (new) | Its scene with slow links passes without the fix. That with the slow disk fails. |
-||||||| parent of 505bb3e (model: excuse an old mark and old folders that come from two backups, and review the warden's tests)
-
-||||||| parent of b9034b4 (model: excuse an old mark and old folders that come from two backups, and review the warden's tests)
-
-||||||| parent of 339a8e2 (model: excuse an old mark and old folders that come from two backups, and review the warden's tests)
-
 
 ## The warden's tests
 
@@ -168,3 +157,13 @@ A reviewer who wrote none of them read what `d04560d`, `312fa98`, `41da3e3`, `19
 
 `survivors_answer_every_query_while_their_replicas_are_restarted` failed in five of nine runs on busy cores. It asked for a name that was being updated as the outage began, which the Rules refuse while that update is in doubt.
 It now asks for a name that was sealed before, and still allows no refusal and no loss. In one of five runs that asked for both, the writer's name was refused 3,862 times and the sealed one never.
+
+## The guard's tests that bugs 146 to 152 changed
+
+The first row was read by someone who did not write the change. The others have had no second reader.
+
+| Test | Verdict |
+|---|---|
+| The made-up sites of `strangers.rs`, which now count connections and can withhold a verdict | As strict. No existing scene meets either. No other existing test was changed for bugs 146 to 150. |
+| `an_early_roster_does_not_end_the_answers_in_an_outage` | Now `known_bug_151_…`, with the same scene, since [its fix was undone](bug-152-old-keys-outvote-a-later-roster.md). Its last assertion went with that fix. |
+| `an_earlier_roster_counts_neither_…` | The same assertions. It waits until the four are lost, since the three no longer count as in reach. |

@@ -163,6 +163,12 @@ impl RollbackDetector {
         self.read().memory.newest.as_ref().map(|newest| newest.agrees_with(sealed))
     }
 
+    /// Whether a later seal has named another roster, in this run or an earlier one.
+    pub(crate) fn knows_later_roster(&self, claim: &Claim) -> bool {
+        let newest = self.read().memory.newest.as_ref().map(|it| it.seal.claim);
+        newest.is_some_and(|it| it.height > claim.height && it.roster != claim.roster)
+    }
+
     /// The highest version that a quorum of sites has shown, in this run or an earlier one.
     pub fn stored_height(&self) -> u64 {
         self.read().memory.stored_height

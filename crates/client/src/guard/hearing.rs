@@ -76,8 +76,8 @@ impl Core {
             }
             _ => return Err(Lie::Malformed),
         };
-        // The line finds out why a key is not in force, and closes. In an outage it may not.
-        if !(self.is_in_force(heard.site, &heard.voting_key) || (marked && in_outage)) {
+        // The line finds out why a key is not in force, and closes.
+        if !self.is_in_force(heard.site, &heard.voting_key) {
             return Ok(None);
         }
         // An old seal alone is no lie: a site that cannot store or publish may keep its lease.
@@ -131,7 +131,10 @@ impl Core {
         }
         // A sealed roster is news from whomever it comes, once f+1 sites have shown its history.
         let is_remembered = self.rollbacks.is_remembered(&sealed);
-        if is_remembered.unwrap_or(self.serve_stale) && self.trust.wants(&sealed.seal) {
+        if is_remembered.unwrap_or(self.serve_stale)
+            && self.trust.wants(&sealed.seal)
+            && (self.serve_stale || !self.rollbacks.knows_later_roster(&sealed.seal.claim))
+        {
             self.trust
                 .offer(&SealedRoster { seal: sealed.seal, voting_keys: voting_keys.to_vec() });
         }

@@ -8,7 +8,7 @@ use super::{Core, Excuse, Lie, Mode, hearing::Testimony};
 use crate::{link::Backoff, trust::Vouched};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use domain::base::{MessageBuilder, Rtype};
-use septet_ledger::{Site, update::acknowledgment::SealedRoster};
+use septet_ledger::Site;
 use septet_server::{tls, uptime};
 use septet_zone::{
     answer::Query,
@@ -18,7 +18,7 @@ use std::{
     collections::HashMap,
     convert::Infallible,
     io,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 use tokio::{
@@ -108,8 +108,6 @@ struct State {
     /// The last probe brought no unmarked answer.
     is_stale: bool,
     served_probes: u64,
-    /// The roster of the version that the last probe found it serving in an outage, under its key in that.
-    outage_roster: Option<Arc<Vouched>>,
     /// The last unmarked proof of the SOA: the [`uptime`] when it was asked for, and its height.
     vouched: Option<(Duration, u64)>,
 }
@@ -157,10 +155,6 @@ impl Line {
             is_stale: state.is_stale,
             round_trip: state.round_trip.unwrap_or(SILENCE).max(silence),
         })
-    }
-
-    pub fn outage_roster(&self) -> Option<Arc<Vouched>> {
-        self.state().outage_roster.clone()
     }
 
     /// Whether a site that has no rank may only be changing its key.
@@ -335,9 +329,6 @@ impl Line {
                 if let Some(challenge) = challenge(core, &testimony) {
                     self.put(core, challenge, &query, &challenger, false);
                 }
-                let roster = outage_roster(core, &testimony);
-                let roster = roster.filter(|it| it.names(self.site, &heard.voting_key));
-                self.state().outage_roster = roster.map(Arc::new);
                 self.check_key(core, &heard.voting_key)?;
                 probed.notify_waiters();
                 self.tried.send_replace(true);
@@ -376,14 +367,11 @@ impl Line {
         }
     }
 
-    /// Fails if the key is of no use: a new connection may find the site's next key.
+    /// Fails if the key is not in force: a new connection may find the site's next key.
     fn check_key(&self, core: &Core, voting_key: &VotingKey) -> io::Result<()> {
         let Some(roster) = core.trust.newest() else { return Ok(()) };
         if roster.names(self.site, voting_key) {
             self.state().was_in_force = true;
-            return Ok(());
-        }
-        if self.outage_roster().is_some() {
             return Ok(());
         }
         // An honest site that is cut off keeps an old key for as long as that lasts.
@@ -393,13 +381,6 @@ impl Line {
         }
         Err(io::Error::other("its key is not the one that the roster has for it"))
     }
-}
-
-fn outage_roster(core: &Core, testimony: &Testimony) -> Option<Vouched> {
-    let is_outage = testimony.is_marked && testimony.word.is_some();
-    let proof = testimony.proof.as_ref().filter(|_| is_outage)?;
-    let sealed = SealedRoster { seal: proof.seal().clone(), voting_keys: proof.roster()?.to_vec() };
-    Vouched::new(sealed, &core.trust.origin, &core.trust.key)
 }
 
 /// Asks a site whose unmarked seal is old for a version that exists. One that only lags will wait,

@@ -84,22 +84,8 @@ impl Worker {
         }
     }
 
-    /// Whose words count. That is the newest roster, unless an outage has caught f+1 sites in an
-    /// earlier key period and fewer are in the newest. Under such keys only marked words are heard.
-    fn roster(&self) -> Option<Arc<Vouched>> {
-        let newest = self.core.trust.newest()?;
-        let has_enough = |roster: &Vouched| {
-            let now = Instant::now();
-            let named = self.lines.iter().filter_map(|line| line.rank(&self.core, roster, now));
-            named.count() >= roster.threshold()
-        };
-        let earlier =
-            self.lines.iter().filter_map(Line::outage_roster).find(|roster| has_enough(roster));
-        Some(earlier.filter(|_| !has_enough(&newest)).unwrap_or(newest))
-    }
-
     pub fn reaches(&self, site: Site) -> bool {
-        let roster = self.roster();
+        let roster = self.core.trust.newest();
         let rank = roster.and_then(|r| self.line(site).rank(&self.core, &r, Instant::now()));
         rank.is_some_and(|rank| !rank.is_silent)
     }
@@ -285,7 +271,7 @@ impl Worker {
         let (mut hedge_at, mut laggards) = (began + hedge_gap, None::<Vec<Site>>);
         let (deadline, mut is_hedged) = (began + DEADLINE, false);
         loop {
-            let roster = self.roster()?;
+            let roster = core.trust.newest()?;
             if let Some(finding) = inquiry.fresh(&roster) {
                 laggards.into_iter().flatten().for_each(|site| self.demote(site));
                 return Some(finding);
