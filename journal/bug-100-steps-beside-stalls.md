@@ -21,3 +21,8 @@ If blocks come over 15 s apart during a step back, updates wait until one or the
 
 **What remains** belongs to bugs [27](bug-27-expired-takes-effect.md#what-remains) and [26](bug-26-valid-update-refused.md#what-remains): the log needs three honest uptimes to compare. It lacks them until five sites have led after a power cut,
 or if three honest sites have been rebooted or replaced since they last led. A step at that moment counts as a wrong clock on the return from a power cut.
+Two liars can draw the first moment out for as long as an honest site stays away. `known_bug_100_a_step_forward_within_five_blocks_of_a_power_cut_is_believed` shows it.
+The log cannot believe fewer than five sites, since two may lie and two may have been rebooted during a step. It could leave out a further jump that sites have run through since. That was not reached.
+
+`known_bug_100_two_liars_hide_a_stall_in_a_step_back_beside_three_sites_that_were_replaced` shows the second. Rebooted sites cannot know of the stall, and two that report one may be the liars.
+Replaced ones could know, from their wardens. That was not reached either.

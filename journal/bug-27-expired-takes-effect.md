@@ -25,7 +25,7 @@ Nothing is executed that has expired by the log's date or by the *presumed date*
 | The earliest date | The last date that people gave, carried on at 63/64 of the uptimes | The start of signatures |
 
 **A jump forward is time that has passed, unless three sites refute it.** A site refutes it if its machine has not been rebooted since it last led, and its uptime has not gone on by that much.
-One of the three is honest, so two leaders cannot hide a power cut. The jump goes into the reckoned date once five sites have led without refuting it, so two cannot pass a step off as one.
+One of the three is honest, so two leaders cannot hide a power cut, save as in [bug 138](bug-138-power-cut-hidden.md). The jump goes into the reckoned date once five sites have led without refuting it, so two cannot pass a step off as one.
 `ledger/src/reckoning.rs` has this.
 
 **A stall that the date hides stops execution.** The log learns of a stall from the third site's uptime. Until then a site whose own uptime shows it proposes only empty blocks, and votes only for
@@ -48,7 +48,7 @@ cuts, stalls and steps beside two liars. The voters' part is in `after_a_stall_t
 ## The cost
 
 - If the clocks come back ahead from a power cut, and are then set right, the log sees just what it sees in a step back. Updates then get SERVFAIL until the operators order `take-date-back`, as status tells them to,
-  or until the true date has caught up. The same holds if five machines are rebooted together during a step forward, or if the clocks move ahead during a stall by less than a 32nd of it.
+  or until the true date has caught up. The same holds if five machines are rebooted together during a step forward, or three beside two liars, or if the clocks move ahead during a stall by less than a 32nd of it.
   The simulator's operators give that order in just these cases. With right clocks nothing waits.
 - After a step forward of one or two blocks, updates wait until three sites have led.
 - `septet operator propose take-date-back` needs to reach three sites. Approving it needs no network.

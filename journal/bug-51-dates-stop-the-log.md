@@ -6,7 +6,7 @@ sites moved to machines with longer uptimes, or one beside two liars, the log ex
 **The causes.** A leader took the first four orders of its pool, which they leave only in a finalized block. The ledger compared uptimes of different machines. Voters judged a block's date before any uptime had told the log of the stall.
 
 **The fixes.** An unused order that allows the site's date goes first, and such orders have room of their own in the pool. A block names the boot from which its
-leader's uptime counts, and uptimes of two boots are not compared. An uptime that would make its own block's date a day too early is ignored in any case.
+leader's uptime counts, and uptimes of two boots are not compared. An uptime that would make its own block's date a day too early is ignored in any case, and since [bug 139](bug-139-step-back-of-over-a-day.md) a site with such an uptime does not vote for that date.
 
 A site needs no confirmation for a date that its own uptime since its last block bears out, to within ten minutes. A confirmation is also what stops sites that were restored from old snapshots, so the site must have been awake
 all the while. Its warden and its replica look at the uptime every few seconds, and a gap of five minutes, a stop of the site or [a change of its folders](bug-112-awake-through-a-restore.md) begins that count anew. The warden passes it to each replica that it starts.

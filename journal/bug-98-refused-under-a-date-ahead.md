@@ -9,7 +9,8 @@ the operators have not admitted yet, and gets NOTAUTH. The operators take the da
 that are valid at none that the log had before it. One function decides both. With right dates this is the old rule. A key that was admitted under the wrong date now also works as soon as that is taken back.
 
 **The tests.** `an_update_that_was_refused_under_a_date_ahead_is_not_saved_when_that_date_comes` plays the scene that was an expected failure before.
-`under_a_date_ahead_an_update_of_an_unknown_key_is_not_refused_and_is_saved_afterwards` and `a_successor_knows_the_dates_that_its_predecessor_had` cover the rest, and were not run without the fix. None of it was played on real processes.
+`under_a_date_ahead_an_update_of_an_unknown_key_is_not_refused_and_is_saved_afterwards` and `a_successor_knows_the_dates_that_its_predecessor_had` cover the rest, and a reviewer saw both fail without the fix. None of it was played on real processes.
+The same reviewer found bugs [101](bug-101-refused-after-a-wrong-date.md) and [140](bug-140-gap-reopened.md) in it.
 
 **The cost.** The clock, the accounts and a successor's genesis file have other formats. A forgery that expired before the founding gets SERVFAIL and no refusal.
 

@@ -70,6 +70,18 @@ A reviewer who wrote none of them read these as of 112871e, and ran their contro
 | 0e8aac3, `crates/check`: `FINDING_ABSENT` | **Weaker.** Beyond two faults it excuses every refusal for 3 s after any site has fallen silent. The fix of bug 9 needs about 2.1 s of that, and only when the outage begins: a fourth site that fails in an outage needs none. It hides [bug 120](bug-120-refusals-when-an-outage-begins.md), which the promise check still reports. |
 | The promise check's controls | Without fences it found 15,495 stale answers (9440001), and it found all four violations that `doctor` planted in 9440002. |
 
+A third reviewer read the changes that came with bugs 98 to 100.
+
+| Test | Verdict |
+|---|---|
+| `after_a_long_stop_five_administrators_…` | As strict. It waits for two refusals in place of one, and no longer for that of a site which may be the paused view's leader. |
+| `an_order_to_take_the_date_back_ages_…` | As strict on expired updates. The order is now required to wait for the step's end, which is the recorded cost of bug 99. |
+| `known_bug_21_…` | It tries six seconds, since the floor has gaps. It shows the same failure. |
+| `a_key_that_is_changed_under_a_date_ahead_…` | Stricter: the update must be saved. It is signed a minute later than before, so that it is not older than its key. |
+| `known_bug_98_…`, which became a test, and `a_whole_history_is_pinned` | Stricter, and as strict. |
+| The simulator's seeds for dates | **Weaker than the cost required.** Operators stood ready after steps back too, and when too few clocks were wrong to move the log. *Since mended: only if a quorum may have voted for a date ahead.* |
+| `two_leaders_can_neither_hide_a_power_cut_…` | Unchanged, but its leaders come strictly in turn, which hid [bug 138](bug-138-power-cut-hidden.md). |
+
 ## Tests of 91a8ce8 that are gone
 
 Each of the twelve has a successor.

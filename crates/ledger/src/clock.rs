@@ -110,8 +110,18 @@ impl Clock {
     pub fn dates_had(&self) -> Spans {
         match self.expected_ms {
             0 => self.earlier_dates,
-            _ => self.earlier_dates.with(unix_time(self.given_ms), self.last_date_had_s()),
+            _ => {
+                // If a gap must be closed to make room, it stays the same one while this span grows.
+                let given_s = unix_time(self.given_ms);
+                self.earlier_dates.with(given_s, given_s).with(given_s, self.last_date_had_s())
+            }
         }
+    }
+
+    /// Whether the log had a date of `validity` too early, and was then taken back to before it.
+    pub fn has_taken_back(&self, validity: Validity) -> bool {
+        let from_s = validity.inception.max(unix_time(self.given_ms));
+        self.earlier_dates.touch(from_s, validity.expiration)
     }
 
     /// The end of the span among them that is still growing.
@@ -128,6 +138,28 @@ impl Clock {
         } else {
             DateRange::TooLate
         }
+    }
+
+    /// As [`Self::range_of`], for a site that would make the block `own`. The expected date stands
+    /// still with the log, so clocks that are over a day behind come within a day of it in the end.
+    /// That site's uptime shows it, but the log would take such an uptime for false.
+    pub fn range_by_leader(&self, own: &Block) -> DateRange {
+        let is_beyond = |last: Reading| {
+            let steady_ms = last.steady_ms.saturating_add(last.elapsed_ms(own).unwrap_or(0));
+            steady_ms > self.most_steady_ms(own)
+        };
+        // Where boots have no names, that uptime may be another machine's.
+        let has_missed = own.boot_id != 0 && self.has_missed_stall(own);
+        match has_missed && self.reading(own.leader).is_some_and(is_beyond) {
+            true => DateRange::TooEarly,
+            false => self.range_of(own.time_ms),
+        }
+    }
+
+    /// Voters refuse a date that is over a day early. So an uptime is false if it puts the steady
+    /// time beyond this, which would make the date of its own `block` that early.
+    fn most_steady_ms(&self, block: &Block) -> u64 {
+        self.steady_ms + (block.time_ms + MAX_DATE_STEP_MS).saturating_sub(self.expected_ms)
     }
 
     /// The reckoned date, or that of a jump which may be a power cut. Nothing that has expired by it
@@ -186,7 +218,8 @@ impl Clock {
         } else {
             let last = self.reading(block.leader);
             let latest_ms = last.and_then(|last| {
-                Some(Reckoning::latest_after(last.date_ms, last.elapsed_ms(block)?))
+                let elapsed_ms = last.elapsed_ms(block)?;
+                Some([last.date_ms, last.log_ms].map(|ms| Reckoning::latest_after(ms, elapsed_ms)))
             });
             self.read_uptime(block);
             // Not from the parent's date, or leaders could add to it by going back and forth.
@@ -262,10 +295,7 @@ impl Clock {
     /// Carries the leader's reading on by its uptime.
     fn read_uptime(&mut self, block: &Block) {
         let (mut steady_ms, mut date_ms) = (self.steady_ms, self.reckoning.date_ms);
-        // Voters refuse a date that is over a day early. So an uptime that would make this block's
-        // date that early is false.
-        let most_ms =
-            steady_ms + (block.time_ms + MAX_DATE_STEP_MS).saturating_sub(self.expected_ms);
+        let most_ms = self.most_steady_ms(block);
         let (reckoned_ms, log_ms) = (date_ms, block.time_ms);
         let Some(reading) = self.reading_of(block.leader) else { return };
         if let Some(last @ Reading { uptime_ms: before_ms, boot_id, is_void: false, .. }) = *reading
@@ -586,6 +616,133 @@ mod tests {
                 );
             }
         }
+    }
+
+    /// Site 1 ran through the cut, and leads twice before site 5 is back. Sites 6 and 7 deny the cut,
+    /// and may stall the log meanwhile.
+    #[test]
+    fn two_leaders_cannot_hide_a_power_cut_while_a_site_is_late() {
+        for (has_had_handover, stall_ms) in [(false, 0), (true, 0), (false, 60_000)] {
+            let mut sites = Sites::new();
+            if has_had_handover {
+                sites.clock.forget_uptime(1);
+            }
+            let booted_ms = sites.booted_ms[1];
+            sites.cut_power(2 * HOUR_MS as u64, 5);
+            (sites.booted_ms[1], sites.boot_ids[1]) = (booted_ms, 0);
+            sites.booted_ms[6..].iter_mut().for_each(|ms| *ms += 2 * HOUR_MS as u64);
+            for _ in 0..3 {
+                [1, 2, 3, 4, 6, 7].into_iter().for_each(|site| sites.lead(site, 0));
+                sites.true_ms += stall_ms;
+            }
+            sites.run(1, 0);
+            sites.run(1, -HOUR_MS);
+            assert!(sites.reckons_right(), "what has expired takes effect");
+        }
+    }
+
+    /// Site 1 was rebooted in the first stall, and has led only once, before the log knew of that.
+    #[test]
+    #[should_panic(expected = "what has expired takes effect")]
+    fn known_bug_138_two_leaders_hide_a_power_cut_that_comes_within_a_round_of_a_stall() {
+        let mut sites = Sites::new();
+        sites.cut_power(HOUR_MS as u64, 1);
+        (1..=5).for_each(|site| sites.lead(site, 0));
+        let booted_ms = sites.booted_ms[1];
+        sites.cut_power(HOUR_MS as u64, 5);
+        (sites.booted_ms[1], sites.boot_ids[1]) = (booted_ms, 1);
+        sites.booted_ms[6..].iter_mut().for_each(|ms| *ms += 2 * HOUR_MS as u64);
+        [6, 7].into_iter().for_each(|site| sites.lead(site, 0));
+        sites.run(1, 0);
+        sites.run(1, -HOUR_MS);
+        assert!(sites.reckons_right(), "what has expired takes effect");
+    }
+
+    /// After each stall or power cut leaders come in any order, and one honest site may be late.
+    /// Sites 6 and 7 say what they like of their uptimes and boots.
+    #[test]
+    fn while_the_clocks_are_right_two_leaders_pass_no_stall_or_power_cut_off_as_a_step() {
+        for seed in 0..20_000 {
+            let (mut sites, mut rng) = (Sites::unfounded(), ChaCha8Rng::seed_from_u64(seed));
+            let mut draw = |below: u64| rng.next_u64() % below;
+            let lie = draw(4);
+            for _ in 0..4 {
+                (1..=7).chain(1..=7).for_each(|site| sites.lead(site, 0));
+                sites.clock.forget_uptime(draw(8) as Site);
+                let size_ms = 60_000 + [draw(200_000), draw(3 * HOUR_MS as u64)][draw(2) as usize];
+                sites.cut_power(size_ms, draw(6) as usize);
+                let late = draw(6) as Site;
+                let leaders = Vec::from_iter((0..draw(30)).map(|_| 1 + draw(7) as Site));
+                for leader in leaders.into_iter().filter(|site| *site != late) {
+                    let (at, mut error_ms) = (usize::from(leader), 0);
+                    sites.true_ms += 300;
+                    if leader >= 6 {
+                        error_ms = [-10_000, 10_000][draw(2) as usize];
+                        match if lie == 3 { draw(3) } else { lie } {
+                            0 => sites.boot_ids[at] += 1,
+                            1 => sites.booted_ms[at] = sites.true_ms,
+                            _ => sites.booted_ms[at] -= draw(5 * HOUR_MS as u64),
+                        }
+                    }
+                    sites.lead(leader, error_ms);
+                    let knows = |site| sites.clock.has_missed_stall(&sites.block_of(site, -10_000));
+                    assert!(!(1..=5).any(knows), "seed {seed}: updates wait");
+                    let off_ms = sites.clock.presumed_ms().abs_diff(sites.true_ms);
+                    assert!(off_ms <= MAX_JITTER_MS && !sites.is_ahead(), "seed {seed}: {off_ms}");
+                }
+            }
+        }
+    }
+
+    /// Whether the log would now execute a block, by the votes of the liars 6 and 7 and three others.
+    fn has_votes(sites: &Sites, error_ms: i64) -> bool {
+        let knows = |site| sites.clock.has_missed_stall(&sites.block_of(site, error_ms));
+        (1..=5).filter(|site| !knows(*site)).count() >= 3
+    }
+
+    /// The log then sees just what it sees if the clocks have come back ahead.
+    #[test]
+    #[should_panic(expected = "valid updates wait for an order")]
+    fn known_bug_100_a_step_forward_within_five_blocks_of_a_power_cut_is_believed() {
+        let mut sites = Sites::new();
+        sites.cut_power(HOUR_MS as u64, 7);
+        (1..=4).for_each(|site| sites.lead(site, 0));
+        (5..=7).chain(1..=7).for_each(|site| sites.lead(site, HOUR_MS));
+        sites.run(1, 0);
+        assert!(sites.reckons_right(), "valid updates wait for an order");
+    }
+
+    /// The log stands still for an hour, and the clocks are stepped back by as much.
+    #[test]
+    #[should_panic(expected = "what has expired takes effect")]
+    fn known_bug_100_two_liars_hide_a_stall_in_a_step_back_beside_three_sites_that_were_replaced() {
+        let mut sites = Sites::new();
+        sites.true_ms += HOUR_MS as u64;
+        (1..=2).for_each(|site| sites.clock.forget_uptime(site));
+        assert!(!has_votes(&sites, -HOUR_MS), "two are enough");
+        sites.clock.forget_uptime(3);
+        if has_votes(&sites, -HOUR_MS) {
+            sites.booted_ms[6] += HOUR_MS as u64;
+            sites.lead(6, -HOUR_MS);
+            assert!(sites.reckons_right(), "what has expired takes effect");
+        }
+    }
+
+    /// Six stops have each needed a confirmation, and two dates that were ahead were taken back.
+    #[test]
+    fn no_date_that_the_log_has_had_is_forgotten_when_there_are_too_many_spans() {
+        let mut sites = Sites::new();
+        let (now_s, mut earlier) = (unix_time(sites.true_ms), Spans::default());
+        for first_s in (1..=6).map(|k| now_s - k * 1_000_000).chain([now_s + 9_000, now_s + 15_000])
+        {
+            earlier = earlier.with(first_s, first_s + 10);
+        }
+        sites.clock.earlier_dates = earlier;
+        sites.clock.given_ms = sites.true_ms;
+        let has_had = |sites: &Sites| sites.clock.dates_had().touch(now_s + 12_000, now_s + 12_000);
+        assert!(has_had(&sites), "the narrowest gap is closed");
+        sites.run(2, 0);
+        assert!(has_had(&sites), "a new key takes what was refused");
     }
 
     #[test]

@@ -48,6 +48,8 @@ struct Inquiry {
     refuters: u16,
     /// Those that have rebooted. They cannot know what they missed, whatever they say later.
     rebooted: u16,
+    /// The sites whose uptimes bore out the date of their last block, even before the last jump.
+    agreed: u16,
     is_refuted: bool,
 }
 
@@ -56,8 +58,9 @@ pub(crate) struct Evidence {
     pub leader: Site,
     /// Its date.
     pub log_ms: u64,
-    /// The latest date that its leader's uptime allows, if that machine has run since it last led.
-    pub latest_ms: Option<u64>,
+    /// The latest date that its leader's uptime allows, if that machine has run since it last led:
+    /// counted from that site's reading, and from the date of its block then.
+    pub latest_ms: Option<[u64; 2]>,
     /// What f + 1 sites have reached by their own uptimes, if so many have led.
     pub reached_ms: Option<u64>,
     /// The steady time before it, and after it.
@@ -161,10 +164,16 @@ impl Reckoning {
         }
         (inquiry.peak_ms, inquiry.last_ms) = (inquiry.peak_ms.max(log_ms), log_ms);
         inquiry.heard |= site;
+        // A site that has borne out one block's date counts on from that. Its reading may lack some
+        // of the stall, and would refute it at the next turn.
+        let has_agreed = inquiry.agreed & site != 0;
+        let latest_ms =
+            latest_ms.map(|[read_ms, led_ms]| read_ms.max(if has_agreed { led_ms } else { 0 }));
+        inquiry.agreed &= !site;
         // However long a stall is, a step that was refuted before it stays so.
         match latest_ms.map(|latest_ms| latest_ms < inquiry.peak_ms || self.lead_ms > 0) {
             Some(true) => inquiry.refuters |= site,
-            Some(false) => {}
+            Some(false) => inquiry.agreed |= site,
             None => inquiry.rebooted |= site,
         }
         inquiry.refuters &= !inquiry.rebooted;

@@ -120,7 +120,14 @@ impl Shared {
     /// date](Clock::has_missed_stall). It then votes only for blocks that sign and execute nothing.
     fn knows_of_missed_stall(&self, time_ms: u64) -> bool {
         let own = self.own_block(time_ms);
+        // A date that is too early gets its vote only with an order, which must not be held back.
         self.head.with(|head| head.progress.clock.has_missed_stall(&own))
+            && self.range_of(time_ms) == DateRange::Plausible
+    }
+
+    fn range_of(&self, date_ms: u64) -> DateRange {
+        let own = self.own_block(date_ms);
+        self.head.with(|head| head.progress.clock.range_by_leader(&own))
     }
 
     /// An empty one, as this replica would make it now.
@@ -176,7 +183,7 @@ impl Shared {
     /// Whether the log may move to `date_ms` with a block that carries `mandates`.
     fn may_follow(&self, date_ms: u64, mandates: &[Mandate]) -> bool {
         let clock = self.head.with(|head| head.progress.clock);
-        match clock.range_of(date_ms) {
+        match self.range_of(date_ms) {
             DateRange::Plausible => true,
             DateRange::TooLate => {
                 let allows = |it: &Confirmation| it.allows(&clock, date_ms, self.uptime_ms());
@@ -250,7 +257,7 @@ impl Shared {
         let last_new_block = *self.dates.last_new_block.lock();
         let is_moving = last_new_block.is_some_and(|(_, at)| self.uptime_ms() < at + STILL_MS);
         let is_skewed = self.skew_ms().is_some_and(|ms| ms.unsigned_abs() > MAX_CLOCK_SKEW_MS);
-        match self.head.with(|head| head.progress.clock.range_of(date_ms)) {
+        match self.range_of(date_ms) {
             DateRange::TooEarly if !is_moving => Some(CannotVote::DateBehindLog),
             DateRange::TooLate if !is_moving => {
                 (!self.may_follow(date_ms, &[])).then_some(CannotVote::DateUnconfirmed)
@@ -425,6 +432,41 @@ mod tests {
             assert!(accepts(Block { leader: 1, ..own.clone() }));
             assert_eq!(accepts(Block { leader: 1, updates, ..own.clone() }), stall_ms == 0);
             assert_eq!(accepts(Block { leader: 1, uptime_ms: DAY_MS, ..own }), stall_ms == 0);
+        }
+    }
+
+    /// The clocks were stepped back, and the log has stood still for the two hours since.
+    #[test]
+    fn clocks_that_are_over_a_day_behind_need_an_order_however_long_the_log_has_waited() {
+        const HOUR_MS: u64 = 3_600_000;
+        for step_ms in [23 * HOUR_MS, 25 * HOUR_MS] {
+            let uptime = Duration::from_millis(DAY_MS + 2 * HOUR_MS);
+            let (shared, mut log) = (crate::Replica::for_test_at(0, uptime).shared, Log::new(1, 1));
+            let date_ms = shared.date_ms();
+            log.time_ms = date_ms + step_ms - 2 * HOUR_MS;
+            log.make_key();
+            for leader in 1..=7 {
+                log.append(|it| {
+                    (it.leader, it.uptime_ms, it.boot_id, it.sign_more) = (leader, DAY_MS, 1, true)
+                });
+                log.time_ms += 2_000 * u64::from(leader == 6);
+            }
+            shared.head.set(crate::shared::Head::of(log.state()));
+            shared.sealed.set(Some(log.versions.last().unwrap().0.clone().into()));
+            shared.dates.boot_id.get_or_init(|| 1);
+
+            let (own, is_beyond) = (shared.own_block(date_ms), step_ms > DAY_MS);
+            assert_eq!(shared.accepts_date(&own, log.time_ms), !is_beyond, "the stall is lost");
+            assert_eq!(shared.date_objection(), is_beyond.then_some(CannotVote::DateBehindLog));
+
+            let parent_ms = std::mem::replace(&mut log.time_ms, date_ms);
+            let mut order = log.take_date_back();
+            order.proposal.cluster = shared.cluster.id;
+            septet_ledger::testing::approve(&mut order);
+            let mut ordering = Block { mandates: vec![order], ..own };
+            shared.stamp(&mut ordering, parent_ms);
+            assert!(shared.accepts_date(&ordering, parent_ms));
+            assert_eq!(ordering.is_idle(), !is_beyond);
         }
     }
 

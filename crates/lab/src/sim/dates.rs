@@ -129,12 +129,14 @@ async fn step_clocks(blow: &mut Blow<'_>) {
     let faulty = world.sites().filter(|site| sites.contains(site) || is_hostile(*site)).count();
     world.stop.is_beyond_f.set(faulty > world.setup.cluster.faults());
     let mut unaware = BTreeSet::from_iter(world.sites().filter(|site| is_hostile(*site)));
+    let mut was_ahead = false;
     for count in 1..=blow.dice.random_range(1..=3) {
         let error_ms = if blow.dice.random() { count * step_ms } else { draw_error_ms(blow) };
         let is_long = blow.dice.random_ratio(1, 30);
         let length = if is_long { LONG_STEP } else { 2 * blow.length() };
         tracing::info!(?sites, error_ms, ?length, "fault: the date is wrong");
         set_clocks(blow, &sites, error_ms);
+        was_ahead |= can_put_log_ahead(world, &sites, error_ms);
         world.time.sleep(length / 2).await;
         let (soon, others) = (world.time.now() + length / 4, blow.some_sites());
         match blow.dice.random_range(0..5) {
@@ -149,7 +151,14 @@ async fn step_clocks(blow: &mut Blow<'_>) {
         world.time.sleep(length / 2).await;
     }
     set_clocks(blow, &sites, 0);
-    world.stop.may_need_order.set(unaware.len() >= world.setup.cluster.quorum());
+    world.stop.may_need_order.set(was_ahead && unaware.len() >= world.setup.cluster.quorum());
+}
+
+/// Whether a quorum may vote for a date ahead, if the clocks of `sites` have this error.
+fn can_put_log_ahead(world: &World, sites: &[Site], error_ms: i64) -> bool {
+    let is_hostile = |site| world.warden(site).incarnation().is_compromised.get();
+    let voters = world.sites().filter(|site| sites.contains(site) || is_hostile(*site));
+    error_ms > 0 && voters.count() >= world.setup.cluster.quorum()
 }
 
 /// Ends all processes, and lets `length` pass at once. The writers pause until they are told to go on.
@@ -184,11 +193,13 @@ async fn stop_all(blow: &mut Blow<'_>) -> Result<(), Violation> {
         let (sites, error_ms) = (blow.some_sites(), draw_error_ms(blow).abs());
         tracing::info!(?sites, error_ms, "fault: the date is wrong");
         set_clocks(blow, &sites, error_ms);
+        let was_ahead = can_put_log_ahead(world, &sites, error_ms);
         world.time.sleep(2 * blow.length()).await;
         set_clocks(blow, &sites, 0);
         // Uptimes that ran through the stop refute a step unless it is within their own error.
         let is_within_error = error_ms < length.as_millis() as i64 / 32 + 60_000;
-        world.stop.may_need_order.set(!matches!(crash, Crash::Kill) || is_within_error);
+        let is_believed = !matches!(crash, Crash::Kill) || is_within_error;
+        world.stop.may_need_order.set(was_ahead && is_believed);
     }
     world.time.sleep(Duration::from_secs(2)).await;
     let newest_ms = world.sites().filter_map(|site| stored_date_ms(world, site)).max();

@@ -99,10 +99,13 @@ pub fn judge_under_earlier_key(
 /// The answer to an update that is valid at a date which the log had before the key of `account`.
 /// Nothing is refused for a date that has turned out to be wrong, or that may be.
 pub fn judge_before_key(exposed: &State, account: &Account, request: &Request) -> Answer {
-    let to_come_s = exposed.progress.clock.last_date_had_s().saturating_add(1);
+    let (clock, validity) = (&exposed.progress.clock, request.validity());
+    let to_come_s = clock.last_date_had_s().saturating_add(1);
     if exposed.progress.doubts_validity_of(request) {
         Err(Unknown::DateInDoubt)
-    } else if account.dates_before_key.touch(to_come_s, request.validity().expiration) {
+    } else if clock.has_taken_back(validity)
+        || account.dates_before_key.touch(to_come_s, validity.expiration)
+    {
         Err(Unknown::DateUsedUp)
     } else {
         Ok(Err(Refusal::BeforeKey))

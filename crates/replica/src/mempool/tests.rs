@@ -603,6 +603,36 @@ fn an_update_that_was_refused_under_a_date_ahead_is_not_saved_when_that_date_com
     assert_eq!(answer_under_new_key(&mut log), Some(Ok(Ok(()))));
 }
 
+/// Stock `nsupdate` dates its signatures five minutes back.
+#[test]
+fn an_update_that_begins_at_a_wrong_date_which_has_just_passed_is_not_refused() {
+    let (mut log, _, ahead_ms) = after_a_wrong_date_and_a_new_key();
+    log.idle(ahead_ms + 3_400_000 - log.time_ms);
+    let update = signed_again(&padded(&log, (1, 1), 600, 0), &site_key(1));
+    for _ in 0..30 {
+        assert_eq!(answer_of(&log, &update), Some(Err(Unknown::DateUsedUp)));
+        log.idle(20_000);
+    }
+}
+
+/// The clocks are an hour ahead for two minutes, and its sender does not give up.
+#[test]
+#[should_panic(expected = "it never gets an outcome")]
+fn known_bug_121_an_update_that_expires_during_a_step_never_gets_an_outcome() {
+    let mut log = Log::serving(1, 1);
+    let update = ordinary(&log, 1, 0);
+    for error_ms in [3_600_000, 0] {
+        for leader in (1..=7).cycle().take(14) {
+            log.time_ms += 9_000;
+            log.append(|block| {
+                (block.leader, block.time_ms) = (leader, block.time_ms + error_ms);
+                block.updates.push(update.clone());
+            });
+        }
+    }
+    assert!(matches!(answer_of(&log, &update), Some(Ok(_))), "it never gets an outcome");
+}
+
 /// Its updates then look just like those that may have been refused.
 #[test]
 #[should_panic(expected = "the key is shut out")]

@@ -123,6 +123,25 @@ fn steps_of_the_date_at_running_sites_spoil_no_signature_and_stop_updates_only_w
     assert_validates(&Unbound::of(&cluster), &["before", "after"]);
 }
 
+/// The log stands still, so after 45 s these clocks are less than a day behind it.
+#[test]
+fn a_step_back_of_just_over_a_day_gives_no_effect_to_an_order_that_expires_meanwhile() {
+    let cluster = stopped_cluster();
+    let (_wardens, shell) = (run_all(&cluster, 0), Shell::of(&cluster));
+    wait_for_seal(&cluster);
+    set_clocks(&cluster, ALL, -24 * HOUR_S - 45);
+    wait_for_objection(&cluster, &ALL, Some(CannotVote::DateBehindLog));
+    shell.succeed("operator propose freeze --valid-for 20s");
+    shell.approve(&step(RUNBOOK, "operator approve"), "o1");
+    shell.approve(&step(RUNBOOK, "operator approve"), "o2");
+    let (code, printed) = shell.run("operator submit proposal.json --timeout 50s");
+    assert_eq!(code, Some(2), "an order has taken effect long after it expired: {printed}");
+
+    set_clocks(&cluster, ALL, 0);
+    wait_for_log(&cluster, 0);
+    cluster.save("r1", &add("after"));
+}
+
 #[test]
 fn a_site_with_a_wrong_clock_counts_as_a_fault_and_goes_on_answering() {
     let cluster = stopped_cluster();
