@@ -64,4 +64,4 @@ Two things did not hold. Both need snapshots from before the sites' own last rec
 - **Five restored sites pledged to each other while they fetched a sound site's version,** which is enough to serve their old zone, marked: `a_restored_quorum_gives_no_pledge_while_it_lacks_what_a_site_in_reach_has`.
 
 Two more come from reading, and have no test. A replica whose blocks could not be read went on saying that it was loading, and so handed out no version. It now stops saying so once the version is loaded.
-And after a rollback, a hostile site that has kept a finalization of the lost history can hand it to the engines of the same epoch, as it could before. That should stop the log, and lose nothing.
+And after a rollback, a hostile site that has kept a finalization of the lost history can hand it to the engines of the same epoch, as it could before. That stops the log: [bug 96](bug-96-replayed-finalization.md).

@@ -179,3 +179,15 @@ The first row was read by someone who did not write the change. The others have 
 | The made-up sites of `strangers.rs`, which now count connections and can withhold a verdict | As strict. No existing scene meets either. No other existing test was changed for bugs 146 to 150. |
 | `an_early_roster_does_not_end_the_answers_in_an_outage` | Now `known_bug_151_…`, with the same scene, since [its fix was undone](bug-152-old-keys-outvote-a-later-roster.md). Its last assertion went with that fix. |
 | `an_earlier_roster_counts_neither_…` | The same assertions. It waits until the four are lost, since the three no longer count as in reach. |
+
+## The tests that changed with the holders of a block, and with the rejoin beside four sites
+
+Their reviewer wrote none of the changes. It ran those of the replica, and read the last.
+
+| Test or checker | Verdict |
+|---|---|
+| `a_seal_whose_block_a_quorum_has_forgotten_…` | Stricter on votes. It still requires a vote beside three holders, which is what two liars leave of a quorum. |
+| `it_rejoins_only_when_…_2f_stand_in_one_view`, and the model of a rejoin | Stricter on votes. Four old disks no longer rejoin, which the README lists. |
+| `known_bug_23_…_by_under_a_second_casts_no_vote`, now `…_goes_on_from_a_peers_finalization` | As strict. It also requires the vote that goes on from the finalization, and that a forged one is ignored. |
+| `three_sites_with_snapshots_from_before_…` | Stricter by a third recovery. It keeps the last keys in the snapshot, which it then needs. The other callers of `three_sites_rejoin` still remove them. |
+| `a_volume_that_comes_back_at_once_as_another_device_is_used` | As strict on the outcome, and it now requires that the warden notices the volume. It no longer plays a replica that votes on the old volume meanwhile, whose copy is rightly taken for an old disk. |

@@ -174,6 +174,23 @@ impl Folder {
         noted.unwrap_or_else(|error| warn!("{error:#}"));
     }
 
+    /// An incarnation that the warden began cold, and that has yet to show the site's history.
+    pub(crate) fn cold_folder(&self) -> Option<u64> {
+        files::read(&self.cold_file()).ok()?.trim().parse().ok()
+    }
+
+    pub(crate) fn set_cold_folder(&self, incarnation: Option<u64>) {
+        let noted = match incarnation {
+            Some(number) => files::write(&self.cold_file(), format!("{number}\n")),
+            None => fs::remove_file(self.cold_file()).map_err(Into::into),
+        };
+        noted.unwrap_or_else(|error| warn!("{error:#}"));
+    }
+
+    fn cold_file(&self) -> PathBuf {
+        self.warden_dir().join("cold")
+    }
+
     /// What the active replica has last shown of its history.
     pub(crate) fn history_file(&self) -> PathBuf {
         self.warden_dir().join("history")

@@ -449,6 +449,29 @@ fn a_restore_of_under_a_second_leads_to_no_vote_against_what_a_peer_has() {
     });
 }
 
+/// The cluster was rolled back, and has gone on. Hostile site 5 has kept a finalization of the lost
+/// history, from a view of the same epoch that the new one has yet to reach, and shows it without a seal.
+#[test]
+#[should_panic(expected = "it goes on only from a block of the lost history")]
+fn known_bug_96_a_finalization_of_a_lost_history_does_not_stop_the_log() {
+    let [own, lost] = crate::forks::two_histories(0);
+    with_replica(|mut ctx, shared, keyring| async move {
+        shared.sealed.set(Some(own.clone()));
+        for site in 1..=5 {
+            let peer = peer_with(&shared, &own, if site == 5 { &lost } else { &own });
+            let view = if site == 5 { 20 } else { 10 };
+            peer.finalizations.note(finalization(&shared, view, [3, 4, 5, 6, 7]));
+            peer.sealed.set((site != 5).then(|| own.clone()));
+            play(&ctx, site, peer).await;
+        }
+        assert!(start(&ctx, &shared, &keyring).await.is_none());
+        let scheme = Scheme::verifier(&shared.cluster.id, &with_voting_keys(&shared));
+        shared.finalizations.floor(&mut ctx, &shared.head.get().progress, &scheme);
+        let goes_on = goes_on_from(&ctx, &shared, 10).await;
+        assert!(goes_on, "it goes on only from a block of the lost history");
+    });
+}
+
 /// A channel on which nothing comes.
 #[derive(Debug)]
 struct Silence;

@@ -36,11 +36,21 @@ fn roll_back(restored: &[Site]) -> Cluster {
 
 /// The same, with a `wait` before the earlier history ends.
 fn roll_back_after(restored: &[Site], wait: impl FnOnce(&Cluster)) -> Cluster {
+    let (cluster, height) = restore(restored, wait);
+    restored.iter().for_each(|site| cluster.start(*site));
+    add(&cluster, NEWER);
+    wait_until("the new history is longer", || status(&cluster, 1).height > height + 20);
+    cluster
+}
+
+/// The same, but all sites stay down. Also gives the height of the earlier history.
+fn restore(restored: &[Site], wait: impl FnOnce(&Cluster)) -> (Cluster, u64) {
     let cluster = small_cluster().sites(4).start();
     for site in cluster.sites() {
         cluster.stop(site);
         shell(&cluster, site, "cp -a data data.aside; cp -a secrets secrets.aside");
     }
+    shell(&cluster, 4, "cat warden/history > history.aside || true");
     cluster.sites().for_each(|site| cluster.start(site));
     add(&cluster, SAVED);
     // A fork shows in the log only if the snapshot is more than a second old.
@@ -54,10 +64,7 @@ fn roll_back_after(restored: &[Site], wait: impl FnOnce(&Cluster)) -> Cluster {
     let height = status(&cluster, 4).height;
     cluster.sites().for_each(|site| cluster.stop(site));
     restored.iter().for_each(|site| swap(&cluster, *site));
-    restored.iter().for_each(|site| cluster.start(*site));
-    add(&cluster, NEWER);
-    wait_until("the new history is longer", || status(&cluster, 1).height > height + 20);
-    cluster
+    (cluster, height)
 }
 
 fn expect_forked(cluster: &Cluster, site: Site) {
@@ -422,20 +429,24 @@ fn a_cold_candidate_is_ended_when_the_replica_finds_a_fork() {
     assert!(has_ended, "it would join the other history");
 }
 
-/// No replica runs that could find the fork, and the warm candidates die before any peer is up.
-#[test]
-fn a_site_that_has_lost_its_secrets_keeps_its_history_when_its_candidates_die() {
-    let cluster = roll_back_after(&[1, 2, 3], |cluster| {
-        let noted = || fs::read(cluster.site_dir(4).join("warden/history")).ok();
-        let before = noted();
-        wait_until("its warden has noted a later seal", || noted() != before);
-    });
+fn wait_for_a_noted_seal(cluster: &Cluster) {
+    let noted = || fs::read(cluster.site_dir(4).join("warden/history")).ok();
+    let before = noted();
+    wait_until("its warden has noted a later seal", || noted() != before);
+}
+
+/// Site 4 loses its secrets, so no replica runs that could find a fork, and its warm candidates die
+/// while no peer is up. Gives the number of the cold one.
+fn force_a_cold_candidate(cluster: &Cluster) -> String {
     (1..=3).for_each(|site| cluster.stop(site));
-    shell(&cluster, 4, "rm -r secrets/*");
+    shell(cluster, 4, "rm -r secrets/*");
     let mut start = cluster.site_command("start", 4).stderr(Stdio::null()).spawn().unwrap();
-    kill_warm_candidates(&cluster);
-    (1..=3).for_each(|site| cluster.start(site));
+    let number = kill_warm_candidates(cluster);
     start.kill().and_then(|()| start.wait()).unwrap();
+    number
+}
+
+fn expect_history_kept(cluster: &Cluster) {
     let (history, warden) =
         (cluster.site_dir(4).join("data/1"), cluster.site_dir(4).join("warden"));
     wait_until("it is erased or kept", || !history.exists() || warden.join("forked").exists());
@@ -443,7 +454,74 @@ fn a_site_that_has_lost_its_secrets_keeps_its_history_when_its_candidates_die() 
     wait_until("a warm candidate has found the fork", || {
         cluster.log(4).contains("it holds another history")
     });
-    assert!(history.exists() && !has(&cluster, 4, NEWER));
+    assert!(history.exists() && !has(cluster, 4, NEWER));
+}
+
+#[test]
+fn a_site_that_has_lost_its_secrets_keeps_its_history_when_its_candidates_die() {
+    let cluster = roll_back_after(&[1, 2, 3], wait_for_a_noted_seal);
+    force_a_cold_candidate(&cluster);
+    (1..=3).for_each(|site| cluster.start(site));
+    expect_history_kept(&cluster);
+}
+
+/// Two restored sites are enough to fetch from, and too few to go on. Their seal is in both histories.
+#[test]
+fn a_cold_candidate_gets_no_ticket_for_the_seal_of_sites_that_have_yet_to_fork() {
+    let (cluster, _) = restore(&[1, 2, 3], wait_for_a_noted_seal);
+    force_a_cold_candidate(&cluster);
+    (1..=2).for_each(|site| cluster.start(site));
+    wait_until("it has asked for a ticket", || {
+        ["ticket signed", "history, and waits"].iter().any(|it| cluster.log(4).contains(it))
+    });
+    cluster.start(3);
+    expect_history_kept(&cluster);
+}
+
+/// The first warden is paused while its candidate fetches the other history, and so hears nothing of it.
+/// The next takes that one for the active replica, and begins a warm candidate that reads its folder.
+#[test]
+fn a_cold_candidates_folder_does_not_cost_the_history_after_the_warden_has_restarted() {
+    use nix::sys::signal::{SIGKILL, SIGSTOP};
+    let cluster = roll_back_after(&[1, 2, 3], wait_for_a_noted_seal);
+    let number = force_a_cold_candidate(&cluster);
+    let (candidate, _) = process_of(&cluster, &number);
+    let address = cluster.genesis().sites[3].transfer_address(number.parse().unwrap());
+    wait_until("it has its settings", || std::net::TcpStream::connect(address).is_ok());
+    let about = fs::read_to_string(format!("/proc/{}/status", candidate.pid())).unwrap();
+    let parent = about.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap();
+    let first = Process::find(parent.trim().parse().unwrap()).unwrap();
+    first.signal(SIGSTOP).unwrap();
+    (1..=3).for_each(|site| cluster.start(site));
+    let steps = cluster.site_dir(4).join(format!("data/{number}/steps"));
+    wait_until("it follows the other history", || {
+        let files = fs::read_dir(&steps).into_iter().flatten().flatten();
+        files.filter_map(|file| file.metadata().ok()).any(|file| file.len() > 1 << 10)
+    });
+    first.signal(SIGKILL).unwrap();
+    wait_until("both have ended", || !first.is_alive() && !candidate.is_alive());
+
+    let mut run = cluster.septet();
+    run.args(["site", "run", "--refresh", "off", "--dir"]).arg(cluster.site_dir(4));
+    septet_warden::tether::tie(&mut run);
+    let mut second = run.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let [history, forked] = ["data/1", "warden/forked"].map(|it| cluster.site_dir(4).join(it));
+    wait_until("it is erased or kept", || {
+        !history.exists() || forked.exists() && cluster.log(4).contains("history, and waits")
+    });
+    second.kill().and_then(|()| second.wait()).unwrap();
+    assert!(history.exists(), "the only copy of a history is erased");
+}
+
+/// Its warden's seal is as old as the snapshots, as if the site had stopped within a second of them.
+#[test]
+#[should_panic(expected = "the only copy of a history is erased")]
+fn known_bug_94_a_site_keeps_what_it_has_stored_after_its_wardens_seal() {
+    let cluster = roll_back(&[1, 2, 3]);
+    shell(&cluster, 4, "mv history.aside warden/history");
+    force_a_cold_candidate(&cluster);
+    (1..=3).for_each(|site| cluster.start(site));
+    expect_history_kept(&cluster);
 }
 
 /// The test fills the pipe, as the seals that a replica shows would in 15 s.
