@@ -91,6 +91,11 @@ impl Reckoning {
         self.date_ms.max(open.map_or(0, |it| it.peak_ms))
     }
 
+    /// Whether a jump that is still in question holds up the updates of a block of `log_ms`.
+    pub(crate) fn awaits_uptimes(&self, log_ms: u64) -> bool {
+        self.presumed_ms() > self.date_ms.max(log_ms + MAX_JITTER_MS)
+    }
+
     /// As [`Self::presumed_ms`], but a step that was refuted stays out of it. One leader that feigns a
     /// reboot brings that step into the presumed date again.
     pub(crate) fn counted_ms(&self) -> u64 {

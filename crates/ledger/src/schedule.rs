@@ -4,7 +4,7 @@
 //! f + 1 accuse, and so at least one honest site, is benched: it loses its turns but not its vote.
 //! That keeps the usual wait short under a lasting attack. The worst wait does not depend on it.
 
-use crate::{Block, Cluster, Roster, Site, rotation::Rotation};
+use crate::{Block, Clock, Cluster, Roster, Site, rotation::Rotation};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -63,8 +63,8 @@ impl Schedule {
     }
 
     /// The schedule after `block`, if it differs.
-    pub(crate) fn after(&self, cluster: &Cluster, block: &Block, steady_ms: u64) -> Option<Self> {
-        let mut next = self.clone();
+    pub(crate) fn after(&self, cluster: &Cluster, block: &Block, clock: &Clock) -> Option<Self> {
+        let (mut next, steady_ms) = (self.clone(), clock.steady_ms);
         let is_leading =
             |site: &Site| cluster.group.contains(*site) && !self.out.contains_key(site);
         let said = block.accusations.iter();
@@ -86,7 +86,10 @@ impl Schedule {
             // One that is out cannot take back what it said.
             next.accusations.clear();
         }
-        next.rotation.bench(&Vec::from_iter(next.out()), block.view);
+        // Only a leader can show its uptime, and those who are out may be the honest ones that can
+        // refute a step of the clocks. So they lead while updates wait for that.
+        let all_lead = clock.reckoning.awaits_uptimes(block.time_ms);
+        next.rotation.bench(&Vec::from_iter(next.out().filter(|_| !all_lead)), block.view);
         (next != *self).then_some(next)
     }
 

@@ -241,7 +241,8 @@ impl Ledger {
         }
         self.affairs.tick(&self.cluster, block.height, steady_ms);
         if self.progress.renewal.whole
-            && let Some(schedule) = self.affairs.schedule.after(&self.cluster, block, steady_ms)
+            && let Some(schedule) =
+                self.affairs.schedule.after(&self.cluster, block, &self.progress.clock)
         {
             self.affairs.schedule = Arc::new(schedule);
         }

@@ -1,5 +1,6 @@
 //! Who leads, and in what order.
 
+use crate::execution::{add, exists};
 use septet_ledger::{Gravity, Site, testing::Log};
 
 const MINUTE_MS: u64 = 60_000;
@@ -71,4 +72,34 @@ fn a_new_incarnation_leads_late() {
     log.open_refresh(4);
     log.finish_resharing();
     assert!(leaders(&log)[5..].contains(&4), "{:?}", leaders(&log));
+}
+
+/// Site 1 was rebooted, and sites 4 and 5 feign that. So it takes site 6 or 7 to refute the step.
+#[test]
+fn benched_sites_lead_while_updates_wait_for_their_uptimes_to_refute_a_step() {
+    let mut log = Log::serving(1, 3);
+    let lead = |log: &mut Log, blocks, error_ms, rebooted: &[Site]| {
+        for _ in 0..blocks {
+            let leader = log.affairs().schedule.leader(log.blocks.len() as u64 + 1);
+            log.append(|block| {
+                (block.leader, block.boot_id) = (leader, rebooted.contains(&leader).into());
+                block.time_ms += error_ms;
+            });
+        }
+    };
+    lead(&mut log, 14, 0, &[]);
+    accuse(&mut log, &[1, 2, 3], 6, 8);
+    accuse(&mut log, &[1, 2, 3], 7, 8);
+    lead(&mut log, 42, 0, &[]);
+    lead(&mut log, 2, 60 * MINUTE_MS, &[1, 4, 5]);
+    lead(&mut log, 28, 0, &[1, 4, 5]);
+
+    let update = add(&log, "prompt");
+    log.append(|block| (block.leader, block.updates) = (2, vec![update]));
+    assert!(exists(&log, "prompt"), "updates wait for the end of a term");
+
+    lead(&mut log, 42, 0, &[1, 4, 5]);
+    assert_eq!(out(&log), [6, 7]);
+    let view = log.blocks.len() as u64;
+    assert!((view..view + 7).all(|view| log.affairs().schedule.leader(view) < 6));
 }
