@@ -34,6 +34,8 @@ pub struct Follower {
     /// The sources that, when last asked, no longer had the steps that this replica needs,
     /// each with the height that it asked from.
     lacking: Watched<BTreeMap<Site, u64>>,
+    /// How many whole versions it has fetched.
+    fetches: Watched<u64>,
     /// The state with which the replica began, until it has a sealed one. The lock is held while
     /// steps are checked and taken, so that those of several sources are applied only once.
     unsealed: Mutex<Option<State>>,
@@ -42,7 +44,13 @@ pub struct Follower {
 impl Follower {
     pub fn new(shared: Arc<Shared>, pipeline: mpsc::Sender<Fetched>, state: &State) -> Self {
         let unsealed = Mutex::new(shared.sealed.get().is_none().then(|| state.clone()));
-        Self { shared, pipeline, lacking: Watched::default(), unsealed }
+        Self {
+            shared,
+            pipeline,
+            lacking: Watched::default(),
+            fetches: Watched::default(),
+            unsealed,
+        }
     }
 
     pub async fn run(&self, ctx: impl Runtime) {
@@ -95,6 +103,7 @@ impl Follower {
             let before = sealed.as_ref().map_or(0, |sealed| sealed.height());
             let signs = is_in_force
                 && sealed.is_none_or(|sealed| shared.is_in(&sealed.state().affairs.roster));
+            let fetches = self.fetches.get();
             let is_best = self.poll(ctx, &mut source, !signs).await;
             // At its own handover queries wait for those. So it then keeps asking every source,
             // and not only the fastest, which may be hostile and stop.
@@ -103,6 +112,10 @@ impl Follower {
                 commonware_macros::select! {
                     _ = self.pause(ctx) => {},
                     _ = shared.head.until(|it| shared.is_in(&it.affairs.roster) != is_in_force) => {},
+                    // That version is as old as the fetch was long, and its epoch may have ended.
+                    _ = self.fetches.until(|now| *now != fetches) => {
+                        source = Source::new(ctx.child("source"), shared.clone(), site);
+                    },
                 }
             }
         }
@@ -205,8 +218,9 @@ impl Follower {
             let (height, executed) =
                 (shared.sealed.height(), shared.head.with(|h| h.version_height));
             ctx.sleep(shared.timing.retry).await;
-            let expects_more =
-                executed > height || !shared.is_in_force() || !shared.caught_up.get();
+            // A replica that does not vote hears of no block, and its vote may wait for a version.
+            let votes = shared.is_in_force() && shared.caught_up.get() && shared.may_vote.get();
+            let expects_more = executed > height || !votes;
             if expects_more && shared.sealed.height() == height {
                 break;
             }
@@ -240,6 +254,7 @@ impl Follower {
                     let _ = self.pipeline.send(Fetched::Whole(version)).await;
                     shared.sealed.after(height - 1).await;
                     self.lacking.with(BTreeMap::clear);
+                    self.fetches.update(|fetches| *fetches += 1);
                 }
                 None => unfinished = Some(tries),
             }

@@ -260,6 +260,80 @@ fn a_follower_fetches_the_version_at_once_when_f_plus_one_sites_lack_its_step() 
     }
 }
 
+/// Plays a site that holds `version`, and notes when it is asked for the steps after that.
+async fn note_polls(ctx: &Context, site: Site, version: &Arc<Version>, polls: &Polls) {
+    let card = version.state().affairs.roster.card(site).unwrap();
+    let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
+    let (version, polls) = (version.clone(), polls.clone());
+    ctx.child("port").spawn(move |ctx| async move {
+        while let Ok((_, mut sink, mut stream)) = listener.accept().await {
+            let (version, polls) = (version.clone(), polls.clone());
+            ctx.child("connection").spawn(move |ctx| async move {
+                while let Ok((_, asked)) = receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES).await
+                {
+                    if matches!(asked, Request::Steps { after, .. } if after == version.height()) {
+                        polls.update(|polls| polls.push(ctx.current()));
+                    }
+                    let _closed = send(&mut sink, &reply(&version, asked, CHUNK_BYTES)).await;
+                }
+            });
+        }
+    });
+}
+
+type Polls = Arc<crate::watched::Watched<Vec<std::time::SystemTime>>>;
+
+/// Follows three peers that hold the newest version. It is in force, and has caught up.
+async fn follow_with(
+    ctx: &Context,
+    all: &[Arc<Version>; 3],
+    own: &Arc<Version>,
+) -> (Arc<Shared>, Polls, tokio::sync::mpsc::Receiver<Fetched>) {
+    let (shared, polls) = (Shared::for_test_with(3000), Polls::default());
+    shared.sealed.set(Some(own.clone()));
+    shared.caught_up.set(true);
+    shared.head.update(|head| {
+        let roster = Arc::make_mut(&mut head.affairs.roster);
+        roster.sites[usize::from(shared.site) - 1].member.identity = shared.identity;
+    });
+    for site in 1..=3 {
+        note_polls(ctx, site, &all[2], &polls).await;
+    }
+    let (pipeline, fetched) = tokio::sync::mpsc::channel(1);
+    let follower = Follower::new(shared.clone(), pipeline, own.state());
+    ctx.child("follow").spawn(|ctx| async move { follower.keep_up(&ctx).await });
+    (shared, polls, fetched)
+}
+
+/// The epoch of that version may have ended, and nothing else would tell it.
+#[test]
+fn a_follower_asks_at_once_for_the_steps_after_a_version_that_it_has_fetched() {
+    let all = versions();
+    Runner::timed(Duration::from_secs(10)).start(|ctx| async move {
+        let (shared, polls, mut fetched) = follow_with(&ctx, &all, &all[0]).await;
+        shared.may_vote.set(true);
+        let Some(Fetched::Whole(version)) = fetched.recv().await else { panic!("no version") };
+        shared.sealed.set(Some(version));
+        ctx.sleep(shared.timing.retry / 2).await;
+        assert_eq!(polls.get().len(), 3);
+    });
+}
+
+/// Its vote may be waiting for a version that a peer has sealed since.
+#[test]
+fn a_follower_that_may_not_vote_yet_asks_for_steps_after_each_retry() {
+    for may_vote in [true, false] {
+        let all = versions();
+        Runner::timed(Duration::from_secs(10)).start(|ctx| async move {
+            let (shared, polls, _fetched) = follow_with(&ctx, &all, &all[2]).await;
+            shared.may_vote.set(may_vote);
+            ctx.sleep(4 * shared.timing.retry).await;
+            let polls = polls.get().len();
+            assert!(if may_vote { polls == 3 } else { polls >= 9 }, "{polls}");
+        });
+    }
+}
+
 /// Only this replica's vote may be able to seal that version again.
 #[test]
 fn a_follower_stops_waiting_for_a_version_that_its_peers_have_lost() {
