@@ -73,7 +73,7 @@ pub struct Shared {
     /// What it pledges and serves while it has no lease.
     pub outage: crate::outage::Standing,
     /// By site: the address from which that has seen its calls come, if that is not its card's.
-    pub seen_as: Watched<BTreeMap<Site, std::net::IpAddr>>,
+    pub seen_as: Watched<BTreeMap<Site, crate::sync::gateways::Told>>,
     /// What its transfers may use.
     pub allowance: crate::sync::Allowance,
     /// How far a transfer has come, while it has no version or f + 1 sites offer a newer one.

@@ -1,11 +1,11 @@
 //! The asking side of a connection to one site.
 
-use super::{MAX_REPLY_BYTES, Reply, Request};
+use super::{MAX_REPLY_BYTES, Reply, Request, gateways};
 use crate::{Runtime, forks::Forked, shared::Shared};
 use anyhow::{Context as _, bail, ensure};
 use commonware_macros::select;
 use commonware_runtime::{SinkOf, StreamOf};
-use septet_ledger::{Affairs, Site, Summary};
+use septet_ledger::{Affairs, Site, SiteCard, Summary};
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 pub struct Source<E: Runtime> {
@@ -25,6 +25,14 @@ struct Connection<E: Runtime> {
     unanswered: usize,
     /// How many links to the site had been made when it first had a reply.
     links_made: Option<u64>,
+}
+
+/// That of the incarnation in force at the sealed version, which signs the next. The head may already
+/// name its successor, which waits for that very seal.
+pub(super) fn card_in_force(shared: &Shared, site: Site) -> Option<SiteCard> {
+    let card_in = |affairs: &Affairs| affairs.roster.card(site).cloned();
+    let sealed = shared.sealed.get().and_then(|version| card_in(&version.state().affairs));
+    sealed.or_else(|| shared.head.with(|head| card_in(&head.affairs)))
 }
 
 impl<E: Runtime> Source<E> {
@@ -76,12 +84,9 @@ impl<E: Runtime> Source<E> {
         reply
     }
 
-    /// The usual port is that of the incarnation in force at the sealed version, which signs the
-    /// next. The head may already name its successor, which waits for that very seal.
+    /// The usual port is that of the incarnation in force.
     fn address(&self, other_port: bool) -> Option<SocketAddr> {
-        let card_in = |affairs: &Affairs| affairs.roster.card(self.site).cloned();
-        let sealed = self.shared.sealed.get().and_then(|version| card_in(&version.state().affairs));
-        let card = sealed.or_else(|| self.shared.head.with(|head| card_in(&head.affairs)))?;
+        let card = card_in_force(&self.shared, self.site)?;
         Some(card.transfer_address(card.member.incarnation ^ u64::from(other_port)))
     }
 
@@ -96,8 +101,8 @@ impl<E: Runtime> Source<E> {
         let Ok(Reply::Stranger(address)) = reply else { return reply };
         let (source, Shared { site, incarnation, .. }) = (self.site, &*self.shared);
         let claim = Request::Claim { site: *site, incarnation: *incarnation };
-        self.shared.seen_as.update(|seen_as| seen_as.insert(source, address));
-        self.connection = None;
+        let port = self.connection.take().context("no connection")?.address;
+        gateways::remember(&self.shared, source, port, address, self.ctx.current());
         self.exchange_once(&[claim]).await?;
         self.connection = None;
         let reply = self.exchange_once(requests).await?;

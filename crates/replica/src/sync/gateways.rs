@@ -6,12 +6,13 @@
 //! 3. The source calls that incarnation at the address on its card, and asks what it was told.
 //!
 //! **Rule:** an address counts only while who answers at some site's card names it. So a claim gives
-//! a stranger nothing, and a thief's accomplice is put out with the thief.
+//! a stranger nothing, and a thief's accomplice is put out with the thief. For that, a caller also
+//! names what a source has told it only while that incarnation of the source is in force.
 //!
 //! **Rule:** such an address has a share of its own. A hostile site can name another's gateway, and
 //! must not decide whose share that uses. It gains two shares, since each port has one name at a time.
 
-use super::{MAX_REQUEST_BYTES, Reply, Request};
+use super::{MAX_REQUEST_BYTES, Reply, Request, client::card_in_force};
 use crate::{Runtime, shared::Shared, watched::Watched};
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
@@ -118,7 +119,30 @@ impl Gateways {
     }
 }
 
-/// The caller's answer to the question of `site`.
-pub fn address_told_by(shared: &Shared, site: Site) -> Option<Reply> {
-    shared.seen_as.with(|seen_as| seen_as.get(&site).copied()).map(Reply::Address)
+/// The address from which a source says that it sees this replica's calls come.
+#[derive(Clone, Copy)]
+pub struct Told {
+    pub address: IpAddr,
+    /// The incarnation that said so, if it was the one in force.
+    pub by: Option<u64>,
+    pub at: SystemTime,
+}
+
+/// Notes that `site` has told it `address` at `port`.
+pub fn remember(shared: &Shared, site: Site, port: SocketAddr, address: IpAddr, at: SystemTime) {
+    let in_force = card_in_force(shared, site)
+        .filter(|card| card.transfer_address(card.member.incarnation) == port)
+        .map(|card| card.member.incarnation);
+    shared.seen_as.update(|seen_as| {
+        let before = seen_as.get(&site).filter(|it| it.address == address).and_then(|it| it.by);
+        seen_as.insert(site, Told { address, by: in_force.or(before), at })
+    });
+}
+
+/// The caller's answer to the question of `site`. Until it has caught up, it cannot know who is in force.
+pub fn address_told_by(shared: &Shared, site: Site, now: SystemTime) -> Option<Reply> {
+    let told = shared.seen_as.with(|seen_as| seen_as.get(&site).copied())?;
+    let is_in_force = told.by == Some(card_in_force(shared, site)?.member.incarnation);
+    let counts = is_in_force || now < told.at + LIFETIME || !shared.caught_up.get();
+    counts.then_some(Reply::Address(told.address))
 }

@@ -299,7 +299,9 @@ impl Server {
             }
             // Only a stranger has anything to claim.
             Request::Claim { .. } => Some(Reply::Noted),
-            Request::Address { told_by } => gateways::address_told_by(&self.shared, told_by),
+            Request::Address { told_by } => {
+                gateways::address_told_by(&self.shared, told_by, ctx.current())
+            }
             Request::Identify => Some(Reply::Identity(self.shared.identity)),
             Request::CallBack { incarnation } => select! {
                 identity = self.call_back(ctx, incarnation) => identity.map(Reply::Identity),

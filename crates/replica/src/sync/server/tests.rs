@@ -110,7 +110,9 @@ fn a_stranger_gains_nothing_by_a_claim_and_a_named_address_counts_only_for_a_whi
             super::super::receive::<Reply>(&mut stream, 1 << 20).await.unwrap()
         };
         let is_served_if_site_names = async |address: Option<[u8; 4]>| {
-            shared.seen_as.set(address.map(|it| (shared.site, it.into())).into_iter().collect());
+            let told =
+                |it: [u8; 4]| gateways::Told { address: it.into(), by: Some(1), at: ctx.current() };
+            shared.seen_as.set(address.map(|it| (shared.site, told(it))).into_iter().collect());
             ctx.sleep(Duration::from_secs(1)).await;
             ask(Request::Claim { site: shared.site, incarnation: 1 }).await;
             !matches!(ask(Request::Hold).await, Reply::Stranger(_))
@@ -283,4 +285,47 @@ fn strangers_hold_few_connections_and_one_of_them_keeps_no_other_out() {
         let scout = port.ask(&mut port.call(GATEWAY), Request::Newest).await;
         assert!(matches!(scout, Some(Reply::Newest(..))));
     });
+}
+
+/// A thief says that this replica calls from its accomplice's address. The thief's successor would
+/// serve that address on this replica's word, and never tell it another.
+#[test]
+fn a_site_names_an_address_only_while_the_incarnation_that_told_it_so_is_in_force() {
+    for is_retiring in [false, true] {
+        deterministic::Runner::default().start(|ctx| async move {
+            let port = Port::new(ctx).await;
+            let (ctx, shared) = (&port.ctx, &port.server.shared);
+            shared.sealed.set(None);
+            shared.caught_up.set(true);
+            let card = shared.head.get().affairs.roster.card(HOSTILE).unwrap().clone();
+            let mut listener = ctx.bind(card.transfer_address(1)).await.unwrap();
+            ctx.child("thief").spawn(move |ctx| async move {
+                let (_, mut sink, _stream) = listener.accept().await.unwrap();
+                super::super::send(&mut sink, &Reply::Stranger(GATEWAY.into())).await.unwrap();
+                ctx.sleep(LIMIT).await;
+            });
+            let put_out = || {
+                shared.head.update(|head| {
+                    let roster = Arc::make_mut(&mut head.affairs.roster);
+                    roster.sites[usize::from(HOSTILE) - 1].member.incarnation = 2;
+                })
+            };
+            let is_named_in_a_minute = async || {
+                ctx.sleep(Duration::from_secs(60)).await;
+                let question = Request::Address { told_by: HOSTILE };
+                let reply = port.ask(&mut port.call([192, 0, 2, HOSTILE]), question).await;
+                matches!(reply, Some(Reply::Address(_)))
+            };
+            let mut source = Source::new(ctx.child("source"), shared.clone(), HOSTILE);
+            if is_retiring {
+                put_out();
+                source = Source::on_other_port(ctx.child("other"), shared.clone(), HOSTILE);
+            }
+            let _unanswered = source.ask(Request::Hold, LIMIT).await;
+            assert!(shared.seen_as.get().contains_key(&HOSTILE));
+            assert_eq!(is_named_in_a_minute().await, !is_retiring);
+            put_out();
+            assert!(!is_named_in_a_minute().await, "the accomplice keeps getting the zone");
+        });
+    }
 }
