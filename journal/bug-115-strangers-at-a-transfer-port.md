@@ -11,4 +11,7 @@ The source asks again every 10 s while the name is in use, so an honest site's c
 
 **Tests.** `strangers_hold_few_connections_and_one_of_them_keeps_no_other_out` and `a_connection_from_a_gateway_lasts_just_as_long_as_a_site_names_that` each failed before the fix.
 
+On real processes, 59 unlisted addresses flooded three sites of four with late claims for 25 s. Each replica went from about 60 descriptors to about 260 and back. An update was saved, and the fourth site caught up.
+No claim got a stranger the zone. No site was behind a gateway. [Bug 159](bug-159-accomplice-outlasts-the-thief.md) is another way for the accomplice to stay.
+
 **Cost.** There is one more call every 10 s for each site behind a gateway. Eleven listed addresses that flood a port can keep such a site from making a new claim there, though not from keeping a name that is in use.

@@ -154,6 +154,14 @@ Their reviewer wrote none of the changes, and ran the first five with the fixes 
 | `known_bug_43_a_leader_can_use_up_…`, `two_hostile_sites_feign_no_outage_…` | The same. One was renamed, and the other lost a switch for more seeds. |
 | `no_leader_can_use_up_the_long_timeouts_…` (new) | Its scene with slow links passes without the fix. That with the slow disk fails. |
 
+Someone who wrote none of them read the changes that came with bugs 114 to 117.
+
+| Test | Verdict |
+|---|---|
+| `a_stranger_gains_nothing_by_a_claim_…` | Stricter at its end: a name lapses after 20 s, not 60. It no longer requires that a site can change its name at once, which is the recorded cost of bug 114. The fix of bug 159 later changed only how it sets what the site was told. |
+| `no_answer_is_stale_with_stretched_leases` | As strict. Half of the draws are still the longest stretch, and it must now catch a mutant. |
+| `views_that_are_never_finalized_…` | Stricter: both limits are lower. The second is only 5% above what the run needs, so a change of schedule may trip it. |
+
 ## The warden's tests
 
 A reviewer who wrote none of them read what `d04560d`, `312fa98`, `41da3e3`, `1913517` and `b94f7ea` changed.

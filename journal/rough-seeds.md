@@ -26,6 +26,6 @@ About 550 seeds were run, on commits from 112871e to ff039a3. Thirteen failed, *
 | 75, 131, 1048, 1061, 1100, 1152, 2075, 2114 | An update missed the 2 s, with 1% loss on all links ([bug 22](bug-22-packet-loss.md)). The logs of the first four were read: views timed out beside two faults, or just after an outage |
 | 2100 | A site refused for half a second, after a link had stalled again and again ([bug 58](bug-58-refusals-beside-two-hostile-sites.md)) |
 | 3000 | An update took 2.2 s. Two hostile leaders in a row used about 600 ms each, probably of timeouts that an earlier loss had lengthened ([bug 43](bug-43-long-timeouts.md)) |
-| 3035 | An update took 2.03 s during a resharing beside two hostile sites, with no loss. Some voters accepted two honest leaders' blocks 300 ms late. **Not diagnosed** |
-| 3034 | A restarted site of four did not vote for 3.3 s, and refused meanwhile. **Not diagnosed** |
-| 3097 | A site of four refused for 0.6 s just after a handover, with 1% loss and gateways. **Not diagnosed** |
+| 3035 | An update took 2.03 s during a resharing beside two hostile sites, also with 1% loss on all links ([bug 22](bug-22-packet-loss.md)). Two honest leaders' blocks reached some voters four delays late, as a lost packet does, and their views timed out |
+| 3034 | A restarted site of four did not vote for 3.3 s, and refused meanwhile ([bug 160](bug-160-vote-waits-for-a-poll.md), since fixed) |
+| 3097 | A site of four refused for 0.6 s just after a handover, with 1% loss and gateways ([bug 161](bug-161-handover-to-a-restarted-candidate.md)) |

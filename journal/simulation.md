@@ -99,7 +99,7 @@ seeds it gave 1,165,931 answers and none was stale. Each of its nine mutants was
 | 6a3051f | 110,000 to 119,999 | 4 | 111623 and 112009 missed the 2 s, because [a site's return](view-timer.md#a-sites-return) did not count. 119090 is as 103439. In 117146 every date is 23.8 hours ahead, and a valid update is refused for good with NOTAUTH |
 | dbf4f22 | 120,000 to 129,999 | 0 | They simulated 60 hours, in 16 core-hours. [The aimed search](aimed-faults.md) had no failure either |
 | cc62793 | 130,000 to 139,999 | 1 | 133295 missed the 2 s after an outage, and is [since fixed](bug-43-long-timeouts.md). They simulated 60 hours, in 16 core-hours. None of the aimed search's 23,769 cases failed |
-| ff039a3 and just before | 370, from 3,000,000,000, 3,100,000,000 and 3,200,000,000 | 1 | In 3000000118 all clocks are 19 hours ahead for half a second, beside two sites with `false-time`, just after two others have lost power. Ordering then goes on, but no update is saved for over 10 s. It passes at 53f28cc |
+| ff039a3 and just before | 370, from 3,000,000,000, 3,100,000,000 and 3,200,000,000 | 1 | In 3000000118 all clocks are 19 hours ahead for half a second, beside two sites with `false-time`, just after two others have lost power. Ordering then goes on, but no update is saved for over 10 s. That was [bug 158](bug-158-benched-sites-cannot-refute.md) |
 
 A run ends at its first failure, so it does not show how late those updates are. No run lost a saved update or gave a stale answer.
 
