@@ -13,3 +13,8 @@ which is made before the sandbox, and it disconnects the links and transfers tha
 replica: `a_connection_that_either_end_closes_is_reset` holds the behaviour that was to stay.
 
 **Cost.** A dialled connection takes two descriptors, and is closed without a reset if its process is killed. A pinned release from before this fix brings its own filter, and so has the hole.
+
+## An attempt to break it
+
+On real processes, a reviewer set each option that changes what a hatch delivers (credentials, labels, time stamps, process descriptors, no descriptors), and also shut a hatch and filled one, before the replica was killed.
+Each time the next process answered, and nothing could be sent back. Over eleven such kills and four recoveries, neither the warden nor a peer kept one more socket or pipe. The UDP sockets had [a hole of the same kind](bug-155-locked-socket.md).

@@ -2,7 +2,7 @@
 
 use crate::{
     deploy::init,
-    harness::{Machine, Ports, stop_all_threads, wait_for},
+    harness::{Machine, Ports, parent, stop_all_threads, wait_for},
 };
 use nix::{
     errno::Errno,
@@ -21,13 +21,14 @@ use std::{
     fs::{self, File, Permissions},
     net::{SocketAddr, TcpListener, TcpStream},
     os::{
-        fd::AsRawFd,
+        fd::{AsRawFd, OwnedFd},
         unix::{
             fs::{PermissionsExt, symlink},
             net::{UnixDatagram, UnixListener, UnixStream},
         },
     },
     process::Command,
+    sync::mpsc,
     thread,
     time::Duration,
 };
@@ -207,7 +208,10 @@ fn a_replica_binds_no_port_and_leaves_no_connection_that_keeps_one_taken() {
     as_replica(&Machine::new(), move |gaps| {
         let can_bind = TcpSocket::new_v4().unwrap().bind(successors).is_ok();
         assert_eq!(can_bind, gaps.contains(&Gap::Ports));
-        let _ = setsockopt(&listener.accept().unwrap().0, sockopt::ReuseAddr, &false);
+        let (connection, _) = listener.accept().unwrap();
+        let _ = setsockopt(&connection, sockopt::ReuseAddr, &false);
+        // For root, this clears it too.
+        let _ = [1, 0].map(|is_on| setsockopt(&connection, sockopt::TcpRepair, &is_on));
     });
     wait_for("the port", || {
         TcpListener::bind(own).ok().map(drop).or_else(|| {
@@ -218,10 +222,21 @@ fn a_replica_binds_no_port_and_leaves_no_connection_that_keeps_one_taken() {
     });
 }
 
+/// Only root can take them.
+fn sockets_of(replica: i32, kind: rustix::net::SocketType) -> Vec<OwnedFd> {
+    use rustix::process::*;
+    let process = pidfd_open(Pid::from_raw(replica).unwrap(), PidfdFlags::empty()).unwrap();
+    let take = |number| pidfd_getfd(&process, number, PidfdGetfdFlags::empty());
+    let is_of_kind = |it: &_| rustix::net::sockopt::socket_type(it) == Ok(kind);
+    let open = fs::read_dir(format!("/proc/{replica}/fd")).unwrap().flatten();
+    let numbers = open.map(|entry| entry.file_name().to_str().unwrap().parse().unwrap());
+    numbers.flat_map(take).filter(is_of_kind).collect()
+}
+
 /// The thief peeks at a connection that waits for it, so the warden is the last to close that one.
 #[test]
 fn a_connection_that_a_replica_leaves_in_its_hatch_does_not_hold_its_warden_up() {
-    use rustix::{net::*, process};
+    use rustix::net::*;
     if !nix::unistd::geteuid().is_root() {
         return eprintln!("skipped: only root can take a replica's descriptors");
     }
@@ -229,11 +244,7 @@ fn a_connection_that_a_replica_leaves_in_its_hatch_does_not_hold_its_warden_up()
     let _up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
     let replica = machine.pid_in("c/site-1/replica.pid").unwrap();
     stop_all_threads(replica);
-    let process = process::Pid::from_raw(replica).unwrap();
-    let process = process::pidfd_open(process, process::PidfdFlags::empty()).unwrap();
-    let take = |number| process::pidfd_getfd(&process, number, process::PidfdGetfdFlags::empty());
-    let is_hatch = |it: &_| sockopt::socket_type(it) == Ok(SocketType::SEQPACKET);
-    let hatches = Vec::from_iter((0..100).flat_map(take).filter(is_hatch));
+    let hatches = sockets_of(replica, SocketType::SEQPACKET);
     // It reads nothing.
     let _accomplice = TcpStream::connect(("127.0.0.1", ports.base + 1)).unwrap();
     as_replica(&Machine::new(), move |_| {
@@ -255,6 +266,60 @@ fn a_connection_that_a_replica_leaves_in_its_hatch_does_not_hold_its_warden_up()
     machine.succeed("site recover 1 --dir c");
     let log = machine.read("c/site-1/site.log");
     assert!(!log.contains("SO_LINGER"), "a correct replica needs the option: {log}");
+}
+
+/// The thief fills its UDP socket with datagrams for a neighbour that does not answer, and then waits
+/// for room with the socket's lock. It could keep that up with more threads. Here the kernel waits
+/// long for the neighbour instead, until the thief's process has ended.
+fn recover_beside_a_locked_socket(pid_file: &str) {
+    use rustix::net::*;
+    if !nix::unistd::geteuid().is_root() {
+        return eprintln!("skipped: only root can take a replica's descriptors");
+    }
+    let machine = Machine::new();
+    let script = "ip link set lo up; ip link add v0 type veth peer name v1
+        echo 1 > /proc/sys/net/ipv4/conf/v0/route_localnet
+        echo 900000 > /proc/sys/net/ipv4/neigh/v0/retrans_time_ms
+        ip address add 192.0.2.1/24 dev v0; ip link set v0 up; ip link set v1 up; exec \"$@\"";
+    machine.write("net.sh", script);
+    let line = "up --dir c --sites 4 --workers 1 --refresh off --port 6000";
+    let up = machine.spawn_under("unshare --map-root-user --net sh -e net.sh", line);
+    wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
+    let others = |verb| [3, 4].map(|site| machine.succeed(&format!("site {verb} {site} --dir c")));
+    others("stop");
+    let mut recovery = machine.spawn("site recover 1 --dir c");
+    wait_for("the candidate", || machine.read("c/site-1/site.log").find("recovery: started"));
+
+    let thief = machine.pid_in(pid_file).unwrap();
+    let socket = sockets_of(thief, SocketType::DGRAM).remove(0);
+    let neighbour = SocketAddr::from(([192, 0, 2, 2], 9));
+    let (is_full, full) = mpsc::channel();
+    let holder = thread::spawn(move || {
+        as_replica(&Machine::new(), move |_| {
+            rustix::io::ioctl_fionbio(&socket, false).unwrap();
+            sockopt::set_socket_send_buffer_size(&socket, 1).unwrap();
+            while sendto(&socket, &[0; 1400], SendFlags::DONTWAIT, &neighbour).is_ok() {}
+            is_full.send(()).unwrap();
+            let _ = sendto(&socket, &[0], SendFlags::MORE, &neighbour);
+        });
+    });
+    full.recv().unwrap();
+    others("start");
+    wait_for("the warden to end the thief", || (parent(thief).is_none()).then_some(()));
+    assert!(!holder.is_finished(), "the scene is not set");
+    machine.shell(&format!("nsenter -t {} --net ip link delete v0", up.pid()));
+    holder.join().unwrap();
+    assert!(recovery.wait().success());
+}
+
+#[test]
+fn a_replica_that_keeps_its_socket_locked_does_not_hold_its_warden_up() {
+    recover_beside_a_locked_socket("c/site-1/replica.pid");
+}
+
+#[test]
+fn a_candidate_that_keeps_its_socket_locked_does_not_hold_its_warden_up() {
+    recover_beside_a_locked_socket("c/site-1/candidate.pid");
 }
 
 /// A socket that listens without a port is given a free one. Each connection to it then keeps that

@@ -220,7 +220,6 @@ pub fn signal(pid: i32, signal: Signal) {
     kill(Pid::from_raw(pid), signal).unwrap();
 }
 
-/// The parent of a process that has not ended.
 pub fn stop_all_threads(pid: i32) {
     signal(pid, Signal::SIGSTOP);
     let is_stopped = |task: std::io::Result<fs::DirEntry>| {
@@ -231,6 +230,7 @@ pub fn stop_all_threads(pid: i32) {
     wait_for("it to stop", || tasks().all(is_stopped).then_some(()));
 }
 
+/// The parent of a process that has not ended.
 pub fn parent(pid: i32) -> Option<i32> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let mut fields = stat.rsplit_once(')')?.1.split_whitespace();

@@ -11,8 +11,21 @@ use crate::{
 use anyhow::{Context, Result};
 use septet_ledger::handover::Order;
 use septet_server::{Porter, Sockets, Unserved};
-use std::{process::Command, sync::Arc};
+use std::{
+    process::Command,
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError::Timeout},
+    },
+    thread,
+    time::Duration,
+};
 use tracing::warn;
+
+/// A replica may hold up the warden's calls on its sockets for 5 s. They are counted in ticks, so that
+/// a pause of the whole site is not held against it.
+const HOLD_UP_TICKS: u32 = 50;
+const TICK: Duration = Duration::from_millis(100);
 
 /// They stay open across a restart, so that queries wait for the next process. They are closed
 /// while none is coming, so that clients turn to another site at once.
@@ -81,17 +94,38 @@ impl PublicSockets {
         let listeners = self.listeners.as_mut().context("the sockets are closed")?;
         let old = std::mem::replace(&mut listeners.dns, new);
         // A replica is told to serve only when its sockets have their addresses.
-        let joined = listeners.dns.join(&old, || begin(child));
+        let both = previous.iter_mut().map(|old| old.killer()).chain([child.killer()]).collect();
+        let joined = killing_if_held_up(both, || listeners.dns.join(&old, || begin(child)));
         let passed = pass_connections(child, &mut previous);
         if joined.is_ok() && has_previous {
             old.await_empty();
         }
         previous.into_iter().for_each(Child::retire);
-        let taken = listeners.dns.replace(old);
+        let taken = killing_if_held_up(vec![child.killer()], || listeners.dns.replace(old));
         child.order(&Order::Serve);
         self.holder = taken.is_ok().then_some(number);
         passed.and(taken.context("the replica's sockets cannot take the site's port"))
     }
+}
+
+/// Makes `calls` on sockets that replicas have too, and kills those in turn while the calls hang.
+///
+/// Rule: a replica cannot hold its warden up for long. Most calls wait for the socket's lock, and a
+/// replica can sleep with that, in a send that finds no room.
+fn killing_if_held_up<T>(killers: Vec<impl FnOnce() + Send>, calls: impl FnOnce() -> T) -> T {
+    thread::scope(|scope| {
+        let (_under_way, ended) = mpsc::channel::<()>();
+        let is_held_up =
+            move || (0..HOLD_UP_TICKS).all(|_| ended.recv_timeout(TICK) == Err(Timeout));
+        let watch = move || {
+            for kill in killers.into_iter().take_while(|_| is_held_up()) {
+                kill();
+                warn!("a replica is killed, since the site's sockets are held up");
+            }
+        };
+        let _no_thread = thread::Builder::new().spawn_scoped(scope, watch);
+        calls()
+    })
 }
 
 fn pass_connections(to: &mut Child, from: &mut Option<&mut Child>) -> Result<()> {

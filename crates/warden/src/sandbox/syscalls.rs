@@ -139,7 +139,8 @@ fn with_some_arguments(listeners: &[RawFd]) -> Vec<(i64, Vec<Test>)> {
     let tests =
         vec![(1, Eq, SOL_SOCKET), (2, Ne, SO_REUSEADDR), (2, Ne, SO_REUSEPORT), (2, Ne, SO_LINGER)];
     calls.push((SYS_setsockopt, tests));
-    calls.push((SYS_setsockopt, vec![(1, Eq, IPPROTO_TCP), (2, Ne, TCP_ULP)]));
+    // Root clears `SO_REUSEADDR` by ending a repair.
+    calls.push((SYS_setsockopt, vec![(1, Eq, IPPROTO_TCP), (2, Ne, TCP_ULP), (2, Ne, TCP_REPAIR)]));
     let mut one_of = |call, index, values: &[c_int]| {
         calls.extend(values.iter().map(|value| (call, vec![(index, Eq, *value)])));
     };
