@@ -88,7 +88,7 @@ impl Seen {
         }
         let (highest, risen_at) = &mut self.highest[port];
         match *highest {
-            None => self.old_height = height.max(self.old_height),
+            None => (self.old_height, *risen_at) = (height.max(self.old_height), Some(now)),
             Some(before) if before < height => {
                 (*risen_at, self.standing[port]) = (Some(now), Some((now, now)));
             }
@@ -97,9 +97,9 @@ impl Seen {
         *highest = Some(height).max(*highest);
     }
 
-    /// The sites whose own seals have risen within [`STANDSTILL`].
+    /// The sites whose own seals have risen within [`STANDSTILL`], or are not yet known for so long.
     ///
-    /// Rule: f + 1 of them outweigh a higher seal, which may be of a history that was rolled back.
+    /// Rule: the log moves only if f + 1 do. The highest seals may be of a history that was rolled back.
     fn rising(&self, now: Duration) -> usize {
         let has_risen =
             |(_, at): &(_, Option<Duration>)| at.is_some_and(|at| now < at + STANDSTILL);
@@ -128,7 +128,7 @@ impl Seen {
         let is_new = |height: &Option<u64>| *height > Some(self.old_height);
         match self.heights.chunks(2).filter(|ports| ports.iter().any(is_new)).count() {
             _ if self.standing_for(MISSED_AFTER, now) + 1 >= quorum => Some(Report::VoteIsMissed),
-            _ if self.rises.is_empty() && self.rising(now) <= faults => Some(Report::LogStands),
+            _ if now >= STANDSTILL && self.rising(now) <= faults => Some(Report::LogStands),
             moving if moving >= quorum => Some(Report::VoteIsSpare),
             moving => (moving > faults).then_some(Report::VoteIsNeeded),
         }
@@ -181,6 +181,29 @@ mod tests {
             (seen.finding(now, 2, 5), seen.is_outage(now, 2))
         };
         assert_eq!(Vec::from_iter((0..=5).map(&mut at))[5], (Some(Report::LogStands), true));
+    }
+
+    #[test]
+    fn sites_that_were_slow_to_answer_have_their_time_to_show_a_new_seal() {
+        let mut seen = Seen::new(6);
+        let second = Duration::from_secs(1);
+        (0..12).for_each(|port| seen.note(4 * second, port, Some(9)));
+        assert_eq!(seen.finding(8 * second, 2, 5), None);
+        assert_eq!(seen.finding(9 * second, 2, 5), Some(Report::LogStands));
+    }
+
+    /// A sound replica whose vote is needed would stay suspended.
+    #[test]
+    fn rising_seals_of_a_lost_history_hide_no_standstill() {
+        let mut seen = Seen::new(6);
+        for second in 0..30 {
+            let now = Duration::from_secs(second);
+            let height = |port| if port < 4 { 1000 + second } else { 10 };
+            (0..12).for_each(|port| seen.note(now, port, Some(height(port))));
+            let finding = seen.finding(now, 2, 5);
+            let stands = matches!(finding, Some(Report::LogStands | Report::VoteIsMissed));
+            assert_eq!(stands, now >= STANDSTILL, "after {second} s");
+        }
     }
 
     #[test]

@@ -1,0 +1,12 @@
+# Bug 157: one site could hide a standstill from the scout
+
+**How it showed.** On the scout's counting alone, in an attack on the fix of [bug 113](bug-113-scouts-believed-one-site.md). After a rollback, hostile sites showed seals of the lost history in rising order, all above the present one.
+The watching scout never reported that the log stood still. So a suspended replica whose vote was needed would have stayed down for all of its suspension, and updates would have waited.
+
+**Cause.** A standstill still required that the highest seal of all had not risen, which one site can decide.
+
+**Fix.** The log stands still unless three sites' own seals have risen, or were first seen, within 5 s.
+
+**Test.** septet: `rising_seals_of_a_lost_history_hide_no_standstill` was seen to fail without the fix.
+
+**Cost.** A scout that hears only one or two sites now ends a suspension, as one that hears none did before. The same seals can still keep a vote from seeming missed, so that the replica is restarted only when its recovery is overdue.
