@@ -6,6 +6,6 @@
 
 **Fix.** It looks again before it starts any process, and starts none if a folder has changed. A volume can still go during the few calls that make the folders, and such a candidate gets no ticket.
 
-**Test.** With a pause of 0.7 s put between the two looks, that test failed in three runs of three without the fix, and passed in three of three with it. No test that is kept sets the race up.
+**Test.** septet: `nothing_is_begun_under_a_volume_that_goes_just_after_the_warden_has_looked` holds the warden between its two looks, and was seen to fail without the fix.
 
 **Cost.** Three more system calls for each start.

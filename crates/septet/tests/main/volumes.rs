@@ -158,6 +158,21 @@ fn nothing_is_begun_under_the_volume_of_a_whole_site() {
     let replica = rig.replica();
     rig.unseen("umount -l c/site-1");
     signal(replica, Signal::SIGKILL);
+    expect_nothing_under_the_mount_point(&rig);
+}
+
+/// The warden reads `/proc/vmstat` when a replica has died. A pipe in its place holds it there.
+#[test]
+fn nothing_is_begun_under_a_volume_that_goes_just_after_the_warden_has_looked() {
+    let rig = Rig::start(&["."]);
+    rig.machine.write("go.sh", "exec 3> gate; umount -l /proc/vmstat c/site-1");
+    rig.shell("mkfifo gate; mount --bind gate /proc/vmstat");
+    signal(rig.replica(), Signal::SIGKILL);
+    rig.shell("timeout 120 sh -e go.sh");
+    expect_nothing_under_the_mount_point(&rig);
+}
+
+fn expect_nothing_under_the_mount_point(rig: &Rig) {
     let has_begun = || rig.machine.path("c/site-1/secrets").exists();
     let waits = || rig.up.stderr().contains("the site's files are not at");
     wait_for("the warden's decision", || (waits() || has_begun()).then_some(()));
