@@ -189,13 +189,19 @@ impl Driver<'_> {
         if let Backup::Mark(old) | Backup::FoldersAndMark(old) | Backup::Disk(old) = backup {
             disk.mark = Some(old);
         }
+        if !self.scenario.is_lockstep {
+            return;
+        }
         // The old mark and the old folders may also come from two backups.
+        let history = &mut self.site.history;
+        history.had_old_mark |= matches!(backup, Backup::Mark(_));
+        history.had_old_folders |= matches!(backup, Backup::Folders(_));
         let is_restored = |mark: u64| {
             disk.secrets.keys().any(|old| (mark..self.site.log.sealed.number).contains(old))
         };
-        let is_mark_wrong =
-            matches!(backup, Backup::FoldersAndMark(_)) || disk.mark.is_some_and(is_restored);
-        self.site.history.may_be_slow |= is_mark_wrong && self.scenario.is_lockstep;
+        let had_both = history.had_old_mark && history.had_old_folders;
+        history.may_be_slow |= matches!(backup, Backup::FoldersAndMark(_))
+            || (had_both && disk.mark.is_some_and(is_restored));
     }
 
     /// The bound on a liar's life holds with a quorum in reach and no other fault at the site.

@@ -107,6 +107,9 @@ pub struct History {
     pub had_fault: bool,
     /// A backup has replaced the disk or its mark.
     pub had_restore: bool,
+    /// A backup has replaced the mark alone, and one the folders alone, at all sites.
+    pub had_old_mark: bool,
+    pub had_old_folders: bool,
     /// The incarnation in force may stay down until the recovery is overdue: see `healing`.
     pub may_be_slow: bool,
     pub had_liar: bool,
