@@ -199,3 +199,15 @@ Their reviewer wrote none of the changes. It ran those of the replica, and read 
 | `known_bug_23_…_by_under_a_second_casts_no_vote`, now `…_goes_on_from_a_peers_finalization` | As strict. It also requires the vote that goes on from the finalization, and that a forged one is ignored. |
 | `three_sites_with_snapshots_from_before_…` | Stricter by a third recovery. It keeps the last keys in the snapshot, which it then needs. The other callers of `three_sites_rejoin` still remove them. |
 | `a_volume_that_comes_back_at_once_as_another_device_is_used` | As strict on the outcome, and it now requires that the warden notices the volume. It no longer plays a replica that votes on the old volume meanwhile, whose copy is rightly taken for an old disk. |
+
+Another reviewer, who wrote none of them, read the changes that followed.
+
+| Test or checker | Verdict |
+|---|---|
+| The warden's model, two backups | **Wider than it had to be.** It went by the disk alone, and so also excused old folders beside a mark that a crash had left behind, where no mark was lost. *Since mended: it takes one backup of each, and `--faults 2 --lockstep --backups` holds.* The state that is left is the one that a single backup of both gives. |
+| `survivors_answer_every_query_while_their_replicas_are_restarted` | Rightly replaced, and as strict for its promise: each query is sent once, and none may be lost or refused. The Rules require the refusal of a name in doubt, which the old test took for a failure. It no longer asks for a name that was being updated. |
+| The scout's three unit tests, `known_bug_53_idle_ports_...`, `a_connection_that_a_replica_has_not_taken_...` | The same cases and verdicts. |
+| `what_a_replica_has_erased_is_gone_from_its_memory` | Stricter: it searches for more secrets. |
+| Three tests in `machine/tests.rs` that use `Undecided` | As strict. They play their scenes again. |
+
+That test of the survivors passed four runs of four, and `each_of_five_is_replaced_while_two_are_silent` fourteen of fourteen with no query lost, while the two shared three cores.
