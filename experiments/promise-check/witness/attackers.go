@@ -83,6 +83,7 @@ func hostileRegistrar(arguments []string) {
 	flags := flag.NewFlagSet("registrar", flag.ExitOnError)
 	name, file := flags.String("name", "", "its name"), flags.String("key", "", "its .private file")
 	pause := flags.Duration("pause", 10*time.Millisecond, "between two updates to one site")
+	toAll := flags.Bool("to-all", false, "ask for signed verdicts, so that no site holds an update back behind an earlier one")
 	flags.Parse(arguments)
 	validity = 120
 	words := strings.Fields(strings.Split(string(must(os.ReadFile(*file))), "PrivateKey:")[1])
@@ -107,7 +108,12 @@ func hostileRegistrar(arguments []string) {
 		case 2, 3, 4, 5:
 			changes = append(changes, makeRR(own, tNS, 1, 60, wireName("ns.example.")))
 		}
-		return r.sign(updateOf(id, changes...))
+		m := updateOf(id, changes...)
+		if *toAll {
+			m = join(m, makeRR("", tOPT, 1232, 0, join(u16(65302), u16(0))))
+			m[11]++
+		}
+		return r.sign(m)
 	}
 	var codes [16]atomic.Int64
 	for _, target := range flags.Args() {
