@@ -2,13 +2,13 @@
 
 [The check](../experiments/promise-check/README.md) was run against [the 77 promises](../docs/promise-list.md), by someone who wrote none of Septet's code. [An earlier check](promise-check-earlier.md) covers the commits up to a829c26.
 Each run had a new seed, and all of them are [listed below](#every-run). The check is still under way.
-There were 45 runs from 112871e on, with 994,121 updates, 8,918,119 questions and 1,116 whole zones.
+There were 75 runs from 112871e on, with 1,459,908 updates, 15,210,815 questions and 1,773 whole zones.
 
 **No verdict was wrong, and no honest site or guard gave a stale or forged answer. Saved updates were lost only in `rollback`, which restores all seven sites from copies.**
-The one wrong answer was a guard's expired signature, which is fixed.
+The only wrong answers were a guard's expired signatures, which are fixed, and one serial that fell during a rescue.
 
 The runs had 8 cores, or 6 from seed 9440100 on, and the check is meant for 10. Up to 9440015, and in 9440021 and 9440022, other work shared them. The builds had no link-time optimization, and are a little slower than a release.
-The judge was not changed for these runs. [Its last changes were reviewed](review-of-changed-tests.md#later-changes-to-the-two-checkers), and its controls worked.
+The judges were not changed for these runs. [Their last changes were reviewed](review-of-changed-tests.md#later-changes-to-the-two-checkers), and the controls worked.
 
 ## What it found
 
@@ -18,9 +18,12 @@ The judge was not changed for these runs. [Its last changes were reviewed](revie
 | [71](bug-71-dark-after-a-restored-quorum.md) | `five-old`, `six-old`, 9440012 and 9440013 | All sites were dark for 22 s, although the bug had been called fixed. A replica took its own catching up for a log that moves, and ended. | Fixed: 1.5 s in 9440031 |
 | [122](bug-122-held-behind-a-resend.md) | `world-far` and `race`, 9440016 and 9440023 | The fix of bug 31 held up whole connections. Updates took 2.5 s on the map, and 17 s in a race. | Fixed: 1.97 and 0.57 s in 9440030 and 9440029 |
 | [120](bug-120-refusals-when-an-outage-begins.md) | Every outage that begins at once | The sites refuse everything for about 2.1 s, and the guards for about 1 s. That is the cost of the fix of bug 9. | Open |
-| 121 | `long-step`, 9440004 | 747 updates whose signatures ran out during a step of the clocks never got an outcome. None took effect. That is the cost of the fix of bug 26. | Open |
+| [121](bug-121-expired-update-has-no-outcome.md) | `long-step`, 9440004 | 747 updates whose signatures ran out during a step of the clocks never got an outcome. None took effect. That is the cost of the fix of bug 26. | Open |
 | [123](bug-123-far-site-returns-late.md) | `world-far`, 9440030 | A far site that returned refused for 5.2 s. At 53f28cc it took 13 s (9440020). | Partly fixed |
 | [124](bug-124-late-answers-when-an-outage-ends.md) | `many`, 9440025, and others | When an outage ends, a few answers take up to 0.9 s. | Open |
+| [125](bug-125-late-handover-as-far-sites-return.md) | `world`, 9440043 | A handover just after a cut took updates to 2.8 s. | Open |
+| [126](bug-126-handover-with-a-wrong-clock.md) | `clocks` and `septet-check --disasters`, 9440019 and 9440110 | A site whose clock differed from the others' refused for up to 0.8 s at its handover. | Open |
+| [127](bug-127-serial-falls-at-a-rescue.md) | `rescue`, 9440117 | After the survivors' renewal, one denial showed an older serial than another site had. | Open |
 | [45](bug-45-strangers-at-a-guard.md) | `stranger`, 9440035 | A flooded guard lost 159 of 512 queries over TCP, and 156 of 668 updates through it were late. | Open |
 | [70](bug-70-dark-under-overload.md) | `stampede` and `flooders`, 9440036 and 9440024 | With the cores used up, updates were late, and queries were late, refused or lost. | Open |
 
@@ -30,11 +33,11 @@ They were judged besides the promises, since they choose a right answer over som
 
 | Rule | Verdict |
 |---|---|
-| 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Kept, in 2,820,832 answers |
-| 2. However many sites have crashed, none answers without an update that it has acknowledged | Kept, in 3,220,582 answers |
-| 3. A denial waits like any answer that shows the serial | Kept, in 1,277,917 denials |
+| 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Kept, in 4,807,027 answers |
+| 2. However many sites have crashed, none answers without an update that it has acknowledged | Kept, in 5,416,963 answers |
+| 3. A denial waits like any answer that shows the serial | Kept in all but one of 2,102,101 denials: bug 127 |
 | 4. In an outage, three honest sites in reach of each other serve, also without EDNS, and pass `/healthz` | **Broken** by bug 120 when an outage begins, and for some tenths of a second when it ends. In between, a few queries were refused on busy cores, and otherwise only what an update under way could change |
-| 5. One or two sites that hear nobody refuse | Kept, in 40,836 replies. The switch `serve_stale` was not checked |
+| 5. One or two sites that hear nobody refuse | Kept, in 87,148 replies. The switch `serve_stale` was not checked |
 
 ## Verdicts
 
@@ -54,8 +57,8 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | B9 | Kept, as far as a run can show | Two sites that tried to have uncommitted data signed got no signature that a client saw (`forgers`). |
 | B10 | Kept, as far as a run can show | In each key period any two sites lacked a summand, and no site's files or memory held the key (`robbery`). |
 | B11 | **Broken**, bugs 70, and 49 and 102 (known) | Kept in `two`, `many` and `world-far`, unless the cores were used up. |
-| B12 | **Broken**, bugs 70, and 43 (known) | Kept in `two`, `many` and `split`. Beside two flooders 23 updates were late, on busy cores. |
-| B13 | **Broken**, bugs 22 and 54 (known) | On the map with two sites down the slowest took 1.97 s (`world-far`). |
+| B12 | **Broken**, bugs 70 and 125, and 43 (known) | Kept in `two`, `many`, `split`, `one-way` and `blackhole`. Beside two flooders 23 updates were late, on busy cores. |
+| B13 | **Broken**, bugs 22 and 125, and 54 (known) | On the map the slowest took 1.97 s with two sites down (`world-far`), 2.09 s with 1% loss, and 2.8 s after a cut (`world`). Kept at 25 ms with 3% loss (`loss`). |
 | B14 | **Broken**, bugs 70, and 54 and 57 (known) | Kept in `liars` and `forgers`. Late in `flooders`, whose attackers share the cores. |
 | B15 | **Broken**, bugs 70, and 102 (known) | Kept in `race`, with 1,200 attempts a second. With 5,000 the cores were used up, and the median was 2.7 s (`stampede`). |
 | B16 | **Broken**: chosen, and bug 120 | One or two sites that are alone refuse. So do all for 2 s when an outage begins, and then for what is in doubt. |
@@ -71,7 +74,7 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | D1 | **Broken**, bug 60 (known) | Every answer of a site validated. No run stopped for a day. |
 | D2 | **Broken**, bug 25 (known) | Kept in every run, also for answers without EDNS in outages. |
 | D3 | Kept | Also beside names that a registrar had ground (`registrars`). |
-| D4 | Kept | Values and serials. |
+| D4 | **Broken** with four faults, bug 127 | Kept for all values, and for all serials but that one. |
 | D5 | Kept | Also beside two liars. |
 | D6 | **Broken**: chosen | Such a site refuses, or in an outage answers without EDNS too, and so with no mark. |
 | D7 | **Broken**, bugs 58, 70 and 123 | Refusals beside two flooders on busy cores, and at a far site just over 5 s after its return. |
@@ -88,11 +91,11 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | D18 | Kept | No update on the map was late without a fault. |
 | D19 | **Broken**, bugs 121 and 24 | An update that has expired gets SERVFAIL for ever (`long-step`), and so do all after five old disks. Every other update that was sent again got an outcome. |
 | D20 | **Broken**, bug 70 | As B15. Every race had one winner. |
-| D21 | **Broken**, bugs 32 and 57 (known) | Beside two hostile registrars no update of another was refused. Seven were late, on shared cores and before the fix of bug 122 (`registrars`). |
+| D21 | **Broken**, bugs 32 and 57 (known) | Beside two hostile registrars no update of another was refused. None was late in 9440119. Seven were in 9440021, on shared cores and before the fix of bug 122. |
 | D22 | Kept | Every verdict had its signature, also at handovers. |
 | D23 | Kept | Every receipt verified, and no doctored one did. |
 | D24 | Kept | Its exit statuses were right. It was late only where all updates were. |
-| D25 | Kept | No update that one site had acknowledged was lost. One stock `nsupdate` in 35 got SERVFAIL, as in the earlier checks. |
+| D25 | Kept | No update that one site had acknowledged was lost. In one run of `stock`, one `nsupdate` in 35 got SERVFAIL, as in the earlier checks. |
 | D26 | **Broken**, bug 26 (known) | Kept in `long-step` and `clocks`: no update got NOTAUTH. |
 | D27 | Kept | Also beside two liars. |
 | D28 | Kept | Also beside two liars. |
@@ -104,14 +107,14 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | D34 | Kept | Both guards and status reported it (`rollback`). One guard had been down meanwhile. |
 | D35 | Kept | No export was torn, or stale without a warning. |
 | D36 | Kept | No transfer was torn, and Knot caught up. Sites refused transfers while five or six old disks stopped the log. |
-| D37 | **Broken**, bug 58 | Kept in `two`. A site with a wrong clock refused 17 queries at its handover (`clocks`). The 0.9 s were not checked. |
+| D37 | **Broken**, bugs 58 and 126, and 161 (known) | Kept in `two`, `together`, `guard-handover` and `guard-pause`. The 0.9 s were not checked. |
 | D38 | **Broken**, bugs 70, and 43 (known) | Kept in `many`, `power` and `power-cuts.py`. |
 | D39 | Kept | `two`, `old-disk`, `many`. Three old disks heal too, in under 2 s, and five or six do not. |
 | D40 | **Broken**: chosen | Such a site refuses. It lost no query, and voted again by itself (`full-disk`). |
 | D41 | Kept | No survivor lost a query (`three-left`). |
 | D42 | Kept | Four bad `site.toml` and three bad releases stopped nothing (`settings`). |
 | D43 | **Broken**, bugs 21 and 26 (known) | Kept in `clocks`, with steps from -20 hours to a year. |
-| D44 | Kept | `clocks`. |
+| D44 | **Broken**, bug 126 | Otherwise kept in `clocks`. |
 | D45 | **Broken**, bugs 58 and 70 | Refusals and late updates beside two flooders, on busy cores. No answer was stale or wrong. |
 | D46 | **Broken** for a guard, bug 45 | At the sites none of five connections was closed, and no update took over 0.5 s (`stranger`). |
 | D47 | Kept | No summand served in two key periods, and no erased secret was in any file or process 10 s later (`robbery`). |
@@ -124,6 +127,8 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 ## What the check itself gets wrong
 
 - In `five-old` and `six-old` it counts the cluster as healthy 10 s after the fault, although the log has stopped for good. It then blames the marks of that outage.
+- In 9440113, `registrars` could not set its scene. Since the fix of bug 31 a site holds the hostile registrars' stock updates back, so they no longer exceeded their share. One of the two now asks for signed verdicts, which are not held back.
+- `septet-check` was given too few cores for 300 updates a second in 9440114: its own recorder stood still for up to 1.7 s. That run failed on time alone.
 - `world-cubic` cannot be run, since this kernel refuses CUBIC in a network namespace.
 
 ## Every run
@@ -133,6 +138,7 @@ The slowest update is of those sent to all sites with at most two faults. The la
 
 | Seed | Commit | Scenario | Cores busy | Slowest update, s | Result |
 |---|---|---|--:|--:|---|
+| 8329442 | cf62b47 | `septet-check` |  |  | held |
 | 9440000 | 112871e | `rollback` |  |  | held |
 | 9440001 | 112871e | `control` | 73% of 8 | 0.38 | rule 1 16,926, rule 2 2,982, rule 3 536, rule 5 838, safe 28,838, user 7,079 |
 | 9440002 | 112871e | `smoke` | 97% of 8 | 0.35 | held |
@@ -172,6 +178,21 @@ The slowest update is of those sent to all sites with at most two faults. The la
 | 9440036 | 55a8385 | `stampede` | 91% of 8 | 12.95 | late answers 3,006, late updates 84,181, lost queries 123, other 1 |
 | 9440037 | 55a8385 | `power` | 80% of 8 | 0.28 | rule 4, at a change 105 |
 | 9440038 | 55a8385 | `one-way` | 66% of 8 | 0.53 | rule 4 20, rule 4, at a change 1,266 |
+| 9440039 | 55a8385 | `slow-leaders` | 85% of 8 | 0.54 | held |
+| 9440040 | 55a8385 | `world-hostile` | 66% of 8 | 1.97 | marked or refused 1, refused 1 |
+| 9440041 | 55a8385 | `strict` | 78% of 8 | 0.41 | rule 4, at a change 804 |
+| 9440042 | 55a8385 | `large` | 77% of 8 | 0.92 | marked or refused 59, refused 59 |
+| 9440043 | 55a8385 | `world` | 60% of 8 | 2.80 | late updates 265, marked or refused 669, other 4, refused 669 |
+| 9440044 | 55a8385 | `loss` | 65% of 8 | 0.85 | held |
+| 9440045 | cf62b47 | `long-outage` | 70% of 8 | 0.28 | rule 4 75, rule 4, at a change 1,445 |
+| 9440046 | cf62b47 | `blackhole` | 60% of 8 | 0.50 | rule 4, at a change 1,029 |
+| 9440047 | cf62b47 | `unplug` | 64% of 8 | 0.64 | held |
+| 9440048 | cf62b47 | `stock` | 49% of 8 | 0.36 | late answers 1, rule 4 4, rule 4, at a change 765 |
+| 9440049 | cf62b47 | `flooders` | 85% of 8 | 1.45 | late answers 1, marked or refused 1, refused 1, rule 4 19, rule 4, at a change 185 |
+| 9440050 | 6e44414 | `many` | 68% of 8 | 0.48 | late answers 217, rule 4, at a change 1,520 |
+| 9440051 | 6e44414 | `liars` | 81% of 8 | 0.56 | rule 4, at a change 39 |
+| 9440052 | 6e44414 | `two` | 75% of 8 | 0.40 | held |
+| 9440053 | 6e44414 | `split` | 59% of 8 | 0.35 | rule 4 4, rule 4, at a change 1,634 |
 | 9440100 | 55a8385 | `settings` | 86% of 6 | 0.77 | held |
 | 9440101 | 55a8385 | `three-left` | 58% of 6 | 0.29 | late answers 65, rule 4 1, rule 4, at a change 387 |
 | 9440102 | 55a8385 | `replace` | 87% of 6 | 0.68 | held |
@@ -180,3 +201,17 @@ The slowest update is of those sent to all sites with at most two faults. The la
 | 9440105 | 55a8385 | `guard-handover` | 88% of 6 | 0.61 | held |
 | 9440106 | 55a8385 | `together` | 93% of 6 | 0.46 | held |
 | 9440107 | 55a8385 | `status` | 72% of 6 | 0.56 | held |
+| 9440108 | 55a8385 | `guard-pause` | 85% of 6 | 0.62 | held |
+| 9440109 | 55a8385 | `power-far` | 97% of 6 | 0.62 | late answers 122, rule 4, at a change 77 |
+| 9440110 | 55a8385 | `septet-check --disasters` |  |  | P5 signed data without a gap 5; P5 an outage refuses only doubts 6 |
+| 9440112 | cf62b47 | `flooders-light` | 88% of 6 | 0.94 | late answers 116, rule 4 111, rule 4, at a change 216 |
+| 9440113 | cf62b47 | `registrars` |  |  | could not set its scene |
+| 9440114 | cf62b47 | `septet-check --updates 300` |  |  | P5 an outcome within 2 s 467; P5 signed data without a gap 1,503; P5 a changing name waits no longer 18 |
+| 9440115 | 6e44414 | `rollback` |  |  | held |
+| 9440116 | 6e44414 | `three-old` | 93% of 6 | 0.10 | rule 4, at a change 84 |
+| 9440117 | 6e44414 | `rescue` | 91% of 6 | 0.53 | rule 3 1, rule 4 7, rule 4, at a change 409 |
+| 9440118 | 6e44414 | `old-disk` | 85% of 6 | 0.43 | held |
+| 9440119 | 6e44414 | `registrars` | 97% of 6 | 0.74 | held |
+| 9440120 | 6e44414 | `thief` | 99% of 6 | 0.22 | held |
+| 9440121 | 6e44414 | `orders` | 81% of 6 | 0.38 | held |
+| 9440122 | 6e44414 | `power-cuts` |  |  | held |
