@@ -12,6 +12,8 @@ use std::{
 
 /// A killed process keeps its ports until the kernel has freed its memory.
 const DYING_TIMEOUT: Duration = Duration::from_secs(10);
+/// The threads that accept connections keep the listeners until they next get a core.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What clients connect to.
 #[derive(Debug)]
@@ -32,6 +34,17 @@ impl Listeners {
             .with_context(|| format!("cannot listen for HTTP on {}", config.http_listen))?;
         Ok(Self { dns, http })
     }
+
+    /// As [`Self::bind`], in a process that may have just closed its earlier ones.
+    pub(crate) fn bind_again(config: &Config, closed_at: Option<Instant>) -> Result<Self> {
+        loop {
+            let may_linger = closed_at.is_some_and(|it| it.elapsed() < CLOSING_TIMEOUT);
+            match Self::bind(config) {
+                Err(_) if may_linger => thread::sleep(Duration::from_millis(20)),
+                bound => return bound,
+            }
+        }
+    }
 }
 
 /// Repeats a failing `bind` for as long as the replica of a killed warden may be the obstacle.
@@ -47,5 +60,27 @@ pub fn retry_while_replica_dies<T>(folder: &Folder, bind: impl Fn() -> Result<T>
             }
             bound => return bound,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listener_that_a_slow_thread_still_holds_does_not_fail_a_start() {
+        let held = TcpListener::bind("127.0.0.1:0").unwrap();
+        let text = format!(
+            "id = 1\ndns_listen = ['127.0.0.1:0']\nhttp_listen = '{}'\npeer_listen = '127.0.0.1'",
+            held.local_addr().unwrap()
+        );
+        let config: Config = toml::from_str(&text).unwrap();
+        assert!(Listeners::bind_again(&config, None).is_err());
+        thread::spawn(move || {
+            thread::sleep(Duration::from_millis(100));
+            drop(held);
+        });
+        // The test's own thread may be slow too.
+        Listeners::bind_again(&config, Some(Instant::now() + DYING_TIMEOUT)).unwrap();
     }
 }

@@ -38,6 +38,7 @@ pub(super) struct PublicSockets {
     unserved: Option<Unserved>,
     /// The settings by which they were last opened.
     opened_by: Option<Arc<Release>>,
+    closed_at: Option<std::time::Instant>,
 }
 
 impl PublicSockets {
@@ -46,6 +47,9 @@ impl PublicSockets {
     }
 
     pub fn close(&mut self) {
+        if self.listeners.is_some() {
+            self.closed_at = Some(std::time::Instant::now());
+        }
         (self.listeners, self.unserved) = (None, None);
     }
 
@@ -140,7 +144,8 @@ impl Warden {
     pub(super) fn open_sockets(&mut self) -> Result<()> {
         while self.sockets.listeners.is_none() {
             let release = self.releases.newest();
-            match retry_while_replica_dies(&self.folder, || Listeners::bind(&release.config)) {
+            let bind = || Listeners::bind_again(&release.config, self.sockets.closed_at);
+            match retry_while_replica_dies(&self.folder, bind) {
                 Ok(listeners) => {
                     let holder = Some(self.machine.active());
                     self.sockets = PublicSockets {
@@ -148,6 +153,7 @@ impl Warden {
                         holder,
                         unserved: None,
                         opened_by: Some(release),
+                        closed_at: None,
                     };
                 }
                 Err(error) if self.releases.reject(&release, &format!("{error:#}")) => {}
