@@ -470,6 +470,34 @@ mod tests {
         }
     }
 
+    /// The log has stood still for 25 hours, and the clocks are behind by as much. Three sites ran all
+    /// the while. Two that were rebooted and two hostile ones lack only the vote of one of those.
+    #[test]
+    #[should_panic(expected = "its proposal is the fifth vote")]
+    fn known_bug_170_a_leader_proposes_a_date_that_it_would_not_vote_for() {
+        let mut log = Log::new(1, 1);
+        let uptime = Duration::from_millis(2 * DAY_MS + 3_600_000);
+        let [ran, rebooted] = [0, 0].map(|seed| crate::Replica::for_test_at(seed, uptime).shared);
+        log.time_ms = ran.date_ms();
+        log.make_key();
+        for leader in 1..=7 {
+            log.append(|it| {
+                (it.leader, it.uptime_ms, it.boot_id, it.sign_more) = (leader, DAY_MS, 1, true)
+            });
+            log.time_ms += 2_000 * u64::from(leader == 6);
+        }
+        for (shared, boot_id) in [(&ran, 1), (&rebooted, 2)] {
+            shared.head.set(crate::shared::Head::of(log.state()));
+            shared.dates.boot_id.get_or_init(|| boot_id);
+        }
+        assert_eq!(ran.date_objection(), Some(CannotVote::DateBehindLog));
+
+        let mut block = Block { leader: ran.site, sign_more: true, ..Block::default() };
+        ran.stamp(&mut block, log.time_ms);
+        assert!(!ran.accepts_date(&block, log.time_ms));
+        assert!(!rebooted.accepts_date(&block, log.time_ms), "its proposal is the fifth vote");
+    }
+
     #[test]
     fn a_stall_of_a_day_needs_no_confirmation_at_a_site_that_ran_throughout() {
         const STALL_MS: u64 = DAY_MS + 3_600_000;
