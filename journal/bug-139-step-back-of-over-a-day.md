@@ -14,4 +14,4 @@ has the voter, and the order that ends the wait. Both were seen to fail without 
 **The cost.** The log stands still for as long as such a step lasts. No format has changed.
 
 **What remains.** The rule needs three honest sites that have been neither rebooted nor replaced since they last led, as in [bug 100](bug-100-steps-beside-stalls.md). It also needs the name of the boot, since the uptime could else be another machine's.
-Linux gives one. The simulator does not, so its seeds do not reach this rule.
+Linux gives one. The simulator does not, so its seeds do not reach this rule. Just three such sites are not always enough: see [bug 170](bug-170-proposal-of-a-refused-date.md).

@@ -180,13 +180,13 @@ It now asks for a name that was sealed before, and still allows no refusal and n
 
 ## The guard's tests that bugs 146 to 152 changed
 
-The first row was read by someone who did not write the change. The others have had no second reader.
+Each row was read by someone who did not write the change.
 
 | Test | Verdict |
 |---|---|
 | The made-up sites of `strangers.rs`, which now count connections and can withhold a verdict | As strict. No existing scene meets either. No other existing test was changed for bugs 146 to 150. |
 | `an_early_roster_does_not_end_the_answers_in_an_outage` | Now `known_bug_151_…`, with the same scene, since [its fix was undone](bug-152-old-keys-outvote-a-later-roster.md). Its last assertion went with that fix. |
-| `an_earlier_roster_counts_neither_…` | The same assertions. It waits until the four are lost, since the three no longer count as in reach. |
+| `an_earlier_roster_counts_neither_…` | The same assertions. It waits until the four are lost, since the three no longer count as in reach. So it no longer shows that the three have been heard, which the new `two_old_keys_and_a_site_that_was_cut_off_…` does. |
 
 ## The tests that changed with the holders of a block, and with the rejoin beside four sites
 
@@ -211,3 +211,17 @@ Another reviewer, who wrote none of them, read the changes that followed.
 | Three tests in `machine/tests.rs` that use `Undecided` | As strict. They play their scenes again. |
 
 That test of the survivors passed four runs of four, and `each_of_five_is_replaced_while_two_are_silent` fourteen of fourteen with no query lost, while the two shared three cores.
+
+## The last changes
+
+Their reviewer wrote none of them, and only read them.
+
+| Test or checker | Verdict |
+|---|---|
+| `an_update_passes` in the guard's `strangers.rs`, and its fourth registrar | As strict. The earlier tests send the same forgeries and require the same. |
+| The simulator's seeds for dates | Stricter. Operators stand ready in a subset of the earlier cases, and nothing new is drawn. |
+| `a_stranger_gains_nothing_by_a_claim_…` | As strict. Only the type in its setup has changed. |
+| `roll_back_after`, and `a_site_that_has_lost_its_secrets_keeps_…` | As strict. The same steps and assertions, in helpers. |
+| `each_unsealed_block_is_executed_once_…` | As strict. Its helper makes the same bytes. |
+| `known_bug_09_two_hostile_sites_feign_an_outage_…` | It takes a falling serial as well as a missing update for its failure. Both are stale answers, and any other violation still fails it. |
+| The promise check's `registrars` | As strict on a registrar that exceeds its share, which the scene could no longer set up. **It plays less of another flood:** the one of stock updates is left to the slower registrar, at a tenth of the pace. |
