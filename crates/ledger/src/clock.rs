@@ -694,6 +694,40 @@ mod tests {
         }
     }
 
+    /// Machines are suspended, which their uptimes count, or paused, which they do not, or switched
+    /// off, for up to 30 hours at a time. Sites 6 and 7 say what they like of their uptimes.
+    #[test]
+    fn while_the_clocks_are_right_no_site_finds_its_date_too_early() {
+        for seed in 0..20_000 {
+            let (mut sites, mut rng) = (Sites::unfounded(), ChaCha8Rng::seed_from_u64(seed));
+            let mut draw = |below: u64| rng.next_u64() % below;
+            sites.boot_ids = [1; 8];
+            (1..=7).for_each(|site| sites.lead(site, 0));
+            for _ in 0..8 {
+                let length_ms = [draw(200_000), draw(30 * HOUR_MS as u64)][draw(2) as usize];
+                sites.clock.forget_uptime(draw(8) as Site);
+                sites.cut_power(length_ms, draw(6) as usize);
+                for at in (1..=5).filter(|_| draw(4) == 0) {
+                    sites.booted_ms[at] = sites.true_ms.min(sites.booted_ms[at] + length_ms);
+                }
+                for _ in 0..draw(30) {
+                    let leader = 1 + draw(7) as Site;
+                    sites.true_ms += 300;
+                    if leader >= 6 {
+                        let booted_ms = &mut sites.booted_ms[usize::from(leader)];
+                        let earlier_ms = *booted_ms - draw(30 * HOUR_MS as u64);
+                        *booted_ms = [sites.true_ms, *booted_ms, earlier_ms][draw(3) as usize];
+                    }
+                    for site in 1..=5 {
+                        let range = sites.clock.range_by_leader(&sites.block_of(site, 0));
+                        assert_ne!(range, DateRange::TooEarly, "seed {seed}, site {site}");
+                    }
+                    sites.clock.advance(&sites.block_of(leader, 0), 2);
+                }
+            }
+        }
+    }
+
     /// Whether the log would now execute a block, by the votes of the liars 6 and 7 and three others.
     fn has_votes(sites: &Sites, error_ms: i64) -> bool {
         let knows = |site| sites.clock.has_missed_stall(&sites.block_of(site, error_ms));

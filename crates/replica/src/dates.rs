@@ -494,7 +494,7 @@ mod tests {
 
         let mut block = Block { leader: ran.site, sign_more: true, ..Block::default() };
         ran.stamp(&mut block, log.time_ms);
-        assert!(!ran.accepts_date(&block, log.time_ms));
+        assert!(!block.is_idle() && !ran.accepts_date(&block, log.time_ms));
         assert!(!rebooted.accepts_date(&block, log.time_ms), "its proposal is the fifth vote");
     }
 
