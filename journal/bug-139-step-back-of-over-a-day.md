@@ -11,6 +11,9 @@ but since [bug 51](bug-51-dates-stop-the-log.md) the log takes an uptime for fal
 **The tests.** `a_step_back_of_just_over_a_day_gives_no_effect_to_an_order_that_expires_meanwhile` plays that scene on real processes. `clocks_that_are_over_a_day_behind_need_an_order_however_long_the_log_has_waited`
 has the voter, and the order that ends the wait. Both were seen to fail without the fix.
 
+**An attempt to break it.** `while_the_clocks_are_right_no_site_finds_its_date_too_early` suspends, pauses and reboots machines at random beside two liars, and found no false alarm. It plays only the log's clock,
+and fails if the rule does not also ask for a missed stall.
+
 **The cost.** The log stands still for as long as such a step lasts. No format has changed.
 
 **What remains.** The rule needs three honest sites that have been neither rebooted nor replaced since they last led, as in [bug 100](bug-100-steps-beside-stalls.md). It also needs the name of the boot, since the uptime could else be another machine's.

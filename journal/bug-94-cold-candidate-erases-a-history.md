@@ -33,3 +33,6 @@ That needs a restored quorum, a site without a running replica, and warm candida
 
 The warden could distrust any history that has a pause soon after its seal. But a power cut leaves such a pause too, and a thief could pick an old seal from just before one, and so bar every cold candidate.
 A fix has the warden flush a seal for every version, or has a process that it can lose read the old folder. Neither was built.
+
+By reading only: `warden/cold` names one incarnation. If that one is killed and takes longer to end than the pause before the next, the next begins before its folder is removed, and the note is not moved on.
+A warden that restarts then drops the note, and does not know that the next one began cold too.
