@@ -30,7 +30,7 @@ Both are in `crates/lab/tests/main/latency.rs`. Their scenes, played with `septe
 |---|--:|--:|
 | `sites_keep_their_leases_while_blocks_fill_thin_and_lossy_links`: answers marked or refused | 2,028 of 2,416 | 88 of 2,350, none for a name that no update changes |
 | Updates that were saved in that scene, of 1,800 | 6 | All, the slowest in 5.8 s |
-| `with_one_percent_loss_a_light_load_is_saved_in_time`, the first reproducer: the slowest update | 2,444 ms | 1,720 ms |
+| The first reproducer: the slowest update, [by luck](#what-is-still-open) | 2,444 ms | 1,720 ms |
 
 The first gives each connection 80 kB a second, as the simulator has no congestion control. CUBIC itself was not run again, since the kernel at hand
 refuses it in a network namespace.
@@ -43,6 +43,10 @@ connections for each link, and neither was tried. BBR does not slow down for suc
 
 A light load can be late too, when every honest vote is needed: each lost packet can then cost a view. With 1% loss beside two sites that `withhold`, the slowest update took 2.2 to 2.5 s at 100 ms one way,
 and 1.6 to 2.1 s at 80 ms. `known_bug_22_updates_are_late_with_one_percent_loss_beside_two_hostile_sites` shows it, and so do some [rough seeds](rough-seeds.md). Longer timeouts would give hostile leaders the same time.
+
+**The first reproducer is not cured.** Its test passed only by the luck of its seed, and failed when the format's number moved the schedule. The slowest updates of seeds 1 to 6 take 1.9, 2.2, 1.7, 2.1, 1.7 and 2.2 s at 53f28cc,
+and 2.3, 1.8, 2.1, 2.6, 2.1 and 1.9 s at 5326ad1. A site that gets a block late times out and casts no vote to finalize it. With three such sites the view is not finalized, and in seed 1 no block of five views in a row was sealed until a sixth.
+No further cure was tried. The test is now `known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time`, which still requires that no answer is marked and every update is saved.
 
 ## The cost
 

@@ -100,10 +100,19 @@ fn known_bug_22_updates_are_late_on_thin_and_lossy_links() {
 }
 
 #[test]
-fn with_one_percent_loss_a_light_load_is_saved_in_time() {
-    let trial = Trial { updates: 20, seconds: 20, loss: 1.0, ..Trial::default() };
-    let outcome = sim::measure(1, apart(100), trial, Plan::default());
-    assert_eq!((outcome.violation, outcome.figures.marked), (None, 0));
+#[should_panic(expected = "updates are late")]
+fn known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time() {
+    // About every other seed has a late update. All else must hold in each.
+    for seed in 1..=10 {
+        let trial = Trial { updates: 20, seconds: 20, loss: 1.0, ..Trial::default() };
+        let sim::Outcome { violation, figures, .. } =
+            sim::measure(seed, apart(100), trial, Plan::default());
+        assert_eq!((figures.marked, figures.unsaved), (0, 0));
+        if let Some(violation) = violation {
+            assert!(violation.problem.contains("an update has waited"), "{violation}");
+        }
+        assert!(figures.saved_max_ms <= 2_000, "updates are late");
+    }
 }
 
 /// Every honest vote is then needed, so each lost packet can cost a view.
