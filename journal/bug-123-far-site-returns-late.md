@@ -8,7 +8,9 @@
 **The first cause, which is fixed.** The two did nothing for 6 s before they fetched the zone. `Follower::close_gaps` always paused for several retries first, and a retry is 542 ms on that map.
 Since f6bb8ae it goes on as soon as three peers lack the steps. The fetch has since begun 0.7 s after the load, in every run.
 
-**What is left.** The two now refuse for 3.0 to 5.2 s (9440016, 9440030). The fetch takes 1.4 s. If the fetched version's epoch has ended meanwhile, the replica needs another 2.4 to 2.8 s to get into the next one, which is about six blocks on, and has its lease 0.3 s after that.
-Why those blocks take so long was not established. The logs would fit one round trip for each version.
+**The second cause.** The two then refused for 3.0 to 5.2 s (9440016, 9440030). The fetch takes 1.4 s. If the fetched version's epoch has ended meanwhile, the replica needs another 2.4 to 2.8 s to get into the next one, which is about six blocks on, and has its lease 0.3 s after that.
+After the fetch the replica counted as having caught up, and so asked its peers for steps only after every eighth retry. In its old epoch it heard of no block. In another run (9440043) it did not even vote, which is [bug 160](bug-160-vote-waits-for-a-poll.md).
 
-**Test.** Only that scenario shows it.
+**Its fix.** A replica asks every peer for the next steps as soon as it has fetched a version. That costs one more connection to each.
+
+**Test.** `a_follower_asks_at_once_for_the_steps_after_a_version_that_it_has_fetched`, in `sync/tests.rs`, failed without that fix. Only the scenario shows the whole time, and it has yet to be run again.
