@@ -24,7 +24,7 @@ The scout had been patched three times, so we looked for one rule. These were we
 |---|---|
 | A scout that sees nothing counts as one that sees the log move | A site that is truly cut off would lose both processes, and be silent in each period |
 | Both processes are stopped for as long as the scout watches | The same, and a sound replica's vote is missing for 25 s |
-| **They are stopped for one look, and only if a look beside them has seen no move and heard fewer than 2f + 1 sites** | An outage costs one pause of 1 s at most, each time that a recovery is overdue. A site whose scout sees the log move is never paused |
+| **They are stopped for one look, and only if a look beside them has seen no move and heard fewer than 2f + 1 sites** | An outage costs one pause of 1 s at most, each time that a recovery is overdue, [unless four sites are left](bug-166-paused-survivors.md). A site whose scout sees the log move is never paused |
 
 A pause takes away the cores and the link, but not what a process holds. So there are three more rules:
 

@@ -123,9 +123,14 @@ impl Look {
         before.iter().flatten().count() > faults && self.has_risen(faults, before)
     }
 
-    /// It shows neither a move, nor f + 1 correct sites that have not moved.
+    /// It hears few sites, and neither f + 1 that have moved nor f + 1 that have not.
+    ///
+    /// Rule: the survivors of an outage need each other's pledges, so none is paused without need.
     fn is_blind(&self, faults: usize, before: &[Option<u64>]) -> bool {
-        !self.has_risen(faults, before) && self.heights.iter().flatten().count() <= 2 * faults
+        let stands = |(now, before): &(&Option<u64>, _)| now.is_some() && now == before;
+        !self.has_risen(faults, before)
+            && self.heights.iter().zip(before).filter(stands).count() <= faults
+            && self.heights.iter().flatten().count() <= 2 * faults
     }
 }
 
@@ -281,6 +286,12 @@ mod tests {
         let is_blind = |heights: &[u64], before| look(heights).is_blind(2, &[before; 6]);
         assert!(is_blind(&[], None) && is_blind(&[9, 9], None) && is_blind(&[9, 9, 5, 5], Some(5)));
         assert!(!is_blind(&[9, 9, 9], Some(5)) && !is_blind(&[5; 5], Some(5)));
+    }
+
+    #[test]
+    fn no_replica_is_paused_for_a_scout_that_hears_three_sites_stand_still() {
+        assert!(!look(&[5; 3]).is_blind(2, &[Some(5); 6]));
+        assert!(look(&[5; 2]).is_blind(2, &[Some(5); 6]), "these two may be hostile");
     }
 
     #[test]

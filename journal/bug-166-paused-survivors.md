@@ -1,0 +1,13 @@
+# Bug 166: wardens paused the survivors of an outage without need
+
+**How it showed.** `survivors_answer_every_query_while_their_replicas_are_restarted` failed once on a busy machine: site 1 refused a query. Of four survivors, site 4 was taking over 2 s to restart for its overdue recovery,
+and site 3's warden had paused its replicas for a scout, for a whole second. That left site 1 with the pledge of one peer, and it needs two.
+
+**Cause.** A scout that heard fewer than five sites and no move took itself for blind, so each survivor was paused about 5 s after its restart. With a period of 30 s that is just after the next site's restart.
+But three sites that show the same seal twice are no sign of a thief: one of them is correct, and sees no move either.
+
+**Fix.** Such a scout is not blind, and so asks for no pause. It costs nothing.
+
+**Test.** septet: `no_replica_is_paused_for_a_scout_that_hears_three_sites_stand_still` was seen to fail without the fix. In the failed run each survivor that had got so far was paused after its first restart, and in a run with the fix none was.
+
+**What is left.** With only three survivors the pause remains, since two sites that stand still may be hostile. And a site has too few pledges whenever fewer than two peers run, as when two restarts overlap.
