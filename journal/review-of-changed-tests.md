@@ -226,3 +226,6 @@ Their reviewer wrote none of them, and only read them.
 | `known_bug_09_two_hostile_sites_feign_an_outage_…` | It takes a falling serial as well as a missing update for its failure. Both are stale answers, and any other violation still fails it. |
 | The promise check's `registrars` | As strict on a registrar that exceeds its share, which the scene could no longer set up. **It plays less of another flood:** the one of stock updates is left to the slower registrar, at a tenth of the pace. |
 | The test of a light load with one percent loss, as an expected failure of bug 22 | **Weaker,** and openly so: it had passed by the luck of its seed, and the bug is listed as open. No test now bounds the delay in that scene. It stops at the first late seed, so the later ones are not checked for marked or unsaved updates. |
+
+`forged_and_endless_tickets_put_off_no_recovery` failed once on busy cores, after all its recoveries had gone through. It waited for a decoy from a hostile site that had been left out as a leader, and no more notices were coming.
+It now has a site recovered again until both have proposed one, and each such recovery must succeed too. Nobody else has read that change.

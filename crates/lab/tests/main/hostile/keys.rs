@@ -58,9 +58,13 @@ fn forged_and_endless_tickets_put_off_no_recovery() {
         scope.spawn(|| siege.recover(6, &[]));
         siege.recover(1, &[]);
     });
-    siege.has_done("proposed a decoy for a notice", 1);
     let incarnations = siege.cluster.status().into_iter().map(|s| s.unwrap().incarnation);
     assert_eq!(incarnations.collect::<Vec<_>>(), [2, 1, 4, 1, 1, 2, 1]);
+    // One of them may have led no view while a notice was waiting, and only a recovery brings more.
+    wait_until("both hostile sites have proposed a decoy", || {
+        siege.recover(1, &[]);
+        siege.gang.iter().all(|site| siege.cluster.log(*site).contains("proposed a decoy for"))
+    });
     wait_until("the behaviour has stayed with the site", || {
         siege.cluster.log(3).lines().any(|l| l.starts_with("[4] ") && l.contains("forged tickets"))
     });
