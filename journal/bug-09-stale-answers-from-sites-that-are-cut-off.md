@@ -88,7 +88,11 @@ would hear the same. Heeding a single objection would let one hostile site keep 
 A seal cannot be invented, so [a site that has seen one far above its own refuses](bug-93-stale-answers-while-catching-up.md). It cannot heed every seal, since a liar may withhold the version of a recent one.
 Nor would that end the bug: the two objections can be up to 2 s late, and so be from before the update.
 
-An old disk that [nothing finds out](../docs/recovery.md) can pledge without the block that matters, and so counts as a hostile site here. So can a journal of blocks whose end is damaged.
+No rule ends it and keeps the promise that survivors serve. Take a site that hears four pledges, nothing from a fifth site, and from the last two only answers that are a second old and show no newer seal.
+In one run two of the pledges are lies, and their givers have just saved an update with the other three. In the other run the four are honest, the fifth is dead, and the last two are hostile, and can go on like that for good.
+The site hears the same in both, and each has three faults. So to refuse in the first is to let two hostile sites keep the second dark. The promises ask for answers with three faults, and for fresh ones only with two.
+
+An old disk that [nothing finds out](../docs/recovery.md) can pledge without the block that matters, and so counts as a hostile site here. A journal of blocks whose end is damaged was [bug 131](bug-131-pledge-from-a-bad-disk.md).
 
 **A process that stands in gives no pledge**, nor does a replica that fails before it has opened its journal of blocks. With fewer than three other replicas the zone is dark until the switch is set
 (`known_bug_09_a_site_that_only_stands_in_counts_for_an_outage`). In general it has to be so: the journal that it cannot read may hold a saved update which the other two survivors have missed.

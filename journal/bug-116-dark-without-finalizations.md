@@ -13,7 +13,7 @@ The shorter pauses of [bug 43](bug-43-long-timeouts.md) let 512 come in three mi
 **Tests.** `the_blocks_of_a_week_without_a_finalization_do_not_keep_a_site_from_pledging` fails without the fix. The scene itself takes too long for a test. It was played once with the fix, with no updates and with pauses of 10 ms, so that 3,859 views
 piled up in five minutes. The sites served throughout, and all was well 1.9 s after the third site's return.
 
-**Cost.** A site that cannot vouch goes through all those blocks many times a second, which can take half of a core. One that is far behind may rehearse more small blocks than before.
+**Cost.** A site that cannot vouch goes through all those blocks many times a second, which can take half of a core. One that is far behind may rehearse more small blocks than before. The memory for that was [bug 133](bug-133-memory-of-long-chains.md).
 
 **What is still open.** Views go on piling up by 580 a day, so the limit is reached after about two weeks. That is arithmetic. It is within a day if each recovery lets hostile sites end more pauses, and sooner if the small blocks change over 200,000 facts. Any one finalization ends that, and so does [the switch](../docs/runbooks/last-sites.md).
 `known_bug_116_the_blocks_of_a_month_without_a_finalization_keep_all_from_pledging` shows it.

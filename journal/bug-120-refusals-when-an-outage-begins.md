@@ -11,4 +11,6 @@ The simulator gives the same, or up to 2.4 s after a partition (`known_bug_120_t
 To answer in both runs gives stale answers with two faults, which is the worse bug. With three pledges enough, `two_hostile_sites_feign_no_outage_while_the_answers_of_the_honest_ones_are_late` fails.
 To hold the queries until it knows would break the promise that none waits for over 500 ms. A shorter time than 2 s would let a shorter stall deceive it.
 
-A site whose process has ended refuses connections, which no delay can feign, so it could count as absent sooner. That was not tried. The runtime does not tell a refusal from the caller's own failure to dial.
+**Refused connections.** A site whose process has ended refuses them, which no delay can feign. But a reset bears no signature. Whoever can put packets on the path can forge one, and a firewall that is being reloaded may send one.
+The asker hears the same whether four sites have died or those resets are false. In the second run the four go on saving updates with two hostile sites, whose pledges and its own would be enough at once.
+So a moment of false resets would do what now takes a cut of 2 s. That would trade refusals for stale answers, and it was not built.

@@ -9,7 +9,7 @@ and two hostile ones. Those pledge that nothing has changed, which makes five pl
 **Fix.** A pledge names the incarnation that an open resharing moves, and does not count together with that one's pledge. The move ends only after five sites have released its beginning, so one of any three honest sites knows of it.
 As with rosters, each claim gives a set of pledges of its own, so an invented move takes nothing away.
 
-**Test.** `the_pledge_of_a_machine_that_is_being_replaced_feigns_no_outage`, which was seen to fail without the fix. No test shows that a replica fills in the new field.
+**Test.** `the_pledge_of_a_machine_that_is_being_replaced_feigns_no_outage`, which was seen to fail without the fix. `a_replica_that_knows_of_a_move_names_the_old_machine_in_its_pledge` shows that a replica fills in the new field.
 
 **Cost.** A list of doubts has one field more, which changes the transfer protocol.
 

@@ -10,6 +10,7 @@ for as long as their transfers took, although each had checked the seal of the n
 and no site votes while it knows of 256 final blocks above its own seal. So it has a version for the others to fetch.
 
 **Test.** `no_pledges_make_a_site_serve_that_has_seen_a_seal_far_above_its_own`, which was seen to fail without the fix.
+`a_replica_that_is_shown_a_seal_far_above_its_own_waits_for_no_pledges` follows the seal from the transfer port. A seal of a lost history was [bug 130](bug-130-seal-of-a-lost-history.md).
 
 **Cost.** Such a site could not have counted that survivor's pledge anyway. The exception is an outage that begins just as [over 512 blocks](bug-116-dark-without-finalizations.md) become final at once:
 a liar that alone keeps their seal can then darken the survivors. `serve_stale` overrides the rule.

@@ -229,3 +229,15 @@ Their reviewer wrote none of them, and only read them.
 
 `forged_and_endless_tickets_put_off_no_recovery` failed once on busy cores, after all its recoveries had gone through. It waited for a decoy from a hostile site that had been left out as a leader, and no more notices were coming.
 It now has a site recovered again until both have proposed one, and each such recovery must succeed too. Nobody else has read that change.
+
+## The tests that changed with bugs 60, 90 to 93, 116 and 117
+
+Their reviewer wrote none of the changes.
+
+| Test or checker | Verdict |
+|---|---|
+| `a_site_is_absent_only_after_two_seconds_…` | Stricter: five fresh pledges must still clear every name, and may not show the serial yet. |
+| `no_answer_in_an_outage_is_stale` | Stricter: no serial may fall, except in the scene with more than two faults. |
+| `known_bug_09_a_site_that_only_stands_in_…` | As strict. It waits longer than survivors refuse anyway, so a fix could now make it pass. |
+| `three_sites_with_snapshots_from_before_three_recoveries_…` | It has three recoveries in place of two, which is harder. Its snapshots keep the keys for the third period, which is easier. The scenes without recoveries still lose those. |
+| `crates/check`: `FINDING_ABSENT` | **Still wider than [bug 120](bug-120-refusals-when-an-outage-begins.md).** It allows 3 s, for refusals that last up to 2.4 s. It also allows them after the failure of a site whose pledge was not needed, which the record does not show. It excuses no wrong answer, and no refusal with two faults. |

@@ -233,6 +233,7 @@ impl Marks {
             && !theirs.is_forked(shared)
         {
             self.highest_heard = highest;
+            shared.rejoining.lock().is_contradicted = true;
         }
         let seal = seal.filter(|_| is_first).zip(shared.sealed.get());
         let sealed = seal.and_then(|(proof, own)| proof.verify(&shared.cluster.origin, &own.key()));
@@ -352,6 +353,7 @@ impl<E: Runtime> Fitness<'_, E> {
         answered_in_time(shared.cluster.genesis.sites.len()).await;
         self.check_what_was_heard().await?;
         while marks.with(|marks| marks.lacks_forgotten_version(shared)) {
+            shared.rejoining.lock().is_contradicted = true;
             ctx.sleep(shared.timing.pace).await;
         }
         self.check_what_was_heard().await?;
@@ -411,6 +413,7 @@ impl<E: Runtime> Fitness<'_, E> {
             }
             let heard = marks.with(|marks| marks.highest_heard);
             if is_loss(heard) {
+                shared.rejoining.lock().may_lack_saved_updates = true;
                 keyring.set_mark(heard.and(marks.with(|marks| marks.own.mark)))?;
                 let finding = loss(heard, "a peer that has answered late shows");
                 return Err(rejoin::convict(ctx, finding.context(Unfit)).await);

@@ -486,6 +486,8 @@ impl Replica {
         }
         let (blocks, gossip) = (Arc::new(blocks), Arc::new(links.gossip.0));
         let stored_before = keyring.mark().or_unfit()?.height;
+        // The check of the disk begins on another thread, and with a read that may hang.
+        shared.rejoining.lock().may_lack_saved_updates = true;
         self.blocks.get_or_init(|| (blocks.clone(), stored_before));
         let inside = crate::Inside {
             shared: shared.clone(),

@@ -10,8 +10,8 @@ use crate::{
 };
 use commonware_utils::sync::Mutex;
 use septet_ledger::{
-    Affairs, CannotVote, Cluster, Problem, ProblemKind, Progress, Roster, Site, SiteCard, State,
-    Tenure, Version,
+    Affairs, CannotVote, Cluster, Problem, ProblemKind, Progress, Roster, SealedPauses, Site,
+    SiteCard, State, Tenure, Version,
 };
 use septet_zone::Claim;
 use std::{collections::BTreeMap, sync::Arc};
@@ -40,7 +40,7 @@ pub struct Shared {
     /// The newest version on this replica's disk.
     pub stored: Milestone,
     /// The highest verified seal that a peer has shown it.
-    pub peers_seal: Mutex<Option<Claim>>,
+    pub peers_seal: Mutex<Option<SealedPauses>>,
     /// It has asked its peers for their seals, and those in reach have answered.
     pub has_surveyed: Watched<bool>,
     /// Recent sealed versions, for the secondaries.
@@ -177,17 +177,27 @@ impl Shared {
     }
 
     /// Notes a verified seal from a peer.
-    pub fn note_seal(&self, claim: Claim) {
-        let mut highest = self.peers_seal.lock();
-        *highest = Some(highest.filter(|known| known.height > claim.height).unwrap_or(claim));
+    pub fn note_seal(&self, seal: SealedPauses) {
+        if self.seal_ahead().is_none_or(|known| known.height < seal.height()) {
+            *self.peers_seal.lock() = Some(seal);
+        }
+    }
+
+    /// The highest seal that a peer has shown, if that is above its own.
+    ///
+    /// Rule: a seal of another history says nothing of this one, which may have forked since it was shown.
+    pub fn seal_ahead(&self) -> Option<Claim> {
+        let own = self.sealed.height();
+        let theirs = self.peers_seal.lock().as_ref().filter(|it| it.height() > own)?.clone();
+        self.agrees_with(&theirs).then_some(theirs.seal.claim)
     }
 
     /// The time by which it judges whether a signature has expired: that of the highest seal that
     /// it has made or seen, or the [date since](Self::believed_date_ms). Until it has heard from the
     /// peers in reach, it assumes that they have a seal of today.
     pub fn expiry_time_s(&self) -> Option<u32> {
-        let own = self.sealed.with(|version| version.as_ref().map(|version| version.seal().claim));
-        let newest = own.into_iter().chain(*self.peers_seal.lock()).max_by_key(|c| c.height)?;
+        let own = || self.sealed.with(|version| version.as_ref().map(|it| it.seal().claim));
+        let newest = self.seal_ahead().or_else(own)?;
         let assumed_ms = match self.has_surveyed.get() {
             true => self.believed_date_ms(newest.time_ms),
             false => self.date_ms(),

@@ -17,7 +17,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
 use commonware_runtime::Clock;
-use septet_ledger::{Block, Finalized, Site};
+use septet_ledger::{Block, Finalized, Progress, Site};
 use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -97,6 +97,8 @@ struct Shelf {
     unwritten: Vec<Arc<Held>>,
     /// Those that this incarnation may have voted to finalize, in this run or an earlier one.
     certified: BTreeSet<Hash>,
+    /// The epoch, view and block of the earlier runs' last vote to finalize, until this run casts a later one.
+    last_vote: Option<((u64, u64), Hash)>,
     offered: BTreeMap<Site, VecDeque<Arc<Held>>>,
     /// For each epoch, the latest view known to be finalized, and its block.
     finalized: BTreeMap<u64, (u64, Hash)>,
@@ -147,7 +149,8 @@ impl Blocks {
         shared: Arc<Shared>,
         outbox: Outbox<Message>,
     ) -> anyhow::Result<(Self, Journal<E>)> {
-        let mut shelf = Shelf::default();
+        let mut shelf =
+            Shelf { last_vote: *shared.finalizations.last_vote.lock(), ..Shelf::default() };
         let read = |record: bytes::Bytes| {
             let held = Held::new(borsh::from_slice(&record).ok()?);
             shelf.kept.insert(held.digest, (held.clone(), true));
@@ -209,7 +212,29 @@ impl Blocks {
     /// Keeps a block that this replica is about to vote to finalize.
     pub fn certify(&self, held: &Arc<Held>) {
         self.keep(held);
-        self.shelf.with(|shelf| shelf.certified.insert(held.digest));
+        self.shelf.with(|shelf| {
+            shelf.certified.insert(held.digest);
+            shelf.last_vote.take_if(|(round, _)| *round <= (held.block.epoch, held.block.view));
+        });
+    }
+
+    /// The block of the earlier runs' last vote to finalize, unless `sealed` is known to cover it.
+    ///
+    /// Rule: a journal whose end is damaged looks like one that a crash has torn. Only the vote tells.
+    pub fn last_voted_above(&self, sealed: &Progress) -> Option<Hash> {
+        self.shelf.with(|shelf| {
+            // A block of a later view descends from that one, if that is final.
+            let is_past = |round, block: &Block| {
+                let its = (block.epoch, block.view);
+                its >= round && block.height <= sealed.height + u64::from(its > round)
+            };
+            shelf.last_vote.take_if(|(round, digest)| {
+                *digest == sealed.digest
+                    || round.0 < sealed.epoch
+                    || shelf.kept.values().any(|kept| is_past(*round, &kept.0.block))
+            });
+            shelf.last_vote.map(|(_, digest)| digest)
+        })
     }
 
     /// The blocks above `height` that its vote may have made final.

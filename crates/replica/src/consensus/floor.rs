@@ -25,6 +25,7 @@ use commonware_parallel::Sequential;
 use commonware_utils::sync::Mutex;
 use rand_core::CryptoRng;
 use septet_ledger::Progress;
+use septet_zone::trie::Hash;
 use std::{cmp::Reverse, collections::BTreeMap, fmt, num::NonZeroUsize, sync::Arc};
 
 type Finalization = types::Finalization<Scheme, Digest>;
@@ -41,6 +42,8 @@ pub struct Finalizations {
     shown: Mutex<Vec<Finalization>>,
     /// The newest of those that has been verified.
     proven: Watched<Option<Finalization>>,
+    /// The last vote to finalize of its earlier runs: the epoch and view, and the block.
+    pub(super) last_vote: Mutex<Option<((u64, u64), Hash)>>,
 }
 
 impl Finalizations {
@@ -62,8 +65,14 @@ impl Finalizations {
             // A journal that cannot be read is reported when it is opened for voting.
             let Ok(votes) = StoredVotes::read(&ctx, epoch).await else { continue };
             for entry in votes.replay(ctx).await.unwrap_or_default() {
-                if let Artifact::Finalization(finalization) = entry {
-                    self.note(finalization);
+                match entry {
+                    Artifact::Finalization(finalization) => self.note(finalization),
+                    Artifact::Finalize(vote) => {
+                        let vote = ((epoch, vote.view().get()), vote.proposal.payload.0);
+                        let mut last = self.last_vote.lock();
+                        *last = last.max(Some(vote));
+                    }
+                    _ => {}
                 }
             }
         }

@@ -31,6 +31,8 @@ pub use returns::Returns;
 pub use scheme::Scheme;
 pub use slowness::Slowness;
 pub use throttle::SMALL_BLOCK_BYTES;
+#[cfg(test)]
+pub use vote_journal::tests::store_vote_to_finalize;
 pub use vote_journal::{StoredVotes, journal_of};
 
 use crate::{

@@ -54,6 +54,8 @@ pub struct Rejoining {
     is_waiting: bool,
     /// Its disk may have gone back, and it has yet to hear its peers and to fetch what they show.
     pub may_lack_saved_updates: bool,
+    /// A peer has shown a mark that it had forgotten, or a version that a quorum may have.
+    pub(super) is_contradicted: bool,
     /// The latest view that it has voted to nullify.
     pub given_up: Option<Round>,
     /// The view in which it has rejoined, until that epoch has ended.
@@ -63,7 +65,7 @@ pub struct Rejoining {
 impl Rejoining {
     /// The disk has failed, and that has ended its check. Only what was found until then counts.
     pub fn end_check(&mut self) {
-        self.may_lack_saved_updates &= self.is_waiting;
+        self.may_lack_saved_updates &= self.is_waiting || self.is_contradicted;
     }
 
     /// The view of `epoch` in which, and in the one after which, it may have cast votes that are

@@ -855,3 +855,59 @@ fn a_replica_that_has_lost_votes_does_not_take_its_own_catching_up_for_a_log_tha
         assert!(!shared.rejoining.lock().may_lack_saved_updates);
     });
 }
+
+/// The failure ends the check, and the replica stays to pledge. Site 5 alone was not restored.
+#[test]
+fn a_disk_that_fails_once_a_peer_has_shown_it_to_be_old_gives_no_pledge() {
+    #[derive(Clone, Copy, PartialEq)]
+    enum Shows {
+        Nothing,
+        Mark,
+        Version,
+    }
+    let pledges = [Shows::Nothing, Shows::Mark, Shows::Version].map(|shows| {
+        let ([old, new], pledges) = (versions(), &std::cell::Cell::new(false));
+        with_replica(|ctx, shared, keyring| async move {
+            shared.sealed.set(Some(old.clone()));
+            for site in 1..=4 {
+                play(&ctx, site, peer_with(&shared, &old, &old)).await;
+            }
+            let (sound, fails_after_ms) = match shows {
+                Shows::Nothing => (peer_of(&shared), 200),
+                Shows::Mark => (witness(&shared, &keyring), 200),
+                Shows::Version => (peer_with(&shared, &new, &new), 1_000),
+            };
+            let late = async {
+                ctx.sleep(Duration::from_millis(50)).await;
+                play(&ctx, 5, sound).await;
+                ctx.sleep(Duration::from_millis(fails_after_ms)).await;
+            };
+            select! {
+                _ = start(&ctx, &shared, &keyring) => panic!("the check has ended by itself"),
+                _ = late => shared.rejoining.lock().end_check(),
+            }
+            pledges.set(!shared.rejoining.lock().may_lack_saved_updates);
+        });
+        pledges.get()
+    });
+    assert_eq!(pledges, [true, false, false]);
+}
+
+/// After a power cut sites 5 and 6 stay down. Hostile site 4 shows a seal and withholds its version.
+/// The block was finalized by those three and by sites 1 and 2.
+#[test]
+#[should_panic(expected = "four honest survivors give no pledge")]
+fn known_bug_132_a_withheld_seal_does_not_darken_an_outage_after_a_power_cut() {
+    let [old, new] = versions();
+    with_replica(|ctx, shared, keyring| async move {
+        shared.sealed.set(Some(old.clone()));
+        for (site, version, block) in
+            [(1, &old, &new), (2, &old, &new), (3, &old, &old), (4, &new, &new)]
+        {
+            play(&ctx, site, peer_with(&shared, version, block)).await;
+        }
+        assert!(start(&ctx, &shared, &keyring).await.is_none());
+        let pledges = !shared.rejoining.lock().may_lack_saved_updates;
+        assert!(pledges, "four honest survivors give no pledge");
+    });
+}

@@ -9,14 +9,20 @@ use crate::{
     shared::Identity,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_ledger::{Cluster, Ledger, Progress, Rehearsal, Version};
+use septet_ledger::{Affairs, Cluster, Ledger, Progress, Rehearsal, Version};
 use septet_zone::{Fact, trie::Hash};
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
 
 /// Ordering stops 256 blocks ahead of the seals. A replica with far more is catching up.
 pub(super) const MAX_BLOCKS: usize = 512;
 /// So many small blocks count as one. Thousands pile up while no view is finalized.
 const SMALL_PER_BLOCK: usize = 32;
+/// A branch that begins further below the highest block has all executed again.
+const RECENT_HEIGHTS: u64 = 12;
 /// From 2001 to 2106, in milliseconds. No quorum votes for another date, and execution relies on that.
 const DATES_MS: Range<u64> = 1_000_000_000_000..u32::MAX as u64 * 1000;
 
@@ -46,7 +52,28 @@ pub struct Change {
 
 /// What each block has come to, by its digest. A replica that is short of cores is behind with its
 /// seals, and must not execute all that backlog again for each new block.
-pub(super) type Rehearsed = BTreeMap<Hash, Rehearsal>;
+pub(super) type Rehearsed = BTreeMap<Hash, Outcome>;
+
+/// What one block has come to.
+pub(super) struct Outcome {
+    pub progress: Progress,
+    pub affairs: Affairs,
+    change: Option<Change>,
+    /// For its children. It has an index of all edits since the seal, so only the last few are kept.
+    rehearsal: Option<Rehearsal>,
+}
+
+impl From<Rehearsal> for Outcome {
+    fn from(rehearsal: Rehearsal) -> Self {
+        let (progress, affairs) = (*rehearsal.progress(), rehearsal.affairs().clone());
+        let change = rehearsal.changes().map(|(facts, serial)| Change {
+            height: progress.height,
+            serial,
+            facts: facts.to_vec(),
+        });
+        Self { progress, affairs, change, rehearsal: Some(rehearsal) }
+    }
+}
 
 /// The blocks above a sealed version that may be final, by height and digest.
 #[derive(Default)]
@@ -58,14 +85,10 @@ pub(super) struct Branches {
 
 impl Branches {
     /// `head` is the last block that was executed, if it is above `sealed`, and `epoch` follows that.
-    pub fn of(blocks: &Blocks, sealed: u64, head: Option<Hash>, epoch: u64) -> Self {
-        Self::among(
-            |digest| blocks.get(digest),
-            blocks.certified_above(sealed),
-            sealed,
-            head,
-            epoch,
-        )
+    pub fn of(blocks: &Blocks, sealed: &Version, head: Option<Hash>, epoch: u64) -> Self {
+        let mut certified = blocks.certified_above(sealed.height());
+        certified.extend(blocks.last_voted_above(&sealed.state().progress));
+        Self::among(|digest| blocks.get(digest), certified, sealed.height(), head, epoch)
     }
 
     fn among(
@@ -105,6 +128,7 @@ impl Branches {
     ) -> Vec<Change> {
         let root = Ledger::new(cluster.clone(), sealed.state());
         let (mut earlier, mut changes) = (std::mem::take(rehearsed), Vec::new());
+        let mut recent = VecDeque::new();
         // A journal also holds the site's own proposals, which no voter has judged.
         let may_be_final = |held: &&Arc<Held>| {
             DATES_MS.contains(&held.block.time_ms) && held.block.is_within_limits()
@@ -112,22 +136,29 @@ impl Branches {
         for held in self.blocks.values().filter(may_be_final) {
             let Held { block, digest, .. } = &**held;
             let follows = |it: &Progress| (it.digest, it.epoch) == (block.parent, block.epoch);
-            let parent = rehearsed.get_mut(&block.parent).filter(|it| follows(it.progress()));
-            let rehearsal = match (earlier.remove(digest), parent) {
+            let parent = rehearsed.get_mut(&block.parent).filter(|it| follows(&it.progress));
+            let outcome = match (earlier.remove(digest), parent.map(|it| &mut it.rehearsal)) {
                 (_, None) if !follows(root.progress()) => continue,
-                (Some(rehearsal), _) => rehearsal,
-                (None, Some(parent)) => {
+                (Some(outcome), _) => outcome,
+                (None, Some(Some(parent))) => {
                     parent.rebase(sealed.state());
-                    parent.rehearse(block, *digest, |_| None)
+                    parent.rehearse(block, *digest, |_| None).into()
                 }
-                (None, None) => root.rehearse(block, *digest, |_| None),
+                (None, Some(None)) => {
+                    drop(earlier);
+                    rehearsed.clear();
+                    return self.changes(cluster, sealed, rehearsed);
+                }
+                (None, None) => root.rehearse(block, *digest, |_| None).into(),
             };
-            changes.extend(rehearsal.changes().map(|(facts, serial)| Change {
-                height: block.height,
-                serial,
-                facts: facts.to_vec(),
-            }));
-            rehearsed.insert(*digest, rehearsal);
+            changes.extend(outcome.change.clone());
+            rehearsed.insert(*digest, outcome);
+            recent.push_back((block.height, *digest));
+            while let Some((_, old)) =
+                recent.pop_front_if(|it| it.0 + RECENT_HEIGHTS < block.height)
+            {
+                rehearsed.entry(old).and_modify(|it| it.rehearsal = None);
+            }
         }
         changes
     }
@@ -204,12 +235,12 @@ mod tests {
         assert_eq!([last.time_ms + 60_000, 0, u64::MAX].map(versions_after), [1, 0, 0]);
     }
 
-    /// An update that delegates a name of one letter.
-    fn addition(letter: u8, now_s: u32) -> bytes::Bytes {
+    /// An update that delegates a name of one label.
+    fn addition_of(label: &[u8], now_s: u32) -> bytes::Bytes {
         let header = [0, 0x2800, 1, 0, 1, 0].map(u16::to_be_bytes);
-        let zone = b"\x05quill\0\0\x06\0\x01\x01";
+        let zone = b"\x05quill\0\0\x06\0\x01";
         let record = b"\xc0\x0c\0\x02\0\x01\0\0\x0e\x10\0\x04\x02ns\0";
-        let message = [header.as_flattened(), zone, &[letter], record].concat();
+        let message = [header.as_flattened(), zone, &[label.len() as u8], label, record].concat();
         let validity = Validity { inception: now_s, expiration: now_s + 60 };
         sign(message, &"r1.".parse().unwrap(), &registrar_key(), validity).into()
     }
@@ -221,7 +252,7 @@ mod tests {
         let (first, mut made) = (log.versions.len() - 1, Vec::new());
         for letter in b'a'..=b'z' {
             log.time_ms += 30_000;
-            let update = addition(letter, (log.time_ms / 1000) as u32);
+            let update = addition_of(&[letter], (log.time_ms / 1000) as u32);
             let executed = log.append(|block| block.updates.push(update)).unwrap();
             let Position { height, serial, .. } = Position::of(&log.versions.last().unwrap().0, 0);
             assert!(!executed.zone.touched().is_empty());
@@ -234,7 +265,8 @@ mod tests {
             let held = blocks[start..end].iter().map(|it| Held::new(it.block().clone().into()));
             let blocks = held.map(|it| ((it.block.height, it.digest), it)).collect();
             // A second execution would write its messages to other memory.
-            let message = |it: &Rehearsal| it.to_sign().unwrap().0[0].as_ptr();
+            let message =
+                |it: &Outcome| it.rehearsal.as_ref().unwrap().to_sign().unwrap().0[0].as_ptr();
             let before: BTreeMap<_, _> =
                 rehearsed.iter().map(|it| (*it.0, message(it.1))).collect();
             let sealed = &log.versions[first + start].0;
@@ -245,5 +277,38 @@ mod tests {
                 rehearsed.iter().filter(|it| before.get(it.0) != Some(&message(it.1))).count();
         }
         assert_eq!(executions, made.len());
+    }
+
+    /// No view is finalized for a while, and each block adds a name. Then one forks off near the seal.
+    #[test]
+    fn a_long_chain_keeps_few_copies_of_the_ledger_and_can_still_be_forked() {
+        const BLOCKS: u32 = 100;
+        let log = Log::serving(1, 50);
+        let sealed = &log.versions.last().unwrap().0;
+        let Progress { epoch, mut height, digest: mut parent, time_ms, .. } =
+            sealed.state().progress;
+        let mut branches = Branches::default();
+        let add = |branches: &mut Branches, height, parent, name: u32| {
+            let updates = vec![addition_of(format!("n{name}").as_bytes(), (time_ms / 1000) as u32)];
+            let block =
+                Block { epoch, height, parent, time_ms, leader: 1, updates, ..Block::default() };
+            let held = Held::new(block.into());
+            branches.blocks.insert((height, held.digest), held.clone());
+            held.digest
+        };
+        for name in 0..BLOCKS {
+            height += 1;
+            parent = add(&mut branches, height, parent, name);
+        }
+        let mut rehearsed = Rehearsed::new();
+        let chain = branches.changes(&log.cluster, sealed, &mut rehearsed);
+        assert_eq!(chain.iter().filter(|it| !it.facts.is_empty()).count(), BLOCKS as usize);
+        let copies = rehearsed.values().filter(|it| it.rehearsal.is_some()).count();
+        assert!(copies < 20, "the memory grows with the square of the chain");
+
+        let &(height, parent) = branches.blocks.keys().next().unwrap();
+        add(&mut branches, height + 1, parent, BLOCKS);
+        let forked = branches.changes(&log.cluster, sealed, &mut rehearsed);
+        assert!(forked.len() == chain.len() + 1 && chain.iter().all(|it| forked.contains(it)));
     }
 }

@@ -27,6 +27,8 @@ mod doubts;
 mod inquiry;
 mod message;
 mod pledges;
+#[cfg(test)]
+mod tests;
 mod watch;
 
 pub use doubts::{Change, Doubts};

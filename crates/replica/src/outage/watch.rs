@@ -17,7 +17,7 @@ use commonware_utils::sync::Mutex;
 use futures::future::{join, join_all};
 use septet_ledger::{CannotVote, Progress, Site, SiteCard, Version};
 use septet_server::View;
-use septet_zone::trie::Hash;
+use septet_zone::{Claim, trie::Hash};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// What this module shares with the publisher and with the transfer port.
@@ -133,9 +133,8 @@ struct Own {
 /// The incarnations that have a ticket at `head`, or in a block that may follow it.
 fn successors_after(head: &Head, own: Option<&Own>) -> BTreeSet<(Site, Identity)> {
     let later = own.iter().flat_map(|own| own.rehearsed.values());
-    let later = later.filter(|it| it.progress().height > head.progress.height);
-    let known =
-        later.map(|it| it.affairs()).chain([&head.affairs]).flat_map(|it| it.incarnations());
+    let later = later.filter(|it| it.progress.height > head.progress.height);
+    let known = later.map(|it| &it.affairs).chain([&head.affairs]).flat_map(|it| it.incarnations());
     let known = known.map(|(site, member)| (site, member.identity));
     known.filter(|it| head.affairs.roster.site_of(&it.1).is_none()).collect()
 }
@@ -271,8 +270,8 @@ impl Replica {
             }
             let is_complete = doubts.is_some() && missing.is_none();
             inquiry.lock().tally.note_executed(if is_complete { head.progress.height } else { 0 });
-            let proven = *shared.peers_seal.lock();
-            proven.inspect(|claim| inquiry.lock().tally.note_seal(claim.height, claim.serial));
+            let Claim { height, serial, .. } = shared.seal_ahead().unwrap_or(sealed.seal().claim);
+            inquiry.lock().tally.note_seal(height, serial);
             let conclusion = inquiry.lock().conclude(&sealed, *epoch, doubts, now);
             shared.outage.conclude(conclusion);
             // Executing blocks again must not take the time that a busy replica lacks already.
@@ -299,7 +298,7 @@ impl Replica {
     ) -> Option<Hash> {
         let (blocks, _) = self.blocks.get()?;
         let executed = (head.progress.height > sealed.height()).then_some(head.progress.digest);
-        let branches = Branches::of(blocks, sealed.height(), executed, head.progress.epoch);
+        let branches = Branches::of(blocks, sealed, executed, head.progress.epoch);
         let digests: Vec<_> = branches.blocks.keys().map(|(_, digest)| *digest).collect();
         let position = Position::of(sealed, head.progress.epoch);
         if own.as_ref().is_none_or(|own| (own.doubts.position, &own.blocks) != (position, &digests))
@@ -307,8 +306,8 @@ impl Replica {
             let mut rehearsed = own.take().map(|own| own.rehearsed).unwrap_or_default();
             let changes = branches.changes(&self.shared.cluster, sealed, &mut rehearsed);
             // After a restart it may have yet to execute again the block that it has released.
-            let later = rehearsed.values().filter(|it| it.progress().height > head.progress.height);
-            let affairs = [&head.affairs].into_iter().chain(later.map(|it| it.affairs()));
+            let later = rehearsed.values().filter(|it| it.progress.height > head.progress.height);
+            let affairs = [&head.affairs].into_iter().chain(later.map(|it| &it.affairs));
             let leaving = affairs.filter_map(|it| it.moving()).map(|[old, _]| old).next();
             let roster = head.affairs.roster.identities();
             let doubts = Arc::new(Doubts { position, roster, leaving, changes });

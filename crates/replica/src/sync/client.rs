@@ -165,8 +165,14 @@ impl<E: Runtime> Source<E> {
         };
         let checked = summary.verify(&self.shared.cluster);
         checked.inspect_err(|unsound| self.shared.suspect(self.site, unsound))?;
-        ensure!(!self.shared.is_fork(*proof), Forked);
-        self.shared.note_seal(summary.seal.claim);
+        let cluster = &self.shared.cluster;
+        let key = self.shared.sealed.get().map(|own| own.key());
+        let key = key.or_else(|| summary.charter.verify(cluster));
+        // Rule: only the proof says of which history a seal is, and a liar may send another's.
+        if let Some(theirs) = key.and_then(|key| proof.verify(&cluster.origin, &key)) {
+            ensure!(self.shared.agrees_with(&theirs), Forked);
+            self.shared.note_seal(theirs);
+        }
         Ok(*summary)
     }
 }

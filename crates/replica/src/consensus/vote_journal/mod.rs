@@ -13,7 +13,7 @@
 
 mod section;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 pub use section::{Section, Sections};
 

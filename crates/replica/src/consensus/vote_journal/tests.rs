@@ -1,6 +1,12 @@
 use super::*;
-use crate::consensus::simplex::Alarm;
+use crate::consensus::{Held, simplex::Alarm};
+use commonware_consensus::{
+    simplex::types::{Finalize, Proposal},
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
 use commonware_runtime::{Blob, ReadOptions, Runner, Supervisor, WriteOptions, deterministic};
+use septet_ledger::Roster;
 
 type Disk = deterministic::Context;
 
@@ -14,6 +20,26 @@ async fn start(disk: &Disk) -> anyhow::Result<Sections<Disk>> {
 async fn vote(sections: &Sections<Disk>, view: u64, options: WriteOptions) {
     let (section, size) = sections.open("", &view.to_be_bytes()).await.unwrap();
     section.write_at(size, vec![view as u8; 50], options).await.unwrap();
+}
+
+/// Leaves what Simplex does when site 7 of `roster` votes to finalize `held`.
+pub async fn store_vote_to_finalize(disk: &Disk, roster: &Roster, held: &Held) {
+    let round = Round::new(Epoch::new(held.block.epoch), View::new(held.block.view));
+    let scheme = Scheme::signer(&[0; 32], roster, 7, PrivateKey::from_seed(1).into()).unwrap();
+    let vote = Finalize::sign(&scheme, Proposal::new(round, View::zero(), Digest(held.digest)));
+    let journal = VoteJournal::open(disk.child("votes"), held.block.epoch, FILE_BYTES, |_| {});
+    let sections = Sections::new(disk.child("sections"), journal.await.unwrap(), Alarm::default());
+    let config = variable::Config {
+        partition: journal_of(held.block.epoch),
+        compression: None,
+        codec_config: Scheme::certificate_codec_config_unbounded(),
+        page_cache: page_cache(),
+        write_buffer: BUFFER_BYTES,
+    };
+    let journal = variable::Journal::init(sections, config).await.unwrap();
+    let vote = Artifact::<Scheme, Digest>::Finalize(vote.unwrap());
+    let (journal, ..) = journal.append(held.block.view, &vote).await.unwrap();
+    journal.sync(held.block.view).await.unwrap();
 }
 
 async fn views(sections: &Sections<Disk>) -> Vec<u64> {

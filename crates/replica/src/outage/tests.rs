@@ -1,0 +1,163 @@
+//! A replica's own part, with its real journals, and with one peer at most.
+
+use super::*;
+use crate::{
+    Replica,
+    consensus::{Blocks, Held, store_vote_to_finalize},
+    encode,
+    links::Outbox,
+    shared::Head,
+    store::Writer,
+    sync::{self, Reply, Request, Source},
+};
+use commonware_macros::select;
+use commonware_runtime::{
+    Clock, Listener, Network, Runner as _, Supervisor,
+    deterministic::{Context, Runner},
+};
+use ed25519_dalek::SigningKey;
+use septet_ledger::{
+    Notice, PausesProof, SiteCard, Statement, Version, operators::Action, testing::Log,
+};
+use septet_server::View;
+use std::{sync::Arc, time::Duration};
+
+const MOMENT: Duration = Duration::from_millis(100);
+
+fn newest(log: &Log) -> Arc<Version> {
+    log.versions.last().unwrap().0.clone().into()
+}
+
+/// Site 7 starts from `version` and the journals on this disk, and gets no lease.
+async fn start(ctx: &Context, version: &Arc<Version>) -> Replica {
+    let (replica, mut head) = (Replica::for_test(0), Head::of(version.state()));
+    let shared = &replica.shared;
+    Arc::make_mut(&mut head.affairs.roster).sites[6].member.identity = shared.identity;
+    shared.finalizations.read(ctx, head.progress.epoch).await;
+    shared.head.set(head);
+    [&shared.sealed, &shared.stored].iter().for_each(|it| it.set(Some(version.clone())));
+    let blocks = Blocks::open(ctx.child("blocks"), shared.clone(), Outbox::without_links());
+    assert!(replica.blocks.set((blocks.await.unwrap().0.into(), 0)).is_ok());
+    shared.has_surveyed.set(true);
+    shared.outage.set_vouching(false);
+    replica
+}
+
+/// What it pledges after a moment, and whether its queries wait for the pledges of others.
+async fn stance(ctx: &Context, replica: &Replica) -> (Option<Arc<Doubts>>, bool) {
+    select! {
+        _ = replica.watch_for_outage(ctx.child("outage")) => unreachable!("it never ends"),
+        _ = ctx.sleep(MOMENT) => {},
+    }
+    let (mut witness, mut view) = (Witness::default(), View::default());
+    let question = witness.question(replica.shared.identity, u64::MAX, [0; 16]);
+    let word = witness.hear(&question, &[], replica.shared.answer(&question), Duration::MAX);
+    replica.shared.outage.show(&mut view);
+    (if let Word::Pledges(_, doubts) = word { Some(doubts) } else { None }, view.awaits_pledges)
+}
+
+/// Site 1 is asked for its newest version, and shows the seal of `shown` with the proof of `proven`.
+async fn show(ctx: &Context, replica: &Replica, shown: &Version, proven: &Version) {
+    let address = shown.state().affairs.roster.card(1).unwrap().transfer_address(1);
+    let mut listener = ctx.bind(address).await.unwrap();
+    let reply = Reply::Newest(shown.summary().into(), PausesProof::of(proven).unwrap().into());
+    let answer = async {
+        let (_, mut sink, mut stream) = listener.accept().await.unwrap();
+        sync::receive::<([u8; 32], Request)>(&mut stream, 1 << 20).await.unwrap();
+        sync::send(&mut sink, &reply).await.unwrap();
+        (sink, stream)
+    };
+    let mut source = Source::new(ctx.child("source"), replica.shared.clone(), 1);
+    let _ends = futures::join!(source.newest(MOMENT), answer);
+}
+
+/// A version, one that is far above it and a month later, and one that a rollback puts after the first.
+fn histories() -> [Arc<Version>; 3] {
+    let [mut lost, mut restored] = [(); 2].map(|()| Log::serving(1, 0));
+    let first = newest(&lost);
+    (0..doubts::MAX_BLOCKS).for_each(|_| drop(lost.append(|_| {})));
+    lost.idle(30 * 86_400_000);
+    lost.append(|block| block.sign_more = true);
+    restored.idle(60_000);
+    assert_ne!(newest(&lost).seal().claim.serial, first.seal().claim.serial);
+    [first, newest(&lost), newest(&restored)]
+}
+
+#[test]
+fn a_replica_that_is_shown_a_seal_far_above_its_own_waits_for_no_pledges() {
+    let [own, far, _] = histories();
+    Runner::default().start(|ctx| async move {
+        let replica = start(&ctx, &own).await;
+        assert!(stance(&ctx, &replica).await.1);
+        show(&ctx, &replica, &far, &far).await;
+        assert!(!stance(&ctx, &replica).await.1, "it may serve a zone that it knows to be old");
+    });
+}
+
+/// The liar shows it with the proof of another seal, or before the restored cluster has gone on.
+#[test]
+fn a_seal_of_a_lost_history_neither_darkens_an_outage_nor_expires_the_signatures() {
+    let [first, lost, own] = &histories();
+    let harms = [(own, own), (first, lost)].map(|(version, proven)| {
+        Runner::default().start(|ctx| async move {
+            let replica = start(&ctx, version).await;
+            show(&ctx, &replica, lost, proven).await;
+            replica.shared.sealed.set(Some(own.clone()));
+            let is_expired = replica.shared.expiry_time_s() >= Some(lost.seal().claim.time_s());
+            (!stance(&ctx, &replica).await.1, is_expired)
+        })
+    });
+    assert_eq!(harms, [(false, false); 2]);
+}
+
+/// After a restart only its journal of blocks may have the move.
+#[test]
+fn a_replica_that_knows_of_a_move_names_the_old_machine_in_its_pledge() {
+    let mut log = Log::serving(1, 0);
+    let (before, first_block) = (newest(&log), log.blocks.len());
+    let (old, key) =
+        (log.affairs().roster.card(3).unwrap().clone(), SigningKey::from_bytes(&[73; 32]));
+    let card = SiteCard { site_key: key.verifying_key().to_bytes(), ..old.clone() };
+    let (mandate, member) = (log.mandate(Action::ReplaceSite(card)), log.keys.member(2));
+    log.append(|block| block.mandates.push(mandate));
+    let ticket = Statement::Ticket(log.candidacy(3, member));
+    log.post([Notice::sign(&log.cluster.id, 3, ticket, &key)]);
+    log.idle(5_000);
+    let blocks = Vec::from_iter(log.blocks[first_block..].iter().map(|it| encode(it.block())));
+    let cases = [(&before, &[][..]), (&before, &blocks), (&newest(&log), &[])];
+    let named = cases.map(|(version, records)| {
+        Runner::default().start(|ctx| async move {
+            Writer::create(&ctx, "blocks", 0).await.unwrap().append(records).await.unwrap();
+            stance(&ctx, &start(&ctx, version).await).await.0.unwrap().leaving
+        })
+    });
+    assert_eq!(named, [None, Some(old.member.identity), Some(old.member.identity)]);
+}
+
+/// How many versions a replica doubts, if it pledges. It has voted to finalize the second of three
+/// blocks, has `sealed` so many of them, and can read those that are `kept`.
+fn doubted_after_damage(sealed: usize, kept: std::ops::Range<usize>) -> Option<usize> {
+    let mut log = Log::serving(1, 0);
+    (0..4).for_each(|_| drop(log.idle(5_000).unwrap()));
+    let version = Arc::new(log.versions[log.versions.len() - 4 + sealed].0.clone());
+    let blocks = &log.blocks[log.blocks.len() - 3..];
+    let voted = Held::new(blocks[1].block().clone().into());
+    let records = Vec::from_iter(blocks[kept].iter().map(|it| encode(it.block())));
+    Runner::default().start(|ctx| async move {
+        Writer::create(&ctx, "blocks", 0).await.unwrap().append(&records).await.unwrap();
+        store_vote_to_finalize(&ctx, &version.state().affairs.roster, &voted).await;
+        let replica = start(&ctx, &version).await;
+        stance(&ctx, &replica).await.0.map(|doubts| doubts.changes.len())
+    })
+}
+
+#[test]
+fn a_replica_gives_no_pledge_without_the_last_block_that_it_has_voted_to_finalize() {
+    assert_eq!(doubted_after_damage(0, 0..2), Some(2));
+    assert_eq!(doubted_after_damage(0, 0..1), None, "its pledge lacks a block that may be final");
+    assert_eq!(doubted_after_damage(1, 0..0), None);
+    // A version covers the block.
+    for (sealed, kept) in [(2, 0..0), (3, 1..2), (3, 2..3)] {
+        assert_eq!(doubted_after_damage(sealed, kept), Some(0));
+    }
+}
