@@ -17,7 +17,7 @@ Such a block now renews one leaf for each millisecond since the last version. Th
 
 - `voters_accept_no_more_work_from_hostile_leaders_than_two_seconds_leave` and `updates_do_not_wait_long_behind_the_batches_of_an_urgent_renewal` fail at `53f28cc`.
 - `a_leader_has_one_blocks_work_unsealed_however_many_turns_it_has`, `hostile_leaders_that_keep_the_window_full_keep_no_small_update_out` and `the_steps_of_a_renewal_that_is_behind_take_little_of_the_time_between_quick_blocks` each failed with its part of the fix switched off, and again for a reviewer.
-- The first of those three calls the voter's rule itself. No test has a running voter wait for a seal by it.
+- The first of those three calls the voter's rule itself. In `running_voters_accept_no_more_unsealed_work_from_one_leader_than_a_block_may_cost` a whole simulated cluster applies it, beside stalled signers. Without the rule its voters accepted 1.6 s of work.
 
 **What is left.** Shares are for each registrar. Seven that collude can fill the honest leaders' window as well, which holds 1.7 s of work until the signers first fall behind, and two hostile leaders can add theirs. With one core for each replica that burst is over 2 s.
 A smaller first window alone cannot cure that: the tight one holds 0.7 s, and the honest leaders have up to 0.5 s outside it. Blocks would have to shrink again too, which slows every honest bulk transfer, and was not tried. `known_bug_57_colluding_registrars_add_a_full_window_to_the_work_of_hostile_leaders` shows it.

@@ -26,7 +26,7 @@ use commonware_consensus::{
 use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
-use septet_ledger::Block;
+use septet_ledger::{Block, Flaw};
 use septet_zone::trie::Hash;
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
@@ -153,8 +153,12 @@ impl<E: Runtime> Inner<E> {
         let finalized_view = self.blocks.finalized_view(block.epoch);
         throttle::fit(&mut block, finalized_view);
         // Sites that are short of memory vote for no updates, and may have lost their own turns.
-        // Their cure is a recovery, which needs the log.
-        if block.view.saturating_sub(view.parent.0.get()) > self.leaders.members().len() as u64 {
+        // Their cure is a recovery, which needs the log. But if updates only lack time, a quick empty
+        // block would shorten the timeouts again before they are long enough.
+        let parent_view = view.parent.0.get();
+        if block.view.saturating_sub(parent_view) > self.leaders.members().len() as u64
+            && self.timer.are_updates_refused_since(parent_view)
+        {
             block.updates.clear();
         }
         self.shared.stamp(&mut block, parent_time_ms);
@@ -166,6 +170,9 @@ impl<E: Runtime> Inner<E> {
 
     fn accept(&self, held: &Arc<Held>) {
         self.blocks.keep(held);
+        if !held.block.updates.is_empty() {
+            self.timer.note_accepted_updates(held.block.view);
+        }
         let retry_ms = self.shared.timing.retry.as_millis() as u64;
         self.intake.note_proposal(held, now_ms(&self.ctx) + retry_ms);
     }
@@ -213,6 +220,11 @@ impl<E: Runtime> Inner<E> {
         self.blocks.finalization_of(block.epoch, needed_view).await;
         if let Err(flaw) = self.intake.check(&held, self.ctx.child("sample")) {
             tracing::debug!(leader = block.leader, "no vote for {flaw}");
+            let has_stalled = block.view.saturating_sub(view.parent.0.get())
+                > self.shared.cluster.faults() as u64 + 1;
+            if has_stalled && matches!(flaw, Flaw::OutOfMemory) {
+                self.timer.refuse_updates(block.view);
+            }
             return false;
         }
         // Rule: voters bound a block's date from both sides. Clocks differ, so one that disagrees

@@ -53,6 +53,8 @@ pub struct ViewTimer {
     current: Mutex<(u64, Option<Timed>)>,
     /// The latest view whose block is known to be notarized and to have updates.
     busy_view: Watched<u64>,
+    /// The latest view that failed after a site had refused a block of updates that this replica accepted.
+    refused_view: Mutex<u64>,
     throttle: Mutex<Throttle>,
     attendance: Mutex<Attendance>,
     pub laggards: Arc<Mutex<Laggards>>,
@@ -75,6 +77,11 @@ struct Timed {
     pause: Duration,
     sealed_height: u64,
     has_expired: bool,
+    /// This replica has accepted a block with updates, and a site has given the view up before its time.
+    has_updates: bool,
+    is_refused: bool,
+    /// This replica refuses the updates, and shows that by giving the view up at once.
+    refuses: bool,
 }
 
 impl ViewTimer {
@@ -87,6 +94,7 @@ impl ViewTimer {
             backoff,
             current: Mutex::new((1, None)),
             busy_view: Watched::new(0),
+            refused_view: Mutex::default(),
             throttle,
             attendance: Mutex::default(),
             laggards: Arc::default(),
@@ -103,6 +111,9 @@ impl ViewTimer {
         self.throttle.lock().view_ended(view);
         if let (_, Some(timed)) = std::mem::replace(&mut *current, (view + 1, None)) {
             self.laggards.lock().view_ended(view, self.shared.meter.now());
+            if !has_block && timed.has_updates && timed.is_refused {
+                *self.refused_view.lock() = view;
+            }
             let overrun = match timed.has_expired {
                 true => timed.extra.min(self.extra()) + self.shared.timing.slack,
                 false => self.shared.meter.now().saturating_sub(timed.votes_due).min(timed.extra),
@@ -128,6 +139,8 @@ impl ViewTimer {
 
     /// `voter` has voted in `view`, for its block or to give it up.
     pub fn note_vote(&self, voter: Participant, view: u64, nullifies: bool) {
+        let now = self.shared.meter.now();
+        self.change(view, |timed| timed.is_refused |= nullifies && now < timed.votes_due);
         // A site that is catching up votes in views that are long over.
         let is_recent = view.saturating_add(1) >= self.current.lock().0;
         let Some(site) = self.leaders.site_at(voter).filter(|_| is_recent) else { return };
@@ -135,6 +148,25 @@ impl ViewTimer {
         if missed >= self.leaders.members().len() as u64 {
             self.shared.returns.lock().count(site, self.shared.meter.now());
         }
+    }
+
+    /// This replica has proposed or accepted a block with updates in `view`.
+    pub fn note_accepted_updates(&self, view: u64) {
+        self.change(view, |timed| timed.has_updates = true);
+    }
+
+    /// This replica has no memory for the updates of `view`.
+    pub fn refuse_updates(&self, view: u64) {
+        self.change(view, |timed| timed.refuses = true);
+    }
+
+    /// Whether a site has refused updates after the view `parent`, rather than lacked time for them.
+    pub fn are_updates_refused_since(&self, parent: u64) -> bool {
+        *self.refused_view.lock() > parent
+    }
+
+    fn change(&self, view: u64, change: impl FnMut(&mut Timed)) {
+        self.current.lock().1.iter_mut().filter(|timed| timed.view == view).for_each(change);
     }
 
     /// Never returns if this replica is neither to propose nor to vote for a block in `view`.
@@ -203,6 +235,8 @@ impl ViewTimer {
                 let left = (due + extra).saturating_sub(meter.now());
                 if left.is_zero() {
                     break tracing::debug!(site, "the leader's view has timed out");
+                } else if timer.current.lock().1.is_some_and(|it| it.refuses) {
+                    break tracing::debug!(site, "a view is given up for lack of memory");
                 } else if awaits_peer && budgets.silence(&leader) > longest_silence {
                     break tracing::debug!(site, "a silent leader's turn is cut short");
                 } else if awaits_peer && timer.is_behind(&leader, longest_silence) {
@@ -291,6 +325,9 @@ impl ViewTimer {
                 pause: self.pause(*view),
                 sealed_height: self.shared.sealed.height(),
                 has_expired: false,
+                has_updates: false,
+                is_refused: false,
+                refuses: false,
             }
         })
     }

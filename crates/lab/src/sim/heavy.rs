@@ -1,0 +1,88 @@
+//! Blocks that take long to send, or much work to sign.
+
+use super::{
+    Outcome, Plot, Promise, Violation, clients, faults::take_over, tap::Loss, unfinalized::vote_in,
+    world::World,
+};
+use crate::hostile::Attack;
+use commonware_consensus::simplex::types::Vote;
+use commonware_utils::sync::Mutex;
+use septet_ledger::{Block, Site, update::Request};
+use septet_replica::{Lane, wire::BlockMessage};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const HOSTILE: Site = 6;
+const SENDING: Duration = Duration::from_secs(3);
+
+/// On links so thin that a block with updates takes 3 s, while all else is on time. No site is hostile.
+pub fn on_thin_links(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_thin_links(world))), None, None)
+}
+
+async fn tell_thin_links(world: &World) -> Result<(), Violation> {
+    const LENGTH: Duration = Duration::from_secs(40);
+    clients::wait_until_all_is_well(world).await?;
+    let (time, first_sent) = (world.time.clone(), Mutex::new(BTreeMap::new()));
+    // Voters ask for it again and again, and so get it when that time is up.
+    let is_on_its_way: Loss = Arc::new(move |lane, _, bytes: &[u8]| {
+        let Ok(BlockMessage::Block(block)) = borsh::from_slice(bytes) else { return false };
+        let sent_at = || *first_sent.lock().entry(block.view).or_insert(time.now());
+        lane == Lane::Blocks && !block.updates.is_empty() && time.now() < sent_at() + SENDING
+    });
+    impair(world, LENGTH, |_| is_on_its_way.clone());
+    world.time.sleep(SENDING).await;
+    let saved = || world.progress.saved.each_ref().map(|saved| saved.get());
+    let before = saved();
+    world.time.sleep(LENGTH - SENDING).await;
+    let problem = format!("no update is saved in {LENGTH:?}");
+    (saved() != before).then_some(()).ok_or(Violation { promise: Promise::Live, problem })
+}
+
+/// The signers get nothing done, and a hostile leader fills each of its blocks with costly updates.
+pub fn beside_stalled_signers(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_stalled_signers(world))), None, None)
+}
+
+async fn tell_stalled_signers(world: &World) -> Result<(), Violation> {
+    const LENGTH: Duration = Duration::from_secs(6);
+    clients::wait_until_all_is_well(world).await?;
+    // The cost of each block of the hostile site for which an honest one has voted, by view.
+    let accepted = Arc::new(Mutex::new(BTreeMap::new()));
+    impair(world, LENGTH, |site| {
+        let hostile = Arc::downgrade(&world.warden(site).replica().expect("it runs").tap.hostile);
+        let (accepted, origin) = (accepted.clone(), world.setup.cluster.origin.clone());
+        Arc::new(move |lane, _, bytes: &[u8]| {
+            if let Some(Vote::Notarize(vote)) = vote_in(lane, bytes)
+                && let Some(inside) = hostile.upgrade().and_then(|it| it.inside())
+                && let Some(block) = inside.block(&vote.proposal.payload.0)
+                && (site != HOSTILE && block.leader == HOSTILE)
+            {
+                let updates =
+                    block.updates.iter().flat_map(|it| Request::parse(it.clone(), &origin));
+                accepted.lock().insert(block.view, updates.map(|it| it.cost_us()).sum::<u32>());
+            }
+            lane == Lane::Signing
+        })
+    });
+    take_over(world, HOSTILE, [Attack::Stuff].into());
+    world.time.sleep(LENGTH).await;
+    let cost_us: u32 = accepted.lock().values().sum();
+    // Nor may they refuse a block for which there is room.
+    if !(Block::MAX_COST_US - Block::MAX_SIGNER_COST_US..=Block::MAX_COST_US).contains(&cost_us) {
+        let problem = format!("voters have accepted {cost_us} µs of one leader's unsealed work");
+        return Err(Violation { promise: Promise::Live, problem });
+    }
+    world.sites().for_each(|site| world.warden(site).processes().for_each(|it| it.tap.lose(None)));
+    clients::wait_until_all_is_well(world).await
+}
+
+/// Gives each site a loss. For `length` the checker expects no update to be saved in time.
+fn impair(world: &World, length: Duration, loss_at: impl Fn(Site) -> Loss) {
+    for site in world.sites() {
+        let loss = loss_at(site);
+        world.warden(site).processes().for_each(|it| it.tap.lose(Some(loss.clone())));
+        for to in world.sites() {
+            world.network.link(site, to, |link| link.slow_until = world.time.now() + length);
+        }
+    }
+}
