@@ -152,7 +152,7 @@ pub fn run(options: Options) -> Result<bool> {
             (true, _) => Plot::Measure(trial, Plan(hostile)),
             (false, true) if plain => Plot::Plain,
             (false, true) => Plot::Random,
-            (false, false) => Plot::Siege(Plan(hostile)),
+            (false, false) => Plot::Siege(Plan(hostile), Vec::new()),
         };
         let outcome = play_at(delays, seed, plot, plant, Some(log));
         figures = measure.then(|| outcome.figures.clone());

@@ -2,9 +2,10 @@
 
 use super::{check::Violation, clients, faults::take_over, script::Script, world::World};
 use crate::hostile::Plan;
+use septet_ledger::Site;
 use std::time::Duration;
 
-/// Long enough for an honest leader to be benched, and for what follows to show.
+/// Long enough for a leader to be benched, and for what follows to show.
 const LENGTH: Duration = Duration::from_secs(20);
 
 pub fn script(seed: u64) -> Script {
@@ -13,7 +14,7 @@ pub fn script(seed: u64) -> Script {
 }
 
 /// Attacks a cluster in which all is well, and goes on until the run ends.
-pub async fn strike(world: &World, plan: &Plan) -> Result<(), Violation> {
+pub async fn strike(world: &World, plan: &Plan, benched: &[Site]) -> Result<(), Violation> {
     let delays = world.setup.cluster.genesis.settings.delays;
     for from in world.sites() {
         for to in world.sites() {
@@ -21,6 +22,7 @@ pub async fn strike(world: &World, plan: &Plan) -> Result<(), Violation> {
         }
     }
     clients::wait_until_all_is_well(world).await?;
+    super::search::bench(world, benched).await?;
     plan.0.iter().for_each(|role| take_over(world, role.site, role.attacks.clone()));
     world.time.sleep(LENGTH).await;
     clients::wait_until_all_is_well(world).await

@@ -4,6 +4,8 @@
 //! or left waiting updates out. If it costs much more than the median leader's and its
 //! leader's distance explain, the excess is that leader's debt, which decays slowly. So one stall is not held
 //! against a site, and yet a leader cannot be slow now and then for long enough to show in a p99.
+//!
+//! Stalls of a busy machine or network fall on any leader's turn. So what most leaders waste is forgiven all.
 
 use crate::timing::Timing;
 use septet_ledger::{Gravity, Site};
@@ -14,6 +16,8 @@ const FORGIVENESS: f64 = 400.0;
 /// A debt is at most this much over the limit. That decays in 30 s, so a leader that is no longer slow
 /// does not stand accused when its first term ends.
 const MAX_EXCESS_MS: f64 = 30_000.0 / FORGIVENESS;
+/// A leader may also waste this many times what the median leader does, whose time lies among the honest ones'.
+const COMMON_WASTE: f64 = 3.0;
 /// A view may cost this much more than the median leader's. An honest leader's takes two delays, and
 /// three if the leader before it kept its block from some.
 const TOLERANCE: f64 = 1.5;
@@ -43,10 +47,14 @@ pub struct LeaderMonitor {
     records: BTreeMap<Site, Record>,
 }
 
+#[derive(Default)]
 struct Record {
     cost_ms: f64,
     /// In the turns in which it wasted any.
     wasted_ms: f64,
+    /// Since this replica started.
+    all_wasted_ms: f64,
+    /// Below zero it is a credit, since stalls do not fall evenly.
     debt_ms: f64,
 }
 
@@ -54,6 +62,7 @@ impl Record {
     fn waste(&mut self, wasted_ms: f64, limit_ms: f64) {
         let weight = if self.debt_ms > 0.0 { WEIGHT } else { 1.0 };
         self.wasted_ms += weight * (wasted_ms - self.wasted_ms);
+        self.all_wasted_ms += wasted_ms;
         self.debt_ms = (self.debt_ms + wasted_ms).min(limit_ms + MAX_EXCESS_MS);
     }
 }
@@ -74,7 +83,7 @@ impl LeaderMonitor {
         }
         let (before, began_ms) = std::mem::replace(&mut self.ended, (turn, now_ms));
         let elapsed_ms = now_ms.saturating_sub(began_ms);
-        for record in self.records.values_mut() {
+        for record in self.records.values_mut().filter(|record| record.debt_ms > 0.0) {
             record.debt_ms = (record.debt_ms - elapsed_ms as f64 / FORGIVENESS).max(0.0);
         }
         if before != (turn.0, turn.1 - 1) {
@@ -91,21 +100,30 @@ impl LeaderMonitor {
     }
 
     fn charge(&mut self, leader: Site, cost_ms: f64) {
-        // Among 2f + 1 the median is an honest leader's, or lies between two of them.
-        let mut costs: Vec<f64> = self.records.values().map(|record| record.cost_ms).collect();
-        costs.sort_by(f64::total_cmp);
-        let median_ms = costs.get(costs.len() / 2).filter(|_| costs.len() > 2 * self.faults);
+        let median_ms = self.median(|record| record.cost_ms);
         let near_cost_ms = cost_ms - self.distance_ms(leader);
-        let is_slow = |median_ms: &&f64| near_cost_ms > *median_ms * TOLERANCE + TOLERANCE_MS;
+        let is_slow = |median_ms: &f64| near_cost_ms > *median_ms * TOLERANCE + TOLERANCE_MS;
         let wasted_ms = median_ms.filter(is_slow).map_or(0.0, |median_ms| near_cost_ms - median_ms);
 
         let (wasted_ms, limit_ms) = (wasted_ms.min(self.longest_view_ms()), self.limit_ms());
-        let record =
-            self.records.entry(leader).or_insert(Record { cost_ms, wasted_ms: 0.0, debt_ms: 0.0 });
+        let before_ms = self.median(|record| record.all_wasted_ms);
+        let record = self.records.entry(leader).or_insert(Record { cost_ms, ..Record::default() });
         record.cost_ms += WEIGHT * (cost_ms - record.cost_ms);
         if wasted_ms > 0.0 {
             record.waste(wasted_ms, limit_ms);
         }
+        let common = before_ms.zip(self.median(|record| record.all_wasted_ms));
+        let common_ms = common.map_or(0.0, |(before_ms, now_ms)| (now_ms - before_ms).max(0.0));
+        for record in self.records.values_mut() {
+            record.debt_ms = (record.debt_ms - COMMON_WASTE * common_ms).max(-limit_ms);
+        }
+    }
+
+    /// Among 2f + 1 the median is an honest leader's, or lies between two of them.
+    fn median(&self, figure: fn(&Record) -> f64) -> Option<f64> {
+        let mut figures = Vec::from_iter(self.records.values().map(figure));
+        figures.sort_by(f64::total_cmp);
+        figures.get(figures.len() / 2).copied().filter(|_| figures.len() > 2 * self.faults)
     }
 
     /// By how much the table of delays allows this leader's views to be longer than the nearest's.
@@ -158,6 +176,23 @@ mod tests {
         }
         let now_and_then = |site, lap| if site == 3 && lap % 10 == 0 { slow } else { honest };
         assert_eq!(accused(707, now_and_then), [3]);
+    }
+
+    /// One turn in five is stalled, by up to 200 ms.
+    #[test]
+    fn stalls_that_fall_on_all_leaders_accuse_none_and_hide_no_slow_one() {
+        for seed in 0..8 {
+            let stall_ms = |site: Site, lap: u64| {
+                let dice = *blake3::hash(&[seed, site, lap as u8]).as_bytes();
+                if dice[0] < 51 { u64::from(dice[1]) * 200 / 255 } else { 0 }
+            };
+            let honest = |site, lap| (55 + stall_ms(site, lap), true, false);
+            for laps in (10..=250).step_by(10) {
+                assert_eq!(accused(7 * laps, honest), [0; 0], "seed {seed}");
+            }
+            let slow = |site, lap| if site > 5 { (240, true, false) } else { honest(site, lap) };
+            assert!((1..=20).any(|laps| accused(7 * laps, slow) == [6, 7]), "seed {seed}");
+        }
     }
 
     #[test]

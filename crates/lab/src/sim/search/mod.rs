@@ -17,7 +17,7 @@ mod story;
 mod workers;
 
 pub use plan::AttackPlan;
-pub(super) use story::{Story, script};
+pub(super) use story::{Story, bench, script};
 
 use super::{Bug, Figures, Outcome, Plot, Trial, on_one_thread, play_at, play_here};
 use crate::hostile::moves::Verb;

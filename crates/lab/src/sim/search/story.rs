@@ -57,7 +57,7 @@ impl Story {
 }
 
 /// Has all sites accuse `sites`, so gravely that no hostile site takes their place on the bench.
-async fn bench(world: &World, sites: &[Site]) -> Result<(), Violation> {
+pub async fn bench(world: &World, sites: &[Site]) -> Result<(), Violation> {
     if sites.is_empty() {
         return Ok(());
     }
