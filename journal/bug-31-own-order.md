@@ -21,13 +21,20 @@ If the earlier update ends without an outcome, one that overlaps it is not sent,
 
 **What cannot be had.** A sender that itself hands a hostile site two open updates, whose bytes carry no order, cannot be protected. Let it send A and then B to all sites, and let site 7 have them first. Site 7 passes on only B.
 The other sites now see exactly what they would if site 7 were honest, and a stock client had sent it B alone. That B must be saved, and nothing bounds how late A reaches them. So voters that refused what contradicts the order they saw would not help either.
-That argument holds for a stock update, which may have been sent to one site. One that asks for a signed verdict says that it goes to all, so voters could demand that three sites have had it from its sender, with nothing open before it.
-That would cost every update another round, and was not tried. Such a sender must wait for the first outcome, or go through a guard. `known_bug_31_a_hostile_leader_can_reverse_two_updates_that_are_under_way_together` and `known_bug_31_a_hostile_site_need_not_lead_to_reverse_two_updates` show it.
+An update that asks for a signed verdict says that it goes to all, so voters could demand that three sites have had it from its sender, with nothing open before it. But a connection does not show who has signed what it brings.
+Site 7 connects to the others as a client and sends B, before the sender's own messages arrive. They see exactly what they would if the sender had sent B alone to all, and that must be saved too.
+Such a sender must wait for the first outcome, or go through a guard. `known_bug_31_a_hostile_leader_can_reverse_two_updates_that_are_under_way_together` and `known_bug_31_a_hostile_site_need_not_lead_to_reverse_two_updates` show it, as does `known_bug_31_a_hostile_site_can_pose_as_a_sender_that_asks_for_signed_verdicts`.
 
 **What else is left.** Updates that do not overlap can still change places, and one can take effect while an earlier one has no outcome. They give the same zone and the same verdicts in any order, with two exceptions.
 A guard and the client library do not know how full a quota is, so there a hostile site can choose which update it refuses. And an update that reads 256 kB of large delegations can be refused or not for a few bytes of another's.
-Holding all updates back would allow a connection seven a second at 25 ms, where 2,000 are promised. Giving no verdict at a full quota would still let the later of two additions take the last room.
-What remains to try is a signed word in each verdict that the quota is far from full. `known_bug_31_an_update_that_needs_the_quota_of_another_name_does_not_wait_for_it` shows the first exception.
+`known_bug_31_an_update_that_needs_the_quota_of_another_name_does_not_wait_for_it` shows the first exception.
+
+**The quota.** No knowledge of it is enough, even at a site. Let A and B be open together, with room for both when they were sent. Then another connection of the registrar, or an order of the operators, leaves room for one.
+A hostile site shows only B, which the others cannot tell from a B that was sent alone, and so B takes the room. Only holding all updates back prevents that, which allows a connection seven a second at 25 ms, where 2,000 are promised.
+`known_bug_31_a_hostile_leader_chooses_the_update_that_fits_a_quota_which_has_just_filled` shows it.
+
+We tried giving no verdict at a full quota, as when the [pool](bug-32-pool-of-quotas.md) is used up. B still took the room in that test, and a registrar lost the final refusal that it is promised, so that was dropped.
+One thing is left to try, for a quota that only this sender changes: a signed word in each verdict on the room that is left, by which a guard and the client library could follow the sites' rule. It needs a new format of receipts, and was not built.
 
 **The tests.** For honest sites: `a_connections_updates_keep_their_order_when_its_first_is_saved` and `gossip_lets_no_update_pass_an_earlier_one_of_its_registrar`.
 For hostile ones: `no_peer_is_shown_an_update_while_...` in the server, and `no_site_is_shown_an_update_while_...` for the client and for the guard. Each failed without its fix, and a reviewer has seen those three fail again.

@@ -241,3 +241,13 @@ Their reviewer wrote none of the changes.
 | `known_bug_09_a_site_that_only_stands_in_…` | As strict. It waits longer than survivors refuse anyway, so a fix could now make it pass. |
 | `three_sites_with_snapshots_from_before_three_recoveries_…` | It has three recoveries in place of two, which is harder. Its snapshots keep the keys for the third period, which is easier. The scenes without recoveries still lose those. |
 | `crates/check`: `FINDING_ABSENT` | **Still wider than [bug 120](bug-120-refusals-when-an-outage-begins.md).** It allows 3 s, for refusals that last up to 2.4 s. It also allows them after the failure of a site whose pledge was not needed, which the record does not show. It excuses no wrong answer, and no refusal with two faults. |
+
+## The tests of the order of updates
+
+A reviewer who wrote none of them read what `eb00624`, `d7cdbc8`, `7f6efb2` and `bd26548` changed.
+
+| Test | Verdict |
+|---|---|
+| `no_peer_is_shown_an_update_while_…` | Stricter: a fifth update must fail too. |
+| `known_bug_31_an_update_that_needs_the_room_of_another_name_…`, now `an_update_that_adds_glue_keeps_its_order_…` | Stricter: the same pair, in both orders. The quota has an expected failure of its own. |
+| `a_connection_outside_the_rush_…`, `no_update_passes_one_of_its_connection_…` | As strict. Parts moved into functions, with the same limits. |

@@ -721,6 +721,19 @@ fn known_bug_31_a_hostile_site_need_not_lead_to_reverse_two_updates() {
     assert!(queued(&intake) == updates, "the later update has passed the earlier");
 }
 
+/// A connection does not show who has signed what it brings.
+#[test]
+#[should_panic(expected = "the later update has passed the earlier")]
+fn known_bug_31_a_hostile_site_can_pose_as_a_sender_that_asks_for_signed_verdicts() {
+    let (log, intake) = (Log::serving(1, 1), intake());
+    intake.pool.with(|pool| expose(pool, &log));
+    let updates = [0, 1].map(|id| ordinary(&log, 1, id));
+    let send = |at: usize| intake.submit(acknowledgment::enclose(&updates[at], 0).into(), 0);
+    let (_of_hostile_site, _of_sender) = (send(1), [0, 1].map(send));
+    assert_eq!(queued(&intake).len(), 2);
+    assert!(queued(&intake) == updates, "the later update has passed the earlier");
+}
+
 #[test]
 fn a_damaged_copy_of_a_saved_update_is_refused_under_every_key() {
     let (mut log, intake) = (Log::serving(1, 1), intake());
