@@ -104,6 +104,9 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [operators-mistakes](operators-mistakes.md): folders exchanged under a warden, keys that nobody holds, and addresses that nobody reaches.
 - [stalled-seeds](stalled-seeds.md): nine stalls in which the simulator had ruined one site too many.
 - [hostile-replicas](hostile-replicas.md), [simulation](simulation.md) and [fuzzing](fuzzing.md): what each found.
+- [rough-seeds](rough-seeds.md): simulated runs with loss, long delays, orders and floods.
+- [narrowed-promises](narrowed-promises.md): which promises the documents had narrowed, and which of those are restored.
+- [promise-check-earlier](promise-check-earlier.md): the check of the promises before the last.
 - [models](models.md): searching every state of the warden and of the key, and the faults that it found.
 - [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.
 - [review-changes](review-changes.md): the later changes, and each test that changed with them.
@@ -196,3 +199,68 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 77](bug-77-places-for-exports.md): one hostile site could stop all exports.
 - [Bug 87](bug-87-three-pledges-outvote-four-sites.md): a site that was behind served stale answers, though four sites in reach told it so.
 - [Bug 88](bug-88-long-lists-of-doubts.md): a liar's long list of doubts held up the pledges of an outage.
+- [Bug 90](bug-90-serial-falls-after-an-outage-shows-it.md): a site in an outage could show a serial while a lease still yielded a lower one.
+- [Bug 91](bug-91-pledge-of-a-replaced-machine.md): the pledge of a machine that had just been replaced could feign an outage.
+- [Bug 92](bug-92-refusals-at-the-end-of-an-outage.md): the survivors refused all queries for a moment when an outage ended.
+- [Bug 93](bug-93-stale-answers-while-catching-up.md): a site could serve an old zone in an outage while it fetched a much newer one.
+- [Bug 94](bug-94-cold-candidate-erases-a-history.md): a candidate that the warden began cold erased the only copy of a history.
+- [Bug 95](bug-95-ticket-before-the-fork.md): a cold candidate got its ticket before the restored sites had forked.
+- [Bug 96](bug-96-replayed-finalization.md): a finalization of a lost history stops the log.
+- [Bug 97](bug-97-port-still-held.md): a start right after a crash found its own port in use.
+- [Bug 98](bug-98-refused-under-a-date-ahead.md): an update that was refused under a date that is ahead could be saved when that date came.
+- [Bug 99](bug-99-order-puts-the-date-ahead.md): an order to take the date back could put it hours ahead.
+- [Bug 100](bug-100-steps-beside-stalls.md): a step of the clocks within a few blocks of a stall misled the log.
+- [Bug 101](bug-101-refused-after-a-wrong-date.md): a valid update was refused just after a wrong date had passed.
+- [Bug 102](bug-102-one-name-one-round.md): one sender's updates of one name take a round each.
+- [Bug 103](bug-103-passed-after-servfail.md): an update passed an earlier one of its connection that got SERVFAIL.
+- [Bug 104](bug-104-full-sites-stop-the-log.md): two sites that were short of memory and one that was lost stopped the log.
+- [Bug 105](bug-105-window-kept-full.md): hostile leaders, or updates that expired, could keep the leaders' window full.
+- [Bug 106](bug-106-guard-settles-too-soon.md): a guard passed on marked data while honest sites were about to vouch.
+- [Bug 107](bug-107-guard-asks-only-once.md): a guard failed a query that the sites had refused for only a moment.
+- [Bug 108](bug-108-own-replica-counted-as-a-peer.md): a cold recovery counted the site's own replica among the peers that have its history.
+- [Bug 109](bug-109-liar-chooses-the-serial-in-status.md): one hostile site could choose the serial that status reports for the zone.
+- [Bug 110](bug-110-lingering-connection.md): a connection that a thief left behind stopped its warden.
+- [Bug 111](bug-111-replayed-fork.md): a thief replays the proof of a fork.
+- [Bug 112](bug-112-awake-through-a-restore.md): a restored site counted as awake.
+- [Bug 113](bug-113-scouts-believed-one-site.md): a scout believed one site.
+- [Bug 114](bug-114-anothers-gateway.md): a hostile site could take the transfer ports from a site behind a gateway.
+- [Bug 115](bug-115-strangers-at-a-transfer-port.md): strangers could hold a transfer port's connections without bound.
+- [Bug 116](bug-116-dark-without-finalizations.md): the zone went dark when no view had been finalized for minutes.
+- [Bug 117](bug-117-longer-wait.md): routes that had grown a little let queries wait 1.2 s.
+- [Bug 120](bug-120-refusals-when-an-outage-begins.md): the survivors refuse all queries for 2 s when an outage begins.
+- [Bug 121](bug-121-expired-update-has-no-outcome.md): an update that has expired never gets an outcome.
+- [Bug 122](bug-122-held-behind-a-resend.md): a registrar's updates waited behind one that it had sent again.
+- [Bug 123](bug-123-far-site-returns-late.md): a far site that returns refuses queries for over 5 s.
+- [Bug 124](bug-124-late-answers-when-an-outage-ends.md): when an outage ends, a few answers come late.
+- [Bug 125](bug-125-late-handover-as-far-sites-return.md): between continents, a handover just after a cut took updates to 2.8 s.
+- [Bug 126](bug-126-handover-with-a-wrong-clock.md): a site whose clock differs from the others' refuses queries at its handover.
+- [Bug 127](bug-127-serial-falls-at-a-rescue.md): after the survivors' renewal, one showed an older serial than another had.
+- [Bug 130](bug-130-seal-of-a-lost-history.md): one hostile site could darken a cluster that had been rolled back.
+- [Bug 131](bug-131-pledge-from-a-bad-disk.md): a site pledged from a disk that it could have known to lack a block.
+- [Bug 132](bug-132-withheld-seal-after-a-power-cut.md): one hostile site can darken an outage that follows a power cut.
+- [Bug 133](bug-133-memory-of-long-chains.md): working out a pledge took memory by the square of the blocks.
+- [Bug 138](bug-138-power-cut-hidden.md): two leaders could pass a power cut off as a step.
+- [Bug 139](bug-139-step-back-of-over-a-day.md): a step back of over a day gave effect to what expired while the log waited.
+- [Bug 140](bug-140-gap-reopened.md): the log could forget dates for which it had refused updates.
+- [Bug 142](bug-142-honest-leaders-benched.md): on busy machines honest leaders lost their turns.
+- [Bug 143](bug-143-updates-starve-on-thin-links.md): on thin links no update was saved any more.
+- [Bug 146](bug-146-false-rollback-beside-a-guard.md): status reported a false rollback if a guard shared its state folder.
+- [Bug 147](bug-147-repeated-message-acknowledged.md): a guard acknowledged an update that it did not make.
+- [Bug 148](bug-148-updates-take-a-guards-room.md): a stranger's updates ended a guard's answers, and took ever more connections.
+- [Bug 149](bug-149-guard-overlooks-a-returning-site.md): a guard marked an answer without asking a site that had just come back.
+- [Bug 150](bug-150-guard-dials-too-late.md): a guard dialled a site too late after a slow handover.
+- [Bug 151](bug-151-early-roster.md): an early roster ends a guard's answers for the rest of an outage.
+- [Bug 152](bug-152-old-keys-outvote-a-later-roster.md): two old keys and a site that was cut off outvoted a later roster at a guard.
+- [Bug 153](bug-153-stale-glue-beyond-a-proofs-room.md): a guard passed on an old address that an earlier proof had had no room for.
+- [Bug 154](bug-154-begun-under-a-mount-point.md): a candidate was begun under a mount point.
+- [Bug 155](bug-155-locked-socket.md): a thief that kept its socket locked stopped its warden.
+- [Bug 156](bug-156-repaired-connection.md): a thief at a site that runs as root could keep a port taken.
+- [Bug 157](bug-157-hidden-standstill.md): one site could hide a standstill from the scout.
+- [Bug 158](bug-158-benched-sites-cannot-refute.md): after a step of the clocks, updates waited for benched sites.
+- [Bug 159](bug-159-accomplice-outlasts-the-thief.md): a thief's accomplice could get the zone after the thief was put out.
+- [Bug 160](bug-160-vote-waits-for-a-poll.md): a restarted site did not vote for eight retries.
+- [Bug 161](bug-161-handover-to-a-restarted-candidate.md): beside two faults, a handover to a restarted candidate lets all leases lapse (open).
+- [Bug 162](bug-162-restart-forgets-the-roster.md): a guard that was restarted trusted an earlier roster again.
+- [Bug 163](bug-163-guard-keeps-a-removed-key.md): a key that the operators had removed could hold up other registrars at a guard.
+- [Bug 166](bug-166-paused-survivors.md): wardens paused the survivors of an outage without need.
+- [Bug 170](bug-170-proposal-of-a-refused-date.md): a leader proposes a date that it would not vote for.
