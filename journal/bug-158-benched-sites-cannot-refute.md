@@ -10,5 +10,9 @@ Of the five leaders, one had just been rebooted and two lied, which left two to 
 **Fix.** While a jump that is still in question holds updates up, all sites lead. The terms run on, and take effect again afterwards. The usual notice of two laps applies both ways.
 
 **Test.** `benched_sites_lead_while_updates_wait_for_their_uptimes_to_refute_a_step`, in `ledger/tests/main/schedule.rs`, failed without the fix. The seed itself has passed since the format's number was raised, which moved its schedule.
+With the fix applied to ff039a3 it passes too: updates are saved 2.8 s after the clocks are right.
+
+**What is left** belongs to [bug 100](bug-100-steps-beside-stalls.md). A benched site that was rebooted since it last led has no uptime to show. In seed 2481966741, on four sites, the other three were a liar, a site that lost power during the step and one that could refute it.
+So the log believed the step, and updates waited for `take-date-back`. The simulator's operators give that order only when a quorum cannot refute a step, and had not counted such a site. They now do, and the seed passes.
 
 **Cost.** A rule of execution has changed. Slow leaders have their turns back for a few laps after such a step, or for as long as the question stays open. They cannot bring that about while the clocks are right, since it takes a block that is 30 s behind an earlier one.

@@ -14,7 +14,7 @@ use super::{
 use crate::{hostile::Attack, zone::dice};
 use commonware_macros::select;
 use rand::{RngExt, seq::IteratorRandom};
-use septet_ledger::{CannotVote, MAX_DATE_STEP_MS, Site, operators::Action};
+use septet_ledger::{Block, CannotVote, MAX_DATE_STEP_MS, Site, operators::Action};
 use septet_replica::Confirmation;
 use std::{cell::Cell, collections::BTreeSet, time::Duration};
 
@@ -129,6 +129,7 @@ async fn step_clocks(blow: &mut Blow<'_>) {
     let faulty = world.sites().filter(|site| sites.contains(site) || is_hostile(*site)).count();
     world.stop.is_beyond_f.set(faulty > world.setup.cluster.faults());
     let mut unaware = BTreeSet::from_iter(world.sites().filter(|site| is_hostile(*site)));
+    unaware.extend(world.sites().filter(|site| is_benched_without_uptime(world, *site)));
     let mut was_ahead = false;
     for count in 1..=blow.dice.random_range(1..=3) {
         let error_ms = if blow.dice.random() { count * step_ms } else { draw_error_ms(blow) };
@@ -152,6 +153,18 @@ async fn step_clocks(blow: &mut Blow<'_>) {
     }
     set_clocks(blow, &sites, 0);
     world.stop.may_need_order.set(was_ahead && unaware.len() >= world.setup.cluster.quorum());
+}
+
+/// Whether `site` is benched, and has been rebooted or replaced since it last led.
+fn is_benched_without_uptime(world: &World, site: Site) -> bool {
+    let warden = world.warden(site);
+    let boot_id = warden.machine.condition.lock().booted_at.as_millis() as u32;
+    let own = Block { leader: site, boot_id, uptime_ms: u64::MAX, ..Block::default() };
+    warden.answering().and_then(|process| process.replica.stored()).is_some_and(|version| {
+        let state = version.state();
+        state.affairs.schedule.out().any(|out| out == site)
+            && state.progress.clock.expected_by_leader(&own).is_none()
+    })
 }
 
 /// Whether a quorum may vote for a date ahead, if the clocks of `sites` have this error.

@@ -102,7 +102,7 @@ fn known_bug_22_updates_are_late_on_thin_and_lossy_links() {
 #[test]
 #[should_panic(expected = "updates are late")]
 fn known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time() {
-    // About every other seed has a late update. All else must hold in each.
+    // About every other seed has a late update. All else must hold up to and in the first such.
     for seed in 1..=10 {
         let trial = Trial { updates: 20, seconds: 20, loss: 1.0, ..Trial::default() };
         let sim::Outcome { violation, figures, .. } =
