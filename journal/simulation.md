@@ -100,6 +100,7 @@ seeds it gave 1,165,931 answers and none was stale. Each of its nine mutants was
 | dbf4f22 | 120,000 to 129,999 | 0 | They simulated 60 hours, in 16 core-hours. [The aimed search](aimed-faults.md) had no failure either |
 | cc62793 | 130,000 to 139,999 | 1 | 133295 missed the 2 s after an outage, and is [since fixed](bug-43-long-timeouts.md). They simulated 60 hours, in 16 core-hours. None of the aimed search's 23,769 cases failed |
 | ff039a3 and just before | 370, from 3,000,000,000, 3,100,000,000 and 3,200,000,000 | 1 | In 3000000118 all clocks are 19 hours ahead for half a second, beside two sites with `false-time`, just after two others have lost power. Ordering then goes on, but no update is saved for over 10 s. That was [bug 158](bug-158-benched-sites-cannot-refute.md) |
+| Four builds, from just before 5326ad1 to 62f97db | 268 random ordinary ones, a third with `--plain`, and 23 from 26,000,000,000. The last build had 66 | 1 | 2481966741 met bug 100 [through a benched site](bug-158-benched-sites-cannot-refute.md), and the simulator's operators gave no order. They now do |
 
 A run ends at its first failure, so it does not show how late those updates are. No run lost a saved update or gave a stale answer.
 
