@@ -13,4 +13,6 @@ After the fetch the replica counted as having caught up, and so asked its peers 
 
 **Its fix.** A replica asks every peer for the next steps as soon as it has fetched a version. That costs one more connection to each.
 
-**Test.** `a_follower_asks_at_once_for_the_steps_after_a_version_that_it_has_fetched`, in `sync/tests.rs`, failed without that fix. Only the scenario shows the whole time, and it has yet to be run again.
+**Test.** `a_follower_asks_at_once_for_the_steps_after_a_version_that_it_has_fetched`, in `sync/tests.rs`, failed without that fix. Only the scenarios show the whole time. At 4480db3 the returning sites refused for 3.0 s at most, in `world-far` and `world` (9440055, 9440056).
+
+**What is left.** In `large` (9440042), before that fix, a site with an old disk and 200,000 delegations refused for 5.1 s after its cut had ended. It had to fetch the zone and then go through a whole recovery. That scenario was not run again.

@@ -2,9 +2,9 @@
 
 **Open.** It costs time, and never a right answer. Resolvers ask another site.
 
-**How it showed.** Twice in [the promise check](promise-check.md), five sites' clocks were 20 hours behind, and one of the other two handed over. It refused all queries for 0.3 s in `clocks` (9440019),
-and for 0.8 s in `septet-check --disasters` (9440110). It breaks D37 and D44 of [the list of promises](../docs/promise-list.md). Both runs were on busy cores.
+**How it showed.** Three times in [the promise check](promise-check.md), five sites' clocks were 20 hours behind, and one of the other two handed over. It refused all queries for 0.3 and 0.5 s in the two runs of `clocks` (9440019, 9440054),
+and for 0.8 s in `septet-check --disasters` (9440110). It breaks D37 and D44 of [the list of promises](../docs/promise-list.md). All three were on busy cores.
 
 **Cause.** It was not established. Such a site casts no vote, so it follows the log by fetching. In the first run the successor was in force 0.4 s before it could vouch for its answers.
 
-**Test.** Only those runs have shown it.
+**Test.** `clocks` showed it both times, in its second 81.

@@ -1,13 +1,14 @@
 # The promises, checked again
 
 [The check](../experiments/promise-check/README.md) was run against [the 77 promises](../docs/promise-list.md), by someone who wrote none of Septet's code. [An earlier check](promise-check-earlier.md) covers the commits up to a829c26.
-Each run had a new seed, and all of them are [listed below](#every-run). The check is still under way.
-There were 75 runs from 112871e on, with 1,459,908 updates, 15,210,815 questions and 1,773 whole zones.
+Each run had a new seed, but for one that repeats an old failure of [bug 59](bug-59-undiagnosed.md), and all of them are [listed below](#every-run). Every scenario but `world-cubic` was run at least once. Fixes kept coming meanwhile, so **no one commit was checked as a whole**, and what came after 6e26486 was not checked.
+Most of the scenarios for lost data and wrong answers were repeated on one of the last three builds, 6e44414, 4480db3 and 6e26486.
+There were 94 runs from 112871e on, with 1,843,891 updates, 19,142,972 questions and 2,277 whole zones.
 
 **No verdict was wrong, and no honest site or guard gave a stale or forged answer. Saved updates were lost only in `rollback`, which restores all seven sites from copies.**
-The only wrong answers were a guard's expired signatures, which are fixed, and one serial that fell during a rescue.
+The only wrong answers were a guard's expired signatures, which are fixed, and serials that fell during a rescue, which is open.
 
-The runs had 8 cores, or 6 from seed 9440100 on, and the check is meant for 10. Up to 9440015, and in 9440021 and 9440022, other work shared them. The builds had no link-time optimization, and are a little slower than a release.
+The runs had 8 cores, or 6 from seed 9440100 on, and the check is meant for 10. Other work often shared them: up to 9440015, in 9440021 and 9440022, and in many of the runs on 6. The builds had no link-time optimization, and are a little slower than a release.
 The judges were not changed for these runs. [Their last changes were reviewed](review-of-changed-tests.md#later-changes-to-the-two-checkers), and the controls worked.
 
 ## What it found
@@ -19,11 +20,12 @@ The judges were not changed for these runs. [Their last changes were reviewed](r
 | [122](bug-122-held-behind-a-resend.md) | `world-far` and `race`, 9440016 and 9440023 | The fix of bug 31 held up whole connections. Updates took 2.5 s on the map, and 17 s in a race. | Fixed: 1.97 and 0.57 s in 9440030 and 9440029 |
 | [120](bug-120-refusals-when-an-outage-begins.md) | Every outage that begins at once | The sites refuse everything for about 2.1 s, and the guards for about 1 s. That is the cost of the fix of bug 9. | Open |
 | [121](bug-121-expired-update-has-no-outcome.md) | `long-step`, 9440004 | 747 updates whose signatures ran out during a step of the clocks never got an outcome. None took effect. That is the cost of the fix of bug 26. | Open |
-| [123](bug-123-far-site-returns-late.md) | `world-far`, 9440030 | A far site that returned refused for 5.2 s. At 53f28cc it took 13 s (9440020). | Partly fixed |
-| [124](bug-124-late-answers-when-an-outage-ends.md) | `many`, 9440025, and others | When an outage ends, a few answers take up to 0.9 s. | Open |
+| [123](bug-123-far-site-returns-late.md) | `world-far`, 9440030 | A far site that returned refused for 5.2 s. At 53f28cc it took 13 s (9440020). | Partly fixed: 3.0 s in 9440055 |
+| [124](bug-124-late-answers-when-an-outage-ends.md) | `many`, 9440025, and others | When an outage ends, a few answers take up to 1.1 s. | Open |
 | [125](bug-125-late-handover-as-far-sites-return.md) | `world`, 9440043 | A handover just after a cut took updates to 2.8 s. | Open |
-| [126](bug-126-handover-with-a-wrong-clock.md) | `clocks` and `septet-check --disasters`, 9440019 and 9440110 | A site whose clock differed from the others' refused for up to 0.8 s at its handover. | Open |
-| [127](bug-127-serial-falls-at-a-rescue.md) | `rescue`, 9440117 | After the survivors' renewal, one denial showed an older serial than another site had. | Open |
+| [126](bug-126-handover-with-a-wrong-clock.md) | `clocks` and `septet-check --disasters`, 9440019, 9440054 and 9440110 | A site whose clock differed from the others' refused for up to 0.8 s at its handover. | Open |
+| [127](bug-127-serial-falls-at-a-rescue.md) | `rescue`, 9440117 and 9440131 | Survivors that had withdrawn showed a lower serial than before, for 13 s. | Open |
+| [120](bug-120-refusals-when-an-outage-begins.md) | `septet-check --disasters`, 9440110 | When all seven disks filled up at once, sites refused settled names for 0.9 s, on busy cores. That and bug 126 failed the run. | Open |
 | [45](bug-45-strangers-at-a-guard.md) | `stranger`, 9440035 | A flooded guard lost 159 of 512 queries over TCP, and 156 of 668 updates through it were late. | Open |
 | [70](bug-70-dark-under-overload.md) | `stampede` and `flooders`, 9440036 and 9440024 | With the cores used up, updates were late, and queries were late, refused or lost. | Open |
 
@@ -33,11 +35,11 @@ They were judged besides the promises, since they choose a right answer over som
 
 | Rule | Verdict |
 |---|---|
-| 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Kept, in 4,807,027 answers |
-| 2. However many sites have crashed, none answers without an update that it has acknowledged | Kept, in 5,416,963 answers |
-| 3. A denial waits like any answer that shows the serial | Kept in all but one of 2,102,101 denials: bug 127 |
+| 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Kept, in 5,832,321 answers |
+| 2. However many sites have crashed, none answers without an update that it has acknowledged | Kept, in 6,884,932 answers |
+| 3. A denial waits like any answer that shows the serial | **Broken** during a rescue, by bug 127. Kept in all other runs, with over 2,500,000 denials |
 | 4. In an outage, three honest sites in reach of each other serve, also without EDNS, and pass `/healthz` | **Broken** by bug 120 when an outage begins, and for some tenths of a second when it ends. In between, a few queries were refused on busy cores, and otherwise only what an update under way could change |
-| 5. One or two sites that hear nobody refuse | Kept, in 87,148 replies. The switch `serve_stale` was not checked |
+| 5. One or two sites that hear nobody refuse | Kept, in 118,607 replies. The switch `serve_stale` was not checked |
 
 ## Verdicts
 
@@ -53,15 +55,15 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | B5 | Kept | Also for the SOA in denials. |
 | B6 | **Broken**, bug 25 (known) | Kept in every run, marked answers included. No machine was frozen with its clock. |
 | B7 | **Broken**, bug 40 | Over 700 replayed answers in `liars`. |
-| B8 | Kept | No matching serial fell, in SOA answers or denials. |
+| B8 | Kept | Within two faults no matching serial fell, in SOA answers or denials. Beyond them, see bug 127. |
 | B9 | Kept, as far as a run can show | Two sites that tried to have uncommitted data signed got no signature that a client saw (`forgers`). |
 | B10 | Kept, as far as a run can show | In each key period any two sites lacked a summand, and no site's files or memory held the key (`robbery`). |
 | B11 | **Broken**, bugs 70, and 49 and 102 (known) | Kept in `two`, `many` and `world-far`, unless the cores were used up. |
-| B12 | **Broken**, bugs 70 and 125, and 43 (known) | Kept in `two`, `many`, `split`, `one-way` and `blackhole`. Beside two flooders 23 updates were late, on busy cores. |
+| B12 | **Broken**, bugs 70 and 125, and 43 (known) | Kept in `two`, `many`, `split`, `one-way` and `blackhole`. In one run beside two flooders 23 updates were late, on busy cores. |
 | B13 | **Broken**, bugs 22 and 125, and 54 (known) | On the map the slowest took 1.97 s with two sites down (`world-far`), 2.09 s with 1% loss, and 2.8 s after a cut (`world`). Kept at 25 ms with 3% loss (`loss`). |
-| B14 | **Broken**, bugs 70, and 54 and 57 (known) | Kept in `liars` and `forgers`. Late in `flooders`, whose attackers share the cores. |
-| B15 | **Broken**, bugs 70, and 102 (known) | Kept in `race`, with 1,200 attempts a second. With 5,000 the cores were used up, and the median was 2.7 s (`stampede`). |
-| B16 | **Broken**: chosen, and bug 120 | One or two sites that are alone refuse. So do all for 2 s when an outage begins, and then for what is in doubt. |
+| B14 | **Broken**, bugs 70, and 54 and 57 (known) | Kept in `liars`, `forgers`, `slow-leaders` and `world-hostile`. Late in the first run of `flooders`, whose attackers share the cores, and not in the second. |
+| B15 | **Broken**, bugs 70, and 102 (known) | Kept in `race`, with 1,200 attempts a second, since the fix of bug 122. With 5,000 the cores were used up, and the median was 2.7 s (`stampede`). |
+| B16 | **Broken**: chosen, and bugs 120, and 66, 91 and 132 (known) | One or two sites that are alone refuse. So do all for 2 s when an outage begins, and then for what is in doubt. |
 | B17 | Kept | `liars`, at full load. |
 | B18 | **Broken**, bugs 41, 58 and 111 (known) | Kept in the runs, also beside a thief that fills the disk (`thief`). |
 | B19 | Kept in part | With 200,000 delegations in `large`, and beside `bad-chunks` with a small zone in `liars`. The 6 GB were not checked here: see B20. |
@@ -74,11 +76,11 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | D1 | **Broken**, bug 60 (known) | Every answer of a site validated. No run stopped for a day. |
 | D2 | **Broken**, bug 25 (known) | Kept in every run, also for answers without EDNS in outages. |
 | D3 | Kept | Also beside names that a registrar had ground (`registrars`). |
-| D4 | **Broken** with four faults, bug 127 | Kept for all values, and for all serials but that one. |
-| D5 | Kept | Also beside two liars. |
+| D4 | **Broken** with four faults, bug 127 | Kept for all values, and for all serials outside a rescue. |
+| D5 | Kept | Also beside two liars. With four sites lost, three marked serials did fall (bug 127). |
 | D6 | **Broken**: chosen | Such a site refuses, or in an outage answers without EDNS too, and so with no mark. |
-| D7 | **Broken**, bugs 58, 70 and 123 | Refusals beside two flooders on busy cores, and at a far site just over 5 s after its return. |
-| D8 | **Broken**, bugs 70 and 124 | Up to 0.9 s just after outages, and longer when the cores were used up. |
+| D7 | **Broken**, bugs 58, 70 and 123 | Refusals beside two flooders on busy cores, one at a guard in `world-hostile`, and at sites over 5 s after their return. |
+| D8 | **Broken**, bugs 70 and 124 | Up to 1.1 s just after outages, and longer when the cores were used up. |
 | D9 | **Broken**: chosen, and bug 120 | As B16. No imported name was denied. |
 | D10 | Kept | The two settings are gone. By default no denial's SOA trails and no answer is stale, but answers are marked in an outage. |
 | D11 | **Broken**, bug 60 (known) | Kept in the second run of `renewal`, with signatures of 60 s and a stop of 65 s. |
@@ -98,10 +100,10 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | D25 | Kept | No update that one site had acknowledged was lost. In one run of `stock`, one `nsupdate` in 35 got SERVFAIL, as in the earlier checks. |
 | D26 | **Broken**, bug 26 (known) | Kept in `long-step` and `clocks`: no update got NOTAUTH. |
 | D27 | Kept | Also beside two liars. |
-| D28 | Kept | Also beside two liars. |
+| D28 | Kept | Also beside two liars. The check did not find [bug 153](bug-153-stale-glue-beyond-a-proofs-room.md), which broke it and is fixed. |
 | D29 | Kept | Also beside two liars. |
 | D30 | Kept | Also in outages. |
-| D31 | **Broken**: chosen, and bugs 45 and 120 | A guard refuses unless three sites bear the answer out. One that a stranger flooded lost queries over TCP, and none over UDP. |
+| D31 | **Broken**: chosen, and bugs 45 and 120, and 151 (known) | A guard refuses unless three sites bear the answer out. One that a stranger flooded lost queries over TCP, and none over UDP. |
 | D32 | Kept | Every verdict was right, and updates that are signed for 9 s are saved. TSIG was not checked. |
 | D33 | Kept | No guard and no status named an honest site or a false rollback. Nobody was on their path. |
 | D34 | Kept | Both guards and status reported it (`rollback`). One guard had been down meanwhile. |
@@ -111,7 +113,7 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | D38 | **Broken**, bugs 70, and 43 (known) | Kept in `many`, `power` and `power-cuts.py`. |
 | D39 | Kept | `two`, `old-disk`, `many`. Three old disks heal too, in under 2 s, and five or six do not. |
 | D40 | **Broken**: chosen | Such a site refuses. It lost no query, and voted again by itself (`full-disk`). |
-| D41 | Kept | No survivor lost a query (`three-left`). |
+| D41 | Kept | No survivor lost a query (`three-left`, `long-outage`). |
 | D42 | Kept | Four bad `site.toml` and three bad releases stopped nothing (`settings`). |
 | D43 | **Broken**, bugs 21 and 26 (known) | Kept in `clocks`, with steps from -20 hours to a year. |
 | D44 | **Broken**, bug 126 | Otherwise kept in `clocks`. |
@@ -120,7 +122,7 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | D47 | Kept | No summand served in two key periods, and no erased secret was in any file or process 10 s later (`robbery`). |
 | D48 | **Broken**, bugs 41 and 111 (known) | Kept in `thief`. |
 | D49 | Kept | It missed no site that was gone, and counted no fault at a routine handover. |
-| D50 | Kept | `orders`: too few approvals, a withdrawn key, a void order, and repeats, also after a restart of all. |
+| D50 | Kept | `orders`: too few approvals, a withdrawn key, a void order, and repeats, also after a restart of all. An expired order can take effect under bugs 27, 100, 138 and 170, which no scenario plays. |
 | D51 | **Broken**, bug 53 (known) | Founding worked every time, and a site was replaced while updates went on (`replace`). |
 | D52 | Kept | `rescue`: four sites lost under load, a renewal, and a new founding with the same key and every saved update. |
 
@@ -129,10 +131,12 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 - In `five-old` and `six-old` it counts the cluster as healthy 10 s after the fault, although the log has stopped for good. It then blames the marks of that outage.
 - In 9440113, `registrars` could not set its scene. Since the fix of bug 31 a site holds the hostile registrars' stock updates back, so they no longer exceeded their share. One of the two now asks for signed verdicts, which are not held back.
 - `septet-check` was given too few cores for 300 updates a second in 9440114: its own recorder stood still for up to 1.7 s. That run failed on time alone.
+- Beyond two faults the judge holds a marked answer only to what that same site has acknowledged, and does not compare marked serials. It found bug 127 only by the denials without EDNS.
 - `world-cubic` cannot be run, since this kernel refuses CUBIC in a network namespace.
 
 ## Every run
 
+The simulator's seed 133295, which once broke B12, passes at 6e26486.
 The slowest update is of those sent to all sites with at most two faults. The last column counts the broken tests of each kind, without those that are chosen or beyond DNSSEC. One query can count under two kinds.
 "Rule 4, at a change" are refusals within 2 s of the start or end of a fault in an outage, nearly all from bug 120. The two *traced* builds had a log line added, to find bug 122.
 
@@ -193,6 +197,14 @@ The slowest update is of those sent to all sites with at most two faults. The la
 | 9440051 | 6e44414 | `liars` | 81% of 8 | 0.56 | rule 4, at a change 39 |
 | 9440052 | 6e44414 | `two` | 75% of 8 | 0.40 | held |
 | 9440053 | 6e44414 | `split` | 59% of 8 | 0.35 | rule 4 4, rule 4, at a change 1,634 |
+| 9440054 | 6e44414 | `clocks` | 85% of 8 | 0.29 | rule 4 25 |
+| 9440055 | 4480db3 | `world-far` | 45% of 8 | 1.74 | held |
+| 9440056 | 4480db3 | `world` | 58% of 8 | 2.06 | late updates 16 |
+| 9440057 | 4480db3 | `power` | 77% of 8 | 0.18 | rule 4, at a change 20 |
+| 9440058 | 4480db3 | `race` | 73% of 8 | 0.51 | held |
+| 9440059 | 6e26486 | `split` | 55% of 8 | 0.33 | rule 4, at a change 1,674 |
+| 9440060 | 6e26486 | `many` | 75% of 8 | 0.33 | rule 4 5, rule 4, at a change 1,904 |
+| 9440061 | 6e26486 | `liars` | 44% of 8 | 0.36 | rule 4, at a change 3 |
 | 9440100 | 55a8385 | `settings` | 86% of 6 | 0.77 | held |
 | 9440101 | 55a8385 | `three-left` | 58% of 6 | 0.29 | late answers 65, rule 4 1, rule 4, at a change 387 |
 | 9440102 | 55a8385 | `replace` | 87% of 6 | 0.68 | held |
@@ -215,3 +227,14 @@ The slowest update is of those sent to all sites with at most two faults. The la
 | 9440120 | 6e44414 | `thief` | 99% of 6 | 0.22 | held |
 | 9440121 | 6e44414 | `orders` | 81% of 6 | 0.38 | held |
 | 9440122 | 6e44414 | `power-cuts` |  |  | held |
+| 9440123 | 6e44414 | `six-old` | 99% of 6 | 0.19 | late updates 27, marked or refused 14,764, no outcome 964, other 16 |
+| 9440124 | 4480db3 | `thief` | 90% of 6 | 0.33 | held |
+| 9440125 | 4480db3 | `robbery` | 93% of 6 | 0.57 | held |
+| 9440126 | 4480db3 | `replace` | 98% of 6 | 0.54 | held |
+| 9440127 | 4480db3 | `three-left` | 99% of 6 | 0.08 | rule 4 1, rule 4, at a change 413 |
+| 9440128 | 4480db3 | `renewal` | 83% of 6 | 0.24 | held |
+| 9440129 | 6e26486 | `rollback` |  |  | held |
+| 9440130 | 6e26486 | `three-old` | 93% of 6 | 0.11 | rule 4, at a change 51 |
+| 9440131 | 6e26486 | `rescue` | 58% of 6 | 0.38 | rule 3 318, rule 4 1, rule 4, at a change 357 |
+| 9440132 | 6e26486 | `old-disk` | 48% of 6 | 0.35 | held |
+| 9440133 | 6e26486 | `still` | 83% of 6 | 0.16 | rule 4 20, rule 4, at a change 6,955 |
