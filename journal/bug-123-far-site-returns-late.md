@@ -16,3 +16,6 @@ After the fetch the replica counted as having caught up, and so asked its peers 
 **Test.** `a_follower_asks_at_once_for_the_steps_after_a_version_that_it_has_fetched`, in `sync/tests.rs`, failed without that fix. Only the scenarios show the whole time. At 4480db3 the returning sites refused for 3.0 s at most, in `world-far` and `world` (9440055, 9440056).
 
 **What is left.** In `large` (9440042), before that fix, a site with an old disk and 200,000 delegations refused for 5.1 s after its cut had ended. It had to fetch the zone and then go through a whole recovery. That scenario was not run again.
+
+`known_bug_123_a_far_site_with_an_old_disk_refuses_nothing_from_5_s_after_its_start` shows the recovery's part in the simulator, on the map and amid handovers. In three of six seeds a query was refused 7 to 8 s after the start.
+In the one whose log was read, the old replica had just ended, and its successor was not yet in reach of the others. With sound disks no query was refused after 2 s, in three seeds. The zone is small there, so the test does not show a long fetch.

@@ -9,4 +9,6 @@
 The waiting room already gives up sooner for 4 s after an outage (`Timing::unsteady`), since it may notice a deadline late. So it is most likely a mild form of [bug 70](bug-70-dark-under-overload.md).
 But in `many` the run used only five to seven of its eight cores, counted by the second.
 
-**Test.** Only those scenarios show it, since computing is free in the simulator.
+**Test.** Only those scenarios show it, since computing is free in the simulator, and it has no expected failure.
+In two simulated runs at 300 updates a second, three sites were paused for 4 s. No query waited for more than 512 ms, which is within what the check allows.
+Pausing the survivors too would make answers late by construction, and say nothing of this bug's cause.

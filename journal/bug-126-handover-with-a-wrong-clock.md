@@ -7,4 +7,5 @@ and for 0.8 s in `septet-check --disasters` (9440110). It breaks D37 and D44 of 
 
 **Cause.** It was not established. Such a site casts no vote, so it follows the log by fetching. In the first run the successor was in force 0.4 s before it could vouch for its answers.
 
-**Test.** `clocks` showed it both times, in its second 81.
+**Test.** `clocks` showed it both times, in its second 81. So does `known_bug_126_a_site_whose_clock_differs_refuses_no_query_at_its_handover`, in the simulator, so busy cores are not the cause.
+The site refused in all of nine seeds, 25 or 100 ms apart, and in neither of two with right clocks. In the one whose log was read, the successor let queries wait again only 0.4 s after the handover.

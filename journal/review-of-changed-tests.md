@@ -225,10 +225,10 @@ Their reviewer wrote none of them, and only read them.
 | `each_unsealed_block_is_executed_once_…` | As strict. Its helper makes the same bytes. |
 | `known_bug_09_two_hostile_sites_feign_an_outage_…` | It takes a falling serial as well as a missing update for its failure. Both are stale answers, and any other violation still fails it. |
 | The promise check's `registrars` | As strict on a registrar that exceeds its share, which the scene could no longer set up. **It plays less of another flood:** the one of stock updates is left to the slower registrar, at a tenth of the pace. |
-| The test of a light load with one percent loss, as an expected failure of bug 22 | **Weaker,** and openly so: it had passed by the luck of its seed, and the bug is listed as open. No test now bounds the delay in that scene. It stops at the first late seed, so the later ones are not checked for marked or unsaved updates. |
+| The test of a light load with one percent loss, as an expected failure of bug 22 | **Weaker,** and openly so: it had passed by the luck of its seed, and the bug is listed as open. No test now bounds the delay in that scene. It stops at the first late seed, so the later ones are not checked for marked or unsaved updates. *Since mended: see the last section.* |
 
 `forged_and_endless_tickets_put_off_no_recovery` failed once on busy cores, after all its recoveries had gone through. It waited for a decoy from a hostile site that had been left out as a leader, and no more notices were coming.
-It now has a site recovered again until both have proposed one, and each such recovery must succeed too. Nobody else has read that change.
+It now has a site recovered again until both have proposed one, and each such recovery must succeed too. The last section reviews that change.
 
 ## The tests that changed with bugs 60, 90 to 93, 116 and 117
 
@@ -251,3 +251,17 @@ A reviewer who wrote none of them read what `eb00624`, `d7cdbc8`, `7f6efb2` and 
 | `no_peer_is_shown_an_update_while_…` | Stricter: a fifth update must fail too. |
 | `known_bug_31_an_update_that_needs_the_room_of_another_name_…`, now `an_update_that_adds_glue_keeps_its_order_…` | Stricter: the same pair, in both orders. The quota has an expected failure of its own. |
 | `a_connection_outside_the_rush_…`, `no_update_passes_one_of_its_connection_…` | As strict. Parts moved into functions, with the same limits. |
+
+## The changes that were still unread
+
+Their reviewer wrote none of them. It ran the first two scenes, and only read the rest. Nobody else has read its two mends.
+
+| Test or checker | Verdict |
+|---|---|
+| `known_bug_22_with_one_percent_loss_…` | **Weaker than its reason required.** Seed 1 is late, so no other seed ran, and nothing short of 10 s bounded the delay. *Since mended: all ten seeds must have no marked answer, no unsaved update and no other violation, a median within 1.2 s and no update over 4 s. The 2 s are judged last.* Three of the ten are late, at up to 2.3 s. |
+| `updates_hidden_behind_a_forgery_…` | As strict on the outcome, in two runs where there was one. That an honest leader is benched now follows from the setup, since the fix of bug 142 prevents the framing. **The first run no longer had to show that it hid anything.** *Since mended.* The planted bug does not fail the second run, so what guards against it is the last plan in `plans/planted.txt`. |
+| `forged_and_endless_tickets_…` | As strict. The count of incarnations is still exact, each further recovery must succeed, and both hostile sites must still propose a decoy. The loop repeats the attack, and no assertion. A decoy may now fall on a lone recovery, and not on the overlapping ones. |
+| The warden's model, two backups | Narrower than the version before, and still wider than at 91a8ce8, by old folders and an old mark from two backups. It excuses only slowness, in the case that [the models' page](../docs/models.md#the-warden) names. |
+| `a_stranger_gains_nothing_by_a_claim_…` | As the earlier review says: stricter at its end, and no longer requiring that a name can change at once. |
+| `no_answer_is_stale_with_stretched_leases` | Stricter by a mutant and by stretches that differ and change. No seed now has every lease at its longest from the start. |
+| `views_that_are_never_finalized_…` | Stricter: both limits are lower. |

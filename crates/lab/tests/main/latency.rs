@@ -99,20 +99,23 @@ fn known_bug_22_updates_are_late_on_thin_and_lossy_links() {
     assert!(figures.between_handovers_max_ms <= 2_000, "updates are late: {figures:?}");
 }
 
+/// Some seeds have a late update. All else must hold in each, so lateness is judged last.
 #[test]
 #[should_panic(expected = "updates are late")]
 fn known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time() {
-    // About every other seed has a late update. All else must hold up to and in the first such.
-    for seed in 1..=10 {
+    let slowest_ms = |seed| {
         let trial = Trial { updates: 20, seconds: 20, loss: 1.0, ..Trial::default() };
         let sim::Outcome { violation, figures, .. } =
             sim::measure(seed, apart(100), trial, Plan::default());
-        assert_eq!((figures.marked, figures.unsaved), (0, 0));
+        assert_eq!((figures.marked, figures.unsaved), (0, 0), "seed {seed}");
         if let Some(violation) = violation {
-            assert!(violation.problem.contains("an update has waited"), "{violation}");
+            assert!(violation.problem.contains("an update has waited"), "{seed}: {violation}");
         }
-        assert!(figures.saved_max_ms <= 2_000, "updates are late");
-    }
+        assert!(figures.saved_p50_ms <= 1_200 && figures.saved_max_ms <= 4_000, "{figures:?}");
+        figures.saved_max_ms
+    };
+    let slowest_ms = Vec::from_iter((1..=10).map(slowest_ms));
+    assert!(slowest_ms.iter().all(|ms| *ms <= 2_000), "updates are late: {slowest_ms:?}");
 }
 
 /// Every honest vote is then needed, so each lost packet can cost a view.
@@ -154,6 +157,35 @@ fn known_bug_58_a_link_that_keeps_stalling_beside_two_hostile_sites_is_remade_to
     let outcome = sim::measure(1, apart(25), trial, "4=withhold 5=withhold".parse().unwrap());
     assert_eq!((outcome.violation, outcome.figures.unsaved), (None, 0));
     assert!(outcome.figures.marked == 0, "{} queries were refused", outcome.figures.marked);
+}
+
+/// Whether a scene has come to `event`. It must keep every promise that the simulator checks.
+fn shows(outcome: sim::Outcome, event: &str) -> bool {
+    assert_eq!(outcome.violation, None);
+    outcome.tally.contains_key(event)
+}
+
+#[test]
+#[should_panic(expected = "it refuses after 5 s")]
+fn known_bug_123_a_far_site_with_an_old_disk_refuses_nothing_from_5_s_after_its_start() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let event = "a site refuses after it should have returned";
+    let is_late = |seed| shows(sim::returns::amid_handovers(seed, map), event);
+    assert!(!is_late(2), "the control");
+    // About every other seed with an old disk shows it.
+    assert!(![3, 7, 11, 1, 5, 9].into_iter().any(is_late), "it refuses after 5 s");
+}
+
+#[test]
+#[should_panic(expected = "its handover is not smooth")]
+fn known_bug_126_a_site_whose_clock_differs_refuses_no_query_at_its_handover() {
+    let refuses = |seed| {
+        let outcome = sim::returns::handover_beside_wrong_clocks(seed, apart(25));
+        assert!(!outcome.tally.contains_key("it refuses beforehand"));
+        shows(outcome, "it refuses at its handover")
+    };
+    assert!(!refuses(0), "the control");
+    assert!(!refuses(1), "its handover is not smooth");
 }
 
 /// The genesis has 25 ms. A query that waits for no update waits only if its site has no lease.

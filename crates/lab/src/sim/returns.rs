@@ -1,0 +1,107 @@
+//! Sites that return, or that hand over with a wrong clock, and for how long that shows to clients.
+
+use super::{
+    Outcome, Plot, Violation, clients, dates,
+    faults::{self, Blow},
+    machine::Crash,
+    workload::ORIGIN,
+    world::World,
+};
+use crate::{
+    Rcode, Rtype,
+    dns::{self, Reply},
+    zone::dice,
+};
+use futures::{StreamExt, future::LocalBoxFuture, stream};
+use rand::RngExt;
+use septet_ledger::{Delays, Site};
+use std::{future::ready, time::Duration};
+
+const ASK_AGAIN: Duration = Duration::from_millis(20);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn play(
+    seed: u64,
+    delays: Delays,
+    story: fn(&World) -> LocalBoxFuture<'_, Result<(), Violation>>,
+) -> Outcome {
+    super::play_at(Some(delays), seed, Plot::Story(story), None, None)
+}
+
+/// Asks `sites` for `length`, and returns how far into that the last refused query was sent.
+async fn last_refusal(world: &World, sites: &[Site], length: Duration) -> Option<Duration> {
+    // No update puts this in doubt.
+    let query = &mut Vec::new();
+    dns::push_query(query, 0, ORIGIN, Rtype::DNSKEY, true);
+    let (query, began) = (&*query, world.time.now());
+    let ask = |site: &Site| {
+        let (process, after) = (world.warden(*site).answering(), world.time.now() - began);
+        async move {
+            let reply = Reply::parse(&process?.ask(query).await?).ok()?;
+            (reply.rcode == Rcode::SERVFAIL).then_some(after)
+        }
+    };
+    let rounds = stream::repeat(()).then(|()| world.time.sleep(ASK_AGAIN));
+    let rounds = rounds.take_while(|()| ready(world.time.now() < began + length));
+    let refusals = rounds.flat_map(|()| stream::iter(sites)).map(ask).buffer_unordered(usize::MAX);
+    let last = refusals.fold(None, |last, refusal| ready(refusal.max(last))).await;
+    tracing::info!(?sites, ?last, "the last refusal");
+    last
+}
+
+/// Sites 1 and 2 are down while the others hand over. With an odd seed site 1 has an old disk.
+pub fn amid_handovers(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_amid_handovers(world)))
+}
+
+async fn tell_amid_handovers(world: &World) -> Result<(), Violation> {
+    world.checkers.borrow_mut().live.defers_lateness = true;
+    clients::wait_until_all_is_well(world).await?;
+    let machine = world.warden(1).machine.clone();
+    let backup = machine.disk.backup("data/1");
+    world.time.sleep(5 * SECOND).await;
+    let length = dice(world.seed, b'r', 1).random_range(25 * SECOND..30 * SECOND);
+    let end = world.time.now() + length;
+    [1, 2].into_iter().for_each(|site| faults::crash(world, site, Crash::Kill, end));
+    if world.seed % 2 == 1 {
+        world.checkers.borrow_mut().deletions.forget(1);
+        world.warden(1).note_damage(false);
+        machine.disk.restore("data/1", backup);
+    }
+    let handovers = async {
+        for site in (3..=7).cycle().take(8) {
+            world.warden(site).recover(false);
+            world.time.sleep(5 * SECOND).await;
+        }
+    };
+    let asking = async {
+        world.time.until(end).await;
+        if last_refusal(world, &[1, 2], 10 * SECOND).await > Some(5 * SECOND) {
+            tracing::info!("a site refuses after it should have returned");
+        }
+    };
+    futures::join!(handovers, asking);
+    Ok(())
+}
+
+/// Site 7 hands over. With an odd seed the clocks of five others are 20 hours behind.
+pub fn handover_beside_wrong_clocks(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_wrong_clocks(world)))
+}
+
+async fn tell_wrong_clocks(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    let blow = &mut Blow { world, dice: dice(world.seed, b'r', 3) };
+    if world.seed % 2 == 1 {
+        dates::set_clocks(blow, &[1, 2, 3, 4, 5], -20 * 3_600_000);
+    }
+    world.time.sleep(blow.dice.random_range(5 * SECOND..6 * SECOND)).await;
+    if last_refusal(world, &[7], SECOND).await.is_some() {
+        tracing::info!("it refuses beforehand");
+    }
+    world.warden(7).recover(false);
+    if last_refusal(world, &[7], 8 * SECOND).await.is_some() {
+        tracing::info!("it refuses at its handover");
+    }
+    world.wait_for("a handover", || world.warden(7).incarnation().number > 1).await
+}
