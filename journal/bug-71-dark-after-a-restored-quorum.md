@@ -15,5 +15,6 @@ It ends when it sees the log move by 32 blocks beyond its peers' first seals, si
 and `five-old` was still dark for 22 s. `a_replica_that_has_lost_votes_does_not_take_its_own_catching_up_for_a_log_that_moves` failed until that was mended. The same run of `five-old` is now dark for 2 s, on three busy cores.
 
 **What is left.** A replica whose data folder is empty still ends, and is tried again 5 s after its successor's ticket, where it was 20 s (`an_unfit_replica_is_tried_again_after_5_s_if_its_successor_is_not_admitted`). One that has lost its keys cannot pledge at all, and then only `serve_stale` helps ([the runbook](../docs/runbooks/last-sites.md)).
+`known_bug_71_the_zone_is_served_once_five_sites_with_empty_folders_have_fetched_it` plays the empty folders in the simulator. It allows 3 s from the fetch, and is a real failure if the darkness lasts 12 s.
 
 **Cost.** The replacement of one or two such sites begins about 3 s later. They answer meanwhile, which they did not before.

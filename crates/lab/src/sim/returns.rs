@@ -49,6 +49,34 @@ async fn last_refusal(world: &World, sites: &[Site], length: Duration) -> Option
     last
 }
 
+/// Five sites come back with their keys and with empty data folders.
+pub fn with_empty_folders(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_empty_folders(world)))
+}
+
+async fn tell_empty_folders(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    for site in 3..=7 {
+        faults::crash(world, site, Crash::PowerLoss, world.time.now() + 3 * SECOND);
+        world.checkers.borrow_mut().deletions.forget(site);
+        let mut warden = world.warden(site);
+        warden.note_damage(false);
+        let disk = &warden.machine.disk;
+        for name in disk.list("data/1").expect("it has run") {
+            disk.restore(&format!("data/1/{name}"), None);
+        }
+    }
+    let has_zone = |site| world.warden(site).processes().any(|it| it.replica.stored().is_some());
+    world.wait_for("the zone", || world.sites().all(has_zone)).await?;
+    // Elsewhere the sites in an outage have 3 s to fetch each other's versions and pledges.
+    match last_refusal(world, &[1, 2], 15 * SECOND).await {
+        Some(last) if last > 12 * SECOND => tracing::info!("the zone stays dark"),
+        Some(last) if last > 3 * SECOND => tracing::info!("the zone is dark for a while"),
+        _ => {}
+    }
+    Ok(())
+}
+
 /// Sites 1 and 2 are down while the others hand over. With an odd seed site 1 has an old disk.
 pub fn amid_handovers(seed: u64, delays: Delays) -> Outcome {
     play(seed, delays, |world| Box::pin(tell_amid_handovers(world)))

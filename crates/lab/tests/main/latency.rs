@@ -166,6 +166,14 @@ fn shows(outcome: sim::Outcome, event: &str) -> bool {
 }
 
 #[test]
+#[should_panic(expected = "it is dark for some seconds")]
+fn known_bug_71_the_zone_is_served_once_five_sites_with_empty_folders_have_fetched_it() {
+    let outcome = sim::returns::with_empty_folders(0, apart(25));
+    assert!(!outcome.tally.contains_key("the zone stays dark"), "the darkness does not end");
+    assert!(!shows(outcome, "the zone is dark for a while"), "it is dark for some seconds");
+}
+
+#[test]
 #[should_panic(expected = "it refuses after 5 s")]
 fn known_bug_123_a_far_site_with_an_old_disk_refuses_nothing_from_5_s_after_its_start() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
