@@ -234,7 +234,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 124](bug-124-late-answers-when-an-outage-ends.md): when an outage ends, a few answers come late.
 - [Bug 125](bug-125-late-handover-as-far-sites-return.md): between continents, a handover just after a cut took updates to 2.8 s.
 - [Bug 126](bug-126-handover-with-a-wrong-clock.md): a site whose clock differs from the others' refuses queries at its handover.
-- [Bug 127](bug-127-serial-falls-at-a-rescue.md): after the survivors' renewal, one showed an older serial than another had.
+- [Bug 127](bug-127-serial-falls-at-a-rescue.md): the serial fell at survivors that had withdrawn for a rescue.
 - [Bug 130](bug-130-seal-of-a-lost-history.md): one hostile site could darken a cluster that had been rolled back.
 - [Bug 131](bug-131-pledge-from-a-bad-disk.md): a site pledged from a disk that it could have known to lack a block.
 - [Bug 132](bug-132-withheld-seal-after-a-power-cut.md): one hostile site can darken an outage that follows a power cut.

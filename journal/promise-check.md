@@ -24,7 +24,7 @@ The judges were not changed for these runs. [Their last changes were reviewed](r
 | [124](bug-124-late-answers-when-an-outage-ends.md) | `many`, 9440025, and others | When an outage ends, a few answers take up to 1.1 s. | Open |
 | [125](bug-125-late-handover-as-far-sites-return.md) | `world`, 9440043 | A handover just after a cut took updates to 2.8 s. | Open |
 | [126](bug-126-handover-with-a-wrong-clock.md) | `clocks` and `septet-check --disasters`, 9440019, 9440054 and 9440110 | A site whose clock differed from the others' refused for up to 0.8 s at its handover. | Open |
-| [127](bug-127-serial-falls-at-a-rescue.md) | `rescue`, 9440117 and 9440131 | Survivors that had withdrawn showed a lower serial than before, for 13 s. | Open |
+| [127](bug-127-serial-falls-at-a-rescue.md) | `rescue`, 9440117 and 9440131 | Survivors that had withdrawn showed a lower serial than before, for 13 s. | Partly fixed since, and not run again |
 | [120](bug-120-refusals-when-an-outage-begins.md) | `septet-check --disasters`, 9440110 | When all seven disks filled up at once, sites refused settled names for 0.9 s, on busy cores. That and bug 126 failed the run. | Open |
 | [45](bug-45-strangers-at-a-guard.md) | `stranger`, 9440035 | A flooded guard lost 159 of 512 queries over TCP, and 156 of 668 updates through it were late. | Open |
 | [70](bug-70-dark-under-overload.md) | `stampede` and `flooders`, 9440036 and 9440024 | With the cores used up, updates were late, and queries were late, refused or lost. | Open |

@@ -24,6 +24,7 @@ use tracing::warn;
 
 pub const ESTATE: &str = "estate";
 const VERSION: &str = "version";
+const COMING_SERIAL: &str = "coming-serial.json";
 
 pub struct Survivor {
     pub folder: Folder,
@@ -170,6 +171,16 @@ impl Survivor {
 
     pub fn set_version(&self, version: &Version) -> Result<()> {
         bundle::write(&self.version_file(), VERSION, version.seal(), version.state())
+    }
+
+    /// Notes that another signer may show `serial` before this site has its version.
+    pub fn set_coming_serial(&self, serial: u32) -> Result<()> {
+        files::write_json(&self.path(COMING_SERIAL), &serial)
+    }
+
+    /// That of the last renewal which this site has set out to seal.
+    pub fn coming_serial(&self) -> Option<u32> {
+        files::read_json(&self.path(COMING_SERIAL)).ok()
     }
 
     pub fn estate(&self) -> Result<Estate> {

@@ -77,6 +77,81 @@ fn a_signer_that_met_no_other_can_still_settle_anew_and_a_late_one_can_stand_in(
     assert!(renew(&shell, [1, 2], "second.json") > renewed);
 }
 
+#[track_caller]
+fn assert_shows_no_serial(cluster: &Cluster, site: Site) {
+    wait_until("it serves", || cluster.ask(site, "first.quill.", Rtype::DS).is_ok());
+    let denial = cluster.query(site, "no-such-name.quill.", Rtype::A);
+    assert_eq!(denial.rcode, Rcode::NXDOMAIN);
+    assert_eq!((denial.serial(), cluster.serial(site)), (None, None), "the serial has fallen");
+}
+
+/// Has `signers` renew the estate of 3 and 4, and waits until they show its serial.
+fn renew_and_show(cluster: &Cluster, shell: &Shell, signers: [Site; 2], file: &str) -> u32 {
+    for site in signers {
+        shell.at(site).succeed(&settle([3, 4]));
+    }
+    let renewed = renew(shell, signers, file);
+    wait_until("they show it", || signers.iter().all(|it| cluster.serial(*it) == Some(renewed)));
+    renewed
+}
+
+#[test]
+fn a_survivor_shows_no_serial_until_it_has_a_renewed_version() {
+    let (cluster, shell) = survivors();
+    let _servers = [1, 2, 3].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    (1..=3).for_each(|site| assert_shows_no_serial(&cluster, site));
+    let unbound = Unbound::start(&cluster.description().dnskey, &[cluster.dns_address(3)], "");
+    assert_validates(&unbound, &["first", "last"]);
+
+    let renewed = renew_and_show(&cluster, &shell, [3, 1], "renewal.json");
+    assert_shows_no_serial(&cluster, 2);
+    shell.copy("site-3/rescue/version", "copy");
+    fs::rename(shell.folder.join("copy"), cluster.site_dir(2).join("rescue/version")).unwrap();
+    wait_until("it shows the serial of the copy", || cluster.serial(2) == Some(renewed));
+}
+
+/// One signer cannot store the renewed version, which draws out the moment between the two.
+#[test]
+fn no_signer_shows_the_old_serial_once_another_has_shown_the_renewed_one() {
+    let (cluster, shell) = survivors();
+    let serve = |site| shell.at(site).spawn("site run --dir $DIR");
+    let mut servers = Vec::from([3, 4].map(serve));
+    let old = Some(renew_and_show(&cluster, &shell, [3, 4], "first.json"));
+    let sign = &approved(&shell, [3, 4], "second.json");
+    let obstacle = cluster.site_dir(4).join("rescue/version.new");
+    fs::create_dir(&obstacle).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| shell.at(4).fail(sign, "cannot write"));
+        shell.at(3).succeed(sign);
+    });
+    wait_until("one shows the new serial", || cluster.serial(3) > old);
+
+    assert_shows_no_serial(&cluster, 4);
+    servers.pop();
+    servers.push(serve(4));
+    assert_shows_no_serial(&cluster, 4);
+    let unbound = Unbound::start(&cluster.description().dnskey, &[cluster.dns_address(4)], "");
+    assert_validates(&unbound, &["first", "last"]);
+
+    fs::remove_dir(obstacle).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| shell.at(4).succeed(sign));
+        shell.at(3).succeed(sign);
+    });
+    wait_until("both show the new serial", || cluster.serial(4) > old);
+    assert_eq!(cluster.serial(4), cluster.serial(3));
+}
+
+#[test]
+#[should_panic(expected = "the serial has fallen")]
+fn known_bug_127_a_survivor_that_misses_a_second_renewal_goes_on_showing_the_first() {
+    let (cluster, shell) = survivors();
+    let _servers = [1, 3, 4].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    renew_and_show(&cluster, &shell, [3, 4], "first.json");
+    let renewed = renew_and_show(&cluster, &shell, [3, 1], "second.json");
+    assert!(cluster.serial(4).is_none_or(|it| it >= renewed), "the serial has fallen");
+}
+
 #[test]
 fn a_late_survivor_gives_up_its_saved_updates_only_when_told_to() {
     let (_cluster, shell) = survivors();

@@ -27,6 +27,12 @@ fn standing(server: SocketAddr) -> Option<(u64, u32)> {
     Some((digits.parse().ok()?, ask("quill.", Rtype::SOA)?.serial()?))
 }
 
+/// Whether it answers with the zone's key. A survivor shows no serial before its renewal.
+pub(super) fn serves(server: SocketAddr) -> bool {
+    let reply = dns::ask(server, "quill.", Rtype::DNSKEY, Duration::from_secs(1));
+    reply.is_ok_and(|it| it.records(Rtype::DNSKEY).next().is_some())
+}
+
 fn submit(sites: &septet_client::Cluster, update: &SignedUpdate) -> Outcome {
     let deadline = Instant::now() + PATIENCE;
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -160,12 +166,12 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
 
     let _servers = settle(&shell);
     let survivors = SURVIVORS.map(|site| cluster.dns_address(site));
-    wait_until("the survivors serve", || survivors.iter().all(|it| standing(*it).is_some()));
+    wait_until("the survivors serve", || survivors.iter().all(|it| serves(*it)));
     assert_eq!(cluster.query(2, "last.quill.", Rtype::DS).rcode, Rcode::NXDOMAIN);
     // A validator whose clock stands just after all that the old cluster signed has expired.
     let clock = format!("  val-override-date: \"{}\"", lost_s + LIFETIME_S + 1);
     let later = || Unbound::start(&old.dnskey, &survivors, &clock);
-    assert_eq!(later().resolve("quill.", Rtype::SOA).0, Security::Bogus);
+    assert_eq!(later().resolve("quill.", Rtype::NS).0, Security::Bogus);
     wait_until("new signatures would outlast that", || now_s() > lost_s + 1);
 
     renew(&shell);
@@ -248,7 +254,7 @@ fn a_survivor_serves_despite_a_bad_version_genesis_log_file_and_log_format() {
     let printed = || fs::read_to_string(shell.folder.join("stderr")).unwrap_or_default();
     wait_until("it serves", || {
         assert!(server.0.try_wait().unwrap().is_none(), "{}", printed());
-        standing(cluster.dns_address(1)).is_some()
+        serves(cluster.dns_address(1))
     });
     for culprit in ["rescue/version:", "genesis.json", "site.log", "SEPTET_LOG_FORMAT"] {
         assert_eq!(printed().matches(culprit).count(), 1, "{}", printed());
