@@ -498,6 +498,37 @@ mod tests {
         assert!(!rebooted.accepts_date(&block, log.time_ms), "its proposal is the fifth vote");
     }
 
+    /// The same site, whose block is empty. It executes nothing, but replaces the site's reading.
+    #[test]
+    #[should_panic(expected = "it is the fifth vote for the next block")]
+    fn known_bug_170_even_an_empty_block_makes_its_leader_forget_the_stall() {
+        let (uptime, mut log) = (Duration::from_millis(2 * DAY_MS + 3_600_000), Log::new(1, 1));
+        let ran = crate::Replica::for_test_at(0, uptime).shared;
+        log.time_ms = ran.date_ms();
+        log.make_key();
+        for leader in 1..=7 {
+            log.append(|it| {
+                (it.leader, it.uptime_ms, it.boot_id, it.sign_more) = (leader, DAY_MS, 1, true)
+            });
+            log.time_ms += 2_000 * u64::from(leader == 6);
+        }
+        ran.dates.boot_id.get_or_init(|| 1);
+        let mut ledger = septet_ledger::Ledger::new(log.cluster.clone(), log.state());
+        let mut head = crate::shared::Head::of(log.state());
+        let mut votes_after = |progress: septet_ledger::Progress| {
+            head.progress = progress;
+            ran.head.set(head.clone());
+            let time_ms = progress.time_ms + 1;
+            let next = Block { leader: 1, time_ms, sign_more: true, ..Block::default() };
+            ran.accepts_date(&next, progress.time_ms)
+        };
+        assert!(!votes_after(*ledger.progress()));
+
+        log.append(|it| (it.leader, it.uptime_ms, it.boot_id) = (ran.site, ran.uptime_ms(), 1));
+        assert!(ledger.execute(log.blocks.last().unwrap(), |_| None).is_none());
+        assert!(!votes_after(*ledger.progress()), "it is the fifth vote for the next block");
+    }
+
     #[test]
     fn a_stall_of_a_day_needs_no_confirmation_at_a_site_that_ran_throughout() {
         const STALL_MS: u64 = DAY_MS + 3_600_000;
