@@ -265,3 +265,8 @@ Their reviewer wrote none of them. It ran the first two scenes, and only read th
 | `a_stranger_gains_nothing_by_a_claim_…` | As the earlier review says: stricter at its end, and no longer requiring that a name can change at once. |
 | `no_answer_is_stale_with_stretched_leases` | Stricter by a mutant and by stretches that differ and change. No seed now has every lease at its longest from the start. |
 | `views_that_are_never_finalized_…` | Stricter: both limits are lower. |
+
+## The simulator's operators, after bug 158
+
+A reader who did not write it read `62f97db`. **It is weaker, by the case of open [bug 100](bug-100-steps-beside-stalls.md):** the simulated operators may now order `take-date-back` also when a benched site
+that was rebooted is one of the five without an uptime. They still order it only when an honest site reports a jump back, and every verdict and answer is judged as before.
