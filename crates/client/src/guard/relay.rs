@@ -2,8 +2,8 @@
 //!
 //! A replica rests after each forgery on a connection, so forgeries must not queue up in front of
 //! genuine updates. An update's source is its registrar if `signers` can tell that, and otherwise
-//! its address. A source whose update has proved genuine gets connections of its own, on which
-//! it can hold up only itself. All other sources take turns, with one update each.
+//! its address. A registrar, and an address whose update has proved genuine, get connections of their
+//! own, on which they can hold up only themselves. All other sources take turns.
 
 use super::{
     Sender,
@@ -128,6 +128,11 @@ impl Relay {
             Some(Transport::Udp) => &self.over_udp,
             Some(Transport::Tcp) => &self.over_tcp,
         };
+        // Not after a good verdict: a site takes a registrar's update for a forgery too, if it dates
+        // from before the key.
+        if source.transport().is_none() {
+            self.befriend(source);
+        }
         let verdict = match self.lane_of(source) {
             Some(lane) => lane.submit(update, deadline).await,
             None => self.submit_in_turn(update, source, queue, deadline).await,
@@ -168,31 +173,38 @@ impl Relay {
     fn note(&self, source: Source, rcode: Rcode) {
         const GENUINE: [Rcode; 5] =
             [Rcode::NOERROR, Rcode::NXDOMAIN, Rcode::YXDOMAIN, Rcode::NXRRSET, Rcode::YXRRSET];
-        let familiar = &mut *lock(&self.familiar);
-        if rcode == Rcode::NOTAUTH {
-            if let Source::Registrar(key) = source {
-                self.signers.doubt(key);
-            }
+        match (source, rcode) {
+            (Source::Registrar(key), Rcode::NOTAUTH) => self.signers.doubt(key),
             // Connections that are in use stay open, so they must go on counting.
-            familiar.retain(|it, (lane, _)| *it != source || Arc::strong_count(lane) > 1);
-        } else if GENUINE.contains(&rcode) && !familiar.contains_key(&source) {
-            let has_room = |familiar: &HashMap<Source, _>| {
-                let count = |over| familiar.keys().filter(|it| it.transport() == over).count();
-                let (udp, tcp) = (count(Some(Transport::Udp)), count(Some(Transport::Tcp)));
-                match source.transport() {
-                    None => count(None) < MAX_FAMILIAR,
-                    Some(Transport::Tcp) => udp + tcp < MAX_FAMILIAR,
-                    Some(Transport::Udp) => udp + tcp < MAX_FAMILIAR && udp < MAX_FAMILIAR_OVER_UDP,
-                }
-            };
-            if !has_room(familiar) {
-                familiar.retain(|_, (_, used_at)| used_at.elapsed() < IDLE);
+            (_, Rcode::NOTAUTH) => lock(&self.familiar)
+                .retain(|it, (lane, _)| *it != source || Arc::strong_count(lane) > 1),
+            _ if GENUINE.contains(&rcode) => self.befriend(source),
+            _ => {}
+        }
+    }
+
+    /// Gives `source` connections of its own, if it has none and there is room.
+    fn befriend(&self, source: Source) {
+        let familiar = &mut *lock(&self.familiar);
+        if familiar.contains_key(&source) {
+            return;
+        }
+        let has_room = |familiar: &HashMap<Source, _>| {
+            let count = |over| familiar.keys().filter(|it| it.transport() == over).count();
+            let (udp, tcp) = (count(Some(Transport::Udp)), count(Some(Transport::Tcp)));
+            match source.transport() {
+                None => count(None) < MAX_FAMILIAR,
+                Some(Transport::Tcp) => udp + tcp < MAX_FAMILIAR,
+                Some(Transport::Udp) => udp + tcp < MAX_FAMILIAR && udp < MAX_FAMILIAR_OVER_UDP,
             }
-            if has_room(familiar) {
-                let room_kib = source.transport().map_or(LANE_KIB, |_| SOURCE_KIB);
-                let lane = Lane::new(self.client.sibling(&self.cluster), room_kib);
-                familiar.insert(source, (lane.into(), Instant::now()));
-            }
+        };
+        if !has_room(familiar) {
+            familiar.retain(|_, (_, used_at)| used_at.elapsed() < IDLE);
+        }
+        if has_room(familiar) {
+            let room_kib = source.transport().map_or(LANE_KIB, |_| SOURCE_KIB);
+            let lane = Lane::new(self.client.sibling(&self.cluster), room_kib);
+            familiar.insert(source, (lane.into(), Instant::now()));
         }
     }
 }

@@ -66,6 +66,7 @@ async fn known_bug_45_idle_connections_displace_one_of_their_own_address() {
 
 /// As a replica does, it rests after each forgery on a connection.
 /// The updates of `pair.` are saved only two at a time, and those of `ahead.` get no verdict.
+/// Those of `backdater.` date from before its key, and so count as forgeries.
 async fn serve(site: u8, mut stream: TcpStream, _open: Arc<()>) -> Option<()> {
     let mut single = None;
     loop {
@@ -80,7 +81,7 @@ async fn serve(site: u8, mut stream: TcpStream, _open: Arc<()>) -> Option<()> {
             };
             stream.write_all(&Voice::new(site, &FIRST, 1).reply(&first, SAVED)).await.ok()?;
         }
-        let is_forged = has_label(&message, "forger") || has_label(&message, "removed");
+        let is_forged = ["forger", "removed", "backdater"].iter().any(|it| has_label(&message, it));
         let answer = if is_forged { (Rcode::NOTAUTH, 18, "") } else { SAVED };
         stream.write_all(&Voice::new(site, &FIRST, 1).reply(&message, answer)).await.ok()?;
         if is_forged {
@@ -94,7 +95,11 @@ fn has_label(message: &[u8], label: &str) -> bool {
 }
 
 /// The last is removed once the guard has fetched the keys.
-const REGISTRARS: [&str; 4] = ["r1.", "r2.", "pair.", "removed."];
+#[rustfmt::skip]
+const REGISTRARS: [&str; 21] = [
+    "a.", "b.", "c.", "d.", "e.", "f.", "g.", "h.", "i.", "j.", "k.", "l.", "m.", "n.", "o.", "p.",
+    "r1.", "r2.", "pair.", "backdater.", "removed.",
+];
 
 fn key_of(signer: &str) -> SigningKey {
     SigningKey::from_bytes(blake3::hash(signer.as_bytes()).as_bytes())
@@ -238,8 +243,25 @@ async fn a_key_that_the_sites_have_removed_holds_up_no_registrar() {
     assert_eq!(exchange(&guard, &signed_by("removed.")).await.header().rcode(), Rcode::NOTAUTH);
     // It fetches the keys once in ten seconds at most.
     let has_dropped_it = async || guard.known_registrars() < REGISTRARS.len();
-    let _fails_below = timeout(Duration::from_secs(40), until("it is gone", has_dropped_it)).await;
+    timeout(Duration::from_secs(40), until("it is gone", has_dropped_it))
+        .await
+        .expect("it is kept");
     an_update_passes(&guard, ("removed.", "removed.")).await;
+}
+
+#[tokio::test]
+async fn a_registrar_whose_updates_date_from_before_its_key_holds_up_no_other() {
+    an_update_passes(&relaying_guard(true).await, ("backdater.", "backdater.")).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the update has waited for every forgery")]
+async fn known_bug_185_beside_16_other_registrars_one_holds_up_another() {
+    let guard = relaying_guard(true).await;
+    // These keep their connections for ten seconds.
+    let updates = Vec::from_iter(REGISTRARS[..16].iter().map(|it| signed_by(it)));
+    futures::future::join_all(updates.iter().map(|it| exchange(&guard, it))).await;
+    an_update_passes(&guard, ("backdater.", "backdater.")).await;
 }
 
 /// Each of the forgeries has this signer and author.
