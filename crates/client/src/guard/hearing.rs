@@ -86,7 +86,7 @@ impl Core {
             return Err(Lie::OldSeal);
         }
         if !marked {
-            self.sites.set_height(heard.site, word.height);
+            self.sites.set_height(heard.site, heard.voting_key, word.height);
         }
         let is_old =
             proof.as_ref().is_some_and(|it| age(it.seal(), SystemTime::now()) > self.max_age());

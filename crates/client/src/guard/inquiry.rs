@@ -219,7 +219,7 @@ impl<'a> Inquiry<'a> {
             if !source.fresh.finds_new_enough(proof) {
                 source.ask(Wants::ProofAndPauses, first.height.max(self.floor))
             } else if !source.fresh.finds_exposed(proof)
-                && self.sites.height(source.site) < height(proof)
+                && self.sites.height(source.site, &source.voting_key) < height(proof)
             {
                 source.ask(Wants::Digest, height(proof))
             } else {
@@ -318,7 +318,7 @@ impl<'a> Inquiry<'a> {
         })?;
         let proof = self.low_proofs.swap_remove(index);
         let (omits_soa, height) =
-            (proof.shows() == Shows::Denial, self.exposed_by_enough(height(&proof)));
+            (proof.shows() == Shows::Denial, self.exposed_by_enough(height(&proof), roster));
         Some(Finding { proof, marked: true, omits_soa, height, exposed_height: height })
     }
 
@@ -338,7 +338,7 @@ impl<'a> Inquiry<'a> {
 
     fn count_exposed(&self, proof: &Proven, roster: &Vouched, of: fn(&Source) -> Words) -> usize {
         let has_exposed = |&site: &Site| {
-            self.sites.height(site) >= height(proof)
+            self.claimed_height(site, roster) >= height(proof)
                 || self.speakers(roster).any(|it| it.site == site && of(it).finds_exposed(proof))
         };
         self.sites.numbers().filter(has_exposed).count()
@@ -352,7 +352,7 @@ impl<'a> Inquiry<'a> {
             && is_borne_out(|source| source.any)
             && !is_borne_out(|source| source.sure);
         // An answer with no serial is just as much that of the witnesses' earlier version.
-        let exposed = self.exposed_by_enough(height(&proof));
+        let exposed = self.exposed_by_enough(height(&proof), roster);
         let height = match proof.shows() {
             Shows::Leaves if marked || self.needed > 1 => exposed,
             _ if omits_soa => exposed,
@@ -370,10 +370,15 @@ impl<'a> Inquiry<'a> {
     }
 
     /// The highest version up to `limit` that f+1 sites claim to have exposed.
-    fn exposed_by_enough(&self, limit: u64) -> u64 {
-        let heights = || self.sites.numbers().map(|site| self.sites.height(site).min(limit));
-        let is_reached = |height: &u64| heights().filter(|h| h >= height).count() >= self.threshold;
-        heights().filter(is_reached).max().unwrap_or(0)
+    fn exposed_by_enough(&self, limit: u64, roster: &Vouched) -> u64 {
+        let claims = self.sites.numbers().map(|site| self.claimed_height(site, roster));
+        let mut heights = Vec::from_iter(claims);
+        heights.sort_unstable();
+        heights.into_iter().nth_back(self.threshold - 1).unwrap_or(0).min(limit)
+    }
+
+    fn claimed_height(&self, site: Site, roster: &Vouched) -> u64 {
+        roster.key(site).map_or(0, |key| self.sites.height(site, key.as_bytes()))
     }
 
     /// The sites whose replies are outstanding.

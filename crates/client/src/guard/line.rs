@@ -206,7 +206,7 @@ impl Line {
             tracing::debug!(site = self.site, %error, "no connection to the replica");
             let may_have_new_key = self.note_closing(core, &error);
             self.hang_up();
-            core.sites.set_height(self.site, 0);
+            core.sites.set_height(self.site, VotingKey::default(), 0);
             self.tried.send_replace(true);
             // Queries are waiting for a site that has just been lost, so the pauses do not yet grow.
             if may_have_new_key || self.lost_at().elapsed() < PATIENCE || began.elapsed() > OVERDUE

@@ -1,11 +1,16 @@
 //! What the guard knows of each site: how far it has come, and how it has behaved.
 
+use super::relay::lock;
 use crate::Cluster;
 use septet_ledger::Site;
 use septet_server::uptime;
+use septet_zone::proof::VotingKey;
 use std::{
     net::SocketAddr,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 /// A liar is asked last for this long.
@@ -70,7 +75,8 @@ impl Excuse {
 
 struct Record {
     address: SocketAddr,
-    height: AtomicU64,
+    /// With the key under which it was claimed.
+    height: Mutex<(VotingKey, u64)>,
     lies: [AtomicU64; Lie::ALL.len()],
     excuses: [AtomicU64; Excuse::ALL.len()],
     /// On the clock of [`uptime`], as is the next.
@@ -84,7 +90,7 @@ impl Sites {
     pub fn new(cluster: &Cluster) -> Self {
         let records = cluster.replicas.iter().map(|replica| Record {
             address: replica.dns_address(),
-            height: AtomicU64::default(),
+            height: Mutex::default(),
             lies: Default::default(),
             excuses: Default::default(),
             shunned_until_s: AtomicU64::default(),
@@ -105,16 +111,17 @@ impl Sites {
         self.record(site).address
     }
 
-    /// The version that `site` last claimed to have exposed.
-    pub fn height(&self, site: Site) -> u64 {
-        self.record(site).height.load(Relaxed)
+    /// The version that `site` last claimed to have exposed, if it did so under `voting_key`.
+    ///
+    /// Rule: a boast ends with its key period, though its connection may last longer.
+    pub fn height(&self, site: Site, voting_key: &VotingKey) -> u64 {
+        let (claimed_under, height) = *lock(&self.record(site).height);
+        if claimed_under == *voting_key { height } else { 0 }
     }
 
-    /// The last claim and not the highest, so that a boast ends with the incarnation that made it.
-    pub fn set_height(&self, site: Site, height: u64) {
-        if self.height(site) != height {
-            self.record(site).height.store(height, Relaxed);
-        }
+    /// The last claim and not the highest, so that a boast ends with the process that made it.
+    pub fn set_height(&self, site: Site, voting_key: VotingKey, height: u64) {
+        *lock(&self.record(site).height) = (voting_key, height);
     }
 
     pub fn blame(&self, site: Site, lie: Lie) {

@@ -7,6 +7,7 @@ use super::{
 use domain::base::{MessageBuilder, Rtype, iana::Rcode, message_builder::OptBuilder};
 use septet_client::guard::{Excuse, Guard, Mode};
 use septet_server::{Fences, Outage, Served, View};
+use septet_zone::proof::{Body, Wants};
 use std::time::Duration;
 
 /// The text with which a site marks a reply when it knows of an outage.
@@ -276,4 +277,52 @@ async fn two_old_keys_and_a_site_that_was_cut_off_do_not_outvote_a_later_roster(
         assert_eq!(tokio::join!(ink(&guard), serial(&guard)), (Failed, Failed));
     };
     tokio::join!(case(Mode::Fresh), case(NEAREST));
+}
+
+/// A thief boasts at site 1, and keeps that connection open when the site has been recovered. In the
+/// next key period it has sites 2 and 3, which show a version that no other site has.
+#[tokio::test]
+async fn a_boast_under_an_old_key_does_not_make_an_early_version_count_as_exposed() {
+    let mut stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    let [exposed, early] = [11, 12].map(|height| move || version_with(height, 11, &[2; 7], |_| {}));
+    // It has no version yet, and so shows no roster.
+    stage.run(4, (4, 2));
+    let boast = rewriting(version(10, 10), |body| {
+        if let Body::Digest(word) = body {
+            word.height = 99;
+        }
+    });
+    let (has_boasted, boasts) = tokio::sync::watch::channel(false);
+    stage.play(1, move |query, message| {
+        let is_digest = query.ask()?.wants == Wants::Digest;
+        // The reply to a probe would take the boast back.
+        if *has_boasted.borrow() && !is_digest {
+            return Some(Vec::new());
+        }
+        has_boasted.send_replace(is_digest);
+        // The quickest site is asked for the proof, and the others for digests.
+        std::thread::sleep(Duration::from_millis(20));
+        boast(query, message)
+    });
+    until("site 1 has boasted", async || {
+        ink(&guard).await;
+        *boasts.borrow()
+    })
+    .await;
+
+    stage.show(4, leased(exposed()));
+    for site in 2..=3 {
+        stage.show(site, leased(early()));
+        stage.rekey(site, 2);
+    }
+    until("the next period has begun", async || guard.in_reach() == [2, 3, 4]).await;
+    let shown = serial(&guard).await;
+
+    (1..=3).for_each(|site| stage.stop(site));
+    (4..=6).for_each(|site| stage.show(site, in_outage(exposed(), true)));
+    (5..=6).for_each(|site| stage.run(site, (site, 2)));
+    until("three honest sites are in reach", async || guard.in_reach() == [4, 5, 6]).await;
+    assert_eq!(ink(&guard).await, Marked(11), "the guard refuses what three sites serve");
+    assert_ne!(shown, Fresh(12), "no honest site has exposed that serial");
 }
