@@ -205,7 +205,13 @@ impl RollbackDetector {
         let mut saved = saved.lock().unwrap_or_else(PoisonError::into_inner);
         let memory = self.read().memory.clone();
         if memory != *saved {
-            memory.write(path).map_err(|error| FileError::new(path, error))?;
+            // Giving up a history lowers `stored_height`, unless the two histories disagree.
+            let merged = match memory.rival.is_none() && memory.stored_height >= saved.stored_height
+            {
+                true => memory.clone().or_later(Memory::read(path).unwrap_or_default()),
+                false => memory.clone(),
+            };
+            merged.write(path).map_err(|error| FileError::new(path, error))?;
             *saved = memory;
         }
         self.floor.flush().and(self.exposed_floor.flush())
@@ -282,6 +288,19 @@ fn with_roster_of<'a>(
 }
 
 impl Memory {
+    /// Rule: a program that has seen less of one history does not set the file back for the others.
+    fn or_later(self, other: Self) -> Self {
+        let both = self.newest.as_ref().zip(other.newest.as_ref());
+        let stored_height = self.stored_height.max(other.stored_height);
+        match both.filter(|(ours, theirs)| ours.agrees_with(theirs)) {
+            Some((ours, theirs)) if ours.height() < theirs.height() => {
+                Self { stored_height, ..other }
+            }
+            Some(_) => Self { stored_height, ..self },
+            None => self,
+        }
+    }
+
     fn read(path: &Path) -> io::Result<Self> {
         let bytes = match fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
