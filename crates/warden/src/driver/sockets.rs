@@ -116,18 +116,22 @@ impl PublicSockets {
 ///
 /// Rule: a replica cannot hold its warden up for long. Most calls wait for the socket's lock, and a
 /// replica can sleep with that, in a send that finds no room.
-fn killing_if_held_up<T>(killers: Vec<impl FnOnce() + Send>, calls: impl FnOnce() -> T) -> T {
+fn killing_if_held_up<T>(killers: Vec<impl Fn() + Sync>, calls: impl FnOnce() -> T) -> T {
+    let killers = &killers;
     thread::scope(|scope| {
         let (_under_way, ended) = mpsc::channel::<()>();
         let is_held_up =
             move || (0..HOLD_UP_TICKS).all(|_| ended.recv_timeout(TICK) == Err(Timeout));
         let watch = move || {
-            for kill in killers.into_iter().take_while(|_| is_held_up()) {
+            for kill in killers.iter().take_while(|_| is_held_up()) {
                 kill();
                 warn!("a replica is killed, since the site's sockets are held up");
             }
         };
-        let _no_thread = thread::Builder::new().spawn_scoped(scope, watch);
+        if let Err(error) = thread::Builder::new().spawn_scoped(scope, watch) {
+            killers.iter().for_each(|kill| kill());
+            warn!("the replicas are killed, since the warden can start no thread: {error}");
+        }
         calls()
     })
 }
@@ -173,5 +177,32 @@ impl Warden {
             child.kill();
         }
         self.children.insert(number, child);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nix::libc::{EAGAIN, SYS_clone, SYS_clone3};
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+
+    /// Nothing bounds the threads of a replica that runs as root. A filter plays the shortage.
+    #[test]
+    fn a_replica_that_has_taken_all_threads_does_not_hold_its_warden_up() {
+        let warden = thread::spawn(|| {
+            let calls = [SYS_clone, SYS_clone3].map(|call| (call, Vec::new())).into();
+            let (refusal, machine) = (SeccompAction::Errno(EAGAIN as u32), std::env::consts::ARCH);
+            let filter = SeccompFilter::new(
+                calls,
+                SeccompAction::Allow,
+                refusal,
+                machine.try_into().unwrap(),
+            );
+            seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+            let (kill, killed) = mpsc::channel();
+            let limit = 4 * HOLD_UP_TICKS * TICK;
+            killing_if_held_up(vec![|| kill.send(()).unwrap()], || killed.recv_timeout(limit))
+        });
+        assert_eq!(warden.join().unwrap(), Ok(()), "the replica keeps the socket locked");
     }
 }

@@ -1,0 +1,12 @@
+# Bug 188: a thief that took all threads could again stop its warden
+
+**How it showed.** It was found in an attempt to break the fix of [bug 155](bug-155-locked-socket.md), and shown on that fix's function alone, with a filter that refuses new threads. Nothing bounds the threads of a replica at a site that runs as root.
+If it has taken them all at a handover, and keeps its socket locked, the warden waits for good and the thief stays.
+
+**Cause.** The warden made its calls even if the thread that watches them could not be started.
+
+**Fix.** It then kills both replicas before it makes the calls. The new one is started again.
+
+**Test.** warden: `a_replica_that_has_taken_all_threads_does_not_hold_its_warden_up`, which was seen to fail without the fix.
+
+**Cost.** A handover on a machine that is out of threads restarts the new replica. It did before, since the warden also needs threads to pass connections on.
