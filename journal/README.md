@@ -264,3 +264,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 163](bug-163-guard-keeps-a-removed-key.md): a key that the operators had removed could hold up other registrars at a guard.
 - [Bug 166](bug-166-paused-survivors.md): wardens paused the survivors of an outage without need.
 - [Bug 170](bug-170-proposal-of-a-refused-date.md): a leader proposes a date that it would not vote for.
+- [Bug 185](bug-185-backdated-updates-at-a-guard.md): one registrar could hold up the others at a guard (open beyond 16 registrars).
+- [Bug 186](bug-186-boast-outlives-its-key.md): a boast under an old key counted at a guard.
+- [Bug 187](bug-187-shared-seal-set-back.md): one guard could make another forget a roster.
+- [Bug 188](bug-188-no-thread-to-watch.md): a thief that took all threads could again stop its warden.

@@ -11,3 +11,5 @@ showed 11, and a `fresh` guard passed on the old address, unmarked.
 **Test.** client: `no_old_address_is_passed_on_that_an_earlier_proof_had_no_room_for`, which was seen to fail without the fix.
 
 **Cost.** Such a proof is read twice while versions are in flight, and waits for changes to addresses that it leaves out. No format has changed.
+
+**An attempt to break it.** By reading alone, and in vain: proofs with leaves added or left out, equal digests with different room for hosts, and a change that is undone between a site's version and its fence, in merged steps and in the doubts of an outage.

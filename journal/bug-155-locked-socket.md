@@ -12,3 +12,5 @@ The kernel drops such datagrams after 3 s, but more threads can wait to fill the
 **Tests.** septet: `a_replica_that_keeps_its_socket_locked_does_not_hold_its_warden_up` and `a_candidate_that_...` were seen to fail without the fix. They run only as root, and use a kernel that waits long for a neighbour in place of the many threads.
 
 **Cost.** Two short-lived threads at each handover. A thief can still delay one by 5 s, or by 10 s from the candidate.
+
+**An attempt to break it.** A shortage of threads defeated it: [bug 188](bug-188-no-thread-to-watch.md). Reading found no call on a shared socket outside the watched ones that takes its lock, and no way to keep the lock after being killed.

@@ -7,3 +7,5 @@
 **Fix.** The sandbox refuses `TCP_REPAIR`. It costs nothing.
 
 **Test.** septet: `a_replica_binds_no_port_and_leaves_no_connection_that_keeps_one_taken` now tries that too, and was seen to fail without the fix.
+
+**An attempt to break it.** By reading alone, no other call that the sandbox allows was found to clear `SO_REUSEADDR`.

@@ -10,3 +10,5 @@ The watching scout never reported that the log stood still. So a suspended repli
 **Test.** septet: `rising_seals_of_a_lost_history_hide_no_standstill` was seen to fail without the fix.
 
 **Cost.** A scout that hears only one or two sites now ends a suspension, as one that hears none did before. The same seals can still keep a vote from seeming missed, so that the replica is restarted only when its recovery is overdue.
+
+**An attempt to break it.** By reading alone, and in vain. Old seals in rising order make two sites seem to rise, and a correct site's first seal counts once for each of its ports. So that puts a report off by 5 s at a time, and not for good.

@@ -9,3 +9,5 @@
 **Test.** client: `a_restart_does_not_bring_an_earlier_roster_back`, which was seen to fail without the fix.
 
 **Cost.** A plain restart no longer ends the refusals of [bug 151](bug-151-early-roster.md). The file is written once a second, so a guard that is killed can still forget a roster that it has known for less.
+
+**An attempt to break it.** A second guard could set the file back: [bug 187](bug-187-shared-seal-set-back.md). By reading, a roster is also not remembered if only a connection without a key in it has shown it. An attacker gains no more by that than by keeping the roster from the guard.

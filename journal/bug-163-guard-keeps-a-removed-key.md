@@ -10,3 +10,5 @@ registrars share until they have their own, and a site rests after each forgery.
 **Test.** client: `a_key_that_the_sites_have_removed_holds_up_no_registrar`, which was seen to fail without the fix.
 
 **Cost.** None. The key keeps its place until that fetch, for up to 13 s.
+
+**An attempt to break it.** A key that the sites still list did the same harm: [bug 185](bug-185-backdated-updates-at-a-guard.md). On real processes, a replaced key that dated its updates 4 s ahead still got NOTAUTH, and held nobody up.
