@@ -12,3 +12,5 @@ A site that has accepted those updates, and sees such a vote before the view's t
 **What is left.** A hostile site can still keep the timeouts short on such links, by that vote or by an empty block of its own. That is part of [bug 22](bug-22-packet-loss.md): the links carry less than the load needs.
 
 **Cost.** None that we know of. No format has changed.
+
+**Tried against the fix.** Full sites together with late blocks stopped the log, which is [bug 181](bug-181-late-refusals.md).

@@ -1,20 +1,26 @@
 //! Sites whose zone has filled their memory vote for no updates. The log must go on without any.
 
-use super::{Outcome, Plot, Promise, Violation, clients, world::World};
+use super::{Outcome, Plot, Promise, Violation, clients, heavy, world::World};
 use septet_ledger::Site;
 use std::time::Duration;
 
 const FULL: [Site; 2] = [1, 2];
 const LOST: Site = 7;
 const FOR_GOOD: Duration = Duration::from_secs(86_400);
+const SENDING: Duration = Duration::from_millis(250);
 const LONGEST_STOP: Duration = Duration::from_secs(10);
 
 /// Two sites are full, and lose their turns because they propose no updates. Then a third is cut off.
 pub fn beside_a_lost_site(seed: u64) -> Outcome {
-    super::play(seed, Plot::Story(|world| Box::pin(tell(world))), None, None)
+    super::play(seed, Plot::Story(|world| Box::pin(tell(world, false))), None, None)
 }
 
-async fn tell(world: &World) -> Result<(), Violation> {
+/// The same, and from that cut on a block with updates takes longer to send than a view may last.
+pub fn on_thin_links(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell(world, true))), None, None)
+}
+
+async fn tell(world: &World, are_links_thin: bool) -> Result<(), Violation> {
     clients::wait_until_all_is_well(world).await?;
     // So the checker expects no update to be saved.
     for (from, to) in FULL.into_iter().flat_map(|a| world.sites().map(move |b| (a, b))) {
@@ -28,6 +34,9 @@ async fn tell(world: &World) -> Result<(), Violation> {
     world.time.sleep(Duration::from_secs(2)).await;
     for (from, to) in world.sites().flat_map(|other| [(LOST, other), (other, LOST)]) {
         world.network.link(from, to, |link| link.cut_until = FOR_GOOD);
+    }
+    if are_links_thin {
+        heavy::thin_links(world, SENDING, FOR_GOOD);
     }
     for _ in 0..3 {
         let height = stored().state().height();

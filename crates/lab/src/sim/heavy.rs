@@ -22,20 +22,25 @@ pub fn on_thin_links(seed: u64) -> Outcome {
 async fn tell_thin_links(world: &World) -> Result<(), Violation> {
     const LENGTH: Duration = Duration::from_secs(40);
     clients::wait_until_all_is_well(world).await?;
-    let (time, first_sent) = (world.time.clone(), Mutex::new(BTreeMap::new()));
-    // Voters ask for it again and again, and so get it when that time is up.
-    let is_on_its_way: Loss = Arc::new(move |lane, _, bytes: &[u8]| {
-        let Ok(BlockMessage::Block(block)) = borsh::from_slice(bytes) else { return false };
-        let sent_at = || *first_sent.lock().entry(block.view).or_insert(time.now());
-        lane == Lane::Blocks && !block.updates.is_empty() && time.now() < sent_at() + SENDING
-    });
-    impair(world, LENGTH, |_| is_on_its_way.clone());
+    thin_links(world, SENDING, LENGTH);
     world.time.sleep(SENDING).await;
     let saved = || world.progress.saved.each_ref().map(|saved| saved.get());
     let before = saved();
     world.time.sleep(LENGTH - SENDING).await;
     let problem = format!("no update is saved in {LENGTH:?}");
     (saved() != before).then_some(()).ok_or(Violation { promise: Promise::Live, problem })
+}
+
+/// From now on each block with updates takes so long in `sending`. See [`impair`] for `length`.
+pub(super) fn thin_links(world: &World, sending: Duration, length: Duration) {
+    let (time, first_sent) = (world.time.clone(), Mutex::new(BTreeMap::new()));
+    // Voters ask for it again and again, and so get it when that time is up.
+    let is_on_its_way: Loss = Arc::new(move |lane, _, bytes: &[u8]| {
+        let Ok(BlockMessage::Block(block)) = borsh::from_slice(bytes) else { return false };
+        let sent_at = || *first_sent.lock().entry(block.view).or_insert(time.now());
+        lane == Lane::Blocks && !block.updates.is_empty() && time.now() < sent_at() + sending
+    });
+    impair(world, length, |_| is_on_its_way.clone());
 }
 
 /// The signers get nothing done, and a hostile leader fills each of its blocks with costly updates.

@@ -140,7 +140,9 @@ impl ViewTimer {
     /// `voter` has voted in `view`, for its block or to give it up.
     pub fn note_vote(&self, voter: Participant, view: u64, nullifies: bool) {
         let now = self.shared.meter.now();
-        self.change(view, |timed| timed.is_refused |= nullifies && now < timed.votes_due);
+        // A late block is refused late. A site that only lacks time waits about as long as this one.
+        let is_early = |timed: &Timed| now < timed.votes_due + timed.extra / 2;
+        self.change(view, |timed| timed.is_refused |= nullifies && is_early(timed));
         // A site that is catching up votes in views that are long over.
         let is_recent = view.saturating_add(1) >= self.current.lock().0;
         let Some(site) = self.leaders.site_at(voter).filter(|_| is_recent) else { return };
