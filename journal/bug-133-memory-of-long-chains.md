@@ -10,3 +10,5 @@ That attack piles up 4,096 views in twenty minutes. By arithmetic 16,000 blocks 
 **Test.** `a_long_chain_keeps_few_copies_of_the_ledger_and_can_still_be_forked`, which was seen to fail without the fix.
 
 **Cost.** Executing all blocks anew, as after a restart, still takes time by the square: 1.6 s for 4,096 and 19 s for 16,000. The site refuses queries meanwhile.
+
+**Tried against the fix.** Many blocks of one height were [bug 183](bug-183-memory-of-many-siblings.md), whose fix has replaced the rule of twelve heights.

@@ -11,18 +11,14 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{Affairs, Cluster, Ledger, Progress, Rehearsal, Version};
 use septet_zone::{Fact, trie::Hash};
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Range,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// Ordering stops 256 blocks ahead of the seals. A replica with far more is catching up.
 pub(super) const MAX_BLOCKS: usize = 512;
 /// So many small blocks count as one. Thousands pile up while no view is finalized.
 const SMALL_PER_BLOCK: usize = 32;
-/// A branch that begins further below the highest block has all executed again.
-const RECENT_HEIGHTS: u64 = 12;
+/// A new block has all executed again, unless it follows one of so many latest, or a parent of those.
+const RECENT_BLOCKS: usize = 12;
 /// From 2001 to 2106, in milliseconds. No quorum votes for another date, and execution relies on that.
 const DATES_MS: Range<u64> = 1_000_000_000_000..u32::MAX as u64 * 1000;
 
@@ -59,7 +55,7 @@ pub(super) struct Outcome {
     pub progress: Progress,
     pub affairs: Affairs,
     change: Option<Change>,
-    /// For its children. It has an index of all edits since the seal, so only the last few are kept.
+    /// For its children. It has an index of all edits since the seal, so few are kept.
     rehearsal: Option<Rehearsal>,
 }
 
@@ -86,8 +82,10 @@ pub(super) struct Branches {
 impl Branches {
     /// `head` is the last block that was executed, if it is above `sealed`, and `epoch` follows that.
     pub fn of(blocks: &Blocks, sealed: &Version, head: Option<Hash>, epoch: u64) -> Self {
+        // In this order, since a new vote takes the place of the last one.
+        let last_voted = blocks.last_voted_above(&sealed.state().progress);
         let mut certified = blocks.certified_above(sealed.height());
-        certified.extend(blocks.last_voted_above(&sealed.state().progress));
+        certified.extend(last_voted);
         Self::among(|digest| blocks.get(digest), certified, sealed.height(), head, epoch)
     }
 
@@ -128,12 +126,13 @@ impl Branches {
     ) -> Vec<Change> {
         let root = Ledger::new(cluster.clone(), sealed.state());
         let (mut earlier, mut changes) = (std::mem::take(rehearsed), Vec::new());
-        let mut recent = VecDeque::new();
         // A journal also holds the site's own proposals, which no voter has judged.
         let may_be_final = |held: &&Arc<Held>| {
             DATES_MS.contains(&held.block.time_ms) && held.block.is_within_limits()
         };
-        for held in self.blocks.values().filter(may_be_final) {
+        let blocks = Vec::from_iter(self.blocks.values().filter(may_be_final));
+        let last_uses = last_uses(&blocks);
+        for (place, held) in blocks.into_iter().enumerate() {
             let Held { block, digest, .. } = &**held;
             let follows = |it: &Progress| (it.digest, it.epoch) == (block.parent, block.epoch);
             let parent = rehearsed.get_mut(&block.parent).filter(|it| follows(&it.progress));
@@ -153,15 +152,24 @@ impl Branches {
             };
             changes.extend(outcome.change.clone());
             rehearsed.insert(*digest, outcome);
-            recent.push_back((block.height, *digest));
-            while let Some((_, old)) =
-                recent.pop_front_if(|it| it.0 + RECENT_HEIGHTS < block.height)
-            {
-                rehearsed.entry(old).and_modify(|it| it.rehearsal = None);
+            for used in [block.parent, *digest].into_iter().filter(|it| last_uses[it] == place) {
+                rehearsed.entry(used).and_modify(|it| it.rehearsal = None);
             }
         }
         changes
     }
+}
+
+/// For each of `blocks` and their parents, the place among them after which its ledger is not needed.
+fn last_uses(blocks: &[&Arc<Held>]) -> BTreeMap<Hash, usize> {
+    let mut by_age = blocks.to_vec();
+    by_age.sort_by_key(|held| (held.block.epoch, held.block.view));
+    let recent = by_age.iter().rev().take(RECENT_BLOCKS).map(|held| (usize::MAX, held));
+    let mut last_uses = BTreeMap::new();
+    for (place, held) in blocks.iter().enumerate().chain(recent) {
+        last_uses.extend([(held.digest, place), (held.block.parent, place)]);
+    }
+    last_uses
 }
 
 #[cfg(test)]
@@ -310,5 +318,30 @@ mod tests {
         add(&mut branches, height + 1, parent, BLOCKS);
         let forked = branches.changes(&log.cluster, sealed, &mut rehearsed);
         assert!(forked.len() == chain.len() + 1 && chain.iter().all(|it| forked.contains(it)));
+    }
+
+    /// Views are notarized for a while, and then only nullified. A restart reads all their blocks.
+    #[test]
+    fn many_children_of_a_long_chain_keep_few_copies_of_the_ledger() {
+        const CHAIN: u64 = 100;
+        let log = Log::serving(1, 50);
+        let sealed = &log.versions.last().unwrap().0;
+        let Progress { epoch, mut height, digest: mut parent, time_ms, .. } =
+            sealed.state().progress;
+        let (mut branches, mut rehearsed) = (Branches::default(), Rehearsed::new());
+        for view in 1..=2 * CHAIN {
+            let updates = vec![addition_of(format!("n{view}").as_bytes(), (time_ms / 1000) as u32)];
+            let block = Block { epoch, view, parent, time_ms, updates, ..Block::default() };
+            let held = Held::new(Block { height: height + 1, leader: 1, ..block }.into());
+            branches.blocks.insert((height + 1, held.digest), held.clone());
+            if view <= CHAIN {
+                (height, parent) = (height + 1, held.digest);
+            }
+        }
+        let changes = branches.changes(&log.cluster, sealed, &mut rehearsed);
+        assert_eq!(changes.iter().filter(|it| !it.facts.is_empty()).count() as u64, 2 * CHAIN);
+        let copies = rehearsed.values().filter(|it| it.rehearsal.is_some()).count();
+        assert!(copies < 20, "it keeps {copies} copies");
+        assert!(rehearsed[&parent].rehearsal.is_some(), "the next child has all executed again");
     }
 }

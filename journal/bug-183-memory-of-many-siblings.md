@@ -1,0 +1,15 @@
+# Bug 183: a pledge still took memory by the square, for many blocks of one height
+
+**How it showed.** An attack on [the fix of bug 133](bug-133-memory-of-long-chains.md) found it, and a unit test showed it. It was not played on real processes, and takes three faults and a restart.
+For a while views are notarized and not finalized, and then they are only nullified. All later blocks are children of the last notarized one. A site that restarts reads them all from its journal,
+and kept a copy of the ledger for each: 112 copies for 100 such blocks. Each copy has an index of all edits of the long chain.
+
+**Cause.** The fix kept the copies of the last twelve heights, however many blocks those have.
+
+**Fix.** A copy is kept until the block's last child has been executed. Only those of the twelve latest blocks and of their parents are kept longer.
+
+**Test.** `many_children_of_a_long_chain_keep_few_copies_of_the_ledger`, which was seen to fail without the fix. The test of bug 133 passes unchanged.
+
+**What is left.** Many branches that each go on from one block have a copy each while they are executed. By reading, that needs views that are both notarized and nullified, and so an attacker who also times the honest sites' messages.
+
+**Cost.** The blocks are sorted once more whenever they change.
