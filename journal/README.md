@@ -264,6 +264,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 163](bug-163-guard-keeps-a-removed-key.md): a key that the operators had removed could hold up other registrars at a guard.
 - [Bug 166](bug-166-paused-survivors.md): wardens paused the survivors of an outage without need.
 - [Bug 170](bug-170-proposal-of-a-refused-date.md): a leader proposes a date that it would not vote for.
+- [Bug 180](bug-180-old-disk-is-up-first.md): an old disk that was up first after a power cut gave stale answers.
+- [Bug 181](bug-181-late-refusals.md): full sites stopped the log again if blocks were a little late.
+- [Bug 182](bug-182-lost-seal-keeps-a-site-from-voting.md): a seal of a lost history kept a restored site from voting.
+- [Bug 183](bug-183-memory-of-many-siblings.md): a pledge still took memory by the square, for many blocks of one height.
 - [Bug 185](bug-185-backdated-updates-at-a-guard.md): one registrar could hold up the others at a guard (open beyond 16 registrars).
 - [Bug 186](bug-186-boast-outlives-its-key.md): a boast under an old key counted at a guard.
 - [Bug 187](bug-187-shared-seal-set-back.md): one guard could make another forget a roster.

@@ -12,3 +12,5 @@ before the restored cluster had gone on, when the two did not disagree yet. The 
 **Test.** `a_seal_of_a_lost_history_neither_darkens_an_outage_nor_expires_the_signatures` plays both ways. Without the fix it was seen to show both harms in both.
 
 **Cost.** One more look into the books for each use, while a peer is known to be ahead.
+
+**Tried against the fix.** By reading: a proof that is missing or another seal's, a version that is offered with such a proof, and a site that only stands in. None does harm. The check of a disk had the same flaw, which is [bug 182](bug-182-lost-seal-keeps-a-site-from-voting.md).

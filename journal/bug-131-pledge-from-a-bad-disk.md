@@ -26,3 +26,8 @@ That is a likely order of events, since the replica then writes the mark down an
 ## What remains
 
 A disk that has gone back and fails before any peer has answered still pledges. So does one that has lost the ends of both journals, by too little for a mark to show. Both are old disks that [nothing finds out](../docs/recovery.md).
+
+## Tried against the fix
+
+A peer that answers late in an outage was [bug 180](bug-180-old-disk-is-up-first.md). By reading, a pledge that was worked out just as a new vote replaced the last one could have missed both, so the two are now read in the other order. No test shows that.
+Also by reading, a vote for a block that was sealed and not yet stored, void blocks of an epoch that has ended, and blocks that were pruned give no false pledge.

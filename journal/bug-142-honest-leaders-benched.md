@@ -17,3 +17,6 @@ With all its processes stopped at random for about 0.25 s, and running for 0.15 
 **What is left.** A leader on whom three stalls of a whole timeout fall, while most others have none, looks like a hostile one, and loses its turns for a minute. So a machine that stalls for seconds can still fail that test.
 
 **Cost.** A hostile leader can waste three times what the median leader does without being accused. On those logged turns, accusing two that waste 270 ms a turn took 76 views in place of 54. The bound on an update's time does not depend on accusations. No format has changed.
+
+**Tried against the fix.** In the simulator, two slow leaders also framed their followers, so that the median leader's waste would rise. They lost their turns after 10 s in place of 6 to 7 s, with or without 1% loss, and no update took over 0.5 s.
+By reading, two hostile leaders can spend what two honest ones once wasted, but only once.

@@ -12,3 +12,5 @@ The clean successor would have served it on that word, until the honest site's o
 **Test.** `a_site_names_an_address_only_while_the_incarnation_that_told_it_so_is_in_force`, in `sync/server/tests.rs`, failed without the fix.
 
 **Cost.** A site behind a gateway may have to claim its address once more after each peer's handover.
+
+**Tried against the fix,** by reading: a thief that speaks from the other port or as a candidate, and a caller that starts cold with the founders' roster. Neither keeps an address named once the caller has caught up.

@@ -12,3 +12,5 @@ only after every eighth retry. But one that does not vote hears of no block.
 **Test.** `a_follower_that_may_not_vote_yet_asks_for_steps_after_each_retry`, in `sync/tests.rs`, failed without the fix. With the fix applied to ff039a3 the seed passes, and the site votes after 1.8 s.
 
 **Cost.** Such a replica sends eight times as many of these small requests.
+
+**Tried against the fix,** by reading: a source that says it lacks the steps, or hands them out one at a time. It can cause no fetch, and no longer wait than before.

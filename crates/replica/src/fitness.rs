@@ -192,8 +192,8 @@ pub struct Marks {
     unsealed: BTreeMap<Site, RangeInclusive<u64>>,
     /// The ports at which a peer has answered while it was loading.
     loading: BTreeSet<(Site, bool)>,
-    /// The heights of the genuine seals in the peers' first answers.
-    seals: BTreeSet<u64>,
+    /// The genuine seals in the peers' first answers.
+    seals: Vec<SealedPauses>,
 }
 
 impl Marks {
@@ -238,9 +238,15 @@ impl Marks {
         let seal = seal.filter(|_| is_first).zip(shared.sealed.get());
         let sealed = seal.and_then(|(proof, own)| proof.verify(&shared.cluster.origin, &own.key()));
         if is_first && sealed.as_ref().is_none_or(|sealed| shared.agrees_with(sealed)) {
-            self.seals.extend(sealed.map(|sealed| sealed.height()));
+            self.seals.extend(sealed);
             shared.finalizations.hear(finalizations, shared.cluster.genesis.sites.len());
         }
+    }
+
+    /// The heights of those seals. Rule: one of another history does not count, and the replica may
+    /// have taken its own side of the fork only since it was shown.
+    fn proven_heights(&self, shared: &Shared) -> impl Iterator<Item = u64> {
+        self.seals.iter().filter(|it| shared.agrees_with(it)).map(SealedPauses::height)
     }
 
     /// Whether a peer has proven a version that this replica lacks, and that its votes might undo.
@@ -250,8 +256,8 @@ impl Marks {
     /// has the version does not count: it hands that over, and f liars would make f + 1 with it.
     fn lacks_forgotten_version(&self, shared: &Shared) -> bool {
         let own = shared.sealed.height() + 1..=*shared.highest_block.lock();
-        self.seals.range(own.start()..).any(|height| {
-            let holders = self.unsealed.values().chain([&own]).filter(|it| it.contains(height));
+        self.proven_heights(shared).filter(|height| height >= own.start()).any(|height| {
+            let holders = self.unsealed.values().chain([&own]).filter(|it| it.contains(&height));
             holders.count() <= shared.cluster.faults()
         })
     }
@@ -345,10 +351,16 @@ impl<E: Runtime> Fitness<'_, E> {
         shared.disk_is_sound.set(true);
 
         // With so few sites it must pledge without them, or a withheld seal would darken the zone.
-        if marks.with(|it| it.unsealed.len() + 1 < shared.cluster.quorum()) {
-            shared.rejoining.lock().may_lack_saved_updates = false;
-            answered(shared.cluster.quorum()).await;
-            shared.rejoining.lock().may_lack_saved_updates = true;
+        // Rule: a mark counts as soon as it is shown, since no quorum may ever answer.
+        let are_few = |it: &Marks| it.unsealed.len() + 1 < shared.cluster.quorum();
+        let ends_pledges = |it: &Marks| {
+            let has_news = !are_few(it) || it.highest_heard != it.own.mark;
+            shared.rejoining.lock().may_lack_saved_updates = has_news;
+            has_news
+        };
+        while marks.with(|it| are_few(it)) {
+            marks.until(ends_pledges).await;
+            self.check_what_was_heard().await?;
         }
         answered_in_time(shared.cluster.genesis.sites.len()).await;
         self.check_what_was_heard().await?;

@@ -146,7 +146,7 @@ pub(super) async fn wait(
             ctx.sleep(shared.timing.retry).await;
             // To catch up with a peer that stands still is not to see the log move.
             let (shown, heard) =
-                marks.with(|it| (it.seals.last().map_or(0, |it| *it), it.unsealed.len()));
+                marks.with(|it| (it.proven_heights(shared).max().unwrap_or(0), it.unsealed.len()));
             if shared.sealed.height() > at_start.max(shown) + MOVING_BLOCKS {
                 let finding = "its disk has gone back, and the others can admit a new incarnation";
                 return Err(anyhow::anyhow!(finding).context(Unfit));

@@ -893,6 +893,52 @@ fn a_disk_that_fails_once_a_peer_has_shown_it_to_be_old_gives_no_pledge() {
     assert_eq!(pledges, [true, false, false]);
 }
 
+/// After a power cut it is the first to be up, and only two more sites follow.
+#[test]
+fn a_peer_that_answers_late_in_an_outage_ends_the_pledges_of_an_old_disk() {
+    for is_old in [false, true] {
+        with_replica(|ctx, shared, keyring| async move {
+            let pledges = || !shared.rejoining.lock().may_lack_saved_updates;
+            let scene = async {
+                ctx.sleep(Duration::from_secs(1)).await;
+                assert!(pledges());
+                play(&ctx, 1, peer_of(&shared)).await;
+                let peer = if is_old { witness(&shared, &keyring) } else { peer_of(&shared) };
+                play(&ctx, 2, peer).await;
+                ctx.sleep(Duration::from_secs(1)).await;
+                assert_eq!(pledges(), !is_old, "it pledges from a disk that is shown to be old");
+            };
+            select! {
+                _ = run_or_rejoin(ctx.child("fitness"), shared.clone(), keyring.clone()) => {
+                    panic!("the check has ended")
+                },
+                _ = scene => {},
+            }
+        });
+    }
+}
+
+/// It has a version from before the fork when site 5 shows the seal, and then follows the others.
+#[test]
+fn a_seal_of_a_lost_history_keeps_a_replica_from_voting_only_until_it_has_taken_the_other() {
+    let first = Arc::new(Log::serving(1, 0).versions.pop().unwrap().0);
+    let [own, lost] = crate::forks::two_histories(0);
+    with_replica(|ctx, shared, keyring| async move {
+        shared.sealed.set(Some(first));
+        for site in 1..=5 {
+            let version = if site == 5 { &lost } else { &own };
+            play(&ctx, site, peer_with(&shared, version, version)).await;
+        }
+        let follow = async {
+            ctx.sleep(Duration::from_secs(1)).await;
+            assert!(!shared.may_vote.get());
+            shared.sealed.set(Some(own));
+        };
+        assert!(futures::join!(start(&ctx, &shared, &keyring), follow).0.is_none());
+        assert!(shared.may_vote.get(), "it waits for a version that it could never take");
+    });
+}
+
 /// After a power cut sites 5 and 6 stay down. Hostile site 4 shows a seal and withholds its version.
 /// The block was finalized by those three and by sites 1 and 2.
 #[test]

@@ -80,6 +80,45 @@ fn expect_forked(cluster: &Cluster, site: Site) {
     assert!(refuses(cluster, site));
 }
 
+/// Sites 5 and 6 have missed the last update, and site 7 has lost it with its disk. It is up first.
+#[test]
+fn an_old_disk_that_is_up_first_after_a_power_cut_makes_no_third_survivor() {
+    let cluster = small_cluster().start();
+    wait_until("it has a mark", || cluster.site_dir(7).join("secrets/1/mark").exists());
+    cluster.stop(7);
+    shell(&cluster, 7, "cp -a data data.aside; cp -a secrets secrets.aside");
+    cluster.start(7);
+    // The file has its format, the site's own mark, and then each peer's number and mark.
+    let marks = |site| fs::read(cluster.site_dir(site).join("secrets/1/mark")).unwrap_or_default();
+    for _ in 0..3 {
+        let round = marks(7)[1..17].to_vec();
+        wait_until("it has marked a later view", || marks(7)[1..17] != round);
+    }
+    let mut later = Vec::new();
+    wait_until("site 5 keeps a later mark of it", || {
+        later.push([&[7], &marks(7)[1..25]].concat());
+        marks(5).windows(25).skip(25).any(|part| later.iter().any(|entry| entry == part))
+    });
+    [5, 6].into_iter().for_each(|site| cluster.kill(site));
+    add(&cluster, SAVED);
+    [1, 2, 3, 4, 7].into_iter().for_each(|site| cluster.kill(site));
+    swap(&cluster, 7);
+
+    cluster.start(7);
+    wait_until("it has loaded its version", || status(&cluster, 7).serial.is_some());
+    thread::sleep(Duration::from_secs(1));
+    [5, 6].into_iter().for_each(|site| cluster.start(site));
+    let serves = || cluster.ask(5, "quill.", Rtype::DNSKEY).is_ok_and(|it| it.marked);
+    let is_found_out = || cluster.log(7).contains("its disk has gone back");
+    wait_until("the disk is found out, or the three serve", || is_found_out() || serves());
+    let rcode = || cluster.first_reply(5, SAVED, Rtype::NS).rcode;
+    assert_eq!(rcode(), septet_lab::Rcode::SERVFAIL);
+
+    cluster.start(1);
+    wait_until("three sound sites serve", serves);
+    assert_ne!(rcode(), septet_lab::Rcode::NXDOMAIN);
+}
+
 #[test]
 fn sites_can_go_back_to_the_earlier_history_one_at_a_time() {
     let cluster = roll_back(&[1, 2, 3, 4]);

@@ -1,0 +1,13 @@
+# Bug 180: an old disk that was up first after a power cut gave stale answers
+
+**How it showed.** An attack on [the fix of bug 131](bug-131-pledge-from-a-bad-disk.md) found it, and real processes showed it. No site was hostile.
+Sites 5 and 6 miss an update, and then all lose power. Site 7 comes back with an old disk, and a second later sites 5 and 6 follow. The three served, marked, and denied the saved name.
+Both peers had shown site 7 a mark that it had forgotten.
+
+**Cause.** A replica that hears no quorum within 0.4 s of its start pledges without one. It looked at the marks that it had heard before that, and next only when a quorum had answered. In an outage that is never.
+
+**Fix.** While it waits for a quorum, a mark that it had forgotten ends its pledges at once, and its disk is checked against that mark. The peers cannot serve sooner, since they first wait 2 s for the absent sites.
+
+**Tests.** lab: `an_old_disk_that_is_up_first_after_a_power_cut_makes_no_third_survivor`. replica: `a_peer_that_answers_late_in_an_outage_ends_the_pledges_of_an_old_disk`. Both were seen to fail without the fix.
+
+**Cost.** Those three sites now refuse until a third sound one returns, as they always did if the old disk came up last. No format has changed.
