@@ -5,34 +5,33 @@ died while they loaded, so its warden began a cold one. That joined the other hi
 
 **Cause.** The warden knew of [a fork](bug-23-restored-quorum.md) only from a process that held the site's own history, and none was left.
 
-**Fix.** Each replica shows its warden the seal of its stored version once a second, and a candidate also before it asks for a ticket. The warden keeps the active replica's in `warden/history`.
-If a candidate that it has begun cold shows one that disagrees, the warden notes the fork, ends that candidate and signs no ticket for it. It parses nothing from the folder that it distrusts.
+**The first fix, and how it broke.** The warden kept a seal that the replica showed it once a second, and compared a cold candidate's with that. The history was still erased in four ways:
 
-**Test.** lab: `a_site_that_has_lost_its_secrets_keeps_its_history_when_its_candidates_die`. Before the fix the folder was erased. A paused warden reads no reports, so a replica leaves these out
-while the pipe is a quarter full: `a_replica_goes_on_voting_while_its_warden_reads_no_reports`, which failed without that.
+- The candidate got its ticket before the restored sites had forked: [bug 95](bug-95-ticket-before-the-fork.md).
+- The warden restarted, took the cold candidate for the active replica, and kept its seal in place of the site's. A note of which incarnation had begun cold mended that, but it named only one.
+- The kept seal was up to a second old. If the snapshots were taken after it, it was in both histories.
+- Nothing was compared after the ticket, although the old replica may store more until the handover.
 
-**Cost.** A new report, and one write and flush a second at each warden.
+**Fix.** The seal now lies in the folder that it describes, and the warden keeps no record. A replica flushes the seal of each version to `seal-0` or `seal-1`, in turn, before that version counts as stored.
+One rule holds for every successor, warm or cold: **it gets a ticket, and the earlier data folders are deleted for it, only when it has shown a seal that agrees with the seals in those folders and is no lower.**
+If they disagree, the warden notes the fork. Only an operator's cold recovery is exempt, and where a successor has taken over beside such a folder, that needs `--erase-fork` although the site serves.
 
-## An attempt to break it
+The warden reads at most 32 kB of each file, follows no link, and counts only genuine seals. An error of the disk makes the successor wait. For the ticket, the height is fixed at the candidate's start,
+so that a running thief cannot keep it out of reach. Nothing is set aside, so a thief cannot have its files kept, except [with the seal of a lost history](bug-111-replayed-fork.md).
 
-Another developer erased the history in two more ways, on real processes. One is [bug 95](bug-95-ticket-before-the-fork.md).
+**Tests,** on real processes in `lab/tests/main/faults/forks.rs`. The first failed without the first fix, and the others with only the first fix.
 
-**The warden restarted while its cold candidate held the other history.** The next warden did not know how that one had begun. It took it for the active replica, since no other had its secrets, and kept its seal
-in place of the site's. A warm candidate then inherited the higher of the two versions on the disk, and the old folder was deleted.
+- `a_site_that_has_lost_its_secrets_keeps_its_history_when_its_candidates_die` is the first reproducer.
+- `a_site_keeps_what_it_has_stored_since_its_warden_last_heard_of_it` was the expected failure for the last second.
+- `a_cold_candidates_folder_does_not_cost_the_history_after_the_warden_has_restarted` now also takes the warden's notes away.
+- `a_successor_that_already_has_its_ticket_does_not_cost_the_history` failed when only the ticket was checked.
 
-The warden now notes in `warden/cold` which incarnation it has begun cold unasked. While that folder exists, it compares the seal of every candidate, and keeps no seal from that incarnation or a later one.
-The note goes when a replica is established, or an operator orders a cold recovery. lab: `a_cold_candidates_folder_does_not_cost_the_history_after_the_warden_has_restarted` failed without it.
-The cost is that such a site stays out until an operator chooses a history, as any forked site does.
+`the_seal_of_each_version_is_in_the_folder_before_that_counts_as_stored` checks the replica's part, and `driver/history.rs` has tests of what a thief or a failing disk can put in place of a seal.
+A paused warden reads no reports, so a replica leaves its seals out of those while the pipe is a quarter full: `a_replica_goes_on_voting_while_its_warden_reads_no_reports`, which failed without that.
 
-A thief gains nothing by the new report in a cluster that was never rolled back, since only genuine seals count. In one that was, it is another way to [bug 111](bug-111-replayed-fork.md). That was only read.
+**Cost.** A second, small write and flush for each batch of versions, which an update waits for. Two new files in each data folder, in place of `warden/history` and `warden/cold`.
+A site that keeps a lost history is not recovered again until an operator chooses a history. If the warden restarts during that operator's cold recovery, the order may have to be repeated.
+If the log stands still below what a damaged folder once held, or a seal cannot be read, a warm candidate too waits for its ticket.
 
-## What is left
-
-The kept seal is up to a second old. If the snapshots were taken after it, it is in both histories, and the updates of the site's last second are erased.
-That needs a restored quorum, a site without a running replica, and warm candidates that die. `known_bug_94_a_site_keeps_what_it_has_stored_after_its_wardens_seal` shows it, with a seal that the test sets back.
-
-The warden could distrust any history that has a pause soon after its seal. But a power cut leaves such a pause too, and a thief could pick an old seal from just before one, and so bar every cold candidate.
-A fix has the warden flush a seal for every version, or has a process that it can lose read the old folder. Neither was built.
-
-By reading only: `warden/cold` names one incarnation. If that one is killed and takes longer to end than the pause before the next, the next begins before its folder is removed, and the note is not moved on.
-A warden that restarts then drops the note, and does not know that the next one began cold too.
+**Its limits.** A folder whose seals are both destroyed, or overwritten by a backup, is protected only as far as a candidate can load it, until its replica has run again.
+So is a version that a replica was still storing when it died. The simulator does not play this rule.

@@ -1,12 +1,44 @@
 //! What a warden and its replica say to each other: one line of JSON each, on the replica's
 //! standard input and output (DESIGN.md, section 6).
 
-use crate::{Candidacy, Cluster, Member, Problem, Roster, RosterProof, Settings, Tenure};
+use crate::{
+    Candidacy, Charter, Cluster, Member, PausesProof, Problem, Roster, RosterProof, SealedPauses,
+    Settings, Tenure, Version,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// An incarnation whose data folder has a folder of this name is known to have lost votes.
 pub const LOST_VOTES: &str = "lost-votes";
+
+/// In a data folder. One of them begins with the [`StoredSeal`] of the newest version there.
+pub const SEAL_FILES: [&str; 2] = ["seal-0", "seal-1"];
+
+/// Shows a warden which history a replica has stored, and up to which height.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct StoredSeal {
+    charter: Charter,
+    /// The seal, with the pauses that it covers.
+    pub proof: PausesProof,
+}
+
+impl StoredSeal {
+    /// That of `version`.
+    pub fn of(version: &Version) -> Option<Self> {
+        Some(Self { charter: version.summary().charter, proof: PausesProof::of(version)? })
+    }
+
+    /// The one with which `bytes` begin.
+    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
+        BorshDeserialize::deserialize(&mut bytes).ok()
+    }
+
+    /// None unless it is genuine.
+    pub fn verify(self, cluster: &Cluster) -> Option<SealedPauses> {
+        self.proof.verify(&cluster.origin, &self.charter.verify(cluster)?)
+    }
+}
 
 /// How long after [`Order::Serve`] the warden sends a replica queries, if it has not said that it
 /// is [ready for them](Report::Serving).
@@ -72,7 +104,7 @@ pub enum Report {
     Voting,
     /// More than f peers hold another history than it does. The encoding of a [`crate::ForkProof`].
     Forked(#[serde(with = "hex")] Vec<u8>),
-    /// Shows the history of its stored version: the encoding of its charter and its [`crate::PausesProof`].
+    /// Shows the history of its stored version: the encoding of a [`StoredSeal`].
     History(#[serde(with = "hex")] Vec<u8>),
     /// Its files are gone, or some of its votes. It stays, because its memory may hold the only copy
     /// of the zone, or no quorum is left without it.

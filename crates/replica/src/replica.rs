@@ -92,6 +92,8 @@ pub struct Replica {
     pub(crate) listen: IpAddr,
     store_limits: StoreLimits,
     room: Room,
+    /// The data folder, unless it is simulated.
+    pub(crate) folder: OnceLock<std::path::PathBuf>,
     pub(crate) server: Arc<server::Server>,
     /// Once they are loaded, with the height that earlier runs are known to have stored.
     pub(crate) blocks: OnceLock<(Arc<Blocks>, u64)>,
@@ -192,6 +194,7 @@ impl Replica {
             listen,
             store_limits,
             room,
+            folder: OnceLock::new(),
             server,
             blocks: OnceLock::new(),
             sources,
@@ -427,6 +430,7 @@ impl Replica {
             &shared.problems,
         )
         .await?;
+        store.seals = self.folder.get().cloned().map(crate::store::Seals::in_folder);
         let mut fetcher = snapshot::Fetcher::default();
         // Rule: until it has stored a roster that names it, its predecessor may hold the only copy
         // of that version, and may not be running.
@@ -452,6 +456,8 @@ impl Replica {
             },
         };
         tracing::info!(height = version.height(), serial = version.seal().claim.serial, "loaded");
+        // It starts on a full disk too, and then fails at its next version.
+        store.note_seal(&version).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         history.push_version(&version);
         shared.sealed.set(Some(version.clone()));
         shared.stored.set(Some(version.clone()));

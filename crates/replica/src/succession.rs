@@ -10,16 +10,16 @@ use crate::{
 };
 use commonware_runtime::Clock;
 use septet_ledger::{
-    Affairs, Candidacy, CannotVote, MAX_INCARNATION_STEP, Member, Notice, PausesProof, ProblemKind,
-    RosterProof, SiteCard, Statement, Tenure, Version,
-    handover::{Report, Standing},
+    Affairs, Candidacy, CannotVote, MAX_INCARNATION_STEP, Member, Notice, ProblemKind, RosterProof,
+    SiteCard, Statement, Tenure, Version,
+    handover::{Report, Standing, StoredSeal},
 };
 use std::{sync::Arc, time::Duration};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a replica that has no version looks whether any peer has one.
 const SOURCE_INTERVAL: Duration = Duration::from_secs(2);
-/// How often a replica shows its warden a seal. A shorter restore leaves no pause in the log anyway.
+/// How often a replica shows its warden a seal, for which its ticket or the deletion of older data may wait.
 const HISTORY_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a candidate looks again whether it may ask for its ticket.
 const READY_INTERVAL: Duration = Duration::from_secs(1);
@@ -95,6 +95,7 @@ impl Replica {
             let needed = shared.head.with(|head| head.version_height);
             shared.stored.after(needed.saturating_sub(1)).await;
             standing.until(|told| *told == Some(Standing::InForce)).await;
+            shared.stored.get().inspect(|version| report(history_of(version)));
             report(Report::Established);
         };
         let roster = self.watch_roster(&ctx, &standing, &report);
@@ -234,7 +235,7 @@ async fn report_moves(shared: &Shared, report: &impl Fn(Report)) {
 }
 
 fn history_of(version: &Version) -> Report {
-    Report::History(crate::encode(&(version.summary().charter, PausesProof::of(version))).into())
+    Report::History(StoredSeal::of(version).map_or_else(Vec::new, |it| crate::encode(&it).into()))
 }
 
 fn is_known(shared: &Shared, affairs: &Affairs) -> bool {

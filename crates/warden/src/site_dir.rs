@@ -160,7 +160,7 @@ impl Folder {
         self.warden_dir().join("first-seal")
     }
 
-    /// Whether a replica has proven that this site may hold the only copy of a history.
+    /// Whether two seals have proven that this site may hold the only copy of a history.
     pub(crate) fn holds_fork(&self) -> bool {
         self.fork_file().exists()
     }
@@ -174,26 +174,10 @@ impl Folder {
         noted.unwrap_or_else(|error| warn!("{error:#}"));
     }
 
-    /// An incarnation that the warden began cold, and that has yet to show the site's history.
-    pub(crate) fn cold_folder(&self) -> Option<u64> {
-        files::read(&self.cold_file()).ok()?.trim().parse().ok()
-    }
-
-    pub(crate) fn set_cold_folder(&self, incarnation: Option<u64>) {
-        let noted = match incarnation {
-            Some(number) => files::write(&self.cold_file(), format!("{number}\n")),
-            None => fs::remove_file(self.cold_file()).map_err(Into::into),
-        };
-        noted.unwrap_or_else(|error| warn!("{error:#}"));
-    }
-
-    fn cold_file(&self) -> PathBuf {
-        self.warden_dir().join("cold")
-    }
-
-    /// What the active replica has last shown of its history.
-    pub(crate) fn history_file(&self) -> PathBuf {
-        self.warden_dir().join("history")
+    /// Whether a folder of that history is still here, though a successor has taken over without it.
+    pub fn keeps_lost_history(&self) -> bool {
+        let oldest = self.data_numbers().unwrap_or_default().first().copied();
+        self.holds_fork() && oldest.zip(self.incarnation().ok()).is_some_and(|(old, new)| old < new)
     }
 
     fn fork_file(&self) -> PathBuf {

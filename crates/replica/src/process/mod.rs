@@ -172,6 +172,7 @@ fn run_until_failure(setup: Setup) -> anyhow::Result<()> {
         room: store::Room::of(folder.clone()),
     };
     let replica = Arc::new(Replica::new(config)?);
+    replica.folder.get_or_init(|| folder.clone());
     replica.use_cards(&setup.replaced);
     replica.note_boot(boot_id().unwrap_or_default());
     setup.awake_since.into_iter().for_each(|since| replica.note_vigil(since));

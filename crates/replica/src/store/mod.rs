@@ -1,6 +1,6 @@
 //! Keeps sealed versions on disk: an image of one, and a journal of the steps since.
 //!
-//! Storing a version is one append and one flush. When the journal has grown to a fixed part of
+//! Storing a version is one append and one flush, and another for its [`Seals`]. When the journal has grown to a fixed part of
 //! the state, a new image is written beside the traffic, and all before it is dropped, both at
 //! a [`Pace`] that leaves the disk to the traffic. [`load`] does all reading, and [`prune`] all
 //! deleting.
@@ -13,6 +13,7 @@ mod pace;
 mod prune;
 mod records;
 mod room;
+mod seals;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ pub use records::FROM_DISK;
 pub(crate) use records::open as open_records;
 pub(crate) use records::{Flaw, Reader, Writer};
 pub use room::{NoRoom, Room, image_bytes};
+pub use seals::Seals;
 pub use source::{DataFolder, FolderOnDisk, ReadOnlyFile};
 
 use crate::{Runtime, meter::Stage, problems::Problems, shared::Shared};
@@ -90,6 +92,8 @@ pub struct Store<E: Runtime> {
     is_damaged: bool,
     /// Writes an image, and removes what that makes needless.
     imaging: Option<(Handle<anyhow::Result<()>>, Pace)>,
+    /// Only a real process has a warden that reads them.
+    pub seals: Option<Seals>,
 }
 
 /// Writes the zone from which a founding incarnation starts.
@@ -177,6 +181,7 @@ impl<E: Runtime> Store<E> {
             inherited_bytes,
             is_damaged,
             imaging: None,
+            seals: None,
         };
         Ok((store, found))
     }
@@ -286,12 +291,18 @@ impl<E: Runtime> Store<E> {
                     let newest = batch.last().context("the pipeline has stopped")?.version.clone();
                     let heights: Vec<_> = batch.iter().map(|next| next.version.height()).collect();
                     self.store(batch).await?;
+                    self.note_seal(&newest)?;
                     heights.into_iter().for_each(|h| shared.meter.passed(Stage::Storing, h));
                     shared.stored.set(Some(newest.clone()));
                     self.image_if_due(&newest, &shared.problems);
                 },
             }
         }
+    }
+
+    /// To be called once `version` is flushed, and before it counts as stored.
+    pub fn note_seal(&mut self, version: &Version) -> anyhow::Result<()> {
+        self.seals.as_mut().map_or(Ok(()), |seals| seals.note(version))
     }
 
     async fn store(&mut self, batch: Vec<ToStore>) -> anyhow::Result<()> {

@@ -21,6 +21,7 @@ pub(super) fn ensure_covered(folder: &Folder) -> Result<()> {
     let Config { id, http_listen: http, .. } = Config::load_or_last_good(folder)?;
     let verdict =
         match septet_client::status_of(&ReplicaEntry::remote(id, http.ip(), 0, http.port())) {
+            _ if folder.keeps_lost_history() => FORKED.into(),
             Some(status) if status.cannot_vote == Some(CannotVote::Forked) => FORKED.into(),
             Some(status) if status.state == Phase::Serving => COVERED.into(),
             _ => {

@@ -1,58 +1,124 @@
-//! Remembers a seal of the site's history, apart from the replica's own files.
+//! Keeps a recovery from destroying the only copy of a history, which restored sites have lost.
 //!
-//! Rule: a candidate that the warden has begun cold gets a ticket only for a seal that agrees with that
-//! one and is no lower. The old folder may otherwise be the only copy of saved updates, though no process
-//! is left to show it. A lower seal may be that of restored sites that have yet to fork.
+//! Rule: a successor gets its ticket, and the earlier data folders are deleted for it, only when it has
+//! shown a seal that agrees with the seals in those folders and is no lower. A lower seal may be that of
+//! restored sites that have yet to fork. Only an operator's cold recovery is exempt.
 //!
-//! Rule: the same holds for each candidate that can read such a one's folder, also under a later warden.
+//! The rule is the same for warm and cold candidates, and so needs no memory of how a folder began.
+//! A thief can write what it likes into its own, but only genuine seals count.
 
-use borsh::BorshDeserialize;
-use septet_ledger::{Charter, Cluster, ForkProof, PausesProof};
-use std::{
-    fs::{self, OpenOptions},
-    io::Write,
-    path::{Path, PathBuf},
-    thread::{self, JoinHandle},
-    time::Duration,
+use super::Warden;
+use crate::{
+    Folder,
+    machine::{self, Event},
 };
+use anyhow::{Context, Result};
+use nix::libc;
+use septet_ledger::{
+    Cluster, SealedPauses,
+    handover::{SEAL_FILES, StoredSeal},
+};
+use std::{fs, io::Read, os::unix::fs::OpenOptionsExt, path::Path};
+use tracing::warn;
 
-/// A replica cannot have the warden write more often.
-const MIN_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_SEAL_BYTES: u64 = 32 << 10;
 
-#[derive(Default)]
-pub(super) struct Recorder(Option<JoinHandle<()>>);
-
-impl Recorder {
-    /// Writes on a thread, since the disk may hang, and in place, since it may be full.
-    pub fn note(&mut self, file: PathBuf, history: Vec<u8>) {
-        if self.0.as_ref().is_none_or(JoinHandle::is_finished) {
-            let write = move || {
-                let file = OpenOptions::new().write(true).create(true).truncate(false).open(file);
-                let _unnoted = file.and_then(|mut it| it.write_all(&history).and(it.sync_data()));
-                thread::sleep(MIN_INTERVAL);
-            };
-            self.0 = thread::Builder::new().spawn(write).ok();
+/// The genuine seal in `file`. Fails only for a fault of the disk, which no replica can feign.
+fn read(file: &Path, cluster: &Cluster) -> Result<Option<SealedPauses>> {
+    let (mut options, mut bytes) = (fs::File::options(), Vec::new());
+    let opened = options.read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(file);
+    match opened.and_then(|it| it.take(MAX_SEAL_BYTES).read_to_end(&mut bytes)) {
+        Err(error) if is_fault(&error) => {
+            Err(error).with_context(|| format!("cannot read {}", file.display()))
         }
+        _ => Ok(verify(&bytes, cluster)),
     }
 }
 
-fn decode(mut history: &[u8]) -> Option<(Charter, PausesProof)> {
-    let (charter, seal) = <(Charter, Option<PausesProof>)>::deserialize(&mut history).ok()?;
-    Some((charter, seal?))
+/// The others are what a replica gets by leaving no file, or something else under its name.
+fn is_fault(error: &std::io::Error) -> bool {
+    use libc::{EACCES, EAGAIN, EISDIR, ELOOP, ENOENT, ENOTDIR, ENXIO};
+    !matches!(
+        error.raw_os_error(),
+        Some(ENOENT | ENOTDIR | EISDIR | ELOOP | ENXIO | EACCES | EAGAIN)
+    )
 }
 
-/// The height of the seal in `history`, or 0 unless that is genuine.
-pub(super) fn height(history: &[u8], cluster: &Cluster) -> u64 {
-    let verify = |(charter, seal): (Charter, PausesProof)| {
-        seal.verify(&cluster.origin, &charter.verify(cluster)?)
-    };
-    decode(history).and_then(verify).map_or(0, |sealed| sealed.height())
+pub(super) fn verify(seal: &[u8], cluster: &Cluster) -> Option<SealedPauses> {
+    StoredSeal::decode(seal)?.verify(cluster)
 }
 
-/// The encoding of the proof of a fork, if `shown` and the history in `file` should make one.
-pub(super) fn compare(file: &Path, shown: &[u8]) -> Option<Vec<u8>> {
-    let ((charter, own), (_, theirs)) = (decode(&fs::read(file).ok()?)?, decode(shown)?);
-    borsh::to_vec(&ForkProof::between(charter, [own, theirs])).ok()
+/// The seals in the data folders with these `numbers`.
+fn seals_in(
+    folder: &Folder,
+    numbers: impl Iterator<Item = u64>,
+    cluster: &Cluster,
+) -> Result<Vec<SealedPauses>> {
+    let files = numbers.flat_map(|number| SEAL_FILES.map(|it| folder.data_of(number).join(it)));
+    files.filter_map(|file| read(&file, cluster).transpose()).collect()
+}
+
+impl Warden {
+    /// The seals in the folders that would be deleted for incarnation `number`.
+    fn seals_before(&self, number: u64) -> Result<Vec<SealedPauses>> {
+        let numbers = self.folder.data_numbers()?;
+        let earlier = numbers.range(..number).copied().filter(|it| !self.cleaner.is_removing(*it));
+        seals_in(&self.folder, earlier, self.releases.cluster())
+    }
+
+    /// The height of the site's history, as far as it can be read.
+    pub(super) fn height_before(&self, number: u64) -> u64 {
+        self.seals_before(number).iter().flatten().map(SealedPauses::height).max().unwrap_or(0)
+    }
+
+    /// Whether incarnation `number` has shown that it has the site's history, up to `height` at most.
+    fn has_history(&mut self, number: u64, height: u64) -> bool {
+        if self.holds_fork == Some(false) {
+            return true;
+        }
+        let Ok(kept) = self.seals_before(number).inspect_err(|error| warn!("{error:#}")) else {
+            return false;
+        };
+        let shown = self.children.get(&number).filter(|_| !kept.is_empty());
+        let Some(shown) = shown.and_then(|it| verify(&it.shown_seal, self.releases.cluster()))
+        else {
+            return kept.is_empty();
+        };
+        let agrees = kept.iter().all(|seal| seal.agrees_with(&shown));
+        if !agrees {
+            self.on_fork();
+        }
+        agrees && kept.iter().all(|seal| shown.height() >= seal.height().min(height))
+    }
+
+    /// Acts on the reports of incarnation `number` that had to wait. False if one still has to.
+    pub(super) fn go_on_if_history_is_kept(&mut self, number: u64) -> bool {
+        let Some(child) = self.children.get(&number) else { return true };
+        let is_established = child.claims_to_be_established;
+        // A predecessor that still runs could keep its height out of a candidate's reach.
+        let height = if is_established { u64::MAX } else { child.height_to_reach };
+        if (is_established || child.held_keys.is_some()) && !self.has_history(number, height) {
+            return false;
+        }
+        let Some(child) = self.children.get_mut(&number) else { return true };
+        child.claims_to_be_established = false;
+        if let Some(keys) = child.held_keys.take() {
+            self.on_ready(number, keys);
+        }
+        if is_established && number == self.machine.active() {
+            self.on_established();
+            self.step(Event::Report(number, machine::Report::Established));
+        }
+        true
+    }
+
+    /// The site may hold the only copy of a history.
+    pub(super) fn on_fork(&mut self) {
+        if self.holds_fork.is_none() {
+            self.set_holds_fork(Some(true));
+            self.end_cold_candidate();
+        }
+    }
 }
 
 #[cfg(test)]
@@ -64,15 +130,40 @@ mod tests {
         let mut log = septet_ledger::testing::Log::serving(1, 0);
         while log.idle(500).is_none() {}
         let version = &log.versions.last().unwrap().0;
-        let mut shown =
-            borsh::to_vec(&(version.summary().charter, PausesProof::of(version))).unwrap();
-        assert_eq!(height(&shown, &log.cluster), version.height());
+        let mut shown = borsh::to_vec(&StoredSeal::of(version).unwrap()).unwrap();
+        assert_eq!(verify(&shown, &log.cluster).unwrap().height(), version.height());
         let claim = borsh::to_vec(&version.seal().claim).unwrap();
         let at = shown.windows(claim.len()).position(|it| it == claim).unwrap();
         let mut forged = version.seal().claim;
         forged.height += 1 << 40;
         shown[at..][..claim.len()].copy_from_slice(&borsh::to_vec(&forged).unwrap());
-        assert_eq!(decode(&shown).unwrap().1.claimed_height(), forged.height);
-        assert_eq!(height(&shown, &log.cluster), 0);
+        assert_eq!(StoredSeal::decode(&shown).unwrap().proof.claimed_height(), forged.height);
+        assert_eq!(verify(&shown, &log.cluster), None);
+    }
+
+    #[test]
+    fn nothing_else_that_a_thief_leaves_in_place_of_a_seal_holds_its_warden_up() {
+        let (dir, log) = (tempfile::tempdir().unwrap(), septet_ledger::testing::Log::serving(1, 0));
+        let folder = Folder::new(dir.path());
+        let traps: [fn(&Path); 6] = [
+            |_| {},
+            |path| fs::create_dir(path).unwrap(),
+            |path| std::os::unix::fs::symlink("/proc/self/mem", path).unwrap(),
+            |path| nix::unistd::mkfifo(path, nix::sys::stat::Mode::S_IRWXU).unwrap(),
+            |path| fs::File::create(path).unwrap().set_len(1 << 40).unwrap(),
+            |path| fs::write(path, [0xff; 4096]).unwrap(),
+        ];
+        for (number, trap) in (0..).zip(traps) {
+            fs::create_dir_all(folder.data_of(number)).unwrap();
+            SEAL_FILES.iter().for_each(|name| trap(&folder.data_of(number).join(name)));
+        }
+        assert_eq!(seals_in(&folder, 0..6, &log.cluster).unwrap(), []);
+    }
+
+    #[test]
+    fn an_error_in_reading_does_not_pass_for_the_lack_of_a_seal() {
+        let log = septet_ledger::testing::Log::serving(1, 0);
+        // Its first page gives EIO.
+        assert!(read(Path::new("/proc/self/mem"), &log.cluster).is_err());
     }
 }

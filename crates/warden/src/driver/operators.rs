@@ -55,7 +55,6 @@ impl Warden {
         }
         self.calls.push((u64::MAX, call));
         self.set_holds_fork(cold.then_some(false).or(self.holds_fork));
-        self.set_cold_folder(self.cold_folder.filter(|_| !cold));
         self.step(Event::Recover { cold });
         let before = self.machine.last_number_before_request();
         self.calls.last_mut().into_iter().for_each(|(number, _)| *number = before);

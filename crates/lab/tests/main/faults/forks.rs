@@ -31,12 +31,7 @@ fn swap(cluster: &Cluster, site: Site) {
 /// Saves a name after a snapshot, and puts the `restored` sites back to that snapshot. They run
 /// until they are past the earlier history. The other sites stay down.
 fn roll_back(restored: &[Site]) -> Cluster {
-    roll_back_after(restored, |_| {})
-}
-
-/// The same, with a `wait` before the earlier history ends.
-fn roll_back_after(restored: &[Site], wait: impl FnOnce(&Cluster)) -> Cluster {
-    let (cluster, height) = restore(restored, wait);
+    let (cluster, height) = restore(restored);
     restored.iter().for_each(|site| cluster.start(*site));
     add(&cluster, NEWER);
     wait_until("the new history is longer", || status(&cluster, 1).height > height + 20);
@@ -44,13 +39,13 @@ fn roll_back_after(restored: &[Site], wait: impl FnOnce(&Cluster)) -> Cluster {
 }
 
 /// The same, but all sites stay down. Also gives the height of the earlier history.
-fn restore(restored: &[Site], wait: impl FnOnce(&Cluster)) -> (Cluster, u64) {
+fn restore(restored: &[Site]) -> (Cluster, u64) {
     let cluster = small_cluster().sites(4).start();
     for site in cluster.sites() {
         cluster.stop(site);
         shell(&cluster, site, "cp -a data data.aside; cp -a secrets secrets.aside");
     }
-    shell(&cluster, 4, "cat warden/history > history.aside || true");
+    shell(&cluster, 4, "mkdir warden.aside; find warden -type f -exec cp -a {} warden.aside \\;");
     cluster.sites().for_each(|site| cluster.start(site));
     add(&cluster, SAVED);
     // A fork shows in the log only if the snapshot is more than a second old.
@@ -60,7 +55,6 @@ fn restore(restored: &[Site], wait: impl FnOnce(&Cluster)) -> (Cluster, u64) {
             cluster.sites().all(|site| status(&cluster, site).height > height + 5)
         });
     }
-    wait(&cluster);
     let height = status(&cluster, 4).height;
     cluster.sites().for_each(|site| cluster.stop(site));
     restored.iter().for_each(|site| swap(&cluster, *site));
@@ -468,12 +462,6 @@ fn a_cold_candidate_is_ended_when_the_replica_finds_a_fork() {
     assert!(has_ended, "it would join the other history");
 }
 
-fn wait_for_a_noted_seal(cluster: &Cluster) {
-    let noted = || fs::read(cluster.site_dir(4).join("warden/history")).ok();
-    let before = noted();
-    wait_until("its warden has noted a later seal", || noted() != before);
-}
-
 /// Site 4 loses its secrets, so no replica runs that could find a fork, and its warm candidates die
 /// while no peer is up. Gives the number of the cold one.
 fn force_a_cold_candidate(cluster: &Cluster) -> String {
@@ -483,6 +471,14 @@ fn force_a_cold_candidate(cluster: &Cluster) -> String {
     let number = kill_warm_candidates(cluster);
     start.kill().and_then(|()| start.wait()).unwrap();
     number
+}
+
+/// Takes from site 4's warden all that it has noted since the snapshots.
+fn set_warden_back(cluster: &Cluster) {
+    let script = "for it in $(find warden -type f); do
+        cp -a warden.aside/${it#*/} $it 2> /dev/null || rm $it
+    done";
+    shell(cluster, 4, script);
 }
 
 fn expect_history_kept(cluster: &Cluster) {
@@ -498,7 +494,7 @@ fn expect_history_kept(cluster: &Cluster) {
 
 #[test]
 fn a_site_that_has_lost_its_secrets_keeps_its_history_when_its_candidates_die() {
-    let cluster = roll_back_after(&[1, 2, 3], wait_for_a_noted_seal);
+    let cluster = roll_back(&[1, 2, 3]);
     force_a_cold_candidate(&cluster);
     (1..=3).for_each(|site| cluster.start(site));
     expect_history_kept(&cluster);
@@ -507,7 +503,7 @@ fn a_site_that_has_lost_its_secrets_keeps_its_history_when_its_candidates_die() 
 /// Two restored sites are enough to fetch from, and too few to go on. Their seal is in both histories.
 #[test]
 fn a_cold_candidate_gets_no_ticket_for_the_seal_of_sites_that_have_yet_to_fork() {
-    let (cluster, _) = restore(&[1, 2, 3], wait_for_a_noted_seal);
+    let (cluster, _) = restore(&[1, 2, 3]);
     force_a_cold_candidate(&cluster);
     (1..=2).for_each(|site| cluster.start(site));
     wait_until("it has asked for a ticket", || {
@@ -519,10 +515,11 @@ fn a_cold_candidate_gets_no_ticket_for_the_seal_of_sites_that_have_yet_to_fork()
 
 /// The first warden is paused while its candidate fetches the other history, and so hears nothing of it.
 /// The next takes that one for the active replica, and begins a warm candidate that reads its folder.
+/// It has no note of how that folder began.
 #[test]
 fn a_cold_candidates_folder_does_not_cost_the_history_after_the_warden_has_restarted() {
     use nix::sys::signal::{SIGKILL, SIGSTOP};
-    let cluster = roll_back_after(&[1, 2, 3], wait_for_a_noted_seal);
+    let cluster = roll_back(&[1, 2, 3]);
     let number = force_a_cold_candidate(&cluster);
     let (candidate, _) = process_of(&cluster, &number);
     let address = cluster.genesis().sites[3].transfer_address(number.parse().unwrap());
@@ -539,6 +536,7 @@ fn a_cold_candidates_folder_does_not_cost_the_history_after_the_warden_has_resta
     });
     first.signal(SIGKILL).unwrap();
     wait_until("both have ended", || !first.is_alive() && !candidate.is_alive());
+    set_warden_back(&cluster);
 
     let mut run = cluster.septet();
     run.args(["site", "run", "--refresh", "off", "--dir"]).arg(cluster.site_dir(4));
@@ -552,15 +550,50 @@ fn a_cold_candidates_folder_does_not_cost_the_history_after_the_warden_has_resta
     assert!(history.exists(), "the only copy of a history is erased");
 }
 
-/// Its warden's seal is as old as the snapshots, as if the site had stopped within a second of them.
+/// Its warden knows of nothing after the snapshots, as if the site had stopped within a second of them.
 #[test]
-#[should_panic(expected = "the only copy of a history is erased")]
-fn known_bug_94_a_site_keeps_what_it_has_stored_after_its_wardens_seal() {
+fn a_site_keeps_what_it_has_stored_since_its_warden_last_heard_of_it() {
     let cluster = roll_back(&[1, 2, 3]);
-    shell(&cluster, 4, "mv history.aside warden/history");
+    set_warden_back(&cluster);
     force_a_cold_candidate(&cluster);
     (1..=3).for_each(|site| cluster.start(site));
     expect_history_kept(&cluster);
+}
+
+#[test]
+fn the_seal_of_each_version_is_in_the_folder_before_that_counts_as_stored() {
+    use septet_ledger::handover::{SEAL_FILES, StoredSeal};
+    let cluster = small_cluster().sites(4).start();
+    let data = cluster.site_dir(4).join("data/1");
+    let noted = |name| StoredSeal::decode(&fs::read(data.join(name)).ok()?);
+    for number in 0..20 {
+        add(&cluster, &format!("n{number}.quill."));
+        let stored = status(&cluster, 4).height;
+        let heights = SEAL_FILES.into_iter().filter_map(noted).map(|it| it.proof.claimed_height());
+        assert!(heights.max() >= Some(stored));
+    }
+}
+
+/// Its last versions come to light only after the ticket, as if a replica had stored them since.
+#[test]
+fn a_successor_that_already_has_its_ticket_does_not_cost_the_history() {
+    let (cluster, _) = restore(&[1, 2, 3]);
+    shell(&cluster, 4, "mv data/1/seal-* .");
+    force_a_cold_candidate(&cluster);
+    (1..=2).for_each(|site| cluster.start(site));
+    wait_until("it has a ticket", || cluster.log(4).contains("ticket signed"));
+    shell(&cluster, 4, "mv seal-* data/1");
+    cluster.start(3);
+    add(&cluster, NEWER);
+    let [history, forked] = ["data/1", "warden/forked"].map(|it| cluster.site_dir(4).join(it));
+    wait_until("it is erased or kept", || !history.exists() || forked.exists());
+    wait_until("the successor serves", || has(&cluster, 4, NEWER));
+    assert!(history.exists(), "the only copy of a history is erased");
+
+    let cold = |flags: &[&str]| cluster.site_command("recover", 4).args(flags).output().unwrap();
+    assert!(!cold(&["--cold"]).status.success() && history.exists());
+    assert!(cold(&["--cold", "--erase-fork"]).status.success());
+    assert!(!history.exists() && !forked.exists());
 }
 
 /// The test fills the pipe, as the seals that a replica shows would in 15 s.
