@@ -2,7 +2,11 @@
 
 use crate::harness::{Machine, Ports, Running, descendants, signal, wait_for, wait_for_answer};
 use nix::sys::signal::Signal;
-use septet_ledger::{Candidacy, RosterProof, handover::Report, testing::Keys};
+use septet_ledger::{
+    Candidacy, RosterProof,
+    handover::{Report, SEAL_FILES, StoredSeal},
+    testing::Keys,
+};
 use septet_warden::Folder;
 use std::{fs, io::Write, thread, time::Duration};
 
@@ -34,6 +38,14 @@ pub fn ready_with_other_keys(machine: &Machine, ports: &Ports, number: u64) -> R
     Report::Ready(Candidacy::sign(&cluster, 1, member, identity, &proof.summary.seal))
 }
 
+/// Shows the newest seal in a folder of `data`, without which a candidate gets no ticket.
+pub fn seal_in(machine: &Machine, data: &str) -> Report {
+    let cluster = Folder::new(machine.path("c/site-3")).cluster().unwrap();
+    let height = |seal: &Vec<u8>| Some(StoredSeal::decode(seal)?.verify(&cluster)?.height());
+    let seals = SEAL_FILES.map(|name| fs::read(machine.path(format!("{data}/{name}"))).unwrap());
+    Report::History(seals.into_iter().max_by_key(height).unwrap())
+}
+
 /// The warden has a PID namespace of its own, in which the test chooses the next process id. No
 /// other site runs, so an honest candidate asks for no ticket.
 #[test]
@@ -42,6 +54,7 @@ fn the_pipe_of_a_dead_replica_does_not_speak_for_a_candidate_with_its_process_id
     let mut up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
     let lie = line_of(&ready_with_other_keys(&machine, &ports, 2));
     up.stop(Signal::SIGTERM);
+    let lie = line_of(&seal_in(&machine, "c/site-1/data/1")) + &lie;
     let namespace = "env -u SEPTET_PARENT unshare --map-root-user --pid --kill-child --mount-proc";
     let running = machine.spawn_under(namespace, "site run --dir c/site-1 --refresh off");
     let inner_id = |pid| {

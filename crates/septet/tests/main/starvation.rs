@@ -4,7 +4,7 @@ use crate::{
     harness::{
         Machine, Ports, Running, dig, parent, signal, stop_all_threads, wait_for, wait_for_answer,
     },
-    liars::{process_of, ready_with_other_keys, take_over},
+    liars::{process_of, ready_with_other_keys, seal_in, take_over},
 };
 use nix::sys::signal::Signal;
 use septet_ledger::handover::Report;
@@ -140,6 +140,7 @@ fn a_candidate_that_fills_its_share_of_the_reserve_and_has_a_ticket_is_replaced_
     site.machine.succeed("site stop 2 --dir c");
     site.hoard("data/1/filler");
     let (mut recovery, candidate) = site.recover_until_no_room();
+    take_over(candidate, &seal_in(&site.machine, &site.path("data/1")));
     take_over(candidate, &ready_with_other_keys(&site.machine, &site.ports, 2));
     wait_for("the ticket", || recovery.stderr().contains("has a ticket").then_some(()));
     site.machine.succeed("site start 2 --dir c");
@@ -187,6 +188,7 @@ fn a_replica_whose_vote_is_needed_is_not_suspended_for_a_candidate_without_room(
     let file = File::options().write(true).open(site.path("data/filler")).unwrap();
     file.set_len(filler - (3 << 20)).unwrap();
     let (recovery, candidate) = site.recover_until_no_room();
+    take_over(candidate, &seal_in(&site.machine, &site.path("data/1")));
     take_over(candidate, &ready_with_other_keys(&site.machine, &site.ports, 2));
     wait_for("the ticket", || recovery.stderr().contains("has a ticket").then_some(()));
     thread::sleep(HANDOVER_TIMEOUT + Duration::from_secs(3));

@@ -476,7 +476,8 @@ fn force_a_cold_candidate(cluster: &Cluster) -> String {
 /// Takes from site 4's warden all that it has noted since the snapshots.
 fn set_warden_back(cluster: &Cluster) {
     let script = "for it in $(find warden -type f); do
-        cp -a warden.aside/${it#*/} $it 2> /dev/null || rm $it
+        old=warden.aside/${it#*/}
+        if [ ! -e $old ]; then rm $it; elif ! cmp -s $old $it; then cp $old $it; fi
     done";
     shell(cluster, 4, script);
 }
@@ -534,19 +535,15 @@ fn a_cold_candidates_folder_does_not_cost_the_history_after_the_warden_has_resta
         let files = fs::read_dir(&steps).into_iter().flatten().flatten();
         files.filter_map(|file| file.metadata().ok()).any(|file| file.len() > 1 << 10)
     });
+    set_warden_back(&cluster);
     first.signal(SIGKILL).unwrap();
     wait_until("both have ended", || !first.is_alive() && !candidate.is_alive());
-    set_warden_back(&cluster);
 
-    let mut run = cluster.septet();
-    run.args(["site", "run", "--refresh", "off", "--dir"]).arg(cluster.site_dir(4));
-    septet_warden::tether::tie(&mut run);
-    let mut second = run.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("it runs", || cluster.site_command("start", 4).output().unwrap().status.success());
     let [history, forked] = ["data/1", "warden/forked"].map(|it| cluster.site_dir(4).join(it));
     wait_until("it is erased or kept", || {
         !history.exists() || forked.exists() && cluster.log(4).contains("history, and waits")
     });
-    second.kill().and_then(|()| second.wait()).unwrap();
     assert!(history.exists(), "the only copy of a history is erased");
 }
 
