@@ -264,6 +264,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 163](bug-163-guard-keeps-a-removed-key.md): a key that the operators had removed could hold up other registrars at a guard.
 - [Bug 166](bug-166-paused-survivors.md): wardens paused the survivors of an outage without need.
 - [Bug 170](bug-170-proposal-of-a-refused-date.md): a leader proposes a date that it would not vote for.
+- [Bug 176](bug-176-denials-without-soa.md): BIND and PowerDNS reject denials that have no SOA (open).
+- [Bug 177](bug-177-copied-version.md): a survivor judged a copied version by its seal and its height alone.
+- [Bug 178](bug-178-survivor-beside-its-successor.md): a survivor went on answering beside the cluster that had replaced it.
+- [Bug 179](bug-179-survivor-denies-saved-updates.md): a survivor denied saved updates that it knew of.
 - [Bug 180](bug-180-old-disk-is-up-first.md): an old disk that was up first after a power cut gave stale answers.
 - [Bug 181](bug-181-late-refusals.md): full sites stopped the log again if blocks were a little late.
 - [Bug 182](bug-182-lost-seal-keeps-a-site-from-voting.md): a seal of a lost history kept a restored site from voting.

@@ -1,6 +1,6 @@
 # Bug 127: the serial fell at survivors that had withdrawn for a rescue
 
-**Both cases that showed are fixed, and a third is open.** No delegation was wrong or stale.
+**Both cases that showed are fixed, and so is that of a survivor which misses a renewal. One that is not told of later data remains.**
 
 **How it showed.** In two of three runs of `rescue` in [the promise check](promise-check.md), where four sites are lost under load.
 
@@ -13,14 +13,29 @@ The answers were marked, but 319 denials without EDNS could not be. That breaks 
 **Cause.** A site that has withdrawn always serves, and showed its serial without the pledges that an outage needs for that. The testimonies in the first case held a seal at serial 104, and blocks up to 106.
 So version 105 had been served before it was stored, and the restart for the withdrawal lost its seal. This is from the record and the commands' output, and was not followed into the code.
 
-**The fix.** A survivor shows only the serial of a renewal. Until it has one, it treats its serial as in doubt, as [in an outage](bug-09-stale-answers-from-sites-that-are-cut-off.md): it refuses what shows the version, and a denial goes without its SOA.
-For the renewals after the first, each signer writes the new serial to `rescue/coming-serial.json`, and waits for a second before it signs the seal. Its server then withholds the old serial, also after a restart, until it has the new version.
+**The fix.** The serial belongs to the estate. A renewal changes no record, and so keeps it. A survivor shows a serial only if it is that of the estate which it has last settled, and the old cluster has shown none above that.
+Otherwise it treats its serial as in doubt, as [in an outage](bug-09-stale-answers-from-sites-that-are-cut-off.md): it refuses what shows the version, and a denial goes without its SOA.
 
-**The tests.** On real processes, `a_survivor_shows_no_serial_until_it_has_a_renewed_version`, and `no_signer_shows_the_old_serial_once_another_has_shown_the_renewed_one`, in which one signer cannot store the result.
-Both were seen to fail if the serial is never withheld. In both, a stock Unbound validates names and a denial from a survivor that withholds it. The two runs of the promise check were not repeated.
+The first fix gave each renewal a new serial, and had its signers withhold the old one a second before they sealed. That left out a survivor that did not sign, and a signer that was paused.
+And a hostile signer that broke off at the last step left the honest ones without a serial until another renewal, which with three survivors it could refuse. Nothing needed the new serial, since no survivor feeds a secondary.
 
-**The cost.** From its withdrawal until its first renewal, which can be days, a survivor refuses queries for the SOA and `_seal`, and resolvers cannot cache its denials.
-The same holds for a second or more at each later renewal, and until the next attempt if one fails at its last step. A renewal takes a second longer. No protocol has changed.
+**The tests,** on real processes. Each was seen to fail with the first fix.
 
-**What remains.** Survivors do not talk to each other while they serve. So one that has a renewed version, and does not sign the next, shows the older serial until it is given a copy
-(`known_bug_127_a_survivor_that_misses_a_second_renewal_goes_on_showing_the_first`). So does one that still runs beside a cluster that was founded again, and for a moment a signer's server that was paused for that whole second.
+- `a_survivor_shows_no_serial_until_it_has_that_of_the_estate`
+- `a_survivor_that_misses_a_second_renewal_shows_the_same_serial_as_the_others`, which was the expected failure
+- `a_signer_whose_renewal_fails_at_its_last_step_shows_the_same_serial_as_the_others`
+- `a_survivor_that_has_settled_a_later_estate_shows_no_serial_of_the_earlier_one`
+
+The two runs of the promise check were not repeated. Nobody but its author has tried to break the second fix.
+
+**The cost.** From its withdrawal until it has settled, a survivor refuses queries for the SOA and `_seal`, and resolvers cannot cache its denials. If its version lacks anything of the estate, that lasts until the first renewal.
+[Some resolvers reject those denials](bug-176-denials-without-soa.md). The file `rescue/estate` has a longer head, so a rescue that an earlier commit began must settle again. No protocol has changed.
+
+**Attempts on the first fix** found that, and bugs [177](bug-177-copied-version.md), [178](bug-178-survivor-beside-its-successor.md) and [179](bug-179-survivor-denies-saved-updates.md), all by running.
+By reading, a note of the coming serial that the disk had damaged counted as none. Now an estate that cannot be read withholds the serial.
+
+**What remains.** The serial rises when the others take in a late testimony, and when they found a cluster. A survivor that is not told goes on showing its own
+(`known_bug_127_a_survivor_that_is_not_told_of_a_later_estate_shows_the_earlier_serial`). It is told by `rescue settle` and by `rescue erase`.
+
+No rule at that survivor can close this. Any three others can go on without it, and if it is cut off it sees just what it would if they had done nothing. So it must show its serial in both cases, or never.
+Never would leave every unsigned delegation dark for BIND throughout a rescue. Asking the others would shorten the time for a survivor that is in reach, and has not been tried.

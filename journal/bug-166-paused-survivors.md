@@ -11,3 +11,6 @@ But three sites that show the same seal twice are no sign of a thief: one of the
 **Test.** septet: `no_replica_is_paused_for_a_scout_that_hears_three_sites_stand_still` was seen to fail without the fix. In the failed run each survivor that had got so far was paused after its first restart, and in a run with the fix none was.
 
 **What is left.** With only three survivors the pause remains, since two sites that stand still may be hostile. And a site has too few pledges whenever fewer than two peers run, as when two restarts overlap.
+
+**An attempt to break it,** by reading only. A thief gains nothing: before, it needed three of five sites that are heard not to rise, and now it needs three that show the very same seal. One of those is still correct.
+But the fix only narrows the case that showed. A scout of four survivors that looks while a peer takes over 2 s to restart, or beside one that ignores scouts, hears two, and has its site paused for that one second.

@@ -270,3 +270,14 @@ Their reviewer wrote none of them. It ran the first two scenes, and only read th
 
 A reader who did not write it read `62f97db`. **It is weaker, by the case of open [bug 100](bug-100-steps-beside-stalls.md):** the simulated operators may now order `take-date-back` also when a benched site
 that was rebooted is one of the five without an uptime. They still order it only when an honest site reports a jump back, and every verdict and answer is judged as before.
+
+## The tests of a survivor, after bug 127
+
+A reader who did not write it read `c4b025d`, which asks a survivor for its DNSKEY in place of its SOA. Nobody else has read the mends.
+
+| Test | Verdict |
+|---|---|
+| `what_root_writes_in_a_sites_folder_…` | As strict: any record showed that the service answers. *The key must now also be signed and marked.* |
+| `a_survivor_does_not_listen_where_…` | As strict. Both would have passed with an empty answer. *It must now have one record.* |
+| `three_survivors_renew_the_signatures_…` | **Weaker.** It had required an SOA and a seal before the renewal, and then required nothing of either, although its survivors trail the cluster just as in the bug. *Since mended: all three must refuse both, and deny without an SOA.* The NS records are as good as the SOA for showing that signatures have expired. |
+| `a_survivor_serves_despite_a_bad_version_…` | **Weaker** in the same way, so nothing showed that a bad file does not count as a renewal. *Since mended likewise.* |

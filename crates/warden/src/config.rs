@@ -37,7 +37,8 @@ pub struct Config {
     /// Who may export the zone, besides loopback and the other sites.
     #[serde(default)]
     pub export_to: Vec<IpAddr>,
-    /// Serve marked answers also with too few sites in reach to know of an outage.
+    /// Serve marked answers also with too few sites in reach to know of an outage, and show a
+    /// serial that is in doubt.
     #[serde(default)]
     pub serve_stale: bool,
     /// The most that a replica sends and receives in transfers of the zone, in megabytes a second.

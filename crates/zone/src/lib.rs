@@ -24,7 +24,7 @@ pub mod testing;
 pub mod trie;
 
 pub use answer::Snapshot;
-pub use draft::{Delegation, Draft, Place, Unsigned, touched};
+pub use draft::{Delegation, Draft, Place, Unsigned, differences, touched};
 pub use export::{export, export_owners, rdata_text};
 pub use fact::Fact;
 pub use import::{ImportError, Imported, import};

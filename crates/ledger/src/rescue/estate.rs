@@ -127,8 +127,8 @@ impl Estate {
     }
 }
 
-/// `zone` with `step` added to its serial. Each renewal or founding has a higher step than the
-/// last, so that no client ever sees the serial or the height fall.
+/// `zone` with `step` added to its serial. A founding has a higher step than any renewal, so that
+/// no client sees the serial or the height fall.
 pub(super) fn advanced(origin: &septet_zone::Name, key: &ZoneKey, zone: &Trie, step: u32) -> Trie {
     let mut draft = Draft::new(origin.clone(), zone.clone());
     draft.advance_serial(step);

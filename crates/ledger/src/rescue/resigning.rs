@@ -1,8 +1,11 @@
 //! Signs all of an estate anew, batch by batch, and seals the result.
 //!
 //! Every signer derives the messages from its own estate, so none signs on another's word.
+//!
+//! Rule: a renewal changes no record, and so keeps the estate's serial. A survivor that misses it then
+//! shows no older serial than the others. No survivor feeds a secondary, which would need a new one.
 
-use super::{Estate, estate::advanced};
+use super::Estate;
 use crate::{Progress, State, Unsealed, books, clock::validity_at};
 use septet_zone::{
     Claim, Draft, Unsigned, Validity, seal,
@@ -29,7 +32,7 @@ impl Resigning {
     /// The new signatures are as if made at the Unix time `signed_at_s`.
     pub fn new(estate: &Estate, step: u32, signed_at_s: u64) -> Self {
         let cluster = &estate.cluster;
-        let zone = advanced(&cluster.origin, &estate.key(), &estate.state.zone, step);
+        let zone = estate.state.zone.clone();
         let validity = validity_at(signed_at_s, &cluster.genesis.settings);
         let (signed_at_ms, cursor) = (signed_at_s.saturating_mul(1000), Some(Key::default()));
         Self { estate: estate.clone(), step, validity, signed_at_ms, zone, cursor }
@@ -70,7 +73,7 @@ impl Resigning {
             old.books.apply(&Changes::from([(books::PROGRESS, Some(books::encode(&progress)))]));
         let claim = Claim {
             height: progress.height,
-            serial: self.estate.serial().wrapping_add(self.step),
+            serial: self.estate.serial(),
             time_ms: progress.time_ms,
             roster: old.affairs.roster.digest(),
             root: seal::root(&self.zone.root(), &books.root()),

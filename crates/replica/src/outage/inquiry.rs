@@ -411,7 +411,9 @@ impl Inquiry {
         if self.last.is_none()
             && let Some(version) = served(&self.cluster, sealed)
         {
-            let (facts, is_serial_sure) = pledged.weigh(position, own);
+            let (facts, is_sure) = pledged.weigh(position, own);
+            // Without the SOA, BIND takes no denial of a DS, and so resolves no unsigned delegation.
+            let is_serial_sure = is_sure || self.policy.serve_stale;
             let outage = Outage { until, version, doubts: Fences::of(&facts), is_serial_sure };
             self.last = Some((pledged, own.cloned(), outage));
         }

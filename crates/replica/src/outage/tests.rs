@@ -94,6 +94,18 @@ fn a_replica_that_is_shown_a_seal_far_above_its_own_waits_for_no_pledges() {
     });
 }
 
+#[test]
+fn a_site_that_is_told_to_serve_shows_a_serial_that_is_in_doubt() {
+    let log = Log::serving(1, 0);
+    let (version, policy) = (newest(&log), crate::Policy { serve_stale: true });
+    let (position, roster) = (Position::of(&version, 0), &version.state().affairs.roster);
+    let next = Change { height: position.height + 1, serial: position.serial + 1, facts: vec![] };
+    let own = Arc::new(Doubts { position, roster: vec![], leaving: None, changes: vec![next] });
+    let mut inquiry = Inquiry::new(log.cluster.clone(), policy, roster, Duration::ZERO);
+    let conclusion = inquiry.conclude(&version, 0, Some(&own), Duration::from_secs(10));
+    assert!(conclusion.outage.unwrap().is_serial_sure);
+}
+
 /// The liar shows it with the proof of another seal, or before the restored cluster has gone on.
 #[test]
 fn a_seal_of_a_lost_history_neither_darkens_an_outage_nor_expires_the_signatures() {

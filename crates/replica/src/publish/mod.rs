@@ -47,7 +47,8 @@ const MAX_BURST: usize = 64;
 /// What an operator chooses about answers that are, or might be, out of date.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Policy {
-    /// Serve marked answers also with too few sites in reach to know of an [outage](crate::outage).
+    /// Serve marked answers also with too few sites in reach to know of an [outage](crate::outage),
+    /// and show a serial that is in doubt.
     pub serve_stale: bool,
 }
 

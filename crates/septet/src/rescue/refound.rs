@@ -5,7 +5,7 @@
 
 use super::{
     bundle, safety,
-    survivor::{ESTATE, Purpose, Step, Survivor},
+    survivor::{ESTATE, EstateHead, Purpose, Step, Survivor},
 };
 use crate::{
     genesis,
@@ -131,7 +131,7 @@ pub fn join(dir: &Path, genesis_file: &Path, estate_file: &Path) -> Result<()> {
     let card: SiteCard = files::read_json(&folder.card_file())?;
     ensure!(cluster.genesis.sites.contains(&card), "that genesis does not hold this site's card");
 
-    let (_, rest) = bundle::open::<[u8; 32]>(estate_file, ESTATE)?;
+    let (_, rest) = bundle::open::<EstateHead>(estate_file, ESTATE)?;
     let tries = heritage.tries(&cluster, rest.tries()?.each_ref());
     let tries = tries.context("that is not the estate that the genesis names")?;
     let state =

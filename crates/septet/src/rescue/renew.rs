@@ -5,7 +5,6 @@
 
 use super::{
     mesh::Mesh,
-    serve::NOTICE_TIME,
     survivor::{Purpose, Step, Survivor},
 };
 use crate::{
@@ -31,7 +30,6 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
-    thread,
     time::Instant,
 };
 
@@ -85,10 +83,6 @@ pub fn run(survivor: &Survivor, file: &Path) -> Result<()> {
         progress.show("signing", Some(resigning.fraction()));
     }
     let unsealed = resigning.finish();
-    // Rule: no signer shows the new serial until all have stopped showing an older one. None has
-    // the seal before each has signed it.
-    survivor.set_coming_serial(estate.serial().wrapping_add(*step))?;
-    thread::sleep(NOTICE_TIME);
     let signature = signer.batch(&[unsealed.message(&survivor.cluster)])?[0];
     let (version, _) = unsealed.seal(signature);
     let elapsed = started.elapsed();

@@ -2,23 +2,30 @@
 //!
 //! All answers are marked, since it holds no lease and a successor may already take updates.
 //!
-//! Rule: it shows only the serial of a renewal, and only until it helps to seal the next one. The old
-//! cluster may have shown a higher serial than the one in its testimony.
+//! Rule: it shows no serial but that of the estate which it has last settled. The old cluster may have
+//! shown a higher one than its testimony has, but none above the estate's.
+//!
+//! Rule: it refuses what the estate has changed since its version, as a site does in an outage.
 
-use super::survivor::Survivor;
+use super::{survivor::Survivor, testimony};
 use anyhow::Result;
 use ed25519_dalek::SigningKey;
-use septet_ledger::Version;
+use septet_ledger::{Version, rescue::Estate};
 use septet_replica::remains;
-use septet_server::{Exposed, NoUpdates, Options, Outage, Served, View};
+use septet_server::{Exposed, Fences, NoUpdates, Options, Outage, Served, View};
 use septet_warden::{Config, Listeners};
-use std::{fs, path::Path, sync::Arc, thread, time::Duration};
+use septet_zone::differences;
+use std::{
+    fs,
+    path::Path,
+    sync::Arc,
+    thread,
+    time::{Duration, SystemTime},
+};
 use tracing::{info, warn};
 
 /// How often it looks for a renewed version.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// How long it is given to notice that a new serial is coming.
-pub(super) const NOTICE_TIME: Duration = POLL_INTERVAL.saturating_mul(5);
 
 /// Runs until the process is ended.
 pub(crate) fn serve(dir: &Path) -> Result<()> {
@@ -38,27 +45,32 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     for gap in septet_warden::confine_to_reading(survivor.path(""))? {
         warn!("{}", gap.warning());
     }
-    let written = || fs::metadata(survivor.version_file()).and_then(|file| file.modified()).ok();
-    let (mut seen, exposed) = (written(), Exposed::default());
-    let mut is_renewed = seen.is_some();
-    let version = survivor.version().or_else(|error| {
-        is_renewed = false;
-        warn!(
-            "{error:#}; the version in the testimony is tried, whose signatures may have expired: \
-             copy rescue/version from another signer, or renew again"
-        );
-        survivor.testified_version()
-    })?;
+    let (mut seen, exposed) = (Files::of(&survivor), Exposed::default());
+    let renewed = seen.written.and_then(|_| {
+        let advice = "the version in the testimony is tried, whose signatures may have expired: \
+                      copy rescue/version from another signer, or renew again";
+        survivor.renewed_version().inspect_err(|error| warn!("{error:#}; {advice}")).ok()
+    });
     let options = Options { settings: config.dns.clone(), ..Options::default() };
     let tls = options.tls.clone();
-    let show = |version: Version, is_renewed: bool| {
+    let hold = |version: Version, is_renewed: bool| {
         let named = version.state().affairs.roster.card(config.id).map(|it| it.member.voting_key);
         let is_named = |key: &&Arc<SigningKey>| Some(key.verifying_key().to_bytes()) == named;
-        if publish(&survivor, &exposed, version, is_renewed) {
-            tls.set(voting_keys.iter().find(is_named).cloned());
-        }
+        let served = septet_replica::served(&survivor.cluster, &version);
+        let voting_key = voting_keys.iter().find(is_named).cloned();
+        Held { version, served, is_renewed, voting_key, doubts: Fences::default() }
     };
-    show(version, is_renewed);
+    let show = |held: &Held, files: &Files| exposed.publish(held.view(files, config.serve_stale));
+    let mut held = match renewed {
+        Some(version) => hold(version, true),
+        None => hold(survivor.testified_version()?, false),
+    };
+    let take_up = |held: &mut Held, files: &Files| {
+        held.find_doubts(&survivor, files);
+        tls.set(held.voting_key.clone());
+        show(held, files);
+    };
+    take_up(&mut held, &seen);
 
     let runtime = tokio::runtime::Runtime::new()?;
     let _inside = runtime.enter();
@@ -66,44 +78,95 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let _server = septet_server::serve_with(options, dns, exposed.clone(), Arc::new(updates))?;
     loop {
         thread::sleep(POLL_INTERVAL);
-        if let Some(Outage { version, is_serial_sure: true, .. }) = &exposed.view().outage
-            && is_superseded(&survivor, version)
+        if std::mem::replace(&mut seen, Files::of(&survivor)) == seen {
+            continue;
+        }
+        // Loading takes long, so what is held is judged first.
+        show(&held, &seen);
+        match seen.written.map(|_| survivor.renewed_version().map(|it| hold(it, true))) {
+            Some(Ok(new)) if new.rank(&seen) > held.rank(&seen) => held = new,
+            Some(Ok(_)) => info!("rescue/version is no newer than what is served"),
+            Some(Err(error)) => warn!("{error:#}"),
+            None => {}
+        }
+        take_up(&mut held, &seen);
+    }
+}
+
+/// What the commands of a rescue have left for the server.
+#[derive(PartialEq)]
+struct Files {
+    /// When the renewed version was written.
+    written: Option<SystemTime>,
+    estate_serial: Option<u32>,
+    is_succeeded: bool,
+}
+
+impl Files {
+    fn of(survivor: &Survivor) -> Self {
+        Self {
+            written: fs::metadata(survivor.version_file()).and_then(|file| file.modified()).ok(),
+            estate_serial: survivor.estate_serial(),
+            is_succeeded: survivor.is_succeeded(),
+        }
+    }
+}
+
+/// The version from which it answers.
+struct Held {
+    version: Version,
+    served: Option<Arc<Served>>,
+    /// It is not the one in the testimony.
+    is_renewed: bool,
+    voting_key: Option<Arc<SigningKey>>,
+    /// What is known to have changed since.
+    doubts: Fences,
+}
+
+impl Held {
+    fn is_of_estate(&self, files: &Files) -> bool {
+        Some(self.version.seal().claim.serial) == files.estate_serial
+    }
+
+    /// A testimony that was given up with `--drop-own` may be higher than any renewal.
+    fn rank(&self, files: &Files) -> (bool, bool, u64) {
+        (self.is_of_estate(files), self.is_renewed, self.version.height())
+    }
+
+    /// Until it can read an estate, it goes by its own last blocks.
+    fn find_doubts(&mut self, survivor: &Survivor, files: &Files) {
+        if self.is_of_estate(files) {
+            self.doubts = Fences::default();
+            return;
+        }
+        let read = |estate: Result<Estate>| estate.inspect_err(|error| warn!("{error:#}")).ok();
+        let own =
+            || (!self.is_renewed).then(|| read(testimony::own_estate(survivor, &self.version)))?;
+        if let Some(estate) = files.estate_serial.and_then(|_| read(survivor.estate())).or_else(own)
         {
-            expose(&exposed, Some(version.clone()), false);
-        }
-        if std::mem::replace(&mut seen, written()) != seen {
-            match survivor.version() {
-                Ok(version) => show(version, seen.is_some()),
-                Err(error) => warn!("{error:#}"),
-            }
+            self.doubts =
+                Fences::of(&differences(&self.version.state().zone, &estate.state().zone));
         }
     }
-}
 
-/// False if `version` is refused.
-fn publish(survivor: &Survivor, exposed: &Exposed, version: Version, is_renewed: bool) -> bool {
-    if exposed.view().fallback.as_ref().is_some_and(|old| old.height() > version.height()) {
-        warn!("the new file holds an older version, which is not served");
-        return false;
+    fn view(&self, files: &Files, serve_stale: bool) -> View {
+        if files.is_succeeded {
+            warn!("a new cluster serves the zone, so this site refuses all queries: end it");
+            return View::default();
+        }
+        let serial = self.version.seal().claim.serial;
+        info!(serial, "this site has withdrawn, and only answers queries");
+        let is_serial_sure = serve_stale || self.is_of_estate(files);
+        if !is_serial_sure {
+            warn!(
+                "no SOA is sent until this site has settled an estate and has its serial, so \
+                 BIND cannot resolve unsigned delegations: see docs/runbooks/renew-signatures.md"
+            );
+        }
+        let fallback = self.served.clone();
+        let doubts = self.doubts.clone();
+        let outage =
+            fallback.clone().map(|it| Outage { is_serial_sure, doubts, ..Outage::lasting(it) });
+        View { fallback, outage, cut_off: true, ..View::default() }
     }
-    let serial = version.seal().claim.serial;
-    info!(serial, "this site has withdrawn, and only answers queries");
-    let fallback = septet_replica::served(&survivor.cluster, &version);
-    let is_serial_sure =
-        is_renewed && !fallback.as_ref().is_some_and(|it| is_superseded(survivor, it));
-    expose(exposed, fallback, is_serial_sure);
-    true
-}
-
-/// Whether another signer may have shown a later serial than that of `version`.
-fn is_superseded(survivor: &Survivor, version: &Served) -> bool {
-    survivor.coming_serial().is_some_and(|it| it.wrapping_sub(version.serial()).cast_signed() > 0)
-}
-
-fn expose(exposed: &Exposed, fallback: Option<Arc<Served>>, is_serial_sure: bool) {
-    if !is_serial_sure {
-        info!("no SOA is sent until this site has a renewed version");
-    }
-    let outage = fallback.clone().map(|it| Outage { is_serial_sure, ..Outage::lasting(it) });
-    exposed.publish(View { fallback, outage, cut_off: true, ..View::default() });
 }

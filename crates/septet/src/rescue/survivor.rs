@@ -6,6 +6,7 @@ use super::{
 };
 use crate::process::now_s;
 use anyhow::{Context, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{
     Cluster, SiteCard, Version,
     operators::{Action, Mandate, Proposal},
@@ -24,7 +25,14 @@ use tracing::warn;
 
 pub const ESTATE: &str = "estate";
 const VERSION: &str = "version";
-const COMING_SERIAL: &str = "coming-serial.json";
+const SUCCEEDED: &str = "succeeded";
+
+/// What a server can read of an estate's file without loading it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct EstateHead {
+    id: [u8; 32],
+    serial: u32,
+}
 
 pub struct Survivor {
     pub folder: Folder,
@@ -135,13 +143,23 @@ impl Survivor {
         self.path(VERSION)
     }
 
-    /// The renewed version, or else the one in its own testimony.
-    pub fn version(&self) -> Result<Version> {
-        if !self.version_file().exists() {
-            return self.testified_version();
-        }
-        let (seal, rest) = bundle::open(&self.version_file(), VERSION)?;
-        self.verified(&self.version_file(), seal, rest)
+    /// The renewed version.
+    ///
+    /// Rule: the file may be another survivor's gift, and any old version of the cluster has a true seal.
+    pub fn renewed_version(&self) -> Result<Version> {
+        let path = self.version_file();
+        let (seal, rest) = bundle::open::<Seal>(&path, VERSION)?;
+        let is_behind_testimony = || {
+            let own = bundle::open::<Testimony>(&self.path(TESTIMONY), TESTIMONY);
+            let lead = |own: Seal| seal.claim.serial.wrapping_sub(own.claim.serial).cast_signed();
+            own.is_ok_and(|(own, _)| lead(own.summary.seal) < 0)
+        };
+        ensure!(
+            self.estate_serial() == Some(seal.claim.serial) || !is_behind_testimony(),
+            "{} is no renewal of this site's estate, and is older than its testimony",
+            path.display()
+        );
+        self.verified(&path, seal, rest)
     }
 
     /// The version that it had when it withdrew.
@@ -173,19 +191,24 @@ impl Survivor {
         bundle::write(&self.version_file(), VERSION, version.seal(), version.state())
     }
 
-    /// Notes that another signer may show `serial` before this site has its version.
-    pub fn set_coming_serial(&self, serial: u32) -> Result<()> {
-        files::write_json(&self.path(COMING_SERIAL), &serial)
+    /// That of the estate which it has last settled.
+    pub fn estate_serial(&self) -> Option<u32> {
+        let (head, _) = bundle::open::<EstateHead>(&self.path(ESTATE), ESTATE).ok()?;
+        Some(head.serial)
     }
 
-    /// That of the last renewal which this site has set out to seal.
-    pub fn coming_serial(&self) -> Option<u32> {
-        files::read_json(&self.path(COMING_SERIAL)).ok()
+    /// Notes that a cluster which was founded on an estate has been seen to serve.
+    pub fn set_succeeded(&self) -> Result<()> {
+        files::write(&self.path(SUCCEEDED), "")
+    }
+
+    pub fn is_succeeded(&self) -> bool {
+        self.path(SUCCEEDED).exists()
     }
 
     pub fn estate(&self) -> Result<Estate> {
         ensure!(self.path(ESTATE).exists(), "first run `septet rescue settle` here");
-        let (id, rest) = bundle::open(&self.path(ESTATE), ESTATE)?;
+        let (EstateHead { id, .. }, rest) = bundle::open(&self.path(ESTATE), ESTATE)?;
         Estate::with_id(self.cluster.clone(), rest.tries()?, &id).context("its estate is damaged")
     }
 
@@ -213,7 +236,8 @@ impl Survivor {
             files::write_json(&self.path("used.json"), &used)?;
         }
         used.check_estate(estate)?;
-        bundle::write(&self.path(ESTATE), ESTATE, &estate.id(), estate.state())
+        let head = EstateHead { id: estate.id(), serial: estate.serial() };
+        bundle::write(&self.path(ESTATE), ESTATE, &head, estate.state())
     }
 
     pub fn share(&self, estate: &Estate) -> Result<Arc<Share>> {
@@ -242,7 +266,7 @@ impl Survivor {
         self.used_after(step).map(drop)
     }
 
-    /// Steps only rise, so no serial or height stands for two versions. Once there may be a
+    /// Steps only rise, so no height stands for two versions. Once there may be a
     /// successor, they are its own.
     fn used_after(&self, Step { number, proposal, estate, purpose }: &Step) -> Result<Used> {
         let (used, step, proposal) = (self.used()?, *number, hex::encode(proposal.id()));

@@ -139,6 +139,14 @@ fn check_own(survivor: &Survivor, evidence: &Evidence, estate: &Estate) -> Resul
     Ok(())
 }
 
+/// The estate by this site's own testimony alone, whose version is `base`.
+pub fn own_estate(survivor: &Survivor, base: &Version) -> Result<Estate> {
+    let (cluster, path) = (survivor.cluster.clone(), survivor.path(TESTIMONY));
+    let (Testimony { blocks, certificates, .. }, ..) = open(&cluster, &path)?;
+    let blocks = blocks.into_iter().map(|block| (block.digest(), block)).collect();
+    Ok(Evidence { cluster, base: base.clone(), blocks, certificates }.settle(|_| true).0)
+}
+
 pub fn settle(survivor: &Survivor, paths: &[PathBuf], drop_own: bool) -> Result<()> {
     let cluster = &survivor.cluster;
     // Other sites wrote these files. No thread has been started yet, so this binds them all.

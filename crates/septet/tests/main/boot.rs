@@ -153,7 +153,8 @@ fn a_survivor_does_not_listen_where_its_warden_would_have_refused_to() {
     machine.succeed("rescue withdraw --dir c/site-1 --out testimony --lost 3,4 --for-good");
     let survivor = machine.spawn("site run --dir c/site-1");
     wait_for("the survivor", || survivor.stderr().contains("only answers queries").then_some(()));
-    assert!(dig("127.0.0.1", right, "quill. DNSKEY").contains("status: NOERROR"));
+    let printed = dig("127.0.0.1", right, "quill. DNSKEY");
+    assert!(printed.contains("status: NOERROR") && printed.contains("ANSWER: 1,"), "{printed}");
 }
 
 #[test]

@@ -169,8 +169,8 @@ impl<'a> Reply<'a> {
         self.limit_bytes
     }
 
-    /// A denial then has no SOA, and so shows no serial. Resolvers take it, and need not cache it
-    /// (RFC 2308 §2.1 and §2.2, type 3).
+    /// A denial then has no SOA, and so shows no serial. Resolvers need not cache it (RFC 2308 §2.1
+    /// and §2.2, type 3). BIND rejects one of a type that has NSEC3 records: see bug 176.
     pub fn omit_negative_soa(&mut self) {
         self.omits_negative_soa = true;
     }

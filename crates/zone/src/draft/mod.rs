@@ -20,7 +20,7 @@ use domain::base::iana::Rtype;
 use self::content::{change_serial, records_of, unsigned_node};
 pub(crate) use self::content::{is_address, lower_case, node_with, records_in, soa_serial};
 use self::unsigned::Signing;
-pub use self::unsigned::{Unsigned, touched};
+pub use self::unsigned::{Unsigned, differences, touched};
 use crate::key::DNSKEY_TTL_S;
 use crate::leaf::{Rrset, Signer, edit};
 use crate::seal::SEAL_LABEL;

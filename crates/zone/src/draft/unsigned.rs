@@ -119,3 +119,8 @@ pub fn touched(previous: &Trie, changes: &Changes) -> Vec<Fact> {
         |(key, new): (&Key, &Option<Bytes>)| changed_facts(*key, previous.get(key), new.as_deref());
     changes.iter().flat_map(changed).collect()
 }
+
+/// The facts in which two zones differ, however far apart they are.
+pub fn differences(one: &Trie, other: &Trie) -> Vec<Fact> {
+    one.diff(other).flat_map(|(key, [old, new])| changed_facts(*key, old, new)).collect()
+}

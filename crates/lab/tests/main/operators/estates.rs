@@ -1,7 +1,13 @@
 //! Survivors of a rescue that settle different sets of testimonies. Four sites, so two can sign.
 
 use super::*;
-use septet_lab::zone::Zone;
+use borsh::BorshDeserialize;
+use septet_lab::{
+    cluster::{PATIENCE, poll},
+    outside::delv,
+    zone::Zone,
+};
+use septet_ledger::{Block, Summary};
 use std::{net::TcpStream, thread};
 
 /// Withdraws all sites. Only 3 and 4 hold the last update, since 1 and 2 have lost it from their
@@ -14,16 +20,11 @@ fn survivors() -> (Cluster, Shell) {
         let status = Command::new("sh").args(["-ec", script]).current_dir(&shell.folder).status();
         assert!(status.unwrap().success(), "{script}");
     };
-    cluster.save("r1", &add("first"));
+    store_everywhere(&cluster, "first");
     cluster.kill_all();
     run("for n in 1 2; do cp -a site-$n/data old-$n; done");
     cluster.up_again();
-    cluster.save("r1", &add("last"));
-    let is_stored = |site| cluster.query(site, "last.quill.", Rtype::DS).rcode == Rcode::NOERROR;
-    let serial = cluster.sites().filter_map(|site| cluster.serial(site)).max();
-    wait_until("all have it", || {
-        cluster.sites().all(|it| is_stored(it) && cluster.serial(it) >= serial)
-    });
+    store_everywhere(&cluster, "last");
     cluster.kill_all();
     run("for n in 1 2; do rm -r site-$n/data; mv old-$n site-$n/data; done");
     for (site, lost) in [(1, "3,4"), (2, "3,4"), (3, "1,2"), (4, "1,2")] {
@@ -31,6 +32,16 @@ fn survivors() -> (Cluster, Shell) {
         shell.at(site).succeed(&format!("{withdraw} {lost}"));
     }
     (cluster, shell)
+}
+
+/// A site may serve a version before it has stored it.
+fn store_everywhere(cluster: &Cluster, label: &str) {
+    cluster.save("r1", &add(label));
+    let seal = || cluster.sites().find_map(|site| rescue::standing(cluster.dns_address(site)));
+    let (height, _) = poll(PATIENCE, seal).unwrap();
+    wait_until("all have stored it", || {
+        cluster.status().iter().all(|status| status.as_ref().is_some_and(|it| it.height >= height))
+    });
 }
 
 fn settle([first, second]: [Site; 2]) -> String {
@@ -74,7 +85,18 @@ fn a_signer_that_met_no_other_can_still_settle_anew_and_a_late_one_can_stand_in(
     assert_eq!(shell.at(1).succeed(&settle([1, 3])), first);
 
     assert!(shell.at(2).succeed(&settle([1, 3])).contains("no saved update"));
-    assert!(renew(&shell, [1, 2], "second.json") > renewed);
+    let height = renewed_height(&cluster, 1);
+    assert_eq!(renew(&shell, [1, 2], "second.json"), renewed);
+    assert!(renewed_height(&cluster, 2) > height);
+}
+
+const VERSION_LINE: &[u8] = b"septet version 1\n";
+
+/// That of the version which `site` has stored.
+fn renewed_height(cluster: &Cluster, site: Site) -> u64 {
+    let file = fs::read(cluster.site_dir(site).join("rescue/version")).unwrap();
+    let seal = septet_zone::Seal::deserialize(&mut &file[VERSION_LINE.len()..]);
+    seal.unwrap().claim.height
 }
 
 #[track_caller]
@@ -91,19 +113,27 @@ fn renew_and_show(cluster: &Cluster, shell: &Shell, signers: [Site; 2], file: &s
         shell.at(site).succeed(&settle([3, 4]));
     }
     let renewed = renew(shell, signers, file);
-    wait_until("they show it", || signers.iter().all(|it| cluster.serial(*it) == Some(renewed)));
+    let standing = Some((renewed_height(cluster, signers[0]), renewed));
+    let shows_it = |site: &Site| rescue::standing(cluster.dns_address(*site)) == standing;
+    wait_until("they show it", || signers.iter().all(shows_it));
     renewed
 }
 
 #[test]
-fn a_survivor_shows_no_serial_until_it_has_a_renewed_version() {
+fn a_survivor_shows_no_serial_until_it_has_that_of_the_estate() {
     let (cluster, shell) = survivors();
     let _servers = [1, 2, 3].map(|site| shell.at(site).spawn("site run --dir $DIR"));
     (1..=3).for_each(|site| assert_shows_no_serial(&cluster, site));
     let unbound = Unbound::start(&cluster.description().dnskey, &[cluster.dns_address(3)], "");
     assert_validates(&unbound, &["first", "last"]);
 
+    (1..=3).for_each(|site| drop(shell.at(site).succeed(&settle([3, 4]))));
+    wait_until("the one that lacks nothing shows its serial", || cluster.serial(3).is_some());
+    let settled = cluster.serial(3);
+    assert_bind_validates_no_data(&cluster, 3);
+    assert_shows_no_serial(&cluster, 1);
     let renewed = renew_and_show(&cluster, &shell, [3, 1], "renewal.json");
+    assert_eq!(Some(renewed), settled);
     assert_shows_no_serial(&cluster, 2);
     shell.copy("site-3/rescue/version", "copy");
     fs::rename(shell.folder.join("copy"), cluster.site_dir(2).join("rescue/version")).unwrap();
@@ -112,11 +142,13 @@ fn a_survivor_shows_no_serial_until_it_has_a_renewed_version() {
 
 /// One signer cannot store the renewed version, which draws out the moment between the two.
 #[test]
-fn no_signer_shows_the_old_serial_once_another_has_shown_the_renewed_one() {
+fn a_signer_whose_renewal_fails_at_its_last_step_shows_the_same_serial_as_the_others() {
     let (cluster, shell) = survivors();
     let serve = |site| shell.at(site).spawn("site run --dir $DIR");
     let mut servers = Vec::from([3, 4].map(serve));
-    let old = Some(renew_and_show(&cluster, &shell, [3, 4], "first.json"));
+    let serial = renew_and_show(&cluster, &shell, [3, 4], "first.json");
+    let standing = |site| rescue::standing(cluster.dns_address(site));
+    let old = standing(4);
     let sign = &approved(&shell, [3, 4], "second.json");
     let obstacle = cluster.site_dir(4).join("rescue/version.new");
     fs::create_dir(&obstacle).unwrap();
@@ -124,43 +156,162 @@ fn no_signer_shows_the_old_serial_once_another_has_shown_the_renewed_one() {
         scope.spawn(|| shell.at(4).fail(sign, "cannot write"));
         shell.at(3).succeed(sign);
     });
-    wait_until("one shows the new serial", || cluster.serial(3) > old);
+    wait_until("one serves the new version", || standing(3) > old);
 
-    assert_shows_no_serial(&cluster, 4);
+    assert_eq!(
+        [3, 4].map(|site| cluster.query(site, "quill.", Rtype::SOA).serial()),
+        [Some(serial); 2]
+    );
     servers.pop();
     servers.push(serve(4));
-    assert_shows_no_serial(&cluster, 4);
+    assert_eq!(cluster.query(4, "quill.", Rtype::SOA).serial(), Some(serial));
     let unbound = Unbound::start(&cluster.description().dnskey, &[cluster.dns_address(4)], "");
     assert_validates(&unbound, &["first", "last"]);
+    assert_bind_validates_no_data(&cluster, 4);
 
     fs::remove_dir(obstacle).unwrap();
     thread::scope(|scope| {
         scope.spawn(|| shell.at(4).succeed(sign));
         shell.at(3).succeed(sign);
     });
-    wait_until("both show the new serial", || cluster.serial(4) > old);
-    assert_eq!(cluster.serial(4), cluster.serial(3));
+    wait_until("both serve the new version", || standing(4) > old && standing(4) == standing(3));
 }
 
 #[test]
-#[should_panic(expected = "the serial has fallen")]
-fn known_bug_127_a_survivor_that_misses_a_second_renewal_goes_on_showing_the_first() {
+fn a_survivor_that_misses_a_second_renewal_shows_the_same_serial_as_the_others() {
     let (cluster, shell) = survivors();
     let _servers = [1, 3, 4].map(|site| shell.at(site).spawn("site run --dir $DIR"));
     renew_and_show(&cluster, &shell, [3, 4], "first.json");
     let renewed = renew_and_show(&cluster, &shell, [3, 1], "second.json");
-    assert!(cluster.serial(4).is_none_or(|it| it >= renewed), "the serial has fallen");
+    assert_eq!(
+        cluster.query(4, "quill.", Rtype::SOA).serial(),
+        Some(renewed),
+        "the serial has fallen"
+    );
+}
+
+/// Has 1 and 2 renew their estate and serve it. Then `told` settle a later one, which 1 and 3 renew.
+fn renew_a_later_estate(told: &[Site]) -> (Cluster, Shell, Vec<Running>) {
+    let (cluster, shell) = survivors();
+    let servers = [1, 2].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    [1, 2].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([1, 2]))));
+    let old = Some(renew(&shell, [1, 2], "first.json"));
+    wait_until("they show it", || [1, 2].iter().all(|it| cluster.serial(*it) == old));
+    told.iter().for_each(|site| drop(shell.at(*site).succeed(&(settle([1, 2]) + " testimony-3"))));
+    let refuses = |site| cluster.first_reply(site, "quill.", Rtype::SOA).rcode == Rcode::SERVFAIL;
+    wait_until("they stop showing it", || {
+        [1, 2].into_iter().filter(|it| told.contains(it)).all(refuses)
+    });
+    renew(&shell, [1, 3], "second.json");
+    wait_until("a signer shows the later serial", || cluster.serial(1) > old);
+    (cluster, shell, servers.into())
+}
+
+#[test]
+fn a_survivor_that_has_settled_a_later_estate_shows_no_serial_of_the_earlier_one() {
+    let (cluster, shell, mut servers) = renew_a_later_estate(&[1, 2, 3]);
+    assert_shows_no_serial(&cluster, 2);
+    servers.pop();
+    servers.push(shell.at(2).spawn("site run --dir $DIR"));
+    assert_shows_no_serial(&cluster, 2);
+}
+
+#[test]
+#[should_panic(expected = "the serial has fallen")]
+fn known_bug_127_a_survivor_that_is_not_told_of_a_later_estate_shows_the_earlier_serial() {
+    let (cluster, _shell, _servers) = renew_a_later_estate(&[1, 3]);
+    assert_shows_no_serial(&cluster, 2);
+}
+
+#[test]
+fn a_survivor_refuses_what_the_estate_has_changed_since_its_version() {
+    let (cluster, shell) = survivors();
+    let server = shell.at(1).spawn("site run --dir $DIR");
+    let rcode = |name| cluster.first_reply(1, name, Rtype::DS).rcode;
+    assert_eq!(rcode("last.quill."), Rcode::NXDOMAIN, "nothing on its own disk tells of this name");
+    shell.at(1).succeed(&settle([1, 3]));
+    wait_until("it stops denying a saved update", || rcode("last.quill.") == Rcode::SERVFAIL);
+    drop(server);
+    let _servers = [1, 3].map(|site| shell.at(site).spawn("site run --dir $DIR"));
+    assert_eq!(["first.quill.", "last.quill."].map(rcode), [Rcode::NOERROR, Rcode::SERVFAIL]);
+
+    renew_and_show(&cluster, &shell, [1, 3], "renewal.json");
+    assert_eq!(rcode("last.quill."), Rcode::NOERROR);
+}
+
+/// BIND needs this of the DS of each unsigned delegation, before it takes any answer from below it.
+#[track_caller]
+fn assert_bind_validates_no_data(cluster: &Cluster, site: Site) {
+    let (server, dnskey) = (cluster.dns_address(site), &cluster.description().dnskey);
+    wait_until("it serves", || rescue::serves(server));
+    assert_eq!(delv(server, dnskey, "first.quill. DS").0, Security::Secure);
+    let zone = Zone::new(20);
+    let has_no_ds = |name: &String| cluster.query(site, name, Rtype::DS).answer.is_empty();
+    let unsigned = (0..zone.size).map(|index| zone.name(index)).find(has_no_ds).unwrap();
+    let (security, printed) = delv(server, dnskey, &format!("{unsigned} DS"));
+    assert_eq!(security, Security::Secure, "BIND takes no denial of a DS: {printed}");
+}
+
+#[test]
+#[should_panic(expected = "BIND takes no denial of a DS")]
+fn known_bug_176_bind_cannot_resolve_an_unsigned_delegation_while_the_serial_is_in_doubt() {
+    let (cluster, shell) = survivors();
+    let _server = shell.at(3).spawn("site run --dir $DIR");
+    assert_bind_validates_no_data(&cluster, 3);
+}
+
+#[test]
+fn bind_resolves_an_unsigned_delegation_from_a_survivor_that_is_told_to_serve() {
+    let (cluster, shell) = survivors();
+    let file = cluster.site_dir(3).join("site.toml");
+    let settings = fs::read_to_string(&file).unwrap();
+    fs::write(file, settings.replace("serve_stale = false", "serve_stale = true")).unwrap();
+    let _server = shell.at(3).spawn("site run --dir $DIR");
+    assert_bind_validates_no_data(&cluster, 3);
+}
+
+/// A hostile survivor hands over the version in its testimony, as if that were a renewal.
+#[test]
+fn a_survivor_that_is_given_an_old_version_does_not_serve_it_after_a_restart() {
+    let (cluster, shell) = survivors();
+    let testimony = fs::read(cluster.site_dir(1).join("rescue/testimony")).unwrap();
+    let mut rest = testimony.strip_prefix(b"septet testimony 1\n").unwrap();
+    type Head = ([u8; 32], Site, Summary, Vec<Block>, Vec<Vec<u8>>);
+    let (_, _, summary, ..) = Head::deserialize(&mut rest).unwrap();
+    let gift = [VERSION_LINE, &borsh::to_vec(&summary.seal).unwrap(), rest].concat();
+    fs::write(cluster.site_dir(3).join("rescue/version"), gift).unwrap();
+
+    let _server = shell.at(3).spawn("site run --dir $DIR");
+    assert_eq!(cluster.query(3, "last.quill.", Rtype::DS).records(Rtype::DS).count(), 1);
+    assert_shows_no_serial(&cluster, 3);
+    shell.at(3).succeed(&settle([3, 4]));
+    wait_until("it shows the estate's serial", || {
+        cluster.serial(3) > Some(summary.seal.claim.serial)
+    });
 }
 
 #[test]
 fn a_late_survivor_gives_up_its_saved_updates_only_when_told_to() {
-    let (_cluster, shell) = survivors();
+    let (cluster, shell) = survivors();
     [1, 2].iter().for_each(|site| drop(shell.at(*site).succeed(&settle([1, 2]))));
     let renewed = renew(&shell, [1, 2], "first.json");
     shell.at(3).fail(&settle([1, 2]), "saved updates may be lost");
     let printed = shell.at(3).succeed(&(settle([1, 2]) + " --drop-own"));
     assert!(printed.contains("saved updates may be lost"), "{printed}");
-    assert!(renew(&shell, [1, 3], "second.json") > renewed);
+    assert_eq!(renew(&shell, [1, 3], "second.json"), renewed);
+    assert!(renewed_height(&cluster, 3) > renewed_height(&cluster, 2));
+}
+
+/// Its testimony is higher than the renewal, and its signatures would run out.
+#[test]
+fn a_running_survivor_that_has_given_up_its_testimony_serves_the_renewal() {
+    let (cluster, shell) = survivors();
+    let _server = shell.at(3).spawn("site run --dir $DIR");
+    assert_shows_no_serial(&cluster, 3);
+    [1, 3].iter().for_each(|it| drop(shell.at(*it).succeed(&(settle([1, 2]) + " --drop-own"))));
+    let renewed = renew(&shell, [1, 3], "renewal.json");
+    let standing = Some((renewed_height(&cluster, 3), renewed));
+    wait_until("it serves the renewal", || rescue::standing(cluster.dns_address(3)) == standing);
 }
 
 #[test]

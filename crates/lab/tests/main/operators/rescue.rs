@@ -19,7 +19,7 @@ fn now_s() -> u64 {
 }
 
 /// The height in the seal and the serial that a server shows.
-fn standing(server: SocketAddr) -> Option<(u64, u32)> {
+pub(super) fn standing(server: SocketAddr) -> Option<(u64, u32)> {
     let ask = |name, rtype| dns::ask(server, name, rtype, Duration::from_secs(1)).ok();
     let seal = ask("_seal.quill.", Rtype::TXT)?;
     let text = String::from_utf8_lossy(&seal.records(Rtype::TXT).next()?.rdata).into_owned();
@@ -27,10 +27,22 @@ fn standing(server: SocketAddr) -> Option<(u64, u32)> {
     Some((digits.parse().ok()?, ask("quill.", Rtype::SOA)?.serial()?))
 }
 
-/// Whether it answers with the zone's key. A survivor shows no serial before its renewal.
+/// Whether it answers with the zone's key, signed and marked. A survivor shows no serial before its renewal.
 pub(super) fn serves(server: SocketAddr) -> bool {
     let reply = dns::ask(server, "quill.", Rtype::DNSKEY, Duration::from_secs(1));
-    reply.is_ok_and(|it| it.records(Rtype::DNSKEY).next().is_some())
+    reply.is_ok_and(|it| {
+        it.marked && it.answer.iter().map(|record| record.rtype).eq([Rtype::DNSKEY, Rtype::RRSIG])
+    })
+}
+
+/// Whether it has a denial and the zone's key, and keeps both its serial and its seal to itself.
+fn serves_without_serial(cluster: &Cluster, site: Site) -> bool {
+    let ask = |name, rtype| cluster.first_reply(site, name, rtype);
+    let denial = ask("no-such-name.quill.", Rtype::A);
+    serves(cluster.dns_address(site))
+        && (denial.rcode, denial.serial()) == (Rcode::NXDOMAIN, None)
+        && [ask("quill.", Rtype::SOA).rcode, ask("_seal.quill.", Rtype::TXT).rcode]
+            == [Rcode::SERVFAIL; 2]
 }
 
 fn submit(sites: &septet_client::Cluster, update: &SignedUpdate) -> Outcome {
@@ -61,18 +73,28 @@ fn disaster(cluster: &mut Cluster) -> (u64, u32) {
     shown
 }
 
-/// Steps 1 and 2. Gives the survivors' servers.
-pub(super) fn settle(shell: &Shell) -> [Running; 3] {
+/// Step 1. Gives the survivors' servers.
+fn withdraw(shell: &Shell) -> [Running; 3] {
     let shell = shell.with("LOST", "1,3,4,6");
-    let servers = SURVIVORS.map(|site| {
+    SURVIVORS.map(|site| {
         shell.at(site).succeed(&step(RENEW, "rescue withdraw"));
         if site == SURVIVORS[1] {
             shell.at(site).fail(&step(RENEW, "rescue settle"), "it takes those of 3 sites");
         }
         shell.at(site).spawn(&step(RENEW, "site run"))
-    });
+    })
+}
+
+/// Step 2.
+fn settle_all(shell: &Shell) {
     let estates = SURVIVORS.map(|site| shell.at(site).succeed(&step(RENEW, "rescue settle")));
     assert!(estates.iter().all(|it| *it == estates[0] && !it.contains("warning")), "{estates:?}");
+}
+
+/// Steps 1 and 2. Gives the survivors' servers.
+pub(super) fn settle(shell: &Shell) -> [Running; 3] {
+    let servers = withdraw(shell);
+    settle_all(shell);
     servers
 }
 
@@ -164,10 +186,16 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     let before = disaster(&mut cluster);
     let lost_s = now_s();
 
-    let _servers = settle(&shell);
+    let mut old_servers = Vec::from(withdraw(&shell));
     let survivors = SURVIVORS.map(|site| cluster.dns_address(site));
     wait_until("the survivors serve", || survivors.iter().all(|it| serves(*it)));
-    assert_eq!(cluster.query(2, "last.quill.", Rtype::DS).rcode, Rcode::NXDOMAIN);
+    // None has the version with this name, and one of any three has its block.
+    let refuses =
+        |site| cluster.first_reply(site, "last.quill.", Rtype::DS).rcode == Rcode::SERVFAIL;
+    assert!(SURVIVORS.into_iter().any(refuses), "all deny a saved update");
+    settle_all(&shell);
+    wait_until("none denies it", || SURVIVORS.into_iter().all(refuses));
+    assert!(SURVIVORS.iter().all(|site| serves_without_serial(&cluster, *site)));
     // A validator whose clock stands just after all that the old cluster signed has expired.
     let clock = format!("  val-override-date: \"{}\"", lost_s + LIFETIME_S + 1);
     let later = || Unbound::start(&old.dnskey, &survivors, &clock);
@@ -175,7 +203,7 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     wait_until("new signatures would outlast that", || now_s() > lost_s + 1);
 
     renew(&shell);
-    let is_renewed = |it: &SocketAddr| standing(*it).is_some_and(|now| now.1 > before.1);
+    let is_renewed = |it: &SocketAddr| standing(*it).is_some_and(|now| now.1 >= before.1);
     wait_until("the survivors serve the renewed zone", || survivors.iter().all(is_renewed));
     let renewed = standing(survivors[0]).unwrap();
     assert!(renewed.0 > before.0, "{renewed:?} after {before:?}");
@@ -224,6 +252,13 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     assert!(matches!(submit(&new, &replayed), Outcome::Saved { .. }));
     let (code, printed) = shell.update("new-cluster.json", &cluster.key_file("r1"), &add("first"));
     assert_eq!(code, Some(0), "{printed}");
+    // Nobody has ended the survivors, and one is even started again.
+    old_servers.pop();
+    old_servers.push(shell.at(7).spawn(&step(RENEW, "site run")));
+    for site in SURVIVORS {
+        let rcode = cluster.first_reply(site, "first.quill.", Rtype::DS).rcode;
+        assert_eq!(rcode, Rcode::SERVFAIL, "survivor {site} denies a saved update");
+    }
     let (code, printed) = shell.update("new-cluster.json", &cluster.key_file("r2"), &add("last"));
     assert!(code == Some(1) && printed.contains("someone else"), "{printed}");
     let unbound = Unbound::start(&old.dnskey, &servers[3..], "");
@@ -256,6 +291,7 @@ fn a_survivor_serves_despite_a_bad_version_genesis_log_file_and_log_format() {
         assert!(server.0.try_wait().unwrap().is_none(), "{}", printed());
         serves(cluster.dns_address(1))
     });
+    assert!(serves_without_serial(&cluster, 1));
     for culprit in ["rescue/version:", "genesis.json", "site.log", "SEPTET_LOG_FORMAT"] {
         assert_eq!(printed().matches(culprit).count(), 1, "{}", printed());
     }
