@@ -276,3 +276,4 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 186](bug-186-boast-outlives-its-key.md): a boast under an old key counted at a guard.
 - [Bug 187](bug-187-shared-seal-set-back.md): one guard could make another forget a roster.
 - [Bug 188](bug-188-no-thread-to-watch.md): a thief that took all threads could again stop its warden.
+- [Bug 195](bug-195-flush-that-would-not-fail.md): the test of a failed flush often failed on few cores.

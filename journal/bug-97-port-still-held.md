@@ -6,4 +6,9 @@
 
 **Fix.** For 2 s after it has closed its listeners, the warden repeats a bind that fails. That costs nothing otherwise.
 
-**Test.** warden: `a_listener_that_a_slow_thread_still_holds_does_not_fail_a_start` failed without the repeats. It plays the slow thread. The first failure has not been seen again, with or without the fix, and nobody else has tried to break this.
+**Test.** warden: `a_listener_that_a_slow_thread_still_holds_does_not_fail_a_start` failed without the repeats. It plays the slow thread. The first failure has not been seen again, with or without the fix.
+
+## An attempt to break it
+
+Another developer killed a real replica and started it again 89 times, with its warden on one core beside twelve busy loops. In half of the rounds 700 connections waited for the replica,
+and in a fifth the warden was paused for 2.1 s just after the kill. Every start worked. That run was not repeated without the fix.

@@ -30,6 +30,12 @@ impl ThinDisk {
         self.run(r#"fstrim "$0"; cat /dev/zero >> "$0.pool/filler""#);
     }
 
+    /// ext4 sets 2 MB aside for the small files of each core, and trims none of that. Writes would go on
+    /// working until a directory is written back. It gives those blocks up when it runs out of others.
+    fn drop_preallocations(&self) {
+        assert!(self.run(r#"fallocate -l 64m "$0/all"; rm "$0/all" && sync -f "$0""#));
+    }
+
     fn free_pool(&self) {
         assert!(self.run(r#"rm "$0.pool/filler""#));
     }
@@ -62,6 +68,11 @@ fn a_replica_votes_again_after_a_failed_flush_without_a_reboot() {
     cluster.start(4);
     for round in 0..3 {
         cluster.save("r1", &format!("update add before{round}.quill. 3600 NS ns.example."));
+        // The replica must not meet a disk that is merely full.
+        cluster.pause(4);
+        disk.drop_preallocations();
+        disk.fill_pool();
+        cluster.resume(4);
         wait_until("a flush has failed", || {
             disk.fill_pool();
             status(&cluster, 4).cannot_vote == Some(CannotVote::DiskFailing)
