@@ -133,3 +133,23 @@ async fn tell_wrong_clocks(world: &World) -> Result<(), Violation> {
     }
     world.wait_for("a handover", || world.warden(7).incarnation().number > 1).await
 }
+
+/// With an odd seed, site 3 takes longer for a flush than the others do for a block.
+pub fn beside_faster_disks(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_slow_disk(world)))
+}
+
+async fn tell_slow_disk(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    let machine = world.warden(3).machine.clone();
+    let usual = machine.condition.lock().flush.clone();
+    if world.seed % 2 == 1 {
+        machine.condition.lock().flush = SECOND / 10..SECOND / 5;
+    }
+    world.time.sleep(10 * SECOND).await;
+    if last_refusal(world, &[3], 5 * SECOND).await.is_some() {
+        tracing::info!("it refuses beside faster disks");
+    }
+    machine.condition.lock().flush = usual;
+    Ok(())
+}

@@ -196,6 +196,15 @@ fn known_bug_126_a_site_whose_clock_differs_refuses_no_query_at_its_handover() {
     assert!(!refuses(1), "its handover is not smooth");
 }
 
+#[test]
+#[should_panic(expected = "its slow disk makes it refuse")]
+fn known_bug_171_a_site_with_a_slow_disk_refuses_no_query() {
+    let event = "it refuses beside faster disks";
+    let refuses = |seed| shows(sim::returns::beside_faster_disks(seed, apart(25)), event);
+    assert!(!refuses(0), "the control");
+    assert!(![1, 3, 5].into_iter().any(refuses), "its slow disk makes it refuse");
+}
+
 /// The genesis has 25 ms. A query that waits for no update waits only if its site has no lease.
 #[test]
 fn sites_hold_leases_once_their_routes_have_outgrown_the_genesis() {
