@@ -264,6 +264,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 163](bug-163-guard-keeps-a-removed-key.md): a key that the operators had removed could hold up other registrars at a guard.
 - [Bug 166](bug-166-paused-survivors.md): wardens paused the survivors of an outage without need.
 - [Bug 170](bug-170-proposal-of-a-refused-date.md): a leader proposes a date that it would not vote for.
+- [Bug 171](bug-171-slow-disk-refuses-everything.md): a site with a slower disk than the others refuses every query (open).
+- [Bug 172](bug-172-dark-handover-on-full-disks.md): a site whose handover meets full disks everywhere refuses for the whole outage (open).
 - [Bug 176](bug-176-denials-without-soa.md): BIND and PowerDNS reject denials that have no SOA (open).
 - [Bug 177](bug-177-copied-version.md): a survivor judged a copied version by its seal and its height alone.
 - [Bug 178](bug-178-survivor-beside-its-successor.md): a survivor went on answering beside the cluster that had replaced it.

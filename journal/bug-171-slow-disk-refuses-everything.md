@@ -6,7 +6,7 @@ SECURITY.md says only that such a site's queries wait for a round trip.
 **How it showed.** At the end of `power-cuts.py` in [the promise check](promise-check.md), at 8d60625 with seed 9440237, site 3 did not show 2,326 saved updates in ten tries over 10 s.
 It had not denied any of them unmarked. Its log shows that it began epochs up to 0.8 s after the others, and had no lease for most of that time. The script gives sites slow disks at random, and does not record which.
 
-A copy of the script then gave site 3 a slow disk on purpose, and asked each site for one settled name for 32 s. All sites were on one machine, with no delay between them. Each row is one run, and no other site refused a query.
+A copy of the script then gave site 3 a slow disk on purpose, and asked each site for one settled name for 32 s. All sites were on one machine, with no delay between them. Each figure is one run, and no other site refused a query.
 
 | Site 3's flushes, on average | Other conditions | Updates a second | Refused by site 3 |
 |---|---|--:|--:|
@@ -18,5 +18,6 @@ A copy of the script then gave site 3 a slow disk on purpose, and asked each sit
 
 **Cause.** It was not followed into the code. Five sites with fast disks need not wait for a sixth, so they can finish views faster than it flushes its votes. It seems to trail them until it can no longer fence what their grants require.
 A site without a lease must refuse while the others save updates ([bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md)). Longer links slow the views down, so it should then take a slower disk.
+The figures are from before [the fix of bug 94](bug-94-cold-candidate-erases-a-history.md), which adds a flush to each stored batch.
 
 **Test.** `known_bug_171_a_site_with_a_slow_disk_refuses_no_query`, in the simulator, with 25 ms between the sites and flushes of 100 to 200 ms. Its control has the usual disk. No fix was tried.

@@ -3,7 +3,7 @@
 **Open.** It takes more than two faults, and no answer is wrong. It breaks D9 and D41 of [the list of promises](../docs/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
 
 **How it showed.** In `septet-check run --disasters --guard --seed 9440213` at 8d60625, all seven disks were full for 8 s, just after every site had begun a recovery.
-From 2.4 s into that until its end, site 1 refused all of 401 queries about updated names. The other six and the guard served a third of those, and refused the rest, as they may with what is in doubt.
+From 2.4 s into that until its end, site 1 refused all 408 queries about delegations. The other six and the guard served a third of those, and refused the rest, as they may with what is in doubt.
 The check counted 30 refusals and 24 gaps against the run. The machine was busy with other work. An earlier run (9440110) had refusals for 0.9 s in the same scene.
 
 **Cause.** It was not established. By the log of site 1, its warden took the recovery for held up 1.7 s after the disks had filled. The candidate ended since it could not write its `mark`, and was started again.

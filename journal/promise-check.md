@@ -1,15 +1,22 @@
 # The promises, checked again
 
 [The check](../experiments/promise-check/README.md) was run against [the 77 promises](../docs/promise-list.md), by someone who wrote none of Septet's code. [An earlier check](promise-check-earlier.md) covers the commits up to a829c26.
-Each run had a new seed, but for one that repeats an old failure of [bug 59](bug-59-undiagnosed.md), and all of them are [listed below](#every-run). Every scenario but `world-cubic` was run at least once. Fixes kept coming meanwhile, so **no one commit was checked as a whole**, and what came after 6e26486 was not checked.
-Most of the scenarios for lost data and wrong answers were repeated on one of the last three builds, 6e44414, 4480db3 and 6e26486.
-There were 94 runs from 112871e on, with 1,843,891 updates, 19,142,972 questions and 2,277 whole zones.
+Each run had a new seed, but for one that repeats an old failure of [bug 59](bug-59-undiagnosed.md), and all of them are [listed below](#every-run). There were two series.
+
+| Series | Commits | Runs | Updates | Questions | Whole zones | Scenarios |
+|---|---|--:|--:|--:|--:|---|
+| Seeds up to 9440133 | From 112871e to 6e26486, while fixes kept coming | 94 | 1,843,891 | 19,142,972 | 2,277 | All but `world-cubic` |
+| Seeds from 9440200 | 8d60625 alone, as built for a release | 34 | 385,880 | 5,666,939 | 732 | Those for lost data and wrong answers, and some others. None on the map, and none with races, floods, packet loss or a large zone |
+
+**No one commit was put through all scenarios, and what came after 8d60625 was not checked.**
 
 **No verdict was wrong, and no honest site or guard gave a stale or forged answer. Saved updates were lost only in `rollback`, which restores all seven sites from copies.**
-The only wrong answers were a guard's expired signatures, which are fixed, and serials that fell during a rescue, which is open.
+The only wrong answers were a guard's expired signatures, and serials that fell during a rescue. Neither showed at 8d60625. The second series found two new bugs, 171 and 172, which are refusals.
+That is no proof: 8d60625 could give stale answers by bugs [179](bug-179-survivor-denies-saved-updates.md) and [180](bug-180-old-disk-is-up-first.md), and the check found neither.
 
-The runs had 8 cores, or 6 from seed 9440100 on, and the check is meant for 10. Other work often shared them: up to 9440015, in 9440021 and 9440022, and in many of the runs on 6. The builds had no link-time optimization, and are a little slower than a release.
-The judges were not changed for these runs. [Their last changes were reviewed](review-of-changed-tests.md#later-changes-to-the-two-checkers), and the controls worked.
+The check is meant for 10 free cores. The first series had 8, or 6 from seed 9440100 on, and other work often shared them: up to 9440015, in 9440021 and 9440022, and in many of the runs on 6. Its builds had no link-time optimization, and are a little slower than a release.
+The second had 10, which it shared with other work, and often with a second run.
+The judges were not changed for either. [Their last changes were reviewed](review-of-changed-tests.md#later-changes-to-the-two-checkers), and the controls worked in both.
 
 ## What it found
 
@@ -18,16 +25,18 @@ The judges were not changed for these runs. [Their last changes were reviewed](r
 | [60](bug-60-expired-signatures-after-a-stop.md) | `renewal`, 9440007 | A guard passed on 40 answers with expired signatures. | Fixed: none in 9440032 |
 | [71](bug-71-dark-after-a-restored-quorum.md) | `five-old`, `six-old`, 9440012 and 9440013 | All sites were dark for 22 s, although the bug had been called fixed. A replica took its own catching up for a log that moves, and ended. | Fixed: 1.5 s in 9440031 |
 | [122](bug-122-held-behind-a-resend.md) | `world-far` and `race`, 9440016 and 9440023 | The fix of bug 31 held up whole connections. Updates took 2.5 s on the map, and 17 s in a race. | Fixed: 1.97 and 0.57 s in 9440030 and 9440029 |
-| [120](bug-120-refusals-when-an-outage-begins.md) | Every outage that begins at once | The sites refuse everything for about 2.1 s, and the guards for about 1 s. That is the cost of the fix of bug 9. | Open |
+| [120](bug-120-refusals-when-an-outage-begins.md) | Every outage that begins at once | The sites refuse everything for about 2.1 s, and the guards for about 1 s. Two sites with a cut link between them did for 2.9 s (9440204). That is the cost of the fix of bug 9. | Open |
 | [121](bug-121-expired-update-has-no-outcome.md) | `long-step`, 9440004 | 747 updates whose signatures ran out during a step of the clocks never got an outcome. None took effect. That is the cost of the fix of bug 26. | Open |
 | [123](bug-123-far-site-returns-late.md) | `world-far`, 9440030 | A far site that returned refused for 5.2 s. At 53f28cc it took 13 s (9440020). | Partly fixed: 3.0 s in 9440055 |
 | [124](bug-124-late-answers-when-an-outage-ends.md) | `many`, 9440025, and others | When an outage ends, a few answers take up to 1.1 s. | Open |
 | [125](bug-125-late-handover-as-far-sites-return.md) | `world`, 9440043 | A handover just after a cut took updates to 2.8 s. | Open |
 | [126](bug-126-handover-with-a-wrong-clock.md) | `clocks` and `septet-check --disasters`, 9440019, 9440054 and 9440110 | A site whose clock differed from the others' refused for up to 0.8 s at its handover. | Open |
-| [127](bug-127-serial-falls-at-a-rescue.md) | `rescue`, 9440117 and 9440131 | Survivors that had withdrawn showed a lower serial than before, for 13 s. | Partly fixed since, and not run again |
+| [127](bug-127-serial-falls-at-a-rescue.md) | `rescue`, 9440117 and 9440131 | Survivors that had withdrawn showed a lower serial than before, for 13 s. | None fell in 9440202, 9440203 and 9440215, marked ones included. A case that no scenario plays is open |
 | [120](bug-120-refusals-when-an-outage-begins.md) | `septet-check --disasters`, 9440110 | When all seven disks filled up at once, sites refused settled names for 0.9 s, on busy cores. That and bug 126 failed the run. | Open |
 | [45](bug-45-strangers-at-a-guard.md) | `stranger`, 9440035 | A flooded guard lost 159 of 512 queries over TCP, and 156 of 668 updates through it were late. | Open |
 | [70](bug-70-dark-under-overload.md) | `stampede` and `flooders`, 9440036 and 9440024 | With the cores used up, updates were late, and queries were late, refused or lost. | Open |
+| [171](bug-171-slow-disk-refuses-everything.md) | `power-cuts`, 9440237 | A site did not show the saved updates for 10 s. On purpose, flushes of 15 ms then made one refuse every query. | Open |
+| [172](bug-172-dark-handover-on-full-disks.md) | `septet-check --disasters`, 9440213 | When all seven disks filled up during its handover, one site refused everything until they had room again. | Open |
 
 ## The Rules for serving
 
@@ -35,11 +44,11 @@ They were judged besides the promises, since they choose a right answer over som
 
 | Rule | Verdict |
 |---|---|
-| 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Kept, in 5,832,321 answers |
-| 2. However many sites have crashed, none answers without an update that it has acknowledged | Kept, in 6,884,932 answers |
-| 3. A denial waits like any answer that shows the serial | **Broken** during a rescue, by bug 127. Kept in all other runs, with over 2,500,000 denials |
-| 4. In an outage, three honest sites in reach of each other serve, also without EDNS, and pass `/healthz` | **Broken** by bug 120 when an outage begins, and for some tenths of a second when it ends. In between, a few queries were refused on busy cores, and otherwise only what an update under way could change |
-| 5. One or two sites that hear nobody refuse | Kept, in 118,607 replies. The switch `serve_stale` was not checked |
+| 1. Within two faults, no honest site or `fresh` guard gives an answer that lacks a saved update, marked or not | Kept, in 5,832,321 answers, and in 1,276,626 at 8d60625 |
+| 2. However many sites have crashed, none answers without an update that it has acknowledged | Kept, in 6,884,932 answers, and in 2,021,354 at 8d60625 |
+| 3. A denial waits like any answer that shows the serial | **Broken** during a rescue, by bug 127 (known). Kept at 8d60625 in 736,501 denials, also in three rescues |
+| 4. In an outage, three honest sites in reach of each other serve, also without EDNS, and pass `/healthz` | **Broken** by bug 120 when an outage begins, for some tenths of a second when it ends, and at one site by bug 172. In between, a few queries were refused on busy cores, and otherwise only what an update under way could change |
+| 5. One or two sites that hear nobody refuse | Kept, in 118,607 replies, and in 20,905 at 8d60625. The switch `serve_stale` was not checked |
 
 ## Verdicts
 
@@ -63,7 +72,7 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | B13 | **Broken**, bugs 22 and 125, and 54 (known) | On the map the slowest took 1.97 s with two sites down (`world-far`), 2.09 s with 1% loss, and 2.8 s after a cut (`world`). Kept at 25 ms with 3% loss (`loss`). |
 | B14 | **Broken**, bugs 70, and 54 and 57 (known) | Kept in `liars`, `forgers`, `slow-leaders` and `world-hostile`. Late in the first run of `flooders`, whose attackers share the cores, and not in the second. |
 | B15 | **Broken**, bugs 70, and 102 (known) | Kept in `race`, with 1,200 attempts a second, since the fix of bug 122. With 5,000 the cores were used up, and the median was 2.7 s (`stampede`). |
-| B16 | **Broken**: chosen, and bugs 120, and 66, 91 and 132 (known) | One or two sites that are alone refuse. So do all for 2 s when an outage begins, and then for what is in doubt. |
+| B16 | **Broken**: chosen, and bugs 120 and 172, and 66, 91 and 132 (known) | One or two sites that are alone refuse. So do all for 2 s when an outage begins, and then for what is in doubt. |
 | B17 | Kept | `liars`, at full load. |
 | B18 | **Broken**, bugs 41, 58 and 111 (known) | Kept in the runs, also beside a thief that fills the disk (`thief`). |
 | B19 | Kept in part | With 200,000 delegations in `large`, and beside `bad-chunks` with a small zone in `liars`. The 6 GB were not checked here: see B20. |
@@ -71,24 +80,24 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | U1 | **Broken**, bug 25 (known) | Kept in every run, but for bug 60. |
 | U2 | **Broken**, bug 23 | Kept for old and empty disks at 1, 2, 3, 5 and 6 sites, beside a sound one. Not if all are restored (`rollback`). |
 | U3 | **Broken**, bugs 23, and 24 (known) | The same. No fork showed in those runs. |
-| U4 | **Broken**, bugs 23, and 24 and 94 (known) | In `rollback` all seven are restored, and go on without saved updates. Kept in all other runs. |
+| U4 | **Broken**, bugs 23, and 24 (known) | In `rollback` all seven are restored, and go on without saved updates. Kept in all other runs. |
 | U5 | Kept | Every signature was by the first key, also after a rescue. |
 | D1 | **Broken**, bug 60 (known) | Every answer of a site validated. No run stopped for a day. |
 | D2 | **Broken**, bug 25 (known) | Kept in every run, also for answers without EDNS in outages. |
 | D3 | Kept | Also beside names that a registrar had ground (`registrars`). |
-| D4 | **Broken** with four faults, bug 127 | Kept for all values, and for all serials outside a rescue. |
-| D5 | Kept | Also beside two liars. With four sites lost, three marked serials did fall (bug 127). |
+| D4 | **Broken** with four faults, bug 127 (known) | Kept for all values, and at 8d60625 for all serials. |
+| D5 | Kept | Also beside two liars. With four sites lost, three marked serials fell at 6e26486 (bug 127), and none at 8d60625. |
 | D6 | **Broken**: chosen | Such a site refuses, or in an outage answers without EDNS too, and so with no mark. |
-| D7 | **Broken**, bugs 58, 70 and 123 | Refusals beside two flooders on busy cores, one at a guard in `world-hostile`, and at sites over 5 s after their return. |
+| D7 | **Broken**, bugs 58, 70, 123 and 171 | Refusals beside two flooders on busy cores, one at a guard in `world-hostile`, at sites over 5 s after their return, and at one with a slow disk. |
 | D8 | **Broken**, bugs 70 and 124 | Up to 1.1 s just after outages, and longer when the cores were used up. |
-| D9 | **Broken**: chosen, and bug 120 | As B16. No imported name was denied. |
+| D9 | **Broken**: chosen, and bugs 120 and 172 | As B16. No imported name was denied. |
 | D10 | Kept | The two settings are gone. By default no denial's SOA trails and no answer is stale, but answers are marked in an outage. |
 | D11 | **Broken**, bug 60 (known) | Kept in the second run of `renewal`, with signatures of 60 s and a stop of 65 s. |
-| D12 | Kept | `ldns-verify-zone` accepted every export. Unbound validated answers and denials in peace, with two sites cut off, and with four and three left (`stock`). |
+| D12 | **Broken**, bug 176 (known) | `ldns-verify-zone` accepted every export. Unbound validated answers and denials in peace, with two sites cut off, and with four and three left (`stock`). |
 | D13 | Kept | No whole zone had half of an update, and no copy brought a value back. |
 | D14 | Kept | No honest site contradicted a verdict. |
 | D15 | **Broken**, bug 31 (known) | Kept in every run. |
-| D16 | Kept | `power`, and 25 cuts by `power-cuts.py` with its controls. |
+| D16 | Kept | `power`, `power-far` and `power-cuts.py` with its controls. In 9440237 bug 171 ended that script before its last reading was complete. |
 | D17 | **Broken**, bugs 70, and 57 and 102 (known) | As B11. The formula was not judged on these cores. |
 | D18 | Kept | No update on the map was late without a fault. |
 | D19 | **Broken**, bugs 121 and 24 | An update that has expired gets SERVFAIL for ever (`long-step`), and so do all after five old disks. Every other update that was sent again got an outcome. |
@@ -113,7 +122,7 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 | D38 | **Broken**, bugs 70, and 43 (known) | Kept in `many`, `power` and `power-cuts.py`. |
 | D39 | Kept | `two`, `old-disk`, `many`. Three old disks heal too, in under 2 s, and five or six do not. |
 | D40 | **Broken**: chosen | Such a site refuses. It lost no query, and voted again by itself (`full-disk`). |
-| D41 | Kept | No survivor lost a query (`three-left`, `long-outage`). |
+| D41 | **Broken**, bug 172 | No survivor lost a query (`three-left`, `long-outage`). On full disks one refused them all. |
 | D42 | Kept | Four bad `site.toml` and three bad releases stopped nothing (`settings`). |
 | D43 | **Broken**, bugs 21 and 26 (known) | Kept in `clocks`, with steps from -20 hours to a year. |
 | D44 | **Broken**, bug 126 | Otherwise kept in `clocks`. |
@@ -131,7 +140,9 @@ Where an open bug of the README breaks it in a case that no scenario plays, the 
 - In `five-old` and `six-old` it counts the cluster as healthy 10 s after the fault, although the log has stopped for good. It then blames the marks of that outage.
 - In 9440113, `registrars` could not set its scene. Since the fix of bug 31 a site holds the hostile registrars' stock updates back, so they no longer exceeded their share. One of the two now asks for signed verdicts, which are not held back.
 - `septet-check` was given too few cores for 300 updates a second in 9440114: its own recorder stood still for up to 1.7 s. That run failed on time alone.
-- Beyond two faults the judge holds a marked answer only to what that same site has acknowledged, and does not compare marked serials. It found bug 127 only by the denials without EDNS.
+- Beyond two faults the judge holds a marked answer only to what that same site has acknowledged, and does not compare marked serials. It found bug 127 only by the denials without EDNS. For the rescues at 8d60625, a separate script compared all 118,785 serials that sites showed.
+- In an outage the recorder seldom asks for names that were saved just before it. In those three rescues no marked answer was about a saved new name, so it could not find bug 179.
+- The only stock resolver that it asks is Unbound, so it could not find [bug 176](bug-176-denials-without-soa.md).
 - `world-cubic` cannot be run, since this kernel refuses CUBIC in a network namespace.
 
 ## Every run
@@ -238,3 +249,37 @@ The slowest update is of those sent to all sites with at most two faults. The la
 | 9440131 | 6e26486 | `rescue` | 58% of 6 | 0.38 | rule 3 318, rule 4 1, rule 4, at a change 357 |
 | 9440132 | 6e26486 | `old-disk` | 48% of 6 | 0.35 | held |
 | 9440133 | 6e26486 | `still` | 83% of 6 | 0.16 | rule 4 20, rule 4, at a change 6,955 |
+| 9440200 | 8d60625 | `control` | 75% of 10 | 0.40 | rule 1 16,492, rule 2 2,987, rule 3 572, rule 5 809, safe 28,068, user 7,042 |
+| 9440201 | 8d60625 | `smoke` | 96% of 10 | 0.37 | held |
+| 9440202 | 8d60625 | `rescue` | 87% of 10 | 0.35 | rule 4, at a change 378 |
+| 9440203 | 8d60625 | `rescue` | 90% of 10 | 0.34 | rule 4 2, rule 4, at a change 379 |
+| 9440204 | 8d60625 | `many` | 79% of 10 | 0.50 | rule 4 38, rule 4, at a change 840 |
+| 9440205 | 8d60625 | `power` | 76% of 10 | 0.17 | rule 4, at a change 82 |
+| 9440206 | 8d60625 | `liars` | 66% of 10 | 0.45 | rule 4, at a change 9 |
+| 9440207 | 8d60625 | `two` | 71% of 10 | 0.39 | held |
+| 9440208 | 8d60625 | `old-disk` | 49% of 10 | 0.37 | held |
+| 9440209 | 8d60625 | `three-old` | 74% of 10 | 0.14 | held |
+| 9440210 | 8d60625 | `five-old` | 58% of 10 | 0.10 | late updates 27, marked or refused 14,870, no outcome 964, other 16 |
+| 9440211 | 8d60625 | `clocks` | 79% of 10 | 0.29 | held |
+| 9440212 | 8d60625 | `long-outage` | 55% of 10 | 0.33 | late answers 1, rule 4 181, rule 4, at a change 1,154 |
+| 9440213 | 8d60625 | `septet-check --disasters` |  |  | P5 signed data without a gap 24; P5 an outage refuses only doubts 30 |
+| 9440214 | 8d60625 | `septet-check --updates 300` |  |  | held |
+| 9440215 | 8d60625 | `rescue` | 80% of 10 | 0.39 | rule 4, at a change 404 |
+| 9440216 | 8d60625 | `split` | 90% of 10 | 0.36 | rule 4 5, rule 4, at a change 1,571 |
+| 9440217 | 8d60625 | `six-old` | 88% of 10 | 0.06 | late updates 28, marked or refused 14,815, no outcome 964, other 16, refused 590 |
+| 9440218 | 8d60625 | `forgers` | 84% of 10 | 0.49 | rule 4 5, rule 4, at a change 17 |
+| 9440219 | 8d60625 | `three-left` | 30% of 10 | 0.02 | rule 4 3, rule 4, at a change 539 |
+| 9440220 | 8d60625 | `power-far` | 58% of 10 | 0.31 | held |
+| 9440230 | 8d60625 | `rollback` |  |  | held |
+| 9440231 | 8d60625 | `long-step` | 84% of 10 | 0.03 | no outcome 747 |
+| 9440232 | 8d60625 | `renewal` | 73% of 10 | 0.26 | held |
+| 9440233 | 8d60625 | `short-signature` | 79% of 10 | 0.06 | held |
+| 9440234 | 8d60625 | `still` | 55% of 10 | 0.12 | rule 4 12, rule 4, at a change 7,134 |
+| 9440235 | 8d60625 | `orders` | 64% of 10 | 0.33 | held |
+| 9440236 | 8d60625 | `robbery` | 48% of 10 | 0.45 | held |
+| 9440237 | 8d60625 | `power-cuts` |  |  | Site 3 did not show the saved updates at the end |
+| 9440238 | 8d60625 | `power-cuts`, `SLOW=0` |  |  | held |
+| 9440239 | 8d60625 | `thief` | 89% of 10 | 0.27 | held |
+| 9440250 | 8d60625 | `stock` | 49% of 10 | 0.39 | rule 4 7, rule 4, at a change 800 |
+| 9440251 | 8d60625 | `replace` | 72% of 10 | 0.34 | held |
+| 9440252 | 8d60625 | `settings` | 85% of 10 | 0.41 | held |
