@@ -4,7 +4,7 @@
 SECURITY.md says only that such a site's queries wait for a round trip.
 
 **How it showed.** At the end of `power-cuts.py` in [the promise check](promise-check.md), at 8d60625 with seed 9440237, site 3 did not show 2,326 saved updates in ten tries over 10 s.
-It had not denied any of them unmarked. Its log shows that it began epochs up to 0.8 s after the others, and had no lease for most of that time. The script gives sites slow disks at random, and does not record which.
+Sites 1 and 2 had shown them all, and the script ended before it asked the rest. The log of site 3 shows that it began epochs up to 0.8 s after the others, and had no lease for most of that time. The script gives sites slow disks at random, and does not record which.
 
 A copy of the script then gave site 3 a slow disk on purpose, and asked each site for one settled name for 32 s. All sites were on one machine, with no delay between them. Each figure is one run, and no other site refused a query.
 
